@@ -19,8 +19,6 @@ const (
 	startDuration = 3 * time.Second
 	// diagnosisInterval is the least time between two log lines about the diagnosis.
 	diagnosisInterval = 5 * time.Second
-	// maxStatusAge is how long readiness outlasts the event loop's last tick, such as across a pause of the process.
-	maxStatusAge = 4 * time.Second
 )
 
 // health collects what the validator observes about itself and the network, and logs the changes.
@@ -107,9 +105,12 @@ func (h *health) setStatus(now time.Time, status replica.Status) {
 	}
 }
 
-// isReady reads the age first, so that it never pairs a new age with an old status.
+// isReady ends with the replica's contact even if no tick runs, such as across a pause of the process.
+// It reads the age first, so that it never pairs a new age with an old status.
 func (h *health) isReady(now time.Time) bool {
-	return now.Sub(h.startTime)-time.Duration(h.statusOffset.Load()) <= maxStatusAge && h.status.Load().IsReady
+	age := now.Sub(h.startTime) - time.Duration(h.statusOffset.Load())
+	status := h.status.Load()
+	return status.IsReady && age < status.ContactDuration
 }
 
 func (h *health) getStatus(now time.Time) api.Status {

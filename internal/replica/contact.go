@@ -1,43 +1,86 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
 )
 
-// A validator that is cut off or was paused cannot see how far behind it is, so it stops answering terminals (R13).
+// A validator cannot see a certificate that it does not receive, so it answers terminals only while
+// recent statuses show that no certificate is more than maxCertificateLag ahead (R13). A signer of
+// certificate m has applied m-1. So a status *confirms* the local state if its applied checkpoint is less
+// than maxCertificateLag ahead. A false status withholds one confirmation, as silence does.
 const (
-	// contactEpochs epoch intervals without news are enough to fall more than maxCertificateLag behind.
-	contactEpochs = 2
-	// recontactDelay lets a validator verify the certificate that the first new statuses announce.
-	recontactDelay = time.Second
+	// contactTimeout is how long a confirmation is valid. With maxTickDelay and 500 ms of network
+	// delay it gives the 5 s of the freshness promise.
+	contactTimeout = 3500 * time.Millisecond
+	// maxTickDelay is the longest delay of a tick that is not a pause. For the same time after a pause no
+	// status is a confirmation, because it can have waited in the socket's buffer.
+	maxTickDelay = time.Second
 )
 
+// contactState holds times as durations since contactTimeout before the start, so 0 has always expired.
 type contactState struct {
-	tickedAt time.Time
-	// resumedAt is the first tick after the last pause, and lostAt the last tick without contact. Both can be zero.
-	resumedAt, lostAt time.Time
+	origin              time.Time
+	tickedAt, resumedAt time.Duration
+	// confirmedAt is the latest time since which enough of a sample has confirmed.
+	confirmedAt     time.Duration
+	peerConfirmedAt []time.Duration // by validator
+	sortBuffer      []time.Duration
 }
 
-// tickContact counts either a recent certificate, or statuses from most of the sample, as contact.
-// What arrives just after a pause does not count, because it has waited in the socket's buffer.
+func (r *Replica) initializeContact(now time.Time) {
+	r.contact = contactState{origin: now.Add(-contactTimeout), tickedAt: contactTimeout, peerConfirmedAt: make([]time.Duration, len(r.peers))}
+}
+
+// countRequiredConfirmations returns more than half of the sample. If the sample is the whole network,
+// the count also includes an honest signer of every certificate.
+func countRequiredConfirmations(parameters *params.Parameters) int {
+	count := parameters.SampleSize/2 + 1
+	if parameters.SampleSize == parameters.ValidatorCount {
+		count = max(count, countCoveringReplies(parameters))
+	}
+	return count
+}
+
+// detectPause returns now on the clock of contactState.
+func (r *Replica) detectPause(now time.Time) time.Duration {
+	state := &r.contact
+	elapsed := now.Sub(state.origin)
+	if elapsed-state.tickedAt > r.config.Timing.Tick+maxTickDelay {
+		state.resumedAt = elapsed
+	}
+	return elapsed
+}
+
+// recordConfirmation processes the applied checkpoint of a status.
+func (r *Replica) recordConfirmation(now time.Time, from protocol.ValidatorIndex, applied uint64) {
+	if elapsed := r.detectPause(now); elapsed-r.contact.resumedAt > maxTickDelay && applied < r.header.Number+maxCertificateLag {
+		r.contact.peerConfirmedAt[from] = elapsed
+	}
+}
+
 func (r *Replica) tickContact(now time.Time) {
-	state, timeout := &r.contact, contactEpochs*r.config.Timing.EpochInterval
-	if !state.tickedAt.IsZero() && now.Sub(state.tickedAt) > timeout {
-		state.resumedAt = now
+	state := &r.contact
+	state.tickedAt = r.detectPause(now)
+	times := state.sortBuffer[:0]
+	for _, member := range r.leases.GetSample(r.epochs[1].number).Members {
+		if confirmedAt := state.peerConfirmedAt[member]; confirmedAt > state.confirmedAt {
+			times = append(times, confirmedAt)
+		}
 	}
-	state.tickedAt = now
-	hasCertificate := now.Sub(r.catchUp.certifiedAt) <= timeout && r.catchUp.certifiedAt.Sub(state.resumedAt) > timeout
-	isStarting := !r.restart.isVoting || now.Sub(r.rounds.votingSince) <= recontactDelay
-	if hasCertificate || isStarting {
-		return
+	if requiredCount := countRequiredConfirmations(&r.config.Genesis.Parameters); len(times) >= requiredCount {
+		slices.Sort(times)
+		state.confirmedAt = times[len(times)-requiredCount]
 	}
-	if now.Sub(state.resumedAt) <= snow.ResponseTimeout || 2*r.leases.CountResponsive(now) <= r.config.Genesis.Parameters.SampleSize {
-		state.lostAt = now
-	}
+	state.sortBuffer = times
 }
 
-func (r *Replica) hasContact() bool {
-	return r.contact.lostAt.IsZero() || r.now.Sub(r.contact.lostAt) >= recontactDelay
+// getContactDuration returns how much longer the confirmations are valid. It is negative once they have expired.
+func (r *Replica) getContactDuration() time.Duration {
+	return r.contact.confirmedAt + contactTimeout - r.now.Sub(r.contact.origin)
 }
+
+func (r *Replica) hasContact() bool { return r.getContactDuration() > 0 }

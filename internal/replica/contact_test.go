@@ -3,13 +3,79 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
 )
+
+// freshnessTimeout is the time that docs/promises.md gives a validator to notice that it is behind.
+const freshnessTimeout = 5 * time.Second
+
+// runAndCheckFreshness requires that validator index falls behind validator 0, and is never ready
+// while it is more than maxCertificateLag behind what validator 0 had freshnessTimeout earlier.
+func (n *testNetwork) runAndCheckFreshness(index int, duration time.Duration, beforeTick func()) {
+	n.t.Helper()
+	var numbers []uint64
+	lagging, delayTicks := n.replicas[index], int(freshnessTimeout/GetDefaultTiming().Tick)
+	for end := n.now.Add(duration); n.now.Before(end); {
+		beforeTick()
+		n.runTick()
+		numbers = append(numbers, n.replicas[0].header.Number)
+		if earlier := numbers[max(0, len(numbers)-1-delayTicks)]; lagging.isReady() && earlier > lagging.header.Number+maxCertificateLag {
+			n.t.Fatalf("ready at checkpoint %d, while validator 0 had %d at least %v earlier", lagging.header.Number, earlier, freshnessTimeout)
+		}
+	}
+	require.Greater(n.t, numbers[len(numbers)-1-delayTicks], lagging.header.Number+maxCertificateLag, "validator %d did not fall behind", index)
+}
+
+func TestValidatorThatHearsStatusesButCannotPullStopsAnswering(t *testing.T) {
+	// The leases last for a different number of epochs in each case.
+	for start := uint64(2); start < 2+snow.PeriodEpochs; start++ {
+		n := startTestNetwork(t, 5, start)
+		n.isLost = func(next delivery) bool {
+			return (next.from == 4 && next.to != 4) || (next.to == 4 && wire.Kind(next.payload[0]) == wire.KindShard)
+		}
+		n.runAndCheckFreshness(4, 20*time.Second, func() {})
+	}
+}
+
+func TestOldCertificatesFromOnePeerAreNotContact(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	cutOff, deliveredAt := n.replicas[4], n.now
+	n.isLost = func(next delivery) bool { return (next.from == 4) != (next.to == 4) }
+	n.runAndCheckFreshness(4, 40*time.Second, func() {
+		if encoded, isStored := n.disks[0].ReadCheckpoint(cutOff.header.Number + 1); isStored && n.now.Sub(deliveredAt) > 3*time.Second {
+			bundle, err := checkpoint.DecodeBundle(n.genesis, nil, encoded)
+			require.NoError(t, err)
+			cutOff.queueBundle(n.now, bundle)
+			deliveredAt = n.now
+		}
+	})
+}
+
+func TestFalseStatusesOfAFifthDoNotStopAnswers(t *testing.T) {
+	n := startTestNetwork(t, 10, 3)
+	forged := (&snow.Status{StatusHeader: snow.StatusHeader{Applied: 1000, HighestCertificate: 1000}}).Encode()
+	n.isLost = func(next delivery) bool { return next.from >= 8 }
+	for range 400 {
+		for liar := protocol.ValidatorIndex(8); liar < 10; liar++ {
+			n.replicas[0].HandleMessage(n.now, liar, forged)
+		}
+		n.runTick()
+		require.True(t, n.replicas[0].isReady())
+	}
+	require.EqualValues(t, 1000, n.replicas[0].peers[9].applied, "the false statuses were not accepted")
+}
 
 func TestCutOffValidatorStopsAnsweringUntilItIsCurrent(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
 	cutOff, majority := n.replicas[4], n.replicas[0]
 	n.isLost = func(next delivery) bool { return (next.from == 4) != (next.to == 4) }
-	n.runFor(contactEpochs*GetDefaultTiming().EpochInterval + time.Second)
+	n.runFor(freshnessTimeout)
 	if cutOff.isReady() || !majority.isReady() {
 		t.Fatalf("isReady is %t in the minority and %t in the majority", cutOff.isReady(), majority.isReady())
 	}

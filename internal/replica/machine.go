@@ -78,6 +78,8 @@ type Status struct {
 	State State
 	// IsReady means that the validator may answer terminals.
 	IsReady, IsStale bool
+	// ContactDuration is the time from this status after which IsReady no longer holds.
+	ContactDuration time.Duration
 	// Detail says why the validator is not voting.
 	Detail                         string
 	Checkpoint, HighestCertificate uint64

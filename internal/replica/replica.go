@@ -95,6 +95,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
 	r.initializeCatchUp(now)
 	r.initializeServing()
+	r.initializeContact(now)
 	r.startCheckpoint(now)
 	r.initializeRestart(now, len(records) > 0)
 	if err := r.restoreRecords(records); err != nil {
@@ -264,7 +265,7 @@ func (r *Replica) GetStatus() Status {
 		TrackedPaymentCount: r.gateway.CountTracked(), StatusBytes: r.rounds.statusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.config.Genesis.Parameters.SampleSize),
-		ClockOffset:        r.catchUp.clockOffset,
+		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
 	}
 	switch {
 	case r.isBehind():
@@ -275,7 +276,7 @@ func (r *Replica) GetStatus() Status {
 	case !r.restart.isVoting:
 		status.State = StateFollowing
 	case !r.hasContact():
-		status.Detail = "no contact with most validators, so the local state may be old"
+		status.Detail = "too few validators have confirmed the applied checkpoint, so the local state may be old"
 	}
 	return status
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -193,12 +194,16 @@ func (r *Replica) countNormalPathReplies() int {
 // It then settles for that least number, so that a bare quorum of current disks can resume.
 func (r *Replica) countStaleTestReplies() int {
 	parameters := &r.config.Genesis.Parameters
-	n, f, quorum := parameters.ValidatorCount, parameters.FaultyCount, parameters.Quorum
-	count := min(quorum, n-f-1)
+	count := min(parameters.Quorum, parameters.CountHonest()-1)
 	if r.now.Sub(r.restart.startedAt) >= stalledNetworkTimeout {
-		count = min(count, n-quorum+f+1)
+		count = min(count, countCoveringReplies(parameters))
 	}
 	return count
+}
+
+// countCoveringReplies returns n-quorum+f+1, the fewest validators that include an honest signer of every certificate.
+func countCoveringReplies(parameters *params.Parameters) int {
+	return parameters.ValidatorCount - parameters.Quorum + parameters.FaultyCount + 1
 }
 
 func countReplies(replies []progressReply, backedNumber uint64) replyCounts {

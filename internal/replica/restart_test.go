@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -48,8 +49,19 @@ func (s *restartScript) sendReplies(first, last int, number uint64, isVoting boo
 	s.runFor(100 * time.Millisecond)
 }
 
+// confirmCheckpoint sends a status with the applied checkpoint from every validator, so that contact does not limit readiness.
+func (s *restartScript) confirmCheckpoint() {
+	number := s.machine.header.Number
+	status := snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number}}
+	for peer := range protocol.ValidatorIndex(len(s.replicas)) {
+		s.machine.HandleMessage(s.now, peer, status.Encode())
+	}
+	s.machine.tickContact(s.now)
+}
+
 func (s *restartScript) expectState(state State, isStale bool) {
 	s.t.Helper()
+	s.confirmCheckpoint()
 	if status := s.machine.GetStatus(); status.State != state || status.IsStale != isStale || s.disks[0].isStale != isStale || status.IsReady != (state == StateVoting) {
 		s.t.Fatalf("status is %+v and the stale mark is %t, expected %v and %t", status, s.disks[0].isStale, state, isStale)
 	}
@@ -206,6 +218,7 @@ func TestValidatorThatIsBehindDeclinesTerminals(t *testing.T) {
 	expectDecline := func(expected bool) {
 		t.Helper()
 		s.replies = nil
+		s.confirmCheckpoint()
 		s.submitPayment(0, s.createPayment(1, 1))
 		if isDeclined := len(s.replies) == 1 && s.replies[0].Decline == gateway.DeclineNotReady; isDeclined != expected {
 			t.Fatalf("replies are %+v at status %+v, expected not_ready: %t", s.replies, s.machine.GetStatus(), expected)

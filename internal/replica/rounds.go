@@ -35,6 +35,7 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 		return
 	}
 	r.leases.RecordStatus(now, from)
+	r.recordConfirmation(now, from, header.Applied)
 	peer := &r.peers[from]
 	peer.applied, peer.view = header.Applied, header.View
 	if header.View > 0 && header.Applied == r.header.Number {
