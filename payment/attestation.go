@@ -10,8 +10,8 @@ import (
 // AttestationDomain is the prefix of the bytes that a validator signs to attest outcomes.
 const AttestationDomain = "voltra/attestation/1"
 
-// Attestation is one validator's signed statement of an outcome. The validator signs the Merkle
-// root of LeafCount outcomes, and Path places this outcome at LeafIndex.
+// Attestation is one validator's signed statement of an outcome. The validator signs a Merkle root
+// over many outcomes. Path leads to it from this outcome, as from LeafIndex in a tree of LeafCount leaves.
 type Attestation struct {
 	Validator uint16
 	Epoch     uint64

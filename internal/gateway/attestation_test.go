@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -86,10 +89,10 @@ func TestAttestorSignsOnlyOutcomesAndWaitsForTheLog(t *testing.T) {
 	if len(f.actions.Messages) > 0 || len(f.actions.SyncedMessages) != 1 {
 		t.Fatalf("%d immediate and %d synced messages, expected 0 and 1 (R4)", len(f.actions.Messages), len(f.actions.SyncedMessages))
 	}
-	outcomes, _, err := DecodeAttestations(f.actions.SyncedMessages[0].Payload)
+	decoded, err := DecodeAttestations(f.actions.SyncedMessages[0].Payload)
 	expected := []payment.Outcome{{ID: rival.ID, Status: payment.StatusRefused, Epoch: 3}, {ID: spend.ID, Status: payment.StatusFinal, Epoch: 3}}
-	if err != nil || !slices.Equal(outcomes, expected) {
-		t.Fatalf("the outcomes are %+v with error %v, expected %+v", outcomes, err, expected)
+	if err != nil || !slices.Equal(decoded.Outcomes, expected) {
+		t.Fatalf("the outcomes are %+v with error %v, expected %+v", decoded.Outcomes, err, expected)
 	}
 }
 
@@ -107,4 +110,57 @@ func TestAttestorWatchesAreBoundedAndExpire(t *testing.T) {
 	if attestor.Tick(f.now.Add(watchLifetime + testTick)); len(attestor.watches)+len(attestor.queue) > 0 {
 		t.Fatalf("%d watches outlive watchLifetime", len(attestor.watches))
 	}
+}
+
+func TestEveryOutcomeUnderASharedSignatureVerifies(t *testing.T) {
+	f := newFixture(t)
+	network := f.config.Genesis.NetworkID
+	verifier := failover.Verifier{NetworkID: network, Keyring: f.keyrings[0], Thresholds: []params.AttestationThreshold{{PrefixLength: 1, RequiredCount: 1}}}
+	order := failover.NewOrder([]protocol.ValidatorIndex{0})
+	var groups [][]payment.Outcome
+	for groupIndex, length := range [maxMessagesPerRoot]int{1, 32, 3, 2, 21, 7, 1, 12} {
+		group := make([]payment.Outcome, length)
+		for index := range group {
+			group[index] = payment.Outcome{ID: payment.ID{byte(groupIndex), byte(index)}, Status: payment.StatusFinal, Epoch: math.MaxUint64}
+		}
+		groups = append(groups, group)
+		for _, message := range signAttestations(network, f.keyrings[0], groups) {
+			encoded := message.Encode()
+			decoded, err := DecodeAttestations(encoded)
+			if err != nil || len(encoded) > maxAttestationsOverhead+len(message.Outcomes)*maxOutcomeSize {
+				t.Fatalf("a message of %d outcomes has %d bytes and decodes with error %v", len(message.Outcomes), len(encoded), err)
+			}
+			for index, outcome := range message.Outcomes {
+				attestation := decoded.buildAttestation(0, buildOutcomeTree(decoded.Outcomes), index)
+				if err := failover.VerifyAttestations(&verifier, order, outcome, []payment.Attestation{attestation}); err != nil {
+					t.Fatalf("outcome %d of %d, in one of %d messages: %v", index, len(message.Outcomes), len(groups), err)
+				}
+			}
+		}
+	}
+}
+
+func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
+	f := newFixture(t)
+	spends := []*lane.Payment{f.createPayment(1), f.createPayment(2)}
+	var groups [][]payment.Outcome
+	for _, spend := range spends {
+		f.submitPayment(spend, testAttestors...)
+		f.runFor(testTick)
+		f.decidePayment(0, spend)
+		groups = append(groups, []payment.Outcome{{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch}})
+	}
+	sendGroup := func(groupIndex int, signatureMask byte) {
+		for _, attestor := range testAttestors[:3] {
+			message := signAttestations(f.config.Genesis.NetworkID, f.keyrings[attestor], groups)[groupIndex]
+			message.Signature[0] ^= signatureMask
+			f.HandleAttestations(f.now, attestor, message.Encode())
+		}
+	}
+	sendGroup(0, 0)
+	if reply := f.takeOnlyReply(); len(reply.Attestations) != 3 {
+		t.Fatalf("the reply is %+v, expected 3 attestations", reply)
+	}
+	sendGroup(1, 1)
+	f.expectNoReply()
 }

@@ -1,26 +1,20 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
-	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
 // An attestation request is the signed fields of a payment, so that a gateway cannot pair one
-// payment's ID with another's coin. The answer is a list of (ID, status, epoch), and one signature
-// over their Merkle root. The gateway rebuilds the tree, so no path crosses the network.
+// payment's ID with another's coin. The answer is an Attestations message.
 const (
 	attestationRequestSize = 1 + payment.FieldsSize
-	maxOutcomesPerMessage  = 32
-	minOutcomeSize         = len(payment.ID{}) + 2
-	maxOutcomeSize         = len(payment.ID{}) + 1 + 10
 
 	// watchLifetime is how long an attestor waits for an outcome. A gateway asks again before it ends.
 	watchLifetime = 8 * time.Second
@@ -35,7 +29,9 @@ type Attestor struct {
 	watches map[watchKey]*attestorWatch
 	counts  []int32          // by gateway
 	queue   []*attestorWatch // in order of request
-	due     []dueOutcome
+	// due holds the unsent outcomes by gateway, and dueGateways its keys in a deterministic order.
+	due         map[protocol.ValidatorIndex][]payment.Outcome
+	dueGateways []protocol.ValidatorIndex
 }
 
 type watchKey struct {
@@ -51,14 +47,12 @@ type attestorWatch struct {
 	watched   lane.Payment
 }
 
-type dueOutcome struct {
-	gateway protocol.ValidatorIndex
-	outcome payment.Outcome
-}
-
 // NewAttestor returns an Attestor.
 func NewAttestor(config Config) *Attestor {
-	return &Attestor{config: config, watches: map[watchKey]*attestorWatch{}, counts: make([]int32, len(config.Genesis.Validators))}
+	return &Attestor{
+		config: config, watches: map[watchKey]*attestorWatch{}, counts: make([]int32, len(config.Genesis.Validators)),
+		due: map[protocol.ValidatorIndex][]payment.Outcome{},
+	}
 }
 
 func encodeAttestationRequest(spend *lane.Payment) []byte {
@@ -87,8 +81,16 @@ func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, me
 func (w *attestorWatch) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
 	w.attestor.removeWatch(w)
 	if outcome.Status != payment.StatusPending {
-		w.attestor.due = append(w.attestor.due, dueOutcome{gateway: w.gateway, outcome: outcome})
+		w.attestor.queueOutcome(w.gateway, outcome)
 	}
+}
+
+func (a *Attestor) queueOutcome(gateway protocol.ValidatorIndex, outcome payment.Outcome) {
+	outcomes := a.due[gateway]
+	if len(outcomes) == 0 {
+		a.dueGateways = append(a.dueGateways, gateway)
+	}
+	a.due[gateway] = append(outcomes, outcome)
 }
 
 func (a *Attestor) removeWatch(watch *attestorWatch) {
@@ -105,46 +107,25 @@ func (a *Attestor) Tick(now time.Time) {
 		}
 		return !watch.IsActive()
 	})
-	slices.SortStableFunc(a.due, func(first, second dueOutcome) int { return cmp.Compare(first.gateway, second.gateway) })
-	limit := min(maxOutcomesPerMessage, (a.config.MaxMessageBytes-2-len(payment.Signature{}))/maxOutcomeSize)
-	outcomes := make([]payment.Outcome, 0, maxOutcomesPerMessage)
-	for position, due := range a.due {
-		outcomes = append(outcomes, due.outcome)
-		if len(outcomes) >= limit || position+1 == len(a.due) || a.due[position+1].gateway != due.gateway {
-			a.config.Actions.SendAfterSync(EncodeAttestations(a.config.Genesis.NetworkID, a.config.Keyring, outcomes), due.gateway)
-			outcomes = outcomes[:0]
+	a.sendOutcomes()
+}
+
+// sendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.
+func (a *Attestor) sendOutcomes() {
+	limit := min(maxOutcomesPerMessage, (a.config.MaxMessageBytes-maxAttestationsOverhead)/maxOutcomeSize)
+	var groups [][]payment.Outcome
+	var recipients []protocol.ValidatorIndex
+	for _, gateway := range a.dueGateways {
+		for group := range slices.Chunk(a.due[gateway], max(limit, 1)) {
+			groups, recipients = append(groups, group), append(recipients, gateway)
 		}
 	}
-	a.due = a.due[:0]
-}
-
-func buildOutcomeTree(outcomes []payment.Outcome) merkle.Tree {
-	leaves := make([][32]byte, len(outcomes))
-	for index, outcome := range outcomes {
-		leaves[index] = payment.HashOutcome(outcome.ID, outcome.Status, outcome.Epoch)
+	for first := 0; first < len(groups); first += maxMessagesPerRoot {
+		signed := signAttestations(a.config.Genesis.NetworkID, a.config.Keyring, groups[first:min(first+maxMessagesPerRoot, len(groups))])
+		for index := range signed {
+			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[first+index])
+		}
 	}
-	return merkle.Build(leaves)
-}
-
-// EncodeAttestations returns the signed message that attests 1 to 32 outcomes.
-func EncodeAttestations(network payment.NetworkID, keyring protocol.Keyring, outcomes []payment.Outcome) []byte {
-	signature := keyring.Sign(payment.ComputeAttestationDigest(network, buildOutcomeTree(outcomes).GetRoot()))
-	message := append(make([]byte, 0, 2+len(signature)+len(outcomes)*(minOutcomeSize+3)), byte(wire.KindAttestations), byte(len(outcomes)))
-	for _, outcome := range outcomes {
-		message = wire.AppendUvarint(append(append(message, outcome.ID[:]...), byte(outcome.Status)), outcome.Epoch)
-	}
-	return append(message, signature[:]...)
-}
-
-// DecodeAttestations is the inverse of EncodeAttestations. It does not verify the signature.
-func DecodeAttestations(message []byte) ([]payment.Outcome, payment.Signature, error) {
-	reader := wire.NewReader(message[1:])
-	outcomes := make([]payment.Outcome, reader.ReadInt(maxOutcomesPerMessage))
-	for index := range outcomes {
-		reader.ReadInto(outcomes[index].ID[:])
-		outcomes[index].Status, outcomes[index].Epoch = payment.Status(reader.ReadUint8()), reader.ReadUvarint()
-	}
-	var signature payment.Signature
-	reader.ReadInto(signature[:])
-	return outcomes, signature, reader.Finish()
+	clear(a.due)
+	a.dueGateways = a.dueGateways[:0]
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"voltra.dev/voltra/internal/merkle"
@@ -35,10 +36,22 @@ type receivedOutcome struct {
 
 // signedOutcomes is one message of an attestor.
 type signedOutcomes struct {
-	outcomes   []payment.Outcome
+	Attestations
 	tree       merkle.Tree
 	signed     protocol.SignedDigest
 	isVerified bool
+}
+
+// rootCache holds an attestor's latest valid signature, which its next messages can share. Attestors share slots.
+type rootCache [64]*protocol.SignedDigest
+
+func (c *rootCache) addRoot(signed *protocol.SignedDigest) {
+	c[int(signed.Signer)%len(c)] = new(*signed)
+}
+
+func (c *rootCache) hasRoot(signed *protocol.SignedDigest) bool {
+	cached := c[int(signed.Signer)%len(c)]
+	return cached != nil && *cached == *signed
 }
 
 func newCollection(attestors []protocol.ValidatorIndex) *collection {
@@ -91,12 +104,12 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 
 // HandleAttestations stores an attestor's outcomes, and answers the requests that they complete.
 func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	outcomes, signature, err := DecodeAttestations(message)
+	decoded, err := DecodeAttestations(message)
 	if err != nil || g.hasForged[from] {
 		return
 	}
-	source := &signedOutcomes{outcomes: outcomes, signed: protocol.SignedDigest{Signer: from, Signature: signature}}
-	for leafIndex, outcome := range outcomes {
+	source := &signedOutcomes{Attestations: decoded, signed: protocol.SignedDigest{Signer: from, Signature: decoded.Signature}}
+	for leafIndex, outcome := range decoded.Outcomes {
 		tracked := g.byID[outcome.ID]
 		if tracked == nil {
 			continue
@@ -131,20 +144,16 @@ func (g *Gateway) completeCollection(attested *collection, outcome payment.Outco
 	for _, received := range attested.received {
 		source := received.source
 		isAttested = append(isAttested, source != nil && !g.hasForged[source.signed.Signer] &&
-			source.outcomes[received.leafIndex].Status == outcome.Status && source.outcomes[received.leafIndex].Epoch <= maxEpoch)
+			source.Outcomes[received.leafIndex].Status == outcome.Status && source.Outcomes[received.leafIndex].Epoch <= maxEpoch)
 	}
 	thresholds := g.config.Genesis.AttestationThresholds
 	if !params.MeetsAttestationThreshold(thresholds, isAttested) {
 		return nil, outcome.Epoch
 	}
 	// The terminal verifies every signature that it gets, so it gets no more than it needs.
-	length, _ := slices.BinarySearchFunc(attested.attestors, true, func(attestor protocol.ValidatorIndex, _ bool) int {
-		if params.MeetsAttestationThreshold(thresholds, isAttested[:slices.Index(attested.attestors, attestor)+1]) {
-			return 0
-		}
-		return -1
-	})
-	isAttested = isAttested[:length+1]
+	isAttested = isAttested[:sort.Search(len(isAttested), func(length int) bool {
+		return params.MeetsAttestationThreshold(thresholds, isAttested[:length])
+	})]
 	if !g.verifySources(attested, isAttested) {
 		attested.hasNewAnswer = true
 		return g.completeCollection(attested, outcome)
@@ -153,12 +162,8 @@ func (g *Gateway) completeCollection(attested *collection, outcome payment.Outco
 	for position, isIncluded := range isAttested {
 		if received := attested.received[position]; isIncluded {
 			source := received.source
-			attestations = append(attestations, payment.Attestation{
-				Validator: source.signed.Signer, Epoch: source.outcomes[received.leafIndex].Epoch,
-				LeafIndex: uint16(received.leafIndex), LeafCount: uint16(len(source.outcomes)),
-				Path: source.tree.GetPath(received.leafIndex), Signature: source.signed.Signature,
-			})
-			epoch = max(epoch, source.outcomes[received.leafIndex].Epoch)
+			attestations = append(attestations, source.buildAttestation(source.signed.Signer, source.tree, received.leafIndex))
+			epoch = max(epoch, source.Outcomes[received.leafIndex].Epoch)
 		}
 	}
 	return attestations, epoch
@@ -170,15 +175,19 @@ func (g *Gateway) verifySources(attested *collection, isIncluded []bool) bool {
 	var signatures []protocol.SignedDigest
 	for position := range isIncluded {
 		if source := attested.received[position].source; isIncluded[position] && !source.isVerified {
-			source.tree = buildOutcomeTree(source.outcomes)
-			source.signed.Digest = payment.ComputeAttestationDigest(g.config.Genesis.NetworkID, source.tree.GetRoot())
-			sources, signatures = append(sources, source), append(signatures, source.signed)
+			source.tree = buildOutcomeTree(source.Outcomes)
+			source.signed.Digest = source.computeDigest(g.config.Genesis.NetworkID, source.tree)
+			if source.isVerified = g.verifiedRoots.hasRoot(&source.signed); !source.isVerified {
+				sources, signatures = append(sources, source), append(signatures, source.signed)
+			}
 		}
 	}
-	areAllValid := g.config.Keyring.Verify(signatures...)
+	areAllValid := len(signatures) == 0 || g.config.Keyring.Verify(signatures...)
 	for _, source := range sources {
 		source.isVerified = areAllValid || g.config.Keyring.Verify(source.signed)
-		if !source.isVerified {
+		if source.isVerified {
+			g.verifiedRoots.addRoot(&source.signed)
+		} else {
 			g.hasForged[source.signed.Signer] = true
 		}
 	}

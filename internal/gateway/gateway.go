@@ -52,8 +52,9 @@ type Gateway struct {
 	reserved   map[payment.Address]uint64
 	congestion congestion
 	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
-	hasForged []bool
-	entries   []snow.Entry // scratch space
+	hasForged     []bool
+	verifiedRoots rootCache
+	entries       []snow.Entry // scratch space
 }
 
 type trackedPayment struct {

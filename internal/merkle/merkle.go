@@ -70,9 +70,29 @@ func (t Tree) GetRoot() [32]byte {
 	return top[0]
 }
 
+// GetHeight returns the length of the longest path.
+func (t Tree) GetHeight() int { return len(t.levels) - 1 }
+
 // GetPath returns the siblings of leaf index, from the leaf level up.
 func (t Tree) GetPath(index int) [][32]byte {
-	path := make([][32]byte, 0, len(t.levels)-1)
+	return t.AppendPath(make([][32]byte, 0, t.GetHeight()), index)
+}
+
+// GetSides returns a bit for each sibling of GetPath(index), lowest first: 1 if it is a left child.
+func (t Tree) GetSides(index int) (sides int) {
+	siblingCount := 0
+	for _, level := range t.levels {
+		if index^1 < len(level) {
+			sides |= index & 1 << siblingCount
+			siblingCount++
+		}
+		index /= 2
+	}
+	return sides
+}
+
+// AppendPath appends GetPath(index) to path.
+func (t Tree) AppendPath(path [][32]byte, index int) [][32]byte {
 	for _, level := range t.levels {
 		if index^1 < len(level) {
 			path = append(path, level[index^1])

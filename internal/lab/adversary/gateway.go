@@ -65,10 +65,11 @@ func (l *Liar) forgeAttestations(message protocol.Message) {
 		l.sendCorrupted(message)
 		return
 	}
-	outcomes, _, err := gateway.DecodeAttestations(message.Payload)
+	decoded, err := gateway.DecodeAttestations(message.Payload)
 	if err != nil || l.rank%4 == 0 {
 		return
 	}
+	outcomes := decoded.Outcomes
 	for index := range outcomes {
 		outcomes[index].Status = payment.StatusFinal + payment.StatusRefused - outcomes[index].Status
 	}

@@ -157,9 +157,9 @@ func (r *recorder) inspectMessage(message protocol.Message) {
 		r.isForwarded[signed.ComputeID(network.NetworkID)] = true
 		r.recordIf(forwardsUnfunded, signed.Payer == r.unfundedPayer)
 	case wire.KindAttestations:
-		if outcomes, _, err := gateway.DecodeAttestations(payload); err == nil && len(outcomes) > 0 {
-			r.recordIf(attestsOpposite, outcomes[0].Status == payment.StatusRefused)
-			r.recordIf(attestsWithoutSigning, !bytes.Equal(payload, gateway.EncodeAttestations(network.NetworkID, r.config.Keyring, outcomes)))
+		if decoded, err := gateway.DecodeAttestations(payload); err == nil && len(decoded.Outcomes) > 0 {
+			r.recordIf(attestsOpposite, decoded.Outcomes[0].Status == payment.StatusRefused)
+			r.recordIf(attestsWithoutSigning, decoded.Signature != r.config.Keyring.Sign(decoded.ComputeDigest(network.NetworkID)))
 		}
 	case wire.KindCertificate:
 		certificate, err := agreement.DecodeCertificate(payload[1:])

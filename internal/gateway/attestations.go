@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"encoding/binary"
+
+	"voltra.dev/voltra/internal/merkle"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	maxOutcomesPerMessage = 32
+	// Each further level halves the signatures of an attestor, and adds 32 bytes to every attestation that a terminal gets.
+	maxSharedPathLength = 3
+	maxMessagesPerRoot  = 1 << maxSharedPathLength
+
+	maxOutcomeSize          = len(payment.ID{}) + 1 + binary.MaxVarintLen64
+	maxAttestationsOverhead = 4 + 32*maxSharedPathLength + len(payment.Signature{})
+)
+
+// Attestations is one message of an attestor. The Merkle tree of its outcomes is a subtree of the
+// signed tree, which also covers other messages. The gateway rebuilds the subtree.
+type Attestations struct {
+	Outcomes []payment.Outcome
+	// SharedPath leads from the subtree to the signed root, and SharedSides is its merkle.GetSides.
+	SharedPath  [][32]byte
+	SharedSides int
+	Signature   payment.Signature
+}
+
+func buildOutcomeTree(outcomes []payment.Outcome) merkle.Tree {
+	leaves := make([][32]byte, len(outcomes))
+	for index, outcome := range outcomes {
+		leaves[index] = payment.HashOutcome(outcome.ID, outcome.Status, outcome.Epoch)
+	}
+	return merkle.Build(leaves)
+}
+
+// signAttestations returns a message for each of 1 to maxMessagesPerRoot groups, all with one signature.
+func signAttestations(network payment.NetworkID, keyring protocol.Keyring, groups [][]payment.Outcome) []Attestations {
+	subtreeRoots := make([][32]byte, len(groups))
+	for index, group := range groups {
+		subtreeRoots[index] = buildOutcomeTree(group).GetRoot()
+	}
+	tree := merkle.Build(subtreeRoots)
+	signature := keyring.Sign(payment.ComputeAttestationDigest(network, tree.GetRoot()))
+	messages := make([]Attestations, len(groups))
+	for index, group := range groups {
+		messages[index] = Attestations{Outcomes: group, SharedPath: tree.GetPath(index), SharedSides: tree.GetSides(index), Signature: signature}
+	}
+	return messages
+}
+
+// EncodeAttestations returns a message that attests 1 to 32 outcomes, with a signature of its own.
+func EncodeAttestations(network payment.NetworkID, keyring protocol.Keyring, outcomes []payment.Outcome) []byte {
+	return signAttestations(network, keyring, [][]payment.Outcome{outcomes})[0].Encode()
+}
+
+// Encode returns the message.
+func (a *Attestations) Encode() []byte {
+	message := make([]byte, 0, maxAttestationsOverhead+len(a.Outcomes)*maxOutcomeSize)
+	message = append(message, byte(wire.KindAttestations), byte(len(a.Outcomes)))
+	for _, outcome := range a.Outcomes {
+		message = wire.AppendUvarint(append(append(message, outcome.ID[:]...), byte(outcome.Status)), outcome.Epoch)
+	}
+	message = append(message, byte(len(a.SharedPath)), byte(a.SharedSides))
+	for _, node := range a.SharedPath {
+		message = append(message, node[:]...)
+	}
+	return append(message, a.Signature[:]...)
+}
+
+// DecodeAttestations is the inverse of Attestations.Encode. It does not verify the signature.
+func DecodeAttestations(message []byte) (decoded Attestations, err error) {
+	reader := wire.NewReader(message[1:])
+	decoded.Outcomes = make([]payment.Outcome, reader.ReadInt(maxOutcomesPerMessage))
+	for index := range decoded.Outcomes {
+		outcome := &decoded.Outcomes[index]
+		reader.ReadInto(outcome.ID[:])
+		outcome.Status, outcome.Epoch = payment.Status(reader.ReadUint8()), reader.ReadUvarint()
+	}
+	decoded.SharedPath = make([][32]byte, reader.ReadInt(maxSharedPathLength))
+	decoded.SharedSides = reader.ReadInt(1<<len(decoded.SharedPath) - 1)
+	for index := range decoded.SharedPath {
+		reader.ReadInto(decoded.SharedPath[index][:])
+	}
+	reader.ReadInto(decoded.Signature[:])
+	return decoded, reader.Finish()
+}
+
+// ComputeDigest returns what Signature must sign.
+func (a *Attestations) ComputeDigest(network payment.NetworkID) protocol.Hash {
+	return a.computeDigest(network, buildOutcomeTree(a.Outcomes))
+}
+
+func (a *Attestations) computeDigest(network payment.NetworkID, subtree merkle.Tree) protocol.Hash {
+	// DecodeAttestations has checked the range of SharedSides.
+	root, _ := merkle.ComputeRoot(subtree.GetRoot(), a.SharedSides, 1<<len(a.SharedPath), a.SharedPath)
+	return payment.ComputeAttestationDigest(network, root)
+}
+
+// buildAttestation joins the two paths of an outcome. A path of any tree is also a path of the
+// complete tree of the same height, at the index whose bits are its sides.
+func (a *Attestations) buildAttestation(signer protocol.ValidatorIndex, subtree merkle.Tree, leafIndex int) payment.Attestation {
+	path := subtree.AppendPath(make([][32]byte, 0, subtree.GetHeight()+len(a.SharedPath)), leafIndex)
+	sides := subtree.GetSides(leafIndex) | a.SharedSides<<len(path)
+	path = append(path, a.SharedPath...)
+	return payment.Attestation{
+		Validator: signer, Epoch: a.Outcomes[leafIndex].Epoch,
+		LeafIndex: uint16(sides), LeafCount: 1 << len(path), Path: path, Signature: a.Signature,
+	}
+}
