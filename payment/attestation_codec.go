@@ -96,7 +96,11 @@ func DecodeAttestors(text string, validatorCount int) ([]uint16, error) {
 	if err != nil || len(encoded)%2 != 0 {
 		return nil, fmt.Errorf("attestors is %.32q, expected unpadded base64url of 2-byte indexes", text)
 	}
-	var isListed [MaxAttestationCount / 64]uint64
+	var storage [32]uint64
+	isListed := storage[:]
+	if validatorCount > 64*len(storage) {
+		isListed = make([]uint64, MaxAttestationCount/64)
+	}
 	attestors := make([]uint16, len(encoded)/2)
 	for index := range attestors {
 		validator := binary.BigEndian.Uint16(encoded[2*index:])

@@ -12,6 +12,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+const paymentsPath = "/v1/payments"
+
 type submitInput struct {
 	WaitMillis int64  `query:"wait_ms" minimum:"0" doc:"Hold the request until the outcome is irrevocable or this time has passed"`
 	Attestors  string `query:"attestors" doc:"Validators to attest the outcome, in the client's order: unpadded base64url of 2-byte big-endian indexes"`
@@ -35,7 +37,7 @@ var (
 
 func (s *Server) registerPaymentRoutes() {
 	registerRoute(s, huma.Operation{
-		OperationID: "submit-payment", Method: http.MethodPost, Path: "/v1/payments",
+		OperationID: "submit-payment", Method: http.MethodPost, Path: paymentsPath,
 		Summary:      "Submit a signed payment",
 		Description:  "Idempotent on any validator. Status 422 is a declined admission, which is not irrevocable.",
 		MaxBodyBytes: maxBodyBytes, BodyReadTimeout: readTimeout,
@@ -50,47 +52,90 @@ func (s *Server) registerPaymentRoutes() {
 }
 
 func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymentOutput, *problem) {
-	var signed payment.Signed
-	if err := signed.UnmarshalJSON(input.RawBody); err != nil {
-		return nil, newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
+	type answer struct {
+		response payment.Response
+		failure  *problem
 	}
-	attestors, err := payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount)
+	answers := make(chan answer, 1)
+	s.startSubmission(getClient(ctx), input, func(response payment.Response, failure *problem) { answers <- answer{response, failure} })
+	select {
+	case result := <-answers:
+		return newPaymentOutput(result.response), result.failure
+	case <-ctx.Done():
+		return newPaymentOutput(payment.Response{}), nil // The client has gone.
+	}
+}
+
+// responder gets the answer to a submission: a response, or a problem if that is not nil. It must not block.
+type responder func(payment.Response, *problem)
+
+// startSubmission calls respond once, before it returns or later. It does not block or retain input.
+func (s *Server) startSubmission(client clientIndex, input *submitInput, respond responder) {
+	submission, failure := s.admitSubmission(client, input)
+	if failure != nil {
+		respond(payment.Response{}, failure)
+		return
+	}
+	wait := s.limitWait(input.WaitMillis)
+	s.verifier.startVerification(submission.Payment.GetSignatureItem(), func(isValid bool) {
+		if isValid {
+			s.queueSubmission(client, submission, wait, respond)
+		} else {
+			s.paymentQuota.waiting.releaseSlot(client)
+			respond(payment.Response{}, errInvalidSignature)
+		}
+	})
+}
+
+// admitSubmission parses a request, and acquires a slot of the waiting payments unless it returns a problem.
+func (s *Server) admitSubmission(client clientIndex, input *submitInput) (submission gateway.Submission, _ *problem) {
+	var signed payment.Signed
+	err := signed.UnmarshalJSON(input.RawBody)
 	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+		return submission, newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
+	}
+	if submission.Attestors, err = payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount); err != nil {
+		return submission, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
 	if !s.config.Backend.IsReady() {
-		return nil, errNotReady
+		return submission, errNotReady
 	}
-	client := getClient(ctx)
 	if !s.paymentQuota.waiting.acquireSlot(client) {
-		return nil, errTooManyWaiting
+		return submission, errTooManyWaiting
 	}
-	submitted := lane.NewPayment(s.config.NetworkID, &signed)
-	if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
-		s.paymentQuota.waiting.releaseSlot(client)
-		return nil, errInvalidSignature
-	}
+	submission.Payment = new(lane.NewPayment(s.config.NetworkID, &signed))
+	return submission, nil
+}
 
-	// From here on, completeSubmission releases the slot, also if the client disconnects first.
-	now, wait := time.Now(), s.limitWait(input.WaitMillis)
-	requestID, replies := s.submissions.addRequest(now, &submitted, client)
-	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Attestors: attestors, Deadline: now.Add(wait)}) {
-		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
-		return nil, errOverloaded
+// queueSubmission hands a verified payment to the event loop. completeSubmission releases its slot,
+// also if the client disconnects or the reply times out first.
+func (s *Server) queueSubmission(client clientIndex, submission gateway.Submission, wait time.Duration, respond responder) {
+	now, id := time.Now(), submission.Payment.ID
+	timeout := time.AfterFunc(wait+replyTimeout, func() { s.answerSubmission(id, &gateway.Reply{}, respond) }) // The zero Reply is pending.
+	submission.Deadline = now.Add(wait)
+	submission.RequestID = s.submissions.addRequest(now, submission.Payment, client, func(reply *gateway.Reply) {
+		if timeout.Stop() {
+			s.answerSubmission(id, reply, respond)
+		}
+	})
+	if !s.config.Backend.Submit(submission) {
+		s.completeSubmission(now, &gateway.Reply{RequestID: submission.RequestID, Decline: gateway.DeclineOverloaded}, false)
 	}
-	reply, _ := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
+}
+
+func (s *Server) answerSubmission(id payment.ID, reply *gateway.Reply, respond responder) {
 	if reply.Decline != "" {
-		return nil, newDeclineProblem(reply.Decline)
+		respond(payment.Response{}, newDeclineProblem(reply.Decline))
+		return
 	}
-	reply.Outcome.ID = submitted.ID
 	response := newResponse(reply.Outcome)
-	if response.Status == payment.StatusPending {
+	if response.PaymentID = id; response.Status == payment.StatusPending {
 		response.IsContested, response.IsForgotten = reply.IsContested, reply.IsForgotten
 	} else {
 		response.Attestations = payment.EncodeAttestations(reply.Attestations)
 	}
 	s.metrics.countSubmission(response.Status)
-	return newPaymentOutput(response), nil
+	respond(response, nil)
 }
 
 func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOutput, *problem) {
@@ -162,10 +207,14 @@ func newResponse(outcome payment.Outcome) payment.Response {
 }
 
 func newPaymentOutput(response payment.Response) *paymentOutput {
+	return &paymentOutput{Status: getHTTPStatus(&response), Body: response}
+}
+
+func getHTTPStatus(response *payment.Response) int {
 	if response.Status == payment.StatusPending {
-		return &paymentOutput{Status: http.StatusAccepted, Body: response}
+		return http.StatusAccepted
 	}
-	return &paymentOutput{Status: http.StatusOK, Body: response}
+	return http.StatusOK
 }
 
 // receiveValue waits until channel delivers or is closed, ctx ends, or timeout has passed.

@@ -19,7 +19,9 @@ func TestInvalidSignatureDoesNotAffectItsGroup(t *testing.T) {
 				signed.Amount++
 			}
 			submitted := lane.NewPayment(testNetwork, &signed)
-			if verifier.verifySignature(submitted.GetSignatureItem()) != isValid {
+			result := make(chan bool, 1)
+			verifier.startVerification(submitted.GetSignatureItem(), func(isValid bool) { result <- isValid })
+			if <-result != isValid {
 				t.Errorf("payment %d: expected validity %t", sequence, isValid)
 			}
 		}

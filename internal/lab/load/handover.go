@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lab/adversary"
-	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/payment"
 )
@@ -31,7 +30,7 @@ func startDishonestPayers(ctx context.Context, accompliceURL string) *dishonestP
 	}
 	payers := &dishonestPayers{pairs: make(chan [2]payment.Signed, maxQueuedPairs)}
 	go func() {
-		httpClient := monitor.NewHTTPClient()
+		httpClient := &http.Client{Transport: &http.Transport{}} // HTTP/1.1, because the validator limits every HTTP/2 body
 		defer httpClient.CloseIdleConnections()
 		for {
 			select {
