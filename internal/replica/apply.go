@@ -70,10 +70,11 @@ func (r *Replica) applyNextBundle() {
 	config := &r.config
 	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		transition, err := checkpoint.Execute(config.Genesis, config.Ledger, bundle, decoded, config.Cache)
+		var encoded []byte
 		if err == nil {
 			// R4: the certificate is durable before anything acts on the checkpoint.
 			certificate := bundle.Certificate.Encode()
-			encoded := protocol.Memoize(config.Cache, "bundle encoding", func() protocol.Hash { return sha256.Sum256(certificate) }, bundle.Encode)
+			encoded = protocol.Memoize(config.Cache, "bundle encoding", func() protocol.Hash { return sha256.Sum256(certificate) }, bundle.Encode)
 			err = config.Store.AppendCheckpoint(encoded, certificate, transition)
 		}
 		return func(now time.Time) {
@@ -81,6 +82,7 @@ func (r *Replica) applyNextBundle() {
 				r.output.Fatal = fmt.Errorf("apply checkpoint %d: %w", bundle.Certificate.Epoch, err)
 				return
 			}
+			r.providers.refillQuotas(len(encoded))
 			r.commitCheckpoint(now, transition)
 		}
 	})

@@ -11,9 +11,7 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// A certificate request has no fields, and its answer is the sender's highest certificate.
-// A bundle request is a checkpoint number. Its answer is that number, the sender's applied
-// checkpoint, and the bundle, which is empty if the sender does not have it.
+// A certificate request is the requester's highest certificate number. Its answer is the sender's highest certificate, if that is higher.
 const (
 	// certificatePullDelay lets the broadcast deliver a certificate that a status has announced.
 	certificatePullDelay    = 100 * time.Millisecond
@@ -21,11 +19,7 @@ const (
 	// certificateCooldown is the time between requests to one peer, so that liars cannot absorb them all.
 	certificateCooldown = time.Second
 	// bundlePullDelay lets the coordinator fetch the parts of the newest checkpoint first.
-	bundlePullDelay  = 400 * time.Millisecond
-	bundleHedgeDelay = 700 * time.Millisecond
-	bundleWindow     = 8
-	// maxBundleSources is the number of recent requests for one bundle whose answers are accepted.
-	maxBundleSources = 16
+	bundlePullDelay = 400 * time.Millisecond
 	// prunedAnswerCount peers must lack a bundle before the validator gives up on the log.
 	prunedAnswerCount = 12
 	// snapshotMarginCheckpoints is the time that peers get to finish writing an image.
@@ -47,17 +41,10 @@ type catchUpState struct {
 
 	bundles         map[uint64]*checkpoint.Bundle
 	pulls           map[uint64]*bundlePull
+	downloadedAt    time.Time // when a pulled bundle last arrived
 	isApplying      bool
 	isAwaitingImage bool
 	clockOffset     time.Duration
-}
-
-type bundlePull struct {
-	askedAt      time.Time
-	sources      []protocol.ValidatorIndex
-	prunedBy     []protocol.ValidatorIndex
-	isVerifying  bool
-	providerRank int // of the next provider to ask
 }
 
 func (r *Replica) initializeCatchUp(now time.Time) {
@@ -86,7 +73,8 @@ func (r *Replica) recordCertificate(now time.Time, certificate *agreement.Certif
 func (r *Replica) recordCertificateClaim(now time.Time, from protocol.ValidatorIndex, number uint64) {
 	const maxClaimants = 256
 	state := &r.catchUp
-	if number <= state.highestNumber || r.peers[from].isFaulty || len(state.claimants) >= maxClaimants || slices.Contains(state.claimants, from) {
+	isFull := len(state.claimants) >= maxClaimants && r.findOwnProvider(from) == nil
+	if number <= state.highestNumber || r.peers[from].isFaulty || isFull || slices.Contains(state.claimants, from) {
 		return
 	}
 	if len(state.claimants) == 0 {
@@ -96,6 +84,9 @@ func (r *Replica) recordCertificateClaim(now time.Time, from protocol.ValidatorI
 }
 
 func (r *Replica) tickCatchUp(now time.Time) {
+	if !r.isReady() {
+		r.probeProviders(now)
+	}
 	r.pullCertificate(now)
 	state := &r.catchUp
 	lag := state.highestNumber - r.header.Number
@@ -106,23 +97,31 @@ func (r *Replica) tickCatchUp(now time.Time) {
 		state.isAwaitingImage, r.output.NeedsSnapshot = true, true
 		return
 	}
-	for number := r.header.Number + 1; number <= r.header.Number+min(lag, bundleWindow); number++ {
-		r.pullBundle(now, number)
-	}
+	r.downloadBundles(now)
 }
 
+// isCertificateOverdue reports whether no new certificate has arrived for stalledNetworkTimeout.
+func (r *Replica) isCertificateOverdue(now time.Time) bool {
+	return now.Sub(r.catchUp.certifiedAt) >= stalledNetworkTimeout
+}
+
+// pullCertificate asks one claimant. It prefers providers, which answer soon even if this validator's leases have ended.
 func (r *Replica) pullCertificate(now time.Time) {
 	state := &r.catchUp
 	if now.Sub(state.claimedAt) < certificatePullDelay || now.Sub(state.pulledAt) < certificatePullInterval {
 		return
 	}
 	for len(state.claimants) > 0 {
-		position := r.random.IntN(len(state.claimants))
+		position := slices.IndexFunc(state.claimants, func(peer protocol.ValidatorIndex) bool { return r.findOwnProvider(peer) != nil })
+		// Liars among the providers can claim without end, so half of the requests go to any claimant.
+		if position < 0 || r.random.IntN(2) == 0 {
+			position = r.random.IntN(len(state.claimants))
+		}
 		peer := state.claimants[position]
 		state.claimants = slices.Delete(state.claimants, position, position+1)
 		if now.Sub(state.certificateAskedAt[peer]) >= certificateCooldown {
 			state.certificateAskedAt[peer], state.isAwaited[peer], state.pulledAt = now, true, now
-			r.output.Send(wire.NewMessage(wire.KindCertificateRequest), peer)
+			r.output.Send(wire.NewMessage(wire.KindCertificateRequest, state.highestNumber), peer)
 			return
 		}
 	}
@@ -173,77 +172,6 @@ func (r *Replica) needsSnapshot() bool {
 	// A host that found no image builds a new replica, which must first try the log.
 	isFarBehind := r.header.Number == r.restart.startNumber && state.highestNumber > r.header.Number+interval+snapshotMarginCheckpoints
 	return isPruned || (isFarBehind && !r.config.HasNoImage)
-}
-
-func (r *Replica) pullBundle(now time.Time, number uint64) {
-	state := &r.catchUp
-	pull := state.pulls[number]
-	if pull == nil {
-		pull = &bundlePull{}
-		state.pulls[number] = pull
-	}
-	if state.bundles[number] != nil || pull.isVerifying || now.Sub(pull.askedAt) < bundleHedgeDelay {
-		return
-	}
-	source := r.chooseBundleSource(pull, number)
-	pull.askedAt, pull.sources = now, append(pull.sources[max(0, len(pull.sources)-maxBundleSources):], source)
-	r.output.Send(wire.NewMessage(wire.KindBundleRequest, number), source)
-}
-
-// chooseBundleSource returns the next provider. After those it prefers a peer that has announced the
-// checkpoint and has not been asked for it.
-func (r *Replica) chooseBundleSource(pull *bundlePull, number uint64) protocol.ValidatorIndex {
-	for pull.providerRank < providerCount {
-		provider := r.getProvider(r.config.Self, number, pull.providerRank)
-		if pull.providerRank++; provider != r.config.Self && !r.peers[provider].isFaulty && !slices.Contains(pull.sources, provider) {
-			return provider
-		}
-	}
-	const attemptCount = 64
-	source := r.config.Self
-	for attempt := range attemptCount {
-		candidate := protocol.ValidatorIndex(r.random.IntN(len(r.peers)))
-		if candidate == r.config.Self || r.peers[candidate].isFaulty {
-			continue
-		}
-		source = candidate
-		if !slices.Contains(pull.sources, candidate) && (r.peers[candidate].applied >= number || attempt > attemptCount*3/4) {
-			break
-		}
-	}
-	return source
-}
-
-func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byte) {
-	reader := wire.NewReader(message[1:])
-	number, peerApplied, encoded := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadRemaining()
-	pull := r.catchUp.pulls[number]
-	if reader.HasFailed() || pull == nil || pull.isVerifying || r.catchUp.bundles[number] != nil || !slices.Contains(pull.sources, from) || r.peers[from].isFaulty {
-		return
-	}
-	if len(encoded) == 0 {
-		if peerApplied >= number && !slices.Contains(pull.prunedBy, from) {
-			pull.prunedBy = append(pull.prunedBy, from)
-		}
-		if from == pull.sources[len(pull.sources)-1] {
-			pull.askedAt = time.Time{}
-		}
-		return
-	}
-	pull.isVerifying = true
-	config := &r.config
-	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
-		bundle, err := checkpoint.DecodeBundle(config.Genesis, config.Cache, encoded)
-		isValid := err == nil && bundle.Certificate.Epoch == number && r.verifyCertificate(bundle.Certificate)
-		return func(now time.Time) {
-			pull.isVerifying = false
-			if isValid {
-				r.queueBundle(now, bundle)
-			} else {
-				r.peers[from].isFaulty, pull.askedAt = true, time.Time{}
-			}
-		}
-	})
 }
 
 // finishCatchUpStep drops the state that the applied checkpoint has made obsolete.

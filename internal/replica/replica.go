@@ -55,14 +55,14 @@ type Replica struct {
 	broadcaster *broadcast.Broadcaster
 	coordinator *checkpoint.Coordinator
 
-	peers   []peerState
-	rounds  roundState
-	lanes   laneState
-	catchUp catchUpState
-	// Certificates have a limit of their own, because the epochs advance only with them.
-	certificateServing, providerServing, bundleServing servingState
-	restart                                            restartState
-	contact                                            contactState
+	peers     []peerState
+	rounds    roundState
+	lanes     laneState
+	catchUp   catchUpState
+	providers providerState
+	serving   servingQueues
+	restart   restartState
+	contact   contactState
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
@@ -70,8 +70,6 @@ type peerState struct {
 	applied uint64
 	view    uint32
 	nonce   uint64 // of its latest start
-	// providedNumber is the highest checkpoint that this validator has served to it as a provider.
-	providedNumber uint64
 	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
 	isFaulty bool
 }
@@ -94,6 +92,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.composePackages(now)
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
 	r.initializeCatchUp(now)
+	r.initializeProviders()
 	r.initializeServing()
 	r.initializeContact(now)
 	r.startCheckpoint(now)
@@ -175,11 +174,13 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindProgress:
 		r.handleProgress(now, from, message)
 	case wire.KindCertificateRequest:
-		r.certificateServing.queueRequest(now, from, 0)
+		r.handleCertificateRequest(now, from, message)
 	case wire.KindCertificate:
 		r.handlePulledCertificate(from, message)
 	case wire.KindBundleRequest:
 		r.handleBundleRequest(now, from, message)
+	case wire.KindBundleNotice:
+		r.handleBundleNotice(now, from, message)
 	case wire.KindBundle:
 		r.handlePulledBundle(from, message)
 	default:

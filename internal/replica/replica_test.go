@@ -264,9 +264,10 @@ func FuzzHandleMessage(f *testing.F) {
 	}
 	f.Add(append(wire.NewMessage(wire.KindBatch), batch.Encoded...))
 	f.Add(wire.NewMessage(wire.KindBatchRequest, 3, 0, 0, 8))
-	f.Add(wire.NewMessage(wire.KindCertificateRequest))
+	f.Add(wire.NewMessage(wire.KindCertificateRequest, 0))
 	f.Add(append(wire.NewMessage(wire.KindCertificate), n.disks[0].certificate...))
 	f.Add(wire.NewMessage(wire.KindBundleRequest, 1))
+	f.Add(wire.NewMessage(wire.KindBundleNotice, 2, 1000))
 	f.Add(append(wire.NewMessage(wire.KindBundle, 2, 2), n.disks[0].bundles[1]...))
 	for kind := checkpoint.KindReport; kind <= checkpoint.KindEligible; kind++ {
 		f.Add(wire.NewMessage(kind, 2, 0, 1))
@@ -281,7 +282,7 @@ func FuzzHandleMessage(f *testing.F) {
 				alone.submitPayment(0, alone.createPayment(1, 1))
 			}
 			machine.restart.nonce = n.replicas[4].restart.nonce
-			machine.catchUp.pulls[2] = &bundlePull{sources: []protocol.ValidatorIndex{1, 2, 3, 4}}
+			machine.catchUp.pulls[2] = &bundlePull{sources: []protocol.ValidatorIndex{1, 2, 3, 4}, askedAt: map[protocol.ValidatorIndex]time.Time{}}
 			for peer := protocol.ValidatorIndex(1); peer < 5; peer++ {
 				machine.catchUp.isAwaited[peer], machine.lanes.expectedBatches[peer] = true, 1
 				machine.HandleMessage(alone.now, peer, message)

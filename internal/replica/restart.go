@@ -115,10 +115,15 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	reader := wire.NewReader(message[1:])
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
-	if reader.Finish() != nil || nonce != r.restart.nonce || from == r.config.Self || r.restart.isVoting {
+	if reader.Finish() != nil || nonce != r.restart.nonce || from == r.config.Self {
 		return
 	}
-	r.restart.replies[from], r.restart.hasNewReply = reply, true
+	if !r.restart.isVoting {
+		r.restart.replies[from], r.restart.hasNewReply = reply, true
+	}
+	if sender := r.findOwnProvider(from); sender != nil {
+		sender.heardAt = now
+	}
 	r.peers[from].applied = applied
 	r.recordCertificateClaim(now, from, number)
 }
@@ -231,7 +236,7 @@ func countReplies(replies []progressReply, backedNumber uint64) replyCounts {
 func (r *Replica) isNetworkStalled(now time.Time) bool {
 	state, parameters := &r.restart, &r.config.Genesis.Parameters
 	isQuorumImpossible := state.resumeNumber == 0 && state.counts.followingCount+1 > parameters.ValidatorCount-parameters.Quorum
-	return r.catchUp.highestNumber == 0 || isQuorumImpossible || now.Sub(r.catchUp.certifiedAt) >= stalledNetworkTimeout
+	return r.catchUp.highestNumber == 0 || isQuorumImpossible || r.isCertificateOverdue(now)
 }
 
 // queryProgress asks the validators whose answer can still change the result. Once c is known it asks

@@ -33,7 +33,7 @@ func newRestartScript(t *testing.T, validatorCount int) *restartScript {
 // deliverCheckpoints hands over the certified checkpoints up to number, as answers to pulls.
 func (s *restartScript) deliverCheckpoints(number uint64) {
 	for next := s.machine.header.Number + 1; next <= number; next++ {
-		s.machine.catchUp.pulls[next] = &bundlePull{sources: []protocol.ValidatorIndex{1}}
+		s.machine.catchUp.pulls[next] = &bundlePull{sources: []protocol.ValidatorIndex{1}, askedAt: map[protocol.ValidatorIndex]time.Time{}}
 		s.machine.HandleMessage(s.now, 1, append(wire.NewMessage(wire.KindBundle, next, next), s.source.bundles[next-1]...))
 		s.drainOutput(0)
 	}

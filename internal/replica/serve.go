@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,22 +9,30 @@ import (
 )
 
 const (
-	// Liars can make every validator serve at its limit with requests of a few bytes. So the limit, for
-	// certificates and for bundles each, is a validator's share of networkServedBytesPerSecond:
-	// in a large network a peer that catches up draws on many validators.
-	networkServedBytesPerSecond = 256 << 20
-	maxServedBytesPerSecond     = 12 << 20
-	// Only the providerCount providers of a peer and a checkpoint serve it at maxServedBytesPerSecond, once each.
-	providerCount = 5
-	// servedBurstBytes can be served at once after an idle period.
-	servedBurstBytes = 1 << 20
+	// Liars can make every validator serve at its limit with requests of a few bytes. So each limit but that
+	// of a provider is a validator's share of a rate for the network, and at most maxServedBytesPerSecond.
+	networkServedBytesPerSecond   = 256 << 20
+	networkBackupBytesPerSecond   = 128 << 20
+	networkUnleasedBytesPerSecond = 32 << 20
+	maxServedBytesPerSecond       = 12 << 20
+	// After an idle period, the upload of servedBurstDuration can be served at once, up to servedBurstBytes.
+	servedBurstDuration = 16 * time.Second
+	servedBurstBytes    = 1 << 20
 	// minServedBytes is the charge for one request, and the least charge for one answer.
 	minServedBytes = 32 << 10
-	// requestLifetime is about how long a peer accepts the answer to a bundle request.
-	requestLifetime = maxBundleSources * bundleHedgeDelay
+	// requestLifetime is how long a request stays queued.
+	requestLifetime = 11 * time.Second
 	// maxServedBytes is the largest message that a host delivers.
 	maxServedBytes = 64 << 20
 )
+
+// servingQueues separates certificates from bundles, because the epochs advance only with certificates.
+type servingQueues struct {
+	// certificates serves the lessees, and the peers that this validator is a provider of. unleasedCertificates serves the others.
+	certificates, unleasedCertificates servingState
+	// providedBundles serves peers within their quota. backupBundles serves them beyond it, and as a backup.
+	providedBundles, backupBundles servingState
+}
 
 // servingState answers the peers that catch up. Requests and answers are both charged, and the peer with the
 // lowest charge goes first, so a flood of requests delays only its senders. See journal/safety-review.md.
@@ -35,6 +42,7 @@ type servingState struct {
 	waiting        []*requester
 	// nextAt is when the bytes served so far are paid off.
 	nextAt          time.Time
+	ignoredAt       time.Time
 	lastAnswerBytes int
 	isReading       bool
 }
@@ -46,31 +54,47 @@ type requester struct {
 	chargedBytes int
 }
 
-func (r *Replica) getServedBytesPerSecond() int {
-	return min(maxServedBytesPerSecond, networkServedBytesPerSecond/len(r.peers))
-}
+func (r *Replica) getServedBytesPerSecond() int { return r.serving.certificates.bytesPerSecond }
 
 func (r *Replica) initializeServing() {
-	r.certificateServing.bytesPerSecond, r.bundleServing.bytesPerSecond = r.getServedBytesPerSecond(), r.getServedBytesPerSecond()
-	r.providerServing.bytesPerSecond = maxServedBytesPerSecond
+	newQueue := func(networkBytesPerSecond int) servingState {
+		return servingState{bytesPerSecond: min(maxServedBytesPerSecond, networkBytesPerSecond/len(r.peers))}
+	}
+	r.serving = servingQueues{
+		certificates: newQueue(networkServedBytesPerSecond), unleasedCertificates: newQueue(networkUnleasedBytesPerSecond),
+		providedBundles: servingState{bytesPerSecond: maxServedBytesPerSecond}, backupBundles: newQueue(networkBackupBytesPerSecond),
+	}
 }
 
-func (s *servingState) queueRequest(now time.Time, from protocol.ValidatorIndex, number uint64) {
-	if len(s.waiting) == 0 && !s.isReading && s.nextAt.Before(now) {
-		s.requesters = map[protocol.ValidatorIndex]*requester{} // the charges end when the upload is idle
+// chargeRequest ends all charges first if the upload is idle and no request has been ignored lately.
+func (s *servingState) chargeRequest(now time.Time, from protocol.ValidatorIndex) *requester {
+	if len(s.waiting) == 0 && !s.isReading && s.nextAt.Before(now) && now.Sub(s.ignoredAt) > requestLifetime {
+		s.requesters = map[protocol.ValidatorIndex]*requester{}
 	}
 	sender := s.requesters[from]
 	if sender == nil {
 		sender = &requester{peer: from}
 		s.requesters[from] = sender
 	}
+	sender.chargedBytes += minServedBytes
+	return sender
+}
+
+// ignoreRequest only charges the sender, so that its later requests do not count as a first one.
+func (s *servingState) ignoreRequest(now time.Time, from protocol.ValidatorIndex) {
+	s.chargeRequest(now, from)
+	s.ignoredAt = now
+}
+
+func (s *servingState) queueRequest(now time.Time, from protocol.ValidatorIndex, number uint64) {
+	sender := s.chargeRequest(now, from)
 	if len(sender.numbers) == 0 {
 		s.waiting = append(s.waiting, sender)
 	}
 	if len(sender.numbers) <= bundleWindow && !slices.Contains(sender.numbers, number) {
 		sender.numbers = append(sender.numbers, number)
 	}
-	sender.requestedAt, sender.chargedBytes = now, sender.chargedBytes+minServedBytes
+	sender.requestedAt = now
 }
 
 // takeRequest removes the next request, or returns nil if none waits or the limit allows no answer yet.
@@ -91,7 +115,7 @@ func (s *servingState) takeRequest(now time.Time) (next *requester, number uint6
 		return nil, 0
 	}
 	// A first request does not wait until the last answer is paid off, which can take longer than requestLifetime.
-	allowedBytes := servedBurstBytes
+	allowedBytes := min(servedBurstBytes, s.bytesPerSecond*int(servedBurstDuration/time.Second))
 	if next.chargedBytes == minServedBytes {
 		allowedBytes += s.lastAnswerBytes
 	}
@@ -108,10 +132,16 @@ func (s *servingState) getUploadDuration(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / time.Duration(s.bytesPerSecond)
 }
 
-// getProvider returns the validator of the given rank that serves checkpoint number to peer without delay.
-func (r *Replica) getProvider(peer protocol.ValidatorIndex, number uint64, rank int) protocol.ValidatorIndex {
-	digest := protocol.ComputeDigest("voltra/provider/1", r.config.Genesis.NetworkID, wire.NewMessage(wire.KindBundleRequest, uint64(peer), number))
-	return protocol.ValidatorIndex(int(binary.BigEndian.Uint32(digest[4*rank:])) % len(r.peers))
+func (r *Replica) handleCertificateRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	reader := wire.NewReader(message[1:])
+	if number := reader.ReadUvarint(); reader.Finish() != nil || number >= r.catchUp.highestNumber {
+		return
+	}
+	if _, isLessee := slices.BinarySearch(r.leases.GetLessees(r.epochs[0].number, r.epochs[1].number), from); isLessee || r.isProviderOf(from) {
+		r.serving.certificates.queueRequest(now, from, 0)
+	} else {
+		r.serving.unleasedCertificates.queueRequest(now, from, 0)
+	}
 }
 
 func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -120,26 +150,27 @@ func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorInde
 	if reader.Finish() != nil {
 		return
 	}
-	for rank := range providerCount {
-		if peer := &r.peers[from]; peer.providedNumber < number && number <= r.header.Number && r.getProvider(from, number, rank) == r.config.Self {
-			peer.providedNumber = number
-			r.providerServing.queueRequest(now, from, number)
-			return
-		}
+	switch isProvider := r.isProviderOf(from); {
+	case isProvider && number <= r.header.Number && r.providers.usedBytes[from] < providerBurstBytes:
+		r.serving.providedBundles.queueRequest(now, from, number)
+	case isProvider || r.isBackupOf(now, from):
+		r.serving.backupBundles.queueRequest(now, from, number)
+	default:
+		r.serving.backupBundles.ignoreRequest(now, from)
 	}
-	r.bundleServing.queueRequest(now, from, number)
 }
 
 func (r *Replica) tickServing(now time.Time) {
-	for {
-		next, _ := r.certificateServing.takeRequest(now)
-		if next == nil {
-			break
-		}
-		r.serveMessage(now, &r.certificateServing, next, r.getCertificateMessage())
+	r.serveCertificates(now, &r.serving.certificates)
+	r.serveCertificates(now, &r.serving.unleasedCertificates)
+	r.serveBundle(now, &r.serving.providedBundles)
+	r.serveBundle(now, &r.serving.backupBundles)
+}
+
+func (r *Replica) serveCertificates(now time.Time, state *servingState) {
+	for next, _ := state.takeRequest(now); next != nil; next, _ = state.takeRequest(now) {
+		r.serveMessage(now, state, next, r.getCertificateMessage())
 	}
-	r.serveBundle(now, &r.providerServing)
-	r.serveBundle(now, &r.bundleServing)
 }
 
 func (r *Replica) serveBundle(now time.Time, state *servingState) {
@@ -155,7 +186,13 @@ func (r *Replica) serveBundle(now time.Time, state *servingState) {
 			message := append(header, bundle...)
 			return func(now time.Time) {
 				state.isReading = false
+				if size := len(message) - len(header); size > 0 {
+					r.output.Send(wire.NewMessage(wire.KindBundleNotice, number, uint64(size)), next.peer)
+				}
 				r.serveMessage(now, state, next, message)
+				if state == &r.serving.providedBundles {
+					r.providers.usedBytes[next.peer] += state.lastAnswerBytes
+				}
 				r.serveBundle(now, state)
 			}
 		})

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -51,37 +54,119 @@ func TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp(t *testing.T)
 	}
 }
 
-func TestProviderServesEachCheckpointOnceDespiteTheSharedLimit(t *testing.T) {
-	const validatorCount = 2000
-	n := newTestNetwork(t, validatorCount)
-	server := n.startValidator(0)
-	n.disks[0].bundles = [][]byte{make([]byte, 3<<20)}
-	applied := *server.header
+// serverScript is validator 0 of 2,000 in a network that forms a checkpoint of the peak load every 2 s. The test plays the others.
+type serverScript struct {
+	*testNetwork
+	server      *Replica
+	servedBytes map[protocol.ValidatorIndex]int
+}
+
+const peakBundleBytes, peakCertificateBytes = 3 << 20, 77 << 10
+
+func newServerScript(t *testing.T) *serverScript {
+	s := &serverScript{testNetwork: newTestNetwork(t, 2000), servedBytes: map[protocol.ValidatorIndex]int{}}
+	s.server = s.startValidator(0)
+	s.disks[0].bundles = [][]byte{make([]byte, peakBundleBytes)}
+	applied := *s.server.header
 	applied.Number = 1
-	server.header, server.catchUp.highestNumber = &applied, 1
-	server.bundleServing.nextAt, server.bundleServing.requesters = n.now.Add(time.Hour), map[protocol.ValidatorIndex]*requester{}
-	for peer := range protocol.ValidatorIndex(validatorCount) {
-		expectedCount := 0
-		for rank := range providerCount {
-			if server.getProvider(peer, 1, rank) == 0 {
-				expectedCount = 1
-			}
+	s.server.header, s.server.catchUp.highestNumber, s.server.catchUp.highestMessage = &applied, 1, make([]byte, peakCertificateBytes)
+	return s
+}
+
+// serveFor runs only the serving of validator 0, calls beforeCheckpoint every 2 s, and returns the bytes sent.
+func (s *serverScript) serveFor(duration time.Duration, beforeCheckpoint func()) (totalBytes int) {
+	for tick := range int(duration / (50 * time.Millisecond)) {
+		if s.now = s.now.Add(50 * time.Millisecond); tick%40 == 0 {
+			beforeCheckpoint()
+			s.server.catchUp.highestNumber, s.server.catchUp.certifiedAt = s.server.catchUp.highestNumber+1, s.now
+			s.server.providers.refillQuotas(peakBundleBytes)
 		}
-		servedCount := 0
-		for range 2 {
-			n.now = n.now.Add(300 * time.Millisecond)
-			server.HandleMessage(n.now, peer, wire.NewMessage(wire.KindBundleRequest, 1))
-			server.tickServing(n.now)
-			for _, job := range server.TakeOutput().Jobs {
-				job.Run()(n.now)
-				servedCount++
-			}
+		s.server.tickServing(s.now)
+		s.drainOutput(0)
+		for _, sent := range s.queue {
+			s.servedBytes[sent.to], totalBytes = s.servedBytes[sent.to]+len(sent.payload), totalBytes+len(sent.payload)
 		}
-		if servedCount != expectedCount {
-			t.Fatalf("validator %d was served %d times, expected %d", peer, servedCount, expectedCount)
+		s.queue = nil
+	}
+	return totalBytes
+}
+
+// splitPeers returns the peers that validator 0 is a provider of, and the others.
+func (s *serverScript) splitPeers() (provided, others []protocol.ValidatorIndex) {
+	for peer := protocol.ValidatorIndex(1); int(peer) < len(s.replicas); peer++ {
+		if s.server.isProviderOf(peer) {
+			provided = append(provided, peer)
+		} else {
+			others = append(others, peer)
 		}
 	}
-	if server.providerServing.lastAnswerBytes == 0 {
-		t.Fatal("validator 0 is the provider of no peer, so the test shows nothing")
+	require.Len(s.t, provided, maxProviderCount)
+	return provided, others
+}
+
+func (s *serverScript) sendRequests(kind wire.Kind, number uint64, peers ...protocol.ValidatorIndex) {
+	for _, peer := range peers {
+		s.server.HandleMessage(s.now, peer, wire.NewMessage(kind, number))
 	}
+}
+
+// A quarter of the quotas are those of liars, which is above the mean of a fifth.
+func TestLiarsThatUseTheirQuotasDrawLittleAndDelayNoOtherPeer(t *testing.T) {
+	s := newServerScript(t)
+	provided, others := s.splitPeers()
+	liars, honest := append(others[:397:397], provided[:3]...), provided[3]
+	flood := func() { s.sendRequests(wire.KindBundleRequest, 1, liars...) }
+	s.serveFor(time.Minute, flood)
+	bytesPerSecond := s.serveFor(5*time.Minute, flood) / 300
+	t.Logf("400 liars draw %d B/s", bytesPerSecond)
+	require.Less(t, bytesPerSecond, 500_000)
+	s.serveFor(bundleHedgeDelay, func() {
+		flood()
+		s.sendRequests(wire.KindBundleRequest, 1, honest)
+	})
+	require.Greater(t, s.servedBytes[honest], peakBundleBytes)
+}
+
+func TestPeerThatIsErasedTwiceIsServedAtFullSpeedTwice(t *testing.T) {
+	s := newServerScript(t)
+	provided, _ := s.splitPeers()
+	for range 2 {
+		// The log from an image has 128 bundles, and 8 of the providers answer.
+		for range 128 / 8 {
+			require.Greater(t, s.serveFor(bundleHedgeDelay, func() { s.sendRequests(wire.KindBundleRequest, 1, provided[0]) }), peakBundleBytes)
+		}
+		s.serveFor(7*time.Minute, func() {})
+	}
+}
+
+func TestOnlyProvidersAndBackupsServeBundlesWhileCertificatesForm(t *testing.T) {
+	s := newServerScript(t)
+	_, others := s.splitPeers()
+	var backedPeer protocol.ValidatorIndex
+	for _, peer := range others {
+		if backups := s.server.listBackups(peer); slices.Contains(backups[:], 0) {
+			backedPeer = peer
+		} else {
+			s.sendRequests(wire.KindBundleRequest, 1, peer)
+		}
+	}
+	require.Empty(t, s.server.serving.backupBundles.waiting)
+	s.sendRequests(wire.KindBundleRequest, 1, backedPeer)
+	s.serveFor(bundleHedgeDelay, func() {})
+	require.Len(t, s.servedBytes, 1)
+	require.Greater(t, s.servedBytes[backedPeer], peakBundleBytes)
+}
+
+func TestCertificatesGoSlowlyToPeersWithoutALease(t *testing.T) {
+	s := newServerScript(t)
+	provided, others := s.splitPeers()
+	flood := func() { s.sendRequests(wire.KindCertificateRequest, 0, others[:400]...) }
+	require.Less(t, s.serveFor(time.Minute, flood)/60, 25_000)
+	s.serveFor(100*time.Millisecond, func() {
+		flood()
+		s.sendRequests(wire.KindCertificateRequest, 0, provided[0])
+		s.sendRequests(wire.KindCertificateRequest, s.server.catchUp.highestNumber, provided[1])
+	})
+	require.Equal(t, peakCertificateBytes, s.servedBytes[provided[0]])
+	require.Zero(t, s.servedBytes[provided[1]], "the peer has the highest certificate")
 }

@@ -35,6 +35,7 @@ const (
 	KindCertificate
 	KindBundleRequest
 	KindBundle
+	KindBundleNotice
 )
 
 // Messages of state sync, which package statesync assigns and the replica never sees.

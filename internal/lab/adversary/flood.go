@@ -59,7 +59,7 @@ func (l *Liar) floodPeers() {
 		unfunded.AppendFields(wire.NewMessage(wire.KindAttestationRequest)),
 		wire.NewMessage(wire.KindBatchRequest, applied.Number+2, uint64(l.random.IntN(l.config.Genesis.LaneCount)), 0, 8),
 		wire.NewMessage(wire.KindProgressRequest, l.random.Uint64()),
-		wire.NewMessage(wire.KindCertificateRequest),
+		wire.NewMessage(wire.KindCertificateRequest, 0),
 		wire.NewMessage(wire.KindBundleRequest, applied.Number),
 		noise,
 	} {

@@ -96,7 +96,7 @@ func (r *recorder) recordIf(shown behavior, isShown bool) {
 func (r *recorder) Tick(now time.Time) time.Time {
 	if r.now = now; r.config.Ledger.GetHeader().Number > 0 {
 		r.Liar.HandleMessage(now, r.getPeer(), wire.NewMessage(wire.KindProgressRequest, 1))
-		r.Liar.HandleMessage(now, r.getPeer(), wire.NewMessage(wire.KindCertificateRequest))
+		r.Liar.HandleMessage(now, r.getPeer(), wire.NewMessage(wire.KindCertificateRequest, 0))
 	}
 	return r.Liar.Tick(now)
 }

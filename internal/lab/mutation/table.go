@@ -97,7 +97,7 @@ var mutations = []mutation{
 	{"R9 an old lock gets a commit vote", "agreement/voter.go", "", "v.lock == nil || v.lock.View != v.view", "v.lock == nil"},
 	{"R9 a lower lock replaces a higher one", "agreement/voter.go", "", "lock.View > v.lock.View", "lock.View != v.lock.View"},
 	{"R9 a pulled certificate is not verified", "replica/catchup.go", "", "isValid := r.verifyCertificate(certificate)", "isValid := true"},
-	{"R9 a pulled bundle is not verified", "replica/catchup.go", "", " && r.verifyCertificate(bundle.Certificate)", ""},
+	{"R9 a pulled bundle is not verified", "replica/download.go", "", " && r.verifyCertificate(bundle.Certificate)", ""},
 
 	{"R10 the highest ID is kept", "ledger/execute.go", "", "bytes.Compare(first.ID[:], second.ID[:])", "bytes.Compare(second.ID[:], first.ID[:])"},
 	{"R10 a spent coin applies again", "ledger/execute.go", "", "continue // An earlier checkpoint spent the coin.", ""},
@@ -143,7 +143,7 @@ var mutations = []mutation{
 	{"R13 the normal path ends at c+2", "replica/restart.go", "", "bindingEpochs = 3", "bindingEpochs = 2"},
 	{"R13 a stale disk resumes in a stalled network", "replica/restart.go", "", "(!state.isStale && r.isNetworkStalled(now))", "r.isNetworkStalled(now)"},
 	{"R13 one follower less means a stall", "replica/restart.go", "", "followingCount+1 >", "followingCount+2 >"},
-	{"R13 a stall takes 9 s", "replica/restart.go", "", "certifiedAt) >= stalledNetworkTimeout", "certifiedAt) >= stalledNetworkTimeout-time.Second"},
+	{"R13 a stall takes 9 s", "replica/catchup.go", "", "certifiedAt) >= stalledNetworkTimeout", "certifiedAt) >= stalledNetworkTimeout-time.Second"},
 	{"R13 terminals are served three certificates behind", "replica/replica.go", "", "maxCertificateLag = 2", "maxCertificateLag = 3"},
 	{"R13 a status that is ahead confirms", "replica/contact.go", "", " && applied < r.header.Number+maxCertificateLag", ""},
 	{"R13 a buffered status confirms", "replica/contact.go", "", "elapsed-r.contact.resumedAt > maxTickDelay && ", ""},

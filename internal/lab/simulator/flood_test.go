@@ -43,7 +43,7 @@ func (f *flooder) Tick(now time.Time) time.Time {
 	for peer := protocol.ValidatorIndex(f.flooderCount); int(peer) < len(network.Validators); peer++ {
 		for range 8 {
 			f.pending.Send(wire.NewMessage(wire.KindBundleRequest, 1+f.random.Uint64N(applied+1)), peer)
-			f.pending.Send(wire.NewMessage(wire.KindCertificateRequest), peer)
+			f.pending.Send(wire.NewMessage(wire.KindCertificateRequest, 0), peer)
 		}
 		for range 96 {
 			f.pending.Send(wire.NewMessage(wire.KindBatchRequest, applied+2, uint64(f.random.IntN(network.LaneCount)), 0, 8), peer)

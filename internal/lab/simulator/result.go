@@ -110,6 +110,7 @@ var kindNames = map[wire.Kind]string{
 	wire.KindAttestationRequest: "attestation_request", wire.KindAttestations: "attestations",
 	wire.KindProgressRequest: "progress_request", wire.KindProgress: "progress", wire.KindCertificateRequest: "certificate_request",
 	wire.KindCertificate: "certificate", wire.KindBundleRequest: "bundle_request", wire.KindBundle: "bundle",
+	wire.KindBundleNotice: "bundle_notice",
 }
 
 func formatKind(kind wire.Kind) string {

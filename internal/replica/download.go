@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// A bundle request is a checkpoint number. Its answer is that number, the sender's applied checkpoint,
+// and the bundle, which is empty if the sender does not have it. A bundle is preceded by a notice with
+// the number and the size. The notice is a datagram, so it tells a slow transfer from a silent peer.
+const (
+	bundleWindow = 8
+	// bundleHedgeDelay is the timeout for a notice.
+	bundleHedgeDelay = 700 * time.Millisecond
+	// repeatInterval is the least time between two requests for one bundle to a peer that has sent no notice.
+	repeatInterval = 3 * bundleHedgeDelay
+	// After a notice, the timeout adds the transfer at expectedBytesPerSecond, up to maxTransferTimeout.
+	// It doubles with each other open transfer of the bundle, since every copy slows the rest.
+	expectedBytesPerSecond = 1 << 20
+	maxTransferTimeout     = 4 * time.Second
+	maxTimeoutDoublings    = 3
+	// providerSilenceTimeout is the age of its last reply at which a provider counts as down.
+	providerSilenceTimeout = 3 * probeInterval
+	// overduePenalty is how long a provider is asked last after a timeout.
+	overduePenalty = time.Minute
+)
+
+// bundlePull is the download of one bundle.
+type bundlePull struct {
+	// sources have been asked and have not answered. Their answers are accepted however late they are.
+	sources []protocol.ValidatorIndex
+	// senders are the sources that have sent a notice.
+	senders, prunedBy []protocol.ValidatorIndex
+	askedAt           map[protocol.ValidatorIndex]time.Time
+	lastSource        protocol.ValidatorIndex
+	startedAt         time.Time
+	// timeout runs from the last request or notice, at waitingSince. It is 0 if a request is due.
+	waitingSince   time.Time
+	timeout        time.Duration
+	verifyingCount int
+}
+
+// downloadBundles requests the missing bundles of the window. Only the lowest one is requested again after
+// a timeout: the others share its link, so they are late whenever that link is slow.
+func (r *Replica) downloadBundles(now time.Time) {
+	state, isLowest := &r.catchUp, true
+	for number := r.header.Number + 1; number <= min(state.highestNumber, r.header.Number+bundleWindow); number++ {
+		if state.bundles[number] != nil {
+			continue
+		}
+		r.probeProviders(now)
+		pull := state.pulls[number]
+		if pull == nil {
+			pull = &bundlePull{askedAt: map[protocol.ValidatorIndex]time.Time{}, startedAt: now}
+			state.pulls[number] = pull
+		}
+		if pull.verifyingCount == 0 && (pull.timeout == 0 || (isLowest && r.isOverdue(now, pull))) {
+			r.requestBundle(now, pull, number)
+		}
+		isLowest = false
+	}
+}
+
+// isOverdue restarts the timeout of a transfer whenever another bundle arrives, which shows that the link was busy.
+func (r *Replica) isOverdue(now time.Time, pull *bundlePull) bool {
+	return now.Sub(pull.waitingSince) >= pull.timeout && (len(pull.senders) == 0 || now.Sub(r.catchUp.downloadedAt) >= pull.timeout)
+}
+
+func (r *Replica) requestBundle(now time.Time, pull *bundlePull, number uint64) {
+	if last := r.findOwnProvider(pull.lastSource); last != nil && pull.timeout > 0 {
+		last.overdueAt = now
+	}
+	source, isFound := r.chooseSource(now, pull, number)
+	if !isFound {
+		return
+	}
+	if !slices.Contains(pull.sources, source) {
+		pull.sources = append(pull.sources, source)
+	}
+	pull.askedAt[source], pull.lastSource, pull.waitingSince, pull.timeout = now, source, now, bundleHedgeDelay
+	r.output.Send(wire.NewMessage(wire.KindBundleRequest, number), source)
+}
+
+// chooseSource turns to the backups if no provider can be asked, and half of the time if all have had a timeout.
+func (r *Replica) chooseSource(now time.Time, pull *bundlePull, number uint64) (source protocol.ValidatorIndex, isFound bool) {
+	best := r.chooseProvider(now, pull, number)
+	isProbed := now.Sub(pull.startedAt) >= bundleHedgeDelay // Until then, replies to the first probe can be missing.
+	if isProbed && (best == nil || (best.getPenalty(now) > 0 && r.random.IntN(2) == 0)) {
+		if backup, isUsable := r.chooseBackup(now, pull); isUsable {
+			return backup, true
+		}
+	}
+	if best == nil {
+		return 0, false
+	}
+	return best.index, true
+}
+
+// canAsk allows a repeated request to a peer, since the request or the answer can be lost.
+func (r *Replica) canAsk(now time.Time, pull *bundlePull, peer protocol.ValidatorIndex) bool {
+	interval := repeatInterval
+	if slices.Contains(pull.senders, peer) {
+		interval = requestLifetime
+	}
+	return peer != r.config.Self && !r.peers[peer].isFaulty && now.Sub(pull.askedAt[peer]) >= interval
+}
+
+func (p *provider) getPenalty(now time.Time) time.Duration {
+	return max(0, overduePenalty-now.Sub(p.overdueAt))
+}
+
+// chooseProvider selects among the providers that run and have applied the checkpoint. It prefers
+// those without a recent timeout, and then those with the fewest open requests.
+func (r *Replica) chooseProvider(now time.Time, pull *bundlePull, number uint64) (best *provider) {
+	var bestCount int
+	providers := r.providers.providers
+	for position := range providers {
+		candidate := &providers[(uint64(position)+number)%uint64(len(providers))] // spreads the use of the quotas
+		if !r.canAsk(now, pull, candidate.index) || now.Sub(candidate.heardAt) > providerSilenceTimeout || r.peers[candidate.index].applied < number {
+			continue
+		}
+		openCount := r.countOpenRequests(candidate.index)
+		if best == nil || cmp.Or(cmp.Compare(candidate.getPenalty(now), best.getPenalty(now)), cmp.Compare(openCount, bestCount)) < 0 {
+			best, bestCount = candidate, openCount
+		}
+	}
+	return best
+}
+
+func (r *Replica) countOpenRequests(source protocol.ValidatorIndex) (count int) {
+	for _, pull := range r.catchUp.pulls {
+		if slices.Contains(pull.sources, source) {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseBackup tries one random backup, which is any validator while no certificates form.
+// It leaves providers to chooseProvider, which knows whether they run.
+func (r *Replica) chooseBackup(now time.Time, pull *bundlePull) (source protocol.ValidatorIndex, isFound bool) {
+	source = r.listBackups(r.config.Self)[r.random.IntN(backupCount)]
+	if r.isCertificateOverdue(now) {
+		source = protocol.ValidatorIndex(r.random.IntN(len(r.peers)))
+	}
+	return source, r.findOwnProvider(source) == nil && r.canAsk(now, pull, source)
+}
+
+// findOpenPull returns the download of checkpoint number if it awaits an answer from peer.
+func (r *Replica) findOpenPull(peer protocol.ValidatorIndex, number uint64) *bundlePull {
+	if pull := r.catchUp.pulls[number]; pull != nil && r.catchUp.bundles[number] == nil && slices.Contains(pull.sources, peer) && !r.peers[peer].isFaulty {
+		return pull
+	}
+	return nil
+}
+
+func (r *Replica) handleBundleNotice(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	reader := wire.NewReader(message[1:])
+	number, size := reader.ReadUvarint(), reader.ReadInt(maxServedBytes)
+	pull := r.findOpenPull(from, number)
+	if reader.Finish() != nil || pull == nil || slices.Contains(pull.senders, from) {
+		return
+	}
+	timeout := min(bundleHedgeDelay+time.Duration(size)*time.Second/expectedBytesPerSecond, maxTransferTimeout)
+	pull.waitingSince, pull.timeout = now, timeout<<min(len(pull.senders), maxTimeoutDoublings)
+	pull.senders = append(pull.senders, from)
+}
+
+func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byte) {
+	reader := wire.NewReader(message[1:])
+	number, peerApplied, encoded := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadRemaining()
+	pull := r.findOpenPull(from, number)
+	if reader.HasFailed() || pull == nil {
+		return
+	}
+	isSender := func(peer protocol.ValidatorIndex) bool { return peer == from }
+	pull.sources, pull.senders = slices.DeleteFunc(pull.sources, isSender), slices.DeleteFunc(pull.senders, isSender)
+	if len(encoded) == 0 {
+		if peerApplied >= number && !slices.Contains(pull.prunedBy, from) {
+			pull.prunedBy = append(pull.prunedBy, from)
+		}
+		if from == pull.lastSource {
+			pull.timeout = 0
+		}
+		return
+	}
+	pull.verifyingCount++
+	config := &r.config
+	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+		bundle, err := checkpoint.DecodeBundle(config.Genesis, config.Cache, encoded)
+		isValid := err == nil && bundle.Certificate.Epoch == number && r.verifyCertificate(bundle.Certificate)
+		return func(now time.Time) {
+			pull.verifyingCount--
+			if isValid {
+				r.catchUp.downloadedAt = now
+				r.queueBundle(now, bundle)
+			} else {
+				r.peers[from].isFaulty, pull.timeout = true, 0
+			}
+		}
+	})
+}
