@@ -101,7 +101,7 @@ func findFreePorts(t *testing.T, count int) int {
 func TestFleetOnLoopback(t *testing.T) {
 	t.Parallel()
 	const hosts = "127.0.0.1 east validator\n127.0.0.1 west validator\n127.0.0.1 east load\n127.0.0.1 west load\n"
-	const phases = `[{"name":"silent","faulty":"silent","rate":40,"double_spend_percent":10,"warm_up_seconds":0,"seconds":2,"drain_seconds":0,"recovery_seconds":4}]`
+	const phases = `[{"name":"silent","faulty":"silent","rate":40,"double_spend_percent":10,"warm_up_seconds":0,"seconds":2,"drain_seconds":0,"recovery_seconds":12}]`
 	directory, basePort := t.TempDir(), findFreePorts(t, 10)
 	runOnAllHosts := func(input string, getArguments func(index int) string) {
 		var group sync.WaitGroup
@@ -120,11 +120,7 @@ func TestFleetOnLoopback(t *testing.T) {
 	start := time.Now().Add(3 * time.Second).Truncate(time.Second)
 	runOnAllHosts(phases, func(int) string { return fmt.Sprint("schedule - --start ", start.Unix()) })
 	runOnAllHosts("", func(int) string { return "load" })
-	for deadline := time.Now().Add(time.Minute); !t.Failed() && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if paths, _ := filepath.Glob(filepath.Join(directory, "*", "records", "*.gz")); len(paths) == 4 {
-			break
-		}
-	}
+	// The audit ends before the recovery does.
 	runOnAllHosts("", func(int) string { return "stop" })
 	summaries := decodeOutput[[]fleet.Summary](t, runLab(t, cli.ExitSuccess, "", "fleet", "merge", "--json", directory))
 	if summary := summaries[0]; summary.FaultyCount != 1 || summary.FinalCount == 0 || summary.RefusedCount == 0 || summary.Latency.InfiniteCount != 0 ||

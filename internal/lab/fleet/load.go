@@ -57,7 +57,7 @@ type loadHost struct {
 	failures []error
 }
 
-// RunLoad sends this host's share of every phase that has not begun, and returns after the last one.
+// RunLoad sends this host's share of every phase that has not begun, and returns after the end of the last one.
 func (f *Fleet) RunLoad(ctx context.Context, auditLimit int, logger *slog.Logger) ([]PhaseResult, error) {
 	lock, err := f.lockDirectory()
 	if err != nil {
@@ -86,6 +86,8 @@ func (f *Fleet) RunLoad(ctx context.Context, auditLimit int, logger *slog.Logger
 }
 
 func (h *loadHost) runPhase(ctx context.Context, phase ScheduledPhase, laterCount int) {
+	// The validator hosts write their records at the end of the recovery, so they must not be stopped earlier.
+	defer func() { _ = monitor.SleepUntil(ctx, phase.GetEnd()) }()
 	if phase.Rate == 0 {
 		return
 	}

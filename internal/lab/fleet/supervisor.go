@@ -119,13 +119,13 @@ func (s *supervisor) runPhase(ctx context.Context, phase ScheduledPhase, _ int) 
 	recovered.Conditions.Faulty, recovered.Conditions.FaultyValidators = scenario.FaultyNone, nil
 	addProblem(s.host.ApplyState(recovered))
 	problems = append(problems, s.processes.restartExited()...)
-	_ = monitor.SleepUntil(ctx, phase.GetEnd().Add(-recordLead)) // An interrupted phase is recorded too.
+	isInterrupted := monitor.SleepUntil(ctx, phase.GetEnd().Add(-recordLead)) != nil // An interrupted phase is recorded too.
 
 	collectContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout/2)
 	defer cancel()
 	observation := s.host.TakeObservation(collectContext, plan)
 	observation.Usage, observation.Problems = usage, append(problems, s.host.ListProblems(collectContext, plan)...)
-	result := s.fleet.newRecord(phase, ctx.Err() != nil)
+	result := s.fleet.newRecord(phase, isInterrupted)
 	result.Observation = &observation
 	path, err := result.save(s.fleet.OutputDirectory)
 	s.logger.Info("phase ended", "phase", phase.getKey(), "record", path, "problems", observation.Problems, "error", err)
@@ -135,13 +135,15 @@ func (s *supervisor) runPhase(ctx context.Context, phase ScheduledPhase, _ int) 
 }
 
 // extendRecord covers checkpoints that were certified after the phase, until the next phase, a stop or maxExtension.
+// It reads them once more after a stop.
 func (s *supervisor) extendRecord(ctx context.Context, plan *faults.Plan, result *record) {
-	for end := time.Now().Add(maxExtension); ctx.Err() == nil && time.Now().Before(end); {
+	for end, isStopped := time.Now().Add(maxExtension), false; !isStopped && time.Now().Before(end); {
 		for next := time.Now().Add(extensionInterval); ctx.Err() == nil && time.Now().Before(next); time.Sleep(pollInterval / 4) {
 			if s.waitingCount.Load() > 0 {
 				return
 			}
 		}
+		isStopped = ctx.Err() != nil
 		collectContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordLead)
 		result.Observation.Checkpoints = append(result.Observation.Checkpoints, s.host.TakeCheckpoints(collectContext, plan)...)
 		cancel()
