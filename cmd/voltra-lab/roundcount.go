@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"voltra.dev/voltra/internal/cli"
-	"voltra.dev/voltra/internal/lab/bound"
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/rounds"
 	"voltra.dev/voltra/internal/params"
@@ -25,7 +24,7 @@ const (
 )
 
 // roundCountRules are the sample size, alpha and beta of the rules whose latency is measured.
-var roundCountRules = [][3]int{{192, 134, 6}, {174, 121, 6}, {192, 136, 5}, {208, 146, 5}, {221, 156, 5}, {256, 179, 5}, {256, 182, 5}, {341, 249, 4}}
+var roundCountRules = [][3]int{{192, 134, 6}, {189, 132, 5}, {196, 137, 5}, {208, 146, 5}, {256, 182, 5}, {341, 249, 4}}
 
 type ruleLatency struct {
 	SampleSize    int   `json:"sample_size"`
@@ -37,7 +36,7 @@ type ruleLatency struct {
 }
 
 type roundCountOutput struct {
-	Alternatives []bound.Alternative `json:"alternatives"`
+	Alternatives []params.Parameters `json:"alternatives"`
 	Latencies    []ruleLatency       `json:"latencies"`
 }
 
@@ -46,7 +45,7 @@ func newRoundCountCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "round-count",
 		Short: "Find the smallest sample for 4 to 6 rounds at 2,000 validators, and time the rounds",
-		Long: "For each variant of the bound, find the smallest sample that keeps 2^-64 per epoch and decides with\n" +
+		Long: "For each round count, find the smallest sample that keeps 2^-64 per epoch and decides with\n" +
 			"22% of the validators silent. Then time the production voters in virtual time with a 50 ms tick.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -55,7 +54,7 @@ func newRoundCountCommand() *cobra.Command {
 				return cli.NewUsageError("--geography: %w", err)
 			}
 			ctx := command.Context()
-			output := roundCountOutput{Alternatives: findAlternatives(ctx), Latencies: measureRuleLatencies(ctx, links)}
+			output := roundCountOutput{Alternatives: findAlternatives(), Latencies: measureRuleLatencies(ctx, links)}
 			if err := ctx.Err(); err != nil {
 				return err
 			}
@@ -66,16 +65,14 @@ func newRoundCountCommand() *cobra.Command {
 	return command
 }
 
-func findAlternatives(ctx context.Context) (alternatives []bound.Alternative) {
-	for beta := 4; beta <= 6; beta++ {
-		for _, variant := range []bound.Variant{{}, {HasRoundThresholds: true}, {IsNested: true}, {IsNested: true, HasRoundThresholds: true}} {
-			found, isFound := bound.FindSmallestAlternative(variant, roundCountValidators, roundCountMaxSampleSize, beta, roundCountValidators*22/100)
-			if ctx.Err() != nil {
-				return nil
-			}
-			if isFound {
-				alternatives = append(alternatives, found)
-			}
+func findAlternatives() (alternatives []params.Parameters) {
+	goal := params.Goal{
+		ValidatorCount: roundCountValidators, MaxSampleSize: roundCountMaxSampleSize,
+		SilentCount: roundCountValidators * 22 / 100, SecurityBits: params.SecurityBits,
+	}
+	for goal.Beta = 4; goal.Beta <= 6; goal.Beta++ {
+		if found, isFound := goal.FindSmallestSample(); isFound {
+			alternatives = append(alternatives, found)
 		}
 	}
 	return alternatives
@@ -112,11 +109,10 @@ func measureRuleLatencies(ctx context.Context, links *geography.Geography) (resu
 
 func (o roundCountOutput) formatText() string {
 	var text strings.Builder
-	text.WriteString("beta nested per-round    k lock  votes/locks/exclude  thresholds\n")
-	for _, a := range o.Alternatives {
-		p := a.Parameters
-		fmt.Fprintf(&text, "%4d %6t %9t %4d %4d  %5d/%5d/%7d  %v\n",
-			p.Beta, a.IsNested, a.HasRoundThresholds, p.SampleSize, p.LockConfidence, p.EligibleVotes, p.EligibleLocks, p.ExcludeReports, a.Alphas)
+	text.WriteString("beta    k alpha lock  votes/locks/exclude\n")
+	for _, p := range o.Alternatives {
+		fmt.Fprintf(&text, "%4d %4d %5d %4d  %5d/%5d/%7d\n",
+			p.Beta, p.SampleSize, p.Alpha, p.LockConfidence, p.EligibleVotes, p.EligibleLocks, p.ExcludeReports)
 	}
 	text.WriteString("\n   k alpha beta silent  p50 ms  p99 ms\n")
 	for _, l := range o.Latencies {

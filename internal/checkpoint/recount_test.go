@@ -20,12 +20,12 @@ func TestRecountThresholds(t *testing.T) {
 		reportCount, voteCount, lockCount int
 		expected                          string
 	}{
-		{1201, 1097, 0, "eligible"}, {1201, 1096, 0, "excluded"},
-		{1201, 1097, 100, "eligible"}, {1201, 1096, 100, "undetermined"},
-		{1201, 406, 406, "eligible"}, {1201, 405, 405, "undetermined"},
-		{1201, 42, 42, "excluded"}, {1201, 43, 43, "undetermined"},
-		{1564, 405, 405, "excluded"}, {1563, 405, 405, "undetermined"},
-		{2000, 406, 406, "eligible"}, {1200, 1200, 1200, "invalid"},
+		{1201, 1059, 0, "eligible"}, {1201, 1058, 0, "excluded"},
+		{1201, 1059, 100, "eligible"}, {1201, 1058, 100, "undetermined"},
+		{1201, 455, 455, "eligible"}, {1201, 454, 454, "undetermined"},
+		{1201, 73, 73, "excluded"}, {1201, 74, 74, "undetermined"},
+		{1582, 454, 454, "excluded"}, {1581, 454, 454, "undetermined"},
+		{2000, 455, 455, "eligible"}, {1200, 1200, 1200, "invalid"},
 	} {
 		// The entry gets its levels from the batch level, and then from an exception.
 		for _, isException := range []bool{false, true} {

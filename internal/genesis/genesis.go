@@ -154,7 +154,7 @@ func appendIntegers[T int | uint64](buffer []byte, values ...T) []byte {
 	return buffer
 }
 
-// Validate checks the ranges of all fields. It checks neither NetworkID nor the validators' addresses.
+// Validate checks the ranges of all fields and the failure bound of Parameters. It checks neither NetworkID nor the validators' addresses.
 func (g *Genesis) Validate() error {
 	validatorCount := len(g.Validators)
 	if err := g.Parameters.Validate(); err != nil {

@@ -88,6 +88,8 @@ func TestDecodeNamesTheInvalidField(t *testing.T) {
 	for expected, edit := range map[string]func(*Genesis){
 		"validator_count":    func(g *Genesis) { g.Validators = g.Validators[1:] },
 		"same public_key":    func(g *Genesis) { g.Validators[3].PublicKey = g.Validators[1].PublicKey },
+		"honest votes":       func(g *Genesis) { g.Parameters.Alpha-- },
+		"eligible_locks":     func(g *Genesis) { g.Parameters.EligibleLocks-- },
 		"lane_count":         func(g *Genesis) { g.LaneCount = 6 },
 		"max_batch_payments": func(g *Genesis) { g.MaxBatchPayments = 0 },
 		"required_count":     func(g *Genesis) { g.AttestationThresholds[0].RequiredCount = 0 },

@@ -12,8 +12,8 @@ const (
 	SecurityBits = 64
 	// MaxValidatorCount is the largest supported network.
 	MaxValidatorCount = 10_000
-	// MaxSampleSize is an upper limit on the SampleSize that Compute returns.
-	MaxSampleSize = 320
+	// MaxSampleSize is the largest SampleSize that Compute returns. It follows from the traffic budget.
+	MaxSampleSize = 208
 	// MaxBeta is the largest Beta, so that a confidence value fits in 4 bits.
 	MaxBeta = 13
 )
@@ -47,18 +47,6 @@ type Parameters struct {
 // CountHonest returns n - f.
 func (p Parameters) CountHonest() int { return p.ValidatorCount - p.FaultyCount }
 
-// Validate checks the range of every field. It does not evaluate the failure bound.
-func (p Parameters) Validate() error {
-	return errors.Join(
-		p.validateRule(),
-		checkRange("adopt_threshold", p.AdoptThreshold, 1, p.SampleSize),
-		checkRange("quorum", p.Quorum, 1, p.ValidatorCount),
-		checkRange("eligible_votes", p.EligibleVotes, 1, p.ValidatorCount),
-		checkRange("eligible_locks", p.EligibleLocks, 1, p.ValidatorCount),
-		checkRange("exclude_reports", p.ExcludeReports, 1, p.ValidatorCount),
-	)
-}
-
 // validateRule checks the fields from which DeriveThresholds computes the others.
 func (p Parameters) validateRule() error {
 	return errors.Join(
@@ -66,8 +54,8 @@ func (p Parameters) validateRule() error {
 		checkRange("faulty_count", p.FaultyCount, 0, p.ValidatorCount-1),
 		checkRange("sample_size", p.SampleSize, 1, p.ValidatorCount),
 		checkRange("alpha", p.Alpha, 1, p.SampleSize),
-		checkRange("beta", p.Beta, 1, MaxBeta),
-		checkRange("lock_confidence", p.LockConfidence, 1, p.Beta),
+		checkRange("beta", p.Beta, 2, MaxBeta),
+		checkRange("lock_confidence", p.LockConfidence, 1, p.Beta-1),
 	)
 }
 

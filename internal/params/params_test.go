@@ -1,8 +1,10 @@
 package params
 
 import (
+	"fmt"
 	"math"
 	"math/big"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -20,13 +22,13 @@ func computeParameters(t *testing.T, validatorCount int) Parameters {
 func TestTargetNetwork(t *testing.T) {
 	p := computeParameters(t, 2000)
 	expected := Parameters{
-		ValidatorCount: 2000, FaultyCount: 400, SampleSize: 192, Alpha: 134, Beta: 6, LockConfidence: 3,
-		AdoptThreshold: 98, Quorum: 1201, EligibleVotes: 1097, EligibleLocks: 406, ExcludeReports: 1159,
+		ValidatorCount: 2000, FaultyCount: 400, SampleSize: 196, Alpha: 137, Beta: 5, LockConfidence: 2,
+		AdoptThreshold: 99, Quorum: 1201, EligibleVotes: 1059, EligibleLocks: 455, ExcludeReports: 1128,
 	}
 	if p != expected {
 		t.Errorf("parameters are %+v, expected %+v", p, expected)
 	}
-	if bound := p.ComputeBound(SecurityBits); !slices.Equal(bound.MinHonest[1:], []int{904, 897, 842, 472, 37, 1}) {
+	if bound := p.ComputeBound(SecurityBits); !slices.Equal(bound.MinHonest[1:], []int{942, 873, 499, 39, 1}) {
 		t.Errorf("MinHonest is %v", bound.MinHonest)
 	}
 }
@@ -39,6 +41,9 @@ func TestSampledNetworksAreSoundAndLive(t *testing.T) {
 		}
 		if p.SampleSize >= validatorCount || p.SampleSize > MaxSampleSize || p.AdoptThreshold > p.Alpha {
 			t.Errorf("%+v: expected AdoptThreshold <= Alpha and SampleSize < n", p)
+		}
+		if err := p.Validate(); err != nil || p.CountDecisiveReports() > p.CountHonest()-p.CountHonest()/100 {
+			t.Errorf("%+v: Validate returned %v, and a proposal can need %d reports", p, err, p.CountDecisiveReports())
 		}
 		if maxSilent := p.EstimateMaxSilent(); maxSilent < validatorCount*silentPercent/100 {
 			t.Errorf("%+v: rounds tolerate only %d silent validators", p, maxSilent)
@@ -84,8 +89,8 @@ func TestInvalidInputNamesTheField(t *testing.T) {
 		}
 	}
 	p := computeParameters(t, 2000)
-	p.Alpha = 193
-	if err := p.Validate(); err == nil || !strings.Contains(err.Error(), "alpha is 193") {
+	p.Alpha = 197
+	if err := p.Validate(); err == nil || !strings.Contains(err.Error(), "alpha is 197") {
 		t.Errorf("Validate returned %v", err)
 	}
 }
@@ -94,12 +99,53 @@ func TestUnsoundRulesAreRejected(t *testing.T) {
 	for _, p := range []Parameters{
 		{ValidatorCount: 2000, FaultyCount: 400, SampleSize: 192, Alpha: 134, Beta: 4, LockConfidence: 2},
 		{ValidatorCount: 2000, FaultyCount: 400, SampleSize: 192, Alpha: 125, Beta: 6, LockConfidence: 3},
+		{ValidatorCount: 2000, FaultyCount: 400, SampleSize: 188, Alpha: 131, Beta: 5, LockConfidence: 2},
 		{ValidatorCount: 2000, FaultyCount: 400, SampleSize: 20, Alpha: 15, Beta: 13, LockConfidence: 6},
 		{ValidatorCount: 10, FaultyCount: 2, SampleSize: 10, Alpha: 6, Beta: 3, LockConfidence: 2},
 		{ValidatorCount: 10, FaultyCount: 2, SampleSize: 10, Alpha: 8, Beta: 2, LockConfidence: 1},
 	} {
 		if _, err := p.DeriveThresholds(SecurityBits); err == nil {
 			t.Errorf("%+v: expected an error", p)
+		}
+	}
+}
+
+func TestValidateRejectsEachUnsoundThreshold(t *testing.T) {
+	for _, validatorCount := range []int{20, 200, 2000} {
+		for expected, edit := range map[string]func(*Parameters){
+			"faulty_count":        func(p *Parameters) { p.FaultyCount-- },
+			"adopt_threshold":     func(p *Parameters) { p.AdoptThreshold-- },
+			"quorum":              func(p *Parameters) { p.Quorum-- },
+			"eligible_votes":      func(p *Parameters) { p.EligibleVotes-- },
+			"eligible_locks":      func(p *Parameters) { p.EligibleLocks-- },
+			"exclude_reports is":  func(p *Parameters) { p.ExcludeReports-- },
+			"exclude_reports <=":  func(p *Parameters) { p.ExcludeReports = p.Quorum + 1 },
+			"lock_confidence":     func(p *Parameters) { p.LockConfidence = p.Beta },
+			"a proposal can need": func(p *Parameters) { p.EligibleLocks += p.CountHonest() - p.CountDecisiveReports() + 1 },
+		} {
+			p := computeParameters(t, validatorCount)
+			edit(&p)
+			if err := p.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("%+v: error is %v, expected one about %s", p, err, expected)
+			}
+		}
+	}
+}
+
+// TestReleasedParametersStayValid reads results of Compute at commit 8d51464, which genesis files hold.
+func TestReleasedParametersStayValid(t *testing.T) {
+	table, err := os.ReadFile("testdata/released-parameters.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, row := range strings.Split(strings.TrimSpace(string(table)), "\n")[1:] {
+		var p Parameters
+		if _, err := fmt.Sscan(row, &p.ValidatorCount, &p.FaultyCount, &p.SampleSize, &p.Alpha, &p.Beta, &p.LockConfidence,
+			&p.AdoptThreshold, &p.Quorum, &p.EligibleVotes, &p.EligibleLocks, &p.ExcludeReports); err != nil {
+			t.Fatalf("row %q: %v", row, err)
+		}
+		if err := p.Validate(); err != nil {
+			t.Errorf("%+v: %v", p, err)
 		}
 	}
 }

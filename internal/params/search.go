@@ -9,18 +9,18 @@ import (
 const (
 	// silentPercent is the share of silent validators with which the rounds must still decide.
 	silentPercent = 23
-	// silentMarginCount covers the error of the mean-field estimate: in a network of a few hundred,
-	// a few validators with unlucky samples can stop the others. See journal/parameters.md.
-	silentMarginCount = 2
+	// The search adds minSilentMarginCount + n/silentMarginDivisor silent validators for the error
+	// of the mean-field estimate: a few validators with unlucky samples can stop the others. See journal/parameters.md.
+	minSilentMarginCount = 2
+	silentMarginDivisor  = 600
 	// minDecidingShare is the share of the other validators that must then decide by rounds.
 	// The remainder decide by adoption.
 	minDecidingShare = 0.85
 	// maxFullSampleCount is the largest network in which every sample is the whole validator list.
 	maxFullSampleCount = 128
-	// targetValidatorCount and targetSampleSize describe the network that the traffic budget is
-	// sized for. No other network gets a larger sample.
-	targetValidatorCount = 2000
-	targetSampleSize     = 192
+	// spareReportPercent is the share of the honest validators without whose reports a proposal
+	// must still settle every entry.
+	spareReportPercent = 1
 	// maxSearchedBeta is enough for MaxValidatorCount.
 	maxSearchedBeta = 7
 	// minLockConfidence keeps a lock distinct from a vote. A lock at confidence 1 needs
@@ -41,15 +41,11 @@ func Compute(validatorCount int) (Parameters, error) {
 		p.Beta, p.LockConfidence = minBeta, minLockConfidence
 		return p.DeriveThresholds(SecurityBits)
 	}
-	if validatorCount == targetValidatorCount {
-		// The search would return a smaller sample, with less slack; see journal/round-count.md.
-		p.SampleSize, p.Alpha, p.Beta, p.LockConfidence = targetSampleSize, 134, 6, 3
-		return p.DeriveThresholds(SecurityBits)
-	}
 	// The fewest rounds whose sample fits the traffic budget and is at most 3/4 of the network.
 	goal := Goal{
-		ValidatorCount: validatorCount, MaxSampleSize: min(targetSampleSize, validatorCount*3/4),
-		SilentCount: validatorCount*silentPercent/100 + silentMarginCount, SecurityBits: SecurityBits,
+		ValidatorCount: validatorCount, MaxSampleSize: min(MaxSampleSize, validatorCount*3/4),
+		SilentCount:      validatorCount*silentPercent/100 + minSilentMarginCount + validatorCount/silentMarginDivisor,
+		SpareReportCount: p.CountHonest() * spareReportPercent / 100, SecurityBits: SecurityBits,
 	}
 	for goal.Beta = minBeta; goal.Beta <= maxSearchedBeta; goal.Beta++ {
 		if found, isFound := goal.FindSmallestSample(); isFound {
@@ -63,8 +59,10 @@ func Compute(validatorCount int) (Parameters, error) {
 type Goal struct {
 	ValidatorCount, Beta, MaxSampleSize int
 	// SilentCount is the number of silent validators with which the rounds must still decide.
-	SilentCount  int
-	SecurityBits float64
+	SilentCount int
+	// SpareReportCount is the number of honest reports that a proposal must never need.
+	SpareReportCount int
+	SecurityBits     float64
 }
 
 // FindSmallestSample returns the parameters with the smallest sample that meet the goal.
@@ -77,7 +75,7 @@ func (g Goal) FindSmallestSample() (Parameters, bool) {
 		}
 		p.Alpha--
 		for p.LockConfidence = minLockConfidence; p.LockConfidence < g.Beta; p.LockConfidence++ {
-			if found, err := p.DeriveThresholds(g.SecurityBits); err == nil {
+			if found, err := p.DeriveThresholds(g.SecurityBits); err == nil && found.CountDecisiveReports()+g.SpareReportCount <= p.CountHonest() {
 				return found, true
 			}
 		}

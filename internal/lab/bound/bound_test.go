@@ -85,19 +85,3 @@ func TestLocalSearchReturnsACover(t *testing.T) {
 		t.Errorf("the local search needs %d validators in total, and the greedy cover %d", searchedTotal, greedyTotal)
 	}
 }
-
-func TestZeroVariantMatchesProduction(t *testing.T) {
-	expected, err := params.Compute(2000)
-	if err != nil {
-		t.Fatal(err)
-	}
-	actual, isFound := FindAlternative(Variant{}, 2000, expected.SampleSize, expected.Beta, 460)
-	if !isFound || actual.Parameters != expected {
-		t.Errorf("parameters are %+v, expected %+v", actual.Parameters, expected)
-	}
-	_, isSound := FindAlternative(Variant{}, 2000, 192, 5, 440)
-	_, isSoundIfNested := FindAlternative(Variant{IsNested: true}, 2000, 192, 5, 440)
-	if isSound || !isSoundIfNested {
-		t.Errorf("5 rounds with a sample of 192: sound is %t, and %t if nested; expected false and true", isSound, isSoundIfNested)
-	}
-}

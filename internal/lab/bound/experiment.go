@@ -112,8 +112,8 @@ func computeVoteBound(p params.Parameters, maxVotes int) float64 {
 	for bits := 0.25; bits <= 200; bits += 0.25 {
 		minHonest := p.ComputeBound(bits).MinHonest
 		minHonest[1] = maxVotes + 1
-		sum := 0.0
-		for confidence := 1; confidence < p.Beta; confidence++ {
+		sum := math.Exp(p.LogFaultySampleBound(p.Alpha - (minHonest[p.Beta-1] - 1)))
+		for confidence := 1; confidence < p.Beta-1; confidence++ {
 			if minHonest[confidence] > 0 {
 				sum += math.Exp(p.LogExpansionBound(minHonest[confidence]-1, minHonest[confidence+1]))
 			}
@@ -129,13 +129,13 @@ func Plan(scale float64) ([]Point, error) {
 	points := slices.Concat(
 		planThresholds(200, 3, limit(20_000), 1, 3),
 		planThresholds(200, 4, limit(150_000), 1, 3, 5, 7, 11),
-		planThresholds(2000, 6, limit(1500), 1, 3, 5),
+		planThresholds(2000, 5, limit(1500), 1, 3, 5),
 		planAlpha(120, 72, 2, limit(500_000), 66, 72),
 		planAlpha(200, 120, 4, limit(1000), 66, 80),
-		planAlpha(2000, 192, 6, limit(40), 105, 127),
+		planAlpha(2000, 196, 5, limit(40), 107, 129),
 	)
 	faultyPoints, err := planFaultyShare(2000, limit(40),
-		400, 405, 406, 480, 540, 550, 560, 570, 580, 640, 680, 700, 720, 740, 760, 800, 840, 880, 920, 960)
+		400, 420, 440, 450, 455, 480, 520, 540, 560, 580, 640, 680, 700, 720, 740, 760, 800, 840, 880, 920, 960)
 	return append(points, faultyPoints...), err
 }
 

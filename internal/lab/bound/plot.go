@@ -127,7 +127,7 @@ func drawRatePanel(svg *strings.Builder, points []Point) {
 func drawAlphaPanel(svg *strings.Builder, points []Point) {
 	p := &panel{svg: svg, left: panelWidth, minX: 54, maxX: 70, minY: minTailLog10}
 	p.drawFrame("Decision by a minority of honest votes", "dashed: bound; open marker: none in 1/y trials",
-		axis{"alpha, % of the sample (production: 70 to 72)", "%.0f", 2}, axis{"probability per epoch", "1e%.0f", 4})
+		axis{"alpha, % of the sample (production: 70 to 71)", "%.0f", 2}, axis{"probability per epoch", "1e%.0f", 4})
 	for _, group := range groupSeries(points, func(point Point) bool { return point.Experiment == Alpha && !isSingleStep(point) }) {
 		color := p.addSeries(group[0].Series)
 		var bounds [][2]float64
