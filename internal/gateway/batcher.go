@@ -192,6 +192,10 @@ func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
 			return false
 		}
 	}
+	// Validators end a lane that holds two rivals, and copies of spend in a faulty lane can hide one from the list.
+	if len(b.entries) > 1 && b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, spend) {
+		return false
+	}
 	return spend.Sequence >= b.config.Tracker.GetPayer(spend).NextSequence
 }
 

@@ -220,6 +220,18 @@ func TestBatcherPacksValidPaymentsFairly(t *testing.T) {
 	}
 }
 
+func TestCopiesInAFaultyLaneCannotMakeABatcherPackARivalOfItsOwnEntry(t *testing.T) {
+	f := newFixture(t)
+	rival := f.createPayment(1, setAmount(2))
+	f.addEntry(0, f.createPayment(1), snow.Preferred)
+	for range 100 {
+		f.addEntry(1, rival, snow.Preferred)
+	}
+	if NewBatcher(f.config).needsEntry(Target{Epoch: openEpoch, Lane: 0}, rival) {
+		t.Fatal("the batcher of lane 0 selects a rival of an entry in its own chain")
+	}
+}
+
 func TestWaitingRequestLearnsOfARivalOnce(t *testing.T) {
 	f := newFixture(t)
 	spend, rival := f.createPayment(1), f.createPayment(1, setAmount(2))

@@ -55,3 +55,6 @@ func (c *Chain) Add(batch *Batch) []*Batch {
 		c.batches = append(c.batches, next)
 	}
 }
+
+// Truncate drops every batch at height length and above. The caller adds no batch afterwards.
+func (c *Chain) Truncate(length int) { c.batches, c.detached = c.batches[:length], nil }

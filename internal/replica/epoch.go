@@ -39,7 +39,7 @@ type liveLane struct {
 	chain     lane.Chain
 	budget    lane.Budget
 	verifying []protocol.Hash
-	isEnded   bool // its batcher has signed an invalid batch
+	isEnded   bool // its batcher has signed an invalid batch, or two rivals in this chain
 }
 
 // newEpoch returns the closing epoch (offset 0) or the open one (offset 1) of the applied checkpoint.

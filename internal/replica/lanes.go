@@ -146,12 +146,23 @@ func (r *Replica) addBatch(batch *lane.Batch) {
 	if epoch == nil || r.voter.IsFrozen(epoch.number) {
 		return
 	}
-	for _, linked := range epoch.lanes[batch.Lane].chain.Add(batch) {
+	live := &epoch.lanes[batch.Lane]
+	if r.voter.HoldsRivals(epoch.number, batch.Lane) {
+		live.isEnded = true
+		return
+	}
+	for _, linked := range live.chain.Add(batch) {
 		r.lanes.unlogged = append(r.lanes.unlogged, linked)
 		r.voter.AddBatch(linked)
 		r.output.Batches = append(r.output.Batches, linked)
 		r.gateway.RecordBatch(linked.Lane)
 		r.gateway.RecordEntries(len(linked.Payments))
+		// Every holder of this chain ends it at the same batch, whatever the order of arrival.
+		if r.voter.HoldsRivals(epoch.number, batch.Lane) {
+			live.isEnded = true
+			live.chain.Truncate(linked.Height + 1)
+			return
+		}
 	}
 }
 

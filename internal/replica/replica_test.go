@@ -291,3 +291,28 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestTwoRivalsInOneChainEndItsLaneInAnyOrderOfArrival(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {0, 2, 1}} {
+		n := newTestNetwork(t, 5)
+		machine := n.startValidator(0)
+		header, batches := lane.Header{Epoch: 2}, make([]*lane.Batch, 3)
+		for height := range batches {
+			spend := lane.Payment{ID: payment.ID{byte(height)}}
+			spend.Sequence = uint64(height / 2)
+			batches[height] = lane.Seal(n.genesis.NetworkID, plainKeyring(0), header, []lane.Payment{spend})
+			header.Height, header.PreviousHash = height+1, batches[height].Hash
+		}
+		machine.addBatch(n.sealBatch(machine, 2, 1, batches[1].Payments...))
+		for _, height := range order {
+			machine.addBatch(batches[height])
+		}
+		lanes := machine.findEpoch(2).lanes
+		if length, claimCount := len(lanes[0].chain.GetBatches()), len(machine.voter.GetClaims(2, 0)); length != 2 || claimCount != 2 || !lanes[0].isEnded {
+			t.Errorf("order %v: the chain has %d batches and %d claims, expected it to end after 2", order, length, claimCount)
+		}
+		if machine.voter.HoldsRivals(2, 1) {
+			t.Errorf("order %v: lane 1 counts as faulty, although its rival is in another chain", order)
+		}
+	}
+}

@@ -63,6 +63,9 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 		coin = &coinState{entries: []coinEntry{earlier}}
 		v.coins[spend.GetCoin()] = coin
 	}
+	if coin.hasRivalInChain(batch.Epoch, batch.Lane, spend) {
+		batch.epoch.lanes[batch.Lane].holdsRivals = true
+	}
 	coin.entries = append(coin.entries, coinEntry{batch: batch, index: index})
 	switch {
 	case coin.isContested:
@@ -72,6 +75,28 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 		v.conflictCounts.Contested++
 		v.contestEntries(coin, 0)
 	}
+}
+
+// hasRivalInChain reports whether the coin's newest entry in one chain is a rival of spend.
+func (c *coinState) hasRivalInChain(epoch uint64, laneIndex int, spend *lane.Payment) bool {
+	for _, entry := range slices.Backward(c.entries) {
+		if entry.batch.Epoch == epoch && entry.batch.Lane == laneIndex {
+			return entry.getPayment().ID != spend.ID
+		}
+	}
+	return false
+}
+
+// HasRivalInChain reports whether a chain holds a rival of spend among the entries of a coin that has several.
+// Unlike ListEntries, it covers the oldest ones.
+func (v *Voter) HasRivalInChain(epoch uint64, laneIndex int, spend *lane.Payment) bool {
+	coin := v.coins[spend.GetCoin()]
+	return coin != nil && coin.hasRivalInChain(epoch, laneIndex, spend)
+}
+
+// HoldsRivals reports whether a chain of a live epoch holds two rivals, which proves that its batcher is faulty.
+func (v *Voter) HoldsRivals(epoch uint64, laneIndex int) bool {
+	return v.findEpoch(epoch).lanes[laneIndex].holdsRivals
 }
 
 // contestEntries takes the coin's entries from position first out of their batches' rounds,

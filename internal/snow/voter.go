@@ -70,6 +70,7 @@ type laneState struct {
 	repair    repairState
 	// lockedLength ends at the last batch with a lock, and lockBytes is the sum of the batches' lockBytes.
 	lockedLength, lockBytes int
+	holdsRivals             bool
 }
 
 type batchState struct {

@@ -5,3 +5,6 @@ const FloodedPeerCount = floodedPeerCount
 
 // IsInHalf reports whether a censor ignores a gateway.
 var IsInHalf = isInHalf
+
+// UnfundedKey is the wallet of the flooding liars.
+var UnfundedKey = unfundedKey

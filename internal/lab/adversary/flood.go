@@ -14,41 +14,47 @@ const (
 	// floodedPeerCount peers get each kind of useless request in every tick.
 	floodedPeerCount = 2
 	unfundedLifetime = time.Minute
+	// rivalSequenceCount is the number of coins that all flooding batchers pack in every epoch.
+	rivalSequenceCount = 1 << 32
 )
 
-type floodState struct {
-	key           *payment.Key
-	unfundedCount uint64
-}
+// unfundedKey is the wallet without funds that all flooding liars share.
+var unfundedKey = payment.NewKey([32]byte{'f', 'l', 'o', 'o', 'd'})
 
-// signUnfundedPayment returns a validly signed payment of a wallet without funds. Every other one is a rival of the one before.
-func (l *Liar) signUnfundedPayment() payment.Signed {
-	if l.flood.key == nil {
-		l.flood.key = payment.NewKey(l.config.Seed)
-	}
-	l.flood.unfundedCount++
-	signed, _ := l.flood.key.Sign(l.config.Genesis.NetworkID, payment.Payment{
-		Payer: l.flood.key.GetAddress(), Sequence: l.flood.unfundedCount / 2, Payee: l.config.Ledger.GetKey(0),
-		Amount: l.flood.unfundedCount, ExpiresAt: uint64(l.now.Add(unfundedLifetime).Unix()),
+// signUnfundedPayment returns a validly signed payment of unfundedKey. Two results with one sequence are rivals.
+func (l *Liar) signUnfundedPayment(sequence uint64) payment.Signed {
+	signed, _ := unfundedKey.Sign(l.config.Genesis.NetworkID, payment.Payment{
+		Payer: unfundedKey.GetAddress(), Sequence: sequence, Payee: l.config.Ledger.GetKey(0),
+		Amount: 1 + uint64(l.random.Uint32()), ExpiresAt: uint64(l.now.Add(unfundedLifetime).Unix()),
 	})
 	return signed
 }
 
 // appendUnfundedPayments fills a batch to the most that the other validators relay.
+//
+// Two rivals in one chain would end the lane. So the sequence follows from the height and the index, which makes
+// half of the entries rivals of those in the previous epoch and in other flooding lanes: the most that a status must list.
 func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
 	interval := max(l.config.Timing.BatchInterval, l.config.Timing.Tick)
 	limit := l.config.Genesis.MaxBatchPayments
 	for len(payments) < min(limit, limit*int(interval)/int(lane.BudgetInterval)*4/5) {
-		signed := l.signUnfundedPayment()
+		// The lanes agree on which entries are rivals, and the pattern has no runs to compress.
+		sequence := uint64(l.lane.tip.Height*limit + len(payments))
+		if sequence*0x9e3779b97f4a7c15>>63 == 0 {
+			sequence = l.drawUnusedSequence()
+		}
+		signed := l.signUnfundedPayment(sequence)
 		payments = append(payments, lane.NewPayment(l.config.Genesis.NetworkID, &signed))
 	}
 	return payments
 }
 
+func (l *Liar) drawUnusedSequence() uint64 { return rivalSequenceCount + l.random.Uint64()>>24 }
+
 // floodPeers sends leases, forwards, attestation requests, pulls and random bytes.
 func (l *Liar) floodPeers() {
 	applied := l.config.Ledger.GetHeader()
-	unfunded := l.signUnfundedPayment()
+	unfunded := l.signUnfundedPayment(l.drawUnusedSequence())
 	noise := make([]byte, 1+l.random.IntN(256))
 	for index := range noise {
 		noise[index] = byte(l.random.Uint32())

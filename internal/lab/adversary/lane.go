@@ -33,7 +33,7 @@ type laneDriver struct {
 	isForked     bool
 	accountCount uint32
 	queue        []lane.Payment
-	isPacked     map[payment.ID]bool // in this epoch
+	isPacked     map[payment.Coin]bool // in this epoch
 	rivals       []scheduledRival
 	delayed      []delayedBroadcast
 }
@@ -44,10 +44,17 @@ type delayedBroadcast struct {
 }
 
 func (d *laneDriver) start(applied *ledger.Header) {
-	d.firstEpoch, d.isPacked = applied.Number+3, map[payment.ID]bool{}
+	d.firstEpoch, d.isPacked = applied.Number+3, map[payment.Coin]bool{}
 	if applied.Number == 0 {
 		d.firstEpoch = 2
 	}
+}
+
+// reserveCoin reports whether the chain has no entry of the coin yet. A rival in the same chain would end the lane.
+func (d *laneDriver) reserveCoin(spend *lane.Payment) bool {
+	isPacked := d.isPacked[spend.GetCoin()]
+	d.isPacked[spend.GetCoin()] = true
+	return !isPacked
 }
 
 // queueForward takes a payment from an honest gateway. A censor ignores half of the gateways.
@@ -56,9 +63,7 @@ func (l *Liar) queueForward(from protocol.ValidatorIndex, message []byte) {
 	if !isValid || len(l.lane.queue) >= maxQueueLength || (l.mode == scenario.FaultyCensor && isInHalf(from)) {
 		return
 	}
-	if spend := lane.NewPayment(l.config.Genesis.NetworkID, &signed); !l.lane.isPacked[spend.ID] {
-		l.lane.isPacked[spend.ID], l.lane.queue = true, append(l.lane.queue, spend)
-	}
+	l.lane.queue = append(l.lane.queue, lane.NewPayment(l.config.Genesis.NetworkID, &signed))
 }
 
 // driveLane seals this tick's batches.
@@ -88,9 +93,12 @@ func (l *Liar) driveLane(now time.Time) {
 		return
 	}
 	driver.sealedAt = now
-	count := min(len(driver.queue), l.config.Genesis.MaxBatchPayments)
-	payments := slices.Clone(driver.queue[:count])
-	driver.queue = driver.queue[count:]
+	var payments []lane.Payment
+	for ; len(driver.queue) > 0 && len(payments) < l.config.Genesis.MaxBatchPayments; driver.queue = driver.queue[1:] {
+		if driver.reserveCoin(&driver.queue[0]) {
+			payments = append(payments, driver.queue[0])
+		}
+	}
 	if l.mode == scenario.FaultyFlood {
 		payments = l.appendUnfundedPayments(payments)
 	}

@@ -79,7 +79,6 @@ type Liar struct {
 	stalled   []stalledRequest
 	contested map[entryKey]snow.Entry
 	entries   []snow.Entry // scratch space
-	flood     floodState
 	// equivocatedEpoch is the latest epoch for which this leader has sent two proposals.
 	equivocatedEpoch uint64
 

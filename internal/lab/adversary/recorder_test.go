@@ -73,7 +73,7 @@ type recorder struct {
 
 func newRecorder(liar *adversary.Liar, config replica.Config, faulty []protocol.ValidatorIndex) *recorder {
 	r := &recorder{
-		Liar: liar, config: config, faulty: faulty, behaviors: map[behavior]bool{}, unfundedPayer: payment.NewKey(config.Seed).GetAddress(),
+		Liar: liar, config: config, faulty: faulty, behaviors: map[behavior]bool{}, unfundedPayer: adversary.UnfundedKey.GetAddress(),
 		receivedShards: map[string]bool{}, batches: map[broadcast.Topic]bool{}, isCensored: map[payment.Signature]bool{}, isForwarded: map[payment.ID]bool{},
 	}
 	r.receiver = broadcast.New(broadcast.Config{

@@ -102,7 +102,7 @@ func (l *Liar) queueRival(from protocol.ValidatorIndex, message []byte) {
 	signed, isValid := gateway.DecodeForward(reader.ReadRemaining())
 	if isValid && l.plot.isFaulty(from) && len(l.lane.rivals) < maxQueuedRivals {
 		rival := scheduledRival{payment: lane.NewPayment(l.config.Genesis.NetworkID, &signed), releaseAt: releaseAt, isHigh: isHigh}
-		l.lane.rivals, l.lane.isPacked[rival.payment.ID] = append(l.lane.rivals, rival), true
+		l.lane.rivals = append(l.lane.rivals, rival)
 	}
 }
 
@@ -117,10 +117,10 @@ func (l *Liar) sealRivals(now time.Time) {
 		switch {
 		case now.Before(rival.releaseAt.Add(-l.config.Timing.Tick / 2)):
 			return false
-		case len(payments) < limit:
-			payments, isHigh = append(payments, rival.payment), rival.isHigh
-		default:
+		case len(payments) == limit:
 			l.lane.queue = append(l.lane.queue, rival.payment)
+		case l.lane.reserveCoin(&rival.payment):
+			payments, isHigh = append(payments, rival.payment), rival.isHigh
 		}
 		return true
 	})
