@@ -60,10 +60,8 @@ func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 				}
 			}
 			budgetBytes -= sectionOverheadBytes
-			sections = append(sections, LaneStatus{
-				Epoch: epoch.number, Lane: laneIndex, Claims: claims,
-				ChainHash: [ChainHashSize]byte(batches[len(batches)-1].Hash[:]),
-			})
+			sections = append(sections, LaneStatus{Epoch: epoch.number, Lane: laneIndex, Claims: claims})
+			v.attachHash(&epoch.lanes[laneIndex], &sections[len(sections)-1], isRefresh)
 		}
 	}
 	budgetBytes = shrinkExceptions(active, budgetBytes)

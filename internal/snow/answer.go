@@ -12,12 +12,23 @@ const (
 	maxCostlyPasses  = 4
 )
 
+// maxDeferredBytes bounds the runs of a deferredSection. The claims beyond it are dropped.
+const maxDeferredBytes = 512
+
+// deferredSection is a section that waits for the batch that its chain hash names.
+type deferredSection struct {
+	length  int
+	encoded []byte // the chain hash, then the runs
+}
+
 // memberState binds one sample member's claims about a lane to this validator's chain (R3).
 //
 // An honest validator holds one chain for each lane. So once its chain hash has matched at some length,
 // all its claims below that length are about the same entries, whatever its chain has grown to since.
 type memberState struct {
 	boundLength uint16
+	// claimedLength is the longest chain that the member has claimed while this validator's was shorter.
+	claimedLength uint16
 	// aheadLength and aheadHash are the oldest unchecked tip, which was beyond this validator's chain.
 	aheadLength uint16
 	// forkLength is the length at which the member's chain hash differed, or 0.
@@ -43,30 +54,40 @@ func (v *Voter) CountStatus(from protocol.ValidatorIndex, message []byte) (Statu
 		}
 		// R1: only the epoch's sample counts.
 		if position, isMember := epoch.sample.FindPosition(from); isMember {
-			v.countSection(&epoch.lanes[parsed.lane], position, &parsed)
+			chain := &epoch.lanes[parsed.lane]
+			v.countSection(chain, position, parsed, chain.firstOpen)
 		}
 	}
 	return header, true
 }
 
-func (v *Voter) countSection(chain *laneState, position int, parsed *section) {
-	boundLength := min(chain.bindMember(position, parsed.length, parsed.chainHash), parsed.length)
+// countSection counts a member's claims about the batches from firstHeight on.
+func (v *Voter) countSection(chain *laneState, position int, parsed section, firstHeight int) {
+	boundLength := chain.bindMember(position, &parsed)
 	member := &chain.members[position]
 	if member.costlyTick != uint8(v.tick) {
 		member.costlyTick, member.costlyPassCount = uint8(v.tick), 0
 	}
-	if boundLength <= chain.firstOpen || member.costlyPassCount == maxCostlyPasses {
+	length := min(parsed.length, len(chain.batches))
+	if member.forkLength != 0 {
+		length = min(length, boundLength)
+	}
+	if length <= firstHeight || member.costlyPassCount == maxCostlyPasses {
 		return
 	}
 	entryCount := 0
-	for height := 0; height < boundLength && parsed.runs.CountRemaining() > 0; {
+	for height := 0; height < length && parsed.runs.CountRemaining() > 0; {
 		next := readRun(&parsed.runs)
 		if parsed.runs.HasFailed() {
 			break
 		}
-		end := min(height+next.batchCount, boundLength)
+		end := min(height+next.batchCount, length)
 		if next.confidence != None {
-			for open := max(height, chain.firstOpen); open < end; open++ {
+			for open := max(height, firstHeight); open < end; open++ {
+				// R3: a claim that no chain hash binds counts as a preference at most.
+				if next.limit = v.beta; open >= boundLength {
+					next.limit = Preferred
+				}
 				v.countClaim(chain.batches[open], position, &next)
 				entryCount += len(chain.batches[open].entries)
 			}
@@ -79,23 +100,49 @@ func (v *Voter) countSection(chain *laneState, position int, parsed *section) {
 }
 
 // bindMember returns the length of the prefix that the member's chain is known to share with this one.
-func (l *laneState) bindMember(position, length int, chainHash []byte) int {
+func (l *laneState) bindMember(position int, parsed *section) int {
 	member := &l.members[position]
-	if member.aheadLength != 0 && int(member.aheadLength) <= len(l.batches) {
-		l.compareTip(member, int(member.aheadLength), &member.aheadHash)
-		member.aheadLength = 0
+	if parsed.length > len(l.batches) {
+		member.claimedLength, l.repair.hasNews = max(member.claimedLength, uint16(parsed.length)), true
 	}
 	switch {
-	case length <= int(member.boundLength):
-	case length <= len(l.batches):
-		l.compareTip(member, length, (*[ChainHashSize]byte)(chainHash))
+	case parsed.chainHash == nil || parsed.length <= int(member.boundLength):
+	case parsed.length <= len(l.batches):
+		l.compareTip(member, parsed.length, (*[ChainHashSize]byte)(parsed.chainHash))
 	default:
-		l.repair.hasNews = true
 		if member.aheadLength == 0 {
-			member.aheadLength, member.aheadHash = uint16(length), [ChainHashSize]byte(chainHash)
+			member.aheadLength, member.aheadHash = uint16(parsed.length), [ChainHashSize]byte(parsed.chainHash)
 		}
+		l.deferSection(position, parsed)
 	}
 	return int(member.boundLength)
+}
+
+// deferSection keeps a copy of a member's latest section whose chain hash is beyond this validator's chain.
+func (l *laneState) deferSection(position int, parsed *section) {
+	if l.deferred == nil {
+		l.deferred = make([]deferredSection, len(l.members))
+	}
+	deferred, reader := &l.deferred[position], parsed.runs
+	runs := reader.ReadRemaining()
+	deferred.length = parsed.length
+	deferred.encoded = append(append(deferred.encoded[:0], parsed.chainHash...), runs[:min(len(runs), maxDeferredBytes)]...)
+}
+
+// countDeferred checks the chain hashes that name the newest batch of chain, and counts the claims that they bind.
+func (v *Voter) countDeferred(chain *laneState) {
+	for position := range chain.deferred {
+		member, deferred := &chain.members[position], &chain.deferred[position]
+		firstHeight := max(chain.firstOpen, int(member.boundLength))
+		if int(member.aheadLength) == len(chain.batches) {
+			chain.compareTip(member, len(chain.batches), &member.aheadHash)
+			member.aheadLength = 0
+		}
+		if deferred.length == len(chain.batches) {
+			chainHash, runs := deferred.encoded[:ChainHashSize], wire.NewReader(deferred.encoded[ChainHashSize:])
+			v.countSection(chain, position, section{length: deferred.length, chainHash: chainHash, runs: runs}, firstHeight)
+		}
+	}
 }
 
 func (l *laneState) compareTip(member *memberState, length int, chainHash *[ChainHashSize]byte) {

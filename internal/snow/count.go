@@ -19,6 +19,7 @@ type answers struct {
 type pattern struct {
 	encoded     []byte
 	isBitmap    bool
+	limit       Confidence
 	exceptions  []entryAnswer
 	tally       tally // of its members' confidence in the batch
 	memberCount uint16
@@ -39,7 +40,7 @@ func (v *Voter) countClaim(batch *batchState, position int, claim *run) {
 	if state.confidences == nil {
 		return // the batch is closed
 	}
-	previous, confidence := state.confidences[position], min(claim.confidence, v.beta)
+	previous, confidence := state.confidences[position], min(claim.confidence, claim.limit)
 	if confidence < previous {
 		return // the confidence in a batch never falls (R3), so the claim is out of date
 	}
@@ -86,7 +87,7 @@ func (v *Voter) movePattern(batch *batchState, position int, confidence Confiden
 // A new pattern separates its entries, so that the batch's tally never counts for them.
 func (v *Voter) findPattern(batch *batchState, claim *run) *pattern {
 	for _, known := range batch.answers.patterns {
-		if known.isBitmap == claim.isBitmap && bytes.Equal(known.encoded, claim.exceptions) {
+		if known.isBitmap == claim.isBitmap && known.limit == claim.limit && bytes.Equal(known.encoded, claim.exceptions) {
 			return known
 		}
 	}
@@ -94,7 +95,7 @@ func (v *Voter) findPattern(batch *batchState, claim *run) *pattern {
 	if v.exceptions, isValid = claim.decodeExceptions(v.exceptions[:0], len(batch.Payments)); !isValid {
 		return nil
 	}
-	created := &pattern{encoded: slices.Clone(claim.exceptions), isBitmap: claim.isBitmap, exceptions: make([]entryAnswer, 0, len(v.exceptions))}
+	created := &pattern{encoded: slices.Clone(claim.exceptions), isBitmap: claim.isBitmap, limit: claim.limit, exceptions: make([]entryAnswer, 0, len(v.exceptions))}
 	next := 0
 	for _, exception := range v.exceptions {
 		for next < len(batch.entries) && batch.entries[next].index < exception.Index {
@@ -107,7 +108,7 @@ func (v *Voter) findPattern(batch *batchState, claim *run) *pattern {
 			v.separateEntry(batch, exception.Index)
 		}
 		if entry := batch.entries[next]; !entry.isClosed {
-			created.exceptions = append(created.exceptions, entryAnswer{entry: entry, confidence: min(exception.Confidence, v.beta)})
+			created.exceptions = append(created.exceptions, entryAnswer{entry: entry, confidence: min(exception.Confidence, claim.limit)})
 		}
 	}
 	batch.answers.patterns = append(batch.answers.patterns, created)

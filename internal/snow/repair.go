@@ -48,7 +48,7 @@ func (v *Voter) ListGaps() []Gap {
 
 func (l *laneState) findGap(sample *Sample) (int, []protocol.ValidatorIndex) {
 	isAhead := func(member *memberState) bool {
-		return int(member.aheadLength) > len(l.batches) && member.forkLength == 0
+		return int(member.claimedLength) > len(l.batches) && member.forkLength == 0
 	}
 	aheadCount, forkCount, forkLength := 0, 0, 0
 	for position := range l.members {

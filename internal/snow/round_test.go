@@ -48,30 +48,6 @@ func TestAnswersAboutAnotherChainAreNotCounted(t *testing.T) {
 	}
 }
 
-func TestAnswersOfALongerChainCountOnceItIsBound(t *testing.T) {
-	f := newFixture(t)
-	first := f.addBatch(openEpoch, 0, createPayment(1, 1))
-	second, third := f.createBatch(openEpoch, 0, createPayment(2, 1)), f.createBatch(openEpoch, 0, createPayment(3, 1))
-	sendTip := func(tip *lane.Batch) {
-		status := Status{StatusHeader: StatusHeader{Applied: 0}, Lanes: []LaneStatus{{
-			Epoch: openEpoch, ChainHash: [ChainHashSize]byte(tip.Hash[:]), Claims: make([]Claim, tip.Height+1),
-		}}}
-		for _, member := range f.sample.Members {
-			f.CountStatus(member, status.Encode())
-		}
-		f.Step()
-	}
-	sendTip(second)
-	f.expectConfidence(first, 0, Preferred)
-	if gaps := f.ListGaps(); len(gaps) != 1 || gaps[0].Height != 1 || len(gaps[0].Holders) != 10 {
-		t.Fatalf("gaps = %+v, expected height 1 from all 10 members", gaps)
-	}
-	f.AddBatch(second)
-	sendTip(third)
-	f.expectConfidence(first, 0, Voted)
-	f.expectConfidence(second, 0, Voted)
-}
-
 func TestVoteBlocksRivalsUntilItsEpochIsApplied(t *testing.T) {
 	f := newFixture(t)
 	voted := f.addBatch(closingEpoch, 0, createPayment(1, 2))

@@ -10,9 +10,9 @@ import (
 // A status is its kind, three uvarints (the applied checkpoint, the highest certificate minus that,
 // the view of the next checkpoint), and then one section for each lane that it covers:
 //
-//	byte      the lane, plus 0x80 for the open epoch
+//	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
 //	uvarint   the chain length, at least 1
-//	24 bytes  a prefix of the chain hash at that length
+//	24 bytes  a prefix of the chain hash at that length, unless it is omitted
 //	bytes     runs, from height 0; a missing tail has no claim
 //
 // A run is one byte: a batch count in the high 4 bits, and the confidence plus 1 in the low 4. Count 0
@@ -22,6 +22,7 @@ const (
 	// ChainHashSize keeps a chain hash collision resistant to 2^96 operations (R3).
 	ChainHashSize = 24
 	openEpochFlag = 0x80
+	omitsHashFlag = 0x40
 	maxRunLength  = 15
 )
 
@@ -51,6 +52,8 @@ type LaneStatus struct {
 	Epoch     uint64
 	Lane      int
 	ChainHash [ChainHashSize]byte
+	// OmitsHash leaves the claims bound by the sender's earlier chain hashes only.
+	OmitsHash bool
 	Claims    []Claim // one for each batch of the chain
 }
 
@@ -66,8 +69,11 @@ func (s *Status) Encode() []byte {
 	var runs []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
-		message = append(message, byte(section.Lane)|byte(section.Epoch-s.Applied-1)*openEpochFlag)
-		message = append(wire.AppendUvarint(message, len(section.Claims)), section.ChainHash[:]...)
+		tag, chainHash := byte(section.Lane)|byte(section.Epoch-s.Applied-1)*openEpochFlag, section.ChainHash[:]
+		if section.OmitsHash {
+			tag, chainHash = tag|omitsHashFlag, nil
+		}
+		message = append(wire.AppendUvarint(append(message, tag), len(section.Claims)), chainHash...)
 		runs = appendRuns(runs[:0], section.Claims)
 		message = wire.AppendBytes(message, runs)
 	}
@@ -127,7 +133,7 @@ type section struct {
 	epoch     uint64
 	lane      int
 	length    int
-	chainHash []byte
+	chainHash []byte // nil if it is omitted
 	runs      wire.Reader
 }
 
@@ -137,6 +143,8 @@ type run struct {
 	confidence Confidence
 	exceptions []byte
 	isBitmap   bool
+	// limit is the highest confidence for which the run and its exceptions count. It is not part of the encoding.
+	limit Confidence
 }
 
 func readStatusHeader(reader *wire.Reader) StatusHeader {
@@ -147,11 +155,13 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 
 func readSection(reader *wire.Reader, applied uint64) section {
 	tag := reader.ReadUint8()
-	parsed := section{epoch: applied + 1 + uint64(tag/openEpochFlag), lane: int(tag % openEpochFlag)}
+	parsed := section{epoch: applied + 1 + uint64(tag/openEpochFlag), lane: int(tag % omitsHashFlag)}
 	if parsed.length = reader.ReadInt(lane.MaxHeight); parsed.length == 0 {
 		reader.Fail()
 	}
-	parsed.chainHash = reader.ReadFixed(ChainHashSize)
+	if tag&omitsHashFlag == 0 {
+		parsed.chainHash = reader.ReadFixed(ChainHashSize)
+	}
 	parsed.runs = wire.NewReader(reader.ReadBytes())
 	return parsed
 }
@@ -206,7 +216,8 @@ func DecodeStatus(message []byte) (*Status, error) {
 		if reader.HasFailed() || len(status.Lanes) == 2*lane.MaxLaneCount {
 			return nil, wire.ErrMalformed
 		}
-		decoded := LaneStatus{Epoch: parsed.epoch, Lane: parsed.lane, ChainHash: [ChainHashSize]byte(parsed.chainHash)}
+		decoded := LaneStatus{Epoch: parsed.epoch, Lane: parsed.lane, OmitsHash: parsed.chainHash == nil}
+		copy(decoded.ChainHash[:], parsed.chainHash)
 		for parsed.runs.CountRemaining() > 0 {
 			next := readRun(&parsed.runs)
 			exceptions, isValid := next.decodeExceptions(nil, lane.MaxPaymentCount)

@@ -80,6 +80,9 @@ func TestStatusRoundTrips(t *testing.T) {
 	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2}}
 	for laneIndex := range 6 {
 		section := LaneStatus{Epoch: 301 + uint64(laneIndex%2), Lane: laneIndex, ChainHash: [ChainHashSize]byte{byte(laneIndex)}, Claims: make([]Claim, 40)}
+		if laneIndex%3 == 2 {
+			section.ChainHash, section.OmitsHash = [ChainHashSize]byte{}, true
+		}
 		for range 20 {
 			section.Claims = append(section.Claims, drawClaim(random, 300*random.IntN(2)))
 		}

@@ -65,9 +65,11 @@ type location struct{ batch, index uint32 }
 
 type laneState struct {
 	batches   []*batchState
-	firstOpen int           // every batch below it is closed
-	members   []memberState // by position in the sample
+	firstOpen int               // every batch below it is closed
+	members   []memberState     // by position in the sample
+	deferred  []deferredSection // by position; nil until a member is ahead
 	repair    repairState
+	sentHash  sentHash
 	// lockedLength ends at the last batch with a lock, and lockBytes is the sum of the batches' lockBytes.
 	lockedLength, lockBytes int
 	holdsRivals             bool
@@ -150,6 +152,7 @@ func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 	for index := range batch.Payments {
 		v.indexEntry(state, index)
 	}
+	v.countDeferred(&epoch.lanes[batch.Lane])
 	for _, entry := range state.entries {
 		if entry.confidence == v.beta && state.confidence < v.beta {
 			v.config.OnDecided(epoch.number, &batch.Payments[entry.index])

@@ -17,8 +17,7 @@ const (
 	// NoRival stands for neither rival.
 	NoRival = -1
 
-	epoch             = 2
-	statusBudgetBytes = 1200
+	epoch = 2
 )
 
 var rivalBatches = [RivalCount]*lane.Batch{newRivalBatch(0), newRivalBatch(1)}
@@ -57,8 +56,16 @@ func NewValidator(parameters *params.Parameters, sample *snow.Sample) *Validator
 // AddRival delivers the batch of a rival.
 func (v *Validator) AddRival(rival int) { v.AddBatch(rivalBatches[rival]) }
 
-// EncodeStatus returns the validator's current status.
-func (v *Validator) EncodeStatus() []byte { return encodeLanes(v.BuildStatus(true, statusBudgetBytes)) }
+// EncodeStatus returns the validator's current status. It is complete, so a receiver needs no earlier one.
+func (v *Validator) EncodeStatus() []byte {
+	var lanes []snow.LaneStatus
+	for rival := range RivalCount {
+		if claims := v.GetClaims(epoch, rival); len(claims) > 0 {
+			lanes = append(lanes, createSection(rival, claims))
+		}
+	}
+	return encodeLanes(lanes...)
+}
 
 // GetConfidence returns the validator's confidence in a rival.
 func (v *Validator) GetConfidence(rival int) snow.Confidence {
@@ -74,13 +81,14 @@ func (v *Validator) GetConfidence(rival int) snow.Confidence {
 
 // EncodeClaim returns a status that claims confidence in one rival and nothing else.
 func EncodeClaim(rival, confidence int) []byte {
-	return encodeLanes([]snow.LaneStatus{{
-		Epoch: epoch, Lane: rival, ChainHash: [snow.ChainHashSize]byte(rivalBatches[rival].Hash[:]),
-		Claims: []snow.Claim{{Confidence: snow.Confidence(confidence)}},
-	}})
+	return encodeLanes(createSection(rival, []snow.Claim{{Confidence: snow.Confidence(confidence)}}))
 }
 
-func encodeLanes(lanes []snow.LaneStatus) []byte {
+func createSection(rival int, claims []snow.Claim) snow.LaneStatus {
+	return snow.LaneStatus{Epoch: epoch, Lane: rival, ChainHash: [snow.ChainHashSize]byte(rivalBatches[rival].Hash[:]), Claims: claims}
+}
+
+func encodeLanes(lanes ...snow.LaneStatus) []byte {
 	status := snow.Status{StatusHeader: snow.StatusHeader{Applied: epoch - 2}, Lanes: lanes}
 	return status.Encode()
 }
