@@ -8,86 +8,167 @@ import (
 const (
 	// repeatTicks is the number of statuses that repeat a change, so that the next tick repairs a loss.
 	repeatTicks = 3
+	// exceptionRepeatTicks is the same for a decided batch with exceptions, whose claim costs bytes.
+	exceptionRepeatTicks = 1
 	// stuckTicks is the time without a change after which an undecided batch is left to refreshes.
 	stuckTicks = 20
+	// refreshBackoff spaces the refreshes that list the exceptions of a closed batch: the 1st, 3rd, 9th and so on.
+	refreshBackoff = 3
 	// minSavedBytes keeps a lane full of rivals from costing the other lanes their few exceptions.
 	minSavedBytes = 12
-	// maxLaneExceptionBytes bounds a lane that is full of rivals, even as bitmaps. It holds the active
-	// batches of an honest lane in which half of all payments are contested at peak load.
+	// The exceptions of a lane's active batches get medianLaneFactor times the bytes of the median lane, within these
+	// limits. The upper one holds an honest lane in which half of all payments are contested at peak load.
+	minLaneExceptionBytes = 96
 	maxLaneExceptionBytes = 280
+	medianLaneFactor      = 2
+	// Those limits count bitmaps. Lists, which keep the confidence of each exception, can take listFactor times as much.
+	listFactor = 2
+	// laneRefreshBytes is what a refresh spends on the exceptions of a lane's inactive batches.
+	laneRefreshBytes = 40
 	// exceptionOverheadBytes is the run byte and the size prefix of a claim with exceptions.
 	exceptionOverheadBytes = 2
 	sectionOverheadBytes   = ChainHashSize + 12
 )
 
-func (v *Voter) isActive(batch *batchState) bool {
-	age := v.tick - batch.changedTick
-	return age <= repeatTicks || (batch.confidence < v.beta && age <= stuckTicks)
+// laneExceptions holds the claims with exceptions of one lane, in both epochs, oldest first.
+type laneExceptions struct {
+	active, inactive []*Claim
+	activeBytes      int // the least that active can take
 }
 
-// BuildStatus returns the sections of this tick's status.
+func (v *Voter) isActive(batch *batchState) bool {
+	switch age := v.tick - batch.changedTick; {
+	case age <= exceptionRepeatTicks:
+		return true
+	case batch.confidence == v.beta:
+		return age <= repeatTicks && !batch.hasExceptions()
+	default:
+		return age <= repeatTicks || (age <= stuckTicks && !batch.epoch.isFrozen)
+	}
+}
+
+// BuildStatus returns the sections of this tick's status. The caller sends it, because later ones build on it.
 //
 // Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits
-// the inactive batches that have exceptions. A refresh covers every lane, and as many of the omitted
-// batches as fit budgetBytes, in rotation. Exceptions over the budget shrink to a bitmap. They never
-// lower the confidence that the status claims for the other entries. A lane whose bitmaps are too
-// large has its newest batches omitted, which slows that lane alone.
+// the inactive batches that have exceptions. A refresh covers every lane, and some of the omitted
+// batches, in rotation. Exceptions over budgetBytes shrink to a bitmap. They never lower the confidence
+// that the status claims for the other entries. A lane whose bitmaps are too large has its newest
+// batches omitted, which slows that lane alone.
 func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 	var sections []LaneStatus
-	var active, inactive []*Claim
+	lanes := make([]laneExceptions, v.config.LaneCount)
 	for _, epoch := range v.epochs {
 		for laneIndex := range epoch.lanes {
-			batches := epoch.lanes[laneIndex].batches
-			if epoch.isCertified || len(batches) == 0 || (!isRefresh && !slices.ContainsFunc(batches, v.isActive)) {
+			chain := &epoch.lanes[laneIndex]
+			if epoch.isCertified || len(chain.batches) == 0 || (!isRefresh && !slices.ContainsFunc(chain.batches, v.isActive)) {
 				continue
 			}
-			claims, laneBytes := make([]Claim, len(batches)), 0
-			for height, batch := range batches {
-				claim, isActive := &claims[height], v.isActive(batch)
-				claim.Confidence = batch.confidence
-				if len(batch.entries) == 0 {
-					continue
-				}
-				if !isActive && !isRefresh {
-					claim.Confidence = None
-				} else if isActive && laneBytes > maxLaneExceptionBytes {
-					claim.Confidence = None // it waits for the lane's earlier batches
-				} else if claim.Exceptions = batch.appendExceptions(nil); len(claim.Exceptions) > 0 && isActive {
-					active = append(active, claim)
-					laneBytes += exceptionOverheadBytes + min(claim.getListSize(), claim.getBitmapSize())
-				} else if len(claim.Exceptions) > 0 {
-					inactive = append(inactive, claim)
-				}
-			}
 			budgetBytes -= sectionOverheadBytes
-			sections = append(sections, LaneStatus{Epoch: epoch.number, Lane: laneIndex, Claims: claims})
-			v.attachHash(&epoch.lanes[laneIndex], &sections[len(sections)-1], isRefresh)
+			sections = append(sections, LaneStatus{Epoch: epoch.number, Lane: laneIndex, Claims: v.buildClaims(chain, isRefresh, &lanes[laneIndex])})
+			v.attachHash(chain, &sections[len(sections)-1], isRefresh)
 		}
 	}
+	var active []*Claim
+	laneBytes := computeLaneLimit(lanes)
+	for _, listed := range lanes {
+		kept := omitExcess(listed.active, laneBytes, (*Claim).getLeastSize)
+		for _, claim := range kept {
+			claim.chooseEncoding()
+		}
+		shrinkExceptions(kept, listFactor*laneBytes)
+		active = append(active, kept...)
+	}
 	budgetBytes = shrinkExceptions(active, budgetBytes)
-	for offset := range inactive {
-		claim := inactive[(v.tick+offset)%len(inactive)]
-		if budgetBytes -= claim.chooseEncoding(); budgetBytes < 0 {
-			*claim = Claim{Confidence: None}
+	for offset := range lanes {
+		if inactive := lanes[(v.tick+offset)%len(lanes)].inactive; len(inactive) > 0 {
+			first := v.tick % len(inactive)
+			for _, claim := range omitExcess(slices.Concat(inactive[first:], inactive[:first]), min(laneRefreshBytes, budgetBytes), (*Claim).chooseEncoding) {
+				budgetBytes -= claim.getSize()
+			}
 		}
 	}
 	return sections
 }
 
+// buildClaims returns a claim for each batch of chain, and adds those with exceptions to listed.
+func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExceptions) []Claim {
+	claims := make([]Claim, len(chain.batches))
+	for height, batch := range chain.batches {
+		claim, isActive := &claims[height], v.isActive(batch)
+		claim.Confidence = batch.confidence
+		switch {
+		case !batch.hasExceptions():
+			// An inactive batch joins the run before it, which is free, or else starts one only in a refresh.
+			if !isActive && !isRefresh && height > 0 && claims[height-1].Confidence != batch.confidence {
+				claim.Confidence = None
+			}
+		case isActive:
+			claim.Exceptions, batch.refreshCount = batch.appendExceptions(nil), 0
+			listed.active, listed.activeBytes = append(listed.active, claim), listed.activeBytes+claim.getLeastSize()
+		case isRefresh && v.countRefresh(batch):
+			claim.Exceptions = batch.appendExceptions(nil)
+			listed.inactive = append(listed.inactive, claim)
+		default:
+			claim.Confidence = None
+		}
+	}
+	return claims
+}
+
+// countRefresh counts a refresh since the inactive batch changed, and reports whether it is due for the batch.
+func (v *Voter) countRefresh(batch *batchState) bool {
+	batch.refreshCount++
+	count := batch.refreshCount
+	for count%refreshBackoff == 0 {
+		count /= refreshBackoff
+	}
+	return count == 1 || !v.isClosed(batch)
+}
+
+// computeLaneLimit returns the bytes for the exceptions of each lane's active batches. A minority of lanes cannot raise it.
+func computeLaneLimit(lanes []laneExceptions) int {
+	sizes := make([]int, len(lanes))
+	for index := range lanes {
+		sizes[index] = lanes[index].activeBytes
+	}
+	slices.Sort(sizes)
+	return min(max(medianLaneFactor*sizes[len(sizes)/2], minLaneExceptionBytes), maxLaneExceptionBytes)
+}
+
+// omitExcess returns the claims that start within limitBytes, and withdraws the others.
+func omitExcess(claims []*Claim, limitBytes int, getSize func(*Claim) int) []*Claim {
+	count := 0
+	for ; count < len(claims) && limitBytes > 0; count++ {
+		limitBytes -= getSize(claims[count])
+	}
+	for _, claim := range claims[count:] {
+		*claim = Claim{Confidence: None}
+	}
+	return claims[:count]
+}
+
+// getLeastSize returns the encoded size of a claim with exceptions in the shorter form, even if that loses their confidences.
+func (c *Claim) getLeastSize() int {
+	return exceptionOverheadBytes + min(c.getListSize(), c.getBitmapSize())
+}
+
 // chooseEncoding selects the bitmap if it is smaller and loses nothing, and returns the encoded size.
 func (c *Claim) chooseEncoding() int {
-	listSize, bitmapSize := c.getListSize(), c.getBitmapSize()
-	c.IsBitmap = bitmapSize < listSize && !slices.ContainsFunc(c.Exceptions, func(exception Exception) bool { return exception.Confidence != None })
+	c.IsBitmap = c.getBitmapSize() < c.getListSize() && !slices.ContainsFunc(c.Exceptions, func(exception Exception) bool { return exception.Confidence != None })
+	return c.getSize()
+}
+
+func (c *Claim) getSize() int {
 	if c.IsBitmap {
-		return exceptionOverheadBytes + bitmapSize
+		return exceptionOverheadBytes + c.getBitmapSize()
 	}
-	return exceptionOverheadBytes + listSize
+	return exceptionOverheadBytes + c.getListSize()
 }
 
 // shrinkExceptions turns the longest lists into bitmaps until the claims fit, and returns the unused budget.
 func shrinkExceptions(claims []*Claim, budgetBytes int) int {
 	for _, claim := range claims {
-		budgetBytes -= claim.chooseEncoding()
+		budgetBytes -= claim.getSize()
 	}
 	if budgetBytes >= 0 {
 		return budgetBytes

@@ -87,6 +87,7 @@ type batchState struct {
 	heldTicks              int
 	addedTick, changedTick int
 	isUnlogged             bool
+	refreshCount           int // refreshes since the batch was last active
 	// lockBytes bounds the size in a report of the entries whose lock differs from the batch's.
 	lockBytes  int
 	hasNewLock bool
@@ -219,6 +220,10 @@ func (b *batchState) closeEntry(entry *entryState) {
 
 func (v *Voter) isClosed(batch *batchState) bool {
 	return batch.confidence == v.beta && batch.openCount == 0
+}
+
+func (b *batchState) hasExceptions() bool {
+	return slices.ContainsFunc(b.entries, func(entry *entryState) bool { return entry.confidence != b.confidence })
 }
 
 func (b *batchState) appendExceptions(exceptions []Exception) []Exception {

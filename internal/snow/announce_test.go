@@ -1,0 +1,62 @@
+package snow
+
+import (
+	"slices"
+	"testing"
+)
+
+// addLosingBatch adds a batch of the open epoch in which every second entry has a spent coin, and so is an exception.
+func (f *fixture) addLosingBatch(laneIndex, paymentCount int) {
+	payments := createPayments(paymentCount, 1)
+	for index := range payments {
+		payments[index].Sequence = uint64(len(f.epochs[1].batches))
+		f.spent[payments[index].GetCoin()] = index%2 == 1
+	}
+	f.addBatch(openEpoch, laneIndex, payments...)
+}
+
+func countClaimedBatches(section LaneStatus) int {
+	return len(slices.DeleteFunc(slices.Clone(section.Claims), func(claim Claim) bool { return claim.Confidence == None }))
+}
+
+func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
+	const batchCount, paymentCount, claimBytes = 20, 240, exceptionOverheadBytes + 240/8
+	f := newFixture(t)
+	f.addLosingBatch(0, 2)
+	f.addLosingBatch(2, 2)
+	for _, step := range []struct{ laneIndex, limitBytes int }{{1, minLaneExceptionBytes}, {2, maxLaneExceptionBytes}} {
+		for range batchCount {
+			f.addLosingBatch(step.laneIndex, paymentCount)
+		}
+		sections := f.BuildStatus(false, 900)
+		if count, expected := countClaimedBatches(sections[1]), (step.limitBytes+claimBytes-1)/claimBytes; count != expected {
+			t.Errorf("with %d full lanes, lane 1 has claims on %d batches, expected %d", step.laneIndex, count, expected)
+		}
+		if count := countClaimedBatches(sections[0]); count != 1 {
+			t.Errorf("with %d full lanes, lane 0 has claims on %d batches, expected 1", step.laneIndex, count)
+		}
+	}
+}
+
+func TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff(t *testing.T) {
+	f := newFixture(t)
+	f.addLosingBatch(0, 2)
+	f.deliverAnswers(10, f.epochs[1].batches[0].Batch, testBeta, Exception{Index: 1, Confidence: None})
+	for age := range exceptionRepeatTicks + 2 {
+		if isListed := len(f.BuildStatus(false, 900)) > 0; isListed != (age <= exceptionRepeatTicks) {
+			t.Fatalf("%d ticks after the decision, the batch has isListed %t", age, isListed)
+		}
+		f.Step()
+	}
+	var listing []int
+	for refresh := 1; refresh <= 10; refresh++ {
+		if claim := f.BuildStatus(true, 900)[0].Claims[0]; claim.Confidence != None {
+			if listing = append(listing, refresh); len(claim.Exceptions) != 1 {
+				t.Fatalf("refresh %d claims the batch with %d exceptions, expected 1", refresh, len(claim.Exceptions))
+			}
+		}
+	}
+	if !slices.Equal(listing, []int{1, 3, 9}) {
+		t.Fatalf("refreshes %v list the batch, expected 1, 3 and 9", listing)
+	}
+}
