@@ -45,15 +45,18 @@ type Config struct {
 
 // Recorder sends load and records the answers. Call Start, then Finish.
 type Recorder struct {
-	config     Config
-	httpClient *http.Client
-	verifier   verifier
-	orders     []attestorOrder
-	honest     []int
+	config Config
+	// httpClients has one client for each validator, because all requests of a client take its pool's mutex.
+	httpClients []*http.Client
+	verifier    verifier
+	orders      []attestorOrder
+	honest      []int
 	// suspendedUntil holds, by gateway, 0 or the Millis before which the terminals avoid it.
 	suspendedUntil []atomic.Int64
-	surgeRate      atomic.Int64
-	lastFinalID    atomic.Pointer[payment.ID]
+	// retrySlots holds one value for each slot in use.
+	retrySlots  chan struct{}
+	surgeRate   atomic.Int64
+	lastFinalID atomic.Pointer[payment.ID]
 
 	stopLoad, stopTerminals, stopObservers context.CancelFunc
 	generator, terminals, observers        sync.WaitGroup
@@ -61,6 +64,8 @@ type Recorder struct {
 
 	mutex  sync.Mutex
 	record Record
+	// answerMutexes guard Payment.Answers while the terminals run, by the first byte of the payment's ID.
+	answerMutexes [256]sync.Mutex
 }
 
 // NewHTTPClient returns an HTTP/2 client that also detects a connection to a host that lost power.
@@ -81,16 +86,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, fmt.Errorf("wallets %d to %d: expected at least %d of the %d test wallets of the genesis",
 			config.FirstWallet, config.FirstWallet+config.WalletCount-1, MinWalletCount, accounts.Count)
 	}
-	r := &Recorder{
-		config: config, httpClient: NewHTTPClient(), verifier: verifier{genesis: config.Genesis},
-		orders: drawOrders(len(config.Genesis.Validators), config.Seed), suspendedUntil: make([]atomic.Int64, len(config.APIURLs)),
-		record: Record{Version: recordVersion, NetworkID: config.Genesis.NetworkID, TotalSupply: accounts.TotalSupply, Faulty: config.Faulty},
-	}
-	for validator := range config.APIURLs {
-		if !slices.Contains(config.Faulty, validator) {
-			r.honest = append(r.honest, validator)
-		}
-	}
+	r := newRecorder(config)
 	if len(r.honest) == 0 || config.Rate <= 0 {
 		return nil, fmt.Errorf("rate is %g and %d API URLs are honest; expected both to be positive", config.Rate, len(r.honest))
 	}
@@ -107,6 +103,21 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		r.observers.Go(func() { r.observeValidator(observerContext, validator) })
 	}
 	return r, nil
+}
+
+func newRecorder(config Config) *Recorder {
+	r := &Recorder{
+		config: config, verifier: verifier{genesis: config.Genesis}, retrySlots: make(chan struct{}, retrySlotCount),
+		orders: drawOrders(len(config.Genesis.Validators), config.Seed), suspendedUntil: make([]atomic.Int64, len(config.APIURLs)),
+		record: Record{Version: recordVersion, NetworkID: config.Genesis.NetworkID, TotalSupply: config.Genesis.Accounts.TotalSupply, Faulty: config.Faulty},
+	}
+	for validator := range config.APIURLs {
+		r.httpClients = append(r.httpClients, NewHTTPClient())
+		if !slices.Contains(config.Faulty, validator) {
+			r.honest = append(r.honest, validator)
+		}
+	}
+	return r
 }
 
 func (r *Recorder) checkWalletsUnused(ctx context.Context) error {
@@ -135,7 +146,9 @@ func (r *Recorder) GetLastFinalID() *payment.ID { return r.lastFinalID.Load() }
 
 // Finish ends the load, waits for the outcomes, audits the validators and returns the record.
 func (r *Recorder) Finish(ctx context.Context) (*Record, error) {
-	defer r.httpClient.CloseIdleConnections()
+	for _, client := range r.httpClients {
+		defer client.CloseIdleConnections()
+	}
 	r.record.Duration = r.GetElapsed()
 	r.stopLoad()
 	r.generator.Wait()
@@ -158,7 +171,11 @@ func (r *Recorder) Finish(ctx context.Context) (*Record, error) {
 // sendRequest sends a POST if body is not nil, and decodes a successful response into result, which is
 // a *[]byte for a body that is not JSON. It returns the HTTP status, or 0 if no valid response arrived.
 func (r *Recorder) sendRequest(ctx context.Context, validator int, path string, body []byte, result any) int {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	if ctx.Err() != nil {
+		return 0
+	}
+	// A child of ctx would take the mutex of ctx twice, and so serialize all requests. See journal/overload.md.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	method := http.MethodGet
 	if body != nil {
@@ -169,7 +186,7 @@ func (r *Recorder) sendRequest(ctx context.Context, validator int, path string, 
 		return 0
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := r.httpClient.Do(request)
+	response, err := r.httpClients[validator].Do(request)
 	if err != nil {
 		return 0
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -15,6 +16,9 @@ const (
 	maxRetryDelay = 4 * time.Second
 	// immediateRetryCount failures are retried without a delay.
 	immediateRetryCount = 3
+	// A hedge or retry holds one of retrySlotCount slots until its answer or for hedgeDelay, so that the backlog of an
+	// outage cannot saturate the recorder. A payment's first request needs none, and latency includes the wait for one.
+	retrySlotCount = 2048
 	// suspensionTime is the time between two trials of a gateway that has failed.
 	suspensionTime = Millis(1000)
 	// declineLimit declines end a payment that is not KindValid. One gateway can be a liar.
@@ -54,10 +58,33 @@ func (r *Recorder) submitPayment(ctx context.Context, spend *Payment, signed pay
 	}
 	answers, finished := make(chan Answer), make(chan struct{})
 	defer close(finished)
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	gateway, attemptCount, declineCount, delay := -1, 0, 0, hedgeDelay
-	for {
+	var retrySlots chan struct{} // nil unless a retry is due
+	startRequest := func() {
+		// The other kinds start anywhere, so that they also reach both sides of a partition.
+		chosen, isRetry := r.chooseGateway(gateway, attemptCount == 0 && spend.Kind != KindValid), attemptCount > 0
+		gateway, attemptCount, retrySlots = chosen, attemptCount+1, nil
+		r.terminals.Go(func() {
+			if isRetry {
+				releaseSlot := sync.OnceFunc(func() { <-r.retrySlots })
+				defer time.AfterFunc(hedgeDelay, releaseSlot).Stop()
+				defer releaseSlot()
+			}
+			select {
+			case answers <- r.submitToGateway(ctx, spend, body, chosen):
+			case <-finished:
+			}
+		})
+		if attemptCount <= immediateRetryCount {
+			timer.Reset(hedgeDelay)
+		} else {
+			timer.Reset(addJitter(delay))
+			delay = min(2*delay, maxRetryDelay)
+		}
+	}
+	for startRequest(); ; {
 		select {
 		case <-ctx.Done():
 			return payment.StatusPending
@@ -77,24 +104,12 @@ func (r *Recorder) submitPayment(ctx context.Context, spend *Payment, signed pay
 			if spend.Kind == KindOverdraft && spend.Sequence > 0 && attemptCount == maxOverdraftAttempts {
 				return payment.StatusPending
 			}
-			if gateway >= 0 && spend.Kind == KindValid {
+			if spend.Kind == KindValid {
 				r.suspendGateway(gateway)
 			}
-			// The other kinds start anywhere, so that they also reach both sides of a partition.
-			chosen := r.chooseGateway(gateway, attemptCount == 0 && spend.Kind != KindValid)
-			gateway, attemptCount = chosen, attemptCount+1
-			r.terminals.Go(func() {
-				select {
-				case answers <- r.submitToGateway(ctx, spend, body, chosen):
-				case <-finished:
-				}
-			})
-			if attemptCount <= immediateRetryCount {
-				timer.Reset(hedgeDelay)
-			} else {
-				timer.Reset(addJitter(delay))
-				delay = min(2*delay, maxRetryDelay)
-			}
+			retrySlots = r.retrySlots
+		case retrySlots <- struct{}{}:
+			startRequest()
 		}
 	}
 }
@@ -110,7 +125,10 @@ func (r *Recorder) submitToGateway(ctx context.Context, spend *Payment, body []b
 		answer.IsAttested = r.verifier.isAttested(spend.id, &response, order.validators)
 	}
 	answer.ReceivedAt = r.GetElapsed()
-	r.editRecord(func(*Record) { spend.Answers = append(spend.Answers, answer) })
+	mutex := &r.answerMutexes[spend.id[0]]
+	mutex.Lock()
+	spend.Answers = append(spend.Answers, answer)
+	mutex.Unlock()
 	if answer.IsAttested && answer.ReceivedAt-answer.SentAt < ConvertToMillis(hedgeDelay) {
 		r.suspendedUntil[gateway].Store(0)
 	}
