@@ -18,7 +18,7 @@ func (n *node) GetStatus() api.Status { return n.health.getStatus(time.Now()) }
 
 // Submit implements api.Backend.
 func (n *node) Submit(submission gateway.Submission) bool {
-	return offerValue(n.submissions, submission)
+	return n.submissions.offerSubmission(time.Now(), submission)
 }
 
 // QueryAccount implements api.Backend.

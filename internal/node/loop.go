@@ -196,13 +196,17 @@ func (l *eventLoop) dispatchOutput() error {
 	if output.Fatal != nil {
 		return output.Fatal
 	}
-	needsSync := len(output.SyncedMessages)+len(output.Replies)+len(output.Finalized)+len(l.accounts) > 0
+	rejections, replies := splitRejections(output.Replies)
+	if len(rejections) > 0 {
+		l.host.publishOutcomes(rejections, nil)
+	}
+	needsSync := len(output.SyncedMessages)+len(replies)+len(output.Finalized)+len(l.accounts) > 0
 	position := l.wal.appendRecords(output.Records, needsSync)
 	if needsSync {
 		l.held = append(l.held, heldOutput{
 			position:  position,
 			messages:  slices.Clone(output.SyncedMessages),
-			replies:   slices.Clone(output.Replies),
+			replies:   replies,
 			finalized: slices.Clone(output.Finalized),
 			accounts:  l.accounts,
 		})
@@ -221,6 +225,18 @@ func (l *eventLoop) dispatchOutput() error {
 		l.workers[job.Class].addTask(func() { l.runJob(job) })
 	}
 	return nil
+}
+
+// splitRejections copies the replies. Those for status 429 and 503 reveal no state, so R4 does not delay them.
+func splitRejections(replies []gateway.Reply) (rejections, others []gateway.Reply) {
+	for _, reply := range replies {
+		if reply.Decline == gateway.DeclineOverloaded || reply.Decline == gateway.DeclineNotReady {
+			rejections = append(rejections, reply)
+		} else {
+			others = append(others, reply)
+		}
+	}
+	return rejections, others
 }
 
 // runJob runs on a worker.

@@ -279,3 +279,19 @@ func TestLoopEndsOnFatalErrorOrSnapshotNeed(t *testing.T) {
 		})
 	}
 }
+
+func TestRejectionsDoNotWaitForTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLoopFixture(t)
+		f.runScript(castVote("vote"))
+		for decline, expected := range map[gateway.Decline][]string{
+			gateway.DeclineOverloaded: {"outcomes"}, gateway.DeclineNotReady: {"outcomes"}, gateway.DeclineInsufficientFunds: nil,
+		} {
+			f.runScript(func(output *replica.Output) { output.Replies = []gateway.Reply{{Decline: decline}} })
+			f.expectEvents(expected...)
+		}
+		f.syncResults <- nil
+		f.expectEvents("send vote", "outcomes")
+		f.stop()
+	})
+}

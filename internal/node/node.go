@@ -23,7 +23,6 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/config"
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/replica"
@@ -31,10 +30,7 @@ import (
 	"voltra.dev/voltra/internal/transport"
 )
 
-const (
-	submissionQueueLength = 8192
-	queryQueueLength      = 1024
-)
+const queryQueueLength = 1024
 
 // Options configures Run. Only Config is required. The other fields exist for experiments and tests.
 type Options struct {
@@ -66,7 +62,7 @@ type node struct {
 	health    *health
 	archive   *archive.Archive // nil unless the validator runs in archive mode
 
-	submissions chan gateway.Submission
+	submissions *submissionQueue
 	queries     chan api.AccountQuery
 	// hasNoImage is set while the last state sync found no image.
 	hasNoImage bool
@@ -129,7 +125,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		options:     options,
 		logger:      logger.With("validator", identity.Self),
 		keyring:     keyring.New(identity.Seed, identity.Genesis.GetPublicKeys()),
-		submissions: make(chan gateway.Submission, submissionQueueLength),
+		submissions: newSubmissionQueue(),
 		queries:     make(chan api.AccountQuery, queryQueueLength),
 	}
 	n.health = newHealth(time.Now(), identity, n.logger)

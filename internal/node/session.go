@@ -94,7 +94,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	}
 	s.publisher = startWorker()
 	loop := &eventLoop{
-		loopInput: loopInput{received: n.transport.Receive(), submissions: n.submissions, queries: n.queries},
+		loopInput: loopInput{received: n.transport.Receive(), submissions: n.submissions.channel, queries: n.queries},
 		host:      s,
 		machine:   machine,
 		self:      n.Self,
