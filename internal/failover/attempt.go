@@ -150,7 +150,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			next = getEarlier(next, readyTime)
 			break
 		}
-		if a.requestCount > 0 && !a.terminal.budget.takeRequest() {
+		if a.requestCount > 0 && !a.terminal.budget.TakeRequests(1) {
 			// Without a budget, a payment has one request at a time, and one per maxRequestGap.
 			if a.inFlightCount > 0 {
 				break
@@ -325,6 +325,9 @@ func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKin
 func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 	a.verdict = VerdictVerified
 	a.terminal.recordLatency(now, now.Sub(a.startTime))
+	if now.Sub(a.startTime) <= min(onTimeFactor*a.terminal.hedgeDelay, maxHedgeDelay) {
+		a.terminal.budget.RecordOnTime(now)
+	}
 	latency := now.Sub(winner.sendTime)
 	lag := min(max(latency/3, minLag), maxLag)
 	for index := range a.tried {

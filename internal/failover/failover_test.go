@@ -191,13 +191,15 @@ func TestDeclineNeedsConfirmation(t *testing.T) {
 
 // When the whole network is slow, hedges cannot help and must not multiply the load.
 func TestRequestBudgetLimitsLoadOnSlowNetwork(t *testing.T) {
-	const paymentCount = 600
-	m := newModel(1, slices.Repeat([]behavior{stallAfter(10*time.Second, 1, 2400*time.Millisecond)}, 16))
-	m.runPayments(paymentCount, 100*time.Millisecond)
-	requestRatio := float64(m.requestCount) / paymentCount
-	t.Logf("%.2f requests per payment", requestRatio)
-	if requestRatio > 1.6 || slices.Contains(m.latencies, never) {
-		t.Errorf("%.2f requests per payment, and the highest latency is %v", requestRatio, slices.Max(m.latencies))
+	const paymentCount = 1200
+	for _, delay := range []time.Duration{time.Second, 2 * time.Second, 3500 * time.Millisecond} {
+		m := newModel(1, slices.Repeat([]behavior{stallAfter(10*time.Second, 1, delay)}, 16))
+		m.runPayments(paymentCount, 100*time.Millisecond)
+		requestRatio := float64(m.requestCount) / paymentCount
+		t.Logf("%v slower: %.2f requests per payment", delay, requestRatio)
+		if requestRatio > 1.3 || slices.Contains(m.latencies, never) {
+			t.Errorf("%v slower: %.2f requests per payment, and the highest latency is %v", delay, requestRatio, slices.Max(m.latencies))
+		}
 	}
 }
 

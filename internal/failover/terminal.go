@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/retrybudget"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 
 	initialHedgeDelay = 700 * time.Millisecond
 	minHedgeDelay     = 50 * time.Millisecond
-	maxHedgeDelay     = 2 * time.Second
+	maxHedgeDelay     = maxWait
 	latencyWindowSize = 128
 	// hedgeUpdateInterval is the number of latencies between two computations of the p95.
 	hedgeUpdateInterval = 16
@@ -39,6 +40,11 @@ const (
 	coldFanout    = 3
 	probeInterval = 32
 	maxIdleTime   = 5 * time.Minute
+
+	// baseRequestBalance is the budget of hedges and retries that a terminal starts with.
+	baseRequestBalance = 32
+	// A payment is on time within onTimeFactor hedge delays, which include a successful hedge, and within maxHedgeDelay.
+	onTimeFactor = 2
 
 	// A gateway is slow if it answers later than another by a third of that one's latency, within these limits.
 	minLag = 100 * time.Millisecond
@@ -78,7 +84,7 @@ type Terminal struct {
 	ranking      []int32 // gateway indexes, best first; proven gateways precede all others
 	gateways     []gatewayState
 	lateRequests []lateRequest
-	budget       requestBudget
+	budget       retrybudget.Budget
 
 	paymentCount     uint64
 	lastVerifiedTime time.Time
@@ -94,7 +100,7 @@ func NewTerminal(config Config) *Terminal {
 		ranking:    make([]int32, config.GatewayCount),
 		gateways:   make([]gatewayState, config.GatewayCount),
 		hedgeDelay: initialHedgeDelay,
-		budget:     requestBudget{balance: baseBalance},
+		budget:     retrybudget.New(baseRequestBalance),
 	}
 	terminal.firstAttestorCount, terminal.hedgedAttestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {
@@ -127,7 +133,7 @@ func (t *Terminal) GetHedgeDelay() time.Duration { return t.hedgeDelay }
 // Begin starts the submission of one payment, which ends at deadline at the latest.
 func (t *Terminal) Begin(now, deadline time.Time) *Attempt {
 	t.demoteLateGateways(now)
-	t.budget.addPayment(now)
+	t.budget.RecordPayment(now)
 	t.paymentCount++
 	fanout, probeRank := 1, 0
 	switch first := t.gateways[t.ranking[0]]; {

@@ -1,10 +1,15 @@
 const INITIAL_HEDGE_DELAY_MILLIS = 700;
+const MAX_HEDGE_DELAY_MILLIS = 3000;
 const LATENCY_WINDOW_SIZE = 128;
 const MIN_LATENCY_COUNT = 16;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
 const MAX_REQUEST_BALANCE = 32;
-const REQUESTS_PER_PAYMENT = 0.5;
+/** Each payment earns PAYMENT_CREDIT extra requests, and ON_TIME_CREDIT more if it finishes on time. */
+const PAYMENT_CREDIT = 0.1;
+const ON_TIME_CREDIT = 0.4;
+/** A payment is on time within ON_TIME_FACTOR hedge delays, which include a successful hedge, and within MAX_HEDGE_DELAY_MILLIS. */
+const ON_TIME_FACTOR = 2;
 
 /** What a client has learned about its gateways. */
 export class Ranking {
@@ -24,7 +29,7 @@ export class Ranking {
 
   /** Returns how many gateways get the next payment at once. More than one exposes a bad gateway before a payment depends on it. */
   chooseFanout(): number {
-    this.#requestBalance = Math.min(this.#requestBalance + REQUESTS_PER_PAYMENT, MAX_REQUEST_BALANCE);
+    this.#addCredit(PAYMENT_CREDIT);
     const first = this.gateways[0]!;
     if (!this.#proven.has(first) || (this.#overdue.has(first) && this.#overdue.has(this.gateways[1] ?? ""))) return 3;
     const isProbeDue = ++this.#paymentCount % PROBE_INTERVAL === 0 || performance.now() - this.#lastVerifiedMillis > MAX_IDLE_MILLIS;
@@ -42,10 +47,11 @@ export class Ranking {
   getHedgeDelayMillis(): number {
     if (this.#latencies.length < MIN_LATENCY_COUNT) return INITIAL_HEDGE_DELAY_MILLIS;
     const sorted = Float64Array.from(this.#latencies).sort();
-    return Math.min(Math.max(sorted[Math.floor(sorted.length * 0.95)]!, 50), 2000);
+    return Math.min(Math.max(sorted[Math.floor(sorted.length * 0.95)]!, 50), MAX_HEDGE_DELAY_MILLIS);
   }
 
   recordLatency(latencyMillis: number): void {
+    if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS)) this.#addCredit(ON_TIME_CREDIT);
     this.#lastVerifiedMillis = performance.now();
     if (this.#latencies.push(latencyMillis) > LATENCY_WINDOW_SIZE) this.#latencies.shift();
   }
@@ -71,6 +77,10 @@ export class Ranking {
     this.#moveGateway(gateway, this.gateways.length);
     this.#proven.delete(gateway);
     this.#overdue.delete(gateway);
+  }
+
+  #addCredit(credit: number): void {
+    this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);
   }
 
   #moveGateway(gateway: string, rank: number): void {

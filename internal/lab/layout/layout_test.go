@@ -21,7 +21,7 @@ const modulePrefix = "voltra.dev/voltra/"
 var (
 	labPackages = regexp.MustCompile(`^(cmd/voltra-lab|internal/lab)(/|$)`)
 	// ioFreePackages run unchanged in the simulator.
-	ioFreePackages = regexp.MustCompile(`^internal/(replica|gateway|checkpoint|agreement|finality|snow|broadcast|ledger|lane|failover|protocol|params|wire)$`)
+	ioFreePackages = regexp.MustCompile(`^internal/(replica|gateway|checkpoint|agreement|finality|snow|broadcast|ledger|lane|failover|retrybudget|protocol|params|wire)$`)
 	// computationPackages are the other packages of the module that ioFreePackages may import.
 	computationPackages = regexp.MustCompile(`^(payment|internal/(genesis|edverify|hashindex|merkle|sha256batch))$`)
 	ioImports           = regexp.MustCompile(`^(os|net|syscall|log|io/fs|io/ioutil|context|crypto/rand)(/|$)`)

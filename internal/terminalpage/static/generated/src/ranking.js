@@ -1,10 +1,13 @@
 const INITIAL_HEDGE_DELAY_MILLIS = 700;
+const MAX_HEDGE_DELAY_MILLIS = 3000;
 const LATENCY_WINDOW_SIZE = 128;
 const MIN_LATENCY_COUNT = 16;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
 const MAX_REQUEST_BALANCE = 32;
-const REQUESTS_PER_PAYMENT = 0.5;
+const PAYMENT_CREDIT = 0.1;
+const ON_TIME_CREDIT = 0.4;
+const ON_TIME_FACTOR = 2;
 export class Ranking {
     gateways;
     #proven = new Set();
@@ -17,7 +20,7 @@ export class Ranking {
         this.gateways = gateways;
     }
     chooseFanout() {
-        this.#requestBalance = Math.min(this.#requestBalance + REQUESTS_PER_PAYMENT, MAX_REQUEST_BALANCE);
+        this.#addCredit(PAYMENT_CREDIT);
         const first = this.gateways[0];
         if (!this.#proven.has(first) || (this.#overdue.has(first) && this.#overdue.has(this.gateways[1] ?? "")))
             return 3;
@@ -34,9 +37,11 @@ export class Ranking {
         if (this.#latencies.length < MIN_LATENCY_COUNT)
             return INITIAL_HEDGE_DELAY_MILLIS;
         const sorted = Float64Array.from(this.#latencies).sort();
-        return Math.min(Math.max(sorted[Math.floor(sorted.length * 0.95)], 50), 2000);
+        return Math.min(Math.max(sorted[Math.floor(sorted.length * 0.95)], 50), MAX_HEDGE_DELAY_MILLIS);
     }
     recordLatency(latencyMillis) {
+        if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS))
+            this.#addCredit(ON_TIME_CREDIT);
         this.#lastVerifiedMillis = performance.now();
         if (this.#latencies.push(latencyMillis) > LATENCY_WINDOW_SIZE)
             this.#latencies.shift();
@@ -61,6 +66,9 @@ export class Ranking {
         this.#moveGateway(gateway, this.gateways.length);
         this.#proven.delete(gateway);
         this.#overdue.delete(gateway);
+    }
+    #addCredit(credit) {
+        this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);
     }
     #moveGateway(gateway, rank) {
         this.gateways.splice(this.gateways.indexOf(gateway), 1);

@@ -1,0 +1,17 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Ranking } from "../dist/ranking.js";
+
+for (const [latencyMillis, expectedCount] of [[500, 50], [4000, 10]]) {
+  test(`100 payments of ${latencyMillis} ms earn ${expectedCount} extra requests`, () => {
+    const ranking = new Ranking(["first", "second"]);
+    while (ranking.takeRequest());
+    let requestCount = 0;
+    for (let index = 0; index < 100; index++) {
+      ranking.chooseFanout();
+      ranking.recordLatency(latencyMillis);
+      if (ranking.takeRequest()) requestCount++;
+    }
+    assert.ok(Math.abs(requestCount - expectedCount) <= 1, `requestCount is ${requestCount}`);
+  });
+}
