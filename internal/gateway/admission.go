@@ -62,6 +62,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment) {
 		return
 	}
 	tracked.admitBy = time.Time{}
+	g.router.duplicateBudget.RecordPayment(now)
 	if !isLive {
 		tracked.isReserved, tracked.times.isMeasurable = true, true
 		g.reserved[spend.Payer] += spend.Amount
@@ -93,4 +94,16 @@ func (g *Gateway) canApply(spend *lane.Payment) bool {
 	previous := *spend
 	previous.Sequence--
 	return len(g.listEntries(&previous)) > 0 || g.reserved[spend.Payer] > spend.Amount
+}
+
+// mustWaitForGap reports whether the lanes are full, and the next checkpoint would leave a new entry of the payment out.
+func (g *Gateway) mustWaitForGap(now time.Time, spend *lane.Payment) bool {
+	return g.congestion.isCausedByLoad(now) && g.isBehindGap(spend)
+}
+
+// isBehindGap reports whether the payer's next coin precedes that of the payment and has no live entry.
+func (g *Gateway) isBehindGap(spend *lane.Payment) bool {
+	next := *spend
+	next.Sequence = g.config.Tracker.GetPayer(spend).NextSequence
+	return next.Sequence < spend.Sequence && len(g.listEntries(&next)) == 0
 }

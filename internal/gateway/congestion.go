@@ -25,6 +25,9 @@ const (
 	queueAllowance = 200 * time.Millisecond
 	rateWindow     = 400 * time.Millisecond
 	minQueueLimit  = 4
+	// The limit is mildOverloadFactor times higher while the gateway declines fewer payments than get entries.
+	// Such a queue absorbs the backlog of a surge, and saves its terminals another backoff.
+	mildOverloadFactor = 4
 	// congestedRetryInterval exceeds maxQueueTime, so that a payment waits in one lane at a time.
 	congestedRetryInterval = maxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
@@ -36,8 +39,8 @@ type congestion struct {
 	areLanesFull                  bool
 	// queuedCount is the number of forwarded payments without an entry.
 	queuedCount int
-	// These are moving sums over rateWindow: this gateway's payments that got their first entry, and all entries.
-	recentEntryCount, recentLaneEntryCount float64
+	// These are moving sums over rateWindow: this gateway's payments that got their first entry or a decline, and all entries.
+	recentEntryCount, recentDeclineCount, recentLaneEntryCount float64
 }
 
 // RecordEntries notes the payment count of a new batch of any lane.
@@ -66,6 +69,7 @@ func (c *congestion) recordTick(now time.Time, network *genesis.Genesis, pending
 	}
 	decay := 1 - min(1, now.Sub(c.tickedAt).Seconds()/rateWindow.Seconds())
 	c.recentEntryCount, c.recentLaneEntryCount = decay*c.recentEntryCount, decay*c.recentLaneEntryCount
+	c.recentDeclineCount *= decay
 	c.tickedAt, c.queuedCount = now, queuedCount
 	if overdueCount > minOverdueCount && overdueCount > pendingCount/overdueDivisor {
 		c.endsAt = now.Add(congestionHoldTime)
@@ -74,10 +78,14 @@ func (c *congestion) recordTick(now time.Time, network *genesis.Genesis, pending
 
 // declinesPayment reports whether a new payment must get DeclineOverloaded, which prolongs the congestion.
 func (c *congestion) declinesPayment(now time.Time, timeout time.Duration) bool {
-	limit := c.recentEntryCount * (timeout + queueAllowance).Seconds() / rateWindow.Seconds()
-	if !c.isActive(now) || float64(c.queuedCount) < max(minQueueLimit, limit) {
+	limit := max(minQueueLimit, c.recentEntryCount*(timeout+queueAllowance).Seconds()/rateWindow.Seconds())
+	if c.recentDeclineCount < c.recentEntryCount {
+		limit *= mildOverloadFactor
+	}
+	if !c.isActive(now) || float64(c.queuedCount) < limit {
 		return false
 	}
+	c.recentDeclineCount++
 	c.endsAt = now.Add(congestionHoldTime)
 	return true
 }

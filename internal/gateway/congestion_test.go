@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -55,6 +56,68 @@ func TestFullLanesStartCongestionAfterOneTimeout(t *testing.T) {
 		}
 		if isDeclined := f.isNewPaymentDeclined(); isDeclined != areLanesFull {
 			t.Errorf("areLanesFull is %t, and isDeclined is %t", areLanesFull, isDeclined)
+		}
+	}
+}
+
+// runWithFullLanes is runFor while other gateways' payments fill the lanes.
+func (f *fixture) runWithFullLanes(duration time.Duration) {
+	for range duration / testTick {
+		f.RecordEntries(testLaneCount * f.config.Genesis.MaxBatchPayments)
+		f.runFor(testTick)
+	}
+}
+
+// countForwards returns the forwards of one payment since the last call, and drops all messages.
+func (f *fixture) countForwards(spend *lane.Payment) (count int) {
+	for _, message := range f.actions.Messages {
+		if bytes.Equal(message.Payload, EncodeForward(&spend.Signed)) {
+			count++
+		}
+	}
+	f.actions.Messages = nil
+	return count
+}
+
+func TestPaymentBehindAGapStaysOutOfFullLanes(t *testing.T) {
+	const wallet = testWalletCount - 1
+	f := newFixture(t)
+	leftOut, missing := f.createPayment(wallet, setSequence(1)), f.createPayment(wallet, setSequence(2))
+	f.submitPayment(leftOut)
+	f.submitPayment(missing)
+	f.decidePayment(0, leftOut)
+	f.submitBacklog(4 * minOverdueCount)
+	f.runWithFullLanes(time.Second)
+	f.applyCheckpoint()
+	f.applyCheckpoint()
+	for _, spend := range []*lane.Payment{leftOut, missing} {
+		f.actions.Messages = nil
+		if f.runWithFullLanes(2 * congestedRetryInterval); f.countForwards(spend) > 0 {
+			t.Errorf("sequence %d is forwarded although sequence 0 has no entry", spend.Sequence)
+		}
+		f.applyCheckpoint()
+	}
+	f.addEntry(0, f.createPayment(wallet), snow.Voted)
+	if f.runWithFullLanes(testTick); f.countForwards(leftOut) != 1 {
+		t.Error("sequence 1 is not forwarded although sequence 0 has an entry")
+	}
+}
+
+func TestQueueIsLongerInAMildOverload(t *testing.T) {
+	const entryCount = 2
+	for declineCount, isExpectedDeclined := range map[int]bool{0: false, 10 * entryCount: true} {
+		f := newFixture(t)
+		backlog := f.submitBacklog(minOverdueCount + 1 + entryCount)
+		f.runWithFullLanes(time.Second)
+		for range declineCount {
+			f.isNewPaymentDeclined()
+		}
+		for _, spend := range backlog[:entryCount] {
+			f.addEntry(0, spend, snow.Voted)
+		}
+		f.runWithFullLanes(testTick)
+		if isDeclined := f.isNewPaymentDeclined(); isDeclined != isExpectedDeclined {
+			t.Errorf("after %d declines and %d entries, isDeclined is %t", declineCount, entryCount, isDeclined)
 		}
 	}
 }

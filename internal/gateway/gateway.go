@@ -133,7 +133,7 @@ func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcom
 // isStalled tells that the rounds decide nothing at present, so that another lane would not help.
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.tickCount++
-	g.router.addRetryBudget(retriesPerTick)
+	g.router.addRetryBudget(retriesPerSecond * min(now.Sub(g.congestion.tickedAt), time.Second).Seconds())
 	pendingCount, queuedCount, overdueCount := 0, 0, 0
 	overdueTime := g.congestion.getOverdueTime(g.router.getTimeout())
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
@@ -141,9 +141,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		case tracked.isDropped:
 			return true
 		case tracked.hasOutcome:
-			if !g.congestion.isCausedByLoad(now) { // A full lane is not a faulty one.
-				g.router.recordOutcome(now, &tracked.route, tracked.watch.Payment, g.listEntries)
-			}
+			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
 		case !tracked.admitBy.IsZero():
 			g.admitPayment(now, tracked)
 		default:

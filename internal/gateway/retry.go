@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
@@ -30,14 +31,25 @@ type route struct {
 	isRepeated   bool
 	retryCount   int
 	retriedAt    time.Time
+	// isLate tells that lateLane has missed a deadline. duplicateCount is what the retries took from the duplicate budget.
+	isLate                   bool
+	lateLane, duplicateCount int
+	isFinished               bool
 
-	seenAt       time.Time // when the first entry of the coin appeared
+	seenAt       time.Time // when the first entry of the coin in epoch appeared
+	epoch        uint64
 	confidence   snow.Confidence
 	progressedAt time.Time
 }
 
 // isQueued reports whether the payment was forwarded and has no entry yet.
 func (r *route) isQueued() bool { return !r.startedAt.IsZero() && r.seenAt.IsZero() }
+
+func (r *route) markLate(laneIndex int) {
+	if !r.isLate {
+		r.isLate, r.lateLane = true, laneIndex
+	}
+}
 
 // followEntries looks at the live entries of an admitted payment's coin, and forwards the payment when needed.
 func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalled bool) {
@@ -63,6 +75,9 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	if current.seenAt.IsZero() {
 		g.recordFirstEntry(now, current, best.Lane)
 	}
+	if best.Epoch > current.epoch { // The age and the confidence of an entry that was left out say nothing about this one.
+		current.epoch, current.confidence, current.seenAt, current.progressedAt = best.Epoch, best.Confidence, now, now
+	}
 	if best.Confidence > current.confidence {
 		current.confidence, current.progressedAt = best.Confidence, now
 	}
@@ -70,7 +85,8 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	case hasRival || isStalled:
 		// The rounds or the checkpoint settle it, and more entries would only hold the votes for longer.
 	case best.IsDecided:
-		if g.config.Tracker.IsBehindEarlierSpend(spend, best.Epoch) && (current.retryCount == 0 || now.Sub(current.retriedAt) > timeout) {
+		isDue := current.retryCount == 0 || now.Sub(current.retriedAt) > timeout
+		if isDue && g.config.Tracker.IsBehindEarlierSpend(spend, best.Epoch) && !g.mustWaitForGap(now, spend) {
 			current.triedLanes, current.firstLane = 0, best.Lane
 			g.retryPayment(now, spend, current, 1)
 		}
@@ -78,7 +94,8 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	case now.Sub(current.progressedAt) > timeout || now.Sub(current.seenAt) > decisionTimeouts*timeout:
 		current.triedLanes |= 1 << best.Lane
 		g.router.avoidLane(best.Lane, now.Add(suspectTime))
-		g.retryPayment(now, spend, current, retryLaneCount)
+		current.markLate(best.Lane)
+		g.duplicatePayment(now, spend, current, retryLaneCount)
 	}
 }
 
@@ -116,40 +133,56 @@ func (g *Gateway) followMissingEntry(now time.Time, tracked *trackedPayment) {
 	}
 	wasLeftOut := !current.seenAt.IsZero()
 	timeout := g.router.getTimeout() << min(current.retryCount, maxBackoffBits)
-	isOverloaded, laneCount := g.congestion.isCausedByLoad(now), retryLaneCount
-	if isOverloaded { // A second entry would take the room of another payment.
-		timeout, laneCount = congestedRetryInterval, 1
+	isOverloaded := g.congestion.isCausedByLoad(now)
+	if isOverloaded {
+		timeout = congestedRetryInterval
 	} else if g.congestion.isActive(now) { // The retry budget paces a backlog, and a long backoff would leave the lanes idle.
 		timeout = min(timeout, max(congestedRetryInterval, g.router.getTimeout()))
 	}
 	isBatcherReplaced := g.router.lanes[current.firstLane].batcher != current.firstBatcher
 	switch {
-	case wasLeftOut && !g.canApply(spend):
+	case wasLeftOut && (!g.canApply(spend) || g.mustWaitForGap(now, spend)):
 	case wasLeftOut || current.startedAt.IsZero() || (isBatcherReplaced && current.retryCount == 0):
 		laneIndex := g.router.chooseLane(now, spend, 0)
 		*current = route{startedAt: now, retriedAt: now, firstLane: laneIndex, firstBatcher: g.router.lanes[laneIndex].batcher}
 		g.forwardPayment(spend, current, laneIndex)
 	case now.Sub(current.retriedAt) > timeout:
-		if !g.canApply(spend) {
-			current.seenAt = now // batchers decline it, so it waits as if a checkpoint had left it out
+		if !g.canApply(spend) || g.mustWaitForGap(now, spend) {
+			current.seenAt = now // An entry would be useless, so it waits as if a checkpoint had left it out.
 			return
 		}
 		if current.retryCount == 0 && !isOverloaded {
 			g.router.avoidLane(current.firstLane, now.Add(suspectTime))
 		}
-		g.retryPayment(now, spend, current, laneCount)
+		current.markLate(current.firstLane)
+		// In full lanes a second entry would take the room of another payment.
+		isDuplicated := !isOverloaded && g.duplicatePayment(now, spend, current, retryLaneCount)
+		if !isDuplicated && now.Sub(current.retriedAt) > congestedRetryInterval {
+			g.retryPayment(now, spend, current, 1)
+		}
 	case isOverloaded:
 	case current.retryCount == 0 && g.router.isAvoided(now, current.firstLane) && !g.router.isAvoided(now, g.router.chooseLane(now, spend, current.triedLanes)):
-		g.retryPayment(now, spend, current, 1) // an earlier payment has missed its deadline in this lane
+		current.markLate(current.firstLane) // An earlier payment has missed its deadline in this lane.
+		g.duplicatePayment(now, spend, current, 1)
 	case !current.isRepeated && now.Sub(current.startedAt) >= repeatDelay:
 		current.isRepeated = true
 		g.forwardPayment(spend, current, current.firstLane)
 	}
 }
 
-func (g *Gateway) retryPayment(now time.Time, spend *lane.Payment, current *route, laneCount int) {
+// duplicatePayment is retryPayment for a payment whose earlier forward can still succeed.
+func (g *Gateway) duplicatePayment(now time.Time, spend *lane.Payment, current *route, laneCount int) (isSent bool) {
+	if !g.router.duplicateBudget.HasRequests(laneCount) || !g.retryPayment(now, spend, current, laneCount) {
+		return false
+	}
+	current.duplicateCount += laneCount
+	return g.router.duplicateBudget.TakeRequests(laneCount)
+}
+
+// retryPayment forwards the payment to laneCount further lanes, if the retry budget allows it.
+func (g *Gateway) retryPayment(now time.Time, spend *lane.Payment, current *route, laneCount int) (isSent bool) {
 	if g.router.retryBudget < float64(laneCount) {
-		return
+		return false
 	}
 	g.router.retryBudget -= float64(laneCount)
 	current.retryCount, current.retriedAt, current.isRepeated = current.retryCount+1, now, true
@@ -158,6 +191,32 @@ func (g *Gateway) retryPayment(now time.Time, spend *lane.Payment, current *rout
 			current.triedLanes = 0
 		}
 		g.forwardPayment(spend, current, g.router.chooseLane(now, spend, current.triedLanes))
+	}
+	return true
+}
+
+// finishRoute learns from the outcome of a payment. If a retry has finished while the late lane's entry
+// has not, that lane is faulty: the gateway avoids it, and the retry costs no budget.
+func (g *Gateway) finishRoute(now time.Time, finished *route, spend *lane.Payment) {
+	if finished.isFinished {
+		return
+	}
+	finished.isFinished = true
+	if !finished.isLate && !finished.seenAt.IsZero() {
+		g.router.duplicateBudget.RecordOnTime(now)
+	}
+	if !finished.isLate || finished.retryCount == 0 || g.congestion.isCausedByLoad(now) { // A full lane is not a faulty one.
+		return
+	}
+	entries := g.listEntries(spend)
+	if len(entries) == 0 || slices.ContainsFunc(entries, func(entry snow.Entry) bool {
+		return entry.Payment.ID != spend.ID || (entry.Lane == finished.lateLane && entry.IsDecided)
+	}) {
+		return
+	}
+	g.router.duplicateBudget.RefundRequests(now, finished.duplicateCount)
+	if finished.lateLane == finished.firstLane && g.router.lanes[finished.firstLane].batcher == finished.firstBatcher {
+		g.router.avoidLane(finished.firstLane, now.Add(avoidTime))
 	}
 }
 

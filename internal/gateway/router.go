@@ -6,7 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/retrybudget"
 )
 
 const (
@@ -26,18 +26,22 @@ const (
 	idleRounds   = 2
 	silentRounds = 5
 
-	// Retries draw on a budget, so that they cannot multiply an overload.
+	// All retries draw on a budget, which paces a backlog.
 	retriesPerPayment = 0.5
-	retriesPerTick    = 2
+	retriesPerSecond  = 32
 	maxRetryBudget    = 4096
+	// A retry that can give a payment a second entry also draws on a budget that starts at baseDuplicateBalance.
+	// It is small, because every gateway of the network spends it when all lanes become slow.
+	baseDuplicateBalance = 16
 )
 
 // router chooses lanes, and learns which batchers to avoid.
 type router struct {
-	lanes       []laneHealth
-	batchCount  int
-	medianDelay time.Duration
-	retryBudget float64
+	lanes           []laneHealth
+	batchCount      int
+	medianDelay     time.Duration
+	retryBudget     float64
+	duplicateBudget retrybudget.Budget
 }
 
 type laneHealth struct {
@@ -47,7 +51,10 @@ type laneHealth struct {
 }
 
 func newRouter(laneCount int) router {
-	return router{lanes: make([]laneHealth, laneCount), medianDelay: initialTimeout / 2, retryBudget: maxRetryBudget}
+	return router{
+		lanes: make([]laneHealth, laneCount), medianDelay: initialTimeout / 2,
+		retryBudget: maxRetryBudget, duplicateBudget: retrybudget.New(baseDuplicateBalance),
+	}
 }
 
 // SetBatchers tells the gateway the batchers of the open epoch.
@@ -124,21 +131,4 @@ func (r *router) recordDelay(delay time.Duration) {
 
 func (r *router) addRetryBudget(count float64) {
 	r.retryBudget = min(r.retryBudget+count, maxRetryBudget)
-}
-
-// recordOutcome avoids the payment's first lane if a retry has finished while that lane's entry has not.
-func (r *router) recordOutcome(now time.Time, finished *route, spend *lane.Payment, listEntries func(*lane.Payment) []snow.Entry) {
-	if finished.retryCount == 0 || r.lanes[finished.firstLane].batcher != finished.firstBatcher {
-		return
-	}
-	finished.retryCount = 0
-	entries := listEntries(spend)
-	for _, entry := range entries {
-		if entry.Payment.ID != spend.ID || (entry.Lane == finished.firstLane && entry.IsDecided) {
-			return
-		}
-	}
-	if len(entries) > 0 {
-		r.avoidLane(finished.firstLane, now.Add(avoidTime))
-	}
 }

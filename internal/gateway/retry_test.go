@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// stallPayment gives a new payment an entry that stays undecided past the timeout, and then decides it: in a lane
+// of the retry if retryWins and there is one, or else in its first lane. It returns the count of retries.
+func (f *fixture) stallPayment(sequence uint64, retryWins bool) (retryCount int) {
+	spend := f.createPayment(1, setSequence(sequence))
+	f.submitPayment(spend)
+	winner := f.takeRecipients(wire.KindForward)[0]
+	f.addEntry(int(winner), spend, snow.Voted)
+	f.runFor(f.router.getTimeout() + 2*testTick)
+	retries := f.takeRecipients(wire.KindForward)
+	if index := slices.IndexFunc(retries, func(other protocol.ValidatorIndex) bool { return other != winner }); retryWins && index >= 0 {
+		winner = retries[index]
+	}
+	f.decidePayment(int(winner), spend)
+	f.runFor(testTick)
+	f.applyCheckpoint()
+	f.applyCheckpoint(spend)
+	return len(retries)
+}
+
+func TestOnlyUsefulRetriesContinue(t *testing.T) {
+	const paymentCount = 100
+	for retryWins, expected := range map[bool]int{true: paymentCount * retryLaneCount, false: baseDuplicateBalance + paymentCount/10} {
+		f, retryCount := newFixture(t), 0
+		for sequence := range uint64(paymentCount) {
+			retryCount += f.stallPayment(sequence, retryWins)
+		}
+		if retryCount > expected || retryCount < expected-retryLaneCount {
+			t.Errorf("retryWins is %t: %d retries for %d payments, expected %d", retryWins, retryCount, paymentCount, expected)
+		}
+	}
+}
+
+func TestMissingEntryIsRetriedInOneLaneWithoutADuplicateBudget(t *testing.T) {
+	f := newFixture(t)
+	f.router.duplicateBudget.TakeRequests(baseDuplicateBalance)
+	spend := f.createPayment(1)
+	f.submitPayment(spend)
+	f.runFor(testTick)
+	f.countForwards(spend)
+	f.runFor(congestedRetryInterval - testTick)
+	earlyCount := f.countForwards(spend)
+	f.runFor(testTick)
+	if count := f.countForwards(spend); earlyCount != 0 || count != 1 {
+		t.Fatalf("%d retries within congestedRetryInterval and %d after it, expected 0 and 1", earlyCount, count)
+	}
+}
+
+func TestEntryOfALaterEpochGetsItsOwnTimeout(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(1, setSequence(1))
+	f.submitPayment(spend)
+	f.decidePayment(0, spend)
+	f.runFor(2 * time.Second)
+	f.applyCheckpoint()
+	f.applyCheckpoint()
+	f.addEntry(1, spend, snow.Voted) // Another gateway has submitted it again.
+	f.countForwards(spend)
+	if f.runFor(2 * testTick); f.countForwards(spend) > 0 {
+		t.Fatal("an entry of two ticks' age is retried")
+	}
+}
