@@ -70,7 +70,7 @@ type Log struct {
 
 // Runtime configures the Go runtime.
 type Runtime struct {
-	MaxProcs     int    `toml:"max_procs" comment:"Threads that run Go code. 0 selects the CPU count, limited to between 2 and 4."`
+	MaxProcs     int    `toml:"max_procs" comment:"Threads that run Go code. 0 selects 1 while that suffices, and up to 4 under load."`
 	PprofAddress string `toml:"pprof_address" comment:"A loopback address that serves /debug/pprof. Empty disables it."`
 }
 

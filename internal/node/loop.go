@@ -37,6 +37,8 @@ type loopHost interface {
 	publishOutcomes([]gateway.Reply, []finality.Finalized)
 	publishBatches([]*lane.Batch)
 	publishStatus(now time.Time, status replica.Status)
+	// runLongJob is called on the worker of protocol.JobCheckpoint, and it alone can block.
+	runLongJob(run func())
 }
 
 // loopInput holds the queues that an event loop consumes.
@@ -222,7 +224,11 @@ func (l *eventLoop) dispatchOutput() error {
 		return errNeedsSnapshot
 	}
 	for _, job := range output.Jobs {
-		l.workers[job.Class].addTask(func() { l.runJob(job) })
+		if task := func() { l.runJob(job) }; job.Class == protocol.JobCheckpoint {
+			l.workers[job.Class].addTask(func() { l.host.runLongJob(task) })
+		} else {
+			l.workers[job.Class].addTask(task)
+		}
 	}
 	return nil
 }

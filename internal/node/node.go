@@ -56,6 +56,7 @@ type node struct {
 	options   Options
 	logger    *slog.Logger
 	keyring   *keyring.Keyring
+	threads   *threadPolicy
 	transport *transport.Transport
 	server    *api.Server
 	metrics   *nodeMetrics

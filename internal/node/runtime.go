@@ -9,23 +9,14 @@ import (
 )
 
 const (
-	// With two threads, a job cannot keep the event loop waiting for a whole time slice of the Go
-	// scheduler. With more than four, idle threads only spin.
-	minDefaultProcs, maxDefaultProcs = 2, 4
-
 	baseHeadroomBytes = 32 << 20
 	maxGCPercent      = 800
 )
 
 var startGCTuning = sync.OnceFunc(tuneGC)
 
-// tuneRuntime sets the thread count and the garbage collector's target for the whole process.
-// The environment variables GOMAXPROCS and GOGC take precedence over the defaults.
-func tuneRuntime(maxProcs int) {
-	if maxProcs == 0 && os.Getenv("GOMAXPROCS") == "" {
-		maxProcs = min(max(runtime.GOMAXPROCS(0), minDefaultProcs), maxDefaultProcs)
-	}
-	runtime.GOMAXPROCS(maxProcs)
+// tuneCollector sets the garbage collector's target for the whole process, unless the environment variable GOGC does.
+func tuneCollector() {
 	if os.Getenv("GOGC") == "" {
 		startGCTuning()
 	}

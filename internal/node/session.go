@@ -38,7 +38,8 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("load the genesis accounts: %w", err)
 	}
-	tuneRuntime(configuration.Runtime.MaxProcs) // after accountfile.Open, which can use every core
+	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs) // after accountfile.Open, which can use every core
+	tuneCollector()
 	closeArchive, err := n.openArchive(accounts)
 	if err != nil {
 		return err
@@ -101,6 +102,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		wal:       startWALWriter(s.store, n.observeSync),
 	}
 	err = loop.run(ctx)
+	n.threads.restoreMaxCount()
 	n.health.setUnavailable("the replica has stopped")
 	s.publisher.stop()
 	n.server.AbandonSubmissions()
@@ -204,4 +206,7 @@ func (s *session) publishBatches(batches []*lane.Batch) { s.node.server.PublishB
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.health.setStatus(now, status)
+	s.node.threads.sampleUsage(now)
 }
+
+func (s *session) runLongJob(run func()) { s.node.threads.runLongJob(run) }
