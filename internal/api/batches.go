@@ -72,9 +72,8 @@ func (t *batchTable) dropThrough(appliedEpoch uint64) {
 	t.epochs.Store(&epochs)
 }
 
-// findPayment reports whether a live batch holds the payment, and whether one holds a rival of it.
-func (t *batchTable) findPayment(id payment.ID) (isLive, isContested bool) {
-	epochs := t.getEpochs()
+// findLivePayment reports whether a batch of epochs holds the payment, and whether one holds a rival of it.
+func findLivePayment(epochs []epochBatches, id payment.ID) (isLive, isContested bool) {
 	var found *lane.Payment
 	for _, epoch := range epochs {
 		epoch.readIndex(func(index *epochIndex) {

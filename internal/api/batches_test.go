@@ -44,6 +44,7 @@ func TestLookupFindsPaymentThatWasSubmittedElsewhere(t *testing.T) {
 		expectLookup(entry, http.StatusAccepted, true)
 	}
 
+	f.storedEpoch[second.ID] = 2
 	f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 2}, Applied: []*lane.Payment{&second}})
 	f.publishBatch(2, secondRival)
 	expectLookup(second, http.StatusOK, false)

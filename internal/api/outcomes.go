@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/hashindex"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -133,6 +134,16 @@ func (t *outcomeTable) recordFinals(block []finality.Finalized) {
 		t.finals.setValue(final.Payment.ID, final.Epoch)
 		t.wakeWaiters(newFinalOutcome(final.Payment.ID, final.Epoch))
 	}
+}
+
+// wakeApplied wakes the waiters of applied payments, and reports whether any other waiter remains.
+func (t *outcomeTable) wakeApplied(block []*lane.Payment, epoch uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, applied := range block {
+		t.wakeWaiters(newFinalOutcome(applied.ID, epoch))
+	}
+	return len(t.waiters) > 0
 }
 
 func (t *outcomeTable) wakeWaiters(outcome payment.Outcome) {

@@ -172,14 +172,13 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 
 // findPayment reads the live batches only for a payment without any other record, because that indexes them.
 func (s *Server) findPayment(id payment.ID) (response payment.Response, isKnown bool) {
+	// A batch leaves the table only once the store holds its checkpoint, so one of the two has an applied payment.
+	liveEpochs := s.batches.getEpochs()
 	if response, isKnown = s.findRecord(id); isKnown {
 		return response, true
 	}
-	if isLive, isContested := s.batches.findPayment(id); isLive {
+	if isLive, isContested := findLivePayment(liveEpochs, id); isLive {
 		return payment.Response{PaymentID: id, IsContested: isContested}, true
-	}
-	if outcome, _ := s.outcomes.findOutcome(id); outcome.Status != payment.StatusPending { // Its checkpoint was applied meanwhile.
-		return newResponse(outcome), true
 	}
 	return response, false
 }

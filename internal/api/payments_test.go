@@ -141,8 +141,8 @@ func TestLookupWaitsForUnknownPayment(t *testing.T) {
 func TestOldOutcomesLeaveTheTableAndComeFromTheStore(t *testing.T) {
 	f := newFixture(nil)
 	old := &lane.Payment{ID: payment.ID{1}}
-	f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 1}, Applied: []*lane.Payment{old}})
-	for number := uint64(2); number <= 2*finalRetention; number++ {
+	f.PublishFinalized([]finality.Finalized{{Payment: old, Epoch: 1}})
+	for number := uint64(1); number <= 2*finalRetention; number++ {
 		f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: number}})
 	}
 	expectProblem(t, f.sendRequest("GET", "/v1/payments/"+old.ID.String(), nil), 404, "payment_not_found")
@@ -195,6 +195,21 @@ func TestWaitingLimitsAreSeparate(t *testing.T) {
 		expectProblem(t, f.sendRequest("POST", "/v1/payments", body), 429, "overloaded")
 		if count := f.paymentQuota.waiting.totalCount.Load() + f.queryQuota.waiting.totalCount.Load(); count != 0 {
 			t.Errorf("%d requests count as waiting, expected 0", count)
+		}
+	})
+}
+
+func TestCheckpointAnswersAWaitingLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, applied := newFixture(nil), make([]*lane.Payment, 200)
+		for index := range applied {
+			applied[index] = &lane.Payment{ID: payment.ID{byte(index)}}
+		}
+		result := f.startRequest("GET", "/v1/payments/"+applied[199].ID.String()+"?wait_ms=1000", nil)
+		synctest.Wait()
+		f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 4}, Applied: applied})
+		if response := decodeBody[payment.Response](t, <-result, 200); response.Status != payment.StatusFinal || response.Epoch != 4 {
+			t.Errorf("response is %+v, expected final in epoch 4", response)
 		}
 	})
 }

@@ -173,17 +173,14 @@ func (s *Server) PublishBatches(batches []*lane.Batch) {
 	}
 }
 
-// PublishApplied records the payments of a stored checkpoint.
+// PublishApplied answers the lookups that wait for payments of a stored checkpoint. Later ones read the store.
 func (s *Server) PublishApplied(transition *ledger.Transition) {
-	defer s.batches.dropThrough(transition.Header.Number)
+	s.batches.dropThrough(transition.Header.Number)
 	s.outcomes.dropOldFinals(transition.Header.Number)
-	finalized := make([]finality.Finalized, 0, finalBlockLength)
 	for block := range lane.PrefetchBlocks(transition.Applied) {
-		finalized = finalized[:0]
-		for _, applied := range block {
-			finalized = append(finalized, finality.Finalized{Payment: applied, Epoch: transition.Header.Number})
+		if hasWaiters := s.outcomes.wakeApplied(block, transition.Header.Number); !hasWaiters {
+			return
 		}
-		s.PublishFinalized(finalized)
 	}
 }
 
