@@ -13,7 +13,7 @@ import (
 
 // Timing holds the intervals of a validator. They affect speed and load, never safety.
 type Timing struct {
-	// Tick is the interval between statuses. Ticks are aligned to the wall clock.
+	// Tick is the interval between rounds, unless they wait for a slower network. Ticks are aligned to the wall clock.
 	Tick time.Duration
 	// BatchInterval is the least time between a lane's batches. It is rounded to whole ticks.
 	BatchInterval time.Duration

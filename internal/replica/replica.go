@@ -2,12 +2,11 @@
 // output behind the write-ahead log (R4), and decides when a restarted validator may vote (R13).
 // It does no I/O and reads no clock, so a validator process and the simulator run the same code.
 //
-// A tick has these stages:
+// Each tick seals a batch, pulls missing ones, drives the checkpoint, and permits one round, which has these stages:
 //
-//  1. Run the rounds on the statuses received since the last tick.
+//  1. Raise the confidences by the statuses received so far.
 //  2. Log the new batches and confidences. One fsync covers them.
 //  3. Send the status, attestations and replies, all of which wait for that fsync.
-//  4. Seal a batch, pull missing ones, and drive the checkpoint.
 package replica
 
 import (
@@ -198,13 +197,8 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickRestart(now)
 	r.tickContact(now)
 	if r.restart.isVoting {
-		r.voter.Step()
-		r.tickEpoch(now)
-		r.logBatches()
-		r.voter.LogChanges(&r.output.Actions)
-		r.sendStatus(now)
-		r.attestor.Tick(now)
-		r.gateway.Tick(now, r.rounds.isStalled)
+		r.rounds.isPermitted = true
+		r.runRoundIfDue(now)
 		r.tickBatcher(now)
 		r.followSampleView(now)
 	}
@@ -215,7 +209,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickCatchUp(now)
 	r.tickServing(now)
 
-	// When all validators tick together, a round takes one tick instead of one and a half.
+	// When all validators tick together, their rounds need not wait for each other.
 	tick := r.config.Timing.Tick
 	wait := tick - time.Duration(now.UnixNano())%tick
 	if wait < tick/4 {

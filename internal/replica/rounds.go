@@ -13,9 +13,13 @@ const (
 	refreshInterval = 400 * time.Millisecond
 	// statusBudgetBytes does not grow with the datagram size, because a status goes to about k validators a tick.
 	statusBudgetBytes = 900
+	// maxRoundTicks limits the time between rounds, and so the delay that faulty batchers can cause.
+	maxRoundTicks = 2
 )
 
 type roundState struct {
+	isPermitted bool // a tick has passed since ranAt
+	ranAt       time.Time
 	refreshedAt time.Time
 	statusBytes int
 	view        uint32 // of the checkpoint, at the last tick
@@ -42,6 +46,26 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 		r.rounds.hasHighView = true
 	}
 	r.recordCertificateClaim(now, from, header.HighestCertificate)
+	r.runRoundIfDue(now)
+}
+
+// runRoundIfDue runs the round that the last tick permits, once the sample's answers to the previous round
+// have arrived. A round just before them would raise nothing, and the batches would lose a whole tick.
+// So on a slow or congested network the rounds follow its delay, with fewer statuses; see journal/tick.md.
+func (r *Replica) runRoundIfDue(now time.Time) {
+	rounds := &r.rounds
+	if !rounds.isPermitted || !r.restart.isVoting ||
+		(now.Sub(rounds.ranAt) < maxRoundTicks*r.config.Timing.Tick && !r.voter.IsStepReady()) {
+		return
+	}
+	rounds.isPermitted, rounds.ranAt = false, now
+	r.voter.Step()
+	r.tickEpoch(now)
+	r.logBatches()
+	r.voter.LogChanges(&r.output.Actions)
+	r.sendStatus(now)
+	r.attestor.Tick(now)
+	r.gateway.Tick(now, rounds.isStalled)
 }
 
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).

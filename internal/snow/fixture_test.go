@@ -73,11 +73,16 @@ func (f *fixture) encodeStatus(batch *lane.Batch, claim Claim) []byte {
 	return status.Encode()
 }
 
-// deliverAnswers makes the first memberCount members claim a confidence in batch, and runs one tick.
-func (f *fixture) deliverAnswers(memberCount int, batch *lane.Batch, confidence Confidence, exceptions ...Exception) {
+// countAnswers makes the first memberCount members claim a confidence in batch.
+func (f *fixture) countAnswers(memberCount int, batch *lane.Batch, confidence Confidence, exceptions ...Exception) {
 	for _, member := range f.sample.Members[:memberCount] {
 		f.CountStatus(member, f.encodeStatus(batch, Claim{Confidence: confidence, Exceptions: exceptions}))
 	}
+}
+
+// deliverAnswers is countAnswers and one step.
+func (f *fixture) deliverAnswers(memberCount int, batch *lane.Batch, confidence Confidence, exceptions ...Exception) {
+	f.countAnswers(memberCount, batch, confidence, exceptions...)
 	f.Step()
 }
 

@@ -87,7 +87,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 }
 
 func (v *Voter) raiseBatch(batch *batchState, confidence Confidence) {
-	batch.confidence = confidence
+	batch.confidence, batch.raisedTick = confidence, v.tick
 	v.markChanged(batch)
 	if confidence < v.beta {
 		return

@@ -86,6 +86,7 @@ type batchState struct {
 	// heldTicks counts the ticks for which the batch has waited for lagging entries.
 	heldTicks              int
 	addedTick, changedTick int
+	raisedTick             int
 	isUnlogged             bool
 	refreshCount           int // refreshes since the batch was last active
 	// lockBytes bounds the size in a report of the entries whose lock differs from the batch's.
