@@ -23,9 +23,6 @@ fsync. An aligned tick just above that makes a round exactly one tick. At 30 ms 
 slower. 40 ms is the best here, but has no margin for real queueing and a quarter more statuses, which are already
 over the datagram budget. The default stays at 50 ms.
 
-Sending on progress was not built. With aligned ticks the next status leaves at most 15 ms after the round completes, and
-extra statuses would cost datagrams, which are the first limit.
-
 ## Real machines
 
 256 validators on 32 machines of 8 cores, 15,000 payments/s, a fifth silent, 12 s each. This was a private build with k=192,
@@ -41,6 +38,35 @@ alpha=138, beta=6 and 12 attestors, so that a validator had the traffic of one a
 We expected the shortest tick to win clearly. It does not: eight validators on one machine send their statuses at the same
 instant, the machine's tunnel spreads that burst over tens of milliseconds, and a round takes about 80 ms at any tick.
 So on such machines an 80 ms tick gives nearly the same latency with 28% fewer datagrams.
+
+## Rounds that wait for their answers
+
+At full size a round took 90 ms with a 60 ms tick, even at 1,000 payments/s. A UDP probe without Voltra ([full-scale.md](full-scale.md)) gave two causes:
+the machines' clocks differed by up to 100 ms, so aligned ticks were not aligned, and the tunnel added 15 to 45 ms. A round that runs just before its answers
+arrive raises nothing and costs a second tick.
+
+So a tick now only permits a round, which runs once enough of the batches that rose in the last round can rise again. Round numbers in the statuses, as a
+barrier, were rejected without a trial: liars can send the number and withhold the support. Simulator, a private build with 128 validators and
+104 / 73 / 5, a fifth silent, 300 payments/s, 50 ms ticks, p50 in ms. "+30" adds up to 30 ms to each datagram, and "skew" spreads the clocks over 40 ms.
+
+| Round starts when | Longest interval | +30 | +40 | +60 | skew, +30 | Worldwide | Statuses/s, +60 |
+|---|---|---|---|---|---|---|---|
+| The tick comes (before) | | 616 | 713 | 745 | 616 | 1,173 | 1,673 |
+| 33% can rise | 100 ms | 590 | 666 | 802 | 602 | 1,372 | 1,181 |
+| 50% | 75 ms | 526 | 586 | 829 | 633 | 1,294 | 1,178 |
+| 50% | 100 ms | 526 | 586 | 716 | 628 | 1,373 | 1,173 |
+| **60%** | **100 ms** | 529 | 583 | 715 | 527 | 1,373 | 1,172 |
+| 60% | 200 ms | 529 | 583 | 715 | 527 | 1,398 | 1,172 |
+| 67% | 100 ms | 531 | 583 | 713 | 550 | 1,372 | 1,160 |
+
+Without added delay nothing changes (405 ms). The best fixed tick for "+40" was 70 ms, at 637 ms.
+
+- **Wrong guess: count lanes.** With any ready batch making its lane ready, nothing changed under skew (485 ms either way). In a full pipeline some batch of every lane is always ready.
+- **Wrong guess: wait for all.** Waiting for 80% or all of the batches was far worse (762 and 1,319 ms for "skew, +30"), because validators then wait for each other's stragglers.
+  Going on half a tick after the first ready batch removed the gain (675 ms for "+30").
+- **Exactly half is not enough under skew.** Two groups of batches then take turns. Above half they merge, and the validators align without clocks.
+- **It costs 200 ms on the worldwide geography,** where every wait times out, for half the statuses. We kept that, because the same behavior sheds load in a congested network.
+  The limit of two ticks also bounds what faulty batchers gain from batches that rise once and stall.
 
 ## Smaller changes
 
