@@ -8,7 +8,7 @@
 
 The votes can be divided in any way, so an attack is a small set of honest validators from which someone reaches beta.
 Working back from the validator with the most faulty members, each round is an instance of set multicover. Size of the
-set found at n=2,000 with the production parameters, mean of 4 draws:
+set found at n=2,000 with 192 / 134 / 6, the parameters of commit 8d51464, mean of 4 draws:
 
 | Search | 1 round | 2 | 3 | 4 | 5 | Time for all five |
 |---|---|---|---|---|---|---|
@@ -18,7 +18,7 @@ set found at n=2,000 with the production parameters, mean of 4 draws:
 | Greedy + 1,600 swaps with a tabu list | 79 | 801 | 1,030 | 1,064 | 1,074 | 0.4 s |
 | Exponent 0.1 + 1,600 swaps | 79 | 782 | 1,024 | 1,061 | 1,068 | 0.4 s |
 | Exponent 0.1 + 6,400 swaps | 79 | 781 | 1,024 | 1,062 | 1,068 | 0.7 s |
-| The bound at 2^-64 | 37 | 472 | 842 | 897 | 904 | |
+| The bound of that commit at 2^-64 | 37 | 472 | 842 | 897 | 904 | |
 
 The local search gains under 1% by itself (2% at n=200), so it runs only if the greedy result narrowly misses.
 
@@ -34,5 +34,12 @@ The local search gains under 1% by itself (2% at n=200), so it runs only if the 
 
 ## Results
 
-They are in docs/safety.md. The rate is 0.3 to 0.6 of the bound where the bound is below 1. The one surprise is how sharp
+With 192 / 134 / 6 the rate was 0.3 to 0.6 of the bound where the bound is below 1. The one surprise is how sharp
 the limit of a fifth is: the rounds resist this adversary up to 27%, but `eligible_locks` is f+6 and two quorums share f+2 validators.
+
+With 196 / 137 / 5 and the tighter bound, the results are in docs/safety.md. The rate is 0.3 to 0.96 of the bound; the highest is 10 violations in 1,500 trials.
+The adversary needs 1,059 honest votes for a decision, about as many as with six rounds (1,063), so the sixth round served the proof more than the defense.
+A rival is first eligible at 22% faulty instead of 20.3%, because `eligible_locks` is now f+55.
+
+At weakened thresholds this adversary wins only through one sample with many faulty members, so it says little about the backward steps
+and the vote split. `TestStepsAgainstExhaustiveSearch` in internal/params covers them on 15 validators, where every set can be tried.
