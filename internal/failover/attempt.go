@@ -226,13 +226,9 @@ func (a *Attempt) findTried(gateway int) *triedGateway {
 }
 
 func (a *Attempt) startRequest(now time.Time, gateway int) Request {
-	attestorCount := a.terminal.hedgedAttestorCount
-	if now.Equal(a.startTime) {
-		attestorCount = a.terminal.firstAttestorCount
-	}
 	wait := min(max(a.deadline.Sub(now)-responseMargin, 0), maxWait)
 	request := Request{
-		Number: a.requestCount, Gateway: gateway, Attestors: a.order.GetPrefix(attestorCount),
+		Number: a.requestCount, Gateway: gateway, Attestors: a.order.GetPrefix(a.terminal.attestorCount),
 		Wait: wait, Timeout: now.Add(wait + timeoutMargin),
 	}
 	tried := a.findTried(gateway)

@@ -75,8 +75,8 @@ type lateRequest struct {
 
 // Terminal holds what a client learns across payments.
 type Terminal struct {
-	config                                  Config
-	firstAttestorCount, hedgedAttestorCount int
+	config        Config
+	attestorCount int
 
 	order       *Order
 	orderExpiry time.Time
@@ -102,7 +102,7 @@ func NewTerminal(config Config) *Terminal {
 		hedgeDelay: initialHedgeDelay,
 		budget:     retrybudget.New(baseRequestBalance),
 	}
-	terminal.firstAttestorCount, terminal.hedgedAttestorCount = params.ChooseAttestorCount(config.ValidatorCount)
+	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {
 		terminal.ranking[gateway] = int32(gateway)
 	}

@@ -15,7 +15,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-var testAttestors = []protocol.ValidatorIndex{9, 8, 7, 6, 5, 4, 3, 2}
+var (
+	testAttestors = []protocol.ValidatorIndex{9, 8, 7, 6, 5, 4, 3, 2}
+	// firstAttestors is the prefix that params.ChooseAttestorCount gives for testValidatorCount.
+	firstAttestors = testAttestors[:6]
+)
 
 func (f *fixture) sendAttestation(from, signer protocol.ValidatorIndex, outcome payment.Outcome) {
 	unrelated := payment.Outcome{ID: payment.ID{1}, Status: payment.StatusFinal}
@@ -32,8 +36,8 @@ func TestCollectionIgnoresForgers(t *testing.T) {
 	}
 	f.addEntry(1, spend, snow.Preferred)
 	f.runFor(testTick)
-	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, testAttestors) {
-		t.Fatalf("validators %v are asked ahead of the outcome, expected %v", asked, testAttestors)
+	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, firstAttestors) {
+		t.Fatalf("validators %v are asked ahead of the outcome, expected %v", asked, firstAttestors)
 	}
 	f.decidePayment(0, spend)
 	final := payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch}
@@ -55,6 +59,26 @@ func TestCollectionIgnoresForgers(t *testing.T) {
 	err := failover.VerifyAttestations(&verifier, failover.NewOrder(append(slices.Clone(testAttestors), 1, 0)), reply.Outcome, reply.Attestations)
 	if err != nil || reply.Outcome != final || len(reply.Attestations) != network.Parameters.FaultyCount+1 {
 		t.Fatalf("the reply %+v verifies with error %v, expected f+1 valid attestations of %+v", reply, err, final)
+	}
+}
+
+func TestRetryAsksTheRestOfTheOrderAndWaitsOnASlowNetwork(t *testing.T) {
+	for answerCount, expectedDelay := range map[int]time.Duration{0: slowRetryInterval, 3: missingRetryInterval} {
+		f := newFixture(t)
+		spend := f.createPayment(1)
+		f.submitPayment(spend, testAttestors...)
+		f.decidePayment(0, spend)
+		f.runFor(testTick)
+		f.takeRecipients(wire.KindAttestationRequest)
+		for _, attestor := range testAttestors[:answerCount] { // These answers meet no threshold.
+			f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusRefused})
+		}
+		f.runFor(expectedDelay - testTick)
+		early := f.takeRecipients(wire.KindAttestationRequest)
+		f.runFor(testTick)
+		if asked := f.takeRecipients(wire.KindAttestationRequest); len(early) > 0 || !slices.Equal(asked, testAttestors[answerCount:]) {
+			t.Errorf("%d answers: %v are asked before %v and %v after it, expected none and %v", answerCount, early, expectedDelay, asked, testAttestors[answerCount:])
+		}
 	}
 }
 

@@ -14,14 +14,20 @@ import (
 const (
 	// missingRetryInterval paces the requests for missing attestations once this validator has the outcome.
 	missingRetryInterval = 150 * time.Millisecond
+	// The first interval starts when 1/earlyAnswerDivisor of the attestors have answered. Until then the network
+	// is more likely slow than lossy, and a repeated request would slow it further, so the interval is slowRetryInterval.
+	earlyAnswerDivisor = 3
+	slowRetryInterval  = 4 * missingRetryInterval
 	// maxEpochLead is how far beyond the applied checkpoint the epoch of an honest attestation can be.
 	maxEpochLead = 4
 )
 
 // collection holds the attestations for one request.
 type collection struct {
-	attestors []protocol.ValidatorIndex
-	received  []receivedOutcome // by position in attestors
+	// attestors is the prefix of the terminal's order that is asked. The first retry extends it to all of order.
+	order, attestors []protocol.ValidatorIndex
+	received         []receivedOutcome // by position in attestors
+	answerCount      int
 	// requestedAt is zero until the attestors are asked.
 	requestedAt  time.Time
 	sawOutcome   bool
@@ -54,8 +60,36 @@ func (c *rootCache) hasRoot(signed *protocol.SignedDigest) bool {
 	return cached != nil && *cached == *signed
 }
 
-func newCollection(attestors []protocol.ValidatorIndex) *collection {
-	return &collection{attestors: attestors, received: make([]receivedOutcome, len(attestors))}
+func newCollection(order []protocol.ValidatorIndex, validatorCount int) *collection {
+	firstCount, _ := params.ChooseAttestorCount(validatorCount)
+	attestors := order[:min(len(order), firstCount)]
+	return &collection{order: order, attestors: attestors, received: make([]receivedOutcome, len(attestors))}
+}
+
+func (c *collection) getEarlyAnswerCount() int { return len(c.attestors)/earlyAnswerDivisor + 1 }
+
+// getRetryInterval returns the time from requestedAt to the next request, once the outcome is known.
+func (c *collection) getRetryInterval() time.Duration {
+	if c.retryCount == 0 && c.answerCount < c.getEarlyAnswerCount() {
+		return slowRetryInterval
+	}
+	return missingRetryInterval << min(c.retryCount, maxBackoffBits)
+}
+
+func (c *collection) startRetry() {
+	c.retryCount, c.hasNewAnswer = c.retryCount+1, true
+	c.attestors, c.received = c.order, append(c.received, make([]receivedOutcome, len(c.order)-len(c.attestors))...)
+}
+
+func (c *collection) addAnswer(now time.Time, from protocol.ValidatorIndex, answer receivedOutcome) {
+	position := slices.Index(c.attestors, from)
+	if position < 0 || c.received[position].source != nil {
+		return
+	}
+	c.received[position], c.hasNewAnswer = answer, true
+	if c.answerCount++; c.answerCount == c.getEarlyAnswerCount() && c.sawOutcome && c.retryCount == 0 {
+		c.requestedAt = now
+	}
 }
 
 // isRequestTick is true in one of every beta-2 ticks. The rounds take longer than that, so requests
@@ -75,7 +109,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 		}
 		interval := watchLifetime / 2
 		if tracked.hasOutcome {
-			interval = missingRetryInterval << min(attested.retryCount, maxBackoffBits)
+			interval = attested.getRetryInterval()
 			if !attested.sawOutcome && !attested.requestedAt.IsZero() {
 				attested.requestedAt = now
 			}
@@ -86,7 +120,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 				continue
 			}
 			if tracked.hasOutcome {
-				attested.retryCount, attested.hasNewAnswer = attested.retryCount+1, true
+				attested.startRetry()
 			}
 		}
 		attested.requestedAt = now
@@ -115,10 +149,8 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 			continue
 		}
 		for _, waiting := range tracked.requests {
-			if attested := waiting.attested; attested != nil {
-				if position := slices.Index(attested.attestors, from); position >= 0 && attested.received[position].source == nil {
-					attested.received[position], attested.hasNewAnswer = receivedOutcome{source: source, leafIndex: leafIndex}, true
-				}
+			if waiting.attested != nil {
+				waiting.attested.addAnswer(now, from, receivedOutcome{source: source, leafIndex: leafIndex})
 			}
 		}
 		if tracked.hasOutcome {

@@ -114,7 +114,7 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	tracked.submittedAt = now
 	waiting := &request{id: submission.RequestID, deadline: submission.Deadline}
 	if len(submission.Attestors) > 0 {
-		waiting.attested = newCollection(submission.Attestors)
+		waiting.attested = newCollection(submission.Attestors, len(g.config.Genesis.Validators))
 	}
 	tracked.requests = append(tracked.requests, waiting)
 	if isNew && !tracked.hasOutcome {

@@ -60,8 +60,8 @@ func ComputeAttestationFailureLog2(validatorCount int, thresholds []AttestationT
 	return logFailure / math.Ln2
 }
 
-// ChooseAttestorCount returns the prefix length that a client requests at first, and the longer
-// one that it requests when it hedges.
+// ChooseAttestorCount returns the prefix length that a gateway asks at first, and the longer
+// one that a client names, which the gateway asks if the first does not suffice.
 func ChooseAttestorCount(validatorCount int) (first, hedged int) {
 	faultyCount := validatorCount / 5
 	// 2f+1 validators hold f+1 honest ones; the slack covers honest validators that are slow.

@@ -13,7 +13,7 @@ export interface AttemptOptions<T> {
   wasSent: boolean;
   signal: AbortSignal | undefined;
   /** Never rejects, and settles soon after signal aborts. */
-  sendRequest(gateway: string, waitMillis: number, isHedge: boolean, signal: AbortSignal): Promise<Answer<T>>;
+  sendRequest(gateway: string, waitMillis: number, signal: AbortSignal): Promise<Answer<T>>;
 }
 
 const MAX_FANOUT = 4;
@@ -55,7 +55,7 @@ export class Attempt<T> {
     let hedgeTime = this.#startMillis + 2 * hedgeInterval;
     const onAbort = () => this.#wake();
     signal?.addEventListener("abort", onAbort);
-    for (let now = performance.now(), isHedge = false; !this.#verdict && now < deadline && !signal?.aborted; now = performance.now(), isHedge = true) {
+    for (let now = performance.now(); !this.#verdict && now < deadline && !signal?.aborted; now = performance.now()) {
       if (now >= hedgeTime) {
         for (const gateway of this.#inFlight.keys()) ranking.markOverdue(gateway);
         if (this.#declines.size < REQUIRED_DECLINE_COUNT) this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
@@ -63,7 +63,7 @@ export class Attempt<T> {
         hedgeTime = now + hedgeInterval;
         hedgeInterval *= 2;
       }
-      const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline, isHedge));
+      const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline));
       await new Promise<void>((resolve) => {
         const timer = setTimeout(resolve, Math.ceil(nextTime - now));
         this.#wake = () => (clearTimeout(timer), resolve());
@@ -92,12 +92,12 @@ export class Attempt<T> {
     const best = ranking.gateways[0]!;
     if (!ranking.isProven(best) || this.#retryMillis.has(best)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
-    this.#startRequest(best, now, deadline, true);
+    this.#startRequest(best, now, deadline);
     return Infinity;
   }
 
   /** Returns when another request becomes possible. */
-  #startRequests(now: number, deadline: number, isHedge: boolean): number {
+  #startRequests(now: number, deadline: number): number {
     if (this.#hasEnoughDeclines()) return Infinity;
     while (this.#inFlight.size < this.#fanout) {
       const getReadyTime = (gateway: string) => this.#retryMillis.get(gateway) ?? (this.#retryMillis.size < MAX_TRIED_COUNT ? 0 : Infinity);
@@ -111,24 +111,24 @@ export class Attempt<T> {
         if (this.#inFlight.size > 0) break;
         if (now < this.#lastSendMillis + MAX_REQUEST_GAP_MILLIS) return this.#lastSendMillis + MAX_REQUEST_GAP_MILLIS;
       }
-      this.#startRequest(gateway, now, deadline, isHedge);
+      this.#startRequest(gateway, now, deadline);
     }
     return Infinity;
   }
 
-  #startRequest(gateway: string, now: number, deadline: number, isHedge: boolean): void {
+  #startRequest(gateway: string, now: number, deadline: number): void {
     this.#lastSendMillis = now;
     if (++this.#requestCount >= MAX_FANOUT) this.#nextSendMillis = now + Math.min(50 * 2 ** (this.#requestCount - MAX_FANOUT), MAX_REQUEST_GAP_MILLIS);
-    void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)), isHedge);
+    void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)));
   }
 
-  async #runRequest(gateway: string, sendMillis: number, waitMillis: number, isHedge: boolean): Promise<void> {
+  async #runRequest(gateway: string, sendMillis: number, waitMillis: number): Promise<void> {
     const { ranking, sendRequest } = this.#options;
     const controller = new AbortController();
     const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
     this.#inFlight.set(gateway, request);
     this.#retryMillis.set(gateway, sendMillis);
-    const answer = await sendRequest(gateway, waitMillis, isHedge, controller.signal);
+    const answer = await sendRequest(gateway, waitMillis, controller.signal);
     clearTimeout(request.timer);
     this.#inFlight.delete(gateway);
     const now = performance.now();

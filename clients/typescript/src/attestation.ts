@@ -56,7 +56,7 @@ export function encodeAttestors(validators: readonly number[]): string {
   return btoa(binary).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 }
 
-/** Returns the prefix lengths of its order that a client requests at first, and when it hedges. */
+/** Returns the prefix length that a gateway asks at first, and the longer one that a client names. */
 export function chooseAttestorCounts(validatorCount: number): [first: number, hedged: number] {
   const faultyCount = Math.floor(validatorCount / 5);
   const first = Math.min(2 * faultyCount + 1 + Math.max(1, faultyCount >> 2), 96, validatorCount);

@@ -32,7 +32,7 @@ export class Attempt {
         let hedgeTime = this.#startMillis + 2 * hedgeInterval;
         const onAbort = () => this.#wake();
         signal?.addEventListener("abort", onAbort);
-        for (let now = performance.now(), isHedge = false; !this.#verdict && now < deadline && !signal?.aborted; now = performance.now(), isHedge = true) {
+        for (let now = performance.now(); !this.#verdict && now < deadline && !signal?.aborted; now = performance.now()) {
             if (now >= hedgeTime) {
                 for (const gateway of this.#inFlight.keys())
                     ranking.markOverdue(gateway);
@@ -42,7 +42,7 @@ export class Attempt {
                 hedgeTime = now + hedgeInterval;
                 hedgeInterval *= 2;
             }
-            const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline, isHedge));
+            const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline));
             await new Promise((resolve) => {
                 const timer = setTimeout(resolve, Math.ceil(nextTime - now));
                 this.#wake = () => (clearTimeout(timer), resolve());
@@ -69,10 +69,10 @@ export class Attempt {
         const best = ranking.gateways[0];
         if (!ranking.isProven(best) || this.#retryMillis.has(best))
             return now + RETRY_DELAY_MILLIS;
-        this.#startRequest(best, now, deadline, true);
+        this.#startRequest(best, now, deadline);
         return Infinity;
     }
-    #startRequests(now, deadline, isHedge) {
+    #startRequests(now, deadline) {
         if (this.#hasEnoughDeclines())
             return Infinity;
         while (this.#inFlight.size < this.#fanout) {
@@ -90,23 +90,23 @@ export class Attempt {
                 if (now < this.#lastSendMillis + MAX_REQUEST_GAP_MILLIS)
                     return this.#lastSendMillis + MAX_REQUEST_GAP_MILLIS;
             }
-            this.#startRequest(gateway, now, deadline, isHedge);
+            this.#startRequest(gateway, now, deadline);
         }
         return Infinity;
     }
-    #startRequest(gateway, now, deadline, isHedge) {
+    #startRequest(gateway, now, deadline) {
         this.#lastSendMillis = now;
         if (++this.#requestCount >= MAX_FANOUT)
             this.#nextSendMillis = now + Math.min(50 * 2 ** (this.#requestCount - MAX_FANOUT), MAX_REQUEST_GAP_MILLIS);
-        void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)), isHedge);
+        void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)));
     }
-    async #runRequest(gateway, sendMillis, waitMillis, isHedge) {
+    async #runRequest(gateway, sendMillis, waitMillis) {
         const { ranking, sendRequest } = this.#options;
         const controller = new AbortController();
         const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
         this.#inFlight.set(gateway, request);
         this.#retryMillis.set(gateway, sendMillis);
-        const answer = await sendRequest(gateway, waitMillis, isHedge, controller.signal);
+        const answer = await sendRequest(gateway, waitMillis, controller.signal);
         clearTimeout(request.timer);
         this.#inFlight.delete(gateway);
         const now = performance.now();

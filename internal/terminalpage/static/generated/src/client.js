@@ -34,9 +34,9 @@ export class Client {
         }
         const [body, paymentId] = [formatPayment(signed), await computePaymentId(this.#network.id, signed)];
         const order = this.#getOrder();
-        const attestorCounts = chooseAttestorCounts(order.length);
-        const sendRequest = async (gateway, waitMillis, isHedge, requestSignal) => {
-            const attestors = this.#trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, attestorCounts[isHedge ? 1 : 0]))}`;
+        const [, attestorCount] = chooseAttestorCounts(order.length);
+        const sendRequest = async (gateway, waitMillis, requestSignal) => {
+            const attestors = this.#trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, attestorCount))}`;
             try {
                 const response = await fetchJson(`${gateway}/v1/payments?wait_ms=${waitMillis}${attestors}`, requestSignal, body);
                 return await this.#classifyResponse(response, gateway, paymentId, order);
