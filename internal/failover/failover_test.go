@@ -237,3 +237,17 @@ func TestHedgeKeepsTheRankOfAProvenGateway(t *testing.T) {
 		t.Errorf("the ranking is %v after %d hedges, expected %v after 1", ranking, len(hedges), expected)
 	}
 }
+
+func TestHedgeDelayFallsSoonAfterAnOutage(t *testing.T) {
+	terminal := newModel(1, []behavior{answerHonestly}).terminal
+	for _, test := range []struct{ latency, expected time.Duration }{
+		{500 * time.Millisecond, 500 * time.Millisecond}, {5 * time.Second, maxHedgeDelay}, {500 * time.Millisecond, time.Second},
+	} {
+		for range hedgeUpdateInterval {
+			terminal.recordLatency(startTime, test.latency)
+		}
+		if delay := terminal.GetHedgeDelay(); delay != test.expected {
+			t.Errorf("the hedge delay is %v after latencies of %v, expected %v", delay, test.latency, test.expected)
+		}
+	}
+}

@@ -31,6 +31,8 @@ const (
 	latencyWindowSize = 128
 	// hedgeUpdateInterval is the number of latencies between two computations of the p95.
 	hedgeUpdateInterval = 16
+	// The hedge delay is at most maxMedianFactor times the median of those, so that it falls soon after an outage.
+	maxMedianFactor = 2
 
 	// A hedge at the p95 is too late for a p99 of twice the median, so a terminal must find a bad
 	// gateway before it relies on it. It sends to coldFanout gateways at once until one has
@@ -200,7 +202,9 @@ func (t *Terminal) recordLatency(now time.Time, latency time.Duration) {
 	if t.latencyCount%hedgeUpdateInterval == 0 {
 		window := t.latencies
 		sorted := window[:min(t.latencyCount, latencyWindowSize)]
+		newest := slices.Sorted(slices.Values(sorted[(t.latencyCount-hedgeUpdateInterval)%latencyWindowSize:][:hedgeUpdateInterval]))
 		slices.Sort(sorted)
-		t.hedgeDelay = min(max(sorted[len(sorted)*95/100], minHedgeDelay), maxHedgeDelay)
+		delay := min(sorted[len(sorted)*95/100], maxMedianFactor*newest[len(newest)/2])
+		t.hedgeDelay = min(max(delay, minHedgeDelay), maxHedgeDelay)
 	}
 }

@@ -2,6 +2,8 @@ const INITIAL_HEDGE_DELAY_MILLIS = 700;
 const MAX_HEDGE_DELAY_MILLIS = 3000;
 const LATENCY_WINDOW_SIZE = 128;
 const MIN_LATENCY_COUNT = 16;
+/** The hedge delay is at most this multiple of the median of the newest MIN_LATENCY_COUNT latencies, so that it falls soon after an outage. */
+const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
 const MAX_REQUEST_BALANCE = 32;
@@ -47,7 +49,9 @@ export class Ranking {
   getHedgeDelayMillis(): number {
     if (this.#latencies.length < MIN_LATENCY_COUNT) return INITIAL_HEDGE_DELAY_MILLIS;
     const sorted = Float64Array.from(this.#latencies).sort();
-    return Math.min(Math.max(sorted[Math.floor(sorted.length * 0.95)]!, 50), MAX_HEDGE_DELAY_MILLIS);
+    const newest = Float64Array.from(this.#latencies.slice(-MIN_LATENCY_COUNT)).sort();
+    const delayMillis = Math.min(sorted[Math.floor(sorted.length * 0.95)]!, MAX_MEDIAN_FACTOR * newest[MIN_LATENCY_COUNT / 2]!);
+    return Math.min(Math.max(delayMillis, 50), MAX_HEDGE_DELAY_MILLIS);
   }
 
   recordLatency(latencyMillis: number): void {

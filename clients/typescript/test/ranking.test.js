@@ -15,3 +15,11 @@ for (const [latencyMillis, expectedCount] of [[500, 50], [4000, 10]]) {
     assert.ok(Math.abs(requestCount - expectedCount) <= 1, `requestCount is ${requestCount}`);
   });
 }
+
+test("the hedge delay falls soon after an outage", () => {
+  const ranking = new Ranking(["first"]);
+  for (const [latencyMillis, expectedMillis] of [[500, 500], [5000, 3000], [500, 1000]]) {
+    for (let index = 0; index < 16; index++) ranking.recordLatency(latencyMillis);
+    assert.equal(ranking.getHedgeDelayMillis(), expectedMillis);
+  }
+});
