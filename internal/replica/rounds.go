@@ -54,8 +54,7 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 // So on a slow or congested network the rounds follow its delay, with fewer statuses; see journal/tick.md.
 func (r *Replica) runRoundIfDue(now time.Time) {
 	rounds := &r.rounds
-	if !rounds.isPermitted || !r.restart.isVoting ||
-		(now.Sub(rounds.ranAt) < maxRoundTicks*r.config.Timing.Tick && !r.voter.IsStepReady()) {
+	if !rounds.isPermitted || (now.Sub(rounds.ranAt) < maxRoundTicks*r.config.Timing.Tick && !r.voter.IsStepReady()) {
 		return
 	}
 	rounds.isPermitted, rounds.ranAt = false, now
