@@ -2,6 +2,7 @@ package finality
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,9 @@ func (f *fixture) getAddress(wallet int) payment.Address {
 func (f *fixture) createPayment(payer int, sequence uint64, payee int, amount uint64) *lane.Payment {
 	fields := payment.Payment{Payer: f.getAddress(payer), Sequence: sequence, Payee: f.getAddress(payee), Amount: amount, ExpiresAt: 50}
 	spend := lane.NewPayment(payment.NetworkID{}, &payment.Signed{Payment: fields})
+	if amount%2 == 0 { // A batch can name an existing account by its index or by its key.
+		spend.ResolveIndexes(f.state, walletCount)
+	}
 	return &spend
 }
 
@@ -242,5 +246,38 @@ func TestDuplicatesOfABlockedPaymentCostLinearWork(t *testing.T) {
 	}
 	if f.final[unfunded.ID] != 1 || counter.readCount > 10*entryCount {
 		t.Fatalf("the payment is final in epoch %d after %d reads, expected epoch 1 and at most %d", f.final[unfunded.ID], counter.readCount, 10*entryCount)
+	}
+}
+
+// orderRecorder lists the amounts of the resolved watches.
+type orderRecorder struct{ amounts []uint64 }
+
+func (r *orderRecorder) HandleOutcome(watch *Watch, _ payment.Outcome) {
+	r.amounts = append(r.amounts, watch.Payment.Amount)
+}
+
+func TestWatchesKeepTheirOrderWhileTheTableIsResized(t *testing.T) {
+	const coinCount, rivalCount = 300, 4
+	f, recorder := newFixture(t), &orderRecorder{}
+	for amount := uint64(1); amount <= rivalCount; amount++ {
+		for sequence := range uint64(coinCount) {
+			watch := &Watch{Payment: f.createPayment(0, sequence, 1, amount), Listener: recorder}
+			if f.Start(watch); amount == 2 {
+				f.Cancel(watch)
+			}
+		}
+	}
+	for sequence := range uint64(coinCount) {
+		spend := f.createPayment(0, sequence, 1, 1)
+		if f.FindWatch(spend, func(watch *Watch) bool { return watch.Payment.ID == spend.ID }) == nil {
+			t.Fatalf("the watch of sequence %d is not found", sequence)
+		}
+		recorder.amounts = nil
+		if f.applyCheckpoint(1000, spend); !slices.Equal(recorder.amounts, []uint64{4, 3, 1}) {
+			t.Fatalf("sequence %d resolves the watches of amounts %v, expected 4, 3 and 1", sequence, recorder.amounts)
+		}
+	}
+	if len(f.buckets) > 2*minBucketCount {
+		t.Errorf("%d buckets remain without a watch", len(f.buckets))
 	}
 }

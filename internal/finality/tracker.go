@@ -3,6 +3,7 @@
 package finality
 
 import (
+	"runtime"
 	"slices"
 
 	"voltra.dev/voltra/internal/hashindex"
@@ -25,7 +26,18 @@ type Tracker struct {
 	epochs          [2]*epochState // the closing epoch, then the open one
 	// blocked holds decided entries that wait for an earlier sequence number or for funds.
 	blocked map[payment.Coin][]Finalized
-	ready   []Finalized // scratch space
+	// blockedPayers covers the payers of blocked, so that most final payments need no lookup in it.
+	blockedPayers hashFilter
+	ready         []Finalized // scratch space
+}
+
+// hashFilter is a set of hashes with false positives.
+type hashFilter [256]uint64
+
+func (f *hashFilter) addHash(hash uint64) { f[hash/64%uint64(len(f))] |= 1 << (hash % 64) }
+
+func (f *hashFilter) mayHaveHash(hash uint64) bool {
+	return f[hash/64%uint64(len(f))]>>(hash%64)&1 == 1
 }
 
 type epochState struct {
@@ -39,7 +51,8 @@ type epochState struct {
 
 // delta is the effect of one epoch's final payments on one account.
 type delta struct {
-	key *payment.Address
+	key   *payment.Address
+	index uint32 // or lane.NoIndex
 	// balance is credits less debits, modulo 2^64. Every sum that R5 reads lies in [0, total supply].
 	balance    uint64
 	spendCount uint64
@@ -71,7 +84,13 @@ func NewTracker(state ledger.Ledger, minFirstDeposit uint64, onFinal func(Finali
 }
 
 func (e *epochState) findDelta(account accountRef) *delta {
-	position, isFound := e.deltaIndex.Find(account.hash, func(position int) bool { return *e.deltas[position].key == *account.key })
+	position, isFound := e.deltaIndex.Find(account.hash, func(position int) bool {
+		// The key lies in an earlier payment, which has left the cache.
+		if candidate := &e.deltas[position]; candidate.index != lane.NoIndex && account.index != lane.NoIndex {
+			return candidate.index == account.index
+		}
+		return *e.deltas[position].key == *account.key
+	})
 	if !isFound {
 		return nil
 	}
@@ -85,7 +104,7 @@ func (e *epochState) addDelta(account accountRef, balance, spendCount uint64) {
 		return
 	}
 	e.deltaIndex.Insert(account.hash, len(e.deltas))
-	e.deltas = append(e.deltas, delta{key: account.key, balance: balance, spendCount: spendCount})
+	e.deltas = append(e.deltas, delta{key: account.key, index: account.index, balance: balance, spendCount: spendCount})
 }
 
 func (t *Tracker) getApplied(account accountRef) (ledger.Account, bool) {
@@ -173,6 +192,20 @@ func (t *Tracker) PrefetchDecided(epoch uint64, payments []lane.Payment) {
 		live.deltaIndex.Prefetch(spend.PayeeHash)
 		live.spendIndex.Prefetch(spend.HashCoin())
 	}
+	var loaded uint64
+	for index := range payments {
+		spend := &payments[index]
+		loaded |= other.prefetchDelta(spend.PayerHash) | live.prefetchDelta(spend.PayerHash) | live.prefetchDelta(spend.PayeeHash)
+	}
+	runtime.KeepAlive(loaded)
+}
+
+// prefetchDelta returns a value that the caller must keep alive.
+func (e *epochState) prefetchDelta(hash uint64) uint64 {
+	if position, isFound := e.deltaIndex.Find(hash, func(int) bool { return true }); isFound {
+		return e.deltas[position].balance
+	}
+	return 0
 }
 
 // AddDecided makes a decided entry of a live epoch final as soon as R5 allows.
@@ -201,6 +234,7 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		return false // the coin is final already, or the previous one is final only in a later epoch
 	}
 	if spend.Sequence > payer.NextSequence || spend.Amount > payer.Balance || !t.isDepositAllowed(spend, entry.Epoch) {
+		t.blockedPayers.addHash(spend.PayerHash)
 		return true
 	}
 	live := t.epochs[entry.Epoch-t.epochs[0].number]
@@ -209,8 +243,10 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	live.spendIndex.Insert(spend.HashCoin(), len(live.spends))
 	live.spends = append(live.spends, spend)
 	t.onFinal(entry)
-	if len(t.blocked) > 0 {
+	if t.blockedPayers.mayHaveHash(spend.PayerHash) {
 		t.unblockCoin(payment.Coin{Payer: spend.Payer, Sequence: spend.Sequence + 1})
+	}
+	if t.blockedPayers.mayHaveHash(spend.PayeeHash) {
 		payee, _, laterSpendCount := t.getAccount(getPayee(spend), entry.Epoch)
 		t.unblockCoin(payment.Coin{Payer: spend.Payee, Sequence: payee.NextSequence + laterSpendCount})
 	}
@@ -275,7 +311,7 @@ func (t *Tracker) Advance() {
 		}
 	}
 	blocked := closing.blocked
-	closing.blocked, t.blocked = nil, map[payment.Coin][]Finalized{}
+	closing.blocked, t.blocked, t.blockedPayers = nil, map[payment.Coin][]Finalized{}, hashFilter{}
 	for _, decided := range blocked {
 		t.AddDecided(closing.number, decided)
 	}

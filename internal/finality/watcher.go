@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -10,8 +11,13 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// maxLookupsPerJob keeps one history job short.
-const maxLookupsPerJob = 256
+const (
+	// maxLookupsPerJob keeps one history job short.
+	maxLookupsPerJob = 256
+	minBucketCount   = 64
+	// maxSearchLength keeps FindWatch fast for a coin that a faulty gateway has given many watches.
+	maxSearchLength = 32
+)
 
 // History finds the spenders of coins that applied checkpoints have spent. It is called inside jobs.
 type History interface {
@@ -30,7 +36,8 @@ type Watch struct {
 	Listener Listener
 	// position is the index in Watcher.watches plus 1, or 0 while the watch is not active.
 	position       int
-	previous, next *Watch // watches with the same coin hash
+	coinHash       uint64
+	previous, next *Watch // in the same bucket, newest first
 }
 
 // IsActive reports whether the watch is started and has neither a result nor been cancelled.
@@ -42,15 +49,68 @@ type Watcher struct {
 	history History
 	actions *protocol.Actions
 
-	watches     []*Watch
-	byCoin      map[uint64]*Watch
+	watches []*Watch
+	// buckets is a hash table by coin, at most half full. Unlike a map, it can be prefetched.
+	buckets     []*Watch
 	lookups     []*Watch
 	isLookingUp bool
 }
 
 // NewWatcher returns a Watcher. The caller passes every result of tracker to HandleFinal.
 func NewWatcher(tracker *Tracker, history History, actions *protocol.Actions) *Watcher {
-	return &Watcher{tracker: tracker, history: history, actions: actions, byCoin: map[uint64]*Watch{}}
+	return &Watcher{tracker: tracker, history: history, actions: actions, buckets: make([]*Watch, minBucketCount)}
+}
+
+func (w *Watcher) getBucket(coinHash uint64) **Watch {
+	return &w.buckets[coinHash&uint64(len(w.buckets)-1)]
+}
+
+func (w *Watcher) linkWatch(watch *Watch) {
+	bucket := w.getBucket(watch.coinHash)
+	if watch.previous, watch.next = nil, *bucket; watch.next != nil {
+		watch.next.previous = watch
+	}
+	*bucket = watch
+}
+
+// resizeBuckets keeps the order of each coin's watches, so that no behavior depends on the hash.
+func (w *Watcher) resizeBuckets(count int) {
+	old := w.buckets
+	w.buckets = make([]*Watch, count)
+	for _, watch := range old {
+		for watch != nil && watch.next != nil {
+			watch = watch.next
+		}
+		for watch != nil {
+			newer := watch.previous
+			w.linkWatch(watch)
+			watch = newer
+		}
+	}
+}
+
+// FindWatch returns one of the newest maxSearchLength watches of the payment's coin that isMatch accepts, or nil.
+func (w *Watcher) FindWatch(spend *lane.Payment, isMatch func(*Watch) bool) *Watch {
+	coinHash, searchedCount := spend.HashCoin(), 0
+	for watch := *w.getBucket(coinHash); watch != nil && searchedCount < maxSearchLength; watch = watch.next {
+		if watch.coinHash == coinHash {
+			if searchedCount++; isMatch(watch) {
+				return watch
+			}
+		}
+	}
+	return nil
+}
+
+// PrefetchFinal loads into the cache what HandleFinal reads first for the payments, so that the misses overlap.
+func (w *Watcher) PrefetchFinal(payments []lane.Payment) {
+	var loaded uint64
+	for index := range payments {
+		if watch := *w.getBucket(payments[index].HashCoin()); watch != nil {
+			loaded |= watch.coinHash
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // Start activates watch. If the outcome is at hand, the listener gets it before Start returns.
@@ -59,11 +119,11 @@ func (w *Watcher) Start(watch *Watch) {
 		watch.Listener.HandleOutcome(watch, deriveOutcome(watch.Payment, spender.Payment.ID, spender.Epoch))
 		return
 	}
-	coinHash := watch.Payment.HashCoin()
-	if watch.next = w.byCoin[coinHash]; watch.next != nil {
-		watch.next.previous = watch
+	if 2*len(w.watches) >= len(w.buckets) {
+		w.resizeBuckets(2 * len(w.buckets))
 	}
-	w.byCoin[coinHash] = watch
+	watch.coinHash = watch.Payment.HashCoin()
+	w.linkWatch(watch)
 	w.watches = append(w.watches, watch)
 	watch.position = len(w.watches)
 	if w.tracker.IsSpent(watch.Payment) {
@@ -79,13 +139,10 @@ func (w *Watcher) Cancel(watch *Watch) {
 	if !watch.IsActive() {
 		return
 	}
-	switch {
-	case watch.previous != nil:
+	if watch.previous != nil {
 		watch.previous.next = watch.next
-	case watch.next != nil:
-		w.byCoin[watch.Payment.HashCoin()] = watch.next
-	default:
-		delete(w.byCoin, watch.Payment.HashCoin())
+	} else {
+		*w.getBucket(watch.coinHash) = watch.next
 	}
 	if watch.next != nil {
 		watch.next.previous = watch.previous
@@ -110,11 +167,12 @@ func deriveOutcome(watched *lane.Payment, spender payment.ID, epoch uint64) paym
 	return payment.Outcome{ID: watched.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
 }
 
-// HandleFinal resolves the watches on the coin of a final payment. Listeners must not cancel other watches.
+// HandleFinal resolves the watches on the coin of a final payment. Listeners must not start or cancel other watches.
 func (w *Watcher) HandleFinal(final Finalized) {
-	for watch := w.byCoin[final.Payment.HashCoin()]; watch != nil; {
+	coinHash := final.Payment.HashCoin()
+	for watch := *w.getBucket(coinHash); watch != nil; {
 		next := watch.next
-		if watch.Payment.HasSameCoin(final.Payment) {
+		if watch.coinHash == coinHash && watch.Payment.HasSameCoin(final.Payment) {
 			w.resolveWatch(watch, deriveOutcome(watch.Payment, final.Payment.ID, final.Epoch))
 		}
 		watch = next
@@ -123,6 +181,9 @@ func (w *Watcher) HandleFinal(final Finalized) {
 
 // HandleCheckpoint resolves the watches that a committed checkpoint settles.
 func (w *Watcher) HandleCheckpoint(transition *ledger.Transition) {
+	if len(w.buckets) > max(minBucketCount, 16*len(w.watches)) {
+		w.resizeBuckets(len(w.buckets) / 2)
+	}
 	for block := range lane.PrefetchBlocks(transition.Applied) {
 		if len(w.watches) == 0 {
 			return

@@ -103,7 +103,7 @@ func TestAttestorSignsOnlyOutcomesAndWaitsForTheLog(t *testing.T) {
 	attestor, forgotten := NewAttestor(f.config), f.createPayment(2)
 	spend, rival := f.createPayment(1), f.createPayment(1, setAmount(2))
 	f.applyCheckpoint(forgotten)
-	for _, request := range [][]byte{encodeAttestationRequest(spend), encodeAttestationRequest(rival), encodeAttestationRequest(forgotten)} {
+	for _, request := range [][]byte{encodeAttestationRequest(spend), encodeAttestationRequest(rival), encodeAttestationRequest(spend), encodeAttestationRequest(forgotten)} {
 		attestor.HandleRequest(f.now, 5, request)
 	}
 	f.runJobs()
@@ -128,11 +128,11 @@ func TestAttestorWatchesAreBoundedAndExpire(t *testing.T) {
 		attestor.HandleRequest(f.now, 5, encodeAttestationRequest(spend))
 	}
 	attestor.HandleRequest(f.now, 6, encodeAttestationRequest(spend))
-	if len(attestor.watches) != maxSharedWatches+1 {
-		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", len(attestor.watches), maxSharedWatches)
+	if attestor.watchCount != maxSharedWatches+1 {
+		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", attestor.watchCount, maxSharedWatches)
 	}
-	if attestor.Tick(f.now.Add(watchLifetime + testTick)); len(attestor.watches)+len(attestor.queue) > 0 {
-		t.Fatalf("%d watches outlive watchLifetime", len(attestor.watches))
+	if attestor.Tick(f.now.Add(watchLifetime + testTick)); attestor.watchCount+len(attestor.queue) > 0 {
+		t.Fatalf("%d watches outlive watchLifetime", attestor.watchCount)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 
 	// watchLifetime is how long an attestor waits for an outcome. A gateway asks again before it ends.
 	watchLifetime = 8 * time.Second
+	// expiryInterval is the time between two passes over all watches.
+	expiryInterval = 500 * time.Millisecond
 	// Each gateway can hold guaranteedWatches, and more while the total is below maxSharedWatches.
 	guaranteedWatches = 1 << 10
 	maxSharedWatches  = 1 << 17
@@ -25,18 +27,14 @@ const (
 
 // Attestor signs the outcomes that gateways ask for.
 type Attestor struct {
-	config  Config
-	watches map[watchKey]*attestorWatch
-	counts  []int32          // by gateway
-	queue   []*attestorWatch // in order of request
+	config     Config
+	watchCount int
+	counts     []int32          // by gateway
+	queue      []*attestorWatch // in order of request; it holds resolved watches until nextExpiry
+	nextExpiry time.Time
 	// due holds the unsent outcomes by gateway, and dueGateways its keys in a deterministic order.
 	due         map[protocol.ValidatorIndex][]payment.Outcome
 	dueGateways []protocol.ValidatorIndex
-}
-
-type watchKey struct {
-	id      payment.ID
-	gateway protocol.ValidatorIndex
 }
 
 type attestorWatch struct {
@@ -50,7 +48,7 @@ type attestorWatch struct {
 // NewAttestor returns an Attestor.
 func NewAttestor(config Config) *Attestor {
 	return &Attestor{
-		config: config, watches: map[watchKey]*attestorWatch{}, counts: make([]int32, len(config.Genesis.Validators)),
+		config: config, counts: make([]int32, len(config.Genesis.Validators)),
 		due: map[protocol.ValidatorIndex][]payment.Outcome{},
 	}
 }
@@ -61,20 +59,24 @@ func encodeAttestationRequest(spend *lane.Payment) []byte {
 
 // HandleRequest starts to watch a payment for a gateway.
 func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) != attestationRequestSize || (a.counts[from] >= guaranteedWatches && len(a.watches) >= maxSharedWatches) {
+	if len(message) != attestationRequestSize || (a.counts[from] >= guaranteedWatches && a.watchCount >= maxSharedWatches) {
 		return
 	}
 	signed := payment.Signed{Payment: payment.DecodeFields((*[payment.FieldsSize]byte)(message[1:]))}
 	watch := &attestorWatch{attestor: a, gateway: from, expiresAt: now.Add(watchLifetime), watched: lane.NewPayment(a.config.Genesis.NetworkID, &signed)}
-	key := watchKey{id: watch.watched.ID, gateway: from}
-	if existing := a.watches[key]; existing != nil {
-		existing.expiresAt = watch.expiresAt
+	if existing := a.config.Watcher.FindWatch(&watch.watched, watch.isSameRequest); existing != nil {
+		existing.Listener.(*attestorWatch).expiresAt = watch.expiresAt
 		return
 	}
 	watch.Payment, watch.Listener = &watch.watched, watch
-	a.watches[key], a.queue = watch, append(a.queue, watch)
+	a.watchCount, a.queue = a.watchCount+1, append(a.queue, watch)
 	a.counts[from]++
 	a.config.Watcher.Start(&watch.Watch)
+}
+
+func (w *attestorWatch) isSameRequest(watch *finality.Watch) bool {
+	other, isAttestorWatch := watch.Listener.(*attestorWatch)
+	return isAttestorWatch && other.gateway == w.gateway && other.watched.ID == w.watched.ID
 }
 
 // HandleOutcome implements finality.Listener.
@@ -94,12 +96,20 @@ func (a *Attestor) queueOutcome(gateway protocol.ValidatorIndex, outcome payment
 }
 
 func (a *Attestor) removeWatch(watch *attestorWatch) {
-	delete(a.watches, watchKey{id: watch.watched.ID, gateway: watch.gateway})
+	a.watchCount--
 	a.counts[watch.gateway]--
 }
 
 // Tick sends the outcomes since the last tick, after the write-ahead log is durable (R4), and expires watches.
 func (a *Attestor) Tick(now time.Time) {
+	if !now.Before(a.nextExpiry) || now.Before(a.nextExpiry.Add(-expiryInterval)) { // The clock can step back.
+		a.nextExpiry = now.Add(expiryInterval)
+		a.expireWatches(now)
+	}
+	a.sendOutcomes()
+}
+
+func (a *Attestor) expireWatches(now time.Time) {
 	a.queue = slices.DeleteFunc(a.queue, func(watch *attestorWatch) bool {
 		if watch.IsActive() && now.After(watch.expiresAt) {
 			a.config.Watcher.Cancel(&watch.Watch)
@@ -107,7 +117,6 @@ func (a *Attestor) Tick(now time.Time) {
 		}
 		return !watch.IsActive()
 	})
-	a.sendOutcomes()
 }
 
 // sendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.

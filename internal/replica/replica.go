@@ -19,6 +19,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -117,7 +118,10 @@ func (r *Replica) composePackages(now time.Time) {
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &network.Parameters, LaneCount: network.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
-		PrefetchPayers: r.tracker.PrefetchPayers, PrefetchDecided: r.tracker.PrefetchDecided,
+		PrefetchPayers: r.tracker.PrefetchPayers, PrefetchDecided: func(epoch uint64, payments []lane.Payment) {
+			r.tracker.PrefetchDecided(epoch, payments)
+			r.watcher.PrefetchFinal(payments)
+		},
 		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{
