@@ -9,9 +9,33 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// codecs maps (dataCount, parityCount) to a reedsolomon.Encoder, which pools its work buffers.
-// layout.isValid limits the key count.
+// codecs maps (dataCount, parityCount) to a reedsolomon.Encoder. layout.isValid limits the key count.
 var codecs sync.Map
+
+// workPool is the reedsolomon.WorkAllocator of all codecs. A set of buffers has megabytes, and the
+// garbage collector would empty a pool of one codec between most of its uses.
+type workPool struct{ sets sync.Pool }
+
+var sharedWorkPool workPool
+
+func (p *workPool) Get(count, size int) [][]byte {
+	var work [][]byte
+	if pooled, exists := p.sets.Get().(*[][]byte); exists {
+		work = (*pooled)[:cap(*pooled)]
+	}
+	if len(work) < count {
+		work = append(work, make([][]byte, count-len(work))...)
+	}
+	for index := range count {
+		if cap(work[index]) < size {
+			work[index] = reedsolomon.AllocAligned(1, size)[0]
+		}
+		work[index] = work[index][:size]
+	}
+	return work[:count]
+}
+
+func (p *workPool) Put(work [][]byte) { p.sets.Put(&work) }
 
 func getCodec(l layout) reedsolomon.Encoder {
 	key := [2]uint8{l.dataCount, l.parityCount}
@@ -19,7 +43,7 @@ func getCodec(l layout) reedsolomon.Encoder {
 		return codec.(reedsolomon.Encoder)
 	}
 	codec, err := reedsolomon.New(int(l.dataCount), int(l.parityCount),
-		reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false))
+		reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false), reedsolomon.WithWorkAllocator(&sharedWorkPool))
 	if err != nil {
 		panic(fmt.Sprintf("broadcast: no codec for the valid layout %+v: %v", l, err))
 	}
