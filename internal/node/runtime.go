@@ -28,7 +28,8 @@ func tuneGC() {
 	metrics.Read(samples)
 	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
 	// The sentinel holds a pointer, which keeps the runtime from allocating it together with live objects.
-	runtime.AddCleanup(new(*byte), func(struct{}) { tuneGC() }, struct{}{})
+	// A cleanup would not do: it is queued on one processor, and stays there if threadPolicy then removes that processor.
+	runtime.SetFinalizer(new(*byte), func(**byte) { tuneGC() })
 }
 
 // computeGCPercent returns the GOGC value at which the heap grows by baseHeadroomBytes plus
