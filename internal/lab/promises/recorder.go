@@ -169,19 +169,19 @@ func (r *Recorder) Finish(ctx context.Context) (*Record, error) {
 }
 
 // sendRequest sends a POST if body is not nil, and decodes a successful response into result, which is
-// a *[]byte for a body that is not JSON. It returns the HTTP status, or 0 if no valid response arrived.
+// a *[]byte for a body that is not JSON. It returns the HTTP status, or 0 if no valid response arrived before ctx ended.
 func (r *Recorder) sendRequest(ctx context.Context, validator int, path string, body []byte, result any) int {
 	if ctx.Err() != nil {
 		return 0
 	}
 	// A child of ctx would take the mutex of ctx twice, and so serialize all requests. See journal/overload.md.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(ctx, method, r.config.APIURLs[validator]+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(requestContext, method, r.config.APIURLs[validator]+path, bytes.NewReader(body))
 	if err != nil {
 		return 0
 	}
@@ -192,6 +192,9 @@ func (r *Recorder) sendRequest(ctx context.Context, validator int, path string, 
 	}
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if ctx.Err() != nil {
+		return 0 // A response after DrainTimeout would extend the limit of PromiseProgress.
+	}
 	if raw, isRaw := result.(*[]byte); isRaw {
 		*raw = content
 	} else if err == nil && response.StatusCode < http.StatusMultipleChoices {

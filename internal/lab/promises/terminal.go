@@ -18,7 +18,7 @@ const (
 	immediateRetryCount = 3
 	// A hedge or retry holds one of retrySlotCount slots until its answer or for hedgeDelay, so that the backlog of an
 	// outage cannot saturate the recorder. A payment's first request needs none, and latency includes the wait for one.
-	retrySlotCount = 2048
+	retrySlotCount = 4096
 	// suspensionTime is the time between two trials of a gateway that has failed.
 	suspensionTime = Millis(1000)
 	// declineLimit declines end a payment that is not KindValid. One gateway can be a liar.
