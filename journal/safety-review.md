@@ -130,3 +130,54 @@ payment from its expiry until the refusal, requires 422 before that, and checks 
 The first `TestFloodOfShardsAndSyncRequestsKeepsTheLatency` passed with the upload limits removed, because its requests drew too
 few bytes. With 400 payments/s, two lanes, a 20 MB/s uplink and twelve times the batch requests, two flooders among 10 simulated
 validators move the p99 from 325 to 322 ms and from 337 to 338 ms (two seeds). Without the limits it is 5,143 and 4,230 ms.
+
+# Third review
+
+Another model that wrote none of the code read the changes from 8d51464 to 8fd666e that bear on safety: the five-round bound, the
+statuses, the lanes, the rounds, the attestations, the API, and every changed test. It did not review the catch-up providers, the
+HTTP/2 server or the retries of gateways, other than their changed tests. It found no way to a wrong outcome.
+
+## The bound for five rounds
+
+A separate program with exact binomial coefficients and 60 digits gives 2^-67.14, 2^-69.91, 2^-80.83, 2^-89.50 and 2^-85.65 for
+E1 to E5, and 2^-66.94 in all. The thresholds 1,059, 455 and 1,128 follow. Each of 498, 872, 941 and 54, moved by one, exceeds 2^-64.
+
+| Attempted counterexample | Why it fails |
+|---|---|
+| A raised validator outside the raising set | A validator at j+1 is at j or more, also after several steps in one round |
+| Adoption, or a vote by a freeze | Nobody adopts before the first decision. A freeze gives confidence 1, so never a lock |
+| An answer kept from an earlier status, or from before a restart | It was on disk, and a confidence of 1 or more never falls |
+| Dependent factors in E5 | A and its complement are disjoint, so no sample is in both factors, also where two epochs share samples |
+| A rival that gains voters later | S(1) is fixed at the first decision, and none of its members ever votes for the rival |
+| A lock from answers without a chain hash | They count as confidence 0, and a lock needs alpha answers of 1 or more |
+
+## Other changes
+
+| Change | Result |
+|---|---|
+| Omitted chain hashes, deferred sections, exception budgets | Sound. New `TestVotesOnAForkNeverCountInAnyOrderOfStatuses` runs production senders on two forks with restarts, loss and reordering. It detects the four mutations of the limit on unbound claims |
+| A lane ends on two rivals | A liar cannot end an honest lane. The batcher has one batch in progress, adds it to its own chain when it seals it, and checks that chain for rivals. It seals nothing in the live epochs after a restart |
+| Stored data | Five replicas of 8d51464 wrote checkpoints and logs with chains that continue after two rivals. The new code restored the same roots and claims, and applied those payments. This used the test disk; `storage` is unchanged |
+| Rounds on arrival | The order of step, log and send is unchanged (R4) |
+| Shared attestation signatures | A subtree root is not hashed as a leaf, and leaves and nodes have different prefixes, so a path proves only a signed outcome. The gateway's cache compares signer, digest and signature |
+| 429 and 503 ahead of the log | Those replies hold only the payment ID |
+| No second index of applied payments | The history has a checkpoint's payments before its batches leave the table and before waiters wake |
+
+## Findings
+
+| Finding | Evidence | Action |
+|---|---|---|
+| The recorder no longer cancelled requests at `DrainTimeout`, and `progress` has no limit of its own. Its 60 s had become 64 s | `TestResponseAfterTheDeadlineDoesNotCount` failed | A later response counts as none |
+| 2,048 retry slots reduced the retries at 300 payments/s after 20 s without answers. Scenarios have faults of 16 and 32 s | `TestRetrySlotsDoNotLimitTheLongestScenario` failed | 4,096 slots; 32 s need about 2,800. Not run at 6,000 payments/s, where the slots still reduce the retries |
+| `freshness` does not hold in a sampled network if liars confirm to a cut-off minority | With 200 replicas, 79 cut off and 40 that vote with the majority and confirm to the minority, a validator was ready at checkpoint 2 over 5 s after others had 5 | **Not fixed.** The minority sees 59.5% of the validators, and a sample cannot tell that from a quorum. The earlier rule also accepted half of a sample. docs/promises.md states the limit, and now describes the present rule |
+
+## Changed tests
+
+| Change | As strict as before? |
+|---|---|
+| The flooding liar packs no rivals within its own chain | The workload differs, because that now ends its lane. With such rivals restored, the tests in `simulator/adversary_test.go` pass. No lying mode covers that attack any more, only a unit test |
+| `TestFleetOnLoopback` recovers for 12 s, not 4 | The assertions are the same, and it no longer waits for the records. It passes with 4 s too |
+| `TestRequestBudgetLimitsLoadOnSlowNetwork` has other delays and twice the payments | The limit is 1.3 and was 1.6. The old case passes its old limit with 1.34 |
+| `TestProviderServesEachCheckpointOnceDespiteTheSharedLimit` is removed | Quotas replaced that property. Four tests limit the bytes instead |
+| The restart scripts inject statuses | Yes. Readiness still has to equal the voting state |
+| The others | Yes. They follow new thresholds, encodings or removed code |
