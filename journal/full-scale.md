@@ -50,8 +50,7 @@ We changed the schedule while it ran, lowering rates after the collapse, and rep
   is provably faulty, so ending its lane would force liars to hold two lanes for this. It is not built.
 - **Shards take 2.4 to 2.7 times the payments' size**, 4 of the 5.3 MB/s. The design assumed 1.6 to 1.9, which needs larger batches or more datagrams.
 - **A few validators stayed behind for one to two minutes** after the overload, stuck at the two largest checkpoints, and one erased validator was still
-  behind after 60 s. The first group recovered by itself. We did not find the cause. A requester drops an answer once it has asked 16 other peers, about
-  12 s later, which a large checkpoint on a congested link can exceed.
+  behind after 60 s. The first group recovered by itself. [catch-up.md](catch-up.md) has the probable cause and the fix.
 - **Hedging feeds overload.** When latency rises for everyone, every terminal passes its p95 at once.
 
 ## Power loss

@@ -58,6 +58,32 @@ storing checkpoint 5 and committing it. The checker learned checkpoints only fro
 for lost. It now reads such a checkpoint from the disk, and the same run has no violation.
 `TestCrashBetweenStoringAndCommittingACheckpoint` covers it.
 
+## Freshness needs confirmations
+
+**Problem.** On real processes, `partition-outbound` failed `freshness` with 36 stale reads. The logs show validator 3 ready at checkpoint 4 or below until
+the cut ended, while the network reached 11. The suspect was the catch-up change 46904d4, but the hole was in the rule. Contact was any recent
+certificate, or any statuses from most of the sample. This validator heard every status, could not pull what it had missed, and
+ignored the higher numbers because no certificate backed them. A unit test found a second hole: one peer that sends an old
+certificate every 3 s keeps a cut-off validator ready.
+
+| Option | Verdict |
+|---|---|
+| 503 on any higher claim | One liar takes every validator out of service |
+| 503 when more of the sample than liars can fill claims a higher number | Closes the first hole only |
+| Keep a recent certificate as an alternative | That is the second hole |
+| **Require statuses that are at most one checkpoint ahead, from most of the sample, in the last 3.5 s** | Chosen. A lie then counts as silence |
+
+A signer of certificate m has applied m-1. So if the confirming validators include an honest signer of every certificate, none was more than two
+ahead. Where the sample is the whole network, the required count of n - quorum + f + 1 ensures that. The API used to keep a readiness for 4 s without a
+tick, on top of the replica's timeout; it now ends at the same time as the confirmations.
+
+**Limits.** In a sampled network the count is over half of the sample, not 60%, which would take half of the validators out of service when 39% are
+missing. So liars together with validators that are cut off with this one can keep it ready if they fill half of its sample. At 39% missing, about
+0.1% of the validators hear too few and answer 503 (estimate). Statuses carry no time, so the 5 s assume a network delay below 0.5 s.
+
+The scripted restart tests had no statuses and relied on a second of readiness after the start of voting. They now send statuses before each check.
+`partition-outbound`, `partition-inbound`, `partition-even`, `partition-largest-minority` and `pause-fifth` then passed, in one run each.
+
 ## Open
 
 A downtime of two checkpoints, about 3 s, makes a sound disk stale. At n = 5, two such validators at once stop the network
