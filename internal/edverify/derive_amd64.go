@@ -9,6 +9,7 @@ const (
 	// minVectorSeedCount seeds repay the construction of the base table.
 	minVectorSeedCount = 64
 	scalarByteCount    = 32
+	pointsPerBlock     = blockLength * laneCount
 )
 
 // baseTable[i][j] is j * 256^i times the base point.
@@ -48,6 +49,7 @@ type keyDeriver struct {
 	hasher
 	sum, term        pointVector
 	x, y, z, inverse fieldBlock
+	scalars          [pointsPerBlock]scalar
 }
 
 func convertSeeds(seeds [][32]byte) {
@@ -56,35 +58,49 @@ func convertSeeds(seeds [][32]byte) {
 		return
 	}
 	d := new(keyDeriver)
-	for block := range slices.Chunk(seeds, blockLength*laneCount) {
-		count := 0
-		for group := range slices.Chunk(block, laneCount) {
-			d.multiplyBasePoint(group)
-			subtractVectors(&d.x[count], &d.sum.sum, &d.sum.difference, 1)
-			addVectors(&d.y[count], &d.sum.sum, &d.sum.difference, 1)
-			addVectors(&d.z[count], &d.sum.z, &d.sum.z, 1)
-			count++
+	for block := range slices.Chunk(seeds, pointsPerBlock) {
+		for first := 0; first < len(block); first += laneCount {
+			d.hashSeeds(block[first:min(first+laneCount, len(block))])
+			for lane := range laneCount {
+				d.scalars[first+lane] = d.getSecretScalar(lane)
+			}
 		}
-		d.divideByZ(count)
-		for index := range block {
-			d.y[index/laneCount].encodeLane(index%laneCount, &block[index])
-			block[index][31] |= byte(d.x[index/laneCount][0][index%laneCount] << 7)
-		}
+		d.computePoints(block)
 	}
 }
 
-// multiplyBasePoint sets d.sum to the public points of up to 8 seeds (RFC 8032, section 5.1.5).
-func (d *keyDeriver) multiplyBasePoint(seeds [][32]byte) {
+// hashSeeds hashes up to 8 seeds (RFC 8032, section 5.1.5).
+func (d *keyDeriver) hashSeeds(seeds [][32]byte) {
 	for lane := range seeds {
 		d.setMessagePart(lane, 0, &seeds[lane])
 	}
 	d.hashMessages(1)
-	var scalars [laneCount]scalar
-	for lane := range scalars {
-		scalars[lane] = d.getDigestHalf(lane, 0)
-		scalars[lane][0] &^= 7
-		scalars[lane][3] = scalars[lane][3]&^(1<<63) | 1<<62
+}
+
+func (d *keyDeriver) getSecretScalar(lane int) scalar {
+	secret := d.getDigestHalf(lane, 0)
+	secret[0], secret[3] = secret[0]&^7, secret[3]&^(1<<63)|1<<62
+	return secret
+}
+
+// computePoints sets encoded[i] to d.scalars[i] times the base point.
+func (d *keyDeriver) computePoints(encoded [][32]byte) {
+	count := (len(encoded) + laneCount - 1) / laneCount
+	for vector := range count {
+		d.multiplyBasePoint((*[laneCount]scalar)(d.scalars[vector*laneCount:]))
+		subtractVectors(&d.x[vector], &d.sum.sum, &d.sum.difference, 1)
+		addVectors(&d.y[vector], &d.sum.sum, &d.sum.difference, 1)
+		addVectors(&d.z[vector], &d.sum.z, &d.sum.z, 1)
 	}
+	d.divideByZ(count)
+	for index := range encoded {
+		d.y[index/laneCount].encodeLane(index%laneCount, &encoded[index])
+		encoded[index][31] |= byte(d.x[index/laneCount][0][index%laneCount] << 7)
+	}
+}
+
+// multiplyBasePoint sets d.sum to the given multiples of the base point.
+func (d *keyDeriver) multiplyBasePoint(scalars *[laneCount]scalar) {
 	table := getBaseTable()
 	for position := range table {
 		var offsets [laneCount]uint64

@@ -229,11 +229,15 @@ func (g *generator) scheduleChunks(ctx context.Context, unsigned, queued chan<- 
 }
 
 func (g *generator) signChunks(unsigned <-chan *chunk) {
+	var items []workload.Item
 	for next := range unsigned {
+		items = items[:0]
 		for index := range next.submissions {
-			current := &next.submissions[index]
-			current.signed, current.id = g.result.signer.Sign(current.item)
+			items = append(items, next.submissions[index].item)
 		}
+		g.result.signer.SignAll(items, func(index int, signed payment.Signed, id payment.ID) {
+			next.submissions[index].signed, next.submissions[index].id = signed, id
+		})
 		close(next.signed)
 	}
 }

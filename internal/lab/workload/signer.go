@@ -5,8 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
+	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/payment"
 )
 
@@ -66,10 +65,20 @@ func (s *Signer) BuildPayment(item Item) payment.Payment {
 }
 
 // Sign returns the signed payment of an item.
-func (s *Signer) Sign(item Item) (payment.Signed, payment.ID) {
-	fields, seed := s.BuildPayment(item), s.deriveSeed(uint64(item.Payer))
-	id := fields.ComputeID(s.network)
-	// An Ed25519 private key is the seed followed by the public key, so this derives nothing.
-	signature := ed25519.Sign(append(seed[:], fields.Payer[:]...), id[:])
-	return payment.Signed{Payment: fields, Signature: payment.Signature(signature)}, id
+func (s *Signer) Sign(item Item) (signed payment.Signed, id payment.ID) {
+	s.SignAll([]Item{item}, func(_ int, result payment.Signed, resultID payment.ID) { signed, id = result, resultID })
+	return signed, id
+}
+
+// SignAll passes the signed payment of each item to store. It is several times faster than Sign for many items.
+func (s *Signer) SignAll(items []Item, store func(index int, signed payment.Signed, id payment.ID)) {
+	payments, signatures, seeds := make([]payment.Payment, len(items)), make([]edverify.Item, len(items)), make([][32]byte, len(items))
+	for index, item := range items {
+		payments[index], seeds[index] = s.BuildPayment(item), s.deriveSeed(uint64(item.Payer))
+		signatures[index] = edverify.Item{PublicKey: payments[index].Payer, Message: payments[index].ComputeID(s.network)}
+	}
+	edverify.SignWithPublicSeeds(signatures, seeds)
+	for index := range items {
+		store(index, payment.Signed{Payment: payments[index], Signature: signatures[index].Signature}, signatures[index].Message)
+	}
 }
