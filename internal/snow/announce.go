@@ -22,7 +22,7 @@ const (
 	maxLaneExceptionBytes = 280
 	medianLaneFactor      = 2
 	// Those limits count bitmaps. Lists, which keep the confidence of each exception, can take listFactor times as much.
-	listFactor = 2
+	listFactor = 3
 	// laneRefreshBytes is what a refresh spends on the exceptions of a lane's inactive batches.
 	laneRefreshBytes = 40
 	// exceptionOverheadBytes is the run byte and the size prefix of a claim with exceptions.

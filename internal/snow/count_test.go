@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"voltra.dev/voltra/internal/lane"
 )
 
 // drawHistory returns the successive claims of an honest member, whose confidences never fall.
@@ -82,5 +84,30 @@ func TestShuffledStatusesNeverOvercountAndOneRefreshRestoresTheCount(t *testing.
 				}
 			}
 		}
+	}
+}
+
+// The status is that of peak load: 8 lanes with 6 undecided batches each, of which every second has an exception.
+func BenchmarkCountStatus(b *testing.B) {
+	const laneCount, batchCount, openCount = 8, 30, 6
+	f := newFixture(b)
+	f.config.LaneCount = laneCount
+	f.Voter = NewVoter(f.config, 0)
+	for laneIndex := range laneCount {
+		for height := range batchCount {
+			payments := []lane.Payment{createPayment(byte(laneIndex), 1), createPayment(byte(laneCount+laneIndex), 1)}
+			payments[0].Sequence, payments[1].Sequence = uint64(height), uint64(height)
+			claim := Claim{Confidence: testBeta}
+			if height >= batchCount-openCount {
+				claim.Confidence = Confidence(batchCount-height) % testBeta
+				claim.Exceptions = []Exception{{Index: 1, Confidence: None}}[:height%2]
+			}
+			f.RestoreBatch(f.createBatch(openEpoch, laneIndex, payments...), claim)
+		}
+	}
+	f.Step()
+	message := (&Status{Lanes: f.BuildStatus(false, 900)}).Encode()
+	for index := 0; b.Loop(); index++ {
+		f.CountStatus(f.sample.Members[index%len(f.sample.Members)], message)
 	}
 }

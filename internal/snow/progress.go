@@ -19,7 +19,7 @@ type Progress struct {
 	Conflicts                             ConflictCounts
 	// IsClosingSettled means that no answer can change a confidence in the closing epoch.
 	IsClosingSettled bool
-	// ClosingIdleTicks is the time since a confidence in the closing epoch changed.
+	// ClosingIdleTicks is the time since a confidence in the closing epoch changed, apart from those of overtaken batches.
 	ClosingIdleTicks int
 }
 

@@ -13,6 +13,10 @@ const (
 	maxHeldTicks      = 5
 )
 
+// overtakenTicks is how much later than a batch a decided one must have arrived for the changes of the former
+// to stop extending the grace period. A lane that is full of rivals would otherwise extend every one to its limit.
+const overtakenTicks = 8
+
 // Step runs the rounds on the answers counted so far. The caller invokes it once a tick while it votes.
 func (v *Voter) Step() {
 	v.tick++
@@ -92,7 +96,7 @@ func (v *Voter) raiseBatch(batch *batchState, confidence Confidence) {
 	if confidence < v.beta {
 		return
 	}
-	v.decidedBatchCount++
+	v.decidedBatchCount, v.decidedAddedTick = v.decidedBatchCount+1, max(v.decidedAddedTick, batch.addedTick)
 	if v.config.PrefetchDecided != nil {
 		v.config.PrefetchDecided(batch.Epoch, batch.Payments)
 	}
@@ -119,7 +123,9 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 }
 
 func (v *Voter) markChanged(batch *batchState) {
-	batch.changedTick, batch.epoch.changedTick = v.tick, v.tick
+	if batch.changedTick = v.tick; batch.addedTick+overtakenTicks > v.decidedAddedTick {
+		batch.epoch.changedTick = v.tick
+	}
 	if !batch.isUnlogged {
 		batch.isUnlogged = true
 		v.unlogged = append(v.unlogged, batch)

@@ -170,3 +170,19 @@ func TestVotingAtFirstSightSkipsOnlyEntriesWithoutARival(t *testing.T) {
 	f.expectConfidence(low, 1, Voted)
 	f.expectConfidence(high, 0, None)
 }
+
+func TestOvertakenBatchDoesNotResetTheIdleTime(t *testing.T) {
+	for _, leadTicks := range []int{overtakenTicks - 1, overtakenTicks} {
+		f := newFixture(t)
+		slow := f.addBatch(closingEpoch, 0, createPayment(1, 1))
+		for range leadTicks {
+			f.Step()
+		}
+		f.deliverAnswers(10, f.addBatch(openEpoch, 1, createPayment(2, 1)), testBeta)
+		f.deliverAnswers(10, slow, Preferred)
+		f.expectConfidence(slow, 0, Voted)
+		if idleTicks := f.GetProgress().ClosingIdleTicks; (idleTicks == 0) != (leadTicks < overtakenTicks) {
+			t.Errorf("ClosingIdleTicks is %d after the decision of a batch that arrived %d ticks later", idleTicks, leadTicks)
+		}
+	}
+}

@@ -44,6 +44,7 @@ type Voter struct {
 	tick      int // number of calls of Step
 
 	decidedBatchCount int
+	decidedAddedTick  int // the latest addedTick of a decided batch
 	conflictCounts    ConflictCounts
 	exceptions        []Exception // scratch space
 }
