@@ -20,6 +20,8 @@ const (
 	// it is avoided for avoidTime, which is about a term, or until its batcher changes.
 	suspectTime = 2 * time.Second
 	avoidTime   = time.Minute
+	// throttledTime spans two epochs, because the rivals of a lane can come in one burst per epoch.
+	throttledTime = 5 * time.Second
 
 	// A batcher seals an empty batch once the other lanes have had idleRounds batches each.
 	// So a lane without a batch in silentRounds such rounds has an unresponsive batcher.
@@ -70,6 +72,21 @@ func (g *Gateway) SetBatchers(batchers []protocol.ValidatorIndex) {
 func (g *Gateway) RecordBatch(laneIndex int) {
 	g.router.batchCount++
 	g.router.lanes[laneIndex].lastBatch = g.router.batchCount
+}
+
+// RecordThrottling avoids a lane whose batches wait for room in the statuses. All gateways see that in the
+// same tick, so none has to learn it from a slow payment of its own. Double spenders can throttle honest lanes
+// too, so it leaves half of the lanes in use, which carry the peak load.
+func (g *Gateway) RecordThrottling(now time.Time, laneIndex int) {
+	usableCount := 0
+	for other := range g.router.lanes {
+		if other != laneIndex && !g.router.isAvoided(now, other) {
+			usableCount++
+		}
+	}
+	if 2*usableCount >= len(g.router.lanes) {
+		g.router.avoidLane(laneIndex, now.Add(throttledTime))
+	}
 }
 
 // IsLaneIdle reports whether the lane's batcher must seal a batch to show that it is alive.

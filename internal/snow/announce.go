@@ -70,8 +70,12 @@ func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 	}
 	var active []*Claim
 	laneBytes := computeLaneLimit(lanes)
-	for _, listed := range lanes {
+	v.throttledLanes = v.throttledLanes[:0]
+	for laneIndex, listed := range lanes {
 		kept := omitExcess(listed.active, laneBytes, (*Claim).getLeastSize)
+		if len(kept) < len(listed.active) {
+			v.throttledLanes = append(v.throttledLanes, laneIndex)
+		}
 		for _, claim := range kept {
 			claim.chooseEncoding()
 		}
@@ -89,6 +93,9 @@ func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 	}
 	return sections
 }
+
+// GetThrottledLanes returns the lanes whose newest batches the last status omitted. The next status overwrites the result.
+func (v *Voter) GetThrottledLanes() []int { return v.throttledLanes }
 
 // buildClaims returns a claim for each batch of chain, and adds those with exceptions to listed.
 func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExceptions) []Claim {

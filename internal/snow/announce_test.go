@@ -32,6 +32,9 @@ func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
 		if count, expected := countClaimedBatches(sections[1]), (step.limitBytes+claimBytes-1)/claimBytes; count != expected {
 			t.Errorf("with %d full lanes, lane 1 has claims on %d batches, expected %d", step.laneIndex, count, expected)
 		}
+		if throttled, expected := f.GetThrottledLanes(), []int{1, 2}[:step.laneIndex]; !slices.Equal(throttled, expected) {
+			t.Errorf("lanes %v are throttled, expected %v", throttled, expected)
+		}
 		if count := countClaimedBatches(sections[0]); count != 1 {
 			t.Errorf("with %d full lanes, lane 0 has claims on %d batches, expected 1", step.laneIndex, count)
 		}

@@ -46,6 +46,7 @@ type Voter struct {
 	decidedBatchCount int
 	decidedAddedTick  int // the latest addedTick of a decided batch
 	conflictCounts    ConflictCounts
+	throttledLanes    []int
 	exceptions        []Exception // scratch space
 }
 
