@@ -45,6 +45,9 @@ traffic of every validator for a few tens of milliseconds, so it was rejected.
 The budget has a price: a terminal that has used it up leaves a stalled gateway only at the request
 timeout of 4.5 s. With "always two", which exhausts it, the p99 for a late stall was 5 s.
 
+That budget still let a slow network carry 1.5 requests per payment. [overload.md](overload.md) has the present
+budget, hedge delay and attestor lists. The figures in this entry are from before those changes.
+
 ## Stranded payments
 
 The slowest payment of a 500-validator simulation took 6.5 s, far above the p99. Its terminal's first four

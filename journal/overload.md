@@ -1,0 +1,116 @@
+# Overload
+
+Three failures had one theme: work that does not help grows when the system is slow. All runs are on 7 cores of a shared
+32-core machine with a load average of 20 to 70, with the continental geography and 1,472-byte datagrams. Rows are cumulative, and
+most cells are one run, so small differences are noise.
+
+## 1. The backlog of a surge drained slowly
+
+**Seen.** `overload-10x` (10 validator processes, 45 payments/s, a surge to 1,800/s from 4 to 19 s) once had a p99 of 2.66 s from
+29 s on. The slow payments all belonged to frequent payers. One 429 for an early sequence number costs that payer a backoff of
+up to 6 s, and gateways still answered 429 eleven seconds after the surge.
+
+**Causes.** Temporary counters of the forwards, by reason, showed what filled the lanes, which carry about 150 entries/s.
+
+- A payment behind a missing sequence number was submitted again in every epoch, and left out again.
+- A new entry inherited the age and confidence of the one that a checkpoint had left out. It looked stalled at once, and went to two
+  more lanes: up to 86 forwards/s.
+- The queue limit was as tight for the 1.5-fold load after the surge as for the 10-fold load in it.
+
+| Version, 3 or 4 seeds | 429s after the surge | Last second with a 429 | Last second with a frequent payer's payment over 2 s | p99 from 29 s |
+|---|---|---|---|---|
+| Before | 322 to 726 | 26 to 30 | 25 to 27 | 298 to 901 ms |
+| No resubmission behind a gap | 339 to 694 | 23 to 26 | 24 to 27 | 311 to 395 ms |
+| Also: three times the limit while no payment has timed out (dropped) | 448 to 795 | 25 to 26 | 25 to 27 | 311 to 335 ms |
+| Instead: a timeout per entry, the duplicate budget of part 3, and four times the limit while declines are fewer than entries (kept) | 88 to 175 | 20 to 24 | 23 to 24 | 307 to 355 ms |
+
+The failure itself did not recur in the three runs before the change; the figure to watch is the fourth column, against the limit of 29.
+The dropped row guessed that the 429s came from bursts into idle lanes. The lanes were full. One run with the timeout and the budget but
+not the longer queue still had 429s at 26 s, so the queue gives most of the gain.
+About 500 payments wait when the surge ends, and the lanes have 105 entries/s to spare, so no gateway can finish before 24 s.
+
+## 2. Slow 429s after an outage
+
+**Seen.** After a power loss, recorders on real machines reported a p99 of 4 and 113 s for status 429, and grew to 26 GB.
+`voltra-lab promises --scenario kill-all --validators 5 --rate 6000` reproduced it: after 70 s the recorder had 22 GB and used four cores, while each
+validator used a fifth of one. We stopped it.
+
+**The recorder.** A request times out after 4 s, so 113 s could not be a validator's. Of 426,000 goroutines, 358,000 waited for a mutex: that of the
+terminals' shared context, which each request took twice, and that of the HTTP/2 connection pool. No timeout applies there, and every
+waiting payment kept adding requests.
+
+| Recorder at 6,000/s | Peak memory | Result |
+|---|---|---|
+| Before | over 22 GB | Never finished |
+| No shared context, a pool per validator, 8,192 retries in flight | 1.5 GB | Failed: p99 of status 429 3.7 s, and a standing queue of 2 s |
+| 2,048 slots, each held for at most 800 ms; with all the validators' changes (kept) | 1.0 GB | Passed; p99 under 420 ms outside the exemptions |
+
+Slots that are held until the answer would fill with the long polls of blocked payers. With 2,048 slots a backlog drains at about 6,500 payments/s:
+`pause-all` at 3,750/s needed 10 s for an outage of 17 s, in 1.6 GB. A rate limit was not tried, because it would not slow down with the recorder's CPU.
+Slots only delay retries, so they cannot hide a missed latency. They do lessen the storm that the validators see at thousands of payments/s.
+
+**The validator.** A 429 from the gateway waited for the fsync of unrelated records, as every reply does. With four `overload-10x` runs on
+the 7 cores, five of eight runs failed with a p99 of 1.0 to 1.7 s for status 429. Rejections now skip the log, and four such runs passed, with
+89 to 541 ms in their worst second. The machine's load differed, so that does not separate the disk from the CPU.
+The queue to the event loop also rejects at a delay of 500 ms. We did not measure that alone; it bounds the wait behind a stalled loop.
+Signature checks and the HTTP/2 stream limit were left alone: the validators were mostly idle in the collapse.
+
+## 3. Retries kept a slow network slow
+
+**Seen.** A collapsed run at 2,000 validators had 4.1 requests per payment. Budgets existed, but none gave negative feedback.
+
+| Mechanism | Defect | Now |
+|---|---|---|
+| Hedges | Every payment earned 0.5, and the delay stopped at 2 s, so above that half of all payments were hedged, with 160 attestors each | A late payment earns 0.1, and the delay follows up to 3 s |
+| Lane retries | A gateway had 4,096 retries and 33 more a second, where one of 2,000 admits 7.5 payments a second | Duplicates have a budget of 16. On-time payments refill it, and a retry that beats its lane is refunded |
+| Attestation requests | Repeated 150 ms after the outcome, however slow the attestors were | The 150 ms start when a third has answered; without that, 600 ms |
+
+In the failover model, with the whole network 2 and 3.5 s slower, requests per payment fell from 1.52 and 1.52 to 1.21 and 1.15.
+In the simulator, with `--validators 40 --rate 1000 --seconds 25 --fault slow-disk,at=3s,for=12s,amount=150`, per validator:
+
+| Version | Forwards/s | Attestation requests/s | Peak pending entries | p99 |
+|---|---|---|---|---|
+| Before | 140 | 1,495 | 13,729 | 4.9 s |
+| Both budgets | 61 | 1,327 | 3,852 | 3.3 s |
+| Also the attestation changes | 59 | 625 | 3,698 | 3.2 s |
+
+The simulator has free processors, so it shows the extra work and not a collapse. No run at 2,000 real validators has tested these changes.
+
+**Cost with faulty validators.** p99 in ms at 40 simulated validators and 300 payments/s, seed 2, with two faulty batchers. Other changes
+landed between the two pairs.
+
+| | `censor` | `equivocate` | `mixed` | `silent` |
+|---|---|---|---|---|
+| Before, and with the budgets | 439, 439 | 382, 381 | 353, 352 | 362, 362 |
+| Before, and with the attestation changes | 495, 428 | 388, 385 | 358, 357 | 367, 360 |
+
+With `silent` and 5% loss, the mean p99 of six seeds rose from 428 to 449 ms, probably because a hedge no longer asks more attestors at once.
+A new terminal at 50 payments/s whose first four gateways are silent has 66 payments over 1 s, against 50.
+
+**Rejected.** Counting a payment as on time only within one hedge delay raised the model's p99 for a gateway that is 450 ms slower from 914 to 965 ms;
+two delays give 880 ms. A longer backoff after a 429 was not built: such a request costs one gateway a signature check and the network nothing, and it would slow
+the search for a gateway on the right side of a partition. So a terminal still sends one request a second while it gets 429.
+
+## 4. With 30% cut off
+
+**Wrong guess.** The p99 of 2 to 3.2 s was blamed on terminals that keep trying minority gateways. But it sat at 2.15 and 3.15 s, which are the longest
+hedge delay and the longest wait plus one round trip. The majority holds 67 of a terminal's first 96 attestors on average, and 61 are needed. For a few
+percent of the terminals the first request could never succeed, so their p95 crept up to its limit and their budget ran out.
+
+A terminal now always names 160, and the gateway asks the last 64 in its first retry. Letting the terminal learn which list it needs was rejected on paper: a forging gateway
+could trigger it, and the honest signal takes 3 s. The hedge delay is also limited to twice the median of the last 16 latencies, because the first seconds
+of the cut raised it for 128 payments.
+
+Highest p99 of a second, from 5 s after the cut, with `--validators 500 --rate 400 --defer-statuses --fault partition,at=1s,for=13s,targets=30%`:
+
+| Seed | Budgets only | Also the wider request | Also the median limit |
+|---|---|---|---|
+| 1 | 2.9 s | 3.0 s | 3.0 s |
+| 2 | 3.1 s | 1.3 s | not run |
+| 3 | not run | 1.3 s | 1.3 s |
+
+The median limit cut the p99 of the fourth second from 5.4 to 2.0 s with seed 1, and from 2.4 to 1.4 s with seed 3. What remains with seed 1 raises the p50 too,
+to 2.5 s. That is probably a checkpoint leader on the minority side, which no terminal policy can avoid.
+
+At 2,000 simulated validators, with 50,000 wallets, 500 payments/s, `--datagram-bytes 4400` and the same fault, the p99 of each second from 5 s after the cut is
+1.3 to 1.6 s. It was 2.0 to 3.2 s in `results/simulated-partition.json`, which also predates other changes to the rounds.
