@@ -41,10 +41,13 @@ type catchUpState struct {
 
 	bundles         map[uint64]*checkpoint.Bundle
 	pulls           map[uint64]*bundlePull
-	downloadedAt    time.Time // when a pulled bundle last arrived
 	isApplying      bool
 	isAwaitingImage bool
 	clockOffset     time.Duration
+
+	// downloadedAt is when a pulled bundle last arrived, and downloadBytesPerSecond its rate since the request.
+	downloadedAt           time.Time
+	downloadBytesPerSecond int
 }
 
 func (r *Replica) initializeCatchUp(now time.Time) {

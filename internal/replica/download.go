@@ -19,11 +19,12 @@ const (
 	bundleHedgeDelay = 700 * time.Millisecond
 	// repeatInterval is the least time between two requests for one bundle to a peer that has sent no notice.
 	repeatInterval = 3 * bundleHedgeDelay
-	// After a notice, the timeout adds the transfer at expectedBytesPerSecond, up to maxTransferTimeout.
-	// It doubles with each other open transfer of the bundle, since every copy slows the rest.
-	expectedBytesPerSecond = 1 << 20
-	maxTransferTimeout     = 4 * time.Second
-	maxTimeoutDoublings    = 3
+	// After a notice, the timeout adds the transfer at half the rate of the last download, but at least
+	// minBytesPerSecond, up to maxFirstTimeout. It doubles with each other open transfer of the bundle,
+	// since every copy slows the rest, up to maxTransferTimeout.
+	minBytesPerSecond  = 1 << 20
+	maxFirstTimeout    = 4 * time.Second
+	maxTransferTimeout = 32 * time.Second
 	// providerSilenceTimeout is the age of its last reply at which a provider counts as down.
 	providerSilenceTimeout = 3 * probeInterval
 	// overduePenalty is how long a provider is asked last after a timeout.
@@ -39,9 +40,11 @@ type bundlePull struct {
 	askedAt           map[protocol.ValidatorIndex]time.Time
 	lastSource        protocol.ValidatorIndex
 	startedAt         time.Time
-	// timeout runs from the last request or notice, at waitingSince. It is 0 if a request is due.
-	waitingSince   time.Time
-	timeout        time.Duration
+	// isWaiting means that a timeout runs from waitingSince, the time of the last request or notice.
+	isWaiting    bool
+	waitingSince time.Time
+	// noticedBytes is the size in that notice, or 0 after a request.
+	noticedBytes   int
 	verifyingCount int
 }
 
@@ -59,7 +62,7 @@ func (r *Replica) downloadBundles(now time.Time) {
 			pull = &bundlePull{askedAt: map[protocol.ValidatorIndex]time.Time{}, startedAt: now}
 			state.pulls[number] = pull
 		}
-		if pull.verifyingCount == 0 && (pull.timeout == 0 || (isLowest && r.isOverdue(now, pull))) {
+		if pull.verifyingCount == 0 && (!pull.isWaiting || (isLowest && r.isOverdue(now, pull))) {
 			r.requestBundle(now, pull, number)
 		}
 		isLowest = false
@@ -68,11 +71,19 @@ func (r *Replica) downloadBundles(now time.Time) {
 
 // isOverdue restarts the timeout of a transfer whenever another bundle arrives, which shows that the link was busy.
 func (r *Replica) isOverdue(now time.Time, pull *bundlePull) bool {
-	return now.Sub(pull.waitingSince) >= pull.timeout && (len(pull.senders) == 0 || now.Sub(r.catchUp.downloadedAt) >= pull.timeout)
+	timeout := bundleHedgeDelay
+	if pull.noticedBytes > 0 {
+		bytesPerSecond := max(minBytesPerSecond, r.catchUp.downloadBytesPerSecond/2)
+		timeout = min(timeout+time.Duration(pull.noticedBytes)*time.Second/time.Duration(bytesPerSecond), maxFirstTimeout)
+		for range len(pull.senders) - 1 {
+			timeout = min(2*timeout, maxTransferTimeout)
+		}
+	}
+	return now.Sub(pull.waitingSince) >= timeout && (len(pull.senders) == 0 || now.Sub(r.catchUp.downloadedAt) >= timeout)
 }
 
 func (r *Replica) requestBundle(now time.Time, pull *bundlePull, number uint64) {
-	if last := r.findOwnProvider(pull.lastSource); last != nil && pull.timeout > 0 {
+	if last := r.findOwnProvider(pull.lastSource); last != nil && pull.isWaiting {
 		last.overdueAt = now
 	}
 	source, isFound := r.chooseSource(now, pull, number)
@@ -82,7 +93,8 @@ func (r *Replica) requestBundle(now time.Time, pull *bundlePull, number uint64) 
 	if !slices.Contains(pull.sources, source) {
 		pull.sources = append(pull.sources, source)
 	}
-	pull.askedAt[source], pull.lastSource, pull.waitingSince, pull.timeout = now, source, now, bundleHedgeDelay
+	pull.askedAt[source], pull.lastSource = now, source
+	pull.isWaiting, pull.waitingSince, pull.noticedBytes = true, now, 0
 	r.output.Send(wire.NewMessage(wire.KindBundleRequest, number), source)
 }
 
@@ -166,8 +178,7 @@ func (r *Replica) handleBundleNotice(now time.Time, from protocol.ValidatorIndex
 	if reader.Finish() != nil || pull == nil || slices.Contains(pull.senders, from) {
 		return
 	}
-	timeout := min(bundleHedgeDelay+time.Duration(size)*time.Second/expectedBytesPerSecond, maxTransferTimeout)
-	pull.waitingSince, pull.timeout = now, timeout<<min(len(pull.senders), maxTimeoutDoublings)
+	pull.isWaiting, pull.waitingSince, pull.noticedBytes = true, now, size
 	pull.senders = append(pull.senders, from)
 }
 
@@ -185,7 +196,7 @@ func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byt
 			pull.prunedBy = append(pull.prunedBy, from)
 		}
 		if from == pull.lastSource {
-			pull.timeout = 0
+			pull.isWaiting = false
 		}
 		return
 	}
@@ -197,10 +208,11 @@ func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byt
 		return func(now time.Time) {
 			pull.verifyingCount--
 			if isValid {
-				r.catchUp.downloadedAt = now
+				duration := max(now.Sub(pull.askedAt[from]), time.Millisecond)
+				r.catchUp.downloadedAt, r.catchUp.downloadBytesPerSecond = now, int(float64(len(encoded))/duration.Seconds())
 				r.queueBundle(now, bundle)
 			} else {
-				r.peers[from].isFaulty, pull.timeout = true, 0
+				r.peers[from].isFaulty, pull.isWaiting = true, false
 			}
 		}
 	})

@@ -155,3 +155,20 @@ func TestProviderThatSendsOnlyNoticesDelaysOneWindow(t *testing.T) {
 	require.Positive(t, withheldCount)
 	require.LessOrEqual(t, withheldCount, bundleWindow/2)
 }
+
+func TestTransferTimeoutFollowsTheMeasuredRate(t *testing.T) {
+	s := newRestartScript(t, 5)
+	pull := &bundlePull{senders: []protocol.ValidatorIndex{2}, waitingSince: s.now, noticedBytes: 3 << 20}
+	require.False(t, s.machine.isOverdue(s.now.Add(3*time.Second), pull))
+
+	const number = scriptStartNumber + 1
+	s.machine.catchUp.pulls[number] = &bundlePull{sources: []protocol.ValidatorIndex{1}, askedAt: map[protocol.ValidatorIndex]time.Time{1: s.now.Add(-time.Millisecond)}}
+	s.machine.HandleMessage(s.now, 1, append(wire.NewMessage(wire.KindBundle, number, number), s.source.bundles[number-1]...))
+	s.drainOutput(0)
+	require.InDelta(t, 1000*len(s.source.bundles[number-1]), s.machine.catchUp.downloadBytesPerSecond, 1)
+
+	s.machine.catchUp.downloadBytesPerSecond = 30 << 20
+	require.True(t, s.machine.isOverdue(s.now.Add(time.Second), pull))
+	pull.senders = append(pull.senders, 3)
+	require.False(t, s.machine.isOverdue(s.now.Add(time.Second), pull))
+}

@@ -60,9 +60,11 @@ type heldLease struct {
 
 // grant is the result of a validator's lease requests for two consecutive periods, by period parity.
 type grant struct {
-	periods   [2]uint64 // period plus 1
-	isMember  [2]bool
-	hasForged bool
+	periods  [2]uint64 // period plus 1
+	isMember [2]bool
+	// ignoredUntil is the checkpoint from which its requests are verified again after an invalid proof.
+	// A validator without leases cannot answer terminals, so that must end.
+	ignoredUntil uint64
 }
 
 // NewLeases returns the leases of a validator that has applied checkpoint applied.
@@ -178,21 +180,21 @@ func (l *Leases) HandleAck(from protocol.ValidatorIndex, message []byte) (certif
 }
 
 // HandleRequest grants a lease if its VRF proof shows that this validator is in the sample (R1).
-// It verifies at most one proof for each validator and period.
+// It verifies at most one valid proof for each validator and period, and one invalid proof in PeriodEpochs checkpoints.
 func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, certificateNumber uint64) {
 	reader := wire.NewReader(message[1:])
 	period := reader.ReadUvarint()
 	var proof protocol.VRFProof
 	reader.ReadInto(proof[:])
 	state := &l.grants[from]
-	if reader.Finish() != nil || state.hasForged {
+	if reader.Finish() != nil || l.applied < state.ignoredUntil {
 		return
 	}
 	isInWindow := GetPeriod(from, l.applied+1) <= period && period <= GetPeriod(from, l.applied+PeriodEpochs)
 	if isInWindow && state.periods[period%2] != period+1 {
 		output, isValid := l.config.Keyring.VerifyVRF(from, ComputeSampleInput(l.config.NetworkID, period), proof)
 		if !isValid {
-			state.hasForged = true
+			state.ignoredUntil = l.applied + PeriodEpochs
 			return
 		}
 		state.periods[period%2] = period + 1

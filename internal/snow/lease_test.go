@@ -53,3 +53,20 @@ func TestLeaseIsGrantedOnlyToProvenSamplers(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidProofIsForgottenAfterOnePeriod(t *testing.T) {
+	server, replies := createLeases(1, 0)
+	for applied := range uint64(PeriodEpochs + 1) {
+		asker, requests := createLeases(0, applied)
+		asker.Tick(time.Unix(1, 0))
+		request := slices.Clone(requests.Messages[0].Payload)
+		if applied == 0 {
+			request[len(request)-1] ^= 1
+		}
+		server.Advance(applied)
+		server.HandleRequest(0, request, 0)
+		if isAnswered := len(replies.Messages) > 0; isAnswered != (applied == PeriodEpochs) {
+			t.Fatalf("checkpoint %d: isAnswered is %t, expected an answer only at %d", applied, isAnswered, PeriodEpochs)
+		}
+	}
+}
