@@ -62,6 +62,20 @@ looked like a first requester, and `TestFloodOfBundleRequestsLeavesRoomForAValid
 With all 12 providers withholding, four checkpoints took 34.5 s, because each bundle tried all of them first. Asking a backup half of the time once all
 providers have had a timeout made it 17.6 s.
 
+## The notice made catch-up slower under liars
+
+The lab's liars send the notice and then withhold the bundle. The first timeout assumed 1 MiB/s, so one validator stayed at one checkpoint
+for 11.5 s, which fits two such providers in a row. The timeout now uses half the rate of the last download, if that is more.
+
+| 300 simulated validators, a fifth flooding, 10% cut off for 12 s, 1% erased | Convergence after the faults | Bundle upload |
+|---|---|---|
+| Five providers per checkpoint | 10.5 s | 1.25 MB/s |
+| Fixed providers, timeout at 1 MiB/s | 14.9 s | 0.44 MB/s |
+| Also the measured rate | 5.0 s | 0.44 MB/s |
+
+The flags were `--validators 300 --faulty flood --wallets 1000 --rate 1 --seconds 14 --warm-up 2s --timeout 10s --datagram-bytes 4400 --defer-statuses --seed 1
+--fault partition,at=1s,for=12s,targets=10% --fault erase,at=12s,for=1s,targets=1%`. Later changes elsewhere make this seed's bundles far smaller. Seeds 2 and 3 did not finish in 200 s of wall time.
+
 ## Open
 
 - The quota starts full: a liar can draw 48 MiB once from each of its providers.

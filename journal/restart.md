@@ -81,6 +81,9 @@ tick, on top of the replica's timeout; it now ends at the same time as the confi
 missing. So liars together with validators that are cut off with this one can keep it ready if they fill half of its sample. At 39% missing, about
 0.1% of the validators hear too few and answer 503 (estimate). Statuses carry no time, so the 5 s assume a network delay below 0.5 s.
 
+One invalid lease proof used to make a validator ignore that peer's leases until its own restart. The lab's flooders send such proofs, so they would
+never have been ready again after a flood. The mark now ends after eight checkpoints. While they flood, many of them answer 503.
+
 The scripted restart tests had no statuses and relied on a second of readiness after the start of voting. They now send statuses before each check.
 `partition-outbound`, `partition-inbound`, `partition-even`, `partition-largest-minority` and `pause-fifth` then passed, in one run each.
 
