@@ -47,7 +47,7 @@ We changed the schedule while it ran, lowering rates after the collapse, and rep
 ## Open
 
 - **A flooding batcher is the strongest attack on latency.** One lane of rivals doubles every status. A batcher that packs two rivals in its own chain
-  is provably faulty, so ending its lane would force liars to hold two lanes for this. It is not built.
+  is provably faulty, so ending its lane would force liars to hold two lanes for this. That guess was wrong; see [status-size.md](status-size.md).
 - **Shards take 2.4 to 2.7 times the payments' size**, 4 of the 5.3 MB/s. The design assumed 1.6 to 1.9, which needs larger batches or more datagrams.
 - **A few validators stayed behind for one to two minutes** after the overload, stuck at the two largest checkpoints, and one erased validator was still
   behind after 60 s. The first group recovered by itself. [catch-up.md](catch-up.md) has the probable cause and the fix.
