@@ -19,7 +19,8 @@ func allocateArray[T page | uint64](count int) ([]T, *region) {
 	if size := count * int(unsafe.Sizeof(element)); size >= minRegionBytes {
 		if memory := mapMemory(size); memory != nil {
 			owner := &region{memory: memory}
-			runtime.AddCleanup(owner, unmapMemory, memory)
+			// A cleanup can stay queued on a processor that a lower GOMAXPROCS has removed.
+			runtime.SetFinalizer(owner, func(owner *region) { unmapMemory(owner.memory) })
 			return castSlice[T](owner.memory), owner
 		}
 	}
