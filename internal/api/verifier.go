@@ -8,7 +8,7 @@ import (
 )
 
 // verifyInterval is the least time between two verifications, and so the most that a submission waits for others.
-const verifyInterval = 4 * time.Millisecond
+const verifyInterval = 10 * time.Millisecond
 
 // signatureVerifier verifies the signatures of concurrent submissions together. At a low rate it
 // verifies each at once. At a high rate a signature costs a fraction of a single verification, the
