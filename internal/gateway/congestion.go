@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
@@ -17,6 +18,8 @@ const (
 	// One timeout suffices while the lanes carry fullLaneShare of the genesis caps, which is above the peak load.
 	overdueTimeouts = 3
 	fullLaneShare   = 2.0 / 3
+	// maxLaneUtilization is the share of their caps up to which avoiding other lanes may fill the remaining ones.
+	maxLaneUtilization = 0.85
 	// Congestion ends congestionHoldTime after its last sign, so that a lasting overload gets no second burst in.
 	congestionHoldTime = 2 * time.Second
 
@@ -41,10 +44,25 @@ type congestion struct {
 	queuedCount int
 	// These are moving sums over rateWindow: this gateway's payments that got their first entry or a decline, and all entries.
 	recentEntryCount, recentDeclineCount, recentLaneEntryCount float64
+	// recentFinalCount is that sum of all final payments, which a flooding batcher cannot inflate.
+	recentFinalCount float64
 }
 
 // RecordEntries notes the payment count of a new batch of any lane.
 func (g *Gateway) RecordEntries(count int) { g.congestion.recentLaneEntryCount += float64(count) }
+
+// RecordFinal notes that a payment of any gateway has become final.
+func (g *Gateway) RecordFinal() { g.congestion.recentFinalCount++ }
+
+// getLaneCapacity returns the most entries of one lane in rateWindow.
+func getLaneCapacity(network *genesis.Genesis) float64 {
+	return float64(network.MaxBatchPayments) * float64(rateWindow/lane.BudgetInterval)
+}
+
+// countNeededLanes returns how many lanes carry the present load of the network.
+func (c *congestion) countNeededLanes(network *genesis.Genesis) int {
+	return int(math.Ceil(c.recentFinalCount / (maxLaneUtilization * getLaneCapacity(network))))
+}
 
 func (c *congestion) isActive(now time.Time) bool { return now.Before(c.endsAt) }
 
@@ -63,13 +81,13 @@ func (c *congestion) getOverdueTime(timeout time.Duration) time.Duration {
 
 // recordTick takes the counts of the admitted payments without an outcome.
 func (c *congestion) recordTick(now time.Time, network *genesis.Genesis, pendingCount, queuedCount, overdueCount int) {
-	capacity := float64(network.LaneCount*network.MaxBatchPayments) * float64(rateWindow/lane.BudgetInterval)
+	capacity := float64(network.LaneCount) * getLaneCapacity(network)
 	if c.areLanesFull = c.recentLaneEntryCount >= fullLaneShare*capacity; c.areLanesFull {
 		c.lanesFullAt = now
 	}
 	decay := 1 - min(1, now.Sub(c.tickedAt).Seconds()/rateWindow.Seconds())
 	c.recentEntryCount, c.recentLaneEntryCount = decay*c.recentEntryCount, decay*c.recentLaneEntryCount
-	c.recentDeclineCount *= decay
+	c.recentDeclineCount, c.recentFinalCount = decay*c.recentDeclineCount, decay*c.recentFinalCount
 	c.tickedAt, c.queuedCount = now, queuedCount
 	if overdueCount > minOverdueCount && overdueCount > pendingCount/overdueDivisor {
 		c.endsAt = now.Add(congestionHoldTime)

@@ -162,6 +162,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		return tracked.isDropped
 	})
 	g.congestion.recordTick(now, g.config.Genesis, pendingCount, queuedCount, overdueCount)
+	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Genesis))
 }
 
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {

@@ -179,6 +179,32 @@ func TestThrottlingLeavesHalfOfTheLanesInUse(t *testing.T) {
 	}
 }
 
+func TestAvoidanceLeavesEnoughLanesForTheLoad(t *testing.T) {
+	for _, test := range []struct {
+		loadLanes         float64 // the final payments, in capacities of one lane
+		expectedUsedLanes []int
+	}{{0.1, []int{0}}, {0.8, []int{0}}, {1, []int{0, 1, 2, 3}}} {
+		f := newFixture(t)
+		f.runFor(testTick)
+		for laneIndex := 1; laneIndex < testLaneCount; laneIndex++ {
+			f.router.avoidLane(laneIndex, f.now.Add(avoidTime))
+		}
+		for range int(test.loadLanes * getLaneCapacity(f.config.Genesis) / (1 - float64(testTick)/float64(rateWindow))) {
+			f.RecordFinal()
+		}
+		f.runFor(testTick)
+		var usedLanes []int
+		for laneIndex := range testLaneCount {
+			if !f.router.isAvoided(f.now, laneIndex) {
+				usedLanes = append(usedLanes, laneIndex)
+			}
+		}
+		if !slices.Equal(usedLanes, test.expectedUsedLanes) {
+			t.Errorf("with a load of %g lanes, lanes %v are in use; expected %v", test.loadLanes, usedLanes, test.expectedUsedLanes)
+		}
+	}
+}
+
 func TestOnlyTheLowestRivalIsResubmitted(t *testing.T) {
 	f := newFixture(t)
 	low, high := f.createPayment(1), f.createPayment(1, setAmount(2))

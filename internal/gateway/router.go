@@ -108,6 +108,23 @@ func (r *router) avoidLane(laneIndex int, until time.Time) {
 	}
 }
 
+// restoreLanes forgets which batchers were slow if fewer than neededCount lanes remain in use. Those would overflow
+// and be avoided in turn, and the lane of each new batcher would get the load of the whole network.
+func (r *router) restoreLanes(now time.Time, neededCount int) {
+	usedCount := 0
+	for index := range r.lanes {
+		if !r.isAvoided(now, index) {
+			usedCount++
+		}
+	}
+	if usedCount >= neededCount {
+		return
+	}
+	for index := range r.lanes {
+		r.lanes[index].avoidedUntil = time.Time{}
+	}
+}
+
 // chooseLane returns the payer's first lane that is neither in the bit set triedLanes nor avoided.
 // Every gateway has the same order for one payer, and the orders spread an avoided lane's load evenly.
 func (r *router) chooseLane(now time.Time, spend *lane.Payment, triedLanes uint64) int {

@@ -109,6 +109,7 @@ func (r *Replica) composePackages(now time.Time) {
 	r.tracker = finality.NewTracker(config.Ledger, network.MinFirstDeposit, func(final finality.Finalized) {
 		r.output.Finalized = append(r.output.Finalized, final)
 		r.watcher.HandleFinal(final)
+		r.gateway.RecordFinal()
 	})
 	r.watcher = finality.NewWatcher(r.tracker, config.Store, actions)
 	r.leases = snow.NewLeases(now, snow.LeaseConfig{
