@@ -13,6 +13,8 @@ const (
 	// Checkpoints must go on when too many validators are missing for the rounds.
 	checkpointFaultyRelayShare = 0.39
 	hopLossRate                = 0.01
+	// directLossRate is the loss that the latency promise covers. With relays, the parity for faulty ones covers it.
+	directLossRate = 0.05
 	// maxDecodeFailureRate is the accepted probability that one validator cannot decode one payload.
 	maxDecodeFailureRate = 0.003
 )
@@ -43,7 +45,7 @@ type layout struct {
 // getShardLossRate returns the probability that a shard does not reach a given validator.
 func getShardLossRate(validatorCount int, topicKind uint8) float64 {
 	if validatorCount <= maxDirectValidatorCount {
-		return hopLossRate
+		return directLossRate
 	}
 	faultyShare := checkpointFaultyRelayShare
 	if topicKind == TopicBatch {
