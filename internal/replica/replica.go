@@ -202,8 +202,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickRestart(now)
 	r.tickContact(now)
 	if r.restart.isVoting {
-		r.rounds.isPermitted = true
-		r.runRoundIfDue(now)
+		r.tickRound(now)
 		r.tickBatcher(now)
 		r.followSampleView(now)
 	}

@@ -13,8 +13,8 @@ const (
 	refreshInterval = 400 * time.Millisecond
 	// statusBudgetBytes does not grow with the datagram size, because a status goes to about k validators a tick.
 	statusBudgetBytes = 900
-	// maxRoundTicks limits the time between rounds, and so the delay that faulty batchers can cause.
-	maxRoundTicks = 2
+	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause.
+	roundTimeoutTicks = 2
 )
 
 type roundState struct {
@@ -46,17 +46,24 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 		r.rounds.hasHighView = true
 	}
 	r.recordCertificateClaim(now, from, header.HighestCertificate)
-	r.runRoundIfDue(now)
+	if r.rounds.isPermitted && r.voter.IsStepReady() {
+		r.runRound(now)
+	}
 }
 
-// runRoundIfDue runs the round that the last tick permits, once the sample's answers to the previous round
-// have arrived. A round just before them would raise nothing, and the batches would lose a whole tick.
-// So on a slow or congested network the rounds follow its delay, with fewer statuses; see journal/tick.md.
-func (r *Replica) runRoundIfDue(now time.Time) {
-	rounds := &r.rounds
-	if !rounds.isPermitted || (now.Sub(rounds.ranAt) < maxRoundTicks*r.config.Timing.Tick && !r.voter.IsStepReady()) {
-		return
+// tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
+// just before them would raise nothing, and the batches would lose a whole tick. So on a slow or congested
+// network the rounds follow its delay, with fewer statuses; see journal/tick.md. Only a tick ends the wait without
+// the answers, because a status can be the first of many in a queue.
+func (r *Replica) tickRound(now time.Time) {
+	r.rounds.isPermitted = true
+	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || r.voter.IsStepReady() {
+		r.runRound(now)
 	}
+}
+
+func (r *Replica) runRound(now time.Time) {
+	rounds := &r.rounds
 	rounds.isPermitted, rounds.ranAt = false, now
 	r.voter.Step()
 	r.tickEpoch(now)
