@@ -78,6 +78,7 @@ func newConnection(ctx context.Context, server *Server, socket net.Conn) *connec
 	c.framer, c.encoder = http2.NewFramer(&c.output, nil), hpack.NewEncoder(&c.headerBlock)
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxConcurrentStreams)},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(server.base.MaxHeaderBytes)},
 	)
 	_ = c.framer.WriteWindowUpdate(0, receiveWindow-defaultWindow)

@@ -109,9 +109,17 @@ func TestFrameSequences(t *testing.T) {
 			}
 			c.openStream(1, "/", true, headers...)
 		}, "1 status 431, 1 data 0 true"},
-		"long body": {func(c *frameClient) {
+		"long body that ends": {func(c *frameClient) {
 			c.openStream(1, "/", false)
 			_ = c.WriteData(1, false, make([]byte, testMaxBodyBytes+1))
+			synctest.Wait()
+			_ = c.WriteData(1, true, nil)
+		}, "1 status 413, 1 data 0 true"},
+		"long body": {func(c *frameClient) {
+			c.openStream(1, "/", false)
+			for range receiveWindow / maxFrameBytes {
+				_ = c.WriteData(1, false, make([]byte, maxFrameBytes))
+			}
 		}, "1 status 413, 1 data 0 true, 1 reset NO_ERROR"},
 		"slow body": {func(c *frameClient) {
 			c.openStream(1, "/", false)

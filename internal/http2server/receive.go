@@ -153,7 +153,7 @@ func (c *connection) handleHeaders(stream *Stream, frame *http2.MetaHeadersFrame
 }
 
 func (c *connection) handleData(stream *Stream, frame *http2.DataFrame) (*Stream, error) {
-	// A body is kept or discarded at once, and it fits the default window of its stream.
+	// A body is kept or discarded at once, and a valid one fits the window of its stream.
 	if c.unacknowledgedBytes += frame.Length; c.unacknowledgedBytes >= receiveWindow/4 {
 		_ = c.framer.WriteWindowUpdate(0, c.unacknowledgedBytes)
 		c.unacknowledgedBytes = 0
@@ -168,9 +168,11 @@ func (c *connection) handleData(stream *Stream, frame *http2.DataFrame) (*Stream
 		return nil, nil
 	}
 	limit, data := c.server.config.MaxBodyBytes, frame.Data()
-	stream.Body = append(stream.Body, data[:min(len(data), limit+1-len(stream.Body))]...)
+	data = data[:min(len(data), limit+1-len(stream.Body))]
+	stream.Body, stream.receivedBytes = append(stream.Body, data...), stream.receivedBytes+int(frame.Length)
 	switch {
-	case len(stream.Body) > limit:
+	// An oversized body is read as far as the window goes, because curl 7.88 discards an answer that precedes the end of its upload.
+	case len(stream.Body) > limit && (frame.StreamEnded() || stream.receivedBytes >= receiveWindow):
 		stream.hasEnded = frame.StreamEnded()
 		c.startHandler(stream, &http.MaxBytesError{Limit: int64(limit)})
 		return nil, nil

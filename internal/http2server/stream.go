@@ -25,6 +25,7 @@ type Stream struct {
 	isDispatched    bool
 	isClosed        bool
 	incompleteBytes int
+	receivedBytes   int                // of DATA frames
 	cancel          context.CancelFunc // nil without a handler
 
 	sendWindow   int
