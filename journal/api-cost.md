@@ -25,7 +25,26 @@ the rest of the handler 6%, and the event loop 7%. HTTP/1.1 cost 205 us in one r
 
 6% of that profile was net/http's write scheduler, which scans all open streams of a connection for each frame; about
 1,000 were open. x/net/http2 has a scheduler without the scan, but it is deprecated and unsupported from Go 1.27. A lower
-stream limit would cap clients that keep one connection. Neither was adopted, and docs/api.md advises several connections.
+stream limit would cap clients that keep one connection. Neither was adopted.
+
+### A server of our own
+
+In a later profile, 5 validators at 5,000/s with attestors spent 45% of their CPU in the HTTP/2 server of net/http and its handlers. A request
+crosses four goroutines by channels, its response takes several frames that are each scheduled and often each written, and every waiting
+submission keeps a stack for the collector to scan.
+
+| Option | Verdict |
+|---|---|
+| Keep net/http; bypass huma and buffer the socket | By the profile at most a third of that cost. Not built |
+| A library for HTTP/1.1 only | Terminals use HTTP/2, and a gateway would need a connection per payment in flight. Not tried |
+| Connection logic of our own on the framer and HPACK codec of x/net | Chosen: 26% of the validator's CPU ([cpu.md](cpu.md#each-change-by-itself)) |
+
+The price is about 950 lines that face the public. They stay small because every request body is at most 4 KiB and is read whole. The tests cover
+flow control, floods of resets and pings, a client that does not read, each timeout, and 207,000 fuzzed inputs. Go, curl and Node.js were tried as clients; a
+conformance suite such as h2spec was not run. HTTP/1.1 still goes through net/http, and every request but a plain submission through huma.
+
+Two defects came up. The lab handed rivals to a liar in HTTP/2 bodies of up to 1 MiB, and now uses HTTP/1.1. And curl 7.88 discards a 413 that arrives during its upload,
+which the slower server had hidden; a larger window alone did not help, so an oversized body is now read up to 1 MiB before the answer.
 
 ## Query flood
 

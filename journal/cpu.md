@@ -1,5 +1,7 @@
 # CPU per validator
 
+Changes 1 to 6 led to the release 8d51464. [The second pass](#second-pass) has the later ones and the present figures.
+
 ## Problem and result
 
 The targets were 0.25 core at 15,000 payments/s, 60,000 payments/s with 20 validators of one core each, and 1% of a core
@@ -103,4 +105,79 @@ Series 1 on A, against 0.99*, 0.98 and 0.96 for the same code with the profiler 
 - **Pooling the batches of a tick.** By the tables it would gain up to 0.01 core with IFMA and 0.08 with AVX2. But a tick's batches arrive over tens of
   milliseconds, so pooling delays the first round. Fewer lanes or a longer batch interval gain the same way.
 - **Status counting.** Its 27% in the simulator comes with 2,000 replicas sharing one cache. A real validator with a sample of 20 spent under 1% there; with 192 it is not measured.
-- **Longer idle ticks,** and a leaner HTTP/2 server than that of net/http, which is the largest cost of a small network.
+- **Longer idle ticks.**
+
+## Second pass
+
+The release used 0.37 core at 2,000 validators and about 0.7 at 20, at 15,000 payments/s. Two profiles gave the order of work.
+With 5 validators at 5,000/s, HTTP/2 and its handlers took 45% and the Go scheduler 15%. With 256 validators on 64 machines at 15,000/s with
+mixed faults (three validators, 0.42 core each): batch verification 17%, status counting 11%, sending 8%, checkpoint execution 8%, finality 6%,
+the collector 5%, allocation 5%, the scheduler 4%.
+
+### Result
+
+Machine A, quiet, real processes, no faults, continental geography, 1,472-byte datagrams, three alternating runs of
+`voltra-lab bench --validators 20 --wallets 1000000 --rate 8000 --warm-up 6s --seconds 8`. a4c8fd9 has changes 7 to 12, and other work on the protocol.
+
+| Version | Cores per validator | p99, ms |
+|---|---|---|
+| 8d51464 | 0.594, 0.575, 0.590 | 355, 353, 352 |
+| a4c8fd9 | 0.387, 0.399, 0.403 | 353, 355, 356 |
+
+**Neither 0.25 core at 15,000/s nor 60,000/s is shown here.** Two other series on A, at 15,000 to 45,000 payments/s, are void: its host withheld the
+vCPUs for up to 800 s a run, and 10 of the 12 runs fell behind. The two that kept up were 3b2721d at 15,000/s, with 0.75 core, half of it AVX2 signatures.
+Seven cores of B could not hold five validators and the generator at 15,000/s.
+
+### Each change by itself
+
+Alternating runs on B were useless: one binary took 0.34 to 0.46 core within three minutes, with the other load. So the two versions
+ran **at the same time** on the same seven cores, as two networks of 5 validators with 4 million wallets, no faults, the continental geography and
+1,472-byte datagrams, for 10 s after 6 s. Pairs then agree within about 2%. Cores per validator, in three pairs:
+
+| | Change | Rate | Before | After | Gain |
+|---|---|---|---|---|---|
+| 7 | One signature for up to 8 attestation messages | 2,500 | 0.385, 0.402, 0.375 | 0.383, 0.398, 0.375 | within the noise |
+| 8 | An HTTP/2 server of our own ([api-cost.md](api-cost.md)) | 2,500 | 0.388, 0.417, 0.428 | 0.283, 0.308, 0.315 | 26% |
+| 9 | One thread while that suffices, against `GOMAXPROCS=4` | 4,000 | 0.338, 0.352, 0.358 | 0.274, 0.279, 0.291 | 19%, for 1 to 3 ms of p99 |
+| 10 | Applied payments are not indexed a second time | | | | not measured by itself |
+| 11, 12 | Fewer cache misses in finality and watches; shared Reed-Solomon buffers | 4,000 | 0.273, 0.286, 0.260 | 0.269, 0.278, 0.260 | 1% together, within the noise |
+| 13 | Submissions are verified every 10 ms instead of 4 | 4,000 | 0.304, 0.308, 0.302 | 0.282, 0.284, 0.280 | 7%, for 3 to 6 ms of p99 |
+
+Five validators exaggerate 8 and 13, and understate 7, 11 and 12.
+
+**7.** Five validators send few attestation messages. At 2,000 the count says 600 signatures a second become about 85, which is 0.007 core.
+A single tree per tick would save 0.001 more, but would add 192 instead of 96 bytes to each of a terminal's 29 to 86 attestations. The released format
+has a leaf index and a leaf count, and a tree of unequal subtrees has neither. But any path is also a path of the complete tree of its height, so no range proof
+and no new format is needed. The gateway still verifies: it returns only as many attestations as the terminal needs, so one bad signature would fail the answer.
+
+**9.** With an idle processor, each handoff between the receiver, the loop, the log and the sender wakes a thread, which spins and sleeps again.
+Fixed counts, 5 validators at 8,000/s, alternating:
+
+| Threads | Cores | p99, ms |
+|---|---|---|
+| 4 | 0.543, 0.532, 0.552 | 349, 345, 354 |
+| 2 | 0.513, 0.495, 0.519 | 359, 342, 347 |
+| 1 | 0.459, 0.459, 0.438 | 385, 380, 359 |
+
+We attribute the tail of one thread to checkpoint jobs, which hold it for whole time slices. So they get a second thread while they run, and a validator above 0.7 core gets
+all. The first pass dismissed one thread because its runs needed more than one core. **A failure:** the runtime does not flush the cleanups of a processor that
+`GOMAXPROCS` removes. The collector's tuning, which was a chain of cleanups, seems to have stopped that way in 2 of 410 validators, which grew by 800 MiB. It and the account memory now use finalizers.
+
+**11.** The tracker compared keys through a pointer into an old batch (2% of the profile of 256), and one blocked entry made every final payment search the
+blocked entries (2%). **12.** Each Reed-Solomon layout had a pool of its own, which the collector emptied between uses: 14% of all allocated bytes.
+The effect of both at that size is not measured.
+
+### Tried and not kept
+
+Simultaneous pairs as above, at 4,000/s for 20 s:
+
+| Variant | Without | With | Verdict |
+|---|---|---|---|
+| 128 MiB of collector headroom instead of 32 | 0.254, 0.245 | 0.259, 0.243 | No gain, for 87 MiB. We had expected 3% |
+| Huge pages for the Go heap | 0.280, 0.249 | 0.273, 0.240 | 3%. Not adopted: a fault of 2 MiB can stall the event loop for compaction, which these runs cannot show |
+
+### What is left
+
+In a later profile of 256 validators, with change 9: batch verification 17%, status counting 16%, sending 10%, checkpoint execution 7%, shards 7%, finality 6%.
+Signatures cost 4.3 us each there, against 2.3 in the benchmark. Verifying a tick's batches together just before the round could save about 4%, by the table of batch sizes. In a small
+network the gateway looks up the entries of every pending payment in every round, which was 7% in an overloaded run at 5,000 submissions a second.

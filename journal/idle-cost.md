@@ -29,3 +29,7 @@ sets it: the devnet, and `TimerSlackNSec` in the systemd unit.
 
 **Not tried.** The replica ticks 20 times a second even when idle. Longer idle ticks need a way for it to move
 its next tick forward when a message arrives.
+
+**One thread** is now the default at a low load ([cpu.md](cpu.md#second-pass)). A devnet of 20 on a quiet
+32-vCPU machine, in three alternating runs of 6 s, took 1.25%, 1.27% and 1.34% at 8d51464, and 0.96%, 0.93% and 1.00% at a4c8fd9, which has other changes too.
+That is at the target without a margin. On the shared machine the context switches fell from 235 to 144 a second. The monitor thread is still 20%, sending 12% and fsync 7%.

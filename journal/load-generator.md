@@ -60,6 +60,16 @@ the profiles, most of the rest is spread over the two goroutines, three timers a
 the SDK and the generator. Removing those means driving `failover.Attempt` from one event loop, as the simulator does, which
 would no longer measure the SDK.
 
+## Signing with the vector kernels
+
+Test wallets have public seeds, so the variable-time table that derives their keys can sign too. `go test ./internal/edverify -run - -bench Sign128 -cpu 1`
+gave 2.4, 2.1 and 2.0 us a signature, against 15.6, 15.3 and 13.2 with voi. It needs AVX-512 IFMA. A host now also gets a connection per 4,096 requests in flight,
+because the validators' new HTTP/2 server does not scan streams.
+
+The benchmark against mock gateways then took 132 and 138 us a payment on seven shared cores, and 220 in a third run that fell behind. These runs did not alternate with the old
+version. Without IFMA, against 20 validators at 8,000/s and alternating, 8d51464 took 245, 241 and 240 us, and a4c8fd9 took 184, 193 and 197. We did not separate the causes; fewer connections
+and responses that arrive together are the likely ones. No rate above 15,000/s is established for one generator.
+
 ## Records of many hosts
 
 A fleet's records must be small enough to copy. Payments follow from a seed, so a load host stores only results, by column
