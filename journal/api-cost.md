@@ -37,11 +37,15 @@ submission keeps a stack for the collector to scan.
 |---|---|
 | Keep net/http; bypass huma and buffer the socket | By the profile at most a third of that cost. Not built |
 | A library for HTTP/1.1 only | Terminals use HTTP/2, and a gateway would need a connection per payment in flight. Not tried |
-| Connection logic of our own on the framer and HPACK codec of x/net | Chosen: 26% of the validator's CPU ([cpu.md](cpu.md#each-change-by-itself)) |
+| Connection logic of our own on the framer and HPACK codec of x/net | Built in 3b2721d and cd55d34, then removed: 26% of the validator's CPU ([cpu.md](cpu.md#each-change-by-itself)) |
 
 The price is about 950 lines that face the public. They stay small because every request body is at most 4 KiB and is read whole. The tests cover
 flow control, floods of resets and pings, a client that does not read, each timeout, and 207,000 fuzzed inputs. Go, curl and Node.js were tried as clients; a
 conformance suite such as h2spec was not run. HTTP/1.1 still goes through net/http, and every request but a plain submission through huma.
+
+We removed it again. It was a second implementation of a public protocol and a second path for submissions, neither maintained by anyone else. The gain is large only
+where one validator serves thousands of requests a second. Among 2,000 validators each serves about 10, and 20 validators missed the CPU target with it too
+(0.69 core at 15,000 payments/s with liars, on separate machines).
 
 Two defects came up. The lab handed rivals to a liar in HTTP/2 bodies of up to 1 MiB, and now uses HTTP/1.1. And curl 7.88 discards a 413 that arrives during its upload,
 which the slower server had hidden; a larger window alone did not help, so an oversized body is now read up to 1 MiB before the answer.

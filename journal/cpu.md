@@ -137,7 +137,7 @@ ran **at the same time** on the same seven cores, as two networks of 5 validator
 | | Change | Rate | Before | After | Gain |
 |---|---|---|---|---|---|
 | 7 | One signature for up to 8 attestation messages | 2,500 | 0.385, 0.402, 0.375 | 0.383, 0.398, 0.375 | within the noise |
-| 8 | An HTTP/2 server of our own ([api-cost.md](api-cost.md)) | 2,500 | 0.388, 0.417, 0.428 | 0.283, 0.308, 0.315 | 26% |
+| 8 | An HTTP/2 server of our own, since removed ([api-cost.md](api-cost.md)) | 2,500 | 0.388, 0.417, 0.428 | 0.283, 0.308, 0.315 | 26% |
 | 9 | One thread while that suffices, against `GOMAXPROCS=4` | 4,000 | 0.338, 0.352, 0.358 | 0.274, 0.279, 0.291 | 19%, for 1 to 3 ms of p99 |
 | 10 | Applied payments are not indexed a second time | | | | not measured by itself |
 | 11, 12 | Fewer cache misses in finality and watches; shared Reed-Solomon buffers | 4,000 | 0.273, 0.286, 0.260 | 0.269, 0.278, 0.260 | 1% together, within the noise |

@@ -12,8 +12,6 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const paymentsPath = "/v1/payments"
-
 type submitInput struct {
 	WaitMillis int64  `query:"wait_ms" minimum:"0" doc:"Hold the request until the outcome is irrevocable or this time has passed"`
 	Attestors  string `query:"attestors" doc:"Validators to attest the outcome, in the client's order: unpadded base64url of 2-byte big-endian indexes"`
@@ -37,7 +35,7 @@ var (
 
 func (s *Server) registerPaymentRoutes() {
 	registerRoute(s, huma.Operation{
-		OperationID: "submit-payment", Method: http.MethodPost, Path: paymentsPath,
+		OperationID: "submit-payment", Method: http.MethodPost, Path: "/v1/payments",
 		Summary:      "Submit a signed payment",
 		Description:  "Idempotent on any validator. Status 422 is a declined admission, which is not irrevocable.",
 		MaxBodyBytes: maxBodyBytes, BodyReadTimeout: readTimeout,
@@ -52,90 +50,47 @@ func (s *Server) registerPaymentRoutes() {
 }
 
 func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymentOutput, *problem) {
-	type answer struct {
-		response payment.Response
-		failure  *problem
-	}
-	answers := make(chan answer, 1)
-	s.startSubmission(getClient(ctx), input, func(response payment.Response, failure *problem) { answers <- answer{response, failure} })
-	select {
-	case result := <-answers:
-		return newPaymentOutput(result.response), result.failure
-	case <-ctx.Done():
-		return newPaymentOutput(payment.Response{}), nil // The client has gone.
-	}
-}
-
-// responder gets the answer to a submission: a response, or a problem if that is not nil. It must not block.
-type responder func(payment.Response, *problem)
-
-// startSubmission calls respond once, before it returns or later. It does not block or retain input.
-func (s *Server) startSubmission(client clientIndex, input *submitInput, respond responder) {
-	submission, failure := s.admitSubmission(client, input)
-	if failure != nil {
-		respond(payment.Response{}, failure)
-		return
-	}
-	wait := s.limitWait(input.WaitMillis)
-	s.verifier.startVerification(submission.Payment.GetSignatureItem(), func(isValid bool) {
-		if isValid {
-			s.queueSubmission(client, submission, wait, respond)
-		} else {
-			s.paymentQuota.waiting.releaseSlot(client)
-			respond(payment.Response{}, errInvalidSignature)
-		}
-	})
-}
-
-// admitSubmission parses a request, and acquires a slot of the waiting payments unless it returns a problem.
-func (s *Server) admitSubmission(client clientIndex, input *submitInput) (submission gateway.Submission, _ *problem) {
 	var signed payment.Signed
-	err := signed.UnmarshalJSON(input.RawBody)
-	if err != nil {
-		return submission, newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
+	if err := signed.UnmarshalJSON(input.RawBody); err != nil {
+		return nil, newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
 	}
-	if submission.Attestors, err = payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount); err != nil {
-		return submission, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	attestors, err := payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount)
+	if err != nil {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
 	if !s.config.Backend.IsReady() {
-		return submission, errNotReady
+		return nil, errNotReady
 	}
+	client := getClient(ctx)
 	if !s.paymentQuota.waiting.acquireSlot(client) {
-		return submission, errTooManyWaiting
+		return nil, errTooManyWaiting
 	}
-	submission.Payment = new(lane.NewPayment(s.config.NetworkID, &signed))
-	return submission, nil
-}
-
-// queueSubmission hands a verified payment to the event loop. completeSubmission releases its slot,
-// also if the client disconnects or the reply times out first.
-func (s *Server) queueSubmission(client clientIndex, submission gateway.Submission, wait time.Duration, respond responder) {
-	now, id := time.Now(), submission.Payment.ID
-	timeout := time.AfterFunc(wait+replyTimeout, func() { s.answerSubmission(id, &gateway.Reply{}, respond) }) // The zero Reply is pending.
-	submission.Deadline = now.Add(wait)
-	submission.RequestID = s.submissions.addRequest(now, submission.Payment, client, func(reply *gateway.Reply) {
-		if timeout.Stop() {
-			s.answerSubmission(id, reply, respond)
-		}
-	})
-	if !s.config.Backend.Submit(submission) {
-		s.completeSubmission(now, &gateway.Reply{RequestID: submission.RequestID, Decline: gateway.DeclineOverloaded}, false)
+	submitted := lane.NewPayment(s.config.NetworkID, &signed)
+	if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
+		s.paymentQuota.waiting.releaseSlot(client)
+		return nil, errInvalidSignature
 	}
-}
 
-func (s *Server) answerSubmission(id payment.ID, reply *gateway.Reply, respond responder) {
+	// From here on, completeSubmission releases the slot, also if the client disconnects first.
+	now, wait := time.Now(), s.limitWait(input.WaitMillis)
+	requestID, replies := s.submissions.addRequest(now, &submitted, client)
+	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Attestors: attestors, Deadline: now.Add(wait)}) {
+		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
+		return nil, errOverloaded
+	}
+	reply, _ := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
 	if reply.Decline != "" {
-		respond(payment.Response{}, newDeclineProblem(reply.Decline))
-		return
+		return nil, newDeclineProblem(reply.Decline)
 	}
+	reply.Outcome.ID = submitted.ID
 	response := newResponse(reply.Outcome)
-	if response.PaymentID = id; response.Status == payment.StatusPending {
+	if response.Status == payment.StatusPending {
 		response.IsContested, response.IsForgotten = reply.IsContested, reply.IsForgotten
 	} else {
 		response.Attestations = payment.EncodeAttestations(reply.Attestations)
 	}
 	s.metrics.countSubmission(response.Status)
-	respond(response, nil)
+	return newPaymentOutput(response), nil
 }
 
 func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOutput, *problem) {
@@ -206,14 +161,10 @@ func newResponse(outcome payment.Outcome) payment.Response {
 }
 
 func newPaymentOutput(response payment.Response) *paymentOutput {
-	return &paymentOutput{Status: getHTTPStatus(&response), Body: response}
-}
-
-func getHTTPStatus(response *payment.Response) int {
 	if response.Status == payment.StatusPending {
-		return http.StatusAccepted
+		return &paymentOutput{Status: http.StatusAccepted, Body: response}
 	}
-	return http.StatusOK
+	return &paymentOutput{Status: http.StatusOK, Body: response}
 }
 
 // receiveValue waits until channel delivers or is closed, ctx ends, or timeout has passed.

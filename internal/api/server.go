@@ -20,7 +20,6 @@ import (
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/http2server"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
@@ -112,11 +111,17 @@ func NewServer(configuration Config) *Server {
 }
 
 // NewHTTPServer returns a server for handler, which is s or wraps s. It speaks HTTP/1.1 and
-// HTTP/2, the latter also in cleartext with prior knowledge. intercept is InterceptSubmission or wraps it.
-func (s *Server) NewHTTPServer(handler http.Handler, intercept http2server.Interceptor) *http2server.Server {
+// HTTP/2, the latter also in cleartext with prior knowledge.
+func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
 	maxWait := time.Duration(s.config.Limits.MaxWaitMillis) * time.Millisecond
-	return http2server.New(&http.Server{
+	return &http.Server{
 		Handler:           handler,
+		Protocols:         &protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: readTimeout},
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: readTimeout,
 		WriteTimeout:      maxWait + replyTimeout + 2*readTimeout,
@@ -125,7 +130,7 @@ func (s *Server) NewHTTPServer(handler http.Handler, intercept http2server.Inter
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, clientIndexKey{}, hashClient(connection.RemoteAddr()))
 		},
-	}, http2server.Config{MaxBodyBytes: maxBodyBytes, MaxConcurrentStreams: maxConcurrentStreams, Intercept: intercept})
+	}
 }
 
 // ServeHTTP implements http.Handler. It applies the rate limits before any parsing.

@@ -33,9 +33,9 @@ type openPayment struct {
 
 // openSubmission is a submission that awaits its reply.
 type openSubmission struct {
-	payment     *openPayment
-	handleReply func(*gateway.Reply) // nil for a follow-up
-	client      clientIndex
+	payment *openPayment
+	reply   chan gateway.Reply // capacity 1; nil for a follow-up
+	client  clientIndex
 }
 
 // submissionTable holds the submissions that await a reply. The quota limits those of requests,
@@ -55,15 +55,15 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, client clientIndex, handleReply func(*gateway.Reply)) (requestID uint64) {
-	submission := openSubmission{handleReply: handleReply, client: client}
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, client clientIndex) (requestID uint64, reply <-chan gateway.Reply) {
+	submission := openSubmission{reply: make(chan gateway.Reply, 1), client: client}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if submission.payment = t.payments[submitted.ID]; submission.payment == nil {
 		submission.payment = &openPayment{payment: submitted, startTime: now}
 		t.payments[submitted.ID] = submission.payment
 	}
-	return t.addSubmission(submission)
+	return t.addSubmission(submission), submission.reply
 }
 
 func (t *submissionTable) addSubmission(submission openSubmission) uint64 {
@@ -92,7 +92,7 @@ func (t *submissionTable) closeSubmission(now time.Time, reply *gateway.Reply, a
 	delete(t.submissions, reply.RequestID)
 	open := closed.payment
 	age := now.Sub(open.startTime)
-	if closed.handleReply == nil {
+	if closed.reply == nil {
 		open.hasFollowUp = false
 		t.followUpCount--
 	}
@@ -204,8 +204,8 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 	if closed.followUp.Payment != nil && !s.config.Backend.Submit(closed.followUp) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
 	}
-	if closed.handleReply != nil {
+	if closed.reply != nil {
 		s.paymentQuota.waiting.releaseSlot(closed.client)
-		closed.handleReply(reply)
+		closed.reply <- *reply
 	}
 }

@@ -19,30 +19,44 @@ type signatureVerifier struct {
 
 	mutex     sync.Mutex
 	lastStart time.Time
-	items     []edverify.Item
-	callbacks []func(isValid bool)
+	open      *signatureGroup // nil if no signature waits
 }
 
-// startVerification calls handleResult on another goroutine, in the order of the calls.
-func (v *signatureVerifier) startVerification(item edverify.Item, handleResult func(isValid bool)) {
+type signatureGroup struct {
+	items    []edverify.Item
+	isValid  []bool // set once verified is closed
+	verified chan struct{}
+}
+
+// verifySignature reports whether item is valid. Its first caller in each group verifies that group.
+func (v *signatureVerifier) verifySignature(item edverify.Item) bool {
 	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if len(v.items) == 0 {
-		time.AfterFunc(verifyInterval-time.Since(v.lastStart), v.verifyGroup)
+	if v.open == nil {
+		v.open = &signatureGroup{verified: make(chan struct{})}
 	}
-	v.items, v.callbacks = append(v.items, item), append(v.callbacks, handleResult)
+	group, index, delay := v.open, len(v.open.items), verifyInterval-time.Since(v.lastStart)
+	group.items = append(group.items, item)
+	v.mutex.Unlock()
+	if index == 0 {
+		time.Sleep(delay)
+		v.verifyOpenGroup()
+	}
+	<-group.verified
+	return group.isValid[index]
 }
 
-func (v *signatureVerifier) verifyGroup() {
+func (v *signatureVerifier) verifyOpenGroup() {
 	v.runMutex.Lock()
 	defer v.runMutex.Unlock()
 	v.mutex.Lock()
-	items, callbacks := v.items, v.callbacks
-	v.items, v.callbacks, v.lastStart = make([]edverify.Item, 0, len(items)), make([]func(bool), 0, len(items)), time.Now()
+	group := v.open
+	v.open, v.lastStart = nil, time.Now()
 	v.mutex.Unlock()
 
-	areAllValid := edverify.VerifyAll(items)
-	for index, handleResult := range callbacks {
-		handleResult(areAllValid || len(items) > 1 && edverify.Verify(&items[index]))
+	areAllValid := edverify.VerifyAll(group.items)
+	group.isValid = make([]bool, len(group.items))
+	for index := range group.items {
+		group.isValid[index] = areAllValid || len(group.items) > 1 && edverify.Verify(&group.items[index])
 	}
+	close(group.verified)
 }

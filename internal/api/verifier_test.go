@@ -19,9 +19,7 @@ func TestInvalidSignatureDoesNotAffectItsGroup(t *testing.T) {
 				signed.Amount++
 			}
 			submitted := lane.NewPayment(testNetwork, &signed)
-			result := make(chan bool, 1)
-			verifier.startVerification(submitted.GetSignatureItem(), func(isValid bool) { result <- isValid })
-			if <-result != isValid {
+			if verifier.verifySignature(submitted.GetSignatureItem()) != isValid {
 				t.Errorf("payment %d: expected validity %t", sequence, isValid)
 			}
 		}

@@ -10,8 +10,6 @@ import (
 	"net/http/pprof"
 	"syscall"
 	"time"
-
-	"voltra.dev/voltra/internal/http2server"
 )
 
 const (
@@ -31,15 +29,11 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	if n.options.WrapHandler != nil {
 		handler = n.options.WrapHandler(handler)
 	}
-	intercept := n.server.InterceptSubmission
-	if needsHandler := n.options.NeedsHandler; needsHandler != nil {
-		intercept = func(stream *http2server.Stream) bool { return !needsHandler() && n.server.InterceptSubmission(stream) }
-	}
 	listener, err := n.listenForTerminals()
 	if err != nil {
 		return nil, err
 	}
-	stopAPI := serveHTTP(n.server.NewHTTPServer(handler, intercept), listener, fail)
+	stopAPI := serveHTTP(n.server.NewHTTPServer(handler), listener, fail)
 	address := n.options.Config.Runtime.PprofAddress
 	if address == "" {
 		return stopAPI, nil
@@ -95,14 +89,7 @@ func (n *node) computeConnectionLimit() int {
 	return min(limit, available)
 }
 
-// httpServer is an http.Server or an http2server.Server.
-type httpServer interface {
-	Serve(net.Listener) error
-	Shutdown(context.Context) error
-	Close() error
-}
-
-func serveHTTP(server httpServer, listener net.Listener, fail context.CancelCauseFunc) (stop func()) {
+func serveHTTP(server *http.Server, listener net.Listener, fail context.CancelCauseFunc) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

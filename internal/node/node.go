@@ -44,8 +44,6 @@ type Options struct {
 	// WrapHandler and WrapListener wrap the handler and the listener of the API.
 	WrapHandler  func(http.Handler) http.Handler
 	WrapListener func(net.Listener) net.Listener
-	// NeedsHandler makes submissions over HTTP/2, which otherwise bypass the handler, reach it while it returns true.
-	NeedsHandler func() bool
 	// EditTiming changes the default timing of the replica.
 	EditTiming func(*replica.Timing)
 }

@@ -73,8 +73,6 @@ func (s *state) getTiming() replica.Timing {
 	return timing
 }
 
-func (c *controller) isSilent() bool { return c.state.Load().mode == scenario.FaultySilent }
-
 // wrapHandler stalls the requests of terminals while the validator is silent. The status, the probes
 // and the metrics still answer, because the lab reads them.
 func (c *controller) wrapHandler(inner http.Handler) http.Handler {

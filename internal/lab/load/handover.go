@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lab/adversary"
+	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/payment"
 )
@@ -30,7 +31,7 @@ func startDishonestPayers(ctx context.Context, accompliceURL string) *dishonestP
 	}
 	payers := &dishonestPayers{pairs: make(chan [2]payment.Signed, maxQueuedPairs)}
 	go func() {
-		httpClient := &http.Client{Transport: &http.Transport{}} // HTTP/1.1, because the validator limits every HTTP/2 body
+		httpClient := monitor.NewHTTPClient()
 		defer httpClient.CloseIdleConnections()
 		for {
 			select {

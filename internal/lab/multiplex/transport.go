@@ -20,8 +20,9 @@ import (
 
 const (
 	tickInterval = 2 * time.Millisecond
-	// A host gets another connection for every preferredStreamCount requests in flight, up to maxConnectionCount.
-	preferredStreamCount = 4096
+	// The server of net/http scans all open streams of a connection for each response, so a host gets
+	// another connection for every preferredStreamCount requests in flight, up to maxConnectionCount.
+	preferredStreamCount = 256
 	maxConnectionCount   = 64
 	// maxRequestBytes is the smallest frame size that a server must accept.
 	maxRequestBytes  = 16384
