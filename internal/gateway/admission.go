@@ -34,7 +34,8 @@ func checkPayable(tracker *finality.Tracker, spend *lane.Payment, reservedAmount
 }
 
 // admitPayment forwards a new payment, declines it, or leaves it for the next tick.
-func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment) {
+// Only the first attempt can decline it for overload, because that answer must be quick.
+func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAttempt bool) {
 	spend := tracked.watch.Payment
 	if g.config.Tracker.IsSpent(spend) {
 		return // the history has the outcome, and such a payment is never declined (R6)
@@ -48,7 +49,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment) {
 		decline = DeclineAmountTooLarge
 	case lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) || lane.IsExpired(spend.ExpiresAt, uint64(now.UnixMilli())):
 		decline = DeclineExpired
-	case g.congestion.declinesPayment(now, g.router.getTimeout()):
+	case isFirstAttempt && g.congestion.declinesPayment(now, g.router.getTimeout()):
 		decline = DeclineOverloaded
 	case decline != "" && decline != DeclineSequenceTooFar && now.Before(tracked.admitBy):
 		return

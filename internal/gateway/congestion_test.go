@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -119,5 +120,20 @@ func TestQueueIsLongerInAMildOverload(t *testing.T) {
 		if isDeclined := f.isNewPaymentDeclined(); isDeclined != isExpectedDeclined {
 			t.Errorf("after %d declines and %d entries, isDeclined is %t", declineCount, entryCount, isDeclined)
 		}
+	}
+}
+
+func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
+	f := newFixture(t)
+	f.submitBacklog(16 * minOverdueCount)
+	f.runWithFullLanes(initialTimeout / 2)
+	unfunded := f.createPayment(testWalletCount-2, setAmount(genesis.TestWalletBalance+1))
+	f.submitPayment(unfunded)
+	f.runWithFullLanes(AdmissionTimeout + testTick)
+	if reply := f.takeOnlyReply(); reply.Decline != DeclineInsufficientFunds {
+		t.Errorf("the decline is %q, expected %q", reply.Decline, DeclineInsufficientFunds)
+	}
+	if !f.isNewPaymentDeclined() {
+		t.Error("a new payment is admitted, so the gateway was not congested")
 	}
 }

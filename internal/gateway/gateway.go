@@ -118,7 +118,7 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	}
 	tracked.requests = append(tracked.requests, waiting)
 	if isNew && !tracked.hasOutcome {
-		g.admitPayment(now, tracked)
+		g.admitPayment(now, tracked, true)
 	}
 	g.answerRequests(now, tracked)
 }
@@ -143,7 +143,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		case tracked.hasOutcome:
 			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
 		case !tracked.admitBy.IsZero():
-			g.admitPayment(now, tracked)
+			g.admitPayment(now, tracked, false)
 		default:
 			g.followEntries(now, tracked, isStalled)
 			pendingCount++
