@@ -27,6 +27,7 @@ type Config struct {
 
 	Storage   Storage   `toml:"storage"`
 	Transport Transport `toml:"transport"`
+	Timing    Timing    `toml:"timing"`
 	API       API       `toml:"api"`
 	Log       Log       `toml:"log"`
 	Runtime   Runtime   `toml:"runtime"`
@@ -45,6 +46,12 @@ type Storage struct {
 type Transport struct {
 	ListenAddress    string `toml:"listen_address" comment:"The UDP and TCP address for other validators. Empty selects this validator's address in the genesis."`
 	MaxDatagramBytes int    `toml:"max_datagram_bytes" comment:"The largest UDP payload. 1472 fits an MTU of 1,500 bytes."`
+}
+
+// Timing trades latency for traffic. It never affects safety.
+type Timing struct {
+	TickMillis          int `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds."`
+	BatchIntervalMillis int `toml:"batch_interval_ms" comment:"The interval between the batches of a lane. It is rounded to whole ticks."`
 }
 
 // API configures the HTTP server for terminals.
@@ -81,6 +88,7 @@ func GetDefault() *Config {
 		KeyPath:     "validator.key",
 		Storage:     Storage{DataDirectory: "data", DiskCapMiB: 8192},
 		Transport:   Transport{MaxDatagramBytes: 1472},
+		Timing:      Timing{TickMillis: 50, BatchIntervalMillis: 50},
 		API: API{
 			ListenAddress:      "127.0.0.1:7400",
 			AllowedOrigins:     []string{"*"},
@@ -165,6 +173,8 @@ func (c *Config) Validate() error {
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")
 	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 65507)
+	requireRange("timing.tick_ms", c.Timing.TickMillis, 20, 200)
+	requireRange("timing.batch_interval_ms", c.Timing.BatchIntervalMillis, 20, 200)
 	require(isHostPort(c.API.ListenAddress), "api.listen_address", c.API.ListenAddress, "host:port")
 	require((c.API.TLSCertificatePath == "") == (c.API.TLSKeyPath == ""),
 		"api.tls_key_path", c.API.TLSKeyPath, "a path if and only if api.tls_certificate_path is set")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/accountfile"
+	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -109,6 +110,13 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	return err
 }
 
+func buildTiming(configured config.Timing) replica.Timing {
+	timing := replica.GetDefaultTiming()
+	timing.Tick = time.Duration(configured.TickMillis) * time.Millisecond
+	timing.BatchInterval = time.Duration(configured.BatchIntervalMillis) * time.Millisecond
+	return timing
+}
+
 func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error) {
 	n := s.node
 	configuration := replica.Config{
@@ -117,7 +125,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		Keyring:         n.keyring,
 		Ledger:          recovery.State,
 		Store:           s.store,
-		Timing:          replica.GetDefaultTiming(),
+		Timing:          buildTiming(n.options.Config.Timing),
 		MaxMessageBytes: transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
 		Certificate:     recovery.Certificate,
 		IsStale:         recovery.IsStale,
