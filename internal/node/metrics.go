@@ -22,15 +22,6 @@ type nodeMetrics struct {
 	appliedPayments   prometheus.Counter
 }
 
-var kindNames = map[wire.Kind]string{
-	wire.KindStatus: "status", wire.KindLease: "lease", wire.KindLeaseAck: "lease_ack", wire.KindShard: "shard",
-	wire.KindBatchRequest: "batch_request", wire.KindBatch: "batch", wire.KindForward: "forward",
-	wire.KindAttestationRequest: "attestation_request", wire.KindAttestations: "attestations",
-	wire.KindProgressRequest: "progress_request", wire.KindProgress: "progress",
-	wire.KindCertificateRequest: "certificate_request", wire.KindCertificate: "certificate",
-	wire.KindBundleRequest: "bundle_request", wire.KindBundle: "bundle", wire.KindBundleNotice: "bundle_notice",
-}
-
 func newNodeMetrics(n *node) *nodeMetrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scrapeCollector{n})
@@ -130,7 +121,7 @@ func (o metricOutput) addTraffic(direction string, datagrams transport.Traffic, 
 
 func getKindName(kind wire.Kind) string {
 	number := strconv.Itoa(int(kind))
-	switch name, isNamed := kindNames[kind]; {
+	switch name, isNamed := kind.FindName(); {
 	case isNamed:
 		return name
 	case wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint:

@@ -44,6 +44,21 @@ const (
 	KindLastStateSync  Kind = 111
 )
 
+var kindNames = map[Kind]string{
+	KindStatus: "status", KindLease: "lease", KindLeaseAck: "lease_ack", KindShard: "shard",
+	KindBatchRequest: "batch_request", KindBatch: "batch", KindForward: "forward",
+	KindAttestationRequest: "attestation_request", KindAttestations: "attestations",
+	KindProgressRequest: "progress_request", KindProgress: "progress",
+	KindCertificateRequest: "certificate_request", KindCertificate: "certificate",
+	KindBundleRequest: "bundle_request", KindBundle: "bundle", KindBundleNotice: "bundle_notice",
+}
+
+// FindName returns the name in metrics and simulator results of a kind that this package assigns.
+func (k Kind) FindName() (name string, isNamed bool) {
+	name, isNamed = kindNames[k]
+	return name, isNamed
+}
+
 // RecordKind is the type of a write-ahead log record.
 type RecordKind uint8
 

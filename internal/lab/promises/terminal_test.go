@@ -23,15 +23,21 @@ func (s *silentTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return nil, request.Context().Err()
 }
 
+// newSilentRecorder returns a Recorder with two gateways that never answer.
+func newSilentRecorder() (*Recorder, *silentTransport) {
+	transport := new(silentTransport)
+	r := newRecorder(Config{Genesis: &genesis.Genesis{}, APIURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}})
+	r.record.Start = time.Now()
+	for _, client := range r.httpClients {
+		client.Transport = transport
+	}
+	return r, transport
+}
+
 func TestOutageLimitsRetriesButNotFirstRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const paymentCount = retrySlotCount + 500
-		var transport silentTransport
-		r := newRecorder(Config{Genesis: &genesis.Genesis{}, APIURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}})
-		r.record.Start = time.Now()
-		for _, client := range r.httpClients {
-			client.Transport = &transport
-		}
+		r, transport := newSilentRecorder()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer r.terminals.Wait()
 		defer cancel()
@@ -74,12 +80,7 @@ func TestResponseAfterTheDeadlineDoesNotCount(t *testing.T) {
 func TestRetrySlotsDoNotLimitTheLongestScenario(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rate, outageSeconds = 300, 32
-		var transport silentTransport
-		r := newRecorder(Config{Genesis: &genesis.Genesis{}, APIURLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}})
-		r.record.Start = time.Now()
-		for _, client := range r.httpClients {
-			client.Transport = &transport
-		}
+		r, _ := newSilentRecorder()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer r.terminals.Wait()
 		defer cancel()

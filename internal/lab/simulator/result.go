@@ -104,17 +104,8 @@ func (r *Result) FormatText() string {
 	return text.String()
 }
 
-var kindNames = map[wire.Kind]string{
-	wire.KindStatus: "status", wire.KindLease: "lease", wire.KindLeaseAck: "lease_ack", wire.KindShard: "shard",
-	wire.KindBatchRequest: "batch_request", wire.KindBatch: "batch", wire.KindForward: "forward",
-	wire.KindAttestationRequest: "attestation_request", wire.KindAttestations: "attestations",
-	wire.KindProgressRequest: "progress_request", wire.KindProgress: "progress", wire.KindCertificateRequest: "certificate_request",
-	wire.KindCertificate: "certificate", wire.KindBundleRequest: "bundle_request", wire.KindBundle: "bundle",
-	wire.KindBundleNotice: "bundle_notice",
-}
-
 func formatKind(kind wire.Kind) string {
-	if name, isNamed := kindNames[kind]; isNamed {
+	if name, isNamed := kind.FindName(); isNamed {
 		return name
 	}
 	if kind >= wire.KindFirstCheckpoint && kind <= wire.KindLastCheckpoint {
