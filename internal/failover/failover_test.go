@@ -232,7 +232,7 @@ func TestHedgeKeepsTheRankOfAProvenGateway(t *testing.T) {
 	expected := m.terminal.GetBestGateways(5)
 	attempt := m.terminal.Begin(m.now, m.now.Add(10*time.Second))
 	attempt.Poll(m.now)
-	hedges, _ := attempt.Poll(m.now.Add(m.terminal.GetHedgeDelay()))
+	hedges, _ := attempt.Poll(m.now.Add(m.terminal.hedgeDelay))
 	if ranking := m.terminal.GetBestGateways(5); len(hedges) != 1 || !slices.Equal(ranking, expected) {
 		t.Errorf("the ranking is %v after %d hedges, expected %v after 1", ranking, len(hedges), expected)
 	}
@@ -246,7 +246,7 @@ func TestHedgeDelayFallsSoonAfterAnOutage(t *testing.T) {
 		for range hedgeUpdateInterval {
 			terminal.recordLatency(startTime, test.latency)
 		}
-		if delay := terminal.GetHedgeDelay(); delay != test.expected {
+		if delay := terminal.hedgeDelay; delay != test.expected {
 			t.Errorf("the hedge delay is %v after latencies of %v, expected %v", delay, test.latency, test.expected)
 		}
 	}

@@ -129,9 +129,6 @@ func (t *Terminal) GetBestGateways(count int) []int {
 	return gateways
 }
 
-// GetHedgeDelay returns the p95 of recent latencies, after which a payment goes to a second gateway.
-func (t *Terminal) GetHedgeDelay() time.Duration { return t.hedgeDelay }
-
 // Begin starts the submission of one payment, which ends at deadline at the latest.
 func (t *Terminal) Begin(now, deadline time.Time) *Attempt {
 	t.demoteLateGateways(now)

@@ -67,7 +67,6 @@ type Options struct {
 	TimeMillis      uint64
 	PeakRate        int    // payments per second; default 15,000
 	LaneCount       int    // default 8; reduced to the validator count
-	MaxEpochBatches int    // default 400
 	TermEpochs      int    // default 32
 	ImageInterval   int    // default 128
 	MinFirstDeposit uint64 // default 1
@@ -97,7 +96,7 @@ func New(options Options, accounts Accounts) (*Genesis, error) {
 		AttestationThresholds: params.ComputeAttestationThresholds(validatorCount),
 		LaneCount:             laneCount,
 		MaxBatchPayments:      min(max(2*laneShare, minBatchPayments), lane.MaxPaymentCount),
-		MaxEpochBatches:       selectDefault(options.MaxEpochBatches, defaultMaxEpochBatches),
+		MaxEpochBatches:       defaultMaxEpochBatches,
 		TermEpochs:            selectDefault(options.TermEpochs, defaultTermEpochs),
 		ImageInterval:         selectDefault(options.ImageInterval, defaultImageInterval),
 		MinFirstDeposit:       selectDefault(options.MinFirstDeposit, 1),

@@ -65,9 +65,6 @@ func (n *node) listenForTerminals() (net.Listener, error) {
 		return nil, explainListenError("api.listen_address", err)
 	}
 	listener = n.server.LimitConnections(listener, n.computeConnectionLimit())
-	if n.options.WrapListener != nil {
-		listener = n.options.WrapListener(listener)
-	}
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}

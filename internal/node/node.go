@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -41,9 +40,8 @@ type Options struct {
 	Link transport.Link
 	// WrapMachine is called for each new replica, and its result runs instead of that replica.
 	WrapMachine func(replica.Config, *replica.Replica) replica.Machine
-	// WrapHandler and WrapListener wrap the handler and the listener of the API.
-	WrapHandler  func(http.Handler) http.Handler
-	WrapListener func(net.Listener) net.Listener
+	// WrapHandler wraps the handler of the API.
+	WrapHandler func(http.Handler) http.Handler
 	// EditTiming changes the default timing of the replica.
 	EditTiming func(*replica.Timing)
 }

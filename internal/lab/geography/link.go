@@ -80,13 +80,6 @@ func (l *Link) drawEvent(percent float64) bool {
 	return percent > 0 && l.random.Float64()*100 < percent
 }
 
-// IsUnreachable reports whether a partition separates this validator from peer.
-func (l *Link) IsUnreachable(peer protocol.ValidatorIndex) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.isPeerUnreachable(peer)
-}
-
 func (l *Link) isPeerUnreachable(peer protocol.ValidatorIndex) bool {
 	return int(peer) < len(l.isUnreachable) && l.isUnreachable[peer]
 }

@@ -75,9 +75,6 @@ type Frame struct {
 	previousChain   uint32 // the header checksum of the previous frame, or the salt
 }
 
-// GetPayloadSize returns the payload length in bytes.
-func (f Frame) GetPayloadSize() int { return int(f.size) }
-
 func (f Frame) getPayloadOffset() int64 { return f.offset + frameHeaderSize }
 
 func (f Frame) getEnd() int64 { return f.getPayloadOffset() + int64(f.size) }
