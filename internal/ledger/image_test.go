@@ -201,7 +201,7 @@ func TestAccountProofsVerify(t *testing.T) {
 		}
 		for _, index := range indexes {
 			key := expected.GetKey(index)
-			header, proof, _ := state.ProveAccount(&key)
+			header, proof, _ := state.proveAccount(&key)
 			checkProof(header, proof, expected, index)
 		}
 	}
@@ -218,7 +218,7 @@ func TestAccountProofsVerify(t *testing.T) {
 			t.Errorf("account %d was proven from a wrong chunk", index)
 		}
 	}
-	if _, _, exists := state.ProveAccount(&payment.Address{}); exists {
+	if _, _, exists := state.proveAccount(&payment.Address{}); exists {
 		t.Error("a missing account was proven")
 	}
 }
@@ -226,7 +226,7 @@ func TestAccountProofsVerify(t *testing.T) {
 func TestAccountProofRejectsEveryMutation(t *testing.T) {
 	state := newSmallFixture().state
 	for _, key := range []payment.Address{deriveKey(1), deriveKey(9)} {
-		header, proof, _ := state.ProveAccount(&key)
+		header, proof, _ := state.proveAccount(&key)
 		for number, mutated := range listMutations(proof) {
 			if _, _, err := VerifyAccountProof(header, &key, mutated); err == nil {
 				t.Fatalf("mutation %d of a proof was accepted", number)
@@ -242,7 +242,7 @@ func TestAccountProofRejectsEveryMutation(t *testing.T) {
 
 func FuzzVerifyAccountProof(f *testing.F) {
 	state, key := newSmallFixture().state, deriveKey(1)
-	header, proof, _ := state.ProveAccount(&key)
+	header, proof, _ := state.proveAccount(&key)
 	f.Add(proof)
 	f.Fuzz(func(t *testing.T, proof []byte) {
 		if account, index, err := VerifyAccountProof(header, &key, proof); err == nil && (index != 1 || account != state.GetAccount(1)) {

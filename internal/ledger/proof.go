@@ -14,23 +14,6 @@ import (
 
 const proofVersion = 1
 
-// ProveAccount returns a header and a proof of one account in that snapshot, or false if the account does not exist.
-// The header is that of the last Prepare, committed or not. ProveAccount must not run concurrently with
-// Prepare; it can with everything else. It hashes 1 MiB of keys for an opening account.
-func (s *State) ProveAccount(key *payment.Address) (header *Header, proof []byte, exists bool) {
-	index, exists := s.findPreparedIndex(key)
-	header, accountPath := s.getAccountPath(index, exists)
-	if !exists {
-		return header, nil, false
-	}
-	openingCount := s.opening.CountAccounts()
-	if index < openingCount {
-		return header, encodeProof(index, openingCount, s.created.tree.root, accountPath, s.opening.getKeyPath(int(index))), true
-	}
-	keyPath := s.created.tree.getPath(int(index-openingCount) / keysPerPage)
-	return header, encodeProof(index, openingCount, s.opening.keysRoot, accountPath, keyPath), true
-}
-
 // ProveAccount returns a proof of one account in the snapshot of the manifest, which can be a past one.
 // chunkAccounts holds the accounts of chunk index/AccountsPerChunk in that snapshot; the function fails
 // if they are wrong. keys is any state at or after that snapshot.
@@ -66,24 +49,6 @@ func (m *Manifest) ProveAccount(index uint32, chunkAccounts []Account, keys lane
 func encodeProof(index, openingCount uint32, otherKeysRoot protocol.Hash, accountPath, keyPath treePath) []byte {
 	prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{proofVersion}, index), openingCount)
 	return slices.Concat(prefix, otherKeysRoot[:], castSlice[byte](accountPath[:]), castSlice[byte](keyPath[:]))
-}
-
-// getAccountPath returns the header of the last Prepare and, if the account exists, its path in that snapshot.
-func (s *State) getAccountPath(index uint32, exists bool) (header *Header, path treePath) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if exists {
-		path = s.accounts.getPath(int(index / accountsPerPage))
-	}
-	if s.pending == nil {
-		return s.GetHeader(), path
-	}
-	for position, changed := range s.pending.after.indexes {
-		if changed/accountsPerPage == index/accountsPerPage {
-			path[0].setAccount(changed, s.pending.after.accounts[position])
-		}
-	}
-	return s.pending.transition.Header, path
 }
 
 // VerifyAccountProof returns the account and the index that proof shows for key in the snapshot of header.

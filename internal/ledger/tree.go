@@ -124,13 +124,6 @@ func (t *pageTree) appendChunkHashes(buffer []byte) []byte {
 	return buffer
 }
 
-func (t *pageTree) getPath(leaf int) (path treePath) {
-	for level, index := 0, leaf; level < levelCount; level, index = level+1, index/hashesPerPage {
-		path[level] = *t.levels[level].getPage(index)
-	}
-	return path
-}
-
 // computeRoot returns the root that the path implies for the given leaf, or false if its pages do not link.
 func (p *treePath) computeRoot(leaf int) (protocol.Hash, bool) {
 	hash := p[0].computeHash()
