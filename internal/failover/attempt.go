@@ -76,7 +76,7 @@ type triedGateway struct {
 	isInFlight  bool
 	isOverdue   bool // the request was in flight at a hedge
 	hasDeclined bool
-	isEvasive   bool // it declined, or answered pending before the wait was over
+	endedEarly  bool // it declined, or answered pending before the wait was over
 }
 
 // Attempt is the submission of one payment.
@@ -133,7 +133,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		}
 		next = getEarlier(next, a.hedgeTime)
 	}
-	if a.isStranded() {
+	if a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
 		if best := int(a.terminal.ranking[0]); a.terminal.gateways[best].isProven && a.findTried(best) == nil {
 			requests = append(requests, a.startRequest(now, best))
@@ -170,8 +170,8 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 	return requests, next
 }
 
-// isStranded reports whether the payment is overdue and waits only for gateways that have never delivered.
-func (a *Attempt) isStranded() bool {
+// awaitsOnlyUnproven reports whether the payment is overdue and waits only for gateways that have never delivered.
+func (a *Attempt) awaitsOnlyUnproven() bool {
 	isOverdue := false
 	for _, tried := range a.tried {
 		if tried.isInFlight && a.terminal.gateways[tried.request.Gateway].isProven {
@@ -275,11 +275,11 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 		if !tried.hasDeclined {
 			a.declineCount++
 		}
-		tried.hasDeclined, tried.isEvasive = true, true
+		tried.hasDeclined, tried.endedEarly = true, true
 		a.fanout = max(a.fanout-1, 1)
 	case AnswerPending:
 		a.mayBeAdmitted = true
-		if tried.isEvasive = now.Sub(tried.sendTime) < request.Wait/2; !tried.isEvasive && request.Wait >= retryDelay {
+		if tried.endedEarly = now.Sub(tried.sendTime) < request.Wait/2; !tried.endedEarly && request.Wait >= retryDelay {
 			tried.retryTime = now
 		}
 	case AnswerFailed, AnswerUnproven:
@@ -332,7 +332,7 @@ func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 		case tried.isInFlight:
 			deadline := getLater(now, tried.sendTime.Add(latency)).Add(lag)
 			a.terminal.addLateRequest(lateRequest{attempt: a, gateway: tried.request.Gateway, deadline: deadline})
-		case tried.isEvasive:
+		case tried.endedEarly:
 			a.terminal.demoteGateway(tried.request.Gateway)
 		}
 	}

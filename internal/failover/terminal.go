@@ -31,7 +31,8 @@ const (
 	latencyWindowSize = 128
 	// hedgeUpdateInterval is the number of latencies between two computations of the p95.
 	hedgeUpdateInterval = 16
-	// The hedge delay is at most maxMedianFactor times the median of those, so that it falls soon after an outage.
+	// The hedge delay is at most maxMedianFactor times the median of the last hedgeUpdateInterval
+	// latencies, so that it falls soon after an outage.
 	maxMedianFactor = 2
 
 	// A hedge at the p95 is too late for a p99 of twice the median, so a terminal must find a bad

@@ -129,7 +129,7 @@ func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcom
 	t.gateway.releaseFunds(t)
 }
 
-// Tick retries, answers and drops payments. The caller invokes it after the rounds of each tick.
+// Tick retries, answers and drops payments. The caller invokes it after each round.
 // isStalled tells that the rounds decide nothing at present, so that another lane would not help.
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.tickCount++

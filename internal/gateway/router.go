@@ -89,7 +89,7 @@ func (g *Gateway) RecordThrottling(now time.Time, laneIndex int) {
 	}
 }
 
-// IsLaneIdle reports whether the lane's batcher must seal a batch to show that it is alive.
+// IsLaneIdle reports whether the lane's batcher must seal a batch to show that it is running.
 func (g *Gateway) IsLaneIdle(laneIndex int) bool {
 	return g.router.countMissedRounds(laneIndex) >= idleRounds
 }

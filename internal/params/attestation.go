@@ -8,15 +8,15 @@ import (
 
 // Prefix lengths that a client of a large network requests at first, and when it hedges.
 const (
-	firstAttestorCount  = 96
-	hedgedAttestorCount = 160
+	firstAttestorCount = 96
+	namedAttestorCount = 160
 )
 
 // attestationMarginBits covers the union over the four prefixes (2 bits) and leaves 2 bits of slack.
 const attestationMarginBits = 4
 
 // partialPrefixLengths are the prefixes in which some attestations can be missing.
-var partialPrefixLengths = [...]int{80, firstAttestorCount, hedgedAttestorCount}
+var partialPrefixLengths = [...]int{80, firstAttestorCount, namedAttestorCount}
 
 // AttestationThreshold is met by RequiredCount matching attestations among the first PrefixLength
 // validators of a client's own random order.
@@ -62,11 +62,11 @@ func ComputeAttestationFailureLog2(validatorCount int, thresholds []AttestationT
 
 // ChooseAttestorCount returns the prefix length that a gateway asks at first, and the longer
 // one that a client names, which the gateway asks if the first does not suffice.
-func ChooseAttestorCount(validatorCount int) (first, hedged int) {
+func ChooseAttestorCount(validatorCount int) (first, named int) {
 	faultyCount := validatorCount / 5
 	// 2f+1 validators hold f+1 honest ones; the slack covers honest validators that are slow.
 	first = min(2*faultyCount+1+max(1, faultyCount/4), firstAttestorCount, validatorCount)
-	return first, min(3*first, hedgedAttestorCount, validatorCount)
+	return first, min(3*first, namedAttestorCount, validatorCount)
 }
 
 // MeetsAttestationThreshold reports whether any of thresholds is met. isAttested is in the client's

@@ -197,13 +197,13 @@ func TestAttestationThresholds(t *testing.T) {
 		if failureLog2 := ComputeAttestationFailureLog2(validatorCount, thresholds); failureLog2 >= -SecurityBits {
 			t.Errorf("n=%d: failure is 2^%g", validatorCount, failureLog2)
 		}
-		first, hedged := ChooseAttestorCount(validatorCount)
+		first, named := ChooseAttestorCount(validatorCount)
 		isAttested := make([]bool, first)
 		for position := range isAttested {
 			isAttested[position] = position%5 != 4
 		}
-		if first > hedged || hedged > validatorCount || !MeetsAttestationThreshold(thresholds, isAttested) {
-			t.Errorf("n=%d: 4/5 of %d attestors (hedged %d) do not meet %v", validatorCount, first, hedged, thresholds)
+		if first > named || named > validatorCount || !MeetsAttestationThreshold(thresholds, isAttested) {
+			t.Errorf("n=%d: 4/5 of %d attestors (named %d) do not meet %v", validatorCount, first, named, thresholds)
 		}
 	}
 }

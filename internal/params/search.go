@@ -10,7 +10,8 @@ const (
 	// silentPercent is the share of silent validators with which the rounds must still decide.
 	silentPercent = 23
 	// The search adds minSilentMarginCount + n/silentMarginDivisor silent validators for the error
-	// of the mean-field estimate: a few validators with unlucky samples can stop the others. See journal/parameters.md.
+	// of the mean-field estimate: a few validators with many silent sample members can stop the others.
+	// See journal/parameters.md.
 	minSilentMarginCount = 2
 	silentMarginDivisor  = 600
 	// minDecidingShare is the share of the other validators that must then decide by rounds.

@@ -30,7 +30,7 @@ func (r *Replica) tickBatcher(now time.Time) {
 	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	r.batcher.Pack(now, target, limit, func(_ time.Time, payments []lane.Payment) {
 		height := len(chain.GetBatches())
-		// An empty batch shows the checkpoint and the gateways that the batcher is alive.
+		// An empty batch shows the checkpoint and the gateways that the batcher is running.
 		isNeeded := len(payments) > 0 || height == 0 || r.gateway.IsLaneIdle(laneIndex)
 		if !isNeeded || r.findEpoch(epoch.number) == nil || r.voter.IsFrozen(epoch.number) || height >= epoch.rules.MaxEpochBatches {
 			return

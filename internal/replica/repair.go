@@ -58,7 +58,7 @@ func (r *Replica) handleBatchRequest(from protocol.ValidatorIndex, message []byt
 	batches := epoch.lanes[laneIndex].chain.GetBatches()
 	for _, batch := range batches[min(height, len(batches)):min(height+count, len(batches))] {
 		// Once the window's total is spent, a peer gets one batch.
-		isTotalSpent := r.lanes.totalServedBytes > r.getServedBytesPerSecond()
+		isTotalSpent := r.lanes.totalServedBytes > r.getUploadShare(networkServedBytesPerSecond)
 		if served := r.lanes.servedBytes[from]; served >= servedFullBatches*epoch.rules.GetMaxBatchSize()/2 || (served > 0 && isTotalSpent) {
 			return
 		}

@@ -29,14 +29,14 @@ const (
 // servingQueues separates certificates from bundles, because the epochs advance only with certificates.
 type servingQueues struct {
 	// certificates serves the lessees, and the peers that this validator is a provider of. unleasedCertificates serves the others.
-	certificates, unleasedCertificates servingState
+	certificates, unleasedCertificates servingQueue
 	// providedBundles serves peers within their quota. backupBundles serves them beyond it, and as a backup.
-	providedBundles, backupBundles servingState
+	providedBundles, backupBundles servingQueue
 }
 
-// servingState answers the peers that catch up. Requests and answers are both charged, and the peer with the
+// servingQueue answers the peers that catch up. Requests and answers are both charged, and the peer with the
 // lowest charge goes first, so a flood of requests delays only its senders. See journal/safety-review.md.
-type servingState struct {
+type servingQueue struct {
 	bytesPerSecond int
 	requesters     map[protocol.ValidatorIndex]*requester
 	waiting        []*requester
@@ -54,20 +54,23 @@ type requester struct {
 	chargedBytes int
 }
 
-func (r *Replica) getServedBytesPerSecond() int { return r.serving.certificates.bytesPerSecond }
+// getUploadShare returns this validator's part of a rate for the network, in bytes per second.
+func (r *Replica) getUploadShare(networkBytesPerSecond int) int {
+	return min(maxServedBytesPerSecond, networkBytesPerSecond/len(r.peers))
+}
 
 func (r *Replica) initializeServing() {
-	newQueue := func(networkBytesPerSecond int) servingState {
-		return servingState{bytesPerSecond: min(maxServedBytesPerSecond, networkBytesPerSecond/len(r.peers))}
+	newQueue := func(networkBytesPerSecond int) servingQueue {
+		return servingQueue{bytesPerSecond: r.getUploadShare(networkBytesPerSecond)}
 	}
 	r.serving = servingQueues{
 		certificates: newQueue(networkServedBytesPerSecond), unleasedCertificates: newQueue(networkUnleasedBytesPerSecond),
-		providedBundles: servingState{bytesPerSecond: maxServedBytesPerSecond}, backupBundles: newQueue(networkBackupBytesPerSecond),
+		providedBundles: servingQueue{bytesPerSecond: maxServedBytesPerSecond}, backupBundles: newQueue(networkBackupBytesPerSecond),
 	}
 }
 
 // chargeRequest ends all charges first if the upload is idle and no request has been ignored lately.
-func (s *servingState) chargeRequest(now time.Time, from protocol.ValidatorIndex) *requester {
+func (s *servingQueue) chargeRequest(now time.Time, from protocol.ValidatorIndex) *requester {
 	if len(s.waiting) == 0 && !s.isReading && s.nextAt.Before(now) && now.Sub(s.ignoredAt) > requestLifetime {
 		s.requesters = map[protocol.ValidatorIndex]*requester{}
 	}
@@ -81,12 +84,12 @@ func (s *servingState) chargeRequest(now time.Time, from protocol.ValidatorIndex
 }
 
 // ignoreRequest only charges the sender, so that its later requests do not count as a first one.
-func (s *servingState) ignoreRequest(now time.Time, from protocol.ValidatorIndex) {
+func (s *servingQueue) ignoreRequest(now time.Time, from protocol.ValidatorIndex) {
 	s.chargeRequest(now, from)
 	s.ignoredAt = now
 }
 
-func (s *servingState) queueRequest(now time.Time, from protocol.ValidatorIndex, number uint64) {
+func (s *servingQueue) queueRequest(now time.Time, from protocol.ValidatorIndex, number uint64) {
 	sender := s.chargeRequest(now, from)
 	if len(sender.numbers) == 0 {
 		s.waiting = append(s.waiting, sender)
@@ -98,7 +101,7 @@ func (s *servingState) queueRequest(now time.Time, from protocol.ValidatorIndex,
 }
 
 // takeRequest removes the next request, or returns nil if none waits or the limit allows no answer yet.
-func (s *servingState) takeRequest(now time.Time) (next *requester, number uint64) {
+func (s *servingQueue) takeRequest(now time.Time) (next *requester, number uint64) {
 	s.waiting = slices.DeleteFunc(s.waiting, func(candidate *requester) bool {
 		if now.Sub(candidate.requestedAt) > requestLifetime {
 			candidate.numbers = nil
@@ -128,7 +131,7 @@ func (s *servingState) takeRequest(now time.Time) (next *requester, number uint6
 	return next, number
 }
 
-func (s *servingState) getUploadDuration(byteCount int) time.Duration {
+func (s *servingQueue) getUploadDuration(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / time.Duration(s.bytesPerSecond)
 }
 
@@ -167,15 +170,15 @@ func (r *Replica) tickServing(now time.Time) {
 	r.serveBundle(now, &r.serving.backupBundles)
 }
 
-func (r *Replica) serveCertificates(now time.Time, state *servingState) {
-	for next, _ := state.takeRequest(now); next != nil; next, _ = state.takeRequest(now) {
-		r.serveMessage(now, state, next, r.getCertificateMessage())
+func (r *Replica) serveCertificates(now time.Time, queue *servingQueue) {
+	for next, _ := queue.takeRequest(now); next != nil; next, _ = queue.takeRequest(now) {
+		r.serveMessage(now, queue, next, r.getCertificateMessage())
 	}
 }
 
-func (r *Replica) serveBundle(now time.Time, state *servingState) {
-	if next, number := state.takeRequest(now); next != nil {
-		state.isReading = true
+func (r *Replica) serveBundle(now time.Time, queue *servingQueue) {
+	if next, number := queue.takeRequest(now); next != nil {
+		queue.isReading = true
 		header := wire.NewMessage(wire.KindBundle, number, r.header.Number)
 		store := r.config.Store
 		r.output.StartJob(protocol.JobService, func() protocol.Completion {
@@ -185,15 +188,15 @@ func (r *Replica) serveBundle(now time.Time, state *servingState) {
 			}
 			message := append(header, bundle...)
 			return func(now time.Time) {
-				state.isReading = false
+				queue.isReading = false
 				if size := len(message) - len(header); size > 0 {
 					r.output.Send(wire.NewMessage(wire.KindBundleNotice, number, uint64(size)), next.peer)
 				}
-				r.serveMessage(now, state, next, message)
-				if state == &r.serving.providedBundles {
-					r.providers.usedBytes[next.peer] += state.lastAnswerBytes
+				r.serveMessage(now, queue, next, message)
+				if queue == &r.serving.providedBundles {
+					r.providers.usedBytes[next.peer] += queue.lastAnswerBytes
 				}
-				r.serveBundle(now, state)
+				r.serveBundle(now, queue)
 			}
 		})
 	}
@@ -207,13 +210,13 @@ func (r *Replica) getCertificateMessage() []byte {
 	return state.highestMessage
 }
 
-func (r *Replica) serveMessage(now time.Time, state *servingState, receiver *requester, message []byte) {
+func (r *Replica) serveMessage(now time.Time, queue *servingQueue, receiver *requester, message []byte) {
 	charge := max(len(message), minServedBytes)
-	receiver.chargedBytes, state.lastAnswerBytes = receiver.chargedBytes+charge, charge
-	if state.nextAt.Before(now) {
-		state.nextAt = now
+	receiver.chargedBytes, queue.lastAnswerBytes = receiver.chargedBytes+charge, charge
+	if queue.nextAt.Before(now) {
+		queue.nextAt = now
 	}
-	state.nextAt = state.nextAt.Add(state.getUploadDuration(charge))
+	queue.nextAt = queue.nextAt.Add(queue.getUploadDuration(charge))
 	if len(message) > 0 {
 		r.output.Send(message, receiver.peer)
 	}

@@ -47,7 +47,7 @@ func TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp(t *testing.T)
 					t.Fatalf("validator %d has no bundle %v after its request, and %d others have one", honest, bundleHedgeDelay, len(isServed))
 				}
 			}
-			if limit := int(n.now.Sub(testStartTime).Seconds())*server.getServedBytesPerSecond() + servedBurstBytes + 2*bundleBytes; servedBytes > limit {
+			if limit := int(n.now.Sub(testStartTime).Seconds())*server.getUploadShare(networkServedBytesPerSecond) + servedBurstBytes + 2*bundleBytes; servedBytes > limit {
 				t.Fatalf("%d bytes were served, expected at most %d", servedBytes, limit)
 			}
 		})

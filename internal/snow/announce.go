@@ -10,8 +10,8 @@ const (
 	repeatTicks = 3
 	// exceptionRepeatTicks is the same for a decided batch with exceptions, whose claim costs bytes.
 	exceptionRepeatTicks = 1
-	// stuckTicks is the time without a change after which an undecided batch is left to refreshes.
-	stuckTicks = 20
+	// undecidedActiveTicks is the time without a change after which an undecided batch is left to refreshes.
+	undecidedActiveTicks = 20
 	// refreshBackoff spaces the refreshes that list the exceptions of a closed batch: the 1st, 3rd, 9th and so on.
 	refreshBackoff = 3
 	// minSavedBytes keeps a lane full of rivals from costing the other lanes their few exceptions.
@@ -43,7 +43,7 @@ func (v *Voter) isActive(batch *batchState) bool {
 	case batch.confidence == v.beta:
 		return age <= repeatTicks && !batch.hasExceptions()
 	default:
-		return age <= repeatTicks || (age <= stuckTicks && !batch.epoch.isFrozen)
+		return age <= repeatTicks || (age <= undecidedActiveTicks && !batch.epoch.isFrozen)
 	}
 }
 

@@ -17,7 +17,8 @@ const (
 // to stop extending the grace period. A lane that is full of rivals would otherwise extend every one to its limit.
 const overtakenTicks = 8
 
-// Step runs the rounds on the answers counted so far. The caller invokes it once a tick while it votes.
+// Step runs the rounds on the answers counted so far. The caller invokes it at most once a tick while it votes.
+// This package counts ticks by these calls, so its durations grow when the rounds wait for a slow network.
 func (v *Voter) Step() {
 	v.tick++
 	for _, epoch := range v.epochs {

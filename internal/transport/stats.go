@@ -23,7 +23,7 @@ type Stats struct {
 	// SentByKind and ReceivedByKind count message payloads, once per peer, over both UDP and TCP.
 	SentByKind     map[wire.Kind]Traffic `json:"sent_by_kind"`
 	ReceivedByKind map[wire.Kind]Traffic `json:"received_by_kind"`
-	// SessionCount is the number of peers with which a datagram session was opened. They need not be alive.
+	// SessionCount is the number of peers with which a datagram session was opened. They need not be reachable.
 	SessionCount   int    `json:"session_count"`
 	HandshakeCount uint64 `json:"handshake_count"`
 	// SendDropCount counts messages that were invalid, met a full queue or had no session or stream in time.
