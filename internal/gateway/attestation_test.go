@@ -82,6 +82,21 @@ func TestRetryAsksTheRestOfTheOrderAndWaitsOnASlowNetwork(t *testing.T) {
 	}
 }
 
+func TestAttestorsAreNotAskedBeforeTheFirstEntry(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(1, setSequence(1)) // Sequence 0 has no entry, so the gateway suspends the retries.
+	f.submitPayment(spend, testAttestors...)
+	f.runFor(2 * initialTimeout)
+	if asked := f.takeRecipients(wire.KindAttestationRequest); len(asked) > 0 {
+		t.Fatalf("validators %v are asked about a payment without an entry, expected none", asked)
+	}
+	f.addEntry(1, spend, snow.Preferred)
+	f.runFor(testTick)
+	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, firstAttestors) {
+		t.Fatalf("validators %v are asked after the first entry, expected %v", asked, firstAttestors)
+	}
+}
+
 func TestCollectionClaimsTheLatestHonestEpoch(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1)

@@ -103,7 +103,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 	for _, waiting := range tracked.requests {
 		attested := waiting.attested
 		// A payment without an entry costs the attestors nothing, so that an overload does not multiply their traffic.
-		isDue := tracked.hasOutcome || (!tracked.route.seenAt.IsZero() && g.isRequestTick())
+		isDue := tracked.hasOutcome || (tracked.route.hasSeenEntry() && g.isRequestTick())
 		if attested == nil || !isDue {
 			continue
 		}

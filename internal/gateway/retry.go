@@ -45,6 +45,9 @@ type route struct {
 // isQueued reports whether the payment was forwarded and has no entry yet.
 func (r *route) isQueued() bool { return !r.startedAt.IsZero() && r.seenAt.IsZero() }
 
+// hasSeenEntry does not read seenAt, which is also set when a payment without an entry starts to wait.
+func (r *route) hasSeenEntry() bool { return r.epoch > 0 }
+
 func (r *route) markLate(laneIndex int) {
 	if !r.isLate {
 		r.isLate, r.lateLane = true, laneIndex
