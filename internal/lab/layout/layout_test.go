@@ -16,7 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const modulePrefix = "voltra.dev/voltra/"
+const (
+	modulePrefix = "voltra.dev/voltra/"
+	moduleRoot   = "../../.."
+)
 
 var (
 	labPackages = regexp.MustCompile(`^(cmd/voltra-lab|internal/lab)(/|$)`)
@@ -64,8 +67,9 @@ func findViolations(t *testing.T, filePath string, source []byte) (violations []
 	return violations
 }
 
-func TestPackagesFollowDependencyRules(t *testing.T) {
-	module := os.DirFS("../../..")
+// visitSources passes each Go file of the module, except tests, to visit.
+func visitSources(t *testing.T, visit func(filePath string, source []byte)) {
+	module := os.DirFS(moduleRoot)
 	for _, root := range []string{"client", "cmd", "geography", "internal", "payment"} {
 		require.NoError(t, fs.WalkDir(module, root, func(filePath string, _ fs.DirEntry, err error) error {
 			if err != nil || path.Ext(filePath) != ".go" || strings.HasSuffix(filePath, "_test.go") {
@@ -73,12 +77,18 @@ func TestPackagesFollowDependencyRules(t *testing.T) {
 			}
 			source, err := fs.ReadFile(module, filePath)
 			require.NoError(t, err)
-			for _, violation := range findViolations(t, filePath, source) {
-				t.Error(violation)
-			}
+			visit(filePath, source)
 			return nil
 		}))
 	}
+}
+
+func TestPackagesFollowDependencyRules(t *testing.T) {
+	visitSources(t, func(filePath string, source []byte) {
+		for _, violation := range findViolations(t, filePath, source) {
+			t.Error(violation)
+		}
+	})
 }
 
 func TestEachViolationIsDetected(t *testing.T) {
