@@ -26,19 +26,25 @@ func (f *fixture) sendAttestation(from, signer protocol.ValidatorIndex, outcome 
 	f.HandleAttestations(f.now, from, EncodeAttestations(f.config.Genesis.NetworkID, f.keyrings[signer], []payment.Outcome{unrelated, outcome}))
 }
 
+// expectRequestsAtFirstEntry adds the payment's first entry, and requires that firstAttestors are asked only after that.
+func (f *fixture) expectRequestsAtFirstEntry(spend *lane.Payment) {
+	f.t.Helper()
+	if asked := f.takeRecipients(wire.KindAttestationRequest); len(asked) > 0 {
+		f.t.Fatalf("validators %v are asked before the payment has an entry, expected none", asked)
+	}
+	f.addEntry(1, spend, snow.Preferred)
+	f.runFor(testTick)
+	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, firstAttestors) {
+		f.t.Fatalf("validators %v are asked ahead of the outcome, expected %v", asked, firstAttestors)
+	}
+}
+
 func TestCollectionIgnoresForgers(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1)
 	f.submitPayment(spend, testAttestors...)
 	f.runFor(testTick)
-	if asked := f.takeRecipients(wire.KindAttestationRequest); len(asked) > 0 {
-		t.Fatalf("validators %v are asked before the payment has an entry", asked)
-	}
-	f.addEntry(1, spend, snow.Preferred)
-	f.runFor(testTick)
-	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, firstAttestors) {
-		t.Fatalf("validators %v are asked ahead of the outcome, expected %v", asked, firstAttestors)
-	}
+	f.expectRequestsAtFirstEntry(spend)
 	f.decidePayment(0, spend)
 	final := payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch}
 	f.sendAttestation(9, 1, final) // another validator's signature
@@ -87,14 +93,7 @@ func TestAttestorsAreNotAskedBeforeTheFirstEntry(t *testing.T) {
 	spend := f.createPayment(1, setSequence(1)) // Sequence 0 has no entry, so the gateway suspends the retries.
 	f.submitPayment(spend, testAttestors...)
 	f.runFor(2 * initialTimeout)
-	if asked := f.takeRecipients(wire.KindAttestationRequest); len(asked) > 0 {
-		t.Fatalf("validators %v are asked about a payment without an entry, expected none", asked)
-	}
-	f.addEntry(1, spend, snow.Preferred)
-	f.runFor(testTick)
-	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, firstAttestors) {
-		t.Fatalf("validators %v are asked after the first entry, expected %v", asked, firstAttestors)
-	}
+	f.expectRequestsAtFirstEntry(spend)
 }
 
 func TestCollectionClaimsTheLatestHonestEpoch(t *testing.T) {
