@@ -17,6 +17,8 @@ const (
 	// The following are in cores. Below idleUsage no job is long. The same work takes about a sixth
 	// more CPU with several threads, which the gap between the other two exceeds.
 	idleUsage, lowUsage, highUsage = 0.05, 0.5, 0.7
+	// From busyUsage on, statuses wait behind batches on one thread, which raises the p99. That ends at lightUsage.
+	lightUsage, busyUsage = 0.18, 0.25
 )
 
 // threadPolicy runs Go code on one thread while that suffices. With more, each handoff between
@@ -36,6 +38,7 @@ type threadPolicy struct {
 	mutex         sync.Mutex
 	appliedCount  int
 	isIdle        bool
+	isBusy        bool
 	needsMaxCount bool
 	hasLongJob    bool
 }
@@ -70,6 +73,7 @@ func (p *threadPolicy) recordUsage(cores float64) (needsApply bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isIdle, p.needsMaxCount = cores < idleUsage, cores > highUsage || p.needsMaxCount && cores > lowUsage
+	p.isBusy = cores > busyUsage || p.isBusy && cores > lightUsage
 	return p.chooseCount() != p.appliedCount
 }
 
@@ -98,7 +102,7 @@ func (p *threadPolicy) chooseCount() int {
 	switch {
 	case p.maxCount == 0 || p.needsMaxCount:
 		return p.maxCount
-	case p.hasLongJob && !p.isIdle:
+	case p.isBusy || p.hasLongJob && !p.isIdle:
 		return minDefaultProcs
 	default:
 		return 1
