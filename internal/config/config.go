@@ -165,7 +165,8 @@ func (c *Config) Validate() error {
 	requireRange := func(key string, value, lowest, highest int) {
 		require(lowest <= value && value <= highest, key, value, fmt.Sprintf("%d to %d", lowest, highest))
 	}
-	const maxLimit = 10_000_000
+	// The genesis cap on a batch is sized for maxIntervalMillis, so a longer interval would lower the capacity.
+	const maxLimit, maxIntervalMillis = 10_000_000, 100
 	require(c.GenesisPath != "", "genesis_path", c.GenesisPath, "a path")
 	require(c.KeyPath != "", "key_path", c.KeyPath, "a path")
 	require(c.Storage.DataDirectory != "", "storage.data_directory", c.Storage.DataDirectory, "a path")
@@ -173,8 +174,8 @@ func (c *Config) Validate() error {
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")
 	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 65507)
-	requireRange("timing.tick_ms", c.Timing.TickMillis, 20, 200)
-	requireRange("timing.batch_interval_ms", c.Timing.BatchIntervalMillis, 20, 200)
+	requireRange("timing.tick_ms", c.Timing.TickMillis, 20, maxIntervalMillis)
+	requireRange("timing.batch_interval_ms", c.Timing.BatchIntervalMillis, 20, maxIntervalMillis)
 	require(isHostPort(c.API.ListenAddress), "api.listen_address", c.API.ListenAddress, "host:port")
 	require((c.API.TLSCertificatePath == "") == (c.API.TLSKeyPath == ""),
 		"api.tls_key_path", c.API.TLSKeyPath, "a path if and only if api.tls_certificate_path is set")
