@@ -25,5 +25,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGenesisCommand())
 	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand())
 	root.AddCommand(newCheckpointCommand(), newStatementCommand())
+	root.AddCommand(newVersionCommand())
 	return root
 }

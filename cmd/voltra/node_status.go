@@ -103,6 +103,7 @@ func formatNodeStatus(result *nodeStatusResult) string {
 	if status := result.Status; status != nil {
 		addRow("Validator", "%d of %d, at %s", status.ValidatorIndex, status.ValidatorCount, result.APIURL)
 		addRow("Network", "%s", status.NetworkID)
+		addRow("Wire", "version %d", status.WireVersion)
 		addRow("State", "%s", status.State)
 		addRow("Checkpoint", "%d, applied %.1f s ago; highest agreed %d", status.Checkpoint, float64(status.CheckpointAgeMillis)/1000, status.HighestCertificate)
 		addRow("Peers", "%d heard; %.0f%% of the sample answers", status.HeardPeerCount, 100*status.SampleResponseRate)

@@ -86,6 +86,26 @@ func TestNodeReportsOperatorErrors(t *testing.T) {
 	expectFailure(t, runNode(), 1, "line 2: unknown key api.port")
 }
 
+func TestNodeStatusNamesAnotherWireVersion(t *testing.T) {
+	t.Parallel()
+	own, other := initializeNode(t), initializeNode(t)
+	saveTestGenesis(t, own.GenesisPath, 1, own.Descriptor, other.Descriptor)
+	runNodeUntil(t, own.ConfigPath, "isolated", func() {
+		var status nodeStatusResult
+		require.NoError(t, json.Unmarshal([]byte(runVoltra(t, "node", "status", "--json", "--config", own.ConfigPath).stdout), &status))
+		var version versionResult
+		require.NoError(t, json.Unmarshal([]byte(runVoltra(t, "version", "--json").stdout), &version))
+		require.Equal(t, version.WireVersion, status.WireVersion)
+
+		// The status of wire version 1 has no wire_version field.
+		peer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(writer).Encode(status.ValidatorStatus) // A failed write fails the assertion below.
+		}))
+		defer peer.Close()
+		expectFailure(t, runVoltra(t, "node", "status", "--config", own.ConfigPath, "--peer", peer.URL), 1, "a peer has 1, so they cannot connect")
+	})
+}
+
 func TestNodeServesHTTP2OverTLS(t *testing.T) {
 	t.Parallel()
 	files := initializeNode(t)

@@ -18,6 +18,7 @@ type Status struct {
 	payment.ValidatorStatus
 	ValidatorIndex         int       `json:"validator_index"`
 	ValidatorCount         int       `json:"validator_count"`
+	WireVersion            int       `json:"wire_version" doc:"Version of the messages between validators; different versions cannot connect"`
 	IsReady                bool      `json:"ready" doc:"The validator answers terminals"`
 	IsStale                bool      `json:"stale" doc:"The disk was behind the network at start, so it cannot be trusted to hold all earlier votes"`
 	Detail                 string    `json:"detail,omitempty" doc:"Why the validator is not voting"`
@@ -94,7 +95,7 @@ func FetchStatus(ctx context.Context, httpClient *http.Client, apiURL string) (*
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("GET %s: status is %s, expected 200", request.URL, response.Status)
 	}
-	var status Status
+	status := Status{WireVersion: 1} // Validators of wire version 1 omit the field.
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status); err != nil {
 		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
 	}

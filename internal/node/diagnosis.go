@@ -36,15 +36,16 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 		return report(api.FaultValidator, "starting", "this validator is starting: %s", status.Detail)
 	case status.ValidatorCount > 1 && status.HeardPeerCount == 0:
 		return report(api.FaultValidator, codeIsolated,
-			"no other validator is heard; check that the UDP and TCP port is open, that the genesis has this machine's address, and that the others run network %s", status.NetworkID)
+			"no other validator is heard; check that the UDP and TCP port is open, that the genesis has this machine's address, and that the others run network %s with wire version %d",
+			status.NetworkID, status.WireVersion)
 	case status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
 		return report(api.FaultValidator, "catching_up", "this validator is at checkpoint %d, and the network is at %d", status.Checkpoint, status.HighestCertificate)
 	case isStalled && status.IsStale:
 		return report(api.FaultNetwork, "stalled_stale",
 			"no checkpoint for %s, and this validator cannot help because its disk is marked stale; see 'voltra node vouch --help'", checkpointAge.Round(time.Second))
 	case isStalled:
-		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; one needs %d of %d validators, and %d others are heard",
-			checkpointAge.Round(time.Second), parameters.Quorum, status.ValidatorCount, status.HeardPeerCount)
+		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; one needs %d of %d validators, and %d others are heard; only those with wire version %d can be heard",
+			checkpointAge.Round(time.Second), parameters.Quorum, status.ValidatorCount, status.HeardPeerCount, status.WireVersion)
 	case !status.IsReady && status.State != replica.StateVoting.String():
 		return report(api.FaultValidator, "joining", "this validator does not vote yet: %s", status.Detail)
 	case status.FsyncMillis > float64(maxSyncDuration.Milliseconds()):
@@ -64,12 +65,14 @@ func CompareWithPeers(own *api.Status, peers []*api.Status) api.Diagnosis {
 	if own.Diagnosis.Fault == api.FaultNone || len(peers) == 0 {
 		return own.Diagnosis
 	}
-	healthyCount, stalledCount := 0, 0
+	healthyCount, stalledCount, otherVersion := 0, 0, 0
 	for _, peer := range peers {
 		switch {
 		case peer.NetworkID != own.NetworkID:
 			return api.Diagnosis{Fault: api.FaultValidator, Code: "wrong_genesis",
 				Message: fmt.Sprintf("this validator runs network %s, and a peer runs %s", own.NetworkID, peer.NetworkID)}
+		case peer.WireVersion != own.WireVersion:
+			otherVersion = max(otherVersion, peer.WireVersion)
 		case peer.Diagnosis.Fault == api.FaultNone:
 			healthyCount++
 		case peer.CheckpointAgeMillis > maxCheckpointAge.Milliseconds():
@@ -80,9 +83,22 @@ func CompareWithPeers(own *api.Status, peers []*api.Status) api.Diagnosis {
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "partitioned",
 			Message: fmt.Sprintf("%d of %d peers are healthy, so this validator is cut off from most of the network", healthyCount, len(peers))}
 	}
+	if otherVersion != 0 && (own.Diagnosis.Fault == api.FaultNetwork || own.Diagnosis.Code == codeIsolated && 2*healthyCount <= len(peers)) {
+		return diagnoseVersionMismatch(own.WireVersion, otherVersion)
+	}
 	if own.Diagnosis.Code == codeIsolated && 2*stalledCount > len(peers) {
 		return api.Diagnosis{Fault: api.FaultNetwork, Code: "stalled",
 			Message: fmt.Sprintf("no other validator is heard, and checkpoints have also stopped on %d of %d peers", stalledCount, len(peers))}
 	}
 	return own.Diagnosis
+}
+
+// diagnoseVersionMismatch assigns the fault to the side with the lower wire version.
+func diagnoseVersionMismatch(ownVersion, peerVersion int) api.Diagnosis {
+	fault, outdatedSide := api.FaultValidator, "this validator"
+	if peerVersion < ownVersion {
+		fault, outdatedSide = api.FaultNetwork, "that peer"
+	}
+	return api.Diagnosis{Fault: fault, Code: "version_mismatch",
+		Message: fmt.Sprintf("this validator has wire version %d and a peer has %d, so they cannot connect; upgrade %s", ownVersion, peerVersion, outdatedSide)}
 }

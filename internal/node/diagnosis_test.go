@@ -8,7 +8,7 @@ import (
 )
 
 func newDiagnosedStatus(edit func(*api.Status)) *api.Status {
-	status := &api.Status{ValidatorCount: 10, IsReady: true, HighestCertificate: 50, HeardPeerCount: 9, SampleResponseRate: 0.8, ClockOffsetMillis: 300}
+	status := &api.Status{ValidatorCount: 10, WireVersion: 2, IsReady: true, HighestCertificate: 50, HeardPeerCount: 9, SampleResponseRate: 0.8, ClockOffsetMillis: 300}
 	status.State, status.Checkpoint = "voting", 50
 	edit(status)
 	status.Diagnosis = diagnoseStatus(status, params.Parameters{SampleSize: 10, Alpha: 7, Quorum: 7}, status.Checkpoint == 0)
@@ -53,6 +53,10 @@ func TestPeersCorrectTheDiagnosis(t *testing.T) {
 		{isolateValidator, isolateValidator, api.FaultNetwork, "stalled"},
 		{isolateValidator, keepHealthy, api.FaultValidator, "isolated"},
 		{isolateValidator, func(s *api.Status) { s.NetworkID[0] = 1 }, api.FaultValidator, "wrong_genesis"},
+		{isolateValidator, func(s *api.Status) { s.WireVersion = 3 }, api.FaultValidator, "version_mismatch"},
+		{isolateValidator, func(s *api.Status) { s.WireVersion = 1 }, api.FaultNetwork, "version_mismatch"},
+		{stallNetwork, func(s *api.Status) { stallNetwork(s); s.WireVersion = 3 }, api.FaultValidator, "version_mismatch"},
+		{func(s *api.Status) { s.FsyncMillis = 450 }, func(s *api.Status) { s.WireVersion = 1 }, api.FaultValidator, "slow_disk"},
 		{keepHealthy, stallNetwork, api.FaultNone, "healthy"},
 	} {
 		diagnosis := CompareWithPeers(newDiagnosedStatus(test.own), []*api.Status{newDiagnosedStatus(test.peer)})

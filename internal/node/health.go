@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
+	"voltra.dev/voltra/internal/wire"
 )
 
 const (
@@ -118,6 +119,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 	status := api.Status{
 		ValidatorIndex:         int(h.identity.Self),
 		ValidatorCount:         len(h.identity.Genesis.Validators),
+		WireVersion:            wire.Version,
 		IsReady:                h.isReady(now),
 		IsStale:                current.IsStale,
 		Detail:                 current.Detail,
