@@ -9,6 +9,7 @@ import (
 
 var (
 	errNotNumber = errors.New("expected a non-negative number such as 1250")
+	errCurrency  = errors.New("the value has a currency symbol; format the column as a plain number")
 	errAmbiguous = errors.New("the separator can be a decimal mark or a thousands separator; save the number without separators")
 	errRounded   = errors.New("this exponent form can have lost digits; save the number with all its digits")
 
@@ -16,6 +17,7 @@ var (
 	groupedPattern   = regexp.MustCompile(`^[1-9]\d{0,2}(?:[,.' _]\d{2,3})*([,.' _])\d{3}$`)
 	ambiguousPattern = regexp.MustCompile(`^[1-9]\d{0,2}[,.]\d{3}$`)
 	exponentPattern  = regexp.MustCompile(`^(\d)(?:[,.](\d+))?[eE]\+?(\d{1,2})$`)
+	currencyPattern  = regexp.MustCompile(`\p{Sc}`)
 	digitsPattern    = regexp.MustCompile(`^\d*$`)
 	separatorAliases = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\u2009", " ", "\u2019", "'")
 )
@@ -65,6 +67,9 @@ func (r *Reader) SplitDecimal(column int) (whole, fraction string, err error) {
 
 func splitNumber(text string, delimiter rune) (whole, fraction string, err error) {
 	text = strings.TrimPrefix(separatorAliases.Replace(text), "+")
+	if currencyPattern.MatchString(text) {
+		return "", "", errCurrency
+	}
 	if match := exponentPattern.FindStringSubmatch(text); match != nil {
 		exponent, _ := strconv.Atoi(match[3]) // one or two digits
 		// Spreadsheets round numbers of 12 digits or more to a form such as 1.23457E+11.

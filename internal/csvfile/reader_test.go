@@ -57,6 +57,7 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		"wallet_id,amount\na,1,250\n":               "line 2 has 3 fields",
 		"wallet_id,amount\na,1.23457E+11\n":         "lost digits",
 		"wallet_id,amount\na,\n":                    `amount ""`,
+		"wallet_id;amount\na;1.250,00 €\n":          "currency symbol",
 		"wallet_id,amount\na,18446744073709551616":  "exceeds",
 		"wallet_id,amount\na,1\n\"unterminated,2\n": "line 3",
 	} {
