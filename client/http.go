@@ -32,7 +32,11 @@ type statusError struct {
 }
 
 func (e *statusError) Error() string {
-	return strings.TrimSpace(fmt.Sprintf("HTTP %d %s", e.Status, e.Problem.Error()))
+	message := strings.TrimSpace(fmt.Sprintf("HTTP %d %s", e.Status, e.Problem.Error()))
+	if e.Code == "invalid_signature" {
+		message += " (compare network_id in the genesis file with that in the gateway's /v1/status)"
+	}
+	return message
 }
 
 // sendRequest returns the body of a response with status 200 or 202. A nil body selects GET.

@@ -104,6 +104,7 @@ func TestPaymentCommands(t *testing.T) {
 		{"expiry", checkExpiry},
 		{"killed payer", checkKilledPayer},
 		{"forging gateway", checkForgingGateway},
+		{"wrong genesis", checkWrongGenesis},
 		{"invalid input", checkInvalidInput},
 		{"concurrent wallet", checkConcurrentWallet},
 	} {
@@ -182,6 +183,13 @@ func checkForgingGateway(f *payerFixture) {
 	f.requireOutput(cli.ExitVerificationFailed, `"unknown"`, "payment", "submit", path, "--gateway", forger, "--timeout", "3s")
 	f.requireOutput(cli.ExitSuccess, `"evidence": "receipt"`, "payment", "submit", path, "--gateway", withoutAttestors)
 	f.requireOutput(cli.ExitSuccess, `"verified": true`, "payment", "submit", path, "--gateway", forger, "--gateway", f.url)
+}
+
+func checkWrongGenesis(f *payerFixture) {
+	genesisPath := f.getPath("genesis.json")
+	saveTestGenesis(f.T, genesisPath, 1, initializeNode(f.T).Descriptor)
+	result := runVoltra(f.T, "payment", "send", f.createRequest("1"), "--key", f.key, "--genesis", genesisPath, "--gateway", f.url)
+	expectFailure(f.T, result, cli.ExitUnknown, "compare network_id in the genesis file")
 }
 
 func checkInvalidInput(f *payerFixture) {
