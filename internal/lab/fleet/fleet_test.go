@@ -72,6 +72,14 @@ func TestHostsDeriveOneNetwork(t *testing.T) {
 	}
 }
 
+func TestStatusNamesTheLogOfAValidatorWithoutAnswer(t *testing.T) {
+	status := Status{IsRunning: true}
+	status.addAnswer(3, nil, "validator-3/node.log")
+	if text := status.FormatText(); !strings.HasSuffix(text, "validator 3 does not answer; see validator-3/node.log") {
+		t.Fatalf("status text is %q, expected the path of the log", text)
+	}
+}
+
 func TestInvalidPhasesNameTheCause(t *testing.T) {
 	f := prepareHost(t, 0)
 	for content, expected := range map[string]string{

@@ -14,7 +14,10 @@ import (
 	"voltra.dev/voltra/internal/lab/monitor"
 )
 
-const stopTimeout = 10 * time.Second
+const (
+	stopTimeout      = 10 * time.Second
+	validatorLogName = "node.log"
+)
 
 // validatorProcesses implements faults.Processes.
 type validatorProcesses struct {
@@ -31,7 +34,7 @@ func (v *validatorProcesses) StartValidators(indexes ...int) error {
 		if index == v.fleet.ListLocalValidators()[0].Index {
 			options.ProfilePath = v.profilePath
 		}
-		started, err := devnet.StartProcess(options.BuildCommand(v.executable), v.fleet.getValidatorPath(index, "node.log"))
+		started, err := devnet.StartProcess(options.BuildCommand(v.executable), v.fleet.getValidatorPath(index, validatorLogName))
 		if err != nil {
 			return fmt.Errorf("start validator %d: %w", index, err)
 		}

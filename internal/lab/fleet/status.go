@@ -89,14 +89,15 @@ func (f *Fleet) GetStatus(ctx context.Context) *Status {
 		answers[position], _ = api.FetchStatus(ctx, httpClient, target.APIURL) // nil stands for no answer
 	})
 	for position, answer := range answers {
-		status.addAnswer(targets[position].Index, answer)
+		index := targets[position].Index
+		status.addAnswer(index, answer, f.getValidatorPath(index, validatorLogName))
 	}
 	return status
 }
 
-func (s *Status) addAnswer(validator int, answer *api.Status) {
+func (s *Status) addAnswer(validator int, answer *api.Status, logPath string) {
 	if answer == nil {
-		s.Detail = fmt.Sprintf("validator %d does not answer", validator)
+		s.Detail = fmt.Sprintf("validator %d does not answer; see %s", validator, logPath)
 		return
 	}
 	if s.AnsweringCount++; s.AnsweringCount == 1 || answer.Checkpoint < s.LowestCheckpoint {
