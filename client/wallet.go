@@ -135,7 +135,14 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 
 // Sign records and returns the payment for a request without submitting it, so that the shop's
 // terminal can. The payment is pending until a later Send or Resume submits it and learns its outcome.
+//
+// An earlier payment that expired with its coin unspent would block the new one, so Sign first tries
+// to verify its refusal. Sign submits no earlier payment that has not expired.
 func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Signed, error) {
+	if err := w.refreshSequence(ctx); err != nil {
+		return payment.Signed{}, err
+	}
+	w.settleExpired(ctx)
 	started, err := w.startPayment(ctx, request)
 	if err != nil {
 		return payment.Signed{}, err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"voltra.dev/voltra/internal/walletlog"
@@ -11,6 +12,9 @@ import (
 
 // maxFillerCount is the widest gap that the wallet fills. The payments behind a wider one expire.
 const maxFillerCount = 1024
+
+// settleExpiredTimeout limits the delay of Sign when no gateway answers.
+const settleExpiredTimeout = 2 * time.Second
 
 // startedSubmission is a submission that the wallet has counted and must end.
 type startedSubmission struct {
@@ -135,11 +139,63 @@ func (w *Wallet) resubmitIdle() {
 			delete(w.idle, entry)
 			continue
 		}
-		started, isReported := w.beginSubmission(entry), !entry.isFiller && w.config.OnSettle != nil
+		started := w.beginSubmission(entry)
+		w.submissions.Go(func() { w.runReportedSubmission(w.lifetime, started) })
+	}
+}
+
+// settleExpired submits each expired pending payment whose coin is unspent, because only a verified
+// refusal frees that coin. It waits for the outcomes, and for the fillers that they cause, for at most
+// settleExpiredTimeout and half of the time until the deadline of ctx.
+func (w *Wallet) settleExpired(ctx context.Context) {
+	timeout := settleExpiredTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+
+	var group sync.WaitGroup
+	now, hasExpired := uint64(time.Now().Unix()), false
+	w.mutex.Lock()
+	for entry := range w.idle {
+		if w.isClosed || entry.Signed.ExpiresAt > now || entry.Signed.Sequence < w.state.getFirstUnspent() {
+			continue
+		}
+		started := w.beginSubmission(entry)
+		hasExpired = true
+		group.Add(1)
 		w.submissions.Go(func() {
-			if settlement := w.runSubmission(w.lifetime, started); isReported && settlement.Result.Status != payment.StatusPending {
-				w.config.OnSettle(settlement)
-			}
+			defer group.Done()
+			w.runReportedSubmission(ctx, started)
 		})
+	}
+	w.mutex.Unlock()
+	if !hasExpired {
+		return
+	}
+	group.Wait()
+
+	var fillerSettlements []<-chan struct{}
+	w.mutex.Lock()
+	for _, entry := range w.state.pending {
+		if entry.isFiller && entry.activeCount > 0 {
+			fillerSettlements = append(fillerSettlements, entry.settled)
+		}
+	}
+	w.mutex.Unlock()
+	for _, settled := range fillerSettlements {
+		select {
+		case <-settled:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// runReportedSubmission passes an irrevocable outcome to OnSettle, unless the payment is a filler.
+func (w *Wallet) runReportedSubmission(ctx context.Context, started startedSubmission) {
+	settlement := w.runSubmission(ctx, started)
+	if w.config.OnSettle != nil && !started.entry.isFiller && settlement.Result.Status != payment.StatusPending {
+		w.config.OnSettle(settlement)
 	}
 }

@@ -99,6 +99,47 @@ func TestWalletPaysRequestOnceAcrossRestarts(t *testing.T) {
 	})
 }
 
+func TestSignReusesTheCoinOfAnExpiredPaymentThatNoShopSubmitted(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
+		time.Sleep(2 * DefaultLifetime)
+		for expectedSequence := range uint64(2) {
+			if signed := requireValue(wallet.Sign(t.Context(), newRequest(100, byte(2+expectedSequence)))); signed.Sequence != expectedSequence {
+				t.Fatalf("sequence number is %d, expected %d", signed.Sequence, expectedSequence)
+			}
+		}
+		f.requireDebit(t, 0)
+	})
+}
+
+func TestSignFillsTheCoinOfAnExpiredPaymentBelowAPendingOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
+		time.Sleep(DefaultLifetime / 2)
+		requireValue(wallet.Sign(t.Context(), newRequest(100, 2)))
+		time.Sleep(3 * DefaultLifetime / 4)
+		signed := requireValue(wallet.Sign(t.Context(), newRequest(200, 3)))
+		if nextSequence := f.getAccount().NextSequence; signed.Sequence != 2 || nextSequence != 1 {
+			t.Fatalf("sequence number is %d and next_sequence is %d, expected 2 and 1", signed.Sequence, nextSequence)
+		}
+		f.requireDebit(t, 0)
+	})
+}
+
+func TestSignKeepsTheCoinOfAnExpiredPaymentWithoutAVerifiedRefusal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(func(http.ResponseWriter, *http.Request) {}))
+		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
+		time.Sleep(2 * DefaultLifetime)
+		start := time.Now()
+		if signed := requireValue(wallet.Sign(t.Context(), newRequest(100, 2))); signed.Sequence != 1 || time.Since(start) > 2*settleExpiredTimeout {
+			t.Fatalf("sequence number is %d after %v, expected 1 within %v", signed.Sequence, time.Since(start), 2*settleExpiredTimeout)
+		}
+	})
+}
+
 func TestWalletRecoversSequenceNumbers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly)
