@@ -28,7 +28,7 @@ type Status struct {
 	// LowestCheckpoint and HighestCheckpoint cover the validators that answer.
 	LowestCheckpoint  uint64 `json:"lowest_checkpoint"`
 	HighestCheckpoint uint64 `json:"highest_checkpoint"`
-	// CPUPercent and UDPDropCount, which counts since boot, cover the whole machine.
+	// CPUPercent covers the CPUs that this process may use. UDPDropCount covers the whole machine since boot.
 	CPUPercent   int   `json:"cpu_percent"`
 	UDPDropCount int64 `json:"udp_drop_count"`
 	// Detail says why one of the validators does not vote.

@@ -147,6 +147,7 @@ func (u *Usage) addInterval(previous, current scrape, third int) {
 
 // HostCounters are totals of this machine since it booted. They are 0 where /proc is absent.
 type HostCounters struct {
+	// BusySeconds and TotalSeconds cover the CPUs in the affinity mask of this process.
 	BusySeconds, TotalSeconds float64
 	// UDPDropCount counts datagrams that the kernel dropped, mostly at full socket buffers.
 	UDPDropCount float64
@@ -159,20 +160,33 @@ func ReadHostCounters() HostCounters {
 	if err != nil {
 		return counters
 	}
-	if stat, err := proc.Stat(); err == nil {
-		cpu := stat.CPUTotal
-		counters.BusySeconds = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-		counters.TotalSeconds = counters.BusySeconds + cpu.Idle + cpu.Iowait
-	}
+	var allowedCPUs []uint64
 	if self, err := proc.Self(); err == nil {
+		if status, err := self.NewStatus(); err == nil {
+			allowedCPUs = status.CpusAllowedList
+		}
 		if snmp, err := self.Snmp(); err == nil && snmp.Udp.InErrors != nil && snmp.Udp.SndbufErrors != nil {
 			counters.UDPDropCount = *snmp.Udp.InErrors + *snmp.Udp.SndbufErrors
 		}
 	}
+	if stat, err := proc.Stat(); err == nil {
+		counters.addCPUTimes(stat.CPU, allowedCPUs)
+	}
 	return counters
 }
 
-// ComputeCPUPercent returns the busy share of all cores since an earlier reading.
+// addCPUTimes adds the times of the CPUs in allowedCPUs, or of all if that is empty.
+func (c *HostCounters) addCPUTimes(times map[int64]procfs.CPUStat, allowedCPUs []uint64) {
+	for index, cpu := range times {
+		if len(allowedCPUs) == 0 || slices.Contains(allowedCPUs, uint64(index)) {
+			busySeconds := cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+			c.BusySeconds += busySeconds
+			c.TotalSeconds += busySeconds + cpu.Idle + cpu.Iowait
+		}
+	}
+}
+
+// ComputeCPUPercent returns the busy share of the allowed cores since an earlier reading.
 func (c HostCounters) ComputeCPUPercent(earlier HostCounters) float64 {
 	return 100 * divideOrZero(c.BusySeconds-earlier.BusySeconds, c.TotalSeconds-earlier.TotalSeconds)
 }

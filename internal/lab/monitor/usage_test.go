@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 func newScrape(second, startTime int, cpuSeconds float64, rssBytes, statusCount int) scrape {
@@ -41,4 +43,15 @@ func FuzzParseMetrics(f *testing.F) {
 			t.Fatalf("%d series from %d bytes", len(values), len(text))
 		}
 	})
+}
+
+func TestHostCPUPercentCoversOnlyAllowedCPUs(t *testing.T) {
+	times := map[int64]procfs.CPUStat{0: {User: 10}, 1: {Idle: 10}}
+	for expectedPercent, allowedCPUs := range map[float64][]uint64{100: {0}, 50: nil} {
+		var counters HostCounters
+		counters.addCPUTimes(times, allowedCPUs)
+		if percent := counters.ComputeCPUPercent(HostCounters{}); percent != expectedPercent {
+			t.Errorf("CPU use with allowed CPUs %v is %g%%, expected %g%%", allowedCPUs, percent, expectedPercent)
+		}
+	}
 }
