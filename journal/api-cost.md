@@ -45,7 +45,8 @@ conformance suite such as h2spec was not run. HTTP/1.1 still goes through net/ht
 
 We removed it again. It was a second implementation of a public protocol and a second path for submissions, neither maintained by anyone else. The gain is large only
 where one validator serves thousands of requests a second. Among 2,000 validators each serves about 10, and 20 validators missed the CPU target with it too
-(0.69 core at 15,000 payments/s with liars, on separate machines).
+(0.69 core at 15,000 payments/s with liars, on separate machines, against 0.82 without it). The removal has a real cost at the top: with it, 20 validators finalized every one
+of 60,000 payments/s for 20 s, at a p99 of 2.5 to 2.9 s and 1.59 cores, and without it they collapse at 50,000/s. Those were single runs on different machines.
 
 Two defects came up. The lab handed rivals to a liar in HTTP/2 bodies of up to 1 MiB, and now uses HTTP/1.1. And curl 7.88 discards a 413 that arrives during its upload,
 which the slower server had hidden; a larger window alone did not help, so an oversized body is now read up to 1 MiB before the answer.

@@ -5,7 +5,7 @@ processes, with the lying modes, and before any optimization. It verifies signat
 
 All figures are from real processes on virtual machines of 8 cores (AMD EPYC), continental geography emulated in the
 processes, 1,472-byte datagrams, tick and batch interval 50 ms, verified at the terminal. Each is one run.
-The summaries are `results/baseline-*.json`.
+The summaries are `results/earlier/baseline-*.json`.
 
 | Criterion | Setup | Result |
 |---|---|---|

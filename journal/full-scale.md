@@ -1,7 +1,8 @@
 # The full size on separate machines
 
-The figures of the final runs are in [docs/benchmarks.md](../docs/benchmarks.md). This entry has how we got there. The work used 964
-core-hours of machines: 50 before the first full run, 254 for that run, 588 for the second, and the rest for rehearsals and fault tests.
+The figures of the third attempt are in [docs/benchmarks.md](../docs/benchmarks.md), and the summaries of the first two in `results/earlier/`. This entry has how we got
+there. The first two attempts used 964 core-hours of machines: 50 before the first full run, 254 for that run, 588 for the second, and the rest for rehearsals and fault tests.
+The third used 985: 752 for the full run, 146 for the probe and rehearsals, and 87 for fault tests and 20-validator runs.
 
 ## Rehearsal
 
@@ -44,7 +45,10 @@ them all. Checkpoint payloads now have parity for 39%, and checkpoints follow ea
 
 We changed the schedule while it ran, lowering rates after the collapse, and repeated the headline run once. Both results are reported.
 
-## Open
+At 15,000/s it had p50 / p99 of 1,447 / 2,657 ms with liars, 1,058 / 1,850 without faults and 1,221 / 1,872 with 400 crashing. With liars it had 996 / 1,338 at 10,000/s,
+807 / 929 at 1,000/s, and 2,335 / 3,738 worldwide at 5,000/s.
+
+## Open after the second attempt
 
 - **A flooding batcher is the strongest attack on latency.** One lane of rivals doubles every status. A batcher that packs two rivals in its own chain
   is provably faulty, so ending its lane would force liars to hold two lanes for this. That guess was wrong; see [status-size.md](status-size.md).
@@ -73,3 +77,70 @@ Three alternating runs each of 69373b2 and 3e904c7, on real processes on a 32-co
 On the code of 67d70f2 with `--parallel 6`, 31 of 33 scenarios passed, against 33 at ea3c7b8 with `--parallel 4`. `overload-10x` had a p99 of 2.66 s
 after the overload. In `partition-outbound`, validators 3 and 6 served checkpoint 2 as the latest when 3 was expected. No safety check failed. We have not
 separated the higher parallelism from a regression; the catch-up change 46904d4 is the first commit to test.
+
+The causes were a hole in the readiness rule ([catch-up.md](catch-up.md)) and wasted lane capacity ([overload.md](overload.md)). The third attempt's code passes all 33.
+
+## A probe of the machines
+
+Before the third attempt we measured the machines without Voltra: a UDP generator with the traffic of 8 or 4 validators, against 150 echo machines. Round trips in ms, median / 87th percentile,
+on the best of three machines of each size; the worst were up to twice as slow.
+
+| Traffic per validator, 80 ms ticks | 8 cores, 8 validators | 4 cores, 4 validators |
+|---|---|---|
+| Almost none | 3 / 4 | 3 / 4 |
+| Statuses of 400 bytes | 21 / 27 | 9 / 15 |
+| Statuses of 1,000 bytes | 21 / 29 | 10 / 16 |
+| Statuses, 1,000 attestations/s, and 750 shards/s of 4 KB | 27 / 39 | 16 / 25 |
+| The same with 1,800 shards of 1.4 KB, or 500 of 8 KB | 27 / 38 and 27 / 40 | 17 / 28 and 15 / 25 |
+| The first of those, spread over the whole tick | 20 / 28 | 5 / 12 |
+
+- **The clocks differed by up to 100 ms,** so aligned ticks had never been aligned. We then synchronized them, and made rounds wait for their answers ([tick.md](tick.md)).
+- **Shard size does not matter** to the tunnel, so we left the broadcast alone.
+- **Wrong guess: smaller machines are better.** The probe favored them. But with real validators, on two networks at once, the median from entry to outcome was 368 to 409 ms
+  on 8 cores and 438 to 507 on 4 in five of six runs, probably because a 4-core machine spends more of itself on the tunnel.
+
+## Third attempt
+
+It had five rounds ([round-count.md](round-count.md)), waiting rounds, smaller statuses ([status-size.md](status-size.md)), retry budgets ([overload.md](overload.md)) and less CPU ([cpu.md](cpu.md)).
+At this size they were only measured together.
+
+The first rehearsal, before the budgets, was unstable at 15,000/s: with a fifth silent the p99 was 1.2 to 3.0 s, and duplicates raised the shards from 4.1 to 6.7 MB/s. The last one, with 256 validators on 32 machines
+and liars, had these p50 / p99 in ms with two threads:
+
+| Tick / batch interval | 70 / 70 | 70 / 140 | 60 / 120 |
+|---|---|---|---|
+| | 576 / 748 | 619 / 923 | 620 / 1,383 |
+
+**Wrong guess: a batch every second tick,** which saves 1 MB/s. The cap on a batch is sized for 100 ms, so longer intervals lower a lane's capacity, which probably caused the waves in those runs. The configuration now refuses them.
+
+| Prediction | Result | Why it was wrong |
+|---|---|---|
+| Simulator with up to 30 ms more delay, tick 70 / 140, before the run: p50 674, p99 768 ms. The same for 70 / 70, which finished during it: 639 and 701 | 878 / 1,150 without faults | The tunnel added 18 to 26 ms each way at the median, but 33 to 46 at the percentile that a round waits for |
+| Rehearsal: the median machine is 44% busy | 56% without faults, 74% with a flooder | Not separated: 250 peers batch worse in the tunnel than 32, and 2,048 busy virtual cores probably share physical ones |
+| A flooding batcher is harmless now | p99 4.6 s | Its statuses are smaller, but it still adds a quarter to the payments that everyone receives and verifies, and the machines had no such reserve. It no longer collapses the network: 0.01% went unanswered, against 11% |
+
+After the first two runs we replaced the rest of the schedule with longer ticks and lower rates. Every run that started is reported. The last one halved the validators on the same machines, to test the diagnosis:
+each validator then sends more than among 2,000, yet the p50 with liars was 647 ms, against 878 ms without faults at the same tick.
+
+**Our mistakes.** One rehearsal never started because of an invalid schedule, one reached two thirds of the machines, and one lost its terminals' records to the size limit of a fetch. They cost about 70 core-hours, and the last two gave partial results.
+
+## Power loss again
+
+The same faults as before, and slow disks and partitions, in three runs. Each failure was fixed in the validator before the next run.
+
+| Run | Finding | Cause and fix |
+|---|---|---|
+| 1 | Passed `latency`, but after 20 s of loss the p99 stayed at 1.05 s for three minutes | Every gateway had marked every lane as slow for a minute. Each new batcher then got all the traffic, overflowed and was marked in turn. A gateway now forgets the marks when too few lanes remain for the load |
+| 1 | Three of five recorders failed the 1 s for status 429 (1.0 to 1.6 s), in the backlog after the power loss | Not separated: the slowest recorder was also the busiest. The next runs had that fix, and six larger recorders. They saw about 40 such answers each instead of 11,000 |
+| 2 | One of six failed it, with two answers of 1.03 s | A payment that waited a second for a credit was checked for overload again in each round. It is now checked on arrival only |
+| 3 | None | |
+
+The simulator reproduced the first finding (10 validators, 15,000/s, 5% loss for 8 s). Our first fix restored only as many lanes as needed, and made the p99 during the loss worse, 3.4 against 1.1 s in the worst second. Restoring all lanes gave 2.6 s.
+The cause was underneath: parity for 1% loss failed, and a pulled batch needs all of its fragments. With parity for 5% in small networks, the p99 is 0.47 s.
+
+## Open
+
+- **Shards are 4 of a validator's 5 MB/s.** Four lanes would cut that by a fifth, but all four batchers would be faulty 0.16% of the time. Not measured.
+- **A flooding batcher costs every validator a full lane,** and without fees a funded one can do the same. A faulty gateway that sends funded rivals to honest lanes is worse, and no lab mode does it.
+- **Overload of the processors, below the genesis caps, collapses the goodput** (20 validators at 50,000/s, 4.2 requests per payment). The `overload` scenarios only exceed the caps.
+- **Double spends fall to the checkpoint more often when rounds are slow:** 182 of 8,990 in `mixed-tick100`, which sets their p99.

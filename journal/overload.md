@@ -113,4 +113,4 @@ The median limit cut the p99 of the fourth second from 5.4 to 2.0 s with seed 1,
 to 2.5 s. That is probably a checkpoint leader on the minority side, which no terminal policy can avoid.
 
 At 2,000 simulated validators, with 50,000 wallets, 500 payments/s, `--datagram-bytes 4400` and the same fault, the p99 of each second from 5 s after the cut is
-1.3 to 1.6 s. It was 2.0 to 3.2 s in `results/simulated-partition.json`, which also predates other changes to the rounds.
+1.3 to 1.6 s. It was 2.0 to 3.2 s in `results/earlier/simulated-partition.json`, which also predates other changes to the rounds.
