@@ -78,13 +78,11 @@ func (g *Gateway) RecordBatch(laneIndex int) {
 // same tick, so none has to learn it from a slow payment of its own. Double spenders can throttle honest lanes
 // too, so it leaves half of the lanes in use, which carry the peak load.
 func (g *Gateway) RecordThrottling(now time.Time, laneIndex int) {
-	usableCount := 0
-	for other := range g.router.lanes {
-		if other != laneIndex && !g.router.isAvoided(now, other) {
-			usableCount++
-		}
+	remainingCount := g.router.countUsedLanes(now)
+	if !g.router.isAvoided(now, laneIndex) {
+		remainingCount--
 	}
-	if 2*usableCount >= len(g.router.lanes) {
+	if 2*remainingCount >= len(g.router.lanes) {
 		g.router.avoidLane(laneIndex, now.Add(throttledTime))
 	}
 }
@@ -102,6 +100,15 @@ func (r *router) isAvoided(now time.Time, laneIndex int) bool {
 	return now.Before(r.lanes[laneIndex].avoidedUntil) || r.countMissedRounds(laneIndex) >= silentRounds
 }
 
+func (r *router) countUsedLanes(now time.Time) (count int) {
+	for index := range r.lanes {
+		if !r.isAvoided(now, index) {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *router) avoidLane(laneIndex int, until time.Time) {
 	if health := &r.lanes[laneIndex]; health.avoidedUntil.Before(until) {
 		health.avoidedUntil = until
@@ -111,13 +118,7 @@ func (r *router) avoidLane(laneIndex int, until time.Time) {
 // restoreLanes forgets which batchers were slow if fewer than neededCount lanes remain in use. Those would overflow
 // and be avoided in turn, and the lane of each new batcher would get the load of the whole network.
 func (r *router) restoreLanes(now time.Time, neededCount int) {
-	usedCount := 0
-	for index := range r.lanes {
-		if !r.isAvoided(now, index) {
-			usedCount++
-		}
-	}
-	if usedCount >= neededCount {
+	if r.countUsedLanes(now) >= neededCount {
 		return
 	}
 	for index := range r.lanes {
