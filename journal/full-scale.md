@@ -144,3 +144,4 @@ The cause was underneath: parity for 1% loss failed, and a pulled batch needs al
 - **A flooding batcher costs every validator a full lane,** and without fees a funded one can do the same. A faulty gateway that sends funded rivals to honest lanes is worse, and no lab mode does it.
 - **Overload of the processors, below the genesis caps, collapses the goodput** (20 validators at 50,000/s, 4.2 requests per payment). The `overload` scenarios only exceed the caps.
 - **Double spends fall to the checkpoint more often when rounds are slow:** 182 of 8,990 in `mixed-tick100`, which sets their p99.
+- **The worldwide geography at 2,000 simulated validators** did not finish within 10 minutes in two tries with this code, so it has only the real figures.
