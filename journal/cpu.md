@@ -166,7 +166,7 @@ all. The first pass dismissed one thread because its runs needed more than one c
 With 256 validators on 32 machines at 15,000/s with liars, two networks ran at once, one with this policy and one with two threads. The p99 was 1,407, 916 and 1,345 ms
 against 923, 748 and 1,383 ms, and the CPU 0.387, 0.373 and 0.386 against 0.361, 0.388 and 0.424 cores. One machine of the first was slow, so this is weak evidence, but latency
 comes first: a validator now gets the second thread above 0.25 core. Without change 8 and with this threshold, the final comparison has 0.53 to 0.56 core ([benchmarks](../docs/benchmarks.md#cost)),
-and the idle cost, 0.93 to 1.00% at a4c8fd9, was not measured again.
+and an idle devnet of 20 has 1.4 to 1.6% on B. The 0.93 to 1.00% of a4c8fd9 was on A, so the two are not comparable.
 
 **11.** The tracker compared keys through a pointer into an old batch (2% of the profile of 256), and one blocked entry made every final payment search the
 blocked entries (2%). **12.** Each Reed-Solomon layout had a pool of its own, which the collector emptied between uses: 14% of all allocated bytes.

@@ -78,7 +78,7 @@ On the code of 67d70f2 with `--parallel 6`, 31 of 33 scenarios passed, against 3
 after the overload. In `partition-outbound`, validators 3 and 6 served checkpoint 2 as the latest when 3 was expected. No safety check failed. We have not
 separated the higher parallelism from a regression; the catch-up change 46904d4 is the first commit to test.
 
-The causes were a hole in the readiness rule ([catch-up.md](catch-up.md)) and wasted lane capacity ([overload.md](overload.md)). The third attempt's code passes all 33.
+The causes were a hole in the readiness rule ([catch-up.md](catch-up.md)) and wasted lane capacity ([overload.md](overload.md)). The third attempt's code passed all 33 twice, at e144178 and a0aea9c. The first of those had 4.5 s without a final payment with all batchers paused, and the second 1.0 s.
 
 ## A probe of the machines
 
@@ -144,4 +144,4 @@ The cause was underneath: parity for 1% loss failed, and a pulled batch needs al
 - **A flooding batcher costs every validator a full lane,** and without fees a funded one can do the same. A faulty gateway that sends funded rivals to honest lanes is worse, and no lab mode does it.
 - **Overload of the processors, below the genesis caps, collapses the goodput** (20 validators at 50,000/s, 4.2 requests per payment). The `overload` scenarios only exceed the caps.
 - **Double spends fall to the checkpoint more often when rounds are slow:** 182 of 8,990 in `mixed-tick100`, which sets their p99.
-- **The worldwide geography at 2,000 simulated validators** did not finish within 10 minutes in two tries with this code, so it has only the real figures.
+- **The worldwide geography at 2,000 simulated validators** did not finish within 10 minutes in two tries with this code, so it has only the real figures. Every payment had its outcome, and the run was waiting for checkpoint 5.
