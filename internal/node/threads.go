@@ -15,7 +15,7 @@ const (
 
 	usageInterval = 250 * time.Millisecond
 	// The following are in cores. Below idleUsage no job is long. The same work takes about a sixth
-	// more CPU with several threads, which the gap between the other two exceeds.
+	// more CPU with several threads, which the gap between lowUsage and highUsage exceeds.
 	idleUsage, lowUsage, highUsage = 0.05, 0.5, 0.7
 	// From busyUsage on, statuses wait behind batches on one thread, which raises the p99. That ends at lightUsage.
 	lightUsage, busyUsage = 0.18, 0.25

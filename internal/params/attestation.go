@@ -6,7 +6,7 @@ import (
 	"sort"
 )
 
-// Prefix lengths that a client of a large network requests at first, and when it hedges.
+// Prefix lengths in a large network: the one that a gateway asks at first, and the one that a client names.
 const (
 	firstAttestorCount = 96
 	namedAttestorCount = 160
