@@ -67,6 +67,9 @@ Without added delay nothing changes (405 ms). The best fixed tick for "+40" was 
 - **Exactly half is not enough under skew.** Two groups of batches then take turns. Above half they merge, and the validators align without clocks.
 - **It costs 200 ms on the worldwide geography,** where every wait times out, for half the statuses. We kept that, because the same behavior sheds load in a congested network.
   The limit of two ticks also bounds what faulty batchers gain from batches that rise once and stall.
+- **The wait ends only at a tick** (bcfae69). Before, the first status of a queue could start an overdue round before the others were counted. The simulator showed no gain.
+  The p50 of the two builds was 542 and 545 ms for "+30", 602 for "+40", 725 for "+60" and 540 for "skew, +30" in both, and 1,428 and 1,435 worldwide.
+  The setup was not recorded, so these are not comparable with the table. It was not measured alone on real machines.
 
 ## Smaller changes
 
