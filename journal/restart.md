@@ -87,6 +87,20 @@ never have been ready again after a flood. The mark now ends after eight checkpo
 The scripted restart tests had no statuses and relied on a second of readiness after the start of voting. They now send statuses before each check.
 `partition-outbound`, `partition-inbound`, `partition-even`, `partition-largest-minority` and `pause-fifth` then passed, in one run each.
 
+## Freshness in a sampled network
+
+**Problem.** The limit above was a wrong answer: 39% cut off and a fifth that lies fill 59% of a sample, which passed for contact.
+
+| Option | Verdict |
+|---|---|
+| Alpha of the sample | Takes everyone out of service from 23% missing, and 0.1 to 0.3% of the minority still pass |
+| Or a recent certificate, by its time | Needs a right clock. With wrong clocks everywhere nobody would become ready. A monotonic estimate of the network's time fails for a validator that restarts inside the minority |
+| Or a certificate with the validator's own vote | The leader takes the first 60% of the votes, so distant validators are never in one |
+| Always ask everyone | Sound, but 2,700 more datagrams a second at 2,000 validators |
+| **Alpha of the sample that are confirmed themselves, and otherwise ask everyone** | Chosen. One bit in a status. The poll runs only when so many are missing that the statuses have shrunk by as much |
+
+The poll also starts the recursion, at the genesis and after a pause of the whole network. `TestLiarsCannotKeepCutOffMinorityReadyInSampledNetwork` fails with the old rule.
+
 ## Open
 
 A downtime of two checkpoints, about 3 s, makes a sound disk stale. At n = 5, two such validators at once stop the network

@@ -169,7 +169,7 @@ E1 to E5, and 2^-66.94 in all. The thresholds 1,059, 455 and 1,128 follow. Each 
 |---|---|---|
 | The recorder no longer cancelled requests at `DrainTimeout`, and `progress` has no limit of its own. Its 60 s had become 64 s | `TestResponseAfterTheDeadlineDoesNotCount` failed | A later response counts as none |
 | 2,048 retry slots reduced the retries at 300 payments/s after 20 s without answers. Scenarios have faults of 16 and 32 s | `TestRetrySlotsDoNotLimitTheLongestScenario` failed | 4,096 slots; 32 s need about 2,800. Not run at 6,000 payments/s, where the slots still reduce the retries |
-| `freshness` does not hold in a sampled network if liars confirm to a cut-off minority | With 200 replicas, 79 cut off and 40 that vote with the majority and confirm to the minority, a validator was ready at checkpoint 2 over 5 s after others had 5 | **Not fixed.** The minority sees 59.5% of the validators, and a sample cannot tell that from a quorum. The earlier rule also accepted half of a sample. docs/promises.md states the limit, and now describes the present rule |
+| `freshness` does not hold in a sampled network if liars confirm to a cut-off minority | With 200 replicas, 79 cut off and 40 that vote with the majority and confirm to the minority, a validator was ready at checkpoint 2 over 5 s after others had 5 | Fixed later ([restart.md](restart.md#freshness-in-a-sampled-network)). The minority sees 59.5% of the validators, and a sample cannot tell that from a quorum. The earlier rule also accepted half of a sample. docs/promises.md states the limit, and now describes the present rule |
 
 ## Changed tests
 

@@ -4,45 +4,47 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // A validator cannot see a certificate that it does not receive, so it answers terminals only while
-// recent statuses show that no certificate is more than maxCertificateLag ahead (R13). A signer of
-// certificate m has applied m-1. So a status *confirms* the local state if its applied checkpoint is less
-// than maxCertificateLag ahead. A false status withholds one confirmation, as silence does.
+// recent messages show that no certificate is more than maxCertificateLag ahead (R13). A signer of
+// certificate m has applied m-1. So a voting validator *confirms* the local state if its applied checkpoint is less
+// than maxCertificateLag ahead. A false message withholds one confirmation, as silence does.
+//
+// Confirmations from countCoveringReplies validators prove it. Asking that many is costly, so alpha of the sample
+// suffice if each is confirmed itself. Liars and a cut-off minority fill alpha of few samples, and those few
+// validators cannot confirm one another.
 const (
 	// contactTimeout is how long a confirmation is valid. With maxTickDelay and 500 ms of network
 	// delay it gives the 5 s of the freshness promise.
 	contactTimeout = 3500 * time.Millisecond
 	// maxTickDelay is the longest delay of a tick that is not a pause. For the same time after a pause no
-	// status is a confirmation, because it can have waited in the socket's buffer.
+	// message is a confirmation, because it can have waited in the socket's buffer.
 	maxTickDelay = time.Second
+	// A validator whose sample has not confirmed for pollDelay asks every validator once per pollInterval.
+	// One lost reply then leaves the previous one valid.
+	pollDelay, pollInterval = 1250 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // contactState holds times as durations since contactTimeout before the start, so 0 has always expired.
 type contactState struct {
 	origin              time.Time
 	tickedAt, resumedAt time.Duration
-	// confirmedAt is the latest time since which enough of a sample has confirmed.
-	confirmedAt     time.Duration
-	peerConfirmedAt []time.Duration // by validator
-	sortBuffer      []time.Duration
+	// confirmedAt is the latest time since which enough validators have confirmed, and sampleConfirmedAt that for the sample alone.
+	confirmedAt, sampleConfirmedAt time.Duration
+	peers                          []confirmationTimes
+	// pollPosition counts the validators asked so far, from this one on.
+	pollPosition int
+	sortBuffer   []time.Duration
 }
+
+// confirmationTimes holds the last confirmation from one validator, and the last one while it was confirmed itself.
+type confirmationTimes struct{ latest, latestConfirmed time.Duration }
 
 func (r *Replica) initializeContact(now time.Time) {
-	r.contact = contactState{origin: now.Add(-contactTimeout), tickedAt: contactTimeout, peerConfirmedAt: make([]time.Duration, len(r.peers))}
-}
-
-// countRequiredConfirmations returns more than half of the sample. If the sample is the whole network,
-// the count also includes an honest signer of every certificate.
-func countRequiredConfirmations(parameters *params.Parameters) int {
-	count := parameters.SampleSize/2 + 1
-	if parameters.SampleSize == parameters.ValidatorCount {
-		count = max(count, countCoveringReplies(parameters))
-	}
-	return count
+	r.contact = contactState{origin: now.Add(-contactTimeout), tickedAt: contactTimeout, peers: make([]confirmationTimes, len(r.peers))}
 }
 
 // detectPause returns now on the clock of contactState.
@@ -55,27 +57,61 @@ func (r *Replica) detectPause(now time.Time) time.Duration {
 	return elapsed
 }
 
-// recordConfirmation processes the applied checkpoint of a status.
-func (r *Replica) recordConfirmation(now time.Time, from protocol.ValidatorIndex, applied uint64) {
+// recordConfirmation processes the applied checkpoint of a voting validator.
+func (r *Replica) recordConfirmation(now time.Time, from protocol.ValidatorIndex, applied uint64, isSenderConfirmed bool) {
 	if elapsed := r.detectPause(now); elapsed-r.contact.resumedAt > maxTickDelay && applied < r.header.Number+maxCertificateLag {
-		r.contact.peerConfirmedAt[from] = elapsed
+		peer := &r.contact.peers[from]
+		if peer.latest = elapsed; isSenderConfirmed {
+			peer.latestConfirmed = elapsed
+		}
 	}
 }
 
 func (r *Replica) tickContact(now time.Time) {
-	state := &r.contact
+	state, parameters := &r.contact, &r.config.Genesis.Parameters
+	previousTick := state.tickedAt
 	state.tickedAt = r.detectPause(now)
-	times := state.sortBuffer[:0]
-	for _, member := range r.leases.GetSample(r.epochs[1].number).Members {
-		if confirmedAt := state.peerConfirmedAt[member]; confirmedAt > state.confirmedAt {
+	if parameters.SampleSize < parameters.ValidatorCount {
+		members := r.leases.GetSample(r.epochs[1].number).Members
+		state.advanceTime(&state.sampleConfirmedAt, parameters.Alpha, len(members), func(index int) time.Duration {
+			return state.peers[members[index]].latestConfirmed
+		})
+		state.confirmedAt = max(state.confirmedAt, state.sampleConfirmedAt)
+		if state.tickedAt-state.sampleConfirmedAt < pollDelay {
+			return
+		}
+		r.pollValidators(state.tickedAt - previousTick)
+	}
+	requiredCount := max(parameters.ValidatorCount/2+1, countCoveringReplies(parameters))
+	state.advanceTime(&state.confirmedAt, requiredCount, len(state.peers), func(index int) time.Duration { return state.peers[index].latest })
+}
+
+// advanceTime raises *since to the latest time that requiredCount of count times have reached.
+func (s *contactState) advanceTime(since *time.Duration, requiredCount, count int, getTime func(index int) time.Duration) {
+	times := s.sortBuffer[:0]
+	for index := range count {
+		if confirmedAt := getTime(index); confirmedAt > *since {
 			times = append(times, confirmedAt)
 		}
 	}
-	if requiredCount := countRequiredConfirmations(&r.config.Genesis.Parameters); len(times) >= requiredCount {
+	if len(times) >= requiredCount {
 		slices.Sort(times)
-		state.confirmedAt = times[len(times)-requiredCount]
+		*since = times[len(times)-requiredCount]
 	}
-	state.sortBuffer = times
+	s.sortBuffer = times
+}
+
+// pollValidators asks the share of all validators for their progress that is due after elapsed.
+func (r *Replica) pollValidators(elapsed time.Duration) {
+	if !r.restart.isVoting || r.isBehind() {
+		return
+	}
+	targets := make([]protocol.ValidatorIndex, (time.Duration(len(r.peers))*min(elapsed, pollInterval)+pollInterval-1)/pollInterval)
+	for index := range targets {
+		r.contact.pollPosition++
+		targets[index] = protocol.ValidatorIndex((int(r.config.Self) + r.contact.pollPosition) % len(r.peers))
+	}
+	r.output.Send(wire.NewMessage(wire.KindProgressRequest, r.restart.nonce), targets...)
 }
 
 // getContactDuration returns how much longer the confirmations are valid. It is negative once they have expired.

@@ -124,3 +124,63 @@ func TestBufferedMessagesAreNotContact(t *testing.T) {
 		t.Error("the buffered messages hold no certificate")
 	}
 }
+
+// sampledValidatorCount is a network whose samples are smaller than it.
+const sampledValidatorCount = 150
+
+// The liars vote with the majority, and confirm the old checkpoint to the largest minority that leaves a quorum.
+func TestLiarsCannotKeepCutOffMinorityReadyInSampledNetwork(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, sampledValidatorCount, 2)
+	parameters := n.genesis.Parameters
+	require.Less(t, parameters.SampleSize, sampledValidatorCount)
+	firstCutOff, observed := protocol.ValidatorIndex(parameters.Quorum), n.replicas[sampledValidatorCount-1]
+	require.True(t, observed.isReady())
+	n.isLost = func(next delivery) bool { return (next.from >= firstCutOff) != (next.to >= firstCutOff) }
+	n.runAndCheckFreshness(sampledValidatorCount-1, 20*time.Second, func() {
+		number := observed.header.Number
+		status := (&snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsConfirmed: true}}).Encode()
+		for _, cutOff := range n.replicas[firstCutOff:] {
+			progress := wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, cutOff.restart.nonce, number, number), true), diskNotStale)
+			for liar := range protocol.ValidatorIndex(parameters.FaultyCount) {
+				cutOff.HandleMessage(n.now, liar, status)
+				cutOff.HandleMessage(n.now, liar, progress)
+			}
+		}
+	})
+	for index, machine := range n.replicas {
+		require.Equal(t, index < int(firstCutOff), machine.isReady(), "validator %d", index)
+	}
+}
+
+func TestSampleConfirmsOnlyIfItsMembersAreConfirmed(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, sampledValidatorCount, 2)
+	machine, alpha := n.replicas[0], n.genesis.Parameters.Alpha
+	require.Less(t, alpha, countCoveringReplies(&n.genesis.Parameters))
+	clear(n.replicas[1:])
+	for _, isConfirmed := range []bool{false, true} {
+		status := snow.Status{StatusHeader: snow.StatusHeader{Applied: machine.header.Number, HighestCertificate: machine.header.Number, IsConfirmed: isConfirmed}}
+		n.isLost = func(delivery) bool { return true }
+		for end := n.now.Add(freshnessTimeout); n.now.Before(end); n.runTick() {
+			for _, member := range machine.leases.GetSample(machine.epochs[1].number).Members[:alpha] {
+				machine.HandleMessage(n.now, member, status.Encode())
+			}
+		}
+		require.Equal(t, isConfirmed, machine.isReady())
+	}
+}
+
+func TestConfirmedSampleNeedsNoPoll(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, sampledValidatorCount, 3)
+	clear(n.replicas[n.genesis.Parameters.CountHonest():])
+	n.isLost = func(next delivery) bool {
+		require.NotEqual(t, wire.KindProgressRequest, wire.Kind(next.payload[0]))
+		return false
+	}
+	for range 100 {
+		n.runTick()
+		require.True(t, n.replicas[0].isReady())
+	}
+}

@@ -115,7 +115,13 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	reader := wire.NewReader(message[1:])
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
-	if reader.Finish() != nil || nonce != r.restart.nonce || from == r.config.Self {
+	if reader.Finish() != nil || nonce != r.restart.nonce {
+		return
+	}
+	if reply.isVoting {
+		r.recordConfirmation(now, from, applied, false)
+	}
+	if from == r.config.Self {
 		return
 	}
 	if !r.restart.isVoting {

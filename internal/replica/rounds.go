@@ -39,7 +39,7 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 		return
 	}
 	r.leases.RecordStatus(now, from)
-	r.recordConfirmation(now, from, header.Applied)
+	r.recordConfirmation(now, from, header.Applied, header.IsConfirmed)
 	peer := &r.peers[from]
 	peer.applied, peer.view = header.Applied, header.View
 	if header.View > 0 && header.Applied == r.header.Number {
@@ -78,8 +78,10 @@ func (r *Replica) runRound(now time.Time) {
 func (r *Replica) sendStatus(now time.Time) {
 	isRefresh := now.Sub(r.rounds.refreshedAt) >= refreshInterval-r.config.Timing.Tick/2
 	status := snow.Status{
-		StatusHeader: snow.StatusHeader{Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView()},
-		Lanes:        r.voter.BuildStatus(isRefresh, statusBudgetBytes),
+		StatusHeader: snow.StatusHeader{
+			Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
+		},
+		Lanes: r.voter.BuildStatus(isRefresh, statusBudgetBytes),
 	}
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
 	switch {

@@ -8,7 +8,7 @@ import (
 )
 
 // A status is its kind, three uvarints (the applied checkpoint, the highest certificate minus that,
-// the view of the next checkpoint), and then one section for each lane that it covers:
+// twice the view of the next checkpoint plus 1 if IsConfirmed), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
 //	uvarint   the chain length, at least 1
@@ -31,6 +31,8 @@ type StatusHeader struct {
 	Applied            uint64 // the live epochs are Applied+1 and Applied+2
 	HighestCertificate uint64
 	View               uint32
+	// IsConfirmed means that other validators have recently confirmed Applied (R13).
+	IsConfirmed bool
 }
 
 // Exception is the confidence in one entry where it differs from that of the batch.
@@ -65,7 +67,11 @@ type Status struct {
 
 // Encode returns the status as a message.
 func (s *Status) Encode() []byte {
-	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.HighestCertificate-s.Applied, uint64(s.View))...)
+	flaggedView := uint64(s.View) << 1
+	if s.IsConfirmed {
+		flaggedView++
+	}
+	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.HighestCertificate-s.Applied, flaggedView)...)
 	var runs []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
@@ -150,7 +156,8 @@ type run struct {
 func readStatusHeader(reader *wire.Reader) StatusHeader {
 	const maxNumber = 1 << 60
 	applied := uint64(reader.ReadInt(maxNumber))
-	return StatusHeader{Applied: applied, HighestCertificate: applied + uint64(reader.ReadInt(maxNumber)), View: uint32(reader.ReadUvarint())}
+	lead, flaggedView := uint64(reader.ReadInt(maxNumber)), reader.ReadUvarint()
+	return StatusHeader{Applied: applied, HighestCertificate: applied + lead, View: uint32(flaggedView >> 1), IsConfirmed: flaggedView&1 == 1}
 }
 
 func readSection(reader *wire.Reader, applied uint64) section {

@@ -77,7 +77,7 @@ func TestTallyEqualsTheNaiveCount(t *testing.T) {
 
 func TestStatusRoundTrips(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2}}
+	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true}}
 	for laneIndex := range 6 {
 		section := LaneStatus{Epoch: 301 + uint64(laneIndex%2), Lane: laneIndex, ChainHash: [ChainHashSize]byte{byte(laneIndex)}, Claims: make([]Claim, 40)}
 		if laneIndex%3 == 2 {
