@@ -3,10 +3,12 @@ package lane
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"testing"
 
+	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/payment"
 )
@@ -36,7 +38,11 @@ func verifyEncoded(encoded []byte) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	return testRules.Verify(sealed, payerKeySource{})
+	batch, err := testRules.DecodeBatch(sealed, payerKeySource{})
+	if err == nil && !edverify.VerifyAll(batch.AppendSignatureItems(nil)) {
+		return nil, errors.New("a payer's signature is invalid")
+	}
+	return batch, err
 }
 
 func TestSealRoundTripsExtremeFields(t *testing.T) {

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"fmt"
-	"sync"
 
 	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/payment"
@@ -17,14 +16,12 @@ type Rules struct {
 	TimeMillis       uint64
 }
 
-var itemsPool = sync.Pool{New: func() any { return new([]edverify.Item) }}
-
 // IsExpired reports whether a payment with the given expires_at is expired at a checkpoint time (R11).
 func IsExpired(expiresAt, timeMillis uint64) bool { return expiresAt <= timeMillis/1000 }
 
-// Verify decodes sealed and checks the caps, the expiries and the payers' signatures.
-// The caller checks the batcher's signature, or passes it in extraItems, which must all be valid too.
-func (r Rules) Verify(sealed *Sealed, keys KeySource, extraItems ...edverify.Item) (*Batch, error) {
+// DecodeBatch decodes sealed and checks the caps and the expiries. The batch is valid
+// if the batcher's signature and those of AppendSignatureItems are valid too.
+func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 	if sealed.PaymentCount > r.MaxBatchPayments || sealed.Height >= r.MaxEpochBatches {
 		return nil, fmt.Errorf("batch at height %d with %d payments exceeds the caps of %d batches and %d payments",
 			sealed.Height, sealed.PaymentCount, r.MaxEpochBatches, r.MaxBatchPayments)
@@ -33,18 +30,19 @@ func (r Rules) Verify(sealed *Sealed, keys KeySource, extraItems ...edverify.Ite
 	if err != nil {
 		return nil, err
 	}
-	items := itemsPool.Get().(*[]edverify.Item)
-	defer itemsPool.Put(items)
-	*items = append((*items)[:0], extraItems...)
 	for index := range batch.Payments {
 		packed := &batch.Payments[index]
 		if IsExpired(packed.ExpiresAt, r.TimeMillis) {
 			return nil, fmt.Errorf("payment %d has expires_at %d, not after the checkpoint time of %d ms", index, packed.ExpiresAt, r.TimeMillis)
 		}
-		*items = append(*items, packed.GetSignatureItem())
-	}
-	if !edverify.VerifyAll(*items) {
-		return nil, fmt.Errorf("batch at height %d has an invalid signature", sealed.Height)
 	}
 	return batch, nil
+}
+
+// AppendSignatureItems appends the payers' signatures.
+func (b *Batch) AppendSignatureItems(items []edverify.Item) []edverify.Item {
+	for index := range b.Payments {
+		items = append(items, b.Payments[index].GetSignatureItem())
+	}
+	return items
 }

@@ -190,7 +190,9 @@ func (n *testNetwork) drainOutput(index int) {
 		}
 		jobs := slices.Clone(output.Jobs)
 		for _, job := range jobs {
-			job.Run()(n.now)
+			if complete := job.Run(); complete != nil {
+				complete(n.now)
+			}
 		}
 		hasJobs = len(jobs) > 0
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/broadcast"
-	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -19,6 +18,7 @@ const (
 )
 
 type laneState struct {
+	queue    checkQueue
 	unlogged []*lane.Batch
 	// firstOwnEpoch is the first epoch in which this start may seal batches.
 	firstOwnEpoch uint64
@@ -83,29 +83,6 @@ func (r *Replica) deliverBroadcast(now time.Time, origin protocol.ValidatorIndex
 	}
 }
 
-type batchVerdict struct {
-	isSigned bool
-	batch    *lane.Batch // nil if the batch is invalid
-}
-
-// itemKeyring is a protocol.Keyring with Ed25519 signatures, which can share a verification with the payers'.
-type itemKeyring interface {
-	GetSignatureItem(protocol.SignedDigest) edverify.Item
-}
-
-// computeVerdict checks a batch and its batcher's signature. The cause of invalidity changes nothing.
-func computeVerdict(config *Config, rules lane.Rules, signed protocol.SignedDigest, sealed *lane.Sealed) batchVerdict {
-	if keyring, hasItems := config.Keyring.(itemKeyring); hasItems {
-		batch, err := rules.Verify(sealed, config.Ledger, keyring.GetSignatureItem(signed))
-		return batchVerdict{isSigned: err == nil || config.Keyring.Verify(signed), batch: batch}
-	}
-	if !config.Keyring.Verify(signed) {
-		return batchVerdict{}
-	}
-	batch, _ := rules.Verify(sealed, config.Ledger)
-	return batchVerdict{isSigned: true, batch: batch}
-}
-
 // verifyBatch checks a batch from source in a job, and then adds it to its chain.
 func (r *Replica) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed) {
 	epoch := r.findEpoch(sealed.Epoch)
@@ -121,23 +98,22 @@ func (r *Replica) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Seale
 		return
 	}
 	live.verifying = append(live.verifying, key)
-	config, signed := &r.config, protocol.SignedDigest{Signer: epoch.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature}
-	r.output.StartJob(protocol.JobVoting, func() protocol.Completion {
-		verdict := protocol.Memoize(config.Cache, "batch", func() protocol.Hash { return key }, func() batchVerdict {
-			return computeVerdict(config, epoch.rules, signed, sealed)
-		})
-		return func(time.Time) {
+	queue, config := &r.lanes.queue, &r.config
+	queue.addCheck(batchCheck{
+		key: key, rules: epoch.rules, sealed: sealed, isSuspect: r.peers[source].isFaulty,
+		signed: protocol.SignedDigest{Signer: epoch.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature},
+		handleVerdict: func(verdict batchVerdict) {
 			live.verifying = slices.DeleteFunc(live.verifying, func(other protocol.Hash) bool { return other == key })
-			switch {
-			case verdict.batch != nil:
+			if verdict.batch != nil {
 				r.addBatch(verdict.batch)
-			case verdict.isSigned:
-				live.isEnded = true
-			default:
-				r.peers[source].isFaulty = true
+				return
 			}
-		}
+			// An honest validator neither signs nor serves an invalid batch.
+			r.peers[source].isFaulty = true
+			live.isEnded = live.isEnded || verdict.isSigned
+		},
 	})
+	r.output.StartJob(protocol.JobVoting, func() protocol.Completion { return queue.verifyNextGroup(config) })
 }
 
 // addBatch adds a verified batch to its chain, and starts the rounds on every batch that this links.

@@ -32,7 +32,8 @@ var mutations = []mutation{
 	{"R3 adoption replaces the vote", "snow/round.go", "", "			return nil // an adoption", "			_ = voted // an adoption"},
 	{"R3 a batch with payments is decided at once", "snow/voter.go", "", "if len(batch.Payments) == 0 {", "if len(batch.Payments) <= 1 {"},
 	{"R3 a member's statuses cost without limit", "snow/answer.go", "", "member.costlyPassCount++", ""},
-	{"R3 a batch needs no signature", "replica/lanes.go", "", "if !config.Keyring.Verify(signed) {", "if !config.Keyring.Verify(signed) && false {"},
+	{"R3 a batch needs no signature", "replica/verification.go", "", "!hasItems && !config.Keyring.Verify(check.signed)", "false"},
+	{"R3 a group with an invalid signature is accepted", "replica/verification.go", "", "if edverify.VerifyAll(items) {", "if true {"},
 
 	{"R4 the status does not wait", "replica/rounds.go", "", "r.output.SendAfterSync(message", "r.output.Send(message"},
 	{"R4 attestations do not wait", "gateway/attestor.go", "", "SendAfterSync(", "Send("},

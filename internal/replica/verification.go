@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// A signature costs less the more are verified together. So a job verifies all batches that are queued when it
+// starts as one group, and never waits for more. A verdict does not depend on the group.
+//
+// If a group fails, each of its batches is verified again. That marks a source as faulty,
+// whose later batches are verified singly, so the repetitions do not grow with the time that it stays faulty.
+
+// maxGroupPayments bounds the time that the first batch of a backlog waits for the others.
+const maxGroupPayments = 4000
+
+// batchCheck is a batch that waits for its verification.
+type batchCheck struct {
+	key       protocol.Hash // determines the verdict
+	rules     lane.Rules
+	sealed    *lane.Sealed
+	signed    protocol.SignedDigest // the batcher's signature
+	isSuspect bool                  // its source is known to be faulty
+	// handleVerdict runs on the event loop.
+	handleVerdict func(batchVerdict)
+}
+
+// batchVerdict omits the cause of invalidity, which changes nothing.
+type batchVerdict struct {
+	isSigned bool
+	batch    *lane.Batch // nil if the batch is invalid
+}
+
+// checkQueue passes batches from the event loop to the jobs. Its length is at most that of all liveLane.verifying.
+type checkQueue struct {
+	mutex  sync.Mutex
+	checks []batchCheck
+}
+
+// addCheck must be followed by a job that calls verifyNextGroup.
+func (q *checkQueue) addCheck(check batchCheck) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.checks = append(q.checks, check)
+}
+
+// takeGroup removes the oldest check and, unless that is suspect, the later ones that fit and are not suspect.
+func (q *checkQueue) takeGroup() (group []batchCheck) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	paymentCount := 0
+	q.checks = slices.DeleteFunc(q.checks, func(check batchCheck) bool {
+		if !check.isSuspect {
+			paymentCount += check.sealed.PaymentCount
+		}
+		if len(group) > 0 && (group[0].isSuspect || check.isSuspect || paymentCount > maxGroupPayments) {
+			return false
+		}
+		group = append(group, check)
+		return true
+	})
+	return group
+}
+
+// verifyNextGroup is a protocol.Job. It returns nil if earlier jobs have emptied the queue.
+func (q *checkQueue) verifyNextGroup(config *Config) protocol.Completion {
+	group := q.takeGroup()
+	if len(group) == 0 {
+		return nil
+	}
+	getVerdicts := sync.OnceValue(func() []batchVerdict { return computeVerdicts(config, group) })
+	verdicts := make([]batchVerdict, len(group))
+	for index := range group {
+		verdicts[index] = protocol.Memoize(config.Cache, "batch",
+			func() protocol.Hash { return group[index].key }, func() batchVerdict { return getVerdicts()[index] })
+	}
+	return func(time.Time) {
+		for index, verdict := range verdicts {
+			group[index].handleVerdict(verdict)
+		}
+	}
+}
+
+// itemKeyring is a protocol.Keyring with Ed25519 signatures, which can share a verification with the payers'.
+type itemKeyring interface {
+	GetSignatureItem(protocol.SignedDigest) edverify.Item
+}
+
+var itemsPool = sync.Pool{New: func() any { return new([]edverify.Item) }}
+
+// computeVerdicts checks each batch and its batcher's signature.
+func computeVerdicts(config *Config, group []batchCheck) []batchVerdict {
+	buffer := itemsPool.Get().(*[]edverify.Item)
+	defer itemsPool.Put(buffer)
+	keyring, hasItems := config.Keyring.(itemKeyring)
+	// The signatures of batch i are items[offsets[i]:offsets[i+1]].
+	items, offsets := (*buffer)[:0], make([]int, len(group)+1)
+	verdicts := make([]batchVerdict, len(group))
+	for index := range group {
+		check := &group[index]
+		if isForged := !hasItems && !config.Keyring.Verify(check.signed); isForged {
+			verdicts[index] = batchVerdict{}
+		} else if batch, err := check.rules.DecodeBatch(check.sealed, config.Ledger); err != nil {
+			verdicts[index] = batchVerdict{isSigned: config.Keyring.Verify(check.signed)}
+		} else {
+			verdicts[index], items = batchVerdict{isSigned: true, batch: batch}, batch.AppendSignatureItems(items)
+			if hasItems {
+				items = append(items, keyring.GetSignatureItem(check.signed))
+			}
+		}
+		offsets[index+1] = len(items)
+	}
+	*buffer = items
+	if edverify.VerifyAll(items) {
+		return verdicts
+	}
+	for index := range group {
+		if own := items[offsets[index]:offsets[index+1]]; len(own) == len(items) || !edverify.VerifyAll(own) {
+			verdicts[index] = batchVerdict{isSigned: config.Keyring.Verify(group[index].signed)}
+		}
+	}
+	return verdicts
+}

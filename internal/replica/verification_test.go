@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/keyring"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/payment"
+)
+
+type verdictCase struct {
+	name                          string
+	signerIndex                   protocol.ValidatorIndex
+	batcherBitMask, payerBitMask  byte
+	isExpired                     bool
+	expectedSigned, expectedBatch bool
+}
+
+var verdictCases = []verdictCase{
+	{name: "valid", expectedSigned: true, expectedBatch: true},
+	{name: "invalid payer signature", payerBitMask: 1, expectedSigned: true},
+	{name: "invalid batcher signature", batcherBitMask: 1},
+	{name: "both invalid", batcherBitMask: 1, payerBitMask: 1},
+	{name: "signer out of range", signerIndex: 1},
+	{name: "expired", isExpired: true, expectedSigned: true},
+	{name: "expired with an invalid batcher signature", isExpired: true, batcherBitMask: 1},
+}
+
+var (
+	verdictKey    = keyring.DerivePublicKey([32]byte{1})
+	verdictSigner = keyring.New([32]byte{1}, [][32]byte{verdictKey})
+)
+
+func (c verdictCase) buildCheck() batchCheck {
+	rules := lane.Rules{MaxBatchPayments: 1, MaxEpochBatches: 1}
+	if c.isExpired {
+		rules.TimeMillis = 1000
+	}
+	spend := lane.NewPayment(rules.NetworkID, &payment.Signed{Payment: payment.Payment{Payer: verdictKey, Amount: 1, ExpiresAt: 1}})
+	spend.Signature = verdictSigner.Sign(spend.ID)
+	spend.Signature[40] ^= c.payerBitMask
+	sealed := lane.Seal(rules.NetworkID, verdictSigner, lane.Header{}, []lane.Payment{spend}).Sealed
+	sealed.Signature[40] ^= c.batcherBitMask
+	return batchCheck{rules: rules, sealed: sealed, signed: protocol.SignedDigest{Signer: c.signerIndex, Digest: sealed.Hash, Signature: sealed.Signature}}
+}
+
+// The second keyring hides GetSignatureItem, like that of the simulator.
+func TestVerdictDoesNotDependOnTheGroup(t *testing.T) {
+	groups := [][]verdictCase{verdictCases}
+	for _, first := range verdictCases {
+		groups = append(groups, []verdictCase{first})
+		for _, second := range verdictCases {
+			groups = append(groups, []verdictCase{first, second})
+		}
+	}
+	for _, signer := range []protocol.Keyring{verdictSigner, struct{ protocol.Keyring }{verdictSigner}} {
+		for _, group := range groups {
+			var queue checkQueue
+			verdictCount := 0
+			for _, testCase := range group {
+				check := testCase.buildCheck()
+				check.handleVerdict = func(verdict batchVerdict) {
+					verdictCount++
+					require.Equal(t, testCase.expectedSigned, verdict.isSigned, "isSigned of %q in %+v", testCase.name, group)
+					require.Equal(t, testCase.expectedBatch, verdict.batch != nil, "validity of %q in %+v", testCase.name, group)
+				}
+				queue.addCheck(check)
+			}
+			queue.verifyNextGroup(&Config{Keyring: signer})(time.Time{})
+			require.Len(t, group, verdictCount)
+			require.Nil(t, queue.verifyNextGroup(&Config{Keyring: signer}))
+		}
+	}
+}
+
+func TestGroupsAreBoundedAndSeparateSuspectBatches(t *testing.T) {
+	var queue checkQueue
+	for height, paymentCount := range []int{maxGroupPayments - 2, 1, 1, 1, 1, 1, maxGroupPayments + 1} {
+		sealed := &lane.Sealed{}
+		sealed.Height, sealed.PaymentCount = height, paymentCount
+		queue.addCheck(batchCheck{sealed: sealed, isSuspect: height == 1 || height == 2})
+	}
+	for _, expected := range [][]int{{0, 3, 4}, {1}, {2}, {5}, {6}, nil} {
+		var heights []int
+		for _, check := range queue.takeGroup() {
+			heights = append(heights, check.sealed.Height)
+		}
+		require.Equal(t, expected, heights)
+	}
+}
