@@ -40,7 +40,7 @@ type commandResult struct {
 	exitCode       int
 }
 
-func newTestContext(t *testing.T) context.Context {
+func newTestContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
@@ -68,7 +68,7 @@ func runVoltra(t *testing.T, arguments ...string) commandResult {
 }
 
 // startDevnet returns a voting devnet that stops with the test. A failed test prints the validators' logs.
-func startDevnet(t *testing.T, options devnet.Options) *devnet.Devnet {
+func startDevnet(t testing.TB, options devnet.Options) *devnet.Devnet {
 	t.Helper()
 	options.Directory = t.TempDir()
 	network, err := devnet.Start(newTestContext(t), options)

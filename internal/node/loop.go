@@ -79,6 +79,7 @@ type eventLoop struct {
 	completions chan protocol.Completion
 	stopping    chan struct{}
 
+	timer    *time.Timer // expires at nextTick
 	nextTick time.Time
 	isReady  bool
 	loopback [][]byte // messages to self, for the next iteration
@@ -101,17 +102,17 @@ func (l *eventLoop) run(ctx context.Context) (err error) {
 			err = walError
 		}
 	}()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	l.timer = time.NewTimer(0)
+	defer l.timer.Stop()
 	for ctx.Err() == nil {
 		if len(l.loopback) == 0 {
-			l.waitForInput(ctx, timer)
+			l.waitForInput(ctx)
 		}
 		// Durable output is released before new input is handled, which can take milliseconds.
 		if err := l.releaseDurableOutput(); err != nil {
 			return err
 		}
-		l.drainInput(timer)
+		l.drainInput()
 		if err := l.dispatchOutput(); err != nil {
 			return err
 		}
@@ -122,7 +123,7 @@ func (l *eventLoop) run(ctx context.Context) (err error) {
 	return nil
 }
 
-func (l *eventLoop) waitForInput(ctx context.Context, timer *time.Timer) {
+func (l *eventLoop) waitForInput(ctx context.Context) {
 	select {
 	case batch := <-l.received:
 		l.handleBatch(batch)
@@ -133,13 +134,13 @@ func (l *eventLoop) waitForInput(ctx context.Context, timer *time.Timer) {
 	case query := <-l.queries:
 		l.answerQuery(query)
 	case <-l.wal.progress:
-	case <-timer.C:
+	case <-l.timer.C:
 		l.nextTick = time.Time{}
 	case <-ctx.Done():
 	}
 }
 
-func (l *eventLoop) drainInput(timer *time.Timer) {
+func (l *eventLoop) drainInput() {
 	drainChannel(l.completions, completionQueueLength, func(complete protocol.Completion) { complete(time.Now()) })
 	for _, payload := range l.loopback {
 		l.machine.HandleMessage(time.Now(), l.self, payload)
@@ -150,14 +151,18 @@ func (l *eventLoop) drainInput(timer *time.Timer) {
 
 	now := time.Now()
 	if !now.Before(l.nextTick) {
-		l.nextTick = l.machine.Tick(now)
-		timer.Reset(time.Until(l.nextTick))
+		l.scheduleTick(l.machine.Tick(now))
 		status := l.machine.GetStatus()
 		l.isReady = status.IsReady
 		l.host.publishStatus(now, status)
 	}
 	drainChannel(l.submissions, maxIterationSubmissions, func(submission gateway.Submission) { l.machine.Submit(now, submission) })
 	drainChannel(l.queries, maxIterationQueries, l.answerQuery)
+}
+
+func (l *eventLoop) scheduleTick(next time.Time) {
+	l.nextTick = next
+	l.timer.Reset(time.Until(next))
 }
 
 // drainChannel handles up to limit values that are ready.
@@ -197,6 +202,9 @@ func (l *eventLoop) dispatchOutput() error {
 	output := l.machine.TakeOutput()
 	if output.Fatal != nil {
 		return output.Fatal
+	}
+	if !output.NextTick.IsZero() {
+		l.scheduleTick(output.NextTick)
 	}
 	rejections, replies := splitRejections(output.Replies)
 	if len(rejections) > 0 {

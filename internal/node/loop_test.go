@@ -296,3 +296,16 @@ func TestRejectionsDoNotWaitForTheLog(t *testing.T) {
 		f.stop()
 	})
 }
+
+func TestOutputMovesTheNextTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLoopFixture(t)
+		f.runScript(func(output *replica.Output) { output.NextTick = time.Now().Add(time.Hour) })
+		time.Sleep(time.Minute)
+		f.expectEvents()
+		f.runScript(func(output *replica.Output) { output.NextTick = time.Now().Add(time.Millisecond) })
+		f.expectEvents()
+		time.Sleep(time.Millisecond)
+		f.expectEvents("tick")
+	})
+}

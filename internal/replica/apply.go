@@ -40,6 +40,7 @@ func (r *Replica) tickCheckpoint(now time.Time) {
 
 func (r *Replica) handleCheckpointMessage(now time.Time, from protocol.ValidatorIndex, epoch uint64, message []byte) {
 	if epoch == r.epochs[0].number {
+		r.idle.formingEpoch = epoch
 		r.coordinator.HandleMessage(now, from, message)
 	}
 }

@@ -120,7 +120,12 @@ func (r *Replica) isGracePeriodOver(now time.Time, progress snow.Progress) bool 
 		return age >= minGracePeriod // only checkpoints finalize payments, so they run back to back
 	}
 	isSettled := progress.IsClosingSettled || time.Duration(progress.ClosingIdleTicks)*timing.Tick >= settleTime
-	return age >= 2*timing.EpochInterval || (isSettled && age >= max(minGracePeriod, timing.EpochInterval*3/4))
+	return age >= 2*timing.EpochInterval || (isSettled && age >= r.getGracePeriod())
+}
+
+// getGracePeriod returns the grace period of a settled epoch.
+func (r *Replica) getGracePeriod() time.Duration {
+	return max(minGracePeriod, r.config.Timing.EpochInterval*3/4)
 }
 
 // BuildReport returns every lock in the closing epoch (R7), and the votes that fit the budget. It changes nothing.

@@ -109,6 +109,10 @@ type testNetwork struct {
 	// isLost, if set, sees every message and drops those for which it returns true.
 	isLost     func(delivery) bool
 	startCount byte
+	// nextTicks holds each replica's last Output.NextTick, which runTick ignores if runsEveryTick is set.
+	nextTicks     map[*Replica]time.Time
+	runsEveryTick bool
+	tickCount     int // of all replicas
 }
 
 func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
@@ -119,7 +123,7 @@ func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 	}
 	network, err := genesis.NewWithTestWallets(genesis.Options{Validators: validators, LaneCount: 2, PeakRate: 100, TimeMillis: uint64(testStartTime.UnixMilli())}, testWalletCount)
 	require.NoError(t, err)
-	n := &testNetwork{t: t, genesis: network, now: testStartTime, replicas: make([]*Replica, validatorCount)}
+	n := &testNetwork{t: t, genesis: network, now: testStartTime, replicas: make([]*Replica, validatorCount), nextTicks: map[*Replica]time.Time{}}
 	for range validators {
 		n.disks = append(n.disks, &testDisk{})
 	}
@@ -176,6 +180,9 @@ func (n *testNetwork) drainOutput(index int) {
 	for hasJobs := true; hasJobs; {
 		output := machine.TakeOutput()
 		require.NoError(n.t, output.Fatal)
+		if !output.NextTick.IsZero() {
+			n.nextTicks[machine] = output.NextTick
+		}
 		disk.records, n.replies = append(disk.records, output.Records...), append(n.replies, output.Replies...)
 		if len(output.SyncedMessages)+len(output.Replies)+len(output.Finalized) > 0 {
 			disk.syncedCount = len(disk.records)
@@ -211,7 +218,8 @@ func (n *testNetwork) deliverMessages() {
 func (n *testNetwork) runTick() {
 	n.now = n.now.Add(GetDefaultTiming().Tick)
 	for index, machine := range n.replicas {
-		if machine != nil {
+		if machine != nil && (n.runsEveryTick || !n.now.Before(n.nextTicks[machine])) {
+			n.tickCount++
 			machine.Tick(n.now)
 			n.drainOutput(index)
 		}

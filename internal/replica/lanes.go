@@ -65,6 +65,7 @@ func (l *liveLane) acceptsHeight(height int) bool {
 func (r *Replica) deliverBroadcast(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) {
 	if topic.Kind != broadcast.TopicBatch {
 		if topic.Epoch == r.epochs[0].number {
+			r.idle.formingEpoch = topic.Epoch
 			r.coordinator.HandleBroadcast(now, origin, topic, payload)
 		}
 		return

@@ -37,6 +37,9 @@ type Output struct {
 	Batches []*lane.Batch
 	// Applied holds the checkpoints just committed. The log can drop the records of their epochs.
 	Applied []*ledger.Transition
+	// NextTick, unless it is zero, replaces the time of the next Tick. An idle replica skips ticks that way.
+	// A wrapper that needs every tick sets it to zero.
+	NextTick time.Time
 	// NeedsSnapshot asks the host to run state sync and then to build a new Replica.
 	NeedsSnapshot bool
 	// Fatal means that the validator must stop without releasing anything more.

@@ -63,6 +63,7 @@ type Replica struct {
 	serving   servingQueues
 	restart   restartState
 	contact   contactState
+	idle      idleState
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
@@ -152,7 +153,9 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		return
 	}
 	r.now = now
-	switch kind := wire.Kind(message[0]); kind {
+	kind := wire.Kind(message[0])
+	r.idle.recordActivity(now, kind)
+	switch kind {
 	case wire.KindStatus:
 		r.handleStatus(now, from, message)
 	case wire.KindLease:
@@ -198,7 +201,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 // Tick implements Machine.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
-	r.tickCount++
+	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
 	r.tickContact(now)
 	if r.restart.isVoting {
@@ -219,12 +222,14 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	if wait < tick/4 {
 		wait += tick
 	}
-	return now.Add(wait)
+	r.idle.regularTick, r.idle.hasTicked = now.Add(wait), true
+	return r.idle.regularTick
 }
 
 // Submit implements Machine.
 func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 	r.now = now
+	r.idle.recordRequest(now)
 	if !r.isReady() {
 		r.output.Replies = append(r.output.Replies, gateway.Reply{
 			RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: gateway.DeclineNotReady,
@@ -236,6 +241,7 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
+	r.moveNextTick()
 	r.output.moveTo(&r.taken)
 	return &r.taken
 }

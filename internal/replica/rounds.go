@@ -10,6 +10,7 @@ import (
 
 const (
 	// refreshInterval is the time between statuses that cover every lane. An idle validator sends only those.
+	// They are aligned to the wall clock, so that it sends and receives them in one wake-up.
 	refreshInterval = 400 * time.Millisecond
 	// statusBudgetBytes does not grow with the datagram size, because a status goes to about k validators a tick.
 	statusBudgetBytes = 900
@@ -76,7 +77,7 @@ func (r *Replica) runRound(now time.Time) {
 
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
 func (r *Replica) sendStatus(now time.Time) {
-	isRefresh := now.Sub(r.rounds.refreshedAt) >= refreshInterval-r.config.Timing.Tick/2
+	isRefresh := !now.Truncate(refreshInterval).Equal(r.rounds.refreshedAt.Truncate(refreshInterval))
 	status := snow.Status{
 		StatusHeader: snow.StatusHeader{
 			Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),

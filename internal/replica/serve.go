@@ -163,6 +163,10 @@ func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorInde
 	}
 }
 
+func (q *servingQueues) hasRequests() bool {
+	return len(q.certificates.waiting)+len(q.unleasedCertificates.waiting)+len(q.providedBundles.waiting)+len(q.backupBundles.waiting) > 0
+}
+
 func (r *Replica) tickServing(now time.Time) {
 	r.serveCertificates(now, &r.serving.certificates)
 	r.serveCertificates(now, &r.serving.unleasedCertificates)

@@ -41,7 +41,7 @@ func (v *Voter) isActive(batch *batchState) bool {
 	case age <= exceptionRepeatTicks:
 		return true
 	case batch.confidence == v.beta:
-		return age <= repeatTicks && !batch.hasExceptions()
+		return age <= repeatTicks && !batch.hasExceptions() && len(batch.Payments) > 0 // an empty batch has no vote to repeat
 	default:
 		return age <= repeatTicks || (age <= undecidedActiveTicks && !batch.epoch.isFrozen)
 	}

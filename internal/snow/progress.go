@@ -1,5 +1,7 @@
 package snow
 
+import "slices"
+
 // ConflictCounts counts, since the start, the coins whose rivals have reached the vote, and how those
 // votes ended. A coin that a checkpoint has left out goes to a retry or expires.
 type ConflictCounts struct {
@@ -21,6 +23,19 @@ type Progress struct {
 	IsClosingSettled bool
 	// ClosingIdleTicks is the time since a confidence in the closing epoch changed, apart from those of overtaken batches.
 	ClosingIdleTicks int
+}
+
+// IsIdle reports whether Step and ListGaps have no work, and a status that is no refresh would be empty.
+func (v *Voter) IsIdle() bool {
+	for _, epoch := range v.epochs {
+		for index := range epoch.lanes {
+			chain := &epoch.lanes[index]
+			if chain.firstOpen < len(chain.batches) || chain.repair.hasNews || slices.ContainsFunc(chain.batches, v.isActive) {
+				return false
+			}
+		}
+	}
+	return len(v.conflicts) == 0
 }
 
 // GetProgress returns the current Progress.

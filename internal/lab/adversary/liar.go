@@ -149,6 +149,7 @@ func (l *Liar) Tick(now time.Time) time.Time {
 func (l *Liar) TakeOutput() *replica.Output {
 	output := l.Replica.TakeOutput()
 	if l.isLying() {
+		output.NextTick = time.Time{} // laneDriver needs every tick
 		output.Messages, output.SyncedMessages = l.rewriteMessages(output.Messages), l.rewriteMessages(output.SyncedMessages)
 	}
 	output.Messages, l.pending.Messages = append(output.Messages, l.pending.Messages...), l.pending.Messages[:0]

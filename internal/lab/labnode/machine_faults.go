@@ -33,7 +33,7 @@ func (m *controlledMachine) TakeOutput() *replica.Output {
 	if !m.isFloodDue {
 		return output
 	}
-	m.isFloodDue = false
+	m.isFloodDue, output.NextTick = false, time.Time{}
 	const kindOfferRequest, kindChunkRequest = wire.KindFirstStateSync, wire.KindFirstStateSync + 2
 	peers := make([]protocol.ValidatorIndex, m.controller.validatorCount)
 	for index := range peers {
@@ -83,6 +83,9 @@ func (m *skewedMachine) Submit(now time.Time, submission gateway.Submission) {
 // TakeOutput implements replica.Machine.
 func (m *skewedMachine) TakeOutput() *replica.Output {
 	output := m.Machine.TakeOutput()
+	if !output.NextTick.IsZero() {
+		output.NextTick = output.NextTick.Add(-m.offset)
+	}
 	for index, job := range output.Jobs {
 		output.Jobs[index].Run = func() protocol.Completion {
 			if complete := job.Run(); complete != nil {

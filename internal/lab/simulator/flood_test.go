@@ -56,6 +56,7 @@ func (f *flooder) Tick(now time.Time) time.Time {
 
 func (f *flooder) TakeOutput() *replica.Output {
 	output := f.Machine.TakeOutput()
+	output.NextTick = time.Time{} // it floods in every tick
 	output.Messages, f.pending.Messages = append(output.Messages, f.pending.Messages...), f.pending.Messages[:0]
 	return output
 }

@@ -67,6 +67,9 @@ func (v *validator) handleOutput() {
 	if output.NeedsSnapshot && !v.isByzantine {
 		v.shard.recordFailure(v, errors.New("asks for state sync, although no simulated validator prunes its log"))
 	}
+	if !output.NextTick.IsZero() {
+		v.scheduleTickAt(output.NextTick)
+	}
 	v.disk.records = append(v.disk.records, output.Records...)
 	v.disk.unsyncedCount += len(output.Records)
 	running.appendedCount += len(output.Records)

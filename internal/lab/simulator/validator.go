@@ -164,10 +164,13 @@ func (v *validator) scheduleTick(delay step) {
 		if running.tickGeneration == generation {
 			v.deliverMessages(&running.inbox)
 			v.deliverMessages(&running.statusInbox)
-			now := v.getClock()
-			v.scheduleTick(max(roundUpToSteps(min(running.machine.Tick(now).Sub(now), time.Hour)), 1))
+			v.scheduleTickAt(running.machine.Tick(v.getClock()))
 		}
 	})
+}
+
+func (v *validator) scheduleTickAt(next time.Time) {
+	v.scheduleTick(max(roundUpToSteps(min(next.Sub(v.getClock()), time.Hour)), 1))
 }
 
 // queueMessage collects the messages of a step by validator, so that its state stays in the CPU cache.

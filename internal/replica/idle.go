@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/wire"
+)
+
+// An idle replica skips the ticks in which it would do nothing, through Output.NextTick. It still ticks for each
+// refresh, so a timer that isIdle overlooks is late by at most refreshInterval. See journal/idle-cost.md.
+
+// requestActivityDuration is the time after a request from a terminal or a peer for which no tick is skipped.
+// It exceeds the time for which a batcher queues a payment.
+const requestActivityDuration = time.Second
+
+type idleState struct {
+	// regularTick is the result of the last Tick.
+	regularTick time.Time
+	// hasTicked means that TakeOutput has not been called since that Tick.
+	hasTicked bool
+	// wasPostponed means that the tick after that one was postponed, and isPostponed that it still is.
+	wasPostponed, isPostponed bool
+	// activeUntil is requestActivityDuration after the last request.
+	activeUntil time.Time
+	// formingEpoch is the last epoch for whose checkpoint a message has arrived.
+	formingEpoch uint64
+}
+
+// recordActivity takes the kind of each message. The effects of the kinds that it ignores are visible to isIdle.
+func (s *idleState) recordActivity(now time.Time, kind wire.Kind) {
+	isCheckpointKind := wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint
+	if kind != wire.KindStatus && kind != wire.KindShard && kind != wire.KindLease && kind != wire.KindLeaseAck && !isCheckpointKind {
+		s.recordRequest(now)
+	}
+}
+
+func (s *idleState) recordRequest(now time.Time) { s.activeUntil = now.Add(requestActivityDuration) }
+
+// moveNextTick postpones the tick after one that leaves the replica idle, and reverts that once an event needs a tick.
+func (r *Replica) moveNextTick() {
+	state := &r.idle
+	switch {
+	case state.hasTicked:
+		isIdle := r.isIdle()
+		if state.hasTicked, state.wasPostponed, state.isPostponed = false, isIdle, isIdle; isIdle {
+			r.output.NextTick = r.findTickFrom(r.findIdleEnd())
+		}
+	case state.isPostponed && !r.isIdle():
+		state.isPostponed, r.output.NextTick = false, r.findTickFrom(r.now)
+	}
+}
+
+// findTickFrom returns the first tick at or after earliest that a replica which skips none would have.
+func (r *Replica) findTickFrom(earliest time.Time) time.Time {
+	if earliest.Before(r.idle.regularTick) {
+		return r.idle.regularTick
+	}
+	tick := r.config.Timing.Tick
+	return earliest.Add((tick - time.Duration(earliest.UnixNano())%tick) % tick)
+}
+
+// countSkippedTicks returns how many ticks the replica has skipped before the one at now.
+func (r *Replica) countSkippedTicks(now time.Time) int {
+	if !r.idle.wasPostponed {
+		return 0
+	}
+	return max(0, int(now.Sub(r.idle.regularTick)/r.config.Timing.Tick))
+}
+
+// findIdleEnd returns the time of the next refresh or of the report, whichever is first.
+func (r *Replica) findIdleEnd() time.Time {
+	untilRefresh := refreshInterval - time.Duration(r.now.UnixNano())%refreshInterval
+	return r.now.Add(min(untilRefresh, r.epochs[1].openedAt.Add(r.getGracePeriod()).Sub(r.now)))
+}
+
+// isIdle reports whether the ticks before findIdleEnd have no work.
+func (r *Replica) isIdle() bool {
+	if r.now.Before(r.idle.activeUntil) || len(r.lanes.unlogged) > 0 || r.gateway.CountTracked() > 0 || !r.isReady() {
+		return false
+	}
+	closing := r.epochs[0].number
+	isForming := r.idle.formingEpoch == closing || r.voter.IsFrozen(closing) || r.rounds.hasHighView
+	isCatchingUp := r.catchUp.highestNumber >= closing || len(r.catchUp.claimants) > 0
+	// Only a tick counts confirmations, so it must not be late once refreshes are missing.
+	isLosingContact := r.getContactDuration() < contactTimeout-3*refreshInterval
+	return !isForming && !isCatchingUp && !isLosingContact && !r.serving.hasRequests() && !r.needsEmptyBatch() && r.voter.IsIdle()
+}
+
+// needsEmptyBatch reports whether this validator has yet to show that it runs its lane of the open epoch.
+func (r *Replica) needsEmptyBatch() bool {
+	epoch := r.epochs[1]
+	laneIndex := slices.Index(epoch.batchers, r.config.Self)
+	return laneIndex >= 0 && (len(epoch.lanes[laneIndex].chain.GetBatches()) == 0 || r.gateway.IsLaneIdle(laneIndex))
+}
