@@ -78,8 +78,8 @@ func gatherPoints(out *pointVector, points *packedPoint, offsets *[laneCount]uin
 	}
 }
 
-// accumulateTerms adds each of the first count lanes of points to 8 buckets. The digits of term i are in the
-// 16 bytes that start 32*i bytes after digits. The digit d of lane j selects buckets[|d|][j].
+// accumulateTerms adds each of the first count lanes of points, at most 8, to 8 buckets. The digits of term i are in
+// the 16 bytes that start 32*i bytes after digits. The digit d of lane j selects buckets[|d|][j].
 func accumulateTerms(buckets *bucketRow, points *affineVector, digits *uint64, count int, window *window) {
 	if hasIFMA {
 		accumulateTermsIFMA(buckets, points, digits, count, window)
