@@ -3,6 +3,7 @@ package edverify
 import (
 	"crypto/rand"
 	"encoding/binary"
+	mathrand "math/rand/v2"
 	"sync"
 )
 
@@ -24,22 +25,35 @@ type workspace struct {
 	bucketSet
 	decompressor
 	hasher
+	chunkMultiplier
 	// points holds the keys of 8 items, then their commitments, and so on.
 	points [2 * maxBatchLength / laneCount]affineVector
 	// The scalars are biased as multiscalar_amd64.go describes.
 	keyScalars, commitmentScalars [maxBatchLength]scalar
 	baseScalar                    scalar
 	randomness                    [coefficientSize * maxBatchLength]byte
+	generator                     mathrand.ChaCha8
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// getMinBatchLength returns the item count from which verifyBatch repays its fixed cost; see journal/cpu.md.
-func getMinBatchLength() int {
-	if hasIFMA {
-		return 2
+// Up to these item counts another verifier is faster than verifyBatch; see journal/batch-verifier.md.
+const (
+	maxPortableLengthAVX2 = 19
+	maxDirectLength       = 2
+	maxCachedDirectLength = 6
+)
+
+// verifyFastest chooses the verifier. cache can be nil.
+func verifyFastest(items []Item, cache *KeyCache) bool {
+	switch length := len(items); {
+	case length == 0 || !hasIFMA && length <= maxPortableLengthAVX2:
+		return verifyPortably(items)
+	case length <= maxDirectLength || cache != nil && length <= maxCachedDirectLength:
+		return verifyDirectly(items, cache)
+	default:
+		return verifyBatch(items)
 	}
-	return 20
 }
 
 func verifyBatch(items []Item) bool {
@@ -50,13 +64,21 @@ func verifyBatch(items []Item) bool {
 	defer workspacePool.Put(w)
 	for partCount := (len(items) + maxBatchLength - 1) / maxBatchLength; partCount > 0; partCount-- {
 		length := len(items) / partCount
-		_, _ = rand.Read(w.randomness[:coefficientSize*length]) // It never returns an error.
+		w.drawRandomness(length)
 		if !w.verifyItems(items[:length]) {
 			return false
 		}
 		items = items[length:]
 	}
 	return true
+}
+
+// drawRandomness expands a new seed with a cryptographically strong generator, at a quarter of the cost of crypto/rand.
+func (w *workspace) drawRandomness(itemCount int) {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // Neither Read returns an error.
+	w.generator.Seed(seed)
+	_, _ = w.generator.Read(w.randomness[:coefficientSize*itemCount])
 }
 
 // verifyItems takes the coefficients from w.randomness.
@@ -80,6 +102,13 @@ func (w *workspace) verifyItems(items []Item) bool {
 	return w.total.isIdentity(0)
 }
 
+// decodeResponse returns S, and whether S is below l and the key has no small order.
+func decodeResponse(item *Item) (response scalar, isAcceptable bool) {
+	response = decodeWords((*[32]byte)(item.Signature[32:]))
+	_, isBelowOrder := subtractScalars(&response, &groupOrder)
+	return response, isBelowOrder == 1 && !hasSmallOrder(&item.PublicKey)
+}
+
 // computeScalars also checks each S and the order of each key. The bias is between 2^255 and 2^256 * 2/3,
 // and a reduced scalar is below 2^254, so their sum and their difference fit in 256 bits.
 func (w *workspace) computeScalars(items []Item, bias *scalar) bool {
@@ -90,8 +119,8 @@ func (w *workspace) computeScalars(items []Item, bias *scalar) bool {
 		if lane == 0 {
 			w.hashChallenges(items[index:min(index+laneCount, len(items))])
 		}
-		response := scalar(decodeWords((*[32]byte)(item.Signature[32:])))
-		if _, isBelowOrder := subtractScalars(&response, &groupOrder); isBelowOrder == 0 || hasSmallOrder(&item.PublicKey) {
+		response, isAcceptable := decodeResponse(item)
+		if !isAcceptable {
 			return false
 		}
 		random := w.randomness[coefficientSize*index:]

@@ -1,8 +1,8 @@
 // Package edverify verifies Ed25519 signatures over 32-byte messages by ZIP-215,
 // and also rejects public keys of small order.
 //
-// Verify, which uses curve25519-voi, defines the set of valid signatures. The files for amd64 hold a batch
-// verifier for AVX-512 IFMA and AVX2 that must accept exactly that set, because any difference splits the network.
+// Verify, which uses curve25519-voi, defines the set of valid signatures. The files for amd64 hold
+// verifiers for AVX-512 IFMA and AVX2 that must accept exactly that set, because any difference splits the network.
 package edverify
 
 import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -26,12 +26,14 @@ func Verify(item *Item) bool {
 }
 
 // VerifyAll reports whether every signature is valid. It is safe for concurrent use.
-func VerifyAll(items []Item) bool {
-	if len(items) < getMinBatchLength() {
-		return verifyPortably(items)
-	}
-	return verifyBatch(items)
-}
+func VerifyAll(items []Item) bool { return verifyFastest(items, nil) }
+
+// KeyCache speeds up short lists of signatures by keys that recur, such as those of validators. It keeps 1.3 KB for
+// each key and evicts none, so its user bounds the number of keys. The zero value is ready, and safe for concurrent use.
+type KeyCache struct{ table keyTable }
+
+// VerifyAll reports whether every signature is valid.
+func (c *KeyCache) VerifyAll(items []Item) bool { return verifyFastest(items, c) }
 
 // verifyPortably uses curve25519-voi, which runs on every processor.
 func verifyPortably(items []Item) bool {

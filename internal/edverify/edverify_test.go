@@ -79,13 +79,15 @@ func listEdgeEncodings() (encodings [][32]byte) {
 	return slices.Compact(encodings)
 }
 
-// checkAgreement verifies item alone and among valid ones, by both batch verifiers, and returns the result of Verify.
+// checkAgreement verifies item alone and among valid ones, by every verifier, and returns the result of Verify.
 func checkAgreement(t *testing.T, item Item, length, position int) bool {
 	t.Helper()
 	items := slices.Clone(getValidItems()[:length])
 	items[position%length] = item
-	expected := Verify(&item)
-	if results := []bool{verifyBatch(items), verifyPortably(items), VerifyAll([]Item{item})}; slices.Contains(results, !expected) {
+	expected, cache := Verify(&item), new(KeyCache)
+	neighbors := items[max(0, position%length-position%4):min(length, position%length+3)]
+	results := []bool{verifyBatch(items), verifyPortably(items), VerifyAll([]Item{item}), cache.VerifyAll([]Item{item}), cache.VerifyAll(neighbors)}
+	if slices.Contains(results, !expected) {
 		t.Fatalf("batch results are %v at position %d of %d, but Verify returns %t for %x", results, position%length, length, expected, item)
 	}
 	return expected
@@ -167,17 +169,18 @@ func TestOneInvalidItemFailsEveryBatchLength(t *testing.T) {
 
 func TestErrorsThatCancelAreRejected(t *testing.T) {
 	key, commitment := encodeMultiple(5, 0), encodeMultiple(9, 0)
-	if verifyBatch([]Item{signWithEncodings(key, commitment, 5, 8), signWithEncodings(key, commitment, 5, 10)}) {
+	if items := []Item{signWithEncodings(key, commitment, 5, 8), signWithEncodings(key, commitment, 5, 10)}; verifyBatch(items) || VerifyAll(items) {
 		t.Error("two signatures whose errors add up to 0 were accepted")
 	}
 }
 
 func TestVerifyAllIsSafeForConcurrentUse(t *testing.T) {
 	var workers sync.WaitGroup
+	var cache KeyCache
 	for worker := range 8 {
 		workers.Go(func() {
 			for length := 1; length < 40; length++ {
-				if !VerifyAll(getValidItems()[worker*40:][:length]) {
+				if !VerifyAll(getValidItems()[worker*40:][:length]) || !cache.VerifyAll(getValidItems()[worker+length:][:length%8]) {
 					t.Errorf("%d valid items were rejected", length)
 				}
 			}
@@ -224,11 +227,11 @@ func FuzzVerifyAll(f *testing.F) {
 }
 
 func BenchmarkVerifyAll(b *testing.B) {
-	for _, length := range []int{1, 2, 4, 8, 16, 64, 96, 200, 1201, 2000} {
+	for _, length := range []int{1, 2, 4, 8, 16, 64, 96, 200, 750, 1201, 3000} {
 		for _, verifier := range []struct {
 			name   string
 			verify func([]Item) bool
-		}{{"voi", verifyPortably}, {"VerifyAll", VerifyAll}} {
+		}{{"voi", verifyPortably}, {"VerifyAll", VerifyAll}, {"KeyCache", new(KeyCache).VerifyAll}} {
 			b.Run(fmt.Sprintf("items=%d/%s", length, verifier.name), func(b *testing.B) {
 				items := getValidItems()[:length]
 				for b.Loop() {

@@ -2,7 +2,9 @@
 
 package edverify
 
-func getMinBatchLength() int { return 0 }
+type keyTable struct{}
+
+func verifyFastest(items []Item, _ *KeyCache) bool { return verifyPortably(items) }
 
 func verifyBatch(items []Item) bool { return verifyPortably(items) }
 

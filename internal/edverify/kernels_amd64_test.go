@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -213,6 +214,25 @@ func TestExtremeCoefficients(t *testing.T) {
 			copy(w.randomness[:], bytes.Repeat([]byte{value}, len(w.randomness)))
 			if !w.verifyItems(getValidItems()[:length]) {
 				t.Errorf("%d valid items were rejected with random bytes %#x", length, value)
+			}
+		}
+	}
+}
+
+// Every lane is tested with an invalid item, with keys that are all, partly or not cached.
+func TestDirectVerifierChecksEveryLane(t *testing.T) {
+	requireVectorSupport(t)
+	for length := 1; length <= laneCount; length++ {
+		items, cache := slices.Clone(getValidItems()[:length]), new(KeyCache)
+		for position := range items {
+			if !verifyDirectly(items[position:][:1], cache) || !verifyDirectly(items, nil) {
+				t.Fatalf("item %d of %d valid ones was rejected", position, length)
+			}
+			if items[position].Message[0]++; verifyDirectly(items, nil) || verifyDirectly(items, cache) {
+				t.Fatalf("an invalid item at position %d of %d was accepted", position, length)
+			}
+			if items[position].Message[0]--; !verifyDirectly(items, cache) {
+				t.Fatalf("%d valid items were rejected with cached keys", length)
 			}
 		}
 	}

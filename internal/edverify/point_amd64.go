@@ -58,6 +58,22 @@ func (p *pointVector) packLane(lane int, packed *packedPoint) {
 	}
 }
 
+// copyLane sets one lane of p to a lane of source.
+func (p *pointVector) copyLane(lane int, source *pointVector, sourceLane int) {
+	to, from := uint(lane)%laneCount, uint(sourceLane)%laneCount
+	for limb := range limbCount {
+		p.sum[limb][to], p.difference[limb][to] = source.sum[limb][from], source.difference[limb][from]
+		p.z[limb][to], p.t[limb][to] = source.z[limb][from], source.t[limb][from]
+	}
+}
+
+// setAffine uses Z = 2d, for which T is the scaledT of source.
+func (p *pointVector) setAffine(source *affineVector) {
+	multiplyVectors(&p.sum, &source.sum, &curveDoubleD, 1)
+	multiplyVectors(&p.difference, &source.difference, &curveDoubleD, 1)
+	p.z, p.t = curveDoubleD, source.scaledT
+}
+
 // isIdentity reports whether one lane has X = 0 and Y = Z, with Z not 0. It canonicalizes p.
 func (p *pointVector) isIdentity(lane int) bool {
 	for _, coordinate := range [...]*fieldVector{&p.sum, &p.difference, &p.z} {

@@ -106,6 +106,7 @@ func drawEdgeItem(random *rand.Rand, edges [][32]byte) Item {
 func TestVerifiersMatchTheReference(t *testing.T) {
 	random, edges := rand.New(rand.NewPCG(5, 5)), listEdgeEncodings()
 	validItems, validCount := slices.Clone(getValidItems()[:1]), 0
+	var cache KeyCache
 	for number := range *referenceCaseCount {
 		item := drawEdgeItem(random, edges)
 		expected := verifyByReference(&item)
@@ -117,6 +118,7 @@ func TestVerifiersMatchTheReference(t *testing.T) {
 		var workers sync.WaitGroup
 		for name, verify := range map[string]func([]Item) bool{
 			"Verify": func([]Item) bool { return Verify(&item) }, "VerifyAll": VerifyAll, "verifyBatch": verifyBatch, "verifyPortably": verifyPortably,
+			"KeyCache.VerifyAll": cache.VerifyAll,
 		} {
 			workers.Go(func() {
 				if verify(items) != expected {

@@ -14,6 +14,7 @@ import (
 type Keyring struct {
 	privateKey ed25519.PrivateKey
 	publicKeys [][32]byte
+	keyCache   edverify.KeyCache
 }
 
 // New returns the keyring of the validator whose Ed25519 seed is given.
@@ -38,7 +39,7 @@ func (k *Keyring) Verify(signatures ...protocol.SignedDigest) bool {
 	for index, signed := range signatures {
 		items[index] = k.GetSignatureItem(signed)
 	}
-	return edverify.VerifyAll(items)
+	return k.keyCache.VerifyAll(items)
 }
 
 // GetSignatureItem returns signed in the form that edverify checks. A signer index that is out of range
