@@ -5,20 +5,16 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// A section of a few bytes can cost a pass over every separate entry of a lane. A member gets maxCostlyPasses
-// passes over more than costlyEntryCount entries per lane and tick. An honest one sends one status per tick.
-const (
-	costlyEntryCount = 256
-	maxCostlyPasses  = 4
-)
-
 // maxDeferredBytes bounds the runs of a deferredSection. The claims beyond it are dropped.
 const maxDeferredBytes = 512
 
-// deferredSection is a section that waits for the batch that its chain hash names.
+// deferredSection is a member's latest section that waits for the batch that its chain hash names.
 type deferredSection struct {
 	length  int
 	encoded []byte // the chain hash, then the runs
+	// aheadLength and aheadHash are the member's oldest unchecked tip.
+	aheadLength int
+	aheadHash   [ChainHashSize]byte
 }
 
 // memberState binds one sample member's claims about a lane to this validator's chain (R3).
@@ -29,73 +25,38 @@ type memberState struct {
 	boundLength uint16
 	// claimedLength is the longest chain that the member has claimed while this validator's was shorter.
 	claimedLength uint16
-	// aheadLength and aheadHash are the oldest unchecked tip, which was beyond this validator's chain.
-	aheadLength uint16
 	// forkLength is the length at which the member's chain hash differed, or 0.
 	forkLength uint16
-	aheadHash  [ChainHashSize]byte
+	// groupIndex is the member's latest group in laneState.groups, or 0.
+	groupIndex uint16
 	// costlyPassCount is for the tick whose low byte is costlyTick.
 	costlyTick, costlyPassCount uint8
 }
 
-// CountStatus adds the answers in a status message to the tallies, and returns its header.
-// It does not retain message. A malformed tail counts as no answer.
-func (v *Voter) CountStatus(from protocol.ValidatorIndex, message []byte) (StatusHeader, bool) {
-	reader := wire.NewReader(message[1:])
-	header := readStatusHeader(&reader)
-	if reader.HasFailed() {
-		return StatusHeader{}, false
-	}
+// groupSections puts the sender of a status into a group for each of its sections.
+func (v *Voter) groupSections(from protocol.ValidatorIndex, applied uint64, reader wire.Reader) {
+	var parsed section
 	for remaining := len(v.epochs) * v.config.LaneCount; remaining > 0 && reader.CountRemaining() > 0; remaining-- {
-		parsed := readSection(&reader, header.Applied)
+		parsed.read(&reader, applied)
 		epoch := v.findEpoch(parsed.epoch)
 		if reader.HasFailed() || epoch == nil || epoch.isCertified || parsed.lane >= len(epoch.lanes) {
 			continue
 		}
 		// R1: only the epoch's sample counts.
 		if position, isMember := epoch.sample.FindPosition(from); isMember {
-			chain := &epoch.lanes[parsed.lane]
-			v.countSection(chain, position, parsed, chain.firstOpen)
+			epoch.lanes[parsed.lane].groupSection(position, &parsed)
 		}
 	}
-	return header, true
 }
 
-// countSection counts a member's claims about the batches from firstHeight on.
-func (v *Voter) countSection(chain *laneState, position int, parsed section, firstHeight int) {
-	boundLength := chain.bindMember(position, &parsed)
-	member := &chain.members[position]
-	if member.costlyTick != uint8(v.tick) {
-		member.costlyTick, member.costlyPassCount = uint8(v.tick), 0
+func (l *laneState) groupSection(position int, parsed *section) {
+	length := min(parsed.length, len(l.batches))
+	boundLength := min(l.bindMember(position, parsed), length)
+	if l.members[position].forkLength != 0 {
+		length = boundLength
 	}
-	length := min(parsed.length, len(chain.batches))
-	if member.forkLength != 0 {
-		length = min(length, boundLength)
-	}
-	if length <= firstHeight || member.costlyPassCount == maxCostlyPasses {
-		return
-	}
-	entryCount := 0
-	for height := 0; height < length && parsed.runs.CountRemaining() > 0; {
-		next := readRun(&parsed.runs)
-		if parsed.runs.HasFailed() {
-			break
-		}
-		end := min(height+next.batchCount, length)
-		if next.confidence != None {
-			for open := max(height, firstHeight); open < end; open++ {
-				// R3: a claim that no chain hash binds counts as a preference at most.
-				if next.limit = v.beta; open >= boundLength {
-					next.limit = Preferred
-				}
-				v.countClaim(chain.batches[open], position, &next)
-				entryCount += len(chain.batches[open].entries)
-			}
-		}
-		height = end
-	}
-	if entryCount > costlyEntryCount {
-		member.costlyPassCount++
+	if length > l.firstOpen {
+		l.joinGroup(position, boundClaims{length: length, boundLength: boundLength, runs: parsed.runs})
 	}
 }
 
@@ -110,9 +71,6 @@ func (l *laneState) bindMember(position int, parsed *section) int {
 	case parsed.length <= len(l.batches):
 		l.compareTip(member, parsed.length, (*[ChainHashSize]byte)(parsed.chainHash))
 	default:
-		if member.aheadLength == 0 {
-			member.aheadLength, member.aheadHash = uint16(parsed.length), [ChainHashSize]byte(parsed.chainHash)
-		}
 		l.deferSection(position, parsed)
 	}
 	return int(member.boundLength)
@@ -123,24 +81,30 @@ func (l *laneState) deferSection(position int, parsed *section) {
 	if l.deferred == nil {
 		l.deferred = make([]deferredSection, len(l.members))
 	}
-	deferred, reader := &l.deferred[position], parsed.runs
-	runs := reader.ReadRemaining()
-	deferred.length = parsed.length
-	deferred.encoded = append(append(deferred.encoded[:0], parsed.chainHash...), runs[:min(len(runs), maxDeferredBytes)]...)
+	deferred := &l.deferred[position]
+	if deferred.aheadLength == 0 {
+		deferred.aheadLength, deferred.aheadHash = parsed.length, [ChainHashSize]byte(parsed.chainHash)
+	}
+	deferred.length, l.deferredLength = parsed.length, max(l.deferredLength, parsed.length)
+	deferred.encoded = append(append(deferred.encoded[:0], parsed.chainHash...), parsed.runs[:min(len(parsed.runs), maxDeferredBytes)]...)
 }
 
 // countDeferred checks the chain hashes that name the newest batch of chain, and counts the claims that they bind.
 func (v *Voter) countDeferred(chain *laneState) {
+	if len(chain.batches) > chain.deferredLength {
+		return
+	}
 	for position := range chain.deferred {
 		member, deferred := &chain.members[position], &chain.deferred[position]
 		firstHeight := max(chain.firstOpen, int(member.boundLength))
-		if int(member.aheadLength) == len(chain.batches) {
-			chain.compareTip(member, len(chain.batches), &member.aheadHash)
-			member.aheadLength = 0
+		if deferred.aheadLength == len(chain.batches) {
+			chain.compareTip(member, len(chain.batches), &deferred.aheadHash)
+			deferred.aheadLength = 0
 		}
 		if deferred.length == len(chain.batches) {
-			chainHash, runs := deferred.encoded[:ChainHashSize], wire.NewReader(deferred.encoded[ChainHashSize:])
-			v.countSection(chain, position, section{length: deferred.length, chainHash: chainHash, runs: runs}, firstHeight)
+			chain.groupSection(position, &section{length: deferred.length, chainHash: deferred.encoded[:ChainHashSize], runs: deferred.encoded[ChainHashSize:]})
+			v.countGroups(chain, firstHeight)
+			v.inbox.missingCount = 0
 		}
 	}
 }

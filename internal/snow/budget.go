@@ -60,6 +60,7 @@ func (v *Voter) measureLocks(batch *batchState) {
 // GetSharedLength returns the length of the longest prefix of a chain that more sample members hold
 // than liars can fill.
 func (v *Voter) GetSharedLength(epoch uint64, laneIndex int) int {
+	v.countInbox()
 	members := v.findEpoch(epoch).lanes[laneIndex].members
 	lengths := make([]uint16, len(members))
 	for position := range members {

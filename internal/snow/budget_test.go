@@ -104,9 +104,10 @@ func TestCostlyStatusesAreLimitedPerTick(t *testing.T) {
 		section.Claims[0].Confidence = confidence
 		f.CountStatus(f.sample.Members[0], status.Encode())
 	}
-	limited := answers[0]
 	f.Step()
+	limited := answers[0]
 	f.CountStatus(f.sample.Members[0], status.Encode())
+	f.countInbox()
 	if limited != maxCostlyPasses-1 || answers[0] != maxCostlyPasses {
 		t.Fatalf("the counted answer is %d, and %d in the next tick, expected %d and %d", limited, answers[0], maxCostlyPasses-1, maxCostlyPasses)
 	}

@@ -11,18 +11,19 @@ import (
 // number of exceptions. The tallies of the separate entries follow from the patterns, once a tick.
 type answers struct {
 	confidences []Confidence // by position in the sample
-	patternOf   []*pattern   // by position; nil until a member lists an exception
-	patterns    []*pattern
-	hasChanged  bool
+	// patternOf holds, by position, an index in patterns plus 1, or 0. It is nil until a member lists an exception.
+	patternOf  []uint16
+	patterns   []pattern
+	hasChanged bool
 }
 
 type pattern struct {
 	encoded     []byte
 	isBitmap    bool
 	limit       Confidence
+	memberCount uint16 // at 0 the next new pattern replaces this one
+	tally       tally  // of its members' confidence in the batch
 	exceptions  []entryAnswer
-	tally       tally // of its members' confidence in the batch
-	memberCount uint16
 }
 
 type entryAnswer struct {
@@ -34,68 +35,80 @@ func newAnswers(sampleSize int) answers {
 	return answers{confidences: slices.Repeat([]Confidence{None}, sampleSize)}
 }
 
-// countClaim records one member's claim about every entry of one batch.
-func (v *Voter) countClaim(batch *batchState, position int, claim *run) {
+// countClaim records the claim of the members at positions about every entry of one batch.
+func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *run) {
 	state := &batch.answers
 	if state.confidences == nil {
 		return // the batch is closed
 	}
-	previous, confidence := state.confidences[position], min(claim.confidence, claim.limit)
-	if confidence < previous {
-		return // the confidence in a batch never falls (R3), so the claim is out of date
-	}
-	if len(claim.exceptions) > 0 || state.patternOf != nil {
-		if !v.movePattern(batch, position, confidence, claim) {
+	var next uint16
+	if len(claim.exceptions) > 0 {
+		if next = v.findPattern(batch, claim); next == 0 {
 			return
 		}
 	}
-	if confidence != previous {
-		if previous != None {
-			batch.tally[previous]--
+	confidence := min(claim.confidence, claim.limit)
+	for _, position := range positions {
+		previous := state.confidences[position]
+		if confidence < previous {
+			continue // the confidence in a batch never falls (R3), so the claim is out of date
 		}
-		batch.tally[confidence]++
-		state.confidences[position], state.hasChanged = confidence, true
+		if state.patternOf != nil {
+			state.moveMember(position, next, confidence)
+		}
+		if confidence != previous {
+			if previous != None {
+				batch.tally[previous]--
+			}
+			batch.tally[confidence]++
+			state.confidences[position], state.hasChanged = confidence, true
+		}
 	}
 }
 
-// movePattern moves a member to the pattern of its claim. It returns false if the claim is malformed.
-func (v *Voter) movePattern(batch *batchState, position int, confidence Confidence, claim *run) bool {
-	state := &batch.answers
-	if state.patternOf == nil {
-		state.patternOf = make([]*pattern, len(state.confidences))
+// moveMember moves a member to next, which is a value of patternOf. It precedes the update of the member's confidence.
+func (a *answers) moveMember(position, next uint16, confidence Confidence) {
+	previous := a.patternOf[position]
+	if previous != 0 {
+		left := &a.patterns[previous-1]
+		left.tally[a.confidences[position]]--
+		left.memberCount--
 	}
-	var next *pattern
-	if len(claim.exceptions) > 0 {
-		if next = v.findPattern(batch, claim); next == nil {
-			return false
-		}
-		next.tally[confidence]++
-		next.memberCount++
+	if next != 0 {
+		joined := &a.patterns[next-1]
+		joined.tally[confidence]++
+		joined.memberCount++
 	}
-	previous := state.patternOf[position]
-	if previous != nil {
-		previous.tally[state.confidences[position]]--
-		if previous.memberCount--; previous.memberCount == 0 {
-			state.patterns = slices.DeleteFunc(state.patterns, func(other *pattern) bool { return other == previous })
-		}
-	}
-	state.patternOf[position], state.hasChanged = next, state.hasChanged || next != previous
-	return true
+	a.patternOf[position], a.hasChanged = next, a.hasChanged || next != previous
 }
 
-// findPattern returns the pattern of the claim's exceptions, or nil if they are malformed.
+// findPattern returns the value of patternOf for the claim's exceptions, or 0 if they are malformed.
 // A new pattern separates its entries, so that the batch's tally never counts for them.
-func (v *Voter) findPattern(batch *batchState, claim *run) *pattern {
-	for _, known := range batch.answers.patterns {
+func (v *Voter) findPattern(batch *batchState, claim *run) uint16 {
+	state := &batch.answers
+	unused := len(state.patterns)
+	for index := range state.patterns {
+		known := &state.patterns[index]
 		if known.isBitmap == claim.isBitmap && known.limit == claim.limit && bytes.Equal(known.encoded, claim.exceptions) {
-			return known
+			return uint16(index + 1)
+		}
+		if known.memberCount == 0 {
+			unused = index
 		}
 	}
 	var isValid bool
 	if v.exceptions, isValid = claim.decodeExceptions(v.exceptions[:0], len(batch.Payments)); !isValid {
-		return nil
+		return 0
 	}
-	created := &pattern{encoded: slices.Clone(claim.exceptions), isBitmap: claim.isBitmap, limit: claim.limit, exceptions: make([]entryAnswer, 0, len(v.exceptions))}
+	if state.patternOf == nil {
+		state.patternOf = make([]uint16, len(state.confidences))
+	}
+	if unused == len(state.patterns) {
+		state.patterns = append(state.patterns, pattern{})
+	}
+	created := &state.patterns[unused]
+	created.encoded, created.isBitmap, created.limit = append(created.encoded[:0], claim.exceptions...), claim.isBitmap, claim.limit
+	created.exceptions = slices.Grow(created.exceptions[:0], len(v.exceptions))
 	next := 0
 	for _, exception := range v.exceptions {
 		for next < len(batch.entries) && batch.entries[next].index < exception.Index {
@@ -111,8 +124,7 @@ func (v *Voter) findPattern(batch *batchState, claim *run) *pattern {
 			created.exceptions = append(created.exceptions, entryAnswer{entry: entry, confidence: min(exception.Confidence, claim.limit)})
 		}
 	}
-	batch.answers.patterns = append(batch.answers.patterns, created)
-	return created
+	return uint16(unused + 1)
 }
 
 // recountEntries brings the tallies of a batch's separate entries up to date.
@@ -124,7 +136,8 @@ func (v *Voter) recountEntries(batch *batchState) {
 	for _, entry := range batch.entries {
 		entry.tally = batch.tally
 	}
-	for _, shared := range batch.answers.patterns {
+	for index := range batch.answers.patterns {
+		shared := &batch.answers.patterns[index]
 		for confidence, count := range shared.tally[:v.beta+1] {
 			if count == 0 {
 				continue

@@ -4,8 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
 )
 
 // drawHistory returns the successive claims of an honest member, whose confidences never fall.
@@ -69,6 +72,7 @@ func TestShuffledStatusesNeverOvercountAndOneRefreshRestoresTheCount(t *testing.
 		}
 		for step, next := range slices.Concat(shuffled, refresh) {
 			f.CountStatus(f.sample.Members[next.position], f.encodeStatus(batch, next.claim))
+			f.countInbox()
 			f.recountEntries(state)
 			for index := range paymentCount {
 				highest[index][next.position] = max(highest[index][next.position], getClaimedConfidence(next.claim, index))
@@ -87,27 +91,74 @@ func TestShuffledStatusesNeverOvercountAndOneRefreshRestoresTheCount(t *testing.
 	}
 }
 
-// The status is that of peak load: 8 lanes with 6 undecided batches each, of which every second has an exception.
-func BenchmarkCountStatus(b *testing.B) {
-	const laneCount, batchCount, openCount = 8, 30, 6
-	f := newFixture(b)
-	f.config.LaneCount = laneCount
-	f.Voter = NewVoter(f.config, 0)
-	for laneIndex := range laneCount {
-		for height := range batchCount {
-			payments := []lane.Payment{createPayment(byte(laneIndex), 1), createPayment(byte(laneCount+laneIndex), 1)}
-			payments[0].Sequence, payments[1].Sequence = uint64(height), uint64(height)
-			claim := Claim{Confidence: testBeta}
-			if height >= batchCount-openCount {
-				claim.Confidence = Confidence(batchCount-height) % testBeta
-				claim.Exceptions = []Exception{{Index: 1, Confidence: None}}[:height%2]
+func TestInboxIsCountedAtItsLimits(t *testing.T) {
+	for _, paddingBytes := range []int{0, 4000} {
+		f := newFixture(t)
+		message := append(f.encodeStatus(f.addBatch(openEpoch, 0, createPayment(1, 1)), Claim{}), make([]byte, paddingBytes)...)
+		for index := range 2 * maxInboxStatusCount {
+			f.CountStatus(f.sample.Members[index%len(f.sample.Members)], message)
+			if len(f.inbox.statuses) >= maxInboxStatusCount || len(f.inbox.sections) >= maxInboxBytes {
+				t.Fatalf("the inbox holds %d statuses in %d bytes", len(f.inbox.statuses), len(f.inbox.sections))
 			}
-			f.RestoreBatch(f.createBatch(openEpoch, laneIndex, payments...), claim)
+		}
+		if count := f.epochs[1].batches[0].tally.countAtLeast(Preferred); count != len(f.sample.Members) {
+			t.Fatalf("the tally has %d answers, expected %d", count, len(f.sample.Members))
 		}
 	}
-	f.Step()
-	message := (&Status{Lanes: f.BuildStatus(false, 900)}).Encode()
-	for index := 0; b.Loop(); index++ {
-		f.CountStatus(f.sample.Members[index%len(f.sample.Members)], message)
+}
+
+// One operation is a tick at peak load among 2,000 validators: 8 new batches, 196 statuses and a round. The voters take
+// turns after every few statuses, so each finds the caches cold. A quarter of the members are one tick behind.
+func BenchmarkTick(b *testing.B) {
+	const voterCount, laneCount, paymentCount, burstLength, epochTicks = 64, 8, 94, 4, 40
+	parameters, err := params.Compute(2000)
+	if err != nil {
+		b.Fatal(err)
 	}
+	f := newFixture(b)
+	f.sample = DrawSample(protocol.Hash{1}, parameters.ValidatorCount, parameters.SampleSize)
+	f.config.Parameters, f.config.LaneCount = &parameters, laneCount
+	f.config.IsSpent, f.config.OnDecided = func(*lane.Payment) bool { return false }, func(uint64, *lane.Payment) {}
+	voters := make([]*Voter, voterCount)
+	for index := range voters {
+		voters[index] = NewVoter(f.config, 0)
+	}
+	var messages [2][]byte
+	var statusTime time.Duration
+	random := rand.New(rand.NewPCG(1, 1))
+	for tick := 0; b.Loop(); tick++ {
+		applied := uint64(tick / epochTicks)
+		for laneIndex := range laneCount {
+			payments := make([]lane.Payment, paymentCount)
+			for index := range payments {
+				payments[index].Sequence = random.Uint64()
+			}
+			batch := f.createBatch(applied+2, laneIndex, payments...)
+			for _, voter := range voters {
+				if voter.epochs[0].number == applied {
+					voter.Advance()
+				}
+				voter.AddBatch(batch)
+			}
+		}
+		status := Status{StatusHeader: StatusHeader{Applied: applied, HighestCertificate: applied}, Lanes: voters[0].BuildStatus(false, 900)}
+		messages = [2][]byte{status.Encode(), messages[0]}
+		startedAt := time.Now()
+		for members := range slices.Chunk(f.sample.Members, burstLength) {
+			for _, voter := range voters {
+				for index, member := range members {
+					voter.CountStatus(member, messages[min(tick, index/(burstLength-1))])
+				}
+			}
+		}
+		for _, voter := range voters {
+			voter.IsStepReady()
+			voter.Step()
+		}
+		statusTime += time.Since(startedAt)
+	}
+	if b.N > epochTicks && voters[0].GetProgress().DecidedBatchCount == 0 {
+		b.Fatal("no batch was decided")
+	}
+	b.ReportMetric(float64(statusTime)/float64(b.N*voterCount*parameters.SampleSize), "ns/status")
 }

@@ -63,6 +63,9 @@ func TestVotesOnAForkNeverCountInAnyOrderOfStatuses(t *testing.T) {
 				next := sent[len(sent)-1-random.IntN(min(len(sent), 60))]
 				receiver.CountStatus(members[next.position], next.message)
 			}
+			if random.IntN(1+int(seed%2)*20) == 0 { // odd seeds count many statuses at once
+				receiver.countInbox()
+			}
 			for height, batch := range getBatches(receiver) {
 				receiver.recountEntries(batch)
 				for index := range batch.Payments {

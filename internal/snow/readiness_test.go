@@ -1,6 +1,8 @@
 package snow
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"voltra.dev/voltra/internal/lane"
@@ -32,4 +34,52 @@ func TestStepIsReadyOnceMostRisingBatchesCanRiseAgain(t *testing.T) {
 	f.Step()
 	f.Step()
 	expectReady(true, "batches that the last step did not raise")
+}
+
+// The voter under test skips counts while too few statuses have arrived. The expected result is from a count after each one.
+func TestStepIsReadyAtTheSameStatusAsWithAFullCount(t *testing.T) {
+	readyCount := 0
+	for seed := range uint64(100) {
+		actual, expected, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(seed, 3))
+		batches := []*lane.Batch{actual.createBatch(openEpoch, 0, createPayment(1, 1))}
+		actual.AddBatch(batches[0])
+		expected.AddBatch(batches[0])
+		for range 200 {
+			// The chain hash is of a batch that the voters lack, so the votes count only when that batch arrives.
+			if random.IntN(20) == 0 {
+				batches = append(batches, actual.createBatch(openEpoch, 0, createPayment(byte(len(batches)+1), 1)))
+			}
+			held, addsBatch, isTick := len(actual.epochs[1].batches), random.IntN(15) == 0, random.IntN(25) == 0
+			member, confidence := actual.sample.Members[random.IntN(len(actual.sample.Members))], Confidence(random.IntN(testBeta))
+			tip := batches[len(batches)-1]
+			status := Status{Lanes: []LaneStatus{{Epoch: openEpoch, ChainHash: [ChainHashSize]byte(tip.Hash[:]), Claims: slices.Repeat([]Claim{{Confidence: confidence}}, len(batches))}}}
+			for _, f := range []*fixture{actual, expected} {
+				if addsBatch && held < len(batches) {
+					f.countInbox()
+					f.AddBatch(batches[held])
+				} else if f.CountStatus(member, status.Encode()); isTick {
+					f.Step()
+				}
+			}
+			expected.countInbox()
+			risingCount, raisedCount := 0, 0
+			for _, batch := range expected.epochs[1].batches {
+				if batch.raisedTick == expected.tick && batch.confidence >= Voted {
+					if risingCount++; batch.tally.advanceConfidence(&testParameters, batch.confidence, true) > batch.confidence {
+						raisedCount++
+					} else if batch.confidence == testBeta {
+						risingCount--
+					}
+				}
+			}
+			if isReady := actual.IsStepReady(); isReady != (100*raisedCount >= readyPercent*risingCount) {
+				t.Fatalf("seed %d: IsStepReady() = %t with %d of %d batches ready", seed, isReady, raisedCount, risingCount)
+			} else if isReady && risingCount > 0 {
+				readyCount++
+			}
+		}
+	}
+	if readyCount == 0 {
+		t.Fatal("no step with a rising batch was ready")
+	}
 }

@@ -38,7 +38,8 @@ func ReadRecord(record protocol.Record, claims map[BatchKey]Claim) error {
 	reader := wire.NewReader(record.Payload)
 	for reader.CountRemaining() > 0 {
 		key := BatchKey{Epoch: record.Epoch, Lane: reader.ReadInt(lane.MaxLaneCount - 1), Height: reader.ReadInt(lane.MaxHeight)}
-		logged := readRun(&reader)
+		var logged run
+		logged.read(&reader)
 		exceptions, isValid := logged.decodeExceptions(nil, lane.MaxPaymentCount)
 		if !isValid || logged.confidence == None {
 			reader.Fail()

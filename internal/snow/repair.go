@@ -29,6 +29,7 @@ type Gap struct {
 // ListGaps returns the batches to pull: the next one of a chain, or once for each lane a batch of
 // another chain, which proves the fork. The caller invokes it once a tick.
 func (v *Voter) ListGaps() []Gap {
+	v.countInbox()
 	var gaps []Gap
 	for _, epoch := range v.epochs {
 		for laneIndex := range epoch.lanes {

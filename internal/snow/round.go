@@ -20,7 +20,8 @@ const overtakenTicks = 8
 // Step runs the rounds on the answers counted so far. The caller invokes it at most once a tick while it votes.
 // This package counts ticks by these calls, so its durations grow when the rounds wait for a slow network.
 func (v *Voter) Step() {
-	v.tick++
+	v.countInbox()
+	v.tick, v.inbox.missingCount = v.tick+1, 0
 	for _, epoch := range v.epochs {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
@@ -206,7 +207,7 @@ func (v *Voter) Freeze() {
 	for _, batch := range epoch.batches {
 		v.voteWithoutRivals(batch)
 	}
-	epoch.isFrozen = true
+	epoch.isFrozen, v.inbox.missingCount = true, 0
 }
 
 // voteWithoutRivals votes for every entry of a batch that has no rival and whose coin is unspent.
@@ -229,6 +230,7 @@ func (v *Voter) MarkCertified(certificateNumber uint64) {
 	for _, epoch := range v.epochs {
 		if epoch.number <= certificateNumber {
 			epoch.isFrozen, epoch.isCertified = true, true
+			v.inbox.missingCount = 0
 		}
 	}
 }

@@ -140,7 +140,7 @@ type section struct {
 	lane      int
 	length    int
 	chainHash []byte // nil if it is omitted
-	runs      wire.Reader
+	runs      []byte
 }
 
 // run is a confidence in batchCount consecutive batches. Only a run of one batch has exceptions.
@@ -160,27 +160,25 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	return StatusHeader{Applied: applied, HighestCertificate: applied + lead, View: uint32(flaggedView >> 1), IsConfirmed: flaggedView&1 == 1}
 }
 
-func readSection(reader *wire.Reader, applied uint64) section {
+func (s *section) read(reader *wire.Reader, applied uint64) {
 	tag := reader.ReadUint8()
-	parsed := section{epoch: applied + 1 + uint64(tag/openEpochFlag), lane: int(tag % omitsHashFlag)}
-	if parsed.length = reader.ReadInt(lane.MaxHeight); parsed.length == 0 {
+	s.epoch, s.lane, s.chainHash = applied+1+uint64(tag/openEpochFlag), int(tag%omitsHashFlag), nil
+	if s.length = reader.ReadInt(lane.MaxHeight); s.length == 0 {
 		reader.Fail()
 	}
 	if tag&omitsHashFlag == 0 {
-		parsed.chainHash = reader.ReadFixed(ChainHashSize)
+		s.chainHash = reader.ReadFixed(ChainHashSize)
 	}
-	parsed.runs = wire.NewReader(reader.ReadBytes())
-	return parsed
+	s.runs = reader.ReadBytes()
 }
 
-func readRun(reader *wire.Reader) run {
+func (r *run) read(reader *wire.Reader) {
 	tag := reader.ReadUint8()
-	parsed := run{batchCount: int(tag >> 4), confidence: Confidence(tag&15) - 1}
-	if parsed.batchCount == 0 {
+	r.batchCount, r.confidence, r.exceptions, r.isBitmap = int(tag>>4), Confidence(tag&15)-1, nil, false
+	if r.batchCount == 0 {
 		size := reader.ReadInt(8 * lane.MaxPaymentCount)
-		parsed.batchCount, parsed.exceptions, parsed.isBitmap = 1, reader.ReadFixed(size>>1), size&1 == 1
+		r.batchCount, r.exceptions, r.isBitmap = 1, reader.ReadFixed(size>>1), size&1 == 1
 	}
-	return parsed
 }
 
 // decodeExceptions appends the exceptions of the run. It returns false if one is malformed
@@ -219,16 +217,17 @@ func DecodeStatus(message []byte) (*Status, error) {
 	}
 	status := &Status{StatusHeader: readStatusHeader(&reader)}
 	for reader.CountRemaining() > 0 {
-		parsed := readSection(&reader, status.Applied)
-		if reader.HasFailed() || len(status.Lanes) == 2*lane.MaxLaneCount {
+		var parsed section
+		if parsed.read(&reader, status.Applied); reader.HasFailed() || len(status.Lanes) == 2*lane.MaxLaneCount {
 			return nil, wire.ErrMalformed
 		}
 		decoded := LaneStatus{Epoch: parsed.epoch, Lane: parsed.lane, OmitsHash: parsed.chainHash == nil}
 		copy(decoded.ChainHash[:], parsed.chainHash)
-		for parsed.runs.CountRemaining() > 0 {
-			next := readRun(&parsed.runs)
+		for runs := wire.NewReader(parsed.runs); runs.CountRemaining() > 0; {
+			var next run
+			next.read(&runs)
 			exceptions, isValid := next.decodeExceptions(nil, lane.MaxPaymentCount)
-			if !isValid || parsed.runs.HasFailed() || len(decoded.Claims)+next.batchCount > parsed.length {
+			if !isValid || runs.HasFailed() || len(decoded.Claims)+next.batchCount > parsed.length {
 				return nil, wire.ErrMalformed
 			}
 			for range next.batchCount {

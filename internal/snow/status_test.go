@@ -58,6 +58,7 @@ func TestTallyEqualsTheNaiveCount(t *testing.T) {
 			}
 		}
 		state := f.epochs[1].batches[0]
+		f.countInbox()
 		f.recountEntries(state)
 		for index := range paymentCount {
 			for confidence := Voted; confidence <= testBeta; confidence++ {

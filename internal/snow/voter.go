@@ -41,6 +41,7 @@ type Voter struct {
 	coins     map[payment.Coin]*coinState
 	conflicts []*coinState // contested coins that have an open entry
 	unlogged  []*batchState
+	inbox     inbox
 	tick      int // number of calls of Step
 
 	decidedBatchCount int
@@ -70,8 +71,11 @@ type laneState struct {
 	firstOpen int               // every batch below it is closed
 	members   []memberState     // by position in the sample
 	deferred  []deferredSection // by position; nil until a member is ahead
-	repair    repairState
-	sentHash  sentHash
+	// deferredLength is the greatest length in deferred.
+	deferredLength int
+	groups         []memberGroup // empty between calls of the Voter
+	repair         repairState
+	sentHash       sentHash
 	// lockedLength ends at the last batch with a lock, and lockBytes is the sum of the batches' lockBytes.
 	lockedLength, lockBytes int
 	holdsRivals             bool
@@ -252,6 +256,7 @@ func (v *Voter) GetClaims(epoch uint64, laneIndex int) []Claim {
 // It releases the votes of the dropped epoch only (R10).
 func (v *Voter) Advance() {
 	dropped := v.epochs[0]
+	v.inbox.missingCount = 0
 	v.epochs = [2]*epochState{v.epochs[1], v.newEpoch(dropped.number + 2)}
 	dropped.firstIndex.Reset()
 	v.epochs[1].firstIndex, v.epochs[1].firsts = dropped.firstIndex, make([]location, 0, len(dropped.firsts))

@@ -1,0 +1,97 @@
+package snow
+
+import (
+	"bytes"
+	"slices"
+
+	"voltra.dev/voltra/internal/wire"
+)
+
+// A section of a few bytes can cost a pass over every separate entry of a lane. A member gets maxCostlyPasses
+// passes over more than costlyEntryCount entries per lane and tick. An honest one sends one status per tick.
+const (
+	costlyEntryCount = 256
+	maxCostlyPasses  = 4
+)
+
+// maxComparedGroups bounds the search for the group of a section.
+const maxComparedGroups = 24
+
+// boundClaims is what a section claims about the first length batches of this validator's chain.
+type boundClaims struct {
+	length int
+	// boundLength is the length of the prefix that a chain hash of the member binds. It is at most length.
+	boundLength int
+	runs        []byte
+}
+
+// memberGroup lists the members that have sent identical claims about one chain, which are then decoded once.
+type memberGroup struct {
+	boundClaims
+	positions []uint16
+}
+
+// joinGroup adds a member to a group with its claims. That group is not before the member's previous one,
+// so each member's sections are counted in their order of arrival.
+func (l *laneState) joinGroup(position int, claims boundClaims) {
+	member, count := &l.members[position], len(l.groups)
+	index := count
+	for candidate := count - 1; candidate >= max(int(member.groupIndex), count-maxComparedGroups); candidate-- {
+		if group := &l.groups[candidate]; group.length == claims.length && group.boundLength == claims.boundLength && bytes.Equal(group.runs, claims.runs) {
+			index = candidate
+			break
+		}
+	}
+	if index == count {
+		l.groups = slices.Grow(l.groups, 1)[:count+1]
+		l.groups[index] = memberGroup{boundClaims: claims, positions: l.groups[index].positions[:0]}
+	}
+	l.groups[index].positions, member.groupIndex = append(l.groups[index].positions, uint16(position)), uint16(index)
+}
+
+// countGroups counts and removes the groups of chain. It skips the batches below firstHeight.
+func (v *Voter) countGroups(chain *laneState, firstHeight int) {
+	for index := range chain.groups {
+		group := &chain.groups[index]
+		positions := group.positions[:0]
+		for _, position := range group.positions {
+			member := &chain.members[position]
+			if member.groupIndex = 0; member.costlyTick != uint8(v.tick) {
+				member.costlyTick, member.costlyPassCount = uint8(v.tick), 0
+			}
+			if member.costlyPassCount < maxCostlyPasses {
+				positions = append(positions, position)
+			}
+		}
+		if len(positions) > 0 && v.countRuns(chain, positions, &group.boundClaims, firstHeight) > costlyEntryCount {
+			for _, position := range positions {
+				chain.members[position].costlyPassCount = min(chain.members[position].costlyPassCount+1, maxCostlyPasses)
+			}
+		}
+	}
+	chain.groups = chain.groups[:0]
+}
+
+// countRuns counts claims as the answers of the members at positions. It returns the number of separate entries that they cover.
+func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundClaims, firstHeight int) (entryCount int) {
+	reader := wire.NewReader(claims.runs)
+	var next run
+	for height := 0; height < claims.length && reader.CountRemaining() > 0; {
+		if next.read(&reader); reader.HasFailed() {
+			break
+		}
+		end := min(height+next.batchCount, claims.length)
+		if next.confidence != None {
+			for open := max(height, firstHeight); open < end; open++ {
+				// R3: a claim that no chain hash binds counts as a preference at most.
+				if next.limit = v.beta; open >= claims.boundLength {
+					next.limit = Preferred
+				}
+				v.countClaim(chain.batches[open], positions, &next)
+				entryCount += len(chain.batches[open].entries)
+			}
+		}
+		height = end
+	}
+	return entryCount
+}
