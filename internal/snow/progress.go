@@ -27,6 +27,7 @@ type Progress struct {
 
 // IsIdle reports whether Step and ListGaps have no work, and a status that is no refresh would be empty.
 func (v *Voter) IsIdle() bool {
+	v.countInbox()
 	for _, epoch := range v.epochs {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
