@@ -12,21 +12,21 @@ import (
 // Truth tables for VPTERNLOG.
 const (
 	tableXor      = 0x96
-	tableChoose   = 0xca
+	tableChoose   = 0xd8 // the last operand chooses the second, or else the first
 	tableMajority = 0xe8
 )
 
 // sha2Variant describes SHA-256 or SHA-512 (FIPS 180-4), with one message in each lane.
 type sha2Variant struct {
-	wordBits, roundCount                   int
-	add, addBroadcast, rotate, shift       func(...operand.Op)
-	sumOfA, sumOfE, sigmaOfOld, sigmaOfNew [3]uint8
+	wordBits, roundCount                       int
+	add, addBroadcast, subtract, rotate, shift func(...operand.Op)
+	sumOfA, sumOfE, sigmaOfOld, sigmaOfNew     [3]uint8
 }
 
 var (
-	sha256Variant = sha2Variant{32, 64, build.VPADDD, build.VPADDD_BCST, build.VPRORD, build.VPSRLD,
+	sha256Variant = sha2Variant{32, 64, build.VPADDD, build.VPADDD_BCST, build.VPSUBD, build.VPRORD, build.VPSRLD,
 		[3]uint8{2, 13, 22}, [3]uint8{6, 11, 25}, [3]uint8{7, 18, 3}, [3]uint8{17, 19, 10}}
-	sha512Variant = sha2Variant{64, 80, build.VPADDQ, build.VPADDQ_BCST, build.VPRORQ, build.VPSRLQ,
+	sha512Variant = sha2Variant{64, 80, build.VPADDQ, build.VPADDQ_BCST, build.VPSUBQ, build.VPRORQ, build.VPSRLQ,
 		[3]uint8{28, 34, 39}, [3]uint8{14, 18, 41}, [3]uint8{1, 8, 7}, [3]uint8{19, 61, 6}}
 )
 
@@ -84,15 +84,19 @@ func (v *sha2Variant) compressBlock(state operand.Mem, words [16]reg.VecVirtual)
 			v.add(v.mixWord(words[(round-15)%16], v.sigmaOfOld, v.shift), word, word)
 			v.add(v.mixWord(words[(round-2)%16], v.sigmaOfNew, v.shift), word, word)
 		}
-		sum := s[7]
-		v.addBroadcast(roundConstants.Offset(8*round), sum, sum)
-		v.add(word, sum, sum)
-		v.add(combineWords(tableChoose, s[4], s[5], s[6]), sum, sum)
-		v.add(v.mixWord(s[4], v.sumOfE, v.rotate), sum, sum)
-		v.add(sum, s[3], s[3])
-		v.add(combineWords(tableMajority, s[0], s[1], s[2]), sum, sum)
-		v.add(v.mixWord(s[0], v.sumOfA, v.rotate), sum, sum)
-		s = [8]reg.VecVirtual{sum, s[0], s[1], s[2], s[3], s[4], s[5], s[6]}
+		// The rounds are bound by latency. Computing a from e takes one more instruction than sharing
+		// their common sum, and shortens the dependency chain of a round from 4 instructions to 3.
+		e := s[7]
+		v.addBroadcast(roundConstants.Offset(8*round), e, e)
+		v.add(word, e, e)
+		v.add(s[3], e, e)
+		sumOfE := v.mixWord(s[4], v.sumOfE, v.rotate)
+		v.add(combineWords(tableChoose, s[6], s[5], s[4]), e, e)
+		v.add(sumOfE, e, e)
+		a := emit(v.subtract, s[3], e)
+		v.add(combineWords(tableMajority, s[2], s[1], s[0]), a, a)
+		v.add(v.mixWord(s[0], v.sumOfA, v.rotate), a, a)
+		s = [8]reg.VecVirtual{a, s[0], s[1], s[2], e, s[4], s[5], s[6]}
 	}
 	for index := range s {
 		build.VMOVDQU64(emit(v.add, state.Offset(index*vectorSize), s[index]), state.Offset(index*vectorSize))
@@ -111,29 +115,24 @@ func generateSHA512Kernel() {
 	emitReturn()
 }
 
-// transposeWords transposes a 16 by 16 matrix of 32-bit words. Each stage swaps one bit of
-// the row number with the same bit of the column number.
-func transposeWords(rows [16]reg.VecVirtual) [16]reg.VecVirtual {
-	for bit := 1; bit < len(rows); bit *= 2 {
-		var permutations [2][8]uint64
-		for column := range 16 {
-			source := uint64(column &^ bit)
-			if column&bit != 0 {
-				source += 16
-			}
-			permutations[0][column/2] |= source << (column % 2 * 32)
-			permutations[1][column/2] |= (source + uint64(bit)) << (column % 2 * 32)
-		}
-		for row := range rows {
-			if row&bit == 0 {
-				low, high := loadVector(getConstant(permutations[0][:]...)), loadVector(getConstant(permutations[1][:]...))
-				build.VPERMI2D(rows[row+bit], rows[row], low)
-				build.VPERMI2D(rows[row+bit], rows[row], high)
-				rows[row], rows[row+bit] = low, high
-			}
+// transposeWords transposes a 16 by 16 matrix of 32-bit words: first each block of 4 by 4 words, then the blocks.
+func transposeWords(rows [16]reg.VecVirtual) (columns [16]reg.VecVirtual) {
+	var blocks [16]reg.VecVirtual
+	for first := 0; first < len(rows); first += 4 {
+		for half, unpack := range []func(...operand.Op){build.VPUNPCKLDQ, build.VPUNPCKHDQ} {
+			low, high := emit(unpack, rows[first+1], rows[first]), emit(unpack, rows[first+3], rows[first+2])
+			blocks[first+2*half], blocks[first+2*half+1] = emit(build.VPUNPCKLQDQ, high, low), emit(build.VPUNPCKHQDQ, high, low)
 		}
 	}
-	return rows
+	const evenBlocks, oddBlocks = operand.U8(0x88), operand.U8(0xdd)
+	for column := range 4 {
+		for parity, selection := range []operand.U8{evenBlocks, oddBlocks} {
+			low := emit(build.VSHUFI32X4, selection, blocks[column+4], blocks[column])
+			high := emit(build.VSHUFI32X4, selection, blocks[column+12], blocks[column+8])
+			columns[column+4*parity], columns[column+4*parity+8] = emit(build.VSHUFI32X4, evenBlocks, high, low), emit(build.VSHUFI32X4, oddBlocks, high, low)
+		}
+	}
+	return columns
 }
 
 func generateSHA256Kernel() {
