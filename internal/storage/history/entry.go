@@ -90,27 +90,40 @@ func decodeSummary(encoded []byte, number uint64) (Summary, error) {
 	return summary, reader.Finish()
 }
 
-// encodeEntry returns the entry and the slice of it that holds the keys.
-func encodeEntry(number uint64, summary Summary, applied []*lane.Payment) (entry, keys []byte) {
+// encodeEntry returns the entry, which reuses buffer if that is large enough, and the slice of it that holds the keys.
+func encodeEntry(buffer []byte, number uint64, summary Summary, applied []*lane.Payment) (entry, keys []byte) {
 	encodedSummary := appendChecksum(wire.AppendBytes(wire.AppendBytes(nil, summary.Header), summary.Certificate), 0, number)
 	sizes := layout{paymentCount: len(applied), summarySize: len(encodedSummary)}
-	entry = make([]byte, 0, sizes.getRowOffset(len(applied))+sizes.summarySize)
+	entry = slices.Grow(buffer[:0], sizes.getRowOffset(len(applied))+sizes.summarySize)
 	entry = binary.LittleEndian.AppendUint32(entry, uint32(sizes.paymentCount))
 	entry = binary.LittleEndian.AppendUint32(entry, uint32(sizes.summarySize))
-	entry = appendChecksum(entry, 0, number)[:sizes.getRowOffset(0)]
-	keys = entry[prefixSize:]
-	hasher, unfilledKeys := sha256batch.New(coinSize), keys
-	for group := range slices.Chunk(applied, sha256batch.LaneCount) {
-		for index, spend := range group {
-			appendCoin(hasher.GetMessage(index)[:0], spend.GetCoin())
-		}
-		for index, digest := range hasher.ComputeDigests(len(group)) {
-			start := len(entry)
-			entry = appendChecksum(append(append(entry, group[index].ID[:]...), digest[:coinDigestSize]...), start, number)
-			for _, offset := range rowFieldOffsets {
-				unfilledKeys = unfilledKeys[copy(unfilledKeys, entry[start+offset:][:keySize]):]
-			}
+	entry = appendChecksum(entry, 0, number)[:sizes.getRowOffset(len(applied))]
+	keys = entry[prefixSize:sizes.getRowOffset(0)]
+	rows := entry[sizes.getRowOffset(0):]
+	fillRows(rows, applied)
+	for index := range applied {
+		row := rows[index*rowSize:][:rowSize]
+		appendChecksum(row[:rowSize-checksumSize], 0, number)
+		for kind, offset := range rowFieldOffsets {
+			*(*[keySize]byte)(keys[index*keysSize+kind*keySize:]) = [keySize]byte(row[offset:])
 		}
 	}
 	return append(entry, encodedSummary...), keys
+}
+
+// fillRows writes all of each row but its checksum. The payments are scattered in memory, so one short
+// loop reads them, in which the cache misses overlap.
+func fillRows(rows []byte, applied []*lane.Payment) {
+	hasher := sha256batch.New(coinSize)
+	for group := range slices.Chunk(applied, sha256batch.LaneCount) {
+		for index, spend := range group {
+			coin := (*[coinSize]byte)(hasher.GetMessage(index))
+			*(*payment.Address)(coin[:]), *(*payment.ID)(rows[index*rowSize:]) = spend.Payer, spend.ID
+			binary.BigEndian.PutUint64(coin[len(spend.Payer):], spend.Sequence)
+		}
+		for _, digest := range hasher.ComputeDigests(len(group)) {
+			*(*[coinDigestSize]byte)(rows[len(payment.ID{}):]) = [coinDigestSize]byte(digest[:])
+			rows = rows[rowSize:]
+		}
+	}
 }

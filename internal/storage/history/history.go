@@ -36,6 +36,7 @@ type History struct {
 	log            *checkpointlog.Log
 	logger         *slog.Logger
 	warningLimiter rate.Sometimes
+	entryBuffer    []byte // only Append uses it
 
 	indexMutex sync.RWMutex
 	index      keyIndex
@@ -136,7 +137,8 @@ func (h *History) Append(number uint64, summary Summary, applied []*lane.Payment
 	if number < h.log.GetNextNumber() {
 		return nil
 	}
-	entry, keys := encodeEntry(number, summary, applied)
+	entry, keys := encodeEntry(h.entryBuffer, number, summary, applied)
+	h.entryBuffer = entry
 	if err := h.log.Append(number, entry); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func TestKeyCollisionGivesNoWrongAnswer(t *testing.T) {
 
 func FuzzOpenEntry(f *testing.F) {
 	applied := drawPayments(rand.New(rand.NewPCG(1, 1)), 2)
-	entry, _ := encodeEntry(1, Summary{Header: []byte("header"), Certificate: []byte("certificate")}, applied)
+	entry, _ := encodeEntry(nil, 1, Summary{Header: []byte("header"), Certificate: []byte("certificate")}, applied)
 	f.Add(entry)
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		files := vfs.NewMem()
