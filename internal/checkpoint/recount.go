@@ -36,13 +36,12 @@ type Tally struct {
 // voteCount counts reports with a vote, and the subset with a lock.
 type voteCount struct{ votes, locks int32 }
 
+// levelCounts holds the count of one report. A table avoids branches on levels, which are not predictable.
+var levelCounts = [levelCount]voteCount{LevelVote: {votes: 1}, LevelLock: {votes: 1, locks: 1}}
+
 func (c *voteCount) addLevel(level Level, reportCount int32) {
-	if level >= LevelVote {
-		c.votes += reportCount
-	}
-	if level == LevelLock {
-		c.locks += reportCount
-	}
+	c.votes += levelCounts[level].votes * reportCount
+	c.locks += levelCounts[level].locks * reportCount
 }
 
 // isEligible is the first condition of R8: no rival can be decided.
@@ -59,6 +58,7 @@ func (c voteCount) isExcludable(p *params.Parameters, reportCount int) bool {
 type weightedLevels struct {
 	batchLevels
 	reportCount int32
+	next        *weightedLevels // of the same batch
 }
 
 // batchCount accumulates the reports that cover one batch, over all chains that share it.
@@ -66,7 +66,7 @@ type batchCount struct {
 	voteCount               // by batch level
 	coveringCount     int32 // reports that cover the batch
 	parentIndex       int32
-	exceptionalLevels []weightedLevels
+	exceptionalLevels *weightedLevels
 }
 
 // recountEntries applies R8 to the reports of a draft. It fails unless every entry is eligible or excludable.
@@ -117,7 +117,7 @@ func (c *batchCount) countEntries(buffer []voteCount, entryCount int) []voteCoun
 	for index := range buffer {
 		buffer[index] = c.voteCount
 	}
-	for _, levels := range c.exceptionalLevels {
+	for levels := c.exceptionalLevels; levels != nil; levels = levels.next {
 		for index, level := range levels.iterateExceptions(entryCount) {
 			buffer[index].addLevel(levels.level, -levels.reportCount)
 			buffer[index].addLevel(level, levels.reportCount)
@@ -140,6 +140,11 @@ func countBatches(draft *Draft) ([]batchCount, error) {
 	}
 	var path []int32
 	sections, _ := deduplicateSections(draft.Reports)
+	exceptionalCount := 0
+	for _, section := range sections {
+		exceptionalCount += section.exceptionalCount
+	}
+	exceptional := make([]weightedLevels, 0, exceptionalCount)
 	for _, section := range sections {
 		if section.batchCount == 0 {
 			continue
@@ -157,7 +162,8 @@ func countBatches(draft *Draft) ([]batchCount, error) {
 			count.coveringCount += section.reportCount
 			count.addLevel(levels.level, section.reportCount)
 			if levels.form != formRun {
-				count.exceptionalLevels = append(count.exceptionalLevels, weightedLevels{levels, section.reportCount})
+				exceptional = append(exceptional, weightedLevels{levels, section.reportCount, count.exceptionalLevels})
+				count.exceptionalLevels = &exceptional[len(exceptional)-1]
 			}
 		}
 	}

@@ -35,6 +35,8 @@ type Section struct {
 	chainHash  protocol.Hash
 	batchCount int
 	groups     []byte
+	// exceptionalCount is the number of batches with exceptions.
+	exceptionalCount int
 }
 
 // batchLevels holds the levels of one batch of a section.
@@ -51,7 +53,7 @@ func encodeSection(report LaneReport) *Section {
 	if len(report.Batches) > 0 {
 		encoded = append(encoded, report.ChainHash[:]...)
 	}
-	groupsOffset := len(encoded)
+	groupsOffset, exceptionalCount := len(encoded), 0
 	for batches := report.Batches; len(batches) > 0; {
 		first, batchCount := batches[0], 1
 		form, exceptions := encodeExceptions(first)
@@ -61,12 +63,14 @@ func encodeSection(report LaneReport) *Section {
 				batchCount++
 			}
 			length = batchCount
+		} else {
+			exceptionalCount++
 		}
 		encoded = append(wire.AppendUvarint(encoded, length<<4|form<<2|int(first.Level)), exceptions...)
 		batches = batches[batchCount:]
 	}
 	section := &Section{encoded: encoded, hash: sha256.Sum256(encoded), batchCount: len(report.Batches), groups: encoded[groupsOffset:]}
-	if section.batchCount > 0 {
+	if section.exceptionalCount = exceptionalCount; section.batchCount > 0 {
 		section.chainHash = report.ChainHash
 	}
 	return section
@@ -130,7 +134,9 @@ func readSection(g *genesis.Genesis, outer *wire.Reader) *Section {
 		if len(levels.exceptions) > getDenseSize(g.MaxBatchPayments) || !levels.isWellFormed(g.MaxBatchPayments) {
 			reader.Fail()
 		}
-		remainingCount -= batchCount
+		if remainingCount -= batchCount; levels.form != formRun {
+			section.exceptionalCount++
+		}
 	}
 	if reader.Finish() != nil {
 		outer.Fail()

@@ -57,6 +57,9 @@ func (r *Reader) ReadBool() bool {
 
 // ReadUvarint reads an unsigned varint. It rejects padding, so size limits derived from field ranges hold.
 func (r *Reader) ReadUvarint() uint64 {
+	if len(r.data) > 0 && r.data[0] < 0x80 {
+		return uint64(r.ReadUint8())
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 || (size > 1 && r.data[size-1] == 0) {
 		r.Fail()
