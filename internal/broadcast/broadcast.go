@@ -1,17 +1,16 @@
 // Package broadcast sends a payload from one validator, its origin, to all others in two hops.
 //
 // The origin encodes the payload into Reed-Solomon shards, signs their Merkle root, and sends each
-// shard to a few relays. Each relay forwards it to its share of the validators. For one root, every
-// validator delivers the same bytes or none. Delivery is not guaranteed: the caller repairs by pull.
+// shard to a few relays. Each relay forwards it to its share of the validators. An honest origin's payload
+// arrives unchanged or not at all, and the caller repairs by pull. A faulty one can give each validator other bytes.
 // docs/formats/shard.md has the message format.
 package broadcast
 
 import (
-	"encoding/binary"
 	"time"
 
-	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -58,7 +57,7 @@ type Config struct {
 	Deliver func(now time.Time, origin protocol.ValidatorIndex, topic Topic, payload []byte)
 }
 
-// Broadcaster is one validator's origin, relay and receiver. Only Encode is safe for concurrent use.
+// Broadcaster is one validator's origin, relay and receiver. Only Encode and EncodeBatch are safe for concurrent use.
 type Broadcaster struct {
 	config Config
 
@@ -72,6 +71,7 @@ type Broadcaster struct {
 	// collectedBytes counts the shards of incomplete payloads, by origin.
 	collectedBytes byteQuota
 
+	held     []heldGroup // oldest first
 	deferred []deferredShard
 	// deferredBytes counts deferred, by sender.
 	deferredBytes byteQuota
@@ -92,47 +92,45 @@ func New(config Config) *Broadcaster {
 // Encode returns the messages that broadcast payload. The caller queues them. Nothing is delivered
 // to Self. There are no messages if Self is the only validator or payload exceeds MaxPayloadBytes.
 func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
+	return b.encodePayload(topic, payload, 0, b.config.MaxMessageBytes)
+}
+
+// EncodeBatch is Encode for a batch that one of laneCount lanes seals in a tick. It shares datagrams with the
+// batches that others seal with the same tickNumber.
+func (b *Broadcaster) EncodeBatch(topic Topic, payload []byte, tickNumber uint64, laneCount int) []protocol.Message {
+	group, messageBytes := chooseGroup(tickNumber, int(topic.Index>>16), laneCount, b.config.MaxMessageBytes)
+	if !UsesRelays(b.config.ValidatorCount) || len(payload) < messageBytes {
+		return b.Encode(topic, payload)
+	}
+	return b.encodePayload(topic, payload, group, messageBytes)
+}
+
+func (b *Broadcaster) encodePayload(topic Topic, payload []byte, group relayGroup, maxMessageBytes int) []protocol.Message {
 	if b.config.ValidatorCount < 2 || len(payload) > MaxPayloadBytes {
 		return nil
 	}
-	layout := chooseLayout(len(payload), b.config.MaxMessageBytes, getShardLossRate(b.config.ValidatorCount, topic.Kind))
-	data := make([]byte, layout.countDataBytes())
+	header := shardHeader{channel: newChannel(b.config.Self, topic), group: group}
+	header.chooseLayout(len(payload), maxMessageBytes, getShardLossRate(b.config.ValidatorCount, topic.Kind))
+	data := make([]byte, header.layout.countDataBytes())
 	copy(data, payload)
-	return b.buildMessages(topic, layout, encodeShards(layout, data))
+	return b.buildMessages(header, encodeShards(header.layout, data))
 }
 
 // buildMessages signs the root of shards and addresses each shard to its first hop.
-func (b *Broadcaster) buildMessages(topic Topic, layout layout, shards [][]byte) []protocol.Message {
-	header := shardHeader{channel: newChannel(b.config.Self, topic), layout: layout}
-	tree := buildTree(shards)
-	signature := b.config.Keyring.Sign(header.computeDigest(b.config.NetworkID, tree.GetRoot()))
-	prefix := append(header.encode(), signature[:]...)
-
-	routes := b.getRoutes(header)
-	messages := make([]protocol.Message, layout.countShards())
+func (b *Broadcaster) buildMessages(header shardHeader, shards [][]byte) []protocol.Message {
+	encoded, size, routes := header.encode(), header.getMessageSize(), b.getRoutes(header)
+	messages, leaves := make([]protocol.Message, len(shards)), make([]treeNode, len(shards))
+	for index, data := range shards {
+		message := append(wire.AppendUvarint(append(make([]byte, headerOffset, size), encoded...), index), data...)
+		messages[index], leaves[index] = protocol.Message{To: routes.listFirstHop(index), Payload: message}, hashLeaf(message[headerOffset:])
+	}
+	nodes := buildTree(encoded, leaves)
+	signature := b.config.Keyring.Sign(computeDigest(b.config.NetworkID, encoded, nodes[1]))
 	for index := range messages {
-		leafIndex := layout.getLeafIndex(index)
-		messages[index] = protocol.Message{
-			To:      routes.listFirstHop(index),
-			Payload: encodeShardMessage(prefix, index, shards[leafIndex], tree.GetPath(leafIndex)),
-		}
+		message := appendPath(messages[index].Payload, nodes, index)
+		message[0] = byte(wire.KindShard)
+		copy(message[1:], signature[:])
+		messages[index].Payload = message
 	}
 	return messages
-}
-
-func encodeShardMessage(prefix []byte, index int, data []byte, path []protocol.Hash) []byte {
-	message := make([]byte, 0, len(prefix)+binary.MaxVarintLen16+len(data)+len(path)*hashBytes)
-	message = append(binary.AppendUvarint(append(message, prefix...), uint64(index)), data...)
-	for _, node := range path {
-		message = append(message, node[:]...)
-	}
-	return message
-}
-
-func buildTree(shards [][]byte) merkle.Tree {
-	leaves := make([]protocol.Hash, len(shards))
-	for index, shard := range shards {
-		leaves[index] = merkle.HashLeaf(shard)
-	}
-	return merkle.Build(leaves)
 }

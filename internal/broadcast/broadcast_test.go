@@ -42,9 +42,9 @@ func TestLayoutsAreValidAndFit(t *testing.T) {
 		if iteration%10 != 0 {
 			payloadSize = random.IntN(payloadSize + 1)
 		}
-		l := chooseLayout(payloadSize, maxMessageBytes, getShardLossRate(4+100*(iteration%3), TopicBatch+uint8(iteration%2)))
-		depth := len(buildTree(make([][]byte, min(l.countLeaves(), 512))).GetPath(0))
-		if !l.isValid() || l.countDataBytes() < payloadSize || maxHeaderBytes+l.getShardSize()+depth*hashBytes > maxMessageBytes {
+		var header shardHeader
+		header.chooseLayout(payloadSize, maxMessageBytes, getShardLossRate(4+100*(iteration%3), TopicBatch+uint8(iteration%2)))
+		if l := header.layout; !l.isValid() || l.countDataBytes() < payloadSize || header.getMessageSize() > maxMessageBytes {
 			t.Fatalf("layout %+v for maxMessageBytes %d", l, maxMessageBytes)
 		}
 	}
@@ -52,6 +52,7 @@ func TestLayoutsAreValidAndFit(t *testing.T) {
 
 // TestDecodeFailureRate has a fifth of the relays drop or corrupt every shard, and 1% loss per hop.
 func TestDecodeFailureRate(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ validatorCount, maxMessageBytes, payloadSize, payloadCount int }{
 		{2000, 1400, 15_000, 30}, {200, 4000, 15_000, 400}, {200, 1400, 100, 400}, {20, 1400, 15_000, 400},
 	} {
@@ -85,18 +86,20 @@ func TestDecodeFailureRate(t *testing.T) {
 	}
 }
 
-func TestInvalidCodewordIsNeverDelivered(t *testing.T) {
-	for _, isFromEnd := range []bool{false, true} {
-		network := newTestNetwork(64, 1400, nil)
-		l := chooseLayout(15_000, 1400, getShardLossRate(64, TopicBatch))
-		shards := encodeShards(l, generatePayload(3, l.countDataBytes()))
-		shards[len(shards)-1][0]++
-		messages := network.validators[0].buildMessages(testTopic, l, shards)
-		if isFromEnd {
-			slices.Reverse(messages)
+// The first shard is genuine, so that the receiver knows the root.
+func TestModifiedShardIsNeverDecoded(t *testing.T) {
+	payload := generatePayload(3, 2000)
+	messages := newTestNetwork(4, 1400, nil).validators[0].Encode(testTopic, payload)
+	for offset := range messages[1].Payload {
+		receiver, modified := newTestNetwork(4, 1400, nil).validators[1], slices.Clone(messages[1].Payload)
+		modified[offset] ^= 1
+		receiver.HandleShard(testTime, 0, messages[0].Payload)
+		if receiver.HandleShard(testTime, 0, modified); len(receiver.delivered) > 0 {
+			t.Fatalf("a shard that is modified at offset %d completed the payload", offset)
 		}
-		network.sendMessages(0, messages)
-		network.checkDelivered(t)
+		if receiver.HandleShard(testTime.Add(invalidSenderTimeout), 0, messages[1].Payload); len(receiver.delivered) != 1 || !slices.Equal(receiver.delivered[0], payload) {
+			t.Fatalf("the payload was not delivered after a modification at offset %d", offset)
+		}
 	}
 }
 
@@ -281,7 +284,7 @@ func FuzzHandleShard(f *testing.F) {
 		network = newTestNetwork(2, 600, nil)
 		data := make([]byte, s.layout.countDataBytes())
 		copy(data, s.data)
-		messages := network.validators[0].buildMessages(s.channel.getTopic(), s.layout, encodeShards(s.layout, data))
+		messages := network.validators[0].buildMessages(shardHeader{channel: newChannel(0, s.channel.getTopic()), layout: s.layout}, encodeShards(s.layout, data))
 		slices.Reverse(messages)
 		network.sendMessages(0, messages)
 		network.checkDelivered(t, data[:s.layout.payloadSize])

@@ -2,11 +2,10 @@ package broadcast
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
-
-	"voltra.dev/voltra/internal/protocol"
 )
 
 // codecs maps (dataCount, parityCount) to a reedsolomon.Encoder. layout.isValid limits the key count.
@@ -73,11 +72,11 @@ func splitShards(shards [][]byte, buffer []byte, shardSize int) [][]byte {
 	return shards
 }
 
-// encodeShards returns the Merkle leaves of data, which has l.countDataBytes() bytes.
+// encodeShards returns the shards of data, which has l.countDataBytes() bytes.
 // The data shards alias data.
 func encodeShards(l layout, data []byte) [][]byte {
 	if l.isRepetition() {
-		return [][]byte{data}
+		return slices.Repeat([][]byte{data}, l.countShards())
 	}
 	shardSize := l.getShardSize()
 	shards := splitShards(make([][]byte, 0, l.countShards()), data, shardSize)
@@ -88,15 +87,14 @@ func encodeShards(l layout, data []byte) [][]byte {
 	return shards
 }
 
-// indexedShard is a shard whose Merkle path is verified.
+// indexedShard is a shard whose path is verified.
 type indexedShard struct {
 	index int
 	data  []byte
 }
 
-// decodePayload returns the payload, given dataCount shards of each stripe. It encodes the result
-// again and returns nil unless that gives root, so the result does not depend on which shards arrived.
-func decodePayload(l layout, root protocol.Hash, received []indexedShard) []byte {
+// decodePayload returns the payload, given dataCount shards of each stripe.
+func decodePayload(l layout, received []indexedShard) []byte {
 	shardSize := l.getShardSize()
 	data := make([]byte, l.countDataBytes())
 	shards := splitShards(make([][]byte, 0, l.countShards()), data, shardSize)
@@ -111,7 +109,7 @@ func decodePayload(l layout, root protocol.Hash, received []indexedShard) []byte
 			shards[shard.index] = shard.data
 		}
 	}
-	if transformStripes(l, shards, getCodec(l).ReconstructData) != nil || buildTree(encodeShards(l, data)).GetRoot() != root {
+	if transformStripes(l, shards, getCodec(l).ReconstructData) != nil {
 		return nil
 	}
 	return data[:l.payloadSize:l.payloadSize]

@@ -44,7 +44,7 @@ type layout struct {
 
 // getShardLossRate returns the probability that a shard does not reach a given validator.
 func getShardLossRate(validatorCount int, topicKind uint8) float64 {
-	if validatorCount <= maxDirectValidatorCount {
+	if !UsesRelays(validatorCount) {
 		return directLossRate
 	}
 	faultyShare := checkpointFaultyRelayShare
@@ -54,17 +54,12 @@ func getShardLossRate(validatorCount int, topicKind uint8) float64 {
 	return 1 - (1-faultyShare)*(1-hopLossRate)*(1-hopLossRate)
 }
 
-// chooseLayout returns the layout with the fewest shards that each fit maxMessageBytes.
-func chooseLayout(payloadSize, maxMessageBytes int, shardLossRate float64) layout {
-	if payloadSize <= min(max(maxMessageBytes-maxHeaderBytes, minShardCapacity), maxShardBytes) {
-		return newLayout(payloadSize, 1, shardLossRate)
-	}
-	// A deeper tree holds more shards but leaves less room in each. The loop ends by maxTreeDepth.
-	for depth := 1; ; depth++ {
-		capacity := (maxMessageBytes - maxHeaderBytes - depth*hashBytes) / shardAlignment * shardAlignment
-		capacity = min(max(capacity, minShardCapacity), maxShardBytes)
-		if candidate := newLayout(payloadSize, divideUp(payloadSize, capacity), shardLossRate); candidate.countShards() <= 1<<depth {
-			return candidate
+// chooseLayout sets the layout with the fewest shards that each fit maxMessageBytes.
+func (h *shardHeader) chooseLayout(payloadSize, maxMessageBytes int, shardLossRate float64) {
+	for capacity := min(maxMessageBytes-headerOffset, maxShardBytes) / shardAlignment * shardAlignment; ; capacity -= shardAlignment {
+		h.layout = newLayout(payloadSize, max(1, divideUp(payloadSize, max(capacity, minShardCapacity))), shardLossRate)
+		if capacity <= minShardCapacity || h.getMessageSize() <= maxMessageBytes {
+			return
 		}
 	}
 }
@@ -112,15 +107,5 @@ func (l layout) getShardSize() int {
 
 // getStripe returns the stripe of a shard. Stripes are interleaved, which spreads a burst of loss.
 func (l layout) getStripe(shardIndex int) int { return shardIndex % int(l.stripeCount) }
-
-// countLeaves returns the size of the Merkle tree. Repeated shards share one leaf and need no path.
-func (l layout) countLeaves() int {
-	if l.isRepetition() {
-		return 1
-	}
-	return l.countShards()
-}
-
-func (l layout) getLeafIndex(shardIndex int) int { return shardIndex % l.countLeaves() }
 
 func divideUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

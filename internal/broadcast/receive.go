@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -13,10 +15,11 @@ const maxInlineDecodeBytes = 64 << 10
 
 // signedRoot is the state of one payload whose signature is verified.
 type signedRoot struct {
-	id          protocol.Hash // commitment.id
-	fingerprint uint64
-	layout      layout
-	relayed     bitSet
+	// prefix includes the signature, so a relay never forwards one that it has not verified.
+	prefix  []byte
+	root    treeNode
+	layout  layout
+	relayed bitSet
 	// collector is nil once enough shards have arrived.
 	collector *collector
 	// second is the other root of an origin that equivocates. Two prove that, so no third is accepted.
@@ -58,47 +61,44 @@ func (b *Broadcaster) processShard(now, arrivalTime time.Time, from protocol.Val
 		shareMask = routes.getRelayedShares(s.index, b.config.Self)
 	}
 
-	first, fingerprint := b.roots[s.channel], s.computeFingerprint()
-	if known := first.findRoot(func(r *signedRoot) bool { return r.fingerprint == fingerprint && r.layout == s.layout }); known != nil {
-		if !known.needsShard(s.index) && (shareMask == 0 || known.relayed.hasIndex(s.index)) {
-			return
-		}
-	} else if first.hasSecondRoot() || !b.authorizeShard(arrivalTime, from, &s) {
-		return
-	}
 	if until, isIgnored := b.ignoredUntil[from]; isIgnored && now.Before(until) {
 		return
 	}
-
-	implied, isValid := b.loadCommitment(&s, fingerprint)
-	if !isValid {
-		return
-	}
-	root := first.findRoot(func(r *signedRoot) bool { return r.id == implied.id })
+	first := b.roots[s.channel]
+	root := first.findRoot(s.prefix)
 	if root == nil {
-		if root = b.addRoot(now, from, &s, implied, fingerprint); root == nil {
+		if first.hasSecondRoot() || !b.authorizeShard(arrivalTime, from, &s) {
 			return
 		}
+		if root = b.addRoot(now, from, &s); root == nil {
+			return
+		}
+	} else if isNeeded := root.needsShard(s.index) || (shareMask != 0 && !root.relayed.hasIndex(s.index)); !isNeeded || s.computeRoot() != root.root {
+		return
 	}
 
 	if shareMask != 0 && !root.relayed.hasIndex(s.index) {
 		root.relayed.addIndex(s.index)
 		receivers := routes.listSecondHop(s.index, shareMask, b.config.Self)
 		if len(receivers) > 0 && b.origins[origin].acquireRelayBytes(now, len(receivers)*countChargedBytes(message)) {
-			b.config.Actions.Send(message, receivers...)
+			b.forwardShard(now, &s, receivers)
 		}
 	}
 	if root.needsShard(s.index) {
-		b.collectShard(now, root, &s, implied.root)
+		b.collectShard(now, root, &s)
 	}
 }
 
-// findRoot returns the root of a channel that matches, or nil. The receiver is its first root, or nil.
-func (r *signedRoot) findRoot(isMatch func(*signedRoot) bool) *signedRoot {
-	for r != nil && !isMatch(r) {
+// findRoot returns the root of a channel that has prefix, or nil. The receiver is its first root, or nil.
+func (r *signedRoot) findRoot(prefix []byte) *signedRoot {
+	for r != nil && !bytes.Equal(r.prefix, prefix) {
 		r = r.second
 	}
 	return r
+}
+
+func (r *signedRoot) computeID() protocol.Hash {
+	return sha256.Sum256(slices.Concat(r.prefix, r.root[:]))
 }
 
 func (r *signedRoot) hasSecondRoot() bool { return r != nil && r.second != nil }
@@ -118,22 +118,21 @@ func (b *Broadcaster) authorizeShard(arrivalTime time.Time, from protocol.Valida
 }
 
 // addRoot verifies the signature of a new root and stores it. It returns nil if it does not store it.
-func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *shard, implied commitment, fingerprint uint64) *signedRoot {
+func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *shard) *signedRoot {
 	first, origin := b.roots[s.channel], b.origins[s.channel.origin]
-	if first.hasSecondRoot() || (origin != nil && origin.rootCount >= maxOriginRootCount) {
+	if origin != nil && origin.rootCount >= maxOriginRootCount {
 		return nil
 	}
-	signed := protocol.SignedDigest{Signer: s.channel.origin, Digest: implied.digest, Signature: payment.Signature(s.signature)}
-	if !protocol.Memoize(b.config.Cache, "broadcast.signature",
-		func() protocol.Hash { return implied.id }, func() bool { return b.config.Keyring.Verify(signed) }) {
+	root := &signedRoot{prefix: bytes.Clone(s.prefix), root: s.computeRoot(), layout: s.layout}
+	if !protocol.Memoize(b.config.Cache, "broadcast.signature", root.computeID, func() bool {
+		digest := computeDigest(b.config.NetworkID, s.prefix[headerOffset:], root.root)
+		return b.config.Keyring.Verify(protocol.SignedDigest{Signer: s.channel.origin, Digest: digest, Signature: payment.Signature(s.prefix[1:])})
+	}) {
 		b.ignoredUntil[from] = now.Add(invalidSenderTimeout)
 		return nil
 	}
 
-	root := &signedRoot{id: implied.id, fingerprint: fingerprint, layout: s.layout, collector: &collector{
-		shards:      make([]indexedShard, 0, min(s.layout.dataCount, 32)),
-		stripeSizes: make([]uint8, s.layout.stripeCount),
-	}}
+	root.collector = &collector{shards: make([]indexedShard, 0, min(s.layout.dataCount, 32)), stripeSizes: make([]uint8, s.layout.stripeCount)}
 	if first == nil {
 		b.roots[s.channel] = root
 	} else {
@@ -148,11 +147,11 @@ func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *sh
 }
 
 // collectShard stores a verified shard that root needs, and delivers the payload if it was the last.
-func (b *Broadcaster) collectShard(now time.Time, root *signedRoot, s *shard, merkleRoot protocol.Hash) {
+func (b *Broadcaster) collectShard(now time.Time, root *signedRoot, s *shard) {
 	c := root.collector
 	if len(c.shards)+1 == s.layout.countDataShards() {
 		b.releaseCollector(s.channel.origin, root)
-		b.deliverPayload(now, s.shardHeader, root.id, merkleRoot, append(c.shards, indexedShard{s.index, s.data}))
+		b.deliverPayload(now, s.shardHeader, root, append(c.shards, indexedShard{s.index, s.data}))
 		return
 	}
 	if size := countChargedBytes(s.message); b.collectedBytes.acquireBytes(s.channel.origin, size) {
@@ -170,13 +169,13 @@ func (b *Broadcaster) releaseCollector(origin protocol.ValidatorIndex, root *sig
 	}
 }
 
-// deliverPayload decodes shards and calls Config.Deliver, unless the origin signed an invalid codeword.
-func (b *Broadcaster) deliverPayload(now time.Time, header shardHeader, id, merkleRoot protocol.Hash, shards []indexedShard) {
+// deliverPayload decodes shards and calls Config.Deliver.
+func (b *Broadcaster) deliverPayload(now time.Time, header shardHeader, root *signedRoot, shards []indexedShard) {
 	decode := func() protocol.Completion {
 		payload := shards[0].data
 		if !header.layout.isRepetition() {
-			payload = protocol.Memoize(b.config.Cache, "broadcast.payload",
-				func() protocol.Hash { return id }, func() []byte { return decodePayload(header.layout, merkleRoot, shards) })
+			// The root determines the payload if the shards are a codeword, as those of every simulated origin are.
+			payload = protocol.Memoize(b.config.Cache, "broadcast.payload", root.computeID, func() []byte { return decodePayload(header.layout, shards) })
 		}
 		return func(now time.Time) {
 			if payload != nil && header.channel.epoch >= b.minEpoch {

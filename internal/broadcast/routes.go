@@ -22,6 +22,9 @@ const (
 	maxShardsPerRelay = 4
 )
 
+// UsesRelays reports whether a broadcast takes two hops in a network of that size.
+func UsesRelays(validatorCount int) bool { return validatorCount > maxDirectValidatorCount }
+
 // routes assigns the relays of one payload. Each shard has its own pseudorandom partition of the
 // validators into shares, and each share has an independently drawn relay, so the number of
 // shards that a validator loses to faulty relays is binomial.
@@ -36,9 +39,11 @@ type routes struct {
 func (b *Broadcaster) getRoutes(header shardHeader) routes {
 	c, validatorCount := header.channel, b.config.ValidatorCount
 	r := routes{origin: c.origin, validatorCount: validatorCount}
-	if validatorCount > maxDirectValidatorCount {
-		r.seed = mixBits(binary.LittleEndian.Uint64(b.config.NetworkID[:]), c.epoch)
-		r.seed = mixBits(r.seed, uint64(c.index)<<32|uint64(c.origin)<<16|uint64(c.kind))
+	if UsesRelays(validatorCount) {
+		r.seed = mixBits(binary.LittleEndian.Uint64(b.config.NetworkID[:]), uint64(header.group))
+		if header.group == 0 {
+			r.seed = mixBits(mixBits(r.seed, c.epoch), uint64(c.index)<<32|uint64(c.origin)<<16|uint64(c.kind))
+		}
 		r.shareCount = min(
 			max(divideUp(validatorCount, maxShareSize), min(defaultShareCount, validatorCount/minShareSize)),
 			max(2, divideUp(maxShardsPerRelay*validatorCount, header.layout.countShards())))
@@ -64,13 +69,9 @@ func (r routes) getShare(shardIndex int, validator protocol.ValidatorIndex) int 
 	return r.drawBelow(r.shareCount, shardIndex, int(validator))
 }
 
-// getRelay returns the relay of one share of a shard, which is never the origin.
+// getRelay returns the relay of one share of a shard. It can be the origin.
 func (r routes) getRelay(shardIndex, share int) protocol.ValidatorIndex {
-	relay := protocol.ValidatorIndex(r.drawBelow(r.validatorCount-1, shardIndex, 1<<16+share))
-	if relay >= r.origin {
-		relay++
-	}
-	return relay
+	return protocol.ValidatorIndex(r.drawBelow(r.validatorCount, shardIndex, 1<<16+share))
 }
 
 // isAllowedSender reports whether sender is the origin, or the relay of the shard for receiver.
@@ -99,13 +100,16 @@ func (r routes) listFirstHop(shardIndex int) []protocol.ValidatorIndex {
 		}
 		return receivers
 	}
-	relays := make([]protocol.ValidatorIndex, 0, r.shareCount)
+	receivers := make([]protocol.ValidatorIndex, 0, r.shareCount)
+	if shareMask := r.getRelayedShares(shardIndex, r.origin); shareMask != 0 {
+		receivers = r.listSecondHop(shardIndex, shareMask, r.origin)
+	}
 	for share := range r.shareCount {
-		if relay := r.getRelay(shardIndex, share); !slices.Contains(relays, relay) {
-			relays = append(relays, relay)
+		if relay := r.getRelay(shardIndex, share); relay != r.origin && !slices.Contains(receivers, relay) {
+			receivers = append(receivers, relay)
 		}
 	}
-	return relays
+	return receivers
 }
 
 // listSecondHop returns the members of the shares in shareMask, without the origin and relay.

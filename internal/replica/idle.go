@@ -76,7 +76,7 @@ func (r *Replica) findIdleEnd() time.Time {
 
 // isIdle reports whether the ticks before findIdleEnd have no work.
 func (r *Replica) isIdle() bool {
-	if r.now.Before(r.idle.activeUntil) || len(r.lanes.unlogged) > 0 || r.gateway.CountTracked() > 0 || !r.isReady() {
+	if r.now.Before(r.idle.activeUntil) || len(r.lanes.unlogged) > 0 || r.gateway.CountTracked() > 0 || r.broadcaster.HoldsShards() || !r.isReady() {
 		return false
 	}
 	closing := r.epochs[0].number

@@ -23,6 +23,8 @@ type laneState struct {
 	// firstOwnEpoch is the first epoch in which this start may seal batches.
 	firstOwnEpoch uint64
 	packedTick    int
+	// batchDueAt is when the batch of the current tick is due, or zero after that.
+	batchDueAt time.Time
 	// expectedBatches counts, by peer, the batches that it may still send in answer to requests.
 	expectedBatches map[protocol.ValidatorIndex]int
 	// servedBytes counts, by peer, the batch bytes served in the current serving window.

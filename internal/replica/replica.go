@@ -153,6 +153,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		return
 	}
 	r.now = now
+	r.broadcaster.ForwardOverdue(now)
 	kind := wire.Kind(message[0])
 	r.idle.recordActivity(now, kind)
 	switch kind {
@@ -161,7 +162,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindLease:
 		r.leases.HandleRequest(from, message, r.catchUp.highestNumber)
 	case wire.KindLeaseAck:
-		r.recordCertificateClaim(now, from, r.leases.HandleAck(from, message))
+		r.recordCertificateClaim(now, from, r.leases.HandleAck(now, from, message, roundTimeoutTicks*r.config.Timing.Tick))
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindBatchRequest:
@@ -196,11 +197,14 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.handleCheckpointMessage(now, from, reader.ReadUvarint(), message)
 		}
 	}
+	r.sealDueBatch(now)
 }
 
 // Tick implements Machine.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
+	r.broadcaster.ForwardOverdue(now)
+	r.sealOverdueBatch(now)
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
 	r.tickContact(now)

@@ -55,10 +55,11 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 // tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
 // just before them would raise nothing, and the batches would lose a whole tick. So on a slow or congested
 // network the rounds follow its delay, with fewer statuses; see journal/tick.md. Only a tick ends the wait without
-// the answers, because a status can be the first of many in a queue.
+// the answers, because a status can be the first of many in a queue. If the sample is so distant that every
+// wait would time out, each tick has a round.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || r.voter.IsStepReady() {
+	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear(now) || r.voter.IsStepReady() {
 		r.runRound(now)
 	}
 }

@@ -106,7 +106,7 @@ func (l *Liar) driveLane(now time.Time) {
 		l.sealFork(payments)
 		return
 	}
-	l.pending.Messages = append(l.pending.Messages, l.sealBatch(&driver.tip, payments)...)
+	l.pending.Messages = append(l.pending.Messages, l.EncodeBatch(now, l.sealBatch(&driver.tip, payments))...)
 }
 
 // sealFork extends two chains. With relays, each validator takes whichever arrives first.
@@ -115,7 +115,7 @@ func (l *Liar) sealFork(payments []lane.Payment) {
 	if !driver.isForked {
 		driver.isForked, driver.forkTip = true, driver.tip
 	}
-	chains := [2][]protocol.Message{l.sealBatch(&driver.tip, payments), l.sealBatch(&driver.forkTip, payments[1:])}
+	chains := [2][]protocol.Message{l.encodeSeparately(l.sealBatch(&driver.tip, payments)), l.encodeSeparately(l.sealBatch(&driver.forkTip, payments[1:]))}
 	for side, messages := range chains {
 		for _, message := range messages {
 			first, second := partitionValidators(message.To, isInHalf)
@@ -124,12 +124,17 @@ func (l *Liar) sealFork(payments []lane.Payment) {
 	}
 }
 
-// sealBatch seals the batch at tip, advances tip, and returns the messages of its broadcast.
-func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) []protocol.Message {
+// sealBatch seals the batch at tip, and advances tip.
+func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) *lane.Batch {
 	for index := range payments {
 		payments[index].ResolveIndexes(l.config.Ledger, l.lane.accountCount)
 	}
 	batch := lane.Seal(l.config.Genesis.NetworkID, l.config.Keyring, *tip, payments)
 	tip.Height, tip.PreviousHash = tip.Height+1, batch.Hash
+	return batch
+}
+
+// encodeSeparately returns a broadcast in few large shards, so that part of its relays can deliver it.
+func (l *Liar) encodeSeparately(batch *lane.Batch) []protocol.Message {
 	return l.encoder.Encode(replica.GetBatchTopic(&batch.Header), batch.Encoded)
 }

@@ -127,7 +127,7 @@ func (l *Liar) sealRivals(now time.Time) {
 	if len(payments) == 0 {
 		return
 	}
-	messages := l.sealBatch(&l.lane.tip, payments)
+	messages := l.encodeSeparately(l.sealBatch(&l.lane.tip, payments))
 	l.lane.delayed = append(l.lane.delayed, delayedBroadcast{dueAt: now.Add(l.plot.Split.Lag - l.config.Timing.Tick/2), messages: messages})
 	remaining, _ := partitionValidators(l.listOthers(), func(validator protocol.ValidatorIndex) bool {
 		return l.plot.isFaulty(validator) || l.plot.Split.receivesHighFirst(validator) == isHigh

@@ -130,7 +130,7 @@ var mutations = []mutation{
 
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
 	{"R13 a follower casts checkpoint votes", "replica/apply.go", "", "if r.restart.isVoting {", "if true {"},
-	{"R13 an old nonce counts", "replica/restart.go", "", " || nonce != r.restart.nonce", "nonce == 0 ||"},
+	{"R13 an old nonce counts", "replica/restart.go", "", " || nonce != r.restart.nonce", " || nonce == 0"},
 	{"R13 the validator's own reply counts", "replica/restart.go", "", "if from == r.config.Self {", "if false {"},
 	{"R13 a number needs no certificate", "replica/restart.go", "", " || reply.number > backedNumber", ""},
 	{"R13 stale replies count", "replica/restart.go", "", "reply.disk == diskNotStale {", "true {"},

@@ -143,7 +143,9 @@ func (v *validator) startJob(next *worker) {
 	next.jobs, next.isBusy, running.jobCost = next.jobs[1:], true, 0
 	completion := job.Run()
 	now := v.shard.now
-	next.freeAt = max(next.freeAt, now.getDuration()) + running.jobCost + v.drawDuration(v.shard.jobCosts[job.Class])
+	if next.freeAt = max(next.freeAt, now.getDuration()); completion != nil { // An earlier job has done the work of one without a completion.
+		next.freeAt += running.jobCost + v.drawDuration(v.shard.jobCosts[job.Class])
+	}
 	v.scheduleCall(max(roundToSteps(next.freeAt)-now, 0), func() {
 		if next.isBusy = false; completion != nil {
 			completion(v.getClock())

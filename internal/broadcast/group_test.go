@@ -1,0 +1,106 @@
+package broadcast
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/protocol"
+)
+
+const testLaneCount = 8
+
+// encodeLane returns the broadcast of the batch of one lane, whose batcher has the same index.
+func (n *testNetwork) encodeLane(laneIndex int, tickNumber uint64, payload []byte) []protocol.Message {
+	topic := Topic{Kind: TopicBatch, Epoch: 1, Index: uint32(laneIndex<<16) | uint32(tickNumber)}
+	return n.validators[laneIndex].EncodeBatch(topic, payload, tickNumber, testLaneCount)
+}
+
+func TestGroupsFitADatagramAndAgreeOnTheirSize(t *testing.T) {
+	for _, maxMessageBytes := range []int{1150, 1442, 2100, 3500, 4370, 60_000} {
+		for laneCount := 1; laneCount <= 64; laneCount++ {
+			sizes := map[relayGroup]int{}
+			for laneIndex := range laneCount {
+				group, messageBytes := chooseGroup(1<<40-1, laneIndex, laneCount, maxMessageBytes)
+				count := group.countPayloads()
+				require.LessOrEqual(t, count*messageBytes+(count-1)*groupFramingBytes, maxMessageBytes)
+				require.LessOrEqual(t, int(group), maxRelayGroup)
+				sizes[group]++
+			}
+			delete(sizes, 0)
+			for group, size := range sizes {
+				require.Equal(t, size, group.countPayloads(), "%d lanes, maxMessageBytes %d", laneCount, maxMessageBytes)
+			}
+		}
+	}
+}
+
+func TestRelayForwardsAGroupTogether(t *testing.T) {
+	network, payload := newTestNetwork(200, 4370, nil), generatePayload(1, 9400)
+	relayIndex := slices.Max(network.encodeLane(0, 5, payload)[0].To)
+	relay := network.validators[relayIndex]
+	sendShard := func(now time.Time, laneIndex int) {
+		relay.HandleShard(now, protocol.ValidatorIndex(laneIndex), network.encodeLane(laneIndex, 5, payload)[0].Payload)
+	}
+	for _, laneIndex := range []int{0, 2, 4} {
+		sendShard(testTime, laneIndex)
+	}
+	relay.ForwardOverdue(testTime.Add(holdTimeout - 1))
+	require.Empty(t, relay.actions.Messages)
+	sendShard(testTime, 6)
+	require.Len(t, relay.actions.Messages, 4)
+	require.False(t, relay.HoldsShards())
+}
+
+func TestRelayForwardsAnIncompleteGroupAfterTheTimeout(t *testing.T) {
+	network, payload := newTestNetwork(200, 4370, nil), generatePayload(1, 9400)
+	network.sendMessages(0, network.encodeLane(0, 5, payload))
+	require.Empty(t, network.validators[199].delivered)
+	for index, v := range network.validators {
+		v.ForwardOverdue(testTime.Add(holdTimeout))
+		network.flushActions(protocol.ValidatorIndex(index))
+	}
+	network.checkDelivered(t, payload)
+}
+
+func TestHeldGroupsAreLimited(t *testing.T) {
+	network, payload := newTestNetwork(33, 4370, nil), generatePayload(1, 9400)
+	relay := network.validators[1]
+	for tickNumber := range uint64(200) {
+		for _, message := range network.encodeLane(0, tickNumber, payload) {
+			relay.HandleShard(testTime, 0, message.Payload)
+		}
+	}
+	require.Len(t, relay.held, maxHeldGroups)
+	require.NotEmpty(t, relay.actions.Messages)
+}
+
+// A fifth of the relays drop every shard, and each hop loses 1%. The batchers are honest.
+func TestDecodeFailureRateOfGroups(t *testing.T) {
+	t.Parallel()
+	const validatorCount, tickCount = 400, 40
+	network, random := newTestNetwork(validatorCount, 4370, mapCache{}), rand.New(rand.NewPCG(5, 6))
+	network.transmit = func(from, _ protocol.ValidatorIndex, message []byte) []byte {
+		if (from >= testLaneCount && from%5 == 1) || random.Float64() < hopLossRate {
+			return nil
+		}
+		return message
+	}
+	for tickNumber := range uint64(tickCount) {
+		for laneIndex := range testLaneCount {
+			network.sendMessages(protocol.ValidatorIndex(laneIndex), network.encodeLane(laneIndex, tickNumber, generatePayload(2, 8000+random.IntN(3000))))
+		}
+		for index, v := range network.validators {
+			v.ForwardOverdue(testTime.Add(holdTimeout))
+			network.flushActions(protocol.ValidatorIndex(index))
+		}
+	}
+	deliveredCount := 0
+	for _, v := range network.validators {
+		deliveredCount += len(v.delivered)
+	}
+	require.InDelta(t, 1, float64(deliveredCount)/((validatorCount-1)*tickCount*testLaneCount), 2*maxDecodeFailureRate)
+}

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/gateway"
+)
+
+func TestRelayedBatchIsSealedAfterHalfATickOrAtTheNextTick(t *testing.T) {
+	tick := GetDefaultTiming().Tick
+	for name, test := range map[string]struct {
+		forwardDelay   time.Duration
+		isSealedAtOnce bool
+	}{"before the delay": {tick / 4, false}, "after the delay": {tick * 3 / 4, true}} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, 40, 2)
+			index := int(n.replicas[0].epochs[1].batchers[0])
+			batcher, spend := n.replicas[index], n.createPayment(1, 5)
+			batcher.idle.recordRequest(n.now) // An idle replica would skip ticks.
+			n.runFor(switchDelay + 6*tick)
+			batcher.HandleMessage(n.now.Add(test.forwardDelay), 0, gateway.EncodeForward(&spend.Signed))
+			n.drainOutput(index)
+			require.Equal(t, test.isSealedAtOnce, len(listConfidences(batcher, spend)) == 1)
+			n.runTick()
+			require.Len(t, listConfidences(batcher, spend), 1)
+		})
+	}
+}
