@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// drainInterval is the sleep between reads under load. A wake-up costs more CPU than ten datagrams.
-	drainInterval = 2 * time.Millisecond
+	// drainInterval is the time between reads under load. A wake-up costs more CPU than ten datagrams.
+	drainInterval = 3 * time.Millisecond
 	// maxReadsPerBatch bounds the delay and size of one batch of Receive during a flood.
 	maxReadsPerBatch  = 8
 	readBatchSize     = 32
@@ -71,9 +71,18 @@ func (r *receiver) run() {
 		}
 		// Sleep only if the next datagram is likely to arrive meanwhile; otherwise block in the read.
 		if canBatchReads && isDrained && packetCount > 0 && r.now-waitStartTime < drainInterval/2 {
-			time.Sleep(drainInterval)
+			r.waitForNextSlot()
 		}
 		waitStartTime = r.getUptime()
+	}
+}
+
+// waitForNextSlot waits for at most drainInterval, which also bounds the delay of Close.
+func (r *receiver) waitForNextSlot() {
+	deadline := r.getUptime().Truncate(drainInterval) + drainInterval
+	r.receiveTimer.setDeadline(deadline)
+	for r.getUptime() < deadline {
+		<-r.receiveTimer.expired
 	}
 }
 

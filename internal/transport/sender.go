@@ -97,8 +97,7 @@ func (s *sender) enqueueControl(to protocol.ValidatorIndex, data []byte) {
 }
 
 func (s *sender) run() {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
+	var releaseTime time.Duration
 	done := s.lifetime.Done()
 	for s.lifetime.Err() == nil {
 		now := s.getUptime()
@@ -111,14 +110,15 @@ func (s *sender) run() {
 		if hasMore {
 			continue
 		}
-		var release <-chan time.Time
 		if s.wheel != nil && s.wheel.queuedBytes > 0 {
-			timer.Reset(s.wheel.findNextRelease() - s.getUptime())
-			release = timer.C
+			if next := s.wheel.findNextRelease(); next != releaseTime {
+				releaseTime = next
+				s.wheelTimer.setDeadline(next)
+			}
 		}
 		select {
 		case <-s.wake:
-		case <-release:
+		case <-s.wheelTimer.expired:
 		case <-done:
 		}
 	}
@@ -230,7 +230,7 @@ func (s *sender) emitPacket(now time.Duration, index protocol.ValidatorIndex, pa
 				s.wheel.addDatagram(now, copyDelay, datagram{address, packet})
 			}
 		}
-		if delay >= wheelSlotDuration/2 {
+		if delay > 0 {
 			if !s.wheel.addDatagram(now, delay, datagram{address, packet}) {
 				s.counters.sendErrorCount.Add(1)
 			}

@@ -73,6 +73,8 @@ type Transport struct {
 	handshaker *handshaker
 	streams    *streams
 
+	receiveTimer, wheelTimer *slotTimer
+
 	linkMutex sync.Mutex // serializes config.Link.Plan
 
 	lifetime   context.Context
@@ -96,6 +98,12 @@ func Listen(config Config) (*Transport, error) {
 		return nil, errors.Join(fmt.Errorf("transport: %w", err), listener.Close())
 	}
 	t := &Transport{config: config, startTime: time.Now(), peers: make([]peer, len(config.Peers)), socket: socket, inbox: newInbox()}
+	if t.receiveTimer, err = newSlotTimer(t.startTime); err != nil {
+		return nil, errors.Join(fmt.Errorf("transport: %w", err), listener.Close(), socket.close())
+	}
+	if t.wheelTimer, err = newSlotTimer(t.startTime); err != nil {
+		return nil, errors.Join(fmt.Errorf("transport: %w", err), listener.Close(), socket.close(), t.receiveTimer.close())
+	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	for index := range t.peers {
 		t.peers[index].index = protocol.ValidatorIndex(index)
@@ -157,7 +165,7 @@ func (t *Transport) Close() error {
 		t.socket.interrupt()
 		listenerError := t.streams.closeListener()
 		t.goroutines.Wait()
-		t.closeError = errors.Join(listenerError, t.socket.close())
+		t.closeError = errors.Join(listenerError, t.socket.close(), t.receiveTimer.close(), t.wheelTimer.close())
 	})
 	return t.closeError
 }

@@ -3,8 +3,8 @@ package transport
 import "time"
 
 const (
-	wheelSlotDuration = 2 * time.Millisecond
-	wheelSlotCount    = 4096 // longer delays are shortened to about 8 s
+	wheelSlotDuration = drainInterval // one wake-up serves the receiver and the wheel
+	wheelSlotCount    = 4096          // longer delays are shortened to about 12 s
 	maxWheelBytes     = 128 << 20
 	wheelChunkBytes   = 16 << 10
 	maxFreeWheelSlots = 256

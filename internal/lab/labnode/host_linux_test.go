@@ -38,6 +38,8 @@ const (
 	statusesPerShard, statusesPerJob = 3, 24
 
 	messageWork, jobWork, tickWork, longJobWork = 8 << 10, 400 << 10, 2 << 20, 32 << 20
+	// The collector marks liveObjectCount objects about once a second.
+	liveObjectCount, objectsPerTick, objectBytes = 200_000, 12_000, 200
 )
 
 var workMemory = sync.OnceValue(func() []byte { return slices.Repeat([]byte{1}, 8<<20) })
@@ -62,9 +64,15 @@ type trafficMachine struct {
 	output, taken          replica.Output
 	peers                  []protocol.ValidatorIndex
 	tickCount, statusCount int
+	liveObjects            [liveObjectCount]*liveObject
 
 	mutex sync.Mutex
 	usage hostUsage
+}
+
+type liveObject struct {
+	_ *liveObject
+	_ [objectBytes]byte
 }
 
 // hostUsage covers the time since the previous request of usagePath.
@@ -99,6 +107,9 @@ func (m *trafficMachine) startJob(class protocol.JobClass, byteCount int) {
 
 func (m *trafficMachine) Tick(now time.Time) time.Time {
 	runWork(tickWork)
+	for index := range objectsPerTick {
+		m.liveObjects[(m.tickCount*objectsPerTick+index)%liveObjectCount] = &liveObject{}
+	}
 	m.output.AppendRecord(1, wire.RecordBatch, workMemory()[:recordBytes])
 	m.output.SendAfterSync(createMessage(wire.KindStatus, now.Truncate(hostTick)), slices.Repeat(m.peers, statusesPerTick/len(m.peers))...)
 	if m.tickCount++; m.tickCount%ticksPerLongJob == 0 {
