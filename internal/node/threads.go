@@ -14,15 +14,16 @@ const (
 	minDefaultProcs, maxDefaultProcs = 2, 4
 
 	usageInterval = 250 * time.Millisecond
-	// The following are in cores. Below idleUsage no job is long. The same work takes about a sixth
-	// more CPU with several threads, which the gap between lowUsage and highUsage exceeds.
-	idleUsage, lowUsage, highUsage = 0.05, 0.5, 0.7
-	// From busyUsage on, statuses wait behind batches on one thread, which raises the p99. That ends at lightUsage.
-	lightUsage, busyUsage = 0.18, 0.25
+	// The following are in cores. Below idleUsage no job is long.
+	idleUsage = 0.05
+	// From busyUsage on, messages queue for a single thread. The second one stays until lightUsage.
+	lightUsage, busyUsage = 0.38, 0.45
+	// highUsage and lowUsage are the same for the threads beyond the second.
+	lowUsage, highUsage = 0.95, 1.1
 )
 
 // threadPolicy runs Go code on one thread while that suffices. With more, each handoff between
-// goroutines wakes a thread, which then spins. See journal/cpu.md.
+// goroutines wakes a thread, which then spins. See journal/wake-ups.md.
 type threadPolicy struct {
 	// maxCount is 0 if the operator has fixed the count.
 	maxCount int

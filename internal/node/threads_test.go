@@ -12,7 +12,7 @@ func TestThreadCountFollowsUsageAndLongJobs(t *testing.T) {
 	for _, step := range []struct {
 		cores                   float64
 		expected, expectedInJob int
-	}{{0.6, 4, 4}, {0.4, 2, 2}, {0.2, 2, 2}, {0.1, 1, 2}, {0.2, 1, 2}, {0.6, 2, 2}, {0.9, 4, 4}, {0.6, 4, 4}, {0.01, 1, 1}} {
+	}{{1, 4, 4}, {0.9, 2, 2}, {0.4, 2, 2}, {0.3, 1, 2}, {0.4, 1, 2}, {1, 2, 2}, {1.2, 4, 4}, {1, 4, 4}, {0.01, 1, 1}} {
 		if policy.recordUsage(step.cores) {
 			policy.applyCount()
 		}
