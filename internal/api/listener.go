@@ -24,21 +24,21 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if client := hashClient(connection.RemoteAddr()); l.limit.acquireSlot(client) {
-			return &limitedConnection{Conn: connection, release: sync.OnceFunc(func() { l.limit.releaseSlot(client) })}, nil
+			return &limitedConnection{bufferedConnection: newBufferedConnection(connection), release: sync.OnceFunc(func() { l.limit.releaseSlot(client) })}, nil
 		}
 		_ = connection.Close() // Nothing was written to it.
 	}
 }
 
 type limitedConnection struct {
-	net.Conn
+	*bufferedConnection
 	release func()
 }
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
 	defer c.release()
-	return c.Conn.Close()
+	return c.bufferedConnection.Close()
 }
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with unread input.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"reflect"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -28,15 +29,26 @@ func newHumaConfig() huma.Config {
 	return configuration
 }
 
-// describePaymentRoutes adds what huma cannot derive from the handlers' types: the request body,
-// and the second success status.
+// describePaymentRoutes adds what huma cannot derive from a handler's types: the second success status
+// of a lookup, and the submission, which has the same responses and the same parameter wait_ms.
 func (s *Server) describePaymentRoutes() {
 	document := s.routes.OpenAPI()
-	submit, lookup := document.Paths["/v1/payments"].Post, document.Paths["/v1/payments/{payment_id}"].Get
-	submit.RequestBody.Content[jsonContentType].Schema = document.Components.Schemas.Schema(reflect.TypeFor[signedPayment](), true, "")
+	lookup := document.Paths["/v1/payments/{payment_id}"].Get
+	lookup.Responses["200"].Description = "The payment is final or refused"
+	lookup.Responses["202"] = &huma.Response{Description: "The payment is pending", Content: lookup.Responses["200"].Content}
+
+	bodySchema := document.Components.Schemas.Schema(reflect.TypeFor[signedPayment](), true, "")
 	document.Components.Schemas.Map()["SignedPayment"].AdditionalProperties = false
-	for _, operation := range []*huma.Operation{submit, lookup} {
-		operation.Responses["200"].Description = "The payment is final or refused"
-		operation.Responses["202"] = &huma.Response{Description: "The payment is pending", Content: operation.Responses["200"].Content}
-	}
+	const attestorsText = "Validators to attest the outcome, in the client's order: unpadded base64url of 2-byte big-endian indexes"
+	document.AddOperation(&huma.Operation{
+		OperationID: "submit-payment", Method: http.MethodPost, Path: submitPath,
+		Summary:     "Submit a signed payment",
+		Description: "Idempotent on any validator. Status 422 is a declined admission, which is not irrevocable.",
+		Parameters: []*huma.Param{lookup.Parameters[1], {
+			Name: "attestors", In: "query", Description: attestorsText, Explode: new(false),
+			Schema: &huma.Schema{Type: huma.TypeString, Description: attestorsText},
+		}},
+		RequestBody: &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{jsonContentType: {Schema: bodySchema}}},
+		Responses:   lookup.Responses,
+	})
 }

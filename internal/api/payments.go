@@ -7,16 +7,8 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
-
-type submitInput struct {
-	WaitMillis int64  `query:"wait_ms" minimum:"0" doc:"Hold the request until the outcome is irrevocable or this time has passed"`
-	Attestors  string `query:"attestors" doc:"Validators to attest the outcome, in the client's order: unpadded base64url of 2-byte big-endian indexes"`
-	RawBody    []byte `contentType:"application/json"`
-}
 
 type lookupInput struct {
 	PaymentID  string `path:"payment_id" doc:"64 hex digits"`
@@ -28,69 +20,16 @@ type paymentOutput struct {
 	Body   payment.Response
 }
 
-var (
-	errInvalidSignature = newProblem(http.StatusBadRequest, "invalid_signature", "%v", payment.ErrInvalidSignature)
-	errPaymentNotFound  = newProblem(http.StatusNotFound, "payment_not_found", "this validator has no record of the payment, which says nothing about its outcome")
-)
+var errPaymentNotFound = newProblem(http.StatusNotFound, "payment_not_found", "this validator has no record of the payment, which says nothing about its outcome")
 
 func (s *Server) registerPaymentRoutes() {
-	registerRoute(s, huma.Operation{
-		OperationID: "submit-payment", Method: http.MethodPost, Path: "/v1/payments",
-		Summary:      "Submit a signed payment",
-		Description:  "Idempotent on any validator. Status 422 is a declined admission, which is not irrevocable.",
-		MaxBodyBytes: maxBodyBytes, BodyReadTimeout: readTimeout,
-		SkipValidateBody: true, // payment.Signed validates itself, in one pass.
-	}, s.submitPayment)
+	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.serveSubmission)
 	registerRoute(s, huma.Operation{
 		OperationID: "get-payment", Method: http.MethodGet, Path: "/v1/payments/{payment_id}",
 		Summary:     "Look up the outcome of a payment",
 		Description: "With wait_ms, it also waits for a payment that this validator does not know yet.",
 	}, s.getPayment)
 	s.describePaymentRoutes()
-}
-
-func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymentOutput, *problem) {
-	var signed payment.Signed
-	if err := signed.UnmarshalJSON(input.RawBody); err != nil {
-		return nil, newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
-	}
-	attestors, err := payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount)
-	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
-	}
-	if !s.config.Backend.IsReady() {
-		return nil, errNotReady
-	}
-	client := getClient(ctx)
-	if !s.paymentQuota.waiting.acquireSlot(client) {
-		return nil, errTooManyWaiting
-	}
-	submitted := lane.NewPayment(s.config.NetworkID, &signed)
-	if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
-		s.paymentQuota.waiting.releaseSlot(client)
-		return nil, errInvalidSignature
-	}
-
-	// From here on, completeSubmission releases the slot, also if the client disconnects first.
-	now, wait := time.Now(), s.limitWait(input.WaitMillis)
-	requestID, replies := s.submissions.addRequest(now, &submitted, client)
-	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Attestors: attestors, Deadline: now.Add(wait)}) {
-		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
-		return nil, errOverloaded
-	}
-	reply, _ := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
-	if reply.Decline != "" {
-		return nil, newDeclineProblem(reply.Decline)
-	}
-	reply.Outcome.ID = submitted.ID
-	response := newResponse(reply.Outcome)
-	if response.Status == payment.StatusPending {
-		response.IsContested, response.IsForgotten = reply.IsContested, reply.IsForgotten
-	} else {
-		response.Attestations = payment.EncodeAttestations(reply.Attestations)
-	}
-	s.metrics.countSubmission(response.Status)
-	return newPaymentOutput(response), nil
 }
 
 func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOutput, *problem) {

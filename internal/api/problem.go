@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -37,15 +36,9 @@ var declineDetails = map[gateway.Decline]string{
 
 func init() {
 	// huma builds its own errors, which concern the syntax of a request, through this variable.
-	huma.NewError = func(status int, message string, causes ...error) huma.StatusError {
+	huma.NewError = func(_ int, message string, causes ...error) huma.StatusError {
 		if cause := errors.Join(causes...); cause != nil {
 			message += ": " + cause.Error()
-		}
-		switch status {
-		case http.StatusRequestEntityTooLarge:
-			return newProblem(status, "body_too_large", "the request body is over %d bytes", maxBodyBytes)
-		case http.StatusRequestTimeout:
-			return newProblem(status, "request_timeout", "%s", message)
 		}
 		return newProblem(http.StatusBadRequest, codeMalformed, "%.300s", message)
 	}
@@ -86,7 +79,11 @@ func (s *Server) writeProblem(writer http.ResponseWriter, failure *problem) {
 	for name, values := range failure.GetHeaders() {
 		writer.Header()[name] = values
 	}
-	writer.Header().Set("Content-Type", problemContentType)
-	writer.WriteHeader(failure.Status)
-	_ = json.NewEncoder(writer).Encode(failure) // A write fails only if the client has gone.
+	writeJSON(writer, failure.Status, problemContentType, failure)
+}
+
+func writeJSON(writer http.ResponseWriter, status int, contentType string, body any) {
+	writer.Header()["Content-Type"] = []string{contentType}
+	writer.WriteHeader(status)
+	_ = huma.DefaultJSONFormat.Marshal(writer, body) // A write fails only if the client has gone.
 }

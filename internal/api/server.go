@@ -119,22 +119,26 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	maxWait := time.Duration(s.config.Limits.MaxWaitMillis) * time.Millisecond
 	return &http.Server{
-		Handler:           handler,
-		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: readTimeout},
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readTimeout,
-		WriteTimeout:      maxWait + replyTimeout + 2*readTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+		Handler:        handler,
+		Protocols:      &protocols,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: readTimeout},
+		MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout:    readTimeout, // It ends with the body, so it does not limit wait_ms.
+		WriteTimeout:   maxWait + replyTimeout + 2*readTimeout,
+		IdleTimeout:    idleTimeout,
+		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, clientIndexKey{}, hashClient(connection.RemoteAddr()))
+			ctx = context.WithValue(ctx, clientIndexKey{}, hashClient(connection.RemoteAddr()))
+			return context.WithValue(ctx, connectionKey{}, findBufferedConnection(connection))
 		},
 	}
 }
 
 // ServeHTTP implements http.Handler. It applies the rate limits before any parsing.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if connection, _ := request.Context().Value(connectionKey{}).(*bufferedConnection); connection != nil && request.ProtoMajor == 2 {
+		connection.coalescesWrites.Store(true)
+	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {
 		writer.WriteHeader(http.StatusNoContent)
 		return

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxPendingBytes of output that the socket has not taken block further writes.
+	maxPendingBytes = 64 << 10
+	// closeTimeout is how long Close waits for the socket to take the pending output.
+	closeTimeout = 100 * time.Millisecond
+)
+
+type connectionKey struct{}
+
+var outputPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// bufferedConnection saves system calls of the HTTP/2 server of net/http, which reads each frame in two
+// calls and writes each response in up to four. See journal/api-cost.md.
+type bufferedConnection struct {
+	net.Conn
+	reader *bufio.Reader
+	// coalescesWrites is set only for HTTP/2, where Close never marks the end of a response.
+	coalescesWrites atomic.Bool
+
+	mutex      sync.Mutex
+	flushed    sync.Cond // signals a change of the following fields
+	pending    *[]byte   // nil if no output waits
+	isFlushing bool
+	writeError error
+}
+
+func newBufferedConnection(connection net.Conn) *bufferedConnection {
+	c := &bufferedConnection{Conn: connection, reader: bufio.NewReader(connection)}
+	c.flushed.L = &c.mutex
+	return c
+}
+
+// findBufferedConnection returns nil for a connection that does not come from LimitConnections.
+func findBufferedConnection(connection net.Conn) *bufferedConnection {
+	if secure, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secure.NetConn()
+	}
+	if limited, isLimited := connection.(*limitedConnection); isLimited {
+		return limited.bufferedConnection
+	}
+	return nil
+}
+
+// Read implements net.Conn.
+func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+// Write implements net.Conn. The write deadline ends a blocked call, because it also applies to flushOutput.
+func (c *bufferedConnection) Write(data []byte) (int, error) {
+	if !c.coalescesWrites.Load() {
+		return c.Conn.Write(data)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
+		c.flushed.Wait()
+	}
+	if c.writeError != nil {
+		return 0, c.writeError
+	}
+	if c.pending == nil {
+		c.pending = outputPool.Get().(*[]byte)
+	}
+	*c.pending = append(*c.pending, data...)
+	if !c.isFlushing {
+		c.isFlushing = true
+		go c.flushOutput()
+	}
+	return len(data), nil
+}
+
+func (c *bufferedConnection) flushOutput() {
+	var err error
+	for {
+		runtime.Gosched() // The handlers that are ready add their frames first.
+		output := c.takeOutput(err)
+		if output == nil {
+			return
+		}
+		if _, err = c.Conn.Write(*output); err != nil {
+			_ = c.Conn.Close() // Output is lost, so the server's next read must fail too.
+		}
+		*output = (*output)[:0]
+		outputPool.Put(output)
+	}
+}
+
+// takeOutput records the result of the last write, and returns nil to end flushOutput.
+func (c *bufferedConnection) takeOutput(writeError error) (output *[]byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.flushed.Broadcast()
+	if writeError == nil {
+		output = c.pending
+	}
+	c.pending, c.isFlushing, c.writeError = nil, output != nil, writeError
+	return output
+}
+
+// Close implements net.Conn.
+func (c *bufferedConnection) Close() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFlushing {
+		timer := time.AfterFunc(closeTimeout, func() { _ = c.Conn.Close() })
+		defer timer.Stop()
+	}
+	for c.isFlushing {
+		c.flushed.Wait()
+	}
+	return c.Conn.Close()
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/payment"
+)
+
+func newCoalescingPipe() (*bufferedConnection, net.Conn) {
+	local, remote := net.Pipe()
+	connection := newBufferedConnection(local)
+	connection.coalescesWrites.Store(true)
+	return connection, remote
+}
+
+func TestCoalescedWritesArriveInOrderBeforeClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, remote := newCoalescingPipe()
+		received := make(chan []byte)
+		go func() {
+			content, _ := io.ReadAll(remote)
+			received <- content
+		}()
+		var expected []byte
+		for index := range 200 {
+			data := bytes.Repeat([]byte{byte(index)}, 50*index)
+			_, err := connection.Write(data)
+			require.NoError(t, err)
+			expected = append(expected, data...)
+		}
+		require.NoError(t, connection.Close())
+		require.True(t, bytes.Equal(expected, <-received))
+	})
+}
+
+func TestClientThatDoesNotReadBlocksWritesUntilTheirDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, _ := newCoalescingPipe()
+		require.NoError(t, connection.SetWriteDeadline(time.Now().Add(time.Second)))
+		var err error
+		var acceptedBytes, count int
+		for ; err == nil; acceptedBytes += count {
+			count, err = connection.Write(make([]byte, 1024))
+		}
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.LessOrEqual(t, acceptedBytes, 2*maxPendingBytes)
+
+		connection, _ = newCoalescingPipe()
+		_, err = connection.Write([]byte{1})
+		require.NoError(t, err)
+		start := time.Now()
+		require.NoError(t, connection.Close())
+		require.Equal(t, closeTimeout, time.Since(start))
+	})
+}
+
+// pipeListener lets an http.Server run in virtual time.
+type pipeListener chan net.Conn
+
+func (l pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+func (l pipeListener) Close() error   { close(l); return nil }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l pipeListener) dialPipe(string, string) (net.Conn, error) {
+	local, remote := net.Pipe()
+	l <- remote
+	return local, nil
+}
+
+func TestReadTimeoutLimitsTheBodyAndNotTheWait(t *testing.T) {
+	for _, usesHTTP2 := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, listener := newFixture(nil), make(pipeListener)
+			server := f.NewHTTPServer(f)
+			var running sync.WaitGroup
+			running.Go(func() { _ = server.Serve(f.LimitConnections(listener, 8)) })
+			transport := &http.Transport{Dial: listener.dialPipe, Protocols: new(http.Protocols)} //nolint:staticcheck // A pipe needs no context.
+			transport.Protocols.SetHTTP1(!usesHTTP2)
+			transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
+			expectStatus := func(body io.Reader, expected int) {
+				response, err := (&http.Client{Transport: transport}).Post("http://validator/v1/payments?wait_ms=30000", jsonContentType, body)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				require.Equal(t, expected, response.StatusCode)
+			}
+
+			running.Go(func() {
+				time.Sleep(2 * readTimeout)
+				f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusFinal}})
+			})
+			body, _ := signPayment(0)
+			expectStatus(bytes.NewReader(body), http.StatusOK)
+
+			stalledBody, bodyWriter := io.Pipe()
+			time.AfterFunc(readTimeout+time.Second, func() { _ = bodyWriter.Close() })
+			expectStatus(stalledBody, http.StatusRequestTimeout)
+			time.Sleep(time.Minute)
+			require.NoError(t, server.Close())
+			running.Wait()
+		})
+	}
+}

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+const submitPath = "/v1/payments"
+
+var (
+	errInvalidSignature = newProblem(http.StatusBadRequest, "invalid_signature", "%v", payment.ErrInvalidSignature)
+	errBodyTooLarge     = newProblem(http.StatusRequestEntityTooLarge, "body_too_large", "the request body is over %d bytes", maxBodyBytes)
+	errBodyTimeout      = newProblem(http.StatusRequestTimeout, "request_timeout", "request body read timeout")
+)
+
+// bodyBuffer has one byte more than the largest valid body, which detects a larger one.
+type bodyBuffer [maxBodyBytes + 1]byte
+
+var bodyPool = sync.Pool{New: func() any { return new(bodyBuffer) }}
+
+type submitInput struct {
+	signed     payment.Signed
+	attestors  []uint16
+	waitMillis int64
+}
+
+// serveSubmission is the only handler that huma does not call. Its deep call stack would double the
+// stack of every waiting submission. See journal/api-cost.md.
+func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
+	var input submitInput
+	var output *paymentOutput
+	failure := s.parseSubmission(request, &input)
+	if failure == nil {
+		output, failure = s.submitPayment(request.Context(), &input)
+	}
+	if failure != nil {
+		s.writeProblem(writer, failure)
+		return
+	}
+	writeJSON(writer, output.Status, jsonContentType, &output.Body)
+}
+
+func (s *Server) parseSubmission(request *http.Request, input *submitInput) *problem {
+	failure := readPayment(request.Body, &input.signed)
+	if failure != nil {
+		return failure
+	}
+	var err error
+	query := request.URL.Query()
+	if text := query.Get("wait_ms"); text != "" {
+		if input.waitMillis, err = strconv.ParseInt(text, 10, 64); err != nil || input.waitMillis < 0 {
+			return newProblem(http.StatusBadRequest, codeMalformed, "wait_ms is %.32q, expected an integer of at least 0", text)
+		}
+	}
+	if input.attestors, err = payment.DecodeAttestors(query.Get("attestors"), s.config.ValidatorCount); err != nil {
+		return newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	}
+	return nil
+}
+
+func readPayment(body io.Reader, signed *payment.Signed) *problem {
+	buffer := bodyPool.Get().(*bodyBuffer)
+	defer bodyPool.Put(buffer)
+	// io.ReadFull would not tell the end of the body from a truncated one.
+	var length int
+	var err error
+	for err == nil && length < len(buffer) {
+		var count int
+		count, err = body.Read(buffer[length:])
+		length += count
+	}
+	switch {
+	case length > maxBodyBytes:
+		return errBodyTooLarge
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errBodyTimeout
+	case !errors.Is(err, io.EOF):
+		return newProblem(http.StatusBadRequest, codeMalformed, "cannot read request body: %.200v", err)
+	case length == 0:
+		return newProblem(http.StatusBadRequest, codeMalformed, "request body is required")
+	}
+	if err := signed.UnmarshalJSON(buffer[:length]); err != nil {
+		return newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
+	}
+	return nil
+}
+
+func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymentOutput, *problem) {
+	if !s.config.Backend.IsReady() {
+		return nil, errNotReady
+	}
+	client := getClient(ctx)
+	if !s.paymentQuota.waiting.acquireSlot(client) {
+		return nil, errTooManyWaiting
+	}
+	submitted := lane.NewPayment(s.config.NetworkID, &input.signed)
+	if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
+		s.paymentQuota.waiting.releaseSlot(client)
+		return nil, errInvalidSignature
+	}
+
+	// From here on, completeSubmission releases the slot, also if the client disconnects first.
+	now, wait := time.Now(), s.limitWait(input.waitMillis)
+	requestID, replies := s.submissions.addRequest(now, &submitted, client)
+	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Attestors: input.attestors, Deadline: now.Add(wait)}) {
+		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
+		return nil, errOverloaded
+	}
+	reply, _ := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
+	if reply.Decline != "" {
+		return nil, newDeclineProblem(reply.Decline)
+	}
+	reply.Outcome.ID = submitted.ID
+	response := newResponse(reply.Outcome)
+	if response.Status == payment.StatusPending {
+		response.IsContested, response.IsForgotten = reply.IsContested, reply.IsForgotten
+	} else {
+		response.Attestations = payment.EncodeAttestations(reply.Attestations)
+	}
+	s.metrics.countSubmission(response.Status)
+	return newPaymentOutput(response), nil
+}
