@@ -1,6 +1,11 @@
 package payment
 
-import "time"
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"strconv"
+	"time"
+)
 
 // Response is the body of POST /v1/payments and GET /v1/payments/{payment_id}.
 // Only Attestations is evidence; the other fields are claims of the gateway.
@@ -12,6 +17,28 @@ type Response struct {
 	IsContested  bool   `json:"contested,omitempty" doc:"The pending payment has a known rival"`
 	IsForgotten  bool   `json:"forgotten,omitempty" doc:"The coin is spent, and this validator does not know by which payment"`
 	Attestations []byte `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
+}
+
+// AppendJSON appends what encoding/json makes of r, without reflection.
+func (r *Response) AppendJSON(buffer []byte) []byte {
+	buffer = hex.AppendEncode(append(buffer, `{"payment_id":"`...), r.PaymentID[:])
+	buffer = append(append(append(buffer, `","status":"`...), r.Status.String()...), '"')
+	if r.Reason != ReasonNone {
+		buffer = append(append(append(buffer, `,"reason":"`...), r.Reason.String()...), '"')
+	}
+	if r.Epoch != 0 {
+		buffer = strconv.AppendUint(append(buffer, `,"epoch":`...), r.Epoch, 10)
+	}
+	if r.IsContested {
+		buffer = append(buffer, `,"contested":true`...)
+	}
+	if r.IsForgotten {
+		buffer = append(buffer, `,"forgotten":true`...)
+	}
+	if len(r.Attestations) > 0 {
+		buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"attestations":"`...), r.Attestations), '"')
+	}
+	return append(buffer, '}')
 }
 
 // Receipt is the body of GET /v1/payments/{payment_id}/receipt: a lasting proof that snapshot Epoch

@@ -172,3 +172,17 @@ func BenchmarkCodec(b *testing.B) {
 		})
 	}
 }
+
+func TestResponseJSONMatchesEncodingJSON(t *testing.T) {
+	full := Response{PaymentID: ID{1}, Status: StatusRefused, Reason: ReasonExpired, Epoch: 1 << 63, IsContested: true, IsForgotten: true, Attestations: []byte{0xfb, 0xff}}
+	for field, value := range reflect.ValueOf(full).Fields() {
+		if value.IsZero() {
+			t.Errorf("the example lacks the field %s", field.Name)
+		}
+	}
+	for _, response := range []Response{{}, {Status: StatusFinal, Epoch: 3, Attestations: []byte{}}, full} {
+		if expected, err := json.Marshal(response); err != nil || !bytes.Equal(response.AppendJSON(nil), expected) {
+			t.Errorf("AppendJSON returns %s, expected %s (%v)", response.AppendJSON(nil), expected, err)
+		}
+	}
+}

@@ -25,9 +25,10 @@ var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 // calls and writes each response in up to four. See journal/api-cost.md.
 type bufferedConnection struct {
 	net.Conn
-	reader *bufio.Reader
-	// coalescesWrites is set only for HTTP/2, where Close never marks the end of a response.
-	coalescesWrites atomic.Bool
+	reader  *bufio.Reader
+	shedder *loadShedder
+	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response, and reads paused.
+	isHTTP2 atomic.Bool
 
 	mutex      sync.Mutex
 	flushed    sync.Cond // signals a change of the following fields
@@ -36,8 +37,8 @@ type bufferedConnection struct {
 	writeError error
 }
 
-func newBufferedConnection(connection net.Conn) *bufferedConnection {
-	c := &bufferedConnection{Conn: connection, reader: bufio.NewReader(connection)}
+func newBufferedConnection(connection net.Conn, shedder *loadShedder) *bufferedConnection {
+	c := &bufferedConnection{Conn: connection, reader: bufio.NewReader(connection), shedder: shedder}
 	c.flushed.L = &c.mutex
 	return c
 }
@@ -54,11 +55,16 @@ func findBufferedConnection(connection net.Conn) *bufferedConnection {
 }
 
 // Read implements net.Conn.
-func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *bufferedConnection) Read(buffer []byte) (int, error) {
+	if c.reader.Buffered() == 0 && c.isHTTP2.Load() {
+		c.shedder.waitForOverdueTick()
+	}
+	return c.reader.Read(buffer)
+}
 
 // Write implements net.Conn. The write deadline ends a blocked call, because it also applies to flushOutput.
 func (c *bufferedConnection) Write(data []byte) (int, error) {
-	if !c.coalescesWrites.Load() {
+	if !c.isHTTP2.Load() {
 		return c.Conn.Write(data)
 	}
 	c.mutex.Lock()

@@ -19,8 +19,8 @@ import (
 
 func newCoalescingPipe() (*bufferedConnection, net.Conn) {
 	local, remote := net.Pipe()
-	connection := newBufferedConnection(local)
-	connection.coalescesWrites.Store(true)
+	connection := newBufferedConnection(local, newLoadShedder(1))
+	connection.isHTTP2.Store(true)
 	return connection, remote
 }
 

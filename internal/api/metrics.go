@@ -20,13 +20,16 @@ type serverMetrics struct {
 	problems        *prometheus.CounterVec
 }
 
-func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *quota) *serverMetrics {
+func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *quota, shedder *loadShedder) *serverMetrics {
 	factory := promauto.With(registry)
 	for class, limit := range map[string]*quota{"payment": paymentQuota, "query": queryQuota} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "voltra_api_waiting_requests", Help: "Requests that wait for an outcome.", ConstLabels: prometheus.Labels{"class": class},
 		}, func() float64 { return float64(limit.waiting.totalCount.Load()) })
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "voltra_api_submission_limit", Help: "Submissions per second that the validator admits while its processors are saturated, or 0 without a limit.",
+	}, shedder.getLimit)
 	return &serverMetrics{
 		finalitySeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "voltra_finality_seconds",

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -14,15 +17,22 @@ import (
 const (
 	problemContentType = "application/problem+json"
 	codeMalformed      = "malformed_request"
+	// A rejection costs processor time too, so a saturated validator asks for a longer pause than 1 s.
+	saturatedRetryAfterSeconds = 4
 )
 
 // problem is a payment.Problem that huma can write. It is immutable.
-type problem struct{ payment.Problem }
+type problem struct {
+	payment.Problem
+	body   []byte
+	header http.Header
+}
 
 var (
 	errRateLimited    = newProblem(http.StatusTooManyRequests, "rate_limited", "the request rate is over this validator's limit")
 	errTooManyWaiting = newProblem(http.StatusTooManyRequests, "too_many_waiting", "the count of waiting requests is at this validator's limit")
 	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no room for more work")
+	errSaturated      = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator's processors are saturated").setRetryAfter(saturatedRetryAfterSeconds)
 	errNotReady       = newProblem(http.StatusServiceUnavailable, string(gateway.DeclineNotReady), "this validator is starting or catching up; /v1/status has the cause")
 )
 
@@ -45,7 +55,19 @@ func init() {
 }
 
 func newProblem(status int, code, format string, arguments ...any) *problem {
-	return &problem{payment.Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}}
+	created := &problem{Problem: payment.Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}}
+	var body bytes.Buffer
+	_ = huma.DefaultJSONFormat.Marshal(&body, &created.Problem) // It has only strings and an integer.
+	if created.body = body.Bytes(); status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		created.setRetryAfter(1)
+	}
+	return created
+}
+
+// setRetryAfter completes the construction of p.
+func (p *problem) setRetryAfter(seconds int) *problem {
+	p.header = http.Header{"Retry-After": {strconv.Itoa(seconds)}}
+	return p
 }
 
 // newDeclineProblem returns the answer to a declined admission.
@@ -66,24 +88,17 @@ func (p *problem) GetStatus() int { return p.Status }
 func (p *problem) ContentType(string) string { return problemContentType }
 
 // GetHeaders implements huma.HeadersError.
-func (p *problem) GetHeaders() http.Header {
-	if p.Status == http.StatusTooManyRequests || p.Status == http.StatusServiceUnavailable {
-		return http.Header{"Retry-After": {"1"}}
-	}
-	return nil
-}
+func (p *problem) GetHeaders() http.Header { return p.header }
 
 // writeProblem answers a request that does not reach huma.
 func (s *Server) writeProblem(writer http.ResponseWriter, failure *problem) {
 	s.metrics.countProblem(failure)
-	for name, values := range failure.GetHeaders() {
-		writer.Header()[name] = values
-	}
-	writeJSON(writer, failure.Status, problemContentType, failure)
+	maps.Copy(writer.Header(), failure.header)
+	writeBody(writer, failure.Status, problemContentType, failure.body)
 }
 
-func writeJSON(writer http.ResponseWriter, status int, contentType string, body any) {
+func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	writer.Header()["Content-Type"] = []string{contentType}
 	writer.WriteHeader(status)
-	_ = huma.DefaultJSONFormat.Marshal(writer, body) // A write fails only if the client has gone.
+	_, _ = writer.Write(body) // A write fails only if the client has gone.
 }

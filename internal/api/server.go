@@ -78,6 +78,7 @@ type Server struct {
 	submissions    *submissionTable
 	batches        batchTable
 	verifier       signatureVerifier
+	shedder        *loadShedder
 	paymentQuota   *quota
 	queryQuota     *quota
 	scrapeQuota    *quota
@@ -94,12 +95,13 @@ func NewServer(configuration Config) *Server {
 		mux:            http.NewServeMux(),
 		outcomes:       newOutcomeTable(),
 		submissions:    newSubmissionTable(limits.MaxWaitingPayments),
+		shedder:        newLoadShedder(configuration.ValidatorCount),
 		paymentQuota:   newQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 		scrapeQuota:    newQuota(scrapesPerSecond, 0, limits.ClientSharePercent),
 		rejectionQuota: newQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 	}
-	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota)
+	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, s.shedder)
 	s.routes = humago.New(s.mux, newHumaConfig())
 	s.registerPaymentRoutes()
 	s.registerLedgerRoutes()
@@ -137,7 +139,7 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 // ServeHTTP implements http.Handler. It applies the rate limits before any parsing.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if connection, _ := request.Context().Value(connectionKey{}).(*bufferedConnection); connection != nil && request.ProtoMajor == 2 {
-		connection.coalescesWrites.Store(true)
+		connection.isHTTP2.Store(true)
 	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {
 		writer.WriteHeader(http.StatusNoContent)

@@ -187,6 +187,7 @@ func (s *Server) PublishApplied(transition *ledger.Transition) {
 // AbandonSubmissions completes all submissions when their replica has stopped. They end as pending
 // and not as declined, because their payments may have left this validator.
 func (s *Server) AbandonSubmissions() {
+	s.shedder.removeLimit()
 	now := time.Now()
 	for _, requestID := range s.submissions.listRequestIDs() {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)

@@ -26,7 +26,10 @@ var (
 // bodyBuffer has one byte more than the largest valid body, which detects a larger one.
 type bodyBuffer [maxBodyBytes + 1]byte
 
-var bodyPool = sync.Pool{New: func() any { return new(bodyBuffer) }}
+var (
+	bodyPool     = sync.Pool{New: func() any { return new(bodyBuffer) }}
+	responsePool = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 type submitInput struct {
 	signed     payment.Signed
@@ -37,6 +40,10 @@ type submitInput struct {
 // serveSubmission is the only handler that huma does not call. Its deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
+	if !s.shedder.admitSubmission() {
+		s.writeProblem(writer, errSaturated)
+		return
+	}
 	var input submitInput
 	var output *paymentOutput
 	failure := s.parseSubmission(request, &input)
@@ -47,7 +54,10 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		s.writeProblem(writer, failure)
 		return
 	}
-	writeJSON(writer, output.Status, jsonContentType, &output.Body)
+	body := responsePool.Get().(*[]byte)
+	defer responsePool.Put(body)
+	*body = append(output.Body.AppendJSON((*body)[:0]), '\n')
+	writeBody(writer, output.Status, jsonContentType, *body)
 }
 
 func (s *Server) parseSubmission(request *http.Request, input *submitInput) *problem {

@@ -23,6 +23,8 @@ const (
 	// retryDelay separates an unhelpful answer from the next request to that gateway.
 	retryDelay    = 250 * time.Millisecond
 	maxRetryAfter = 2 * time.Second
+	// maxOverloadGap limits a Retry-After that delays requests to all gateways. A gateway can stall a request for longer.
+	maxOverloadGap = 4 * time.Second
 
 	// requiredDeclineCount gateways must agree on a decline, because one can forge it.
 	requiredDeclineCount = 2
@@ -95,6 +97,7 @@ type Attempt struct {
 	hedgeTime                  time.Time
 	hedgeInterval              time.Duration
 	lastSendTime, nextSendTime time.Time
+	overloadGap                time.Duration // the Retry-After of an AnswerUnavailable since the last request
 }
 
 // MarkSentBefore records that an earlier Attempt may have delivered the payment. A decline then
@@ -151,11 +154,11 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			break
 		}
 		if a.requestCount > 0 && !a.terminal.budget.TakeRequests(1) {
-			// Without a budget, a payment has one request at a time, and one per maxRequestGap.
+			// Without a budget, a payment has one request at a time, and one per maxRequestGap or overloadGap.
 			if a.inFlightCount > 0 {
 				break
 			}
-			if readyTime = a.lastSendTime.Add(maxRequestGap); readyTime.After(now) {
+			if readyTime = a.lastSendTime.Add(max(maxRequestGap, a.overloadGap)); readyTime.After(now) {
 				next = getEarlier(next, readyTime)
 				break
 			}
@@ -237,7 +240,7 @@ func (a *Attempt) startRequest(now time.Time, gateway int) Request {
 		tried = &a.tried[len(a.tried)-1]
 	}
 	tried.request, tried.sendTime, tried.isInFlight = request, now, true
-	a.lastSendTime = now
+	a.lastSendTime, a.overloadGap = now, 0
 	a.requestCount++
 	a.inFlightCount++
 	if excess := a.requestCount - maxFanout; excess >= 0 {
@@ -284,7 +287,9 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 		}
 	case AnswerFailed, AnswerUnproven:
 		a.mayBeAdmitted = true
-	case AnswerUnavailable, AnswerVerified:
+	case AnswerUnavailable:
+		a.overloadGap = min(answer.RetryAfter, maxOverloadGap)
+	case AnswerVerified:
 	}
 	if a.isDeclinedEverywhere() && (a.declineCount >= requiredDeclineCount || len(a.tried) == len(a.terminal.ranking)) {
 		a.verdict = VerdictDeclined

@@ -251,3 +251,17 @@ func TestHedgeDelayFallsSoonAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryAfterPacesAPaymentWithoutBudget(t *testing.T) {
+	for retryAfter, expectedGap := range map[time.Duration]time.Duration{0: maxRequestGap, 3 * time.Second: 3 * time.Second, time.Hour: maxOverloadGap} {
+		terminal := newModel(1, make([]behavior, 8)).terminal
+		terminal.budget.TakeRequests(baseRequestBalance)
+		attempt := terminal.Begin(startTime, startTime.Add(time.Minute))
+		requests, _ := attempt.Poll(startTime)
+		attempt.HandleAnswer(startTime, requests[0], Answer{Kind: AnswerUnavailable, RetryAfter: retryAfter})
+		early, _ := attempt.Poll(startTime.Add(expectedGap - 1))
+		if due, _ := attempt.Poll(startTime.Add(expectedGap)); len(early) != 0 || len(due) != 1 {
+			t.Errorf("Retry-After %v: %d requests before %v and %d then, expected 0 and 1", retryAfter, len(early), expectedGap, len(due))
+		}
+	}
+}

@@ -37,6 +37,7 @@ type loopHost interface {
 	publishOutcomes([]gateway.Reply, []finality.Finalized)
 	publishBatches([]*lane.Batch)
 	publishStatus(now time.Time, status replica.Status)
+	publishBacklog(now, nextTick time.Time, hasBacklog bool)
 	// runLongJob is called on the worker of protocol.JobCheckpoint, and it alone can block.
 	runLongJob(run func())
 }
@@ -81,6 +82,7 @@ type eventLoop struct {
 
 	timer    *time.Timer // expires at nextTick
 	nextTick time.Time
+	backlog  backlogDetector
 	isReady  bool
 	loopback [][]byte // messages to self, for the next iteration
 	accounts []accountAnswer
@@ -151,7 +153,9 @@ func (l *eventLoop) drainInput() {
 
 	now := time.Now()
 	if !now.Before(l.nextTick) {
+		hasBacklog := l.backlog.hasBacklog(now, &l.loopInput)
 		l.scheduleTick(l.machine.Tick(now))
+		l.host.publishBacklog(now, l.nextTick, hasBacklog)
 		status := l.machine.GetStatus()
 		l.isReady = status.IsReady
 		l.host.publishStatus(now, status)
@@ -161,7 +165,7 @@ func (l *eventLoop) drainInput() {
 }
 
 func (l *eventLoop) scheduleTick(next time.Time) {
-	l.nextTick = next
+	l.nextTick, l.backlog.tickDueAt = next, next
 	l.timer.Reset(time.Until(next))
 }
 
@@ -232,9 +236,12 @@ func (l *eventLoop) dispatchOutput() error {
 		return errNeedsSnapshot
 	}
 	for _, job := range output.Jobs {
-		if task := func() { l.runJob(job) }; job.Class == protocol.JobCheckpoint {
+		switch task := func() { l.runJob(job) }; job.Class {
+		case protocol.JobCheckpoint:
 			l.workers[job.Class].addTask(func() { l.host.runLongJob(task) })
-		} else {
+		case protocol.JobVoting:
+			l.workers[job.Class].addTask(l.backlog.trackJob(time.Now(), task))
+		default:
 			l.workers[job.Class].addTask(task)
 		}
 	}

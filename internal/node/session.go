@@ -217,4 +217,8 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.threads.sampleUsage(now)
 }
 
+func (s *session) publishBacklog(now, nextTick time.Time, hasBacklog bool) {
+	s.node.server.RecordTick(now, nextTick, hasBacklog)
+}
+
 func (s *session) runLongJob(run func()) { s.node.threads.runLongJob(run) }

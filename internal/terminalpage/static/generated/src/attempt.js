@@ -3,6 +3,7 @@ const MAX_TRIED_COUNT = 16;
 const MAX_WAIT_MILLIS = 3000;
 const TIMEOUT_MARGIN_MILLIS = 1500;
 const MAX_REQUEST_GAP_MILLIS = 1000;
+const MAX_OVERLOAD_GAP_MILLIS = 4000;
 const RETRY_DELAY_MILLIS = 250;
 const REQUIRED_DECLINE_COUNT = 2;
 export class Attempt {
@@ -16,6 +17,7 @@ export class Attempt {
     #requestCount = 0;
     #lastSendMillis = 0;
     #nextSendMillis = 0;
+    #overloadGapMillis = 0;
     #lastHedgeMillis = 0;
     #detail = "no gateway answered in time";
     #verdict;
@@ -87,8 +89,9 @@ export class Attempt {
             if (this.#requestCount > 0 && !this.#options.ranking.takeRequest()) {
                 if (this.#inFlight.size > 0)
                     break;
-                if (now < this.#lastSendMillis + MAX_REQUEST_GAP_MILLIS)
-                    return this.#lastSendMillis + MAX_REQUEST_GAP_MILLIS;
+                const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, this.#overloadGapMillis);
+                if (now < gapEnd)
+                    return gapEnd;
             }
             this.#startRequest(gateway, now, deadline);
         }
@@ -96,6 +99,7 @@ export class Attempt {
     }
     #startRequest(gateway, now, deadline) {
         this.#lastSendMillis = now;
+        this.#overloadGapMillis = 0;
         if (++this.#requestCount >= MAX_FANOUT)
             this.#nextSendMillis = now + Math.min(50 * 2 ** (this.#requestCount - MAX_FANOUT), MAX_REQUEST_GAP_MILLIS);
         void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)));
@@ -121,6 +125,8 @@ export class Attempt {
                 ranking.demoteGateway(gateway);
             this.#detail = `gateway ${gateway}: ${answer.detail}`;
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
+            if (answer.kind === "unavailable")
+                this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
             this.#mayBeAdmitted ||= answer.kind === "pending" || answer.kind === "failed";
             if (answer.kind === "declined") {
                 this.#declines.set(gateway, answer.detail);

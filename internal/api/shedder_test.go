@@ -1,0 +1,129 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testTick = 50 * time.Millisecond
+
+// processorModel is a validator that completes capacity submissions a second. Its ticks have a
+// backlog while over a tick of work waits.
+type processorModel struct {
+	shedder     *loadShedder
+	now         time.Time
+	capacity    float64
+	queuedCount float64
+}
+
+type modelResult struct {
+	goodput       float64
+	rejectedCount int
+	maxDelay      time.Duration
+}
+
+func newProcessorModel(capacity float64) *processorModel {
+	return &processorModel{shedder: newLoadShedder(20), now: time.Unix(1000, 0), capacity: capacity}
+}
+
+func (m *processorModel) runLoad(rate float64, duration time.Duration) (result modelResult) {
+	tickCapacity := m.capacity * testTick.Seconds()
+	for range duration / testTick {
+		for range int(rate * testTick.Seconds()) {
+			if m.shedder.admitSubmission() {
+				m.queuedCount++
+			} else {
+				result.rejectedCount++
+			}
+		}
+		completedCount := min(m.queuedCount, tickCapacity)
+		m.queuedCount -= completedCount
+		result.goodput += completedCount / duration.Seconds()
+		result.maxDelay = max(result.maxDelay, time.Duration(m.queuedCount/m.capacity*float64(time.Second)))
+		m.recordTick(testTick, m.queuedCount > tickCapacity)
+	}
+	return result
+}
+
+func (m *processorModel) recordTick(elapsed time.Duration, hasBacklog bool) {
+	m.now = m.now.Add(elapsed)
+	m.shedder.recordTick(m.now, m.now.Add(testTick), hasBacklog)
+}
+
+func TestShedderKeepsGoodputNearCapacityAndRecovers(t *testing.T) {
+	const capacity = 2000
+	for _, factor := range []float64{1.2, 2, 10} {
+		m := newProcessorModel(capacity)
+		require.Zero(t, m.runLoad(0.95*capacity, 10*time.Second).rejectedCount)
+		m.runLoad(factor*capacity, 15*time.Second)
+		steady := m.runLoad(factor*capacity, time.Minute)
+		require.Greater(t, steady.goodput, 0.85*capacity, "factor %g", factor)
+		require.Less(t, steady.maxDelay, 300*time.Millisecond, "factor %g", factor)
+
+		m.runLoad(0.6*capacity, time.Second)
+		require.Zero(t, m.runLoad(0.6*capacity, 5*time.Second).rejectedCount, "factor %g", factor)
+		require.Zero(t, m.shedder.getLimit(), "factor %g", factor)
+	}
+}
+
+func TestPausesAndScatteredLateTicksStartNoLimit(t *testing.T) {
+	m := newProcessorModel(2000)
+	for range 10 {
+		m.runLoad(1000, time.Second)
+		m.recordTick(10*time.Second, true)
+		m.recordTick(testTick, true)
+		require.Zero(t, m.shedder.getLimit(), "after a pause")
+	}
+	m.runLoad(1000, time.Second)
+	for range 1000 {
+		m.recordTick(testTick, true)
+		require.Zero(t, m.shedder.getLimit(), "with one late tick in three")
+		m.runLoad(1000, 2*testTick)
+	}
+}
+
+func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
+	m := newProcessorModel(0)
+	for range 1000 {
+		m.recordTick(testTick, true)
+		for range int(m.shedder.minLimit * testTick.Seconds()) {
+			require.True(t, m.shedder.admitSubmission())
+		}
+	}
+}
+
+func TestSaturatedValidatorRejectsBeforeParsingAndPausesInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		for f.shedder.getLimit() == 0 {
+			time.Sleep(testTick)
+			f.RecordTick(time.Now(), time.Now().Add(testTick), true)
+		}
+		for f.shedder.admitSubmission() {
+		}
+		recorder := f.sendRequest("POST", "/v1/payments", []byte("{"))
+		expectProblem(t, recorder, http.StatusTooManyRequests, "overloaded")
+		require.Equal(t, "4", recorder.Header().Get("Retry-After"))
+		decodeBody[Status](t, f.sendRequest("GET", "/v1/status", nil), http.StatusOK)
+
+		measurePause := func() time.Duration {
+			start := time.Now()
+			f.shedder.waitForOverdueTick()
+			return time.Since(start)
+		}
+		require.Zero(t, measurePause(), "the tick is not due")
+		time.Sleep(testTick + pauseDelay)
+		require.Equal(t, maxPause, measurePause(), "no tick comes")
+		time.AfterFunc(time.Millisecond, func() { f.RecordTick(time.Now(), time.Now(), true) })
+		require.Equal(t, time.Millisecond, measurePause())
+
+		f.AbandonSubmissions()
+		time.Sleep(time.Second)
+		require.Zero(t, measurePause(), "the replica has stopped")
+		expectProblem(t, f.sendRequest("POST", "/v1/payments", []byte("{")), http.StatusBadRequest, "malformed_payment")
+	})
+}
