@@ -110,10 +110,10 @@ func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExcept
 				claim.Confidence = None
 			}
 		case isActive:
-			claim.Exceptions, batch.refreshCount = batch.appendExceptions(nil), 0
+			claim.Exceptions, batch.refreshCount = batch.getExceptions(), 0
 			listed.active, listed.activeBytes = append(listed.active, claim), listed.activeBytes+claim.getLeastSize()
 		case isRefresh && v.countRefresh(batch):
-			claim.Exceptions = batch.appendExceptions(nil)
+			claim.Exceptions = batch.getExceptions()
 			listed.inactive = append(listed.inactive, claim)
 		default:
 			claim.Confidence = None

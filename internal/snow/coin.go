@@ -14,7 +14,9 @@ type coinState struct {
 	entries     []coinEntry
 	isContested bool // the entries have held different payments
 	isQueued    bool // it is in Voter.conflicts
-	wasDecided  bool
+	// needsStep means that an input of stepConflict has changed since its last call.
+	needsStep  bool
+	wasDecided bool
 }
 
 type coinEntry struct {
@@ -105,11 +107,18 @@ func (v *Voter) contestEntries(coin *coinState, first int) {
 	for position := first; position < len(coin.entries); position++ {
 		entry := &coin.entries[position]
 		entry.state = v.separateEntry(entry.batch, entry.index)
-		entry.state.isContested = true
+		entry.state.coin = coin
 	}
-	if !coin.isQueued {
+	if coin.needsStep = true; !coin.isQueued {
 		coin.isQueued = true
 		v.conflicts = append(v.conflicts, coin)
+	}
+}
+
+// requestStep makes the next Step advance the entry's coin, if that is contested.
+func (e *entryState) requestStep() {
+	if e.coin != nil {
+		e.coin.needsStep = true
 	}
 }
 

@@ -135,6 +135,9 @@ func (v *Voter) recountEntries(batch *batchState) {
 	batch.answers.hasChanged = false
 	for _, entry := range batch.entries {
 		entry.tally = batch.tally
+		if !entry.isClosed {
+			entry.requestStep()
+		}
 	}
 	for index := range batch.answers.patterns {
 		shared := &batch.answers.patterns[index]

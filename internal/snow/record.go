@@ -13,9 +13,8 @@ func (v *Voter) LogChanges(actions *protocol.Actions) {
 		var payload []byte
 		for _, batch := range v.unlogged {
 			if batch.epoch == epoch {
-				v.exceptions = batch.appendExceptions(v.exceptions[:0])
 				payload = wire.AppendUvarint(wire.AppendUvarint(payload, batch.Lane), batch.Height)
-				payload = appendRuns(payload, []Claim{{Confidence: batch.confidence, Exceptions: v.exceptions}})
+				payload = appendRuns(payload, []Claim{{Confidence: batch.confidence, Exceptions: batch.getExceptions()}})
 				batch.isUnlogged = false
 			}
 		}

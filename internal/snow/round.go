@@ -31,7 +31,10 @@ func (v *Voter) Step() {
 		}
 	}
 	v.conflicts = slices.DeleteFunc(v.conflicts, func(coin *coinState) bool {
-		coin.isQueued = v.stepConflict(coin)
+		if coin.needsStep {
+			coin.needsStep = false
+			coin.isQueued = v.stepConflict(coin)
+		}
 		return !coin.isQueued
 	})
 	for _, epoch := range v.epochs {
@@ -70,7 +73,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 	}
 	laggingCount, slowest := 0, next
 	for _, entry := range batch.entries {
-		if entry.isClosed || entry.isContested {
+		if entry.isClosed || entry.coin != nil {
 			continue
 		}
 		current := max(entry.confidence, Preferred)
@@ -117,6 +120,7 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 		return
 	}
 	entry.confidence = confidence
+	entry.requestStep()
 	v.markChanged(batch)
 	if confidence == v.beta {
 		batch.closeEntry(entry)
@@ -125,6 +129,7 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 }
 
 func (v *Voter) markChanged(batch *batchState) {
+	batch.hasStaleExceptions = true
 	if batch.changedTick = v.tick; batch.addedTick+overtakenTicks > v.decidedAddedTick {
 		batch.epoch.changedTick = v.tick
 	}
@@ -169,6 +174,9 @@ func (v *Voter) stepConflict(coin *coinState) (isOpen bool) {
 			}
 			next := state.tally.advanceConfidence(v.config.Parameters, confidence, mayRise)
 			v.setConfidence(entry.batch, state, v.limitRise(entry.batch, confidence, next))
+			if state.confidence != next {
+				state.requestStep() // the rise waits for lock budget
+			}
 		}
 		if state.confidence == v.beta && (decided.batch == nil || decided.batch.Epoch < epoch.number) {
 			decided, coin.wasDecided = entry, true
@@ -207,13 +215,22 @@ func (v *Voter) Freeze() {
 	for _, batch := range epoch.batches {
 		v.voteWithoutRivals(batch)
 	}
-	epoch.isFrozen, v.inbox.missingCount = true, 0
+	epoch.isFrozen = true
+	v.handleEpochChange()
+}
+
+// handleEpochChange invalidates what was derived from the set of live epochs and their phases.
+func (v *Voter) handleEpochChange() {
+	v.inbox.missingCount = 0
+	for _, coin := range v.conflicts {
+		coin.needsStep = true
+	}
 }
 
 // voteWithoutRivals votes for every entry of a batch that has no rival and whose coin is unspent.
 func (v *Voter) voteWithoutRivals(batch *batchState) {
 	for _, entry := range batch.entries {
-		if !entry.isClosed && !entry.isContested && entry.confidence < Voted {
+		if !entry.isClosed && entry.coin == nil && entry.confidence < Voted {
 			v.setConfidence(batch, entry, Voted)
 		}
 	}
@@ -223,14 +240,17 @@ func (v *Voter) voteWithoutRivals(batch *batchState) {
 }
 
 // RestoreFreeze marks the closing epoch as frozen, after its batches are restored.
-func (v *Voter) RestoreFreeze() { v.epochs[0].isFrozen = true }
+func (v *Voter) RestoreFreeze() {
+	v.epochs[0].isFrozen = true
+	v.handleEpochChange()
+}
 
 // MarkCertified stops every rise, adoption included, in the epochs up to certificateNumber (R7).
 func (v *Voter) MarkCertified(certificateNumber uint64) {
 	for _, epoch := range v.epochs {
-		if epoch.number <= certificateNumber {
+		if epoch.number <= certificateNumber && !epoch.isCertified {
 			epoch.isFrozen, epoch.isCertified = true, true
-			v.inbox.missingCount = 0
+			v.handleEpochChange()
 		}
 	}
 }

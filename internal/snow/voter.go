@@ -89,6 +89,9 @@ type batchState struct {
 	answers    answers       // released when the batch is closed
 	entries    []*entryState // entries with their own confidence, by ascending index
 	openCount  int           // entries that are not closed
+	// exceptions is the immutable result of getExceptions, unless hasStaleExceptions is set.
+	exceptions         []Exception
+	hasStaleExceptions bool
 	// heldTicks counts the ticks for which the batch has waited for lagging entries.
 	heldTicks              int
 	addedTick, changedTick int
@@ -101,9 +104,9 @@ type batchState struct {
 }
 
 type entryState struct {
-	index       int
-	confidence  Confidence
-	isContested bool
+	coin       *coinState // nil unless the coin is contested
+	index      int
+	confidence Confidence
 	// isClosed means that no answer can change the confidence any more.
 	isClosed bool
 	tally    tally
@@ -137,7 +140,7 @@ func (v *Voter) AddBatch(batch *lane.Batch) { v.RestoreBatch(batch, Claim{Confid
 // RestoreBatch is AddBatch with the confidence that the write-ahead log holds for the batch.
 func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 	epoch := v.findEpoch(batch.Epoch)
-	state := &batchState{Batch: batch, epoch: epoch, confidence: claim.Confidence, addedTick: v.tick, changedTick: v.tick}
+	state := &batchState{Batch: batch, epoch: epoch, confidence: claim.Confidence, addedTick: v.tick, changedTick: v.tick, hasStaleExceptions: true}
 	if len(batch.Payments) == 0 {
 		state.confidence = v.beta // an empty batch has no entry to vote on
 	}
@@ -229,17 +232,23 @@ func (v *Voter) isClosed(batch *batchState) bool {
 	return batch.confidence == v.beta && batch.openCount == 0
 }
 
-func (b *batchState) hasExceptions() bool {
-	return slices.ContainsFunc(b.entries, func(entry *entryState) bool { return entry.confidence != b.confidence })
-}
+func (b *batchState) hasExceptions() bool { return len(b.getExceptions()) > 0 }
 
-func (b *batchState) appendExceptions(exceptions []Exception) []Exception {
-	for _, entry := range b.entries {
+// getExceptions returns the entries whose confidence differs from the batch's.
+func (b *batchState) getExceptions() []Exception {
+	if !b.hasStaleExceptions {
+		return b.exceptions
+	}
+	b.exceptions, b.hasStaleExceptions = nil, false
+	for position, entry := range b.entries {
 		if entry.confidence != b.confidence {
-			exceptions = append(exceptions, Exception{Index: entry.index, Confidence: entry.confidence})
+			if b.exceptions == nil {
+				b.exceptions = make([]Exception, 0, len(b.entries)-position)
+			}
+			b.exceptions = append(b.exceptions, Exception{Index: entry.index, Confidence: entry.confidence})
 		}
 	}
-	return exceptions
+	return b.exceptions
 }
 
 // GetClaims returns the confidence in every batch of one chain of a live epoch.
@@ -247,7 +256,7 @@ func (v *Voter) GetClaims(epoch uint64, laneIndex int) []Claim {
 	batches := v.findEpoch(epoch).lanes[laneIndex].batches
 	claims := make([]Claim, len(batches))
 	for height, batch := range batches {
-		claims[height] = Claim{Confidence: batch.confidence, Exceptions: batch.appendExceptions(nil)}
+		claims[height] = Claim{Confidence: batch.confidence, Exceptions: batch.getExceptions()}
 	}
 	return claims
 }
@@ -256,7 +265,7 @@ func (v *Voter) GetClaims(epoch uint64, laneIndex int) []Claim {
 // It releases the votes of the dropped epoch only (R10).
 func (v *Voter) Advance() {
 	dropped := v.epochs[0]
-	v.inbox.missingCount = 0
+	v.handleEpochChange()
 	v.epochs = [2]*epochState{v.epochs[1], v.newEpoch(dropped.number + 2)}
 	dropped.firstIndex.Reset()
 	v.epochs[1].firstIndex, v.epochs[1].firsts = dropped.firstIndex, make([]location, 0, len(dropped.firsts))

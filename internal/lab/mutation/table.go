@@ -11,7 +11,7 @@ var mutations = []mutation{
 
 	{"R2 rivals are not detected", "snow/coin.go", "", "case earlier.getPayment().ID != spend.ID:", "case false:"},
 	{"R2 rivals of another epoch are not detected", "snow/coin.go", "", "			earlier = first\n", "			if epoch == batch.epoch {\nearlier = first\n}\n"},
-	{"R2 a third entry is not contested", "snow/coin.go", "", "		v.contestEntries(coin, len(coin.entries)-1)\n", "		v.contestEntries(coin, len(coin.entries)-1)\ncoin.entries[len(coin.entries)-1].state.isContested = false\n"},
+	{"R2 a third entry is not contested", "snow/coin.go", "", "		v.contestEntries(coin, len(coin.entries)-1)\n", "		v.contestEntries(coin, len(coin.entries)-1)\ncoin.entries[len(coin.entries)-1].state.coin = nil\n"},
 	{"R2 a vote does not bind", "snow/round.go", "", "if entry.state.confidence < Voted {\n			continue", "if entry.state.confidence <= Voted {\n			continue"},
 	{"R2 a spent coin gets a vote in a new batch", "snow/voter.go", "", "	v.withdrawSpent(state)\n", ""},
 	{"R2 a spent coin gets a vote in a live batch", "snow/voter.go", "", "		v.withdrawSpent(batch)\n", "		_ = batch\n"},
