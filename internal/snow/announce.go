@@ -23,6 +23,11 @@ const (
 	medianLaneFactor      = 2
 	// Those limits count bitmaps. Lists, which keep the confidence of each exception, can take listFactor times as much.
 	listFactor = 3
+	// A lane that needs floodFactor times its share has a backlog that grows in spite of the share. For floodedTicks it gets
+	// floodedLaneBytes, and neither lists nor refreshes. Retries in other lanes and the checkpoint settle its entries.
+	floodFactor      = 3
+	floodedTicks     = 60
+	floodedLaneBytes = 24
 	// laneRefreshBytes is what a refresh spends on the exceptions of a lane's inactive batches.
 	laneRefreshBytes = 40
 	// exceptionOverheadBytes is the run byte and the size prefix of a claim with exceptions.
@@ -69,18 +74,10 @@ func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 		}
 	}
 	var active []*Claim
-	laneBytes := computeLaneLimit(lanes)
+	shareBytes := computeLaneShare(lanes)
 	v.throttledLanes = v.throttledLanes[:0]
-	for laneIndex, listed := range lanes {
-		kept := omitExcess(listed.active, laneBytes, (*Claim).getLeastSize)
-		if len(kept) < len(listed.active) {
-			v.throttledLanes = append(v.throttledLanes, laneIndex)
-		}
-		for _, claim := range kept {
-			claim.chooseEncoding()
-		}
-		shrinkExceptions(kept, listFactor*laneBytes)
-		active = append(active, kept...)
+	for laneIndex := range lanes {
+		active = append(active, v.limitLane(laneIndex, &lanes[laneIndex], shareBytes)...)
 	}
 	budgetBytes = shrinkExceptions(active, budgetBytes)
 	for offset := range lanes {
@@ -92,6 +89,28 @@ func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 		}
 	}
 	return sections
+}
+
+// limitLane withdraws and shrinks the claims of one lane until they fit its limits, and returns the active ones that remain.
+func (v *Voter) limitLane(laneIndex int, listed *laneExceptions, shareBytes int) []*Claim {
+	laneBytes := min(shareBytes, maxLaneExceptionBytes)
+	listBytes := listFactor * laneBytes
+	if listed.activeBytes > floodFactor*shareBytes {
+		v.floodedUntil[laneIndex] = v.tick + floodedTicks
+	}
+	if v.tick < v.floodedUntil[laneIndex] {
+		withdrawClaims(listed.inactive)
+		laneBytes, listBytes, listed.inactive = floodedLaneBytes, 0, nil
+	}
+	kept := omitExcess(listed.active, laneBytes, (*Claim).getLeastSize)
+	if len(kept) < len(listed.active) {
+		v.throttledLanes = append(v.throttledLanes, laneIndex)
+	}
+	for _, claim := range kept {
+		claim.chooseEncoding()
+	}
+	shrinkExceptions(kept, listBytes)
+	return kept
 }
 
 // GetThrottledLanes returns the lanes whose newest batches the last status omitted. The next status overwrites the result.
@@ -132,14 +151,15 @@ func (v *Voter) countRefresh(batch *batchState) bool {
 	return count == 1 || !v.isClosed(batch)
 }
 
-// computeLaneLimit returns the bytes for the exceptions of each lane's active batches. A minority of lanes cannot raise it.
-func computeLaneLimit(lanes []laneExceptions) int {
+// computeLaneShare returns the bytes for the exceptions of each lane's active batches, before the upper limit.
+// A minority of lanes cannot raise it.
+func computeLaneShare(lanes []laneExceptions) int {
 	sizes := make([]int, len(lanes))
 	for index := range lanes {
 		sizes[index] = lanes[index].activeBytes
 	}
 	slices.Sort(sizes)
-	return min(max(medianLaneFactor*sizes[len(sizes)/2], minLaneExceptionBytes), maxLaneExceptionBytes)
+	return max(medianLaneFactor*sizes[len(sizes)/2], minLaneExceptionBytes)
 }
 
 // omitExcess returns the claims that start within limitBytes, and withdraws the others.
@@ -148,10 +168,14 @@ func omitExcess(claims []*Claim, limitBytes int, getSize func(*Claim) int) []*Cl
 	for ; count < len(claims) && limitBytes > 0; count++ {
 		limitBytes -= getSize(claims[count])
 	}
-	for _, claim := range claims[count:] {
+	withdrawClaims(claims[count:])
+	return claims[:count]
+}
+
+func withdrawClaims(claims []*Claim) {
+	for _, claim := range claims {
 		*claim = Claim{Confidence: None}
 	}
-	return claims[:count]
 }
 
 // getLeastSize returns the encoded size of a claim with exceptions in the shorter form, even if that loses their confidences.

@@ -20,13 +20,17 @@ func countClaimedBatches(section LaneStatus) int {
 }
 
 func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
-	const batchCount, paymentCount, claimBytes = 20, 240, exceptionOverheadBytes + 240/8
+	const paymentCount, claimBytes = 240, exceptionOverheadBytes + 240/8
 	f := newFixture(t)
 	f.addLosingBatch(0, 2)
 	f.addLosingBatch(2, 2)
-	for _, step := range []struct{ laneIndex, limitBytes int }{{1, minLaneExceptionBytes}, {2, maxLaneExceptionBytes}} {
-		for range batchCount {
-			f.addLosingBatch(step.laneIndex, paymentCount)
+	for _, step := range []struct{ laneIndex, batchCount, limitBytes int }{
+		{1, floodFactor * minLaneExceptionBytes / claimBytes, minLaneExceptionBytes}, {2, 20, maxLaneExceptionBytes},
+	} {
+		for laneIndex := 1; laneIndex <= step.laneIndex; laneIndex++ {
+			for range step.batchCount {
+				f.addLosingBatch(laneIndex, paymentCount)
+			}
 		}
 		sections := f.BuildStatus(false, 900)
 		if count, expected := countClaimedBatches(sections[1]), (step.limitBytes+claimBytes-1)/claimBytes; count != expected {
@@ -38,6 +42,29 @@ func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
 		if count := countClaimedBatches(sections[0]); count != 1 {
 			t.Errorf("with %d full lanes, lane 0 has claims on %d batches, expected 1", step.laneIndex, count)
 		}
+	}
+}
+
+func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T) {
+	const paymentCount, claimBytes = 240, exceptionOverheadBytes + 240/8
+	f := newFixture(t)
+	for range floodFactor*minLaneExceptionBytes/claimBytes + 1 {
+		f.addLosingBatch(0, paymentCount)
+	}
+	if sections := f.BuildStatus(true, 900); countClaimedBatches(sections[0]) != 1 || sections[0].Claims[0].Confidence != Preferred {
+		t.Fatalf("the flooded lane has claims on %d batches, expected only the oldest", countClaimedBatches(sections[0]))
+	}
+	for range floodedTicks - 1 {
+		f.Step()
+	}
+	f.addLosingBatch(0, paymentCount)
+	f.addLosingBatch(0, paymentCount)
+	if count := countClaimedBatches(f.BuildStatus(true, 900)[0]); count != 1 || !slices.Equal(f.GetThrottledLanes(), []int{0}) {
+		t.Fatalf("a refresh in the last flooded tick has claims on %d batches and throttles lanes %v, expected 1 and lane 0", count, f.GetThrottledLanes())
+	}
+	f.Step()
+	if count := countClaimedBatches(f.BuildStatus(true, 900)[0]); count != 4 || len(f.GetThrottledLanes()) > 0 {
+		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected 2 active and 2 inactive ones, and no lane", count, f.GetThrottledLanes())
 	}
 }
 

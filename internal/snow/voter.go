@@ -48,6 +48,7 @@ type Voter struct {
 	decidedAddedTick  int // the latest addedTick of a decided batch
 	conflictCounts    ConflictCounts
 	throttledLanes    []int
+	floodedUntil      []int       // by lane: a tick
 	exceptions        []Exception // scratch space
 }
 
@@ -114,7 +115,7 @@ type entryState struct {
 
 // NewVoter returns a Voter for the two epochs after checkpoint applied.
 func NewVoter(config Config, applied uint64) *Voter {
-	voter := &Voter{config: config, beta: Confidence(config.Parameters.Beta), coins: map[payment.Coin]*coinState{}}
+	voter := &Voter{config: config, beta: Confidence(config.Parameters.Beta), coins: map[payment.Coin]*coinState{}, floodedUntil: make([]int, config.LaneCount)}
 	voter.epochs = [2]*epochState{voter.newEpoch(applied + 1), voter.newEpoch(applied + 2)}
 	return voter
 }
