@@ -29,12 +29,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	validator := genesis.Validator{PublicKey: [32]byte{1}, TransportKey: [32]byte{1}, Address: "127.0.0.1:1"}
-	validator.PublicKey = ledger.NewTestWalletAccounts(1).GetKey(0)
-	network, err := genesis.NewWithTestWallets(genesis.Options{Validators: []genesis.Validator{validator}, TimeMillis: 1000, MinFirstDeposit: 10}, walletCount)
-	if err != nil {
-		t.Fatal(err)
-	}
+	network := createGenesis(t, walletCount)
 	f := &fixture{
 		state: ledger.NewState(network, ledger.NewTestWalletAccounts(walletCount)),
 		final: map[payment.ID]uint64{}, outcomes: map[payment.ID]payment.Outcome{}, history: map[payment.Coin]Finalized{},

@@ -42,35 +42,10 @@ func (f *hashFilter) mayHaveHash(hash uint64) bool {
 
 type epochState struct {
 	number     uint64
-	deltaIndex hashindex.Index
-	deltas     []delta
+	deltas     deltaTable
 	spendIndex hashindex.Index
 	spends     []*lane.Payment
 	blocked    []*lane.Payment // in order of decision
-}
-
-// delta is the effect of one epoch's final payments on one account.
-type delta struct {
-	key   *payment.Address
-	index uint32 // or lane.NoIndex
-	// balance is credits less debits, modulo 2^64. Every sum that R5 reads lies in [0, total supply].
-	balance    uint64
-	spendCount uint64
-}
-
-// accountRef names an account in every form that a lookup needs.
-type accountRef struct {
-	key   *payment.Address
-	hash  uint64
-	index uint32
-}
-
-func getPayer(spend *lane.Payment) accountRef {
-	return accountRef{key: &spend.Payer, hash: spend.PayerHash, index: spend.PayerIndex}
-}
-
-func getPayee(spend *lane.Payment) accountRef {
-	return accountRef{key: &spend.Payee, hash: spend.PayeeHash, index: spend.PayeeIndex}
 }
 
 // NewTracker returns a Tracker that calls onFinal once for each payment that becomes final by rounds.
@@ -78,44 +53,34 @@ func NewTracker(state ledger.Ledger, minFirstDeposit uint64, onFinal func(Finali
 	applied := state.GetHeader().Number
 	return &Tracker{
 		state: state, minFirstDeposit: minFirstDeposit, onFinal: onFinal,
-		epochs:  [2]*epochState{{number: applied + 1}, {number: applied + 2}},
+		epochs:  [2]*epochState{{number: applied + 1, deltas: newDeltaTable()}, {number: applied + 2, deltas: newDeltaTable()}},
 		blocked: map[payment.Coin][]Finalized{},
 	}
 }
 
-func (e *epochState) findDelta(account accountRef) *delta {
-	position, isFound := e.deltaIndex.Find(account.hash, func(position int) bool {
-		// The key lies in an earlier payment, which has left the cache.
-		if candidate := &e.deltas[position]; candidate.index != lane.NoIndex && account.index != lane.NoIndex {
-			return candidate.index == account.index
+// resolveAccount looks up the index of an account that a payment names by key.
+func (t *Tracker) resolveAccount(key *payment.Address, index uint32) accountRef {
+	if index == lane.NoIndex {
+		if found, exists := t.state.FindIndex(key); exists {
+			index = found
 		}
-		return *e.deltas[position].key == *account.key
-	})
-	if !isFound {
-		return nil
 	}
-	return &e.deltas[position]
+	return accountRef{key: key, index: index}
 }
 
-func (e *epochState) addDelta(account accountRef, balance, spendCount uint64) {
-	if existing := e.findDelta(account); existing != nil {
-		existing.balance += balance
-		existing.spendCount += spendCount
-		return
-	}
-	e.deltaIndex.Insert(account.hash, len(e.deltas))
-	e.deltas = append(e.deltas, delta{key: account.key, index: account.index, balance: balance, spendCount: spendCount})
+func (t *Tracker) resolvePayer(spend *lane.Payment) accountRef {
+	return t.resolveAccount(&spend.Payer, spend.PayerIndex)
+}
+
+func (t *Tracker) resolvePayee(spend *lane.Payment) accountRef {
+	return t.resolveAccount(&spend.Payee, spend.PayeeIndex)
 }
 
 func (t *Tracker) getApplied(account accountRef) (ledger.Account, bool) {
-	index := account.index
-	if index == lane.NoIndex {
-		var exists bool
-		if index, exists = t.state.FindIndex(account.key); !exists {
-			return ledger.Account{}, false
-		}
+	if account.index == lane.NoIndex {
+		return ledger.Account{}, false
 	}
-	return t.state.GetAccount(index), true
+	return t.state.GetAccount(account.index), true
 }
 
 // getAccount returns the account after the payments that are final in epochs up to epoch,
@@ -123,13 +88,13 @@ func (t *Tracker) getApplied(account accountRef) (ledger.Account, bool) {
 func (t *Tracker) getAccount(account accountRef, epoch uint64) (result ledger.Account, exists bool, laterSpendCount uint64) {
 	result, exists = t.getApplied(account)
 	for _, live := range t.epochs {
-		switch change := live.findDelta(account); {
+		switch change := live.deltas.findDelta(account); {
 		case change == nil:
 		case live.number > epoch:
-			laterSpendCount += change.spendCount
+			laterSpendCount += uint64(change.spendCount)
 		default:
 			result.Balance += change.balance
-			result.NextSequence += change.spendCount
+			result.NextSequence += uint64(change.spendCount)
 			exists = true
 		}
 	}
@@ -138,13 +103,13 @@ func (t *Tracker) getAccount(account accountRef, epoch uint64) (result ledger.Ac
 
 // GetAccount returns an account after all final payments.
 func (t *Tracker) GetAccount(address *payment.Address) (ledger.Account, bool) {
-	account, exists, _ := t.getAccount(accountRef{key: address, hash: lane.HashAddress(address), index: lane.NoIndex}, t.epochs[1].number)
+	account, exists, _ := t.getAccount(t.resolveAccount(address, lane.NoIndex), t.epochs[1].number)
 	return account, exists
 }
 
 // GetPayer returns the payer's account after all final payments.
 func (t *Tracker) GetPayer(spend *lane.Payment) ledger.Account {
-	account, _, _ := t.getAccount(getPayer(spend), t.epochs[1].number)
+	account, _, _ := t.getAccount(t.resolvePayer(spend), t.epochs[1].number)
 	return account
 }
 
@@ -157,13 +122,13 @@ func (t *Tracker) isDepositAllowed(spend *lane.Payment, epoch uint64) bool {
 	if spend.Amount >= t.minFirstDeposit {
 		return true
 	}
-	_, exists, _ := t.getAccount(getPayee(spend), epoch)
+	_, exists, _ := t.getAccount(t.resolvePayee(spend), epoch)
 	return exists
 }
 
 // IsSpent reports whether an applied checkpoint has spent the payment's coin.
 func (t *Tracker) IsSpent(spend *lane.Payment) bool {
-	account, _ := t.getApplied(getPayer(spend))
+	account, _ := t.getApplied(t.resolvePayer(spend))
 	return spend.Sequence < account.NextSequence
 }
 
@@ -185,27 +150,13 @@ func (t *Tracker) PrefetchDecided(epoch uint64, payments []lane.Payment) {
 	t.PrefetchPayers(payments)
 	position := epoch - t.epochs[0].number
 	live, other := t.epochs[position], t.epochs[1-position]
+	var loaded uint32
 	for index := range payments {
 		spend := &payments[index]
-		other.deltaIndex.Prefetch(spend.PayerHash)
-		live.deltaIndex.Prefetch(spend.PayerHash)
-		live.deltaIndex.Prefetch(spend.PayeeHash)
+		loaded |= other.deltas.prefetchDelta(spend.PayerIndex) | live.deltas.prefetchDelta(spend.PayerIndex) | live.deltas.prefetchDelta(spend.PayeeIndex)
 		live.spendIndex.Prefetch(spend.HashCoin())
 	}
-	var loaded uint64
-	for index := range payments {
-		spend := &payments[index]
-		loaded |= other.prefetchDelta(spend.PayerHash) | live.prefetchDelta(spend.PayerHash) | live.prefetchDelta(spend.PayeeHash)
-	}
 	runtime.KeepAlive(loaded)
-}
-
-// prefetchDelta returns a value that the caller must keep alive.
-func (e *epochState) prefetchDelta(hash uint64) uint64 {
-	if position, isFound := e.deltaIndex.Find(hash, func(int) bool { return true }); isFound {
-		return e.deltas[position].balance
-	}
-	return 0
 }
 
 // AddDecided makes a decided entry of a live epoch final as soon as R5 allows.
@@ -229,7 +180,8 @@ func (t *Tracker) AddDecided(epoch uint64, decided *lane.Payment) {
 // finalizeEntry applies R5 to one decided entry, and reports whether a later payment can still make it final.
 func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	spend := entry.Payment
-	payer, _, laterSpendCount := t.getAccount(getPayer(spend), entry.Epoch)
+	payerRef := t.resolvePayer(spend)
+	payer, _, laterSpendCount := t.getAccount(payerRef, entry.Epoch)
 	if spend.Sequence < payer.NextSequence || laterSpendCount > 0 {
 		return false // the coin is final already, or the previous one is final only in a later epoch
 	}
@@ -237,9 +189,9 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		t.blockedPayers.addHash(spend.PayerHash)
 		return true
 	}
-	live := t.epochs[entry.Epoch-t.epochs[0].number]
-	live.addDelta(getPayer(spend), -spend.Amount, 1)
-	live.addDelta(getPayee(spend), spend.Amount, 0)
+	live, payeeRef := t.epochs[entry.Epoch-t.epochs[0].number], t.resolvePayee(spend)
+	live.deltas.addDelta(payerRef, -spend.Amount, 1)
+	live.deltas.addDelta(payeeRef, spend.Amount, 0)
 	live.spendIndex.Insert(spend.HashCoin(), len(live.spends))
 	live.spends = append(live.spends, spend)
 	t.onFinal(entry)
@@ -247,7 +199,7 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		t.unblockCoin(payment.Coin{Payer: spend.Payer, Sequence: spend.Sequence + 1})
 	}
 	if t.blockedPayers.mayHaveHash(spend.PayeeHash) {
-		payee, _, laterSpendCount := t.getAccount(getPayee(spend), entry.Epoch)
+		payee, _, laterSpendCount := t.getAccount(payeeRef, entry.Epoch)
 		t.unblockCoin(payment.Coin{Payer: spend.Payee, Sequence: payee.NextSequence + laterSpendCount})
 	}
 	return false
@@ -275,7 +227,7 @@ func (t *Tracker) IsBehindEarlierSpend(spend *lane.Payment, epoch uint64) bool {
 	if epoch >= t.epochs[1].number {
 		return false
 	}
-	later := t.epochs[1].findDelta(getPayer(spend))
+	later := t.epochs[1].deltas.findDelta(t.resolvePayer(spend))
 	return later != nil && later.spendCount > 0
 }
 
@@ -292,12 +244,11 @@ func (t *Tracker) FindSpender(spend *lane.Payment) (Finalized, bool) {
 // Advance drops the closing epoch, whose checkpoint the ledger has just committed.
 func (t *Tracker) Advance() {
 	reused, closing := t.epochs[0], t.epochs[1]
-	reused.deltaIndex.Reset()
 	reused.spendIndex.Reset()
 	t.epochs = [2]*epochState{closing, {
-		number: closing.number + 1, deltaIndex: reused.deltaIndex, spendIndex: reused.spendIndex,
-		deltas: reuseSlice(reused.deltas), spends: reuseSlice(reused.spends),
+		number: closing.number + 1, deltas: reused.deltas.reuseTable(), spendIndex: reused.spendIndex, spends: reuseSlice(reused.spends),
 	}}
+	closing.deltas.indexCreated(t.state)
 	// A payment counts once (R5): the checkpoint can have applied it through another entry.
 	for block := range lane.PrefetchBlocks(closing.spends) {
 		for _, spend := range block {
@@ -305,8 +256,8 @@ func (t *Tracker) Advance() {
 		}
 		for _, spend := range block {
 			if t.IsSpent(spend) {
-				closing.addDelta(getPayer(spend), spend.Amount, ^uint64(0))
-				closing.addDelta(getPayee(spend), -spend.Amount, 0)
+				closing.deltas.addDelta(t.resolvePayer(spend), spend.Amount, ^uint32(0))
+				closing.deltas.addDelta(t.resolvePayee(spend), -spend.Amount, 0)
 			}
 		}
 	}
