@@ -27,17 +27,25 @@ type Tracker struct {
 	// blocked holds decided entries that wait for an earlier sequence number or for funds.
 	blocked map[payment.Coin][]Finalized
 	// blockedPayers covers the payers of blocked, so that most final payments need no lookup in it.
-	blockedPayers hashFilter
+	blockedPayers addressFilter
 	ready         []Finalized // scratch space
 }
 
-// hashFilter is a set of hashes with false positives.
-type hashFilter [256]uint64
+// addressFilter is a set of addresses with false positives. It has one bit for each value of a short prefix.
+type addressFilter [256]uint64
 
-func (f *hashFilter) addHash(hash uint64) { f[hash/64%uint64(len(f))] |= 1 << (hash % 64) }
+func (f *addressFilter) findBit(address *payment.Address) (word *uint64, mask uint64) {
+	return &f[address[0]], 1 << (address[1] % 64)
+}
 
-func (f *hashFilter) mayHaveHash(hash uint64) bool {
-	return f[hash/64%uint64(len(f))]>>(hash%64)&1 == 1
+func (f *addressFilter) addAddress(address *payment.Address) {
+	word, mask := f.findBit(address)
+	*word |= mask
+}
+
+func (f *addressFilter) mayHaveAddress(address *payment.Address) bool {
+	word, mask := f.findBit(address)
+	return *word&mask != 0
 }
 
 type epochState struct {
@@ -186,7 +194,7 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		return false // the coin is final already, or the previous one is final only in a later epoch
 	}
 	if spend.Sequence > payer.NextSequence || spend.Amount > payer.Balance || !t.isDepositAllowed(spend, entry.Epoch) {
-		t.blockedPayers.addHash(spend.PayerHash)
+		t.blockedPayers.addAddress(&spend.Payer)
 		return true
 	}
 	live, payeeRef := t.epochs[entry.Epoch-t.epochs[0].number], t.resolvePayee(spend)
@@ -195,10 +203,10 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	live.spendIndex.Insert(spend.HashCoin(), len(live.spends))
 	live.spends = append(live.spends, spend)
 	t.onFinal(entry)
-	if t.blockedPayers.mayHaveHash(spend.PayerHash) {
+	if t.blockedPayers.mayHaveAddress(&spend.Payer) {
 		t.unblockCoin(payment.Coin{Payer: spend.Payer, Sequence: spend.Sequence + 1})
 	}
-	if t.blockedPayers.mayHaveHash(spend.PayeeHash) {
+	if t.blockedPayers.mayHaveAddress(&spend.Payee) {
 		payee, _, laterSpendCount := t.getAccount(payeeRef, entry.Epoch)
 		t.unblockCoin(payment.Coin{Payer: spend.Payee, Sequence: payee.NextSequence + laterSpendCount})
 	}
@@ -262,7 +270,7 @@ func (t *Tracker) Advance() {
 		}
 	}
 	blocked := closing.blocked
-	closing.blocked, t.blocked, t.blockedPayers = nil, map[payment.Coin][]Finalized{}, hashFilter{}
+	closing.blocked, t.blocked, t.blockedPayers = nil, map[payment.Coin][]Finalized{}, addressFilter{}
 	for _, decided := range blocked {
 		t.AddDecided(closing.number, decided)
 	}

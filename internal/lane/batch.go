@@ -37,8 +37,7 @@ type Payment struct {
 	payment.Signed
 	ID                     payment.ID
 	PayerIndex, PayeeIndex uint32 // account index or NoIndex
-	// PayerHash and PayeeHash are HashAddress of the two accounts.
-	PayerHash, PayeeHash uint64
+	PayerHash              uint64 // HashAddress of the payer
 }
 
 // hashSeed keeps payers from choosing keys that collide in hash tables. No behavior depends on its value.
@@ -51,7 +50,7 @@ func HashAddress(address *payment.Address) uint64 { return maphash.Bytes(hashSee
 func NewPayment(network payment.NetworkID, signed *payment.Signed) Payment {
 	return Payment{
 		Signed: *signed, ID: signed.ComputeID(network), PayerIndex: NoIndex, PayeeIndex: NoIndex,
-		PayerHash: HashAddress(&signed.Payer), PayeeHash: HashAddress(&signed.Payee),
+		PayerHash: HashAddress(&signed.Payer),
 	}
 }
 
@@ -166,7 +165,7 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 	}
 	for index := range payments {
 		decoded := &payments[index]
-		decoded.PayerHash, decoded.PayeeHash = HashAddress(&decoded.Payer), HashAddress(&decoded.Payee)
+		decoded.PayerHash = HashAddress(&decoded.Payer)
 	}
 	computeIDs(network, payments)
 	return &Batch{Sealed: s, Payments: payments}, nil
