@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,5 +92,56 @@ func TestGroupsAreBoundedAndSeparateSuspectBatches(t *testing.T) {
 			heights = append(heights, check.sealed.Height)
 		}
 		require.Equal(t, expected, heights)
+	}
+}
+
+func TestInvalidBatchEndsOnlyItsLaneAndMakesItsSourceSuspect(t *testing.T) {
+	n := startTestNetwork(t, 5, 2)
+	machine, valid, forged := n.replicas[0], n.createPayment(1, 1), n.createPayment(2, 1)
+	forged.Signature[40] ^= 1
+	machine.verifyBatch(1, n.sealBatch(machine, 3, 0, *forged).Sealed)
+	machine.verifyBatch(2, n.sealBatch(machine, 3, 1, *valid).Sealed)
+	n.drainOutput(0)
+	lanes := machine.findEpoch(3).lanes
+	require.Equal(t, []bool{true, false}, []bool{lanes[0].isEnded, lanes[1].isEnded}, "isEnded by lane")
+	require.Empty(t, listConfidences(machine, forged))
+	require.Len(t, listConfidences(machine, valid), 1)
+
+	machine.verifyBatch(1, n.sealBatch(machine, 3, 1, *n.createPayment(3, 1)).Sealed)
+	machine.verifyBatch(2, n.sealBatch(machine, 3, 1, *n.createPayment(4, 1)).Sealed)
+	checks := machine.lanes.queue.checks
+	require.Equal(t, []bool{true, false}, []bool{checks[0].isSuspect, checks[1].isSuspect}, "isSuspect by source")
+}
+
+// BenchmarkComputeVerdicts checks the 8 batches of a tick at 15,000 and 60,000 payments/s, with a cold second-level cache.
+func BenchmarkComputeVerdicts(b *testing.B) {
+	for _, paymentCount := range []int{94, 375} {
+		rules, checks := lane.Rules{MaxBatchPayments: paymentCount, MaxEpochBatches: 1}, make([]batchCheck, 8)
+		for laneIndex := range checks {
+			payments := make([]lane.Payment, paymentCount)
+			for index := range payments {
+				seed := [32]byte{byte(laneIndex), byte(index), byte(index >> 8)}
+				signed, _ := payment.NewKey(seed).Sign(rules.NetworkID, payment.Payment{Payer: keyring.DerivePublicKey(seed), Amount: 1, ExpiresAt: 1})
+				payments[index] = lane.NewPayment(rules.NetworkID, &signed)
+			}
+			sealed := lane.Seal(rules.NetworkID, verdictSigner, lane.Header{Lane: laneIndex}, payments).Sealed
+			checks[laneIndex] = batchCheck{rules: rules, sealed: sealed, signed: protocol.SignedDigest{Digest: sealed.Hash, Signature: sealed.Signature}}
+		}
+		for _, groupLength := range []int{1, 4, 8} {
+			b.Run(fmt.Sprintf("payments=%d/group=%d", paymentCount, groupLength), func(b *testing.B) {
+				evictionBuffer := make([]byte, 4<<20)
+				for b.Loop() {
+					for group := range slices.Chunk(checks, groupLength) {
+						b.StopTimer()
+						for offset := 0; offset < len(evictionBuffer); offset += 64 {
+							evictionBuffer[offset]++
+						}
+						b.StartTimer()
+						require.NotNil(b, computeVerdicts(&Config{Keyring: verdictSigner}, group)[0].batch)
+					}
+				}
+				b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*len(checks)*paymentCount), "us/payment")
+			})
+		}
 	}
 }
