@@ -40,8 +40,7 @@ var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 // Up to these item counts another verifier is faster than verifyBatch; see journal/batch-verifier.md.
 const (
 	maxPortableLengthAVX2 = 19
-	maxDirectLength       = 2
-	maxCachedDirectLength = 6
+	maxDirectLength       = 4
 )
 
 // verifyFastest chooses the verifier. cache can be nil.
@@ -49,8 +48,10 @@ func verifyFastest(items []Item, cache *KeyCache) bool {
 	switch length := len(items); {
 	case length == 0 || !hasIFMA && length <= maxPortableLengthAVX2:
 		return verifyPortably(items)
-	case length <= maxDirectLength || cache != nil && length <= maxCachedDirectLength:
+	case cache != nil && length <= maxDirectLength:
 		return verifyDirectly(items, cache)
+	case length == 1:
+		return Verify(&items[0])
 	default:
 		return verifyBatch(items)
 	}

@@ -4,7 +4,7 @@ import "sync"
 
 // The direct verifier checks 8(R + hA - SB) = 0 for each of up to 8 signatures, without random coefficients.
 //
-// Most of the fixed cost of the batch verifier is a chain of 256 doublings. Here a point P is expanded
+// The batch verifier has a fixed cost for its buckets and for a chain of 256 doublings. Here a point P is expanded
 // to 2^(32j) * P in lane j, and lane j multiplies by bits 32j to 32j+31 of the scalar, which takes 28 doublings.
 // The expansion takes the other 224, for 8 keys at once, and a KeyCache stores its result.
 //
@@ -43,7 +43,7 @@ func (t *keyTable) addKey(key *[32]byte, expanded pointVector) {
 type multipleTable [2 * digitBias]pointVector
 
 func (t *multipleTable) computeMultiples(expanded *pointVector) {
-	t[digitBias] = pointVector{sum: fieldOne, difference: fieldOne, z: fieldOne}
+	t[digitBias] = identityVector
 	for multiple := 1; multiple <= digitBias; multiple++ {
 		positive, negative := &t[(digitBias+multiple)%len(t)], &t[digitBias-multiple] // the same element for the last multiple
 		if multiple == 1 {
@@ -88,7 +88,7 @@ func (m *chunkMultiplier) expandPoints(points *affineVector, count int) {
 // multiplyChunks sets m.product so that its lanes add up to keyScalar*A + baseScalar*B.
 func (m *chunkMultiplier) multiplyChunks(expandedKey *pointVector, keyScalar, baseScalar *scalar) {
 	m.keyMultiples.computeMultiples(expandedKey)
-	m.product = m.keyMultiples[digitBias]
+	m.product = identityVector
 	for shift := chunkBits - digitBits; shift >= 0; shift -= digitBits {
 		m.addMultiples(&m.keyMultiples, keyScalar, shift)
 		m.addMultiples(getBaseMultiples(), baseScalar, shift)
@@ -105,26 +105,23 @@ func (m *chunkMultiplier) addMultiples(table *multipleTable, biased *scalar, shi
 	m.product.addPoints(&m.term)
 }
 
-// findExpandedKeys takes the keys from cache, which can be nil, and otherwise from w.points.
+// findExpandedKeys takes the keys from cache. It adds those that are missing from w.points.
 func (w *workspace) findExpandedKeys(items []Item, cache *KeyCache) (keys [laneCount]*pointVector) {
 	isExpanded := false
 	for index := range items {
-		if cache != nil {
-			if keys[index] = cache.table.findKey(&items[index].PublicKey); keys[index] != nil {
-				continue
-			}
+		if keys[index] = cache.table.findKey(&items[index].PublicKey); keys[index] != nil {
+			continue
 		}
 		if !isExpanded {
 			w.expandPoints(&w.points[0], len(items))
 		}
-		if keys[index], isExpanded = &w.expandedKeys[index], true; cache != nil {
-			cache.table.addKey(&items[index].PublicKey, *keys[index])
-		}
+		keys[index], isExpanded = &w.expandedKeys[index], true
+		cache.table.addKey(&items[index].PublicKey, *keys[index])
 	}
 	return keys
 }
 
-// verifyDirectly takes 1 to 8 items. cache can be nil.
+// verifyDirectly takes 1 to 8 items.
 func verifyDirectly(items []Item, cache *KeyCache) bool {
 	w := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(w)

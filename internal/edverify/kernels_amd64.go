@@ -69,6 +69,15 @@ func doublePointVector(p *pointVector, count int) {
 	}
 }
 
+// doubleFirstPoint multiplies lane 0 of p by 2^count, and leaves unspecified values in the other lanes.
+func doubleFirstPoint(p *pointVector, count int) {
+	if hasIFMA {
+		doubleFirstPointIFMA(p, count)
+	} else {
+		doublePointVectorAVX2(p, count)
+	}
+}
+
 // gatherPoints sets each lane of out to the point that is that lane's offset, in bytes, after points.
 func gatherPoints(out *pointVector, points *packedPoint, offsets *[laneCount]uint64) {
 	if hasIFMA {
@@ -108,6 +117,9 @@ func addPointVectorsIFMA(out, a, b *pointVector, doubleD *fieldVector)
 
 //go:noescape
 func doublePointVectorIFMA(p *pointVector, count int)
+
+//go:noescape
+func doubleFirstPointIFMA(p *pointVector, count int)
 
 //go:noescape
 func gatherPointsIFMA(out *pointVector, points *packedPoint, offsets *[laneCount]uint64)

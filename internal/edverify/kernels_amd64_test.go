@@ -225,14 +225,37 @@ func TestDirectVerifierChecksEveryLane(t *testing.T) {
 	for length := 1; length <= laneCount; length++ {
 		items, cache := slices.Clone(getValidItems()[:length]), new(KeyCache)
 		for position := range items {
-			if !verifyDirectly(items[position:][:1], cache) || !verifyDirectly(items, nil) {
+			if !verifyDirectly(items[position:][:1], cache) || !verifyDirectly(items, new(KeyCache)) {
 				t.Fatalf("item %d of %d valid ones was rejected", position, length)
 			}
-			if items[position].Message[0]++; verifyDirectly(items, nil) || verifyDirectly(items, cache) {
+			if items[position].Message[0]++; verifyDirectly(items, new(KeyCache)) || verifyDirectly(items, cache) {
 				t.Fatalf("an invalid item at position %d of %d was accepted", position, length)
 			}
 			if items[position].Message[0]--; !verifyDirectly(items, cache) {
 				t.Fatalf("%d valid items were rejected with cached keys", length)
+			}
+		}
+	}
+}
+
+// The other lanes must stay within the limb bounds too, because later kernels read them.
+func TestDoubleFirstPointMatchesTheVectorKernel(t *testing.T) {
+	requireVectorSupport(t)
+	random := rand.New(rand.NewPCG(6, 6))
+	for number := range 2000 {
+		drawn := pointVector{drawVector(random), drawVector(random), drawVector(random), drawVector(random)}
+		actual, expected, sourceLane := drawn, drawn, number%laneCount
+		actual.copyLane(0, &drawn, sourceLane)
+		doubleFirstPoint(&actual, 1+number%3)
+		doublePointVector(&expected, 1+number%3)
+		for result, reference := range map[*fieldVector]*fieldVector{
+			&actual.sum: &expected.sum, &actual.difference: &expected.difference, &actual.z: &expected.z, &actual.t: &expected.t,
+		} {
+			for lane := range laneCount {
+				value := readLane(t, result, lane, maxReducedLimb)
+				if lane == 0 && subtractModP(value, readLane(t, reference, sourceLane, maxReducedLimb)).Sign() != 0 {
+					t.Fatalf("%d doublings of lane %d of %x are wrong", 1+number%3, sourceLane, drawn)
+				}
 			}
 		}
 	}

@@ -10,7 +10,6 @@ import "math"
 // window set, so that a digit is the content of its window minus half of its range.
 const (
 	laneBits       = 16
-	halfBits       = laneCount * laneBits
 	maxWindowWidth = 8
 )
 
@@ -66,38 +65,36 @@ var rowOffsets = func() (offsets [laneCount]uint64) {
 // bucketSet is the working memory of one multiscalar multiplication.
 type bucketSet struct {
 	// Row 0 absorbs the digit 0 and is never read back.
-	rows                        [1<<(maxWindowWidth-1) + 1]bucketRow
-	row, runningSum, sum, total pointVector
+	rows                                 [1<<(maxWindowWidth-1) + 1]bucketRow
+	row, runningSum, sum, halfSum, total pointVector
 }
 
 // multiplyTerms sets lane 0 of b.total to the sum of all terms. accumulate passes every
 // term that has the given half (0 is the low one) to accumulateTerms.
 func (b *bucketSet) multiplyTerms(halves [2]*partition, accumulate func(half int, w *window)) {
-	position := -1
+	b.total = identityVector
 	for half := 1; half >= 0; half-- {
-		for index := range halves[half].windows {
-			w := &halves[half].windows[index]
+		windows := halves[half].windows
+		for index := range windows {
+			w := &windows[index]
 			b.clearRows(int(w.bias))
 			accumulate(half, w)
 			b.sumRows(int(w.bias))
-			nextPosition := half*halfBits + int(w.shift)
-			if position < 0 {
-				b.total = b.sum
+			if index == 0 {
+				b.halfSum = b.sum
 			} else {
-				doublePointVector(&b.total, position-nextPosition)
-				b.total.addPoints(&b.sum)
+				doublePointVector(&b.halfSum, int(windows[index-1].shift-w.shift))
+				b.halfSum.addPoints(&b.sum)
 			}
-			position = nextPosition
 		}
-	}
-	// Lane j has the weight 2^(16j). Each step adds the upper half of the remaining lanes to the lower half.
-	for distance := laneCount / 2; distance > 0; distance /= 2 {
-		for lane := range distance {
-			b.total.packLane(lane+distance, &b.rows[0][lane])
+		// Lane j has the weight 2^(16j).
+		for lane := laneCount - 1; lane >= 0; lane-- {
+			b.row.copyLane(0, &b.halfSum, lane)
+			b.total.addPoints(&b.row)
+			if half+lane > 0 {
+				doubleFirstPoint(&b.total, laneBits)
+			}
 		}
-		gatherPoints(&b.row, &b.rows[0][0], &rowOffsets)
-		doublePointVector(&b.row, distance*laneBits)
-		b.total.addPoints(&b.row)
 	}
 }
 

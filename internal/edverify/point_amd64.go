@@ -18,6 +18,7 @@ const packedPointSize = 4 * limbCount * 8
 
 var (
 	packedIdentity  = packedPoint{{1}, {1}, {1}, {}}
+	identityVector  = pointVector{sum: fieldOne, difference: fieldOne, z: fieldOne}
 	encodedIdentity = [32]byte{1}
 
 	// smallOrderYs holds every 255-bit encoding of the y of a point of order 1, 2, 4 or 8, as little-endian words.

@@ -67,6 +67,7 @@ func newElementWriter(address operand.Mem) func(element) {
 func generatePointKernels() {
 	generateAddPoints()
 	generateDoublePoints()
+	generateDoubleFirstPoint()
 	generateGatherPoints()
 	generateAccumulateTerms()
 }
