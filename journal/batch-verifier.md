@@ -27,7 +27,7 @@ once its pooled workspace exists.
 
 **Processors without IFMA gained nothing.** The comparison was meant to run on an idle machine, which turned out to have no IFMA: both commits took 19 to 21 us
 at 200 signatures. A second such machine was a Zen 3 with AVX2 only. There 15,000 payments/s need 0.3 core for signatures. The same design with four AVX2 lanes
-came later; see [cpu.md](cpu.md).
+came later; see [cpu.md](cpu.md). [payment-pipeline.md](payment-pipeline.md) has the later changes: groups of batches, cached keys and faster kernels.
 
 ## Design
 

@@ -37,7 +37,7 @@ type workspace struct {
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
-// Up to these item counts another verifier is faster than verifyBatch; see journal/batch-verifier.md.
+// Up to these item counts another verifier is faster than verifyBatch; see journal/cpu.md and journal/payment-pipeline.md.
 const (
 	maxPortableLengthAVX2 = 19
 	maxDirectLength       = 4
