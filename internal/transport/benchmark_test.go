@@ -4,6 +4,7 @@ package transport
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -71,6 +72,68 @@ func BenchmarkTicks(b *testing.B) {
 			b.ReportMetric(float64(receivedCount.Load())/sentCount, "delivered-share")
 		})
 	}
+}
+
+// BenchmarkColdPeers times everything but the system calls for one tick of a validator among 2,000, with
+// link emulation: 196 statuses to and from fixed peers, and 80 other messages with random ones. The caches start cold.
+func BenchmarkColdPeers(b *testing.B) {
+	const peerCount, statusCount, otherCount, packetsPerRead = 2000, 196, 80, 16
+	local, remoteSessions := createOfflineTransport(0, peerCount), make([]*session, peerCount)
+	local.lifetime = b.Context()
+	local.config.Link = linkFunction(func(protocol.ValidatorIndex) (time.Duration, bool) { return rand.N(35*time.Millisecond) + 1, false })
+	s, r := newSender(local), newReceiver(local)
+	for index := range local.peers {
+		var opened *session
+		opened, remoteSessions[index] = openOfflineSessions(b, createOfflineTransport(0, 2), createOfflineTransport(1, 2))
+		local.peers[index].current.Store(opened)
+		local.peers[index].address.Store(&socketAddress{})
+	}
+	drawPeer := func() protocol.ValidatorIndex { return 1 + rand.N[protocol.ValidatorIndex](peerCount-1) }
+	status := protocol.Message{Payload: createPayload(wire.KindStatus, 250)}
+	for _, index := range rand.Perm(peerCount - 1)[:statusCount] {
+		status.To = append(status.To, protocol.ValidatorIndex(1+index))
+	}
+	var sendTime, receiveTime, now time.Duration
+	for evicted := make([]byte, 64<<20); b.Loop(); now += time.Second {
+		messages, packets := []protocol.Message{status}, [][]byte{}
+		for range otherCount {
+			messages = append(messages, protocol.Message{To: []protocol.ValidatorIndex{drawPeer()}, Payload: createPayload(wire.KindShard, 250)})
+		}
+		for _, message := range messages {
+			for _, peer := range message.To {
+				packet := appendFrame(make([]byte, dataHeaderBytes, DefaultDatagramBytes), frame{data: message.Payload})
+				packets = append(packets, remoteSessions[peer].sealPacket(packet, peer))
+			}
+		}
+		for offset := 0; offset < len(evicted); offset += 64 {
+			evicted[offset]++
+		}
+		start := time.Now()
+		s.enqueueMessages(messages)
+		for s.takeSubmissions(now); s.sendScheduled(now); {
+		}
+		s.wheel.releaseDue(now+time.Second, func([]datagram) {})
+		sendTime += time.Since(start)
+
+		for offset := 0; offset < len(evicted); offset += 64 {
+			evicted[offset]++
+		}
+		for index := range packets { // The kernel has just written them.
+			packets[index] = slices.Clone(packets[index])
+		}
+		start, r.now = time.Now(), now
+		for read := range slices.Chunk(packets, packetsPerRead) {
+			r.handlePackets(read)
+		}
+		receiveTime += time.Since(start)
+		if len(r.batch) != len(packets) {
+			b.Fatalf("received %d messages, expected %d", len(r.batch), len(packets))
+		}
+		r.batch = r.batch[:0]
+	}
+	datagramCount := float64(b.N * (statusCount + otherCount))
+	b.ReportMetric(float64(sendTime)/datagramCount, "send-ns/datagram")
+	b.ReportMetric(float64(receiveTime)/datagramCount, "receive-ns/datagram")
 }
 
 func BenchmarkHandshake(b *testing.B) {

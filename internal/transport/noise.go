@@ -152,7 +152,7 @@ func (i *initiation) acceptResponse(packet []byte) (*session, error) {
 func newSession(id uint32, outbound, inbound *noise.CipherState) (*session, error) {
 	outboundAEAD, outboundError := newAEAD(outbound)
 	inboundAEAD, inboundError := newAEAD(inbound)
-	return &session{id: id, outbound: directionCipher{aead: outboundAEAD}, inbound: directionCipher{aead: inboundAEAD}},
+	return &session{id: id, outbound: newDirectionCipher(outboundAEAD), inbound: newDirectionCipher(inboundAEAD)},
 		errors.Join(outboundError, inboundError)
 }
 

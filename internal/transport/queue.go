@@ -19,6 +19,9 @@ func (q *queue[T]) pushItem(item T) {
 
 func (q *queue[T]) peekItem() T { return q.items[q.head] }
 
+// peekItems returns the first limit items, or all if there are fewer.
+func (q *queue[T]) peekItems(limit int) []T { return q.items[q.head:][:min(limit, q.countItems())] }
+
 func (q *queue[T]) popItem() T {
 	var zero T
 	item := q.items[q.head]

@@ -56,9 +56,7 @@ func (r *receiver) run() {
 			}
 			r.now = r.getUptime()
 			r.occupancy, _ = r.inbox.measureOccupancy()
-			for _, packet := range packets {
-				r.handlePacket(packet)
-			}
+			r.handlePackets(packets)
 			packetCount += len(packets)
 			isDrained = len(packets) < readBatchSize
 		}
@@ -95,6 +93,13 @@ func (r *receiver) deliverBatch() {
 	}
 	clear(r.batch)
 	r.batch = r.batch[:0]
+}
+
+func (r *receiver) handlePackets(packets [][]byte) {
+	r.prefetchSenders(packets)
+	for _, packet := range packets {
+		r.handlePacket(packet)
+	}
 }
 
 // handlePacket can overwrite packet and does not retain it.

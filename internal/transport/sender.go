@@ -171,6 +171,9 @@ func (s *sender) scheduleOutbox(index protocol.ValidatorIndex, class trafficClas
 
 // sendScheduled builds up to one batch of datagrams and reports whether any outbox can still be scheduled.
 func (s *sender) sendScheduled(now time.Duration) (hasMore bool) {
+	statusPeers := s.scheduled[classStatus].peekItems(maxBatchDatagrams)
+	s.prefetchPeers(statusPeers)
+	s.prefetchPeers(s.scheduled[classOther].peekItems(maxBatchDatagrams - len(statusPeers)))
 	for range maxBatchDatagrams {
 		class := classStatus
 		if s.scheduled[class].countItems() == 0 {

@@ -21,8 +21,13 @@ const (
 // directionCipher is AES-GCM for one direction, with the nonce encoding of Noise.
 // The nonce is a field because a local array would escape to the heap on every call.
 type directionCipher struct {
-	aead  cipher.AEAD
-	nonce [12]byte
+	aead   cipher.AEAD
+	memory []byte // of aead, only for prefetching
+	nonce  [12]byte
+}
+
+func newDirectionCipher(aead cipher.AEAD) directionCipher {
+	return directionCipher{aead: aead, memory: viewCipherMemory(aead)}
 }
 
 func (c *directionCipher) encodeNonce(counter uint64) []byte {
