@@ -27,7 +27,7 @@ func newReadWaiter(socket int) (*readWaiter, error) {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	// os.NewFile adds only a non-blocking descriptor to the poller.
-	setupError := errors.Join(unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	setupError := unix.SetNonblock(epoll, true)
 	w := &readWaiter{socket: socket, epoll: epoll, file: os.NewFile(uintptr(epoll), "epoll")}
 	w.takeEvent = func(epoll uintptr) bool {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll, uintptr(unsafe.Pointer(&w.event)), 1, 0, 0, 0)
@@ -43,10 +43,11 @@ func newReadWaiter(socket int) (*readWaiter, error) {
 
 // waitUntilReadable can also return nil early. One goroutine calls it.
 func (w *readWaiter) waitUntilReadable() error {
-	if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_MOD, w.socket, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}); err != nil {
+	if err := unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, w.socket, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}); err != nil {
 		return os.NewSyscallError("epoll_ctl", err)
 	}
-	return w.connection.Read(w.takeEvent)
+	// Even a disarmed registration costs a callback for each datagram that is sent or received.
+	return errors.Join(w.connection.Read(w.takeEvent), os.NewSyscallError("epoll_ctl", unix.EpollCtl(w.epoll, unix.EPOLL_CTL_DEL, w.socket, nil)))
 }
 
 // interrupt makes the current wait and all later ones fail.
