@@ -12,7 +12,9 @@ import (
 const (
 	// maxBatchDatagrams bounds one system call, and so the time that a status waits behind other traffic.
 	maxBatchDatagrams = 64
-	maxBatchBytes     = 256 << 10
+	// maxTurnDatagrams go to one peer in a row, which lets the socket pass them to the kernel as one message.
+	maxTurnDatagrams = 16
+	maxBatchBytes    = 256 << 10
 	// maxSubmittedBytes bounds, per class, the messages that the sender goroutine has not yet taken.
 	maxSubmittedBytes = 64 << 20
 	maxControlPackets = 1 << 14
@@ -37,8 +39,8 @@ type submissions struct {
 	control   []controlPacket
 }
 
-// sender turns messages into datagrams. It serves the peers of a class in round-robin order, one
-// datagram at a time, and serves classOther only while no status is queued.
+// sender turns messages into datagrams. It serves the peers of a class in round-robin order,
+// and serves classOther only while no status is queued.
 type sender struct {
 	*Transport
 	wake chan struct{}
@@ -174,7 +176,7 @@ func (s *sender) sendScheduled(now time.Duration) (hasMore bool) {
 	statusPeers := s.scheduled[classStatus].peekItems(maxBatchDatagrams)
 	s.prefetchPeers(statusPeers)
 	s.prefetchPeers(s.scheduled[classOther].peekItems(maxBatchDatagrams - len(statusPeers)))
-	for range maxBatchDatagrams {
+	for budget := maxBatchDatagrams; budget > 0; {
 		class := classStatus
 		if s.scheduled[class].countItems() == 0 {
 			if class = classOther; s.scheduled[class].countItems() == 0 {
@@ -183,22 +185,27 @@ func (s *sender) sendScheduled(now time.Duration) (hasMore bool) {
 		}
 		index := s.scheduled[class].popItem()
 		source := &s.outboxes[index][class]
-		source.isScheduled = false
-		if source.messages.countItems() > 0 {
-			s.sendDataPacket(now, index)
+		isSent := true
+		for count := 0; isSent && count < maxTurnDatagrams && source.messages.countItems() > 0; count++ {
+			isSent = s.sendDataPacket(now, index)
+			budget--
+		}
+		if source.isScheduled = false; isSent {
+			s.scheduleOutbox(index, class)
 		}
 	}
 	return true
 }
 
 // sendDataPacket sends one datagram with the queued statuses of a peer and then its other messages.
-func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex) {
+// It fails if the peer has no usable session.
+func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex) (isSent bool) {
 	remote := &s.peers[index]
 	current := remote.current.Load()
 	if current == nil || current.nextNonce >= rekeyNonce {
 		s.handshaker.requestHandshake(remote)
 		if current == nil || current.nextNonce >= maxNonce {
-			return
+			return false
 		}
 	}
 	packet := s.reservePacket()[:dataHeaderBytes]
@@ -207,6 +214,7 @@ func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex
 		s.scheduleOutbox(index, class)
 	}
 	s.emitPacket(now, index, current.sealPacket(packet, s.config.Self))
+	return true
 }
 
 // reservePacket returns an empty slice with capacity for one datagram, for the next emitPacket.
