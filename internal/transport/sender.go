@@ -12,9 +12,7 @@ import (
 const (
 	// maxBatchDatagrams bounds one system call, and so the time that a status waits behind other traffic.
 	maxBatchDatagrams = 64
-	// maxTurnDatagrams go to one peer in a row, which lets the socket pass them to the kernel as one message.
-	maxTurnDatagrams = 16
-	maxBatchBytes    = 256 << 10
+	maxBatchBytes     = 256 << 10
 	// maxSubmittedBytes bounds, per class, the messages that the sender goroutine has not yet taken.
 	maxSubmittedBytes = 64 << 20
 	maxControlPackets = 1 << 14
@@ -39,8 +37,8 @@ type submissions struct {
 	control   []controlPacket
 }
 
-// sender turns messages into datagrams. It serves the peers of a class in round-robin order,
-// and serves classOther only while no status is queued.
+// sender turns messages into datagrams. It serves the peers of a class in round-robin order, one
+// datagram at a time, and serves classOther only while no status is queued.
 type sender struct {
 	*Transport
 	wake chan struct{}
@@ -176,7 +174,7 @@ func (s *sender) sendScheduled(now time.Duration) (hasMore bool) {
 	statusPeers := s.scheduled[classStatus].peekItems(maxBatchDatagrams)
 	s.prefetchPeers(statusPeers)
 	s.prefetchPeers(s.scheduled[classOther].peekItems(maxBatchDatagrams - len(statusPeers)))
-	for budget := maxBatchDatagrams; budget > 0; {
+	for range maxBatchDatagrams {
 		class := classStatus
 		if s.scheduled[class].countItems() == 0 {
 			if class = classOther; s.scheduled[class].countItems() == 0 {
@@ -185,27 +183,22 @@ func (s *sender) sendScheduled(now time.Duration) (hasMore bool) {
 		}
 		index := s.scheduled[class].popItem()
 		source := &s.outboxes[index][class]
-		isSent := true
-		for count := 0; isSent && count < maxTurnDatagrams && source.messages.countItems() > 0; count++ {
-			isSent = s.sendDataPacket(now, index)
-			budget--
-		}
-		if source.isScheduled = false; isSent {
-			s.scheduleOutbox(index, class)
+		source.isScheduled = false
+		if source.messages.countItems() > 0 {
+			s.sendDataPacket(now, index)
 		}
 	}
 	return true
 }
 
 // sendDataPacket sends one datagram with the queued statuses of a peer and then its other messages.
-// It fails if the peer has no usable session.
-func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex) (isSent bool) {
+func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex) {
 	remote := &s.peers[index]
 	current := remote.current.Load()
 	if current == nil || current.nextNonce >= rekeyNonce {
 		s.handshaker.requestHandshake(remote)
 		if current == nil || current.nextNonce >= maxNonce {
-			return false
+			return
 		}
 	}
 	packet := s.reservePacket()[:dataHeaderBytes]
@@ -214,7 +207,6 @@ func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex
 		s.scheduleOutbox(index, class)
 	}
 	s.emitPacket(now, index, current.sealPacket(packet, s.config.Self))
-	return true
 }
 
 // reservePacket returns an empty slice with capacity for one datagram, for the next emitPacket.

@@ -40,11 +40,8 @@ type datagramSocket struct {
 	readVectors [readBatchSize]unix.Iovec
 	packets     [readBatchSize][]byte
 
-	writeHeaders  [maxBatchDatagrams]multiMessageHeader
-	writeVectors  [maxBatchDatagrams]unix.Iovec
-	writeControls [maxBatchDatagrams]segmentControl
-	// usesSegmentation ends with the first message that the kernel cannot segment.
-	usesSegmentation bool
+	writeHeaders [maxBatchDatagrams]multiMessageHeader
+	writeVectors [maxBatchDatagrams]unix.Iovec
 }
 
 func listenDatagrams(address string) (*datagramSocket, error) {
@@ -52,7 +49,7 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &datagramSocket{descriptor: descriptor, usesSegmentation: supportsSegmentation(descriptor)}
+	s := &datagramSocket{descriptor: descriptor}
 	domain, domainError := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	s.isIPv6 = domain == unix.AF_INET6
 	s.readStorage, err = unix.Mmap(-1, 0, readBatchSize*readBufferBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -130,46 +127,25 @@ func (s *datagramSocket) readBatch(shouldBlock bool) ([][]byte, error) {
 
 // writeBatch sends a prefix of at most maxBatchDatagrams datagrams. An error belongs to datagrams[sentCount].
 func (s *datagramSocket) writeBatch(datagrams []datagram) (sentCount int, err error) {
-	headers := s.buildWriteHeaders(datagrams)
-	result, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
-	if errno == unix.EAGAIN {
-		result, _, errno = unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_NOSIGNAL, 0, 0)
+	for index, outbound := range datagrams {
+		s.writeVectors[index].Base = &outbound.data[0]
+		s.writeVectors[index].SetLen(len(outbound.data))
+		header := &s.writeHeaders[index].header
+		header.Name, header.Namelen, header.Iov = &outbound.address.storage[0], outbound.address.size, &s.writeVectors[index]
+		header.SetIovlen(1)
 	}
-	switch {
-	case errno == 0:
-		for _, sent := range headers[:result] {
-			sentCount += int(sent.header.Iovlen)
-		}
-		return sentCount, nil
-	case errno == unix.EINTR:
-		return 0, nil
-	case headers[0].header.Iovlen > 1 && isSegmentationError(errno):
-		s.usesSegmentation = false
+	result, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.writeHeaders)), uintptr(len(datagrams)), unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT, 0, 0)
+	if errno == unix.EAGAIN {
+		result, _, errno = unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.writeHeaders)), uintptr(len(datagrams)), unix.MSG_NOSIGNAL, 0, 0)
+	}
+	switch errno {
+	case 0:
+		return int(result), nil
+	case unix.EINTR:
 		return 0, nil
 	default:
 		return 0, os.NewSyscallError("sendmmsg", errno)
 	}
-}
-
-// buildWriteHeaders returns the messages of one sendmmsg, with one vector for each datagram.
-func (s *datagramSocket) buildWriteHeaders(datagrams []datagram) []multiMessageHeader {
-	for index, outbound := range datagrams {
-		s.writeVectors[index].Base = &outbound.data[0]
-		s.writeVectors[index].SetLen(len(outbound.data))
-	}
-	headers := s.writeHeaders[:0]
-	for first, count := 0, 1; first < len(datagrams); first += count {
-		address := datagrams[first].address
-		header := unix.Msghdr{Name: &address.storage[0], Namelen: address.size, Iov: &s.writeVectors[first]}
-		if s.usesSegmentation {
-			if count = countSegments(datagrams[first:]); count > 1 {
-				s.writeControls[len(headers)].attachControl(&header, len(datagrams[first].data))
-			}
-		}
-		header.SetIovlen(count)
-		headers = append(headers, multiMessageHeader{header: header})
-	}
-	return headers
 }
 
 // interrupt wakes a blocked read or write. shutdown does that although it returns ENOTCONN.
