@@ -29,12 +29,12 @@ func (f *fixture) sendAttestation(from, signer protocol.ValidatorIndex, outcome 
 // expectRequestsAtFirstEntry adds the payment's first entry, and requires that firstAttestors are asked only after that.
 func (f *fixture) expectRequestsAtFirstEntry(spend *lane.Payment) {
 	f.t.Helper()
-	if asked := f.takeRecipients(wire.KindAttestationRequest); len(asked) > 0 {
+	if asked := f.takeRecipients(wire.KindAttestationRequest, wire.KindEntryAttestationRequest); len(asked) > 0 {
 		f.t.Fatalf("validators %v are asked before the payment has an entry, expected none", asked)
 	}
 	f.addEntry(1, spend, snow.Preferred)
 	f.runFor(testTick)
-	if asked := f.takeRecipients(wire.KindAttestationRequest); !slices.Equal(asked, firstAttestors) {
+	if asked := f.takeRecipients(wire.KindAttestationRequest, wire.KindEntryAttestationRequest); !slices.Equal(asked, firstAttestors) {
 		f.t.Fatalf("validators %v are asked ahead of the outcome, expected %v", asked, firstAttestors)
 	}
 }
@@ -102,6 +102,7 @@ func TestCollectionClaimsTheLatestHonestEpoch(t *testing.T) {
 	f.submitPayment(spend, testAttestors...)
 	f.runFor(testTick)
 	f.decidePayment(0, spend)
+	f.runFor(testTick)
 	for _, attestor := range testAttestors[:3] {
 		f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch + 1})
 	}
@@ -142,11 +143,11 @@ func TestAttestorWatchesAreBoundedAndExpire(t *testing.T) {
 		attestor.HandleRequest(f.now, 5, encodeAttestationRequest(spend))
 	}
 	attestor.HandleRequest(f.now, 6, encodeAttestationRequest(spend))
-	if attestor.watchCount != maxSharedWatches+1 {
-		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", attestor.watchCount, maxSharedWatches)
+	if attestor.watches.totalCount != maxSharedWatches+1 {
+		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", attestor.watches.totalCount, maxSharedWatches)
 	}
-	if attestor.Tick(f.now.Add(watchLifetime + testTick)); attestor.watchCount+len(attestor.queue) > 0 {
-		t.Fatalf("%d watches outlive watchLifetime", attestor.watchCount)
+	if attestor.Tick(f.now.Add(watchLifetime + testTick)); attestor.watches.totalCount+len(attestor.queue) > 0 {
+		t.Fatalf("%d watches outlive watchLifetime", attestor.watches.totalCount)
 	}
 }
 
@@ -169,7 +170,7 @@ func TestEveryOutcomeUnderASharedSignatureVerifies(t *testing.T) {
 				t.Fatalf("a message of %d outcomes has %d bytes and decodes with error %v", len(message.Outcomes), len(encoded), err)
 			}
 			for index, outcome := range message.Outcomes {
-				attestation := decoded.buildAttestation(0, buildOutcomeTree(decoded.Outcomes), index)
+				attestation := decoded.buildAttestation(nil, 0, buildOutcomeTree(decoded.Outcomes), index)
 				if err := failover.VerifyAttestations(&verifier, order, outcome, []payment.Attestation{attestation}); err != nil {
 					t.Fatalf("outcome %d of %d, in one of %d messages: %v", index, len(message.Outcomes), len(groups), err)
 				}
@@ -188,6 +189,7 @@ func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 		f.decidePayment(0, spend)
 		groups = append(groups, []payment.Outcome{{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch}})
 	}
+	f.runFor(testTick)
 	sendGroup := func(groupIndex int, signatureMask byte) {
 		for _, attestor := range testAttestors[:3] {
 			message := signAttestations(f.config.Genesis.NetworkID, f.keyrings[attestor], groups)[groupIndex]
@@ -200,5 +202,7 @@ func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 		t.Fatalf("the reply is %+v, expected 3 attestations", reply)
 	}
 	sendGroup(1, 1)
-	f.expectNoReply()
+	if f.expectNoReply(); !f.hasForged[testAttestors[0]] {
+		t.Fatal("the second message was not verified")
+	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/protocol"
@@ -101,13 +102,13 @@ func (a *Attestations) computeDigest(network payment.NetworkID, subtree merkle.T
 }
 
 // buildAttestation joins the two paths of an outcome. A path of any tree is also a path of the
-// complete tree of the same height, at the index whose bits are its sides.
-func (a *Attestations) buildAttestation(signer protocol.ValidatorIndex, subtree merkle.Tree, leafIndex int) payment.Attestation {
-	path := subtree.AppendPath(make([][32]byte, 0, subtree.GetHeight()+len(a.SharedPath)), leafIndex)
+// complete tree of the same height, at the index whose bits are its sides. The path uses the start of nodes, if that has room.
+func (a *Attestations) buildAttestation(nodes [][32]byte, signer protocol.ValidatorIndex, subtree merkle.Tree, leafIndex int) payment.Attestation {
+	path := subtree.AppendPath(nodes[:0], leafIndex)
 	sides := subtree.GetSides(leafIndex) | a.SharedSides<<len(path)
 	path = append(path, a.SharedPath...)
 	return payment.Attestation{
 		Validator: signer, Epoch: a.Outcomes[leafIndex].Epoch,
-		LeafIndex: uint16(sides), LeafCount: 1 << len(path), Path: path, Signature: a.Signature,
+		LeafIndex: uint16(sides), LeafCount: 1 << len(path), Path: slices.Clip(path), Signature: a.Signature,
 	}
 }

@@ -11,11 +11,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// An attestation request is the signed fields of a payment, so that a gateway cannot pair one
-// payment's ID with another's coin. The answer is an Attestations message.
 const (
-	attestationRequestSize = 1 + payment.FieldsSize
-
 	// watchLifetime is how long an attestor waits for an outcome. A gateway asks again before it ends.
 	watchLifetime = 8 * time.Second
 	// expiryInterval is the time between two passes over all watches.
@@ -23,67 +19,140 @@ const (
 	// Each gateway can hold guaranteedWatches, and more while the total is below maxSharedWatches.
 	guaranteedWatches = 1 << 10
 	maxSharedWatches  = 1 << 17
+	// An entry takes few bytes of a request, so the transport's rate limits do not bound the work. Between two ticks,
+	// each gateway can name guaranteedEntries, and more while the total is below maxSharedEntries.
+	guaranteedEntries = 64
+	maxSharedEntries  = 1 << 13
+	// missingEntryTicks is how long a named entry can take to arrive.
+	missingEntryTicks = 8
 )
 
 // Attestor signs the outcomes that gateways ask for.
 type Attestor struct {
-	config     Config
-	watchCount int
-	counts     []int32          // by gateway
-	queue      []*attestorWatch // in order of request; it holds resolved watches until nextExpiry
-	nextExpiry time.Time
-	// due holds the unsent outcomes by gateway, and dueGateways its keys in a deterministic order.
+	config           Config
+	watches, entries gatewayQuota
+	queue            []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
+	nextExpiry       time.Time
+	missing          []missingEntry
+	found            []*lane.Payment // scratch space
+	// due holds the unsent outcomes by gateway, and dueGateways those that have any.
 	due         map[protocol.ValidatorIndex][]payment.Outcome
 	dueGateways []protocol.ValidatorIndex
 }
 
-type attestorWatch struct {
-	finality.Watch
-	attestor  *Attestor
+// gatewayQuota is a count for each gateway, and their sum.
+type gatewayQuota struct {
+	counts     []int32
+	totalCount int
+}
+
+func (q *gatewayQuota) isFull(gateway protocol.ValidatorIndex, guaranteedCount int32, maxSharedCount int) bool {
+	return q.counts[gateway] >= guaranteedCount && q.totalCount >= maxSharedCount
+}
+
+func (q *gatewayQuota) addCount(gateway protocol.ValidatorIndex, count int) {
+	q.counts[gateway] += int32(count)
+	q.totalCount += count
+}
+
+// attestorRequest holds the watches of one message. All of them count against the quota until the last one ends.
+type attestorRequest struct {
+	attestor    *Attestor
+	gateway     protocol.ValidatorIndex
+	expiresAt   time.Time
+	watches     []finality.Watch
+	activeCount int
+}
+
+// missingEntry is a named entry that this validator does not have yet.
+type missingEntry struct {
+	location  entryLocation
 	gateway   protocol.ValidatorIndex
-	expiresAt time.Time
-	watched   lane.Payment
+	tickCount int
 }
 
 // NewAttestor returns an Attestor.
 func NewAttestor(config Config) *Attestor {
+	validatorCount := len(config.Genesis.Validators)
 	return &Attestor{
-		config: config, counts: make([]int32, len(config.Genesis.Validators)),
-		due: map[protocol.ValidatorIndex][]payment.Outcome{},
+		config: config, due: map[protocol.ValidatorIndex][]payment.Outcome{},
+		watches: gatewayQuota{counts: make([]int32, validatorCount)}, entries: gatewayQuota{counts: make([]int32, validatorCount)},
 	}
 }
 
-func encodeAttestationRequest(spend *lane.Payment) []byte {
-	return spend.AppendFields(append(make([]byte, 0, attestationRequestSize), byte(wire.KindAttestationRequest)))
-}
-
-// HandleRequest starts to watch a payment for a gateway.
+// HandleRequest starts to watch payments for a gateway. It takes both forms of a request.
 func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) != attestationRequestSize || (a.counts[from] >= guaranteedWatches && a.watchCount >= maxSharedWatches) {
+	if wire.Kind(message[0]) == wire.KindEntryAttestationRequest {
+		a.handleEntryRequest(now, from, message)
+		return
+	}
+	if len(message) != attestationRequestSize {
 		return
 	}
 	signed := payment.Signed{Payment: payment.DecodeFields((*[payment.FieldsSize]byte)(message[1:]))}
-	watch := &attestorWatch{attestor: a, gateway: from, expiresAt: now.Add(watchLifetime), watched: lane.NewPayment(a.config.Genesis.NetworkID, &signed)}
-	if existing := a.config.Watcher.FindWatch(&watch.watched, watch.isSameRequest); existing != nil {
-		existing.Listener.(*attestorWatch).expiresAt = watch.expiresAt
+	watched := lane.NewPayment(a.config.Genesis.NetworkID, &signed)
+	existing := a.config.Watcher.FindWatch(&watched, func(watch *finality.Watch) bool {
+		other, isRequest := watch.Listener.(*attestorRequest)
+		return isRequest && other.gateway == from && watch.Payment.ID == watched.ID
+	})
+	if existing != nil {
+		existing.Listener.(*attestorRequest).expiresAt = now.Add(watchLifetime)
 		return
 	}
-	watch.Payment, watch.Listener = &watch.watched, watch
-	a.watchCount, a.queue = a.watchCount+1, append(a.queue, watch)
-	a.counts[from]++
-	a.config.Watcher.Start(&watch.Watch)
+	a.startWatches(now, from, &watched)
 }
 
-func (w *attestorWatch) isSameRequest(watch *finality.Watch) bool {
-	other, isAttestorWatch := watch.Listener.(*attestorWatch)
-	return isAttestorWatch && other.gateway == w.gateway && other.watched.ID == w.watched.ID
+func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	if len(message) > maxEntryRequestBytes {
+		return
+	}
+	for reader := wire.NewReader(message[1:]); reader.CountRemaining() > 0 && !a.entries.isFull(from, guaranteedEntries, maxSharedEntries); {
+		location := readEntryLocation(&reader)
+		if reader.HasFailed() {
+			break
+		}
+		a.entries.addCount(from, 1)
+		if spend := a.findPayment(&location); spend != nil {
+			a.found = append(a.found, spend)
+		} else if len(a.missing) < maxSharedEntries {
+			a.missing = append(a.missing, missingEntry{location: location, gateway: from})
+		}
+	}
+	a.startWatches(now, from, a.found...)
+	clear(a.found)
+	a.found = a.found[:0]
+}
+
+func (a *Attestor) findPayment(location *entryLocation) *lane.Payment {
+	return a.config.Voter.FindPayment(location.epoch, location.lane, location.height, location.index)
+}
+
+func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, payments ...*lane.Payment) {
+	if len(payments) == 0 || a.watches.isFull(gateway, guaranteedWatches, maxSharedWatches) {
+		return
+	}
+	created := &attestorRequest{
+		attestor: a, gateway: gateway, expiresAt: now.Add(watchLifetime), watches: make([]finality.Watch, len(payments)), activeCount: len(payments),
+	}
+	a.queue = append(a.queue, created)
+	a.watches.addCount(gateway, len(payments))
+	for index, spend := range payments {
+		created.watches[index] = finality.Watch{Payment: spend, Listener: created}
+		a.config.Watcher.Start(&created.watches[index])
+	}
 }
 
 // HandleOutcome implements finality.Listener.
-func (w *attestorWatch) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
-	w.attestor.removeWatch(w)
+func (r *attestorRequest) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
+	r.endWatch()
 	if outcome.Status != payment.StatusPending {
-		w.attestor.queueOutcome(w.gateway, outcome)
+		r.attestor.queueOutcome(r.gateway, outcome)
+	}
+}
+
+func (r *attestorRequest) endWatch() {
+	if r.activeCount--; r.activeCount == 0 {
+		r.attestor.watches.addCount(r.gateway, -len(r.watches))
 	}
 }
 
@@ -95,27 +164,41 @@ func (a *Attestor) queueOutcome(gateway protocol.ValidatorIndex, outcome payment
 	a.due[gateway] = append(outcomes, outcome)
 }
 
-func (a *Attestor) removeWatch(watch *attestorWatch) {
-	a.watchCount--
-	a.counts[watch.gateway]--
-}
-
 // Tick sends the outcomes since the last tick, after the write-ahead log is durable (R4), and expires watches.
 func (a *Attestor) Tick(now time.Time) {
 	if !now.Before(a.nextExpiry) || now.Before(a.nextExpiry.Add(-expiryInterval)) { // The clock can step back.
 		a.nextExpiry = now.Add(expiryInterval)
 		a.expireWatches(now)
 	}
+	if a.entries.totalCount > 0 {
+		clear(a.entries.counts)
+		a.entries.totalCount = 0
+	}
+	a.watchMissingEntries(now)
 	a.sendOutcomes()
 }
 
-func (a *Attestor) expireWatches(now time.Time) {
-	a.queue = slices.DeleteFunc(a.queue, func(watch *attestorWatch) bool {
-		if watch.IsActive() && now.After(watch.expiresAt) {
-			a.config.Watcher.Cancel(&watch.Watch)
-			a.removeWatch(watch)
+func (a *Attestor) watchMissingEntries(now time.Time) {
+	remaining := a.missing[:0]
+	for _, entry := range a.missing {
+		if spend := a.findPayment(&entry.location); spend != nil {
+			a.startWatches(now, entry.gateway, spend)
+		} else if entry.tickCount++; entry.tickCount < missingEntryTicks {
+			remaining = append(remaining, entry)
 		}
-		return !watch.IsActive()
+	}
+	a.missing = remaining
+}
+
+func (a *Attestor) expireWatches(now time.Time) {
+	a.queue = slices.DeleteFunc(a.queue, func(queued *attestorRequest) bool {
+		for index := 0; queued.activeCount > 0 && now.After(queued.expiresAt); index++ {
+			if watch := &queued.watches[index]; watch.IsActive() {
+				a.config.Watcher.Cancel(watch)
+				queued.endWatch()
+			}
+		}
+		return queued.activeCount == 0
 	})
 }
 

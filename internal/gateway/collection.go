@@ -24,12 +24,16 @@ const (
 
 // collection holds the attestations for one request.
 type collection struct {
-	// attestors is the prefix of the terminal's order that is asked. The first retry extends it to all of order.
-	order, attestors []protocol.ValidatorIndex
-	received         []receivedOutcome // by position in attestors
-	answerCount      int
+	order []protocol.ValidatorIndex
+	// choice is empty until the attestors are asked. The first retry extends it to all of order.
+	choice
+	received    []receivedOutcome // parallel to positions
+	answerCount int
+	// referenceAt is when answerCount reached getEarlyAnswerCount.
+	referenceAt time.Time
 	// requestedAt is zero until the attestors are asked.
 	requestedAt  time.Time
+	isAskedAhead bool
 	sawOutcome   bool
 	retryCount   int
 	hasNewAnswer bool
@@ -37,7 +41,8 @@ type collection struct {
 
 type receivedOutcome struct {
 	source    *signedOutcomes // nil until the attestor answers
-	leafIndex int
+	leafIndex int32
+	attestor  protocol.ValidatorIndex
 }
 
 // signedOutcomes is one message of an attestor.
@@ -60,78 +65,61 @@ func (c *rootCache) hasRoot(signed *protocol.SignedDigest) bool {
 	return cached != nil && *cached == *signed
 }
 
-func newCollection(order []protocol.ValidatorIndex, validatorCount int) *collection {
-	firstCount, _ := params.ChooseAttestorCount(validatorCount)
-	attestors := order[:min(len(order), firstCount)]
-	return &collection{order: order, attestors: attestors, received: make([]receivedOutcome, len(attestors))}
+// setChoice returns the chosen attestors.
+func (c *collection) setChoice(chosen choice) []protocol.ValidatorIndex {
+	c.choice, c.received = chosen, make([]receivedOutcome, len(chosen.positions))
+	for index, position := range chosen.positions {
+		c.received[index].attestor = c.order[position]
+	}
+	return c.listMissing()
 }
 
-func (c *collection) getEarlyAnswerCount() int { return len(c.attestors)/earlyAnswerDivisor + 1 }
+func (c *collection) listMissing() []protocol.ValidatorIndex {
+	missing := make([]protocol.ValidatorIndex, 0, len(c.received)-c.answerCount)
+	for _, received := range c.received {
+		if received.source == nil {
+			missing = append(missing, received.attestor)
+		}
+	}
+	return missing
+}
+
+func (c *collection) getEarlyAnswerCount() int {
+	if c.referenceCount > 0 { // Faulty attestors can be over two thirds of the fastest.
+		return c.referenceCount
+	}
+	return len(c.received)/earlyAnswerDivisor + 1
+}
 
 // getRetryInterval returns the time from requestedAt to the next request, once the outcome is known.
 func (c *collection) getRetryInterval() time.Duration {
 	if c.retryCount == 0 && c.answerCount < c.getEarlyAnswerCount() {
 		return slowRetryInterval
 	}
-	return missingRetryInterval << min(c.retryCount, maxBackoffBits)
+	return c.expectedSpread + missingRetryInterval<<min(c.retryCount, maxBackoffBits)
 }
 
-func (c *collection) startRetry() {
-	c.retryCount, c.hasNewAnswer = c.retryCount+1, true
-	c.attestors, c.received = c.order, append(c.received, make([]receivedOutcome, len(c.order)-len(c.attestors))...)
+func (c *collection) startRetry(now time.Time) {
+	c.requestedAt, c.retryCount, c.hasNewAnswer = now, c.retryCount+1, true
+	positions, received := make([]int, len(c.order)), make([]receivedOutcome, len(c.order))
+	for position, attestor := range c.order {
+		positions[position], received[position].attestor = position, attestor
+	}
+	for index, position := range c.positions {
+		received[position] = c.received[index]
+	}
+	c.positions, c.received = positions, received
 }
 
-func (c *collection) addAnswer(now time.Time, from protocol.ValidatorIndex, answer receivedOutcome) {
-	position := slices.Index(c.attestors, from)
-	if position < 0 || c.received[position].source != nil {
+func (c *collection) addAnswer(now time.Time, answer receivedOutcome) {
+	index := slices.IndexFunc(c.received, func(received receivedOutcome) bool { return received.attestor == answer.attestor })
+	if index < 0 || c.received[index].source != nil {
 		return
 	}
-	c.received[position], c.hasNewAnswer = answer, true
-	if c.answerCount++; c.answerCount == c.getEarlyAnswerCount() && c.sawOutcome && c.retryCount == 0 {
-		c.requestedAt = now
-	}
-}
-
-// isRequestTick is true in one of every beta-2 ticks. The rounds take longer than that, so requests
-// can wait for it and share datagrams.
-func (g *Gateway) isRequestTick() bool {
-	return (g.tickCount+int(g.config.Self))%max(1, g.config.Genesis.Parameters.Beta-2) == 0
-}
-
-// requestAttestations asks the attestors ahead of the outcome, and the silent ones again after it.
-func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
-	for _, waiting := range tracked.requests {
-		attested := waiting.attested
-		// A payment without an entry costs the attestors nothing, so that an overload does not multiply their traffic.
-		isDue := tracked.hasOutcome || (tracked.route.hasSeenEntry() && g.isRequestTick())
-		if attested == nil || !isDue {
-			continue
-		}
-		interval := watchLifetime / 2
-		if tracked.hasOutcome {
-			interval = attested.getRetryInterval()
-			if !attested.sawOutcome && !attested.requestedAt.IsZero() {
-				attested.requestedAt = now
-			}
-			attested.sawOutcome = true
-		}
-		if !attested.requestedAt.IsZero() {
-			if now.Sub(attested.requestedAt) < interval {
-				continue
-			}
-			if tracked.hasOutcome {
-				attested.startRetry()
-			}
-		}
-		attested.requestedAt = now
-		missing := make([]protocol.ValidatorIndex, 0, len(attested.attestors))
-		for position, attestor := range attested.attestors {
-			if attested.received[position].source == nil {
-				missing = append(missing, attestor)
-			}
-		}
-		if len(missing) > 0 {
-			g.config.Actions.Send(encodeAttestationRequest(tracked.watch.Payment), missing...)
+	c.received[index], c.hasNewAnswer = answer, true
+	if c.answerCount++; c.answerCount == c.getEarlyAnswerCount() {
+		if c.referenceAt = now; c.sawOutcome && c.retryCount == 0 {
+			c.requestedAt = now
 		}
 	}
 }
@@ -144,13 +132,14 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 	}
 	source := &signedOutcomes{Attestations: decoded, signed: protocol.SignedDigest{Signer: from, Signature: decoded.Signature}}
 	for leafIndex, outcome := range decoded.Outcomes {
+		g.selector.recordAnswer(now, from, &decoded.Outcomes[leafIndex])
 		tracked := g.byID[outcome.ID]
 		if tracked == nil {
 			continue
 		}
 		for _, waiting := range tracked.requests {
 			if waiting.attested != nil {
-				waiting.attested.addAnswer(now, from, receivedOutcome{source: source, leafIndex: leafIndex})
+				waiting.attested.addAnswer(now, receivedOutcome{source: source, leafIndex: int32(leafIndex), attestor: from})
 			}
 		}
 		if tracked.hasOutcome {
@@ -161,7 +150,8 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 
 // completeCollection returns attestations that meet a threshold, or nil, and the epoch to claim with them.
 func (g *Gateway) completeCollection(attested *collection, outcome payment.Outcome) ([]payment.Attestation, uint64) {
-	if !attested.hasNewAnswer {
+	thresholds := g.config.Genesis.AttestationThresholds
+	if !attested.hasNewAnswer || attested.answerCount < g.selector.minRequiredCount {
 		return nil, outcome.Epoch
 	}
 	attested.hasNewAnswer = false
@@ -172,41 +162,47 @@ func (g *Gateway) completeCollection(attested *collection, outcome payment.Outco
 		maxEpoch = g.config.Ledger.GetHeader().Number + maxEpochLead
 	}
 	var storage [256]bool
-	isAttested := storage[:0]
-	for _, received := range attested.received {
+	isAttested := append(storage[:0], make([]bool, len(attested.order))...)
+	for index, received := range attested.received {
 		source := received.source
-		isAttested = append(isAttested, source != nil && !g.hasForged[source.signed.Signer] &&
-			source.Outcomes[received.leafIndex].Status == outcome.Status && source.Outcomes[received.leafIndex].Epoch <= maxEpoch)
+		isAttested[attested.positions[index]] = source != nil && !g.hasForged[received.attestor] &&
+			source.Outcomes[received.leafIndex].Status == outcome.Status && source.Outcomes[received.leafIndex].Epoch <= maxEpoch
 	}
-	thresholds := g.config.Genesis.AttestationThresholds
 	if !params.MeetsAttestationThreshold(thresholds, isAttested) {
 		return nil, outcome.Epoch
 	}
 	// The terminal verifies every signature that it gets, so it gets no more than it needs.
-	isAttested = isAttested[:sort.Search(len(isAttested), func(length int) bool {
+	prefixLength := sort.Search(len(isAttested), func(length int) bool {
 		return params.MeetsAttestationThreshold(thresholds, isAttested[:length])
-	})]
-	if !g.verifySources(attested, isAttested) {
+	})
+	included := make([]receivedOutcome, 0, maxRequiredCount)
+	for index, position := range attested.positions {
+		if position < prefixLength && isAttested[position] {
+			included = append(included, attested.received[index])
+		}
+	}
+	if !g.verifySources(included) {
 		attested.hasNewAnswer = true
 		return g.completeCollection(attested, outcome)
 	}
-	attestations, epoch := make([]payment.Attestation, 0, len(isAttested)), outcome.Epoch
-	for position, isIncluded := range isAttested {
-		if received := attested.received[position]; isIncluded {
-			source := received.source
-			attestations = append(attestations, source.buildAttestation(source.signed.Signer, source.tree, received.leafIndex))
-			epoch = max(epoch, source.Outcomes[received.leafIndex].Epoch)
-		}
+	nodeCount := 0
+	for _, received := range included {
+		nodeCount += received.source.tree.GetHeight() + len(received.source.SharedPath)
+	}
+	attestations, nodes, epoch := make([]payment.Attestation, len(included)), make([][32]byte, nodeCount), outcome.Epoch
+	for index, received := range included {
+		attestations[index] = received.source.buildAttestation(nodes, received.attestor, received.source.tree, int(received.leafIndex))
+		nodes, epoch = nodes[len(attestations[index].Path):], max(epoch, attestations[index].Epoch)
 	}
 	return attestations, epoch
 }
 
 // verifySources verifies the messages behind the included attestations, and marks the attestors of invalid ones.
-func (g *Gateway) verifySources(attested *collection, isIncluded []bool) bool {
+func (g *Gateway) verifySources(included []receivedOutcome) bool {
 	var sources []*signedOutcomes
 	var signatures []protocol.SignedDigest
-	for position := range isIncluded {
-		if source := attested.received[position].source; isIncluded[position] && !source.isVerified {
+	for _, received := range included {
+		if source := received.source; !source.isVerified {
 			source.tree = buildOutcomeTree(source.Outcomes)
 			source.signed.Digest = source.computeDigest(g.config.Genesis.NetworkID, source.tree)
 			if source.isVerified = g.verifiedRoots.hasRoot(&source.signed); !source.isVerified {
@@ -221,6 +217,7 @@ func (g *Gateway) verifySources(attested *collection, isIncluded []bool) bool {
 			g.verifiedRoots.addRoot(&source.signed)
 		} else {
 			g.hasForged[source.signed.Signer] = true
+			g.selector.recordForgery(source.signed.Signer)
 		}
 	}
 	return areAllValid

@@ -138,10 +138,10 @@ func (f *fixture) applyCheckpoint(eligible ...*lane.Payment) {
 	clear(f.heights[:])
 }
 
-// takeRecipients returns the recipients of the messages of one kind since the last call, and drops all messages.
-func (f *fixture) takeRecipients(kind wire.Kind) (recipients []protocol.ValidatorIndex) {
+// takeRecipients returns the recipients of the messages of the given kinds since the last call, and drops all messages.
+func (f *fixture) takeRecipients(kinds ...wire.Kind) (recipients []protocol.ValidatorIndex) {
 	for _, message := range f.actions.Messages {
-		if wire.Kind(message.Payload[0]) == kind {
+		if slices.Contains(kinds, wire.Kind(message.Payload[0])) {
 			recipients = append(recipients, message.To...)
 		}
 	}

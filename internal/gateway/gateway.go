@@ -54,7 +54,12 @@ type Gateway struct {
 	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
 	hasForged     []bool
 	verifiedRoots rootCache
-	entries       []snow.Entry // scratch space
+	selector      attestorSelector
+	// The following fields are empty between ticks.
+	unasked        []unaskedCollection
+	areRequestsDue bool
+	entryRequests  entryRequests
+	entries        []snow.Entry // scratch space
 }
 
 type trackedPayment struct {
@@ -86,10 +91,12 @@ type request struct {
 
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
 func New(config Config, onReply func(Reply)) *Gateway {
+	validatorCount := len(config.Genesis.Validators)
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Genesis.LaneCount),
 		byID: map[payment.ID]*trackedPayment{}, reserved: map[payment.Address]uint64{},
-		hasForged: make([]bool, len(config.Genesis.Validators)),
+		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
+		selector: newAttestorSelector(config.Self, validatorCount, config.Genesis.AttestationThresholds),
 	}
 }
 
@@ -114,7 +121,7 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	tracked.submittedAt = now
 	waiting := &request{id: submission.RequestID, deadline: submission.Deadline}
 	if len(submission.Attestors) > 0 {
-		waiting.attested = newCollection(submission.Attestors, len(g.config.Genesis.Validators))
+		waiting.attested = &collection{order: submission.Attestors}
 	}
 	tracked.requests = append(tracked.requests, waiting)
 	if isNew && !tracked.hasOutcome {
@@ -161,6 +168,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		}
 		return tracked.isDropped
 	})
+	g.sendEntryRequests(now)
+	g.selector.finishMeasurements(now)
 	g.congestion.recordTick(now, g.config.Genesis, pendingCount, queuedCount, overdueCount)
 	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Genesis))
 }
@@ -205,6 +214,9 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 			}
 		}
 		if isComplete {
+			if attested := waiting.attested; attested != nil && attested.isAskedAhead {
+				g.selector.recordCompletion(&attested.choice, min(now.Sub(attested.referenceAt), now.Sub(tracked.times.outcomeAt)))
+			}
 			reply.Stages = tracked.takeStages(now)
 		} else if now.Before(waiting.deadline) {
 			if reply.IsContested && !waiting.knowsRival {

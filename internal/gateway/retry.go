@@ -36,8 +36,11 @@ type route struct {
 	lateLane, duplicateCount int
 	isFinished               bool
 
-	seenAt       time.Time // when the first entry of the coin in epoch appeared
-	epoch        uint64
+	seenAt time.Time // when the first entry of the coin in epoch appeared
+	epoch  uint64
+	// location is the entry with the highest confidence. The first entry appeared in the gateway's tick seenTick.
+	location     entryLocation
+	seenTick     int
 	confidence   snow.Confidence
 	progressedAt time.Time
 }
@@ -72,6 +75,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 			best = entry
 		}
 	}
+	current.location = entryLocation{epoch: best.Epoch, lane: best.Lane, height: best.Height, index: best.Index}
 	if tracked.times.seenAt.IsZero() {
 		tracked.times.seenAt = now
 	}
@@ -103,7 +107,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 }
 
 func (g *Gateway) recordFirstEntry(now time.Time, current *route, laneIndex int) {
-	current.seenAt, current.progressedAt, current.retriedAt = now, now, now
+	current.seenAt, current.progressedAt, current.retriedAt, current.seenTick = now, now, now, g.tickCount
 	if current.startedAt.IsZero() {
 		return
 	}

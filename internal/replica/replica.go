@@ -171,7 +171,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handlePulledBatch(from, message)
 	case wire.KindForward:
 		r.batcher.HandleForward(now, from, message)
-	case wire.KindAttestationRequest:
+	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
 		if r.restart.isVoting && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
 		}

@@ -179,6 +179,18 @@ func (v *Voter) describeEntry(entry coinEntry) Entry {
 	}
 }
 
+// FindPayment returns the payment of a live entry, or nil. No argument is negative.
+func (v *Voter) FindPayment(epochNumber uint64, laneIndex, height, index int) *lane.Payment {
+	epoch := v.findEpoch(epochNumber)
+	if epoch == nil || laneIndex >= len(epoch.lanes) {
+		return nil
+	}
+	if batches := epoch.lanes[laneIndex].batches; height < len(batches) && index < len(batches[height].Payments) {
+		return &batches[height].Payments[index]
+	}
+	return nil
+}
+
 // ListContestedEntries appends the entries of every contested coin that is still open.
 func (v *Voter) ListContestedEntries(entries []Entry) []Entry {
 	for _, coin := range v.conflicts {

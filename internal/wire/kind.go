@@ -18,6 +18,7 @@ const (
 	KindForward
 	KindAttestationRequest
 	KindAttestations
+	KindEntryAttestationRequest
 )
 
 // Messages that form one checkpoint. The epoch follows the kind, as a uvarint.
@@ -48,7 +49,8 @@ var kindNames = map[Kind]string{
 	KindStatus: "status", KindLease: "lease", KindLeaseAck: "lease_ack", KindShard: "shard",
 	KindBatchRequest: "batch_request", KindBatch: "batch", KindForward: "forward",
 	KindAttestationRequest: "attestation_request", KindAttestations: "attestations",
-	KindProgressRequest: "progress_request", KindProgress: "progress",
+	KindEntryAttestationRequest: "entry_attestation_request",
+	KindProgressRequest:         "progress_request", KindProgress: "progress",
 	KindCertificateRequest: "certificate_request", KindCertificate: "certificate",
 	KindBundleRequest: "bundle_request", KindBundle: "bundle", KindBundleNotice: "bundle_notice",
 }

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+func encodeEntryRequest(locations ...entryLocation) []byte {
+	message := wire.NewMessage(wire.KindEntryAttestationRequest)
+	for _, location := range locations {
+		message = location.appendEncoding(message)
+	}
+	return message
+}
+
+func (f *fixture) takeAttestedOutcomes(attestor *Attestor) (outcomes []payment.Outcome) {
+	attestor.Tick(f.now)
+	for _, message := range f.actions.SyncedMessages {
+		decoded, err := DecodeAttestations(message.Payload)
+		require.NoError(f.t, err)
+		outcomes = append(outcomes, decoded.Outcomes...)
+	}
+	f.actions.SyncedMessages = nil
+	return outcomes
+}
+
+func TestGatewayNamesEntriesUnlessTheyAreContested(t *testing.T) {
+	f := newFixture(t)
+	first, second, contested := f.createPayment(1), f.createPayment(2), f.createPayment(3)
+	f.submitPayment(first, 4, 5, 6)
+	f.submitPayment(second, 4, 5)
+	f.submitPayment(contested, 7)
+	f.addEntry(1, first, snow.Preferred)
+	f.addEntry(1, second, snow.Preferred)
+	f.addEntry(2, f.createPayment(3, setAmount(2)), snow.Preferred)
+	f.actions.Messages = nil
+	f.runFor(testTick)
+	firstLocation, secondLocation := entryLocation{epoch: openEpoch, lane: 1}, entryLocation{epoch: openEpoch, lane: 1, height: 1}
+	require.Equal(t, []protocol.Message{
+		{To: []protocol.ValidatorIndex{7}, Payload: encodeAttestationRequest(contested)},
+		{To: []protocol.ValidatorIndex{4, 5}, Payload: encodeEntryRequest(firstLocation, secondLocation)},
+		{To: []protocol.ValidatorIndex{6}, Payload: encodeEntryRequest(firstLocation)},
+	}, f.actions.Messages)
+}
+
+func TestLongEntryRequestsAreSplit(t *testing.T) {
+	requests, actions := entryRequests{indexes: make([]uint16, 2)}, &protocol.Actions{}
+	for index := range 1000 {
+		requests.addEntry(actions, &entryLocation{index: index}, []protocol.ValidatorIndex{1})
+	}
+	requests.sendRequests(actions)
+	count := 0
+	for _, message := range actions.Messages {
+		require.LessOrEqual(t, len(message.Payload), maxEntryRequestBytes)
+		for reader := wire.NewReader(message.Payload[1:]); reader.CountRemaining() > 0; count++ {
+			require.Equal(t, entryLocation{index: count}, readEntryLocation(&reader))
+		}
+	}
+	require.Equal(t, 1000, count)
+}
+
+func TestAttestorAttestsItsOwnPaymentOfANamedEntry(t *testing.T) {
+	f := newFixture(t)
+	attestor, held, late := NewAttestor(f.config), f.createPayment(1), f.createPayment(2)
+	f.addEntry(0, held, snow.Preferred)
+	attestor.HandleRequest(f.now, 5, append(encodeEntryRequest(
+		entryLocation{epoch: openEpoch}, entryLocation{epoch: openEpoch, lane: 1},
+		entryLocation{epoch: openEpoch, index: 1}, entryLocation{epoch: openEpoch, lane: testLaneCount}, entryLocation{epoch: 1 << 63},
+	), 0xff))
+	require.Empty(t, f.takeAttestedOutcomes(attestor))
+
+	f.decidePayment(1, late)
+	require.Equal(t, []payment.Outcome{{ID: late.ID, Status: payment.StatusFinal, Epoch: openEpoch}}, f.takeAttestedOutcomes(attestor))
+	f.applyCheckpoint(f.createPayment(1, setAmount(2)))
+	require.Equal(t, []payment.Outcome{{ID: held.ID, Status: payment.StatusRefused, Epoch: 1}}, f.takeAttestedOutcomes(attestor))
+	for range missingEntryTicks {
+		require.Empty(t, f.takeAttestedOutcomes(attestor))
+	}
+	require.Empty(t, attestor.missing)
+	require.Zero(t, attestor.watches.totalCount)
+}
+
+func TestNamedEntriesAreLimitedInEachTick(t *testing.T) {
+	f := newFixture(t)
+	attestor, request := NewAttestor(f.config), encodeEntryRequest(entryLocation{epoch: openEpoch})
+	f.decidePayment(0, f.createPayment(1))
+	for range 2 {
+		for _, gateway := range []protocol.ValidatorIndex{5, 6} {
+			for range 2 * maxSharedEntries {
+				attestor.HandleRequest(f.now, gateway, request)
+			}
+		}
+		require.Len(t, f.takeAttestedOutcomes(attestor), maxSharedEntries+guaranteedEntries)
+	}
+}

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/payment"
+)
+
+// selectorFixture measures attestors whose lag is getLag. A negative lag means no answer.
+type selectorFixture struct {
+	attestorSelector
+	now    time.Time
+	order  []protocol.ValidatorIndex
+	getLag func(protocol.ValidatorIndex) time.Duration
+}
+
+// newSelectorFixture starts with a silent fifth, and 8 groups of validators whose lags are 10 ms apart.
+func newSelectorFixture(validatorCount int) *selectorFixture {
+	_, namedCount := params.ChooseAttestorCount(validatorCount)
+	return &selectorFixture{
+		attestorSelector: newAttestorSelector(0, validatorCount, params.ComputeAttestationThresholds(validatorCount)),
+		now:              time.Unix(1000, 0), order: failover.DrawOrder(validatorCount, rand.New(rand.NewPCG(1, 2))).GetPrefix(namedCount),
+		getLag: func(attestor protocol.ValidatorIndex) time.Duration {
+			if attestor%5 == 4 {
+				return -1
+			}
+			return time.Duration(attestor%8) * 10 * time.Millisecond
+		},
+	}
+}
+
+func (f *selectorFixture) listChosen(isMeasured bool) []protocol.ValidatorIndex {
+	return (&collection{order: f.order}).setChoice(f.chooseFastest(f.now, f.order, isMeasured))
+}
+
+func (f *selectorFixture) measurePayments(count int) {
+	for range count {
+		final := payment.Outcome{Status: payment.StatusFinal}
+		tracked := &trackedPayment{watch: finality.Watch{Payment: &lane.Payment{}}, outcome: final, times: stageTimes{outcomeAt: f.now}}
+		attestors := f.listChosen(true)
+		f.startMeasurement(f.now, tracked, attestors)
+		for _, attestor := range attestors {
+			if lag := f.getLag(attestor); lag >= 0 {
+				f.recordAnswer(f.now.Add(lag), attestor, &final)
+			}
+		}
+		f.now = f.now.Add(maxLag)
+		f.finishMeasurements(f.now)
+	}
+}
+
+func TestSelectorChoosesTheFastestThatMeetAThreshold(t *testing.T) {
+	for validatorCount, expectedCount := range map[int]int{20: 8, 64: 16, 100: 24, 256: 58, 2000: 68} {
+		f := newSelectorFixture(validatorCount)
+		require.Equal(t, f.order[:f.firstCount], f.listChosen(true), "%d validators, before any measurement", validatorCount)
+		f.measurePayments(2)
+		chosen := f.listChosen(false)
+		require.Len(t, chosen, expectedCount)
+		var slowestLag time.Duration
+		for _, attestor := range chosen {
+			require.GreaterOrEqual(t, f.getLag(attestor), time.Duration(0), "attestor %d is silent", attestor)
+			slowestLag = max(slowestLag, f.getLag(attestor))
+		}
+		var isAttested []bool
+		for position, attestor := range f.order {
+			isAttested = append(isAttested, slices.Contains(chosen[f.baseMargin:], attestor))
+			if lag := f.getLag(attestor); position < f.threshold.PrefixLength && lag >= 0 && lag < slowestLag {
+				require.Contains(t, chosen, attestor)
+			}
+		}
+		require.True(t, params.MeetsAttestationThreshold(params.ComputeAttestationThresholds(validatorCount), isAttested), "without the margin")
+	}
+}
+
+func TestSelectorToleratesOneLossAndReadmitsAnAttestorAfterProbes(t *testing.T) {
+	f := newSelectorFixture(64)
+	f.measurePayments(2)
+	healthyLag := f.getLag
+	f.getLag = func(attestor protocol.ValidatorIndex) time.Duration {
+		if attestor == 8 {
+			return -1
+		}
+		return healthyLag(attestor)
+	}
+	f.measurePayments(1)
+	require.Contains(t, f.listChosen(false), protocol.ValidatorIndex(8))
+	f.measurePayments(1)
+	require.NotContains(t, f.listChosen(false), protocol.ValidatorIndex(8))
+	f.getLag = healthyLag
+	f.measurePayments(int(3 * probeInterval / maxLag))
+	require.Contains(t, f.listChosen(false), protocol.ValidatorIndex(8))
+	f.recordForgery(8)
+	require.NotContains(t, f.listChosen(false), protocol.ValidatorIndex(8))
+}
+
+func TestFastAttestorsThatWithholdAnswersDelayOnePercent(t *testing.T) {
+	const liarCount, paymentCount = 12, 20_000
+	f := newSelectorFixture(64)
+	f.getLag = func(attestor protocol.ValidatorIndex) time.Duration {
+		return time.Duration(min(attestor/liarCount, 1)) * 20 * time.Millisecond
+	}
+	f.measurePayments(2)
+	delayedCount := 0
+	for range paymentCount {
+		chosen, spread := f.chooseFastest(f.now, f.order, false), time.Duration(0)
+		if len(chosen.positions)-liarCount < f.threshold.RequiredCount {
+			delayedCount, spread = delayedCount+1, missingRetryInterval
+		}
+		f.recordCompletion(&chosen, spread)
+	}
+	require.InDelta(t, marginDecay*paymentCount, delayedCount, liarCount)
+}
