@@ -16,12 +16,17 @@ const (
 	// The margin is at least minMargin, and 1/marginDivisor of the required count.
 	minMargin     = 3
 	marginDivisor = 8
+	// It also covers the faulty validators that still answer, because they can all stop at once, and missFactor
+	// times the share of misses. That share is a moving mean over missWindow answers.
+	faultyShare = 0.2
+	missFactor  = 2
+	missWindow  = 256
 	// maxRequiredCount excludes the thresholds whose answers would be larger than those of a shorter prefix need to be.
 	maxRequiredCount = 64
 	// A collection is delayed if it takes delayTolerance longer than the lags predict. Each such collection adds 1
 	// to the margin, and each other one takes off marginDecay, so about that share is delayed for lack of attestors.
 	delayTolerance = 30 * time.Millisecond
-	marginDecay    = 0.01
+	marginDecay    = 0.003
 
 	// At most one collection per measurementInterval is measured. An answer after maxLag is a miss.
 	measurementInterval = 80 * time.Millisecond
@@ -51,6 +56,7 @@ type attestorSelector struct {
 	minRequiredCount int
 	// extraMargin can exceed what firstCount permits, so that a burst of delayed collections has a long effect.
 	extraMargin float64
+	missShare   float64 // of the attestors that count as reliable
 
 	records      []attestorRecord // by validator
 	measurements []*measurement   // oldest first
@@ -119,12 +125,14 @@ func (s *attestorSelector) chooseFirst(order []protocol.ValidatorIndex) choice {
 func (s *attestorSelector) chooseFastest(now time.Time, order []protocol.ValidatorIndex, isMeasured bool) choice {
 	// A key is the lag, the distance from this validator's index, and the position in order.
 	const lagShift, distanceShift, positionMask = 32, 16, 1<<16 - 1
-	keys, reliableCount := s.keys[:0], 0
+	keys, reliableCount, exposedCount := s.keys[:0], 0, 0
 	for position, attestor := range order[:min(len(order), s.threshold.PrefixLength)] {
 		lag := 2 * maxLag
 		if record := &s.records[attestor]; record.isReliable() {
 			lag = record.lag
 			reliableCount++
+		} else if record.penalty > 0 {
+			exposedCount++
 		}
 		keys = append(keys, uint64(lag/lagResolution)<<lagShift|uint64(attestor-s.self)<<distanceShift|uint64(position))
 	}
@@ -134,7 +142,8 @@ func (s *attestorSelector) chooseFastest(now time.Time, order []protocol.Validat
 		return s.chooseFirst(order)
 	}
 	slices.Sort(keys)
-	count := min(minCount+int(s.extraMargin), s.firstCount)
+	answerShare := max(1-max(faultyShare-float64(exposedCount)/float64(len(keys)), 0)-missFactor*s.missShare, faultyShare)
+	count := min(int(float64(minCount)/answerShare+s.extraMargin), s.firstCount)
 	referenceCount := min(s.baseMargin+1, s.threshold.RequiredCount)
 	chosen := choice{
 		positions: make([]int, 0, count), referenceCount: referenceCount, canWiden: count < s.firstCount,
@@ -196,7 +205,13 @@ func (s *attestorSelector) finishMeasurements(now time.Time) {
 		}
 		for index, answer := range open.answers {
 			record := &s.records[open.attestors[index]]
+			if record.isReliable() {
+				s.missShare -= s.missShare / missWindow
+			}
 			if answer.receivedAt.IsZero() || answer.status != outcome.Status || answer.epoch > outcome.Epoch {
+				if record.isReliable() {
+					s.missShare += 1.0 / missWindow
+				}
 				record.penalty = min(record.penalty+missPenalty, maxPenalty)
 			} else {
 				record.recordLag(min(max(answer.receivedAt.Sub(outcomeAt), 0), maxLag))

@@ -60,12 +60,13 @@ func (f *selectorFixture) measurePayments(count int) {
 }
 
 func TestSelectorChoosesTheFastestThatMeetAThreshold(t *testing.T) {
-	for validatorCount, expectedCount := range map[int]int{20: 8, 64: 16, 100: 24, 256: 58, 2000: 68} {
+	for validatorCount, minCount := range map[int]int{20: 8, 64: 16, 100: 24, 256: 58, 2000: 68} {
 		f := newSelectorFixture(validatorCount)
 		require.Equal(t, f.order[:f.firstCount], f.listChosen(true), "%d validators, before any measurement", validatorCount)
 		f.measurePayments(2)
 		chosen := f.listChosen(false)
-		require.Len(t, chosen, expectedCount)
+		require.GreaterOrEqual(t, len(chosen), minCount)
+		require.LessOrEqual(t, len(chosen), minCount*21/20, "a prefix can hold less than a fifth of silent validators")
 		var slowestLag time.Duration
 		for _, attestor := range chosen {
 			require.GreaterOrEqual(t, f.getLag(attestor), time.Duration(0), "attestor %d is silent", attestor)
@@ -103,7 +104,25 @@ func TestSelectorToleratesOneLossAndReadmitsAnAttestorAfterProbes(t *testing.T) 
 	require.NotContains(t, f.listChosen(false), protocol.ValidatorIndex(8))
 }
 
-func TestFastAttestorsThatWithholdAnswersDelayOnePercent(t *testing.T) {
+func TestMarginCoversUnexposedFaultsAndLosses(t *testing.T) {
+	f, random := newSelectorFixture(64), rand.New(rand.NewPCG(3, 4))
+	f.getLag = func(protocol.ValidatorIndex) time.Duration { return 0 }
+	f.measurePayments(2)
+	require.Len(t, f.listChosen(false), 20, "a fifth of these can stop, and 16 remain")
+
+	f = newSelectorFixture(64)
+	healthyLag := f.getLag
+	f.getLag = func(attestor protocol.ValidatorIndex) time.Duration {
+		if random.IntN(10) == 0 {
+			return -1
+		}
+		return healthyLag(attestor)
+	}
+	f.measurePayments(100)
+	require.InDelta(t, 20, len(f.listChosen(false)), 2, "with a silent fifth and a tenth of the answers lost")
+}
+
+func TestFastAttestorsThatWithholdAnswersDelayFewPayments(t *testing.T) {
 	const liarCount, paymentCount = 12, 20_000
 	f := newSelectorFixture(64)
 	f.getLag = func(attestor protocol.ValidatorIndex) time.Duration {
