@@ -61,3 +61,45 @@ received shards when encoding again, which by the profile would save about 15 us
 Validators ignore a sender for 10 s after an invalid signature. If a relay skipped verification whenever the root was
 known, a faulty origin could send it a known root with an invalid signature, and others would then ignore the honest relay.
 So a root's identity includes its signature.
+
+## Relay groups
+
+**Problem.** Shards were 4.4 of a validator's 5.5 MB/s at 2,000 validators, against a target of 4.7. A batch of 9.4 KB made three shards of 4 KB, and
+three need five more for a fifth of faulty relays. Ten need nine, but every shard was a datagram, and those were over their budget too.
+
+| Option | Bytes, times the batch | Shard datagrams/s | Verdict |
+|---|---|---|---|
+| Before: 3+5 shards | 2.8 | 1,280 | |
+| Four lanes, 5+7 | 2.5 | 960 | Not built. Three of four batchers would be faulty 2.7% of the time, and one lane carries half of the peak |
+| Shards inside statuses | | 0 | Not built. The origin would send to all 2,000, or a third hop would wait for a tick |
+| Half-aggregated payers' signatures | a third less | | Not built. It changes the stored batch, and nobody could check one payment by ZIP-215 again |
+| Shards without the signature | 6% less | | Not built. A relay could then forge a payload, or use up an honest lane's budget |
+| Eight lanes share relays, 25+17 | 2.3 | 840 | Not built: the signature and the path are then a quarter of a shard |
+| **Four lanes share relays, 10+9** | 2.2 | 760 | Chosen |
+
+Those are calculations. Smaller shards only pay with a shorter path: nodes of 9 bytes instead of 32 save a tenth. That gave up "one root, one payload", which
+nothing used, since an origin can sign two roots. So a receiver no longer encodes the payload again.
+
+Simulator, 600 validators, a fifth silent with two batchers among them, 15,000 payments/s, continental, 4,400-byte datagrams, 2 s, seed 1. The p99 of such short runs varies by 30 ms.
+
+| Version | Hold | Batch delay | p50 / p99, ms | Shard datagrams/s | Shard MB/s |
+|---|---|---|---|---|---|
+| Before | | | 418 / 535 | 1,187 | 4.26 |
+| Groups | 20 ms | 0 | 461 / 541 | 1,136 | 3.33 |
+| Groups | 30 ms | 0 | 461 / 557 | 964 | 3.35 |
+| Groups | 30 ms | 15 ms | 446 / 568 | 987 | 3.42 |
+| **Groups** | **30 ms** | **25 ms** | 438 / 580 | 964 | 3.36 |
+| Groups | 12 ms | 25 ms | 439 / 559 | 1,250 | 3.36 |
+
+**Groups cost latency.** A receiver now needs two thirds of the honest relays, not half, and a relay waits for its slowest lane. That pushed most batches past
+the next tick, by a little. Sealing half a tick later uses the rest of that tick ([tick.md](tick.md#sealing-between-ticks)). At 600 validators 20 ms remain lost.
+At 2,000 the old broadcast missed that tick too, because of its relays' bursts (seed 2, one silent batcher):
+
+| Version | p50 / p99, ms | Shard datagrams/s | Shard MB/s |
+|---|---|---|---|
+| Before | 443 / 504 | 1,225 | 4.40 |
+| Groups, batch delay 15 ms | 449 / 494 | 881 | 3.44 |
+| **Groups, batch delay 25 ms** | 439 / 488 | 880 | 3.45 |
+
+**Worldwide they are a loss.** The lanes' shards reach a relay up to 150 ms apart, so few share a datagram: at 600 validators 2,136 datagrams/s instead of 1,131,
+and a p99 of 1,467 instead of 1,425 ms. A batcher with a distant sample therefore forms no group. Nor does one with 1,472-byte datagrams, whose shards are small already.

@@ -71,6 +71,26 @@ Without added delay nothing changes (405 ms). The best fixed tick for "+40" was 
   The p50 of the two builds was 542 and 545 ms for "+30", 602 for "+40", 725 for "+60" and 540 for "skew, +30" in both, and 1,428 and 1,435 worldwide.
   The setup was not recorded, so these are not comparable with the table. It was not measured alone on real machines.
 
+## Distant samples
+
+The 200 ms above were most of the miss of the worldwide target. With five rounds (600 simulated validators, a fifth silent, 15,000 payments/s), p50 / p99 were
+1,532 / 1,699 ms with the wait and 1,275 / 1,425 ms with a round in every tick. But the wait is also what sheds load in a congested network, and both look alike: every wait times out.
+
+| Way to tell them apart | Verdict |
+|---|---|
+| A setting | The default would be wrong for one of them |
+| Stop waiting after several timeouts | Doubles the statuses just when the network is congested |
+| The shortest recent time per round | Needs load, and the wait itself rounds that time up to two ticks |
+| **The round trip of leases** | Chosen. Every 16 s a validator asks its whole sample, also when idle. One quick answer from alpha of them marks the network as near for 5 minutes |
+
+Liars cannot change the result: they are too few to keep a near sample under alpha, and at most half of a worldwide one is within 100 ms. Congestion that lasts over 5 minutes ends the shedding.
+A lab network that switches from the continental geography to the worldwide one keeps waiting for that long, so run worldwide phases first.
+
+## Sealing between ticks
+
+Two hops take 55 to 75 ms, so a batch that is sealed at a tick waits 25 to 45 ms for its first round. Sealing 25 ms later gains 22 ms at the median ([broadcast.md](broadcast.md#relay-groups)).
+A second timer in both hosts was not needed: a busy batcher gets a message every half millisecond, and a quiet one seals at the next tick, as before.
+
 ## Smaller changes
 
 | Change | Gain by itself |
