@@ -172,7 +172,12 @@ func (v *Voter) ListEntries(entries []Entry, spend *lane.Payment) []Entry {
 }
 
 func (v *Voter) describeEntry(entry coinEntry) Entry {
-	confidence := entry.batch.getConfidence(entry.index)
+	var confidence Confidence
+	if entry.state != nil {
+		confidence = entry.state.confidence
+	} else {
+		confidence = entry.batch.getConfidence(entry.index)
+	}
 	return Entry{
 		Payment: entry.getPayment(), Epoch: entry.batch.Epoch, Lane: entry.batch.Lane, Height: entry.batch.Height, Index: entry.index,
 		Confidence: confidence, IsDecided: confidence == v.beta,
