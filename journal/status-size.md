@@ -29,7 +29,7 @@ Mean bytes with 100 ms ticks. Each row adds one change.
 | *50 ms ticks, after* | 211 | 244 | 245 | 410 |
 
 The p99 of ordinary payments moved by at most 8 ms in these runs. With 300 validators, 50 ms ticks and 2 faulty batchers the mean was 223 bytes.
-Counting a status takes 3.3 us with warm caches (`BenchmarkCountStatus`), or 1% of a core at 3,000 a second, so we left that code alone.
+Counting a status takes 3.3 us with warm caches, or 1% of a core at 3,000 a second, so we left that code alone. That was [wrong](status-counting.md).
 
 ## Chain hashes
 
@@ -72,6 +72,39 @@ Now a gateway avoids a lane as soon as its own status throttles it. With 150 val
 
 With lists limited to twice a lane's bytes and no avoidance, the conflict p99 rose from 673 to 1,032 ms at 5% double spends with the worst split, and from 503 to 1,018 ms
 at 50% (50 ms ticks, 2 faulty batchers). With three times, and avoidance, they are 669 and 504 ms. We did not separate those two changes.
+
+## Flooded lanes
+
+At 2,000 simulated validators in `mixed`, with two flooding and two censoring batchers, a status still averaged 640 bytes on the wire, against 230 in `silent`.
+A dump of the statuses showed why. A flooded lane gains a claim of 28 bytes in each tick and needs six ticks for each, so its limit of 96 bytes, or 288 as lists, serves a
+backlog that only grows. Gateways avoid the lane anyway. Those bytes bought almost nothing.
+
+So a lane that needs three times its share now gets 24 bytes. Mean bytes on the wire, liars' statuses included, in single runs with chosen batchers, beta 5, 200,000 wallets,
+15,000 payments/s with 1% double spends, continental, 50 ms ticks and 4,400-byte datagrams:
+
+| Change | 50 validators, `mixed`, 2 flood | 25, `mixed`, 1 floods | 25, `flood`, 2 flood |
+|---|---|---|---|
+| Before | 614 | 427 | 562 |
+| 24 bytes and no lists while the lane needs three times its share | 427 | 384 | 325 |
+| The same for 60 ticks after that, and no refreshes of its exceptions | 351 | 361 | 308 |
+
+The second step is needed because omitted batches become inactive after 20 ticks, and the lane then looked honest again. In the first column the
+statuses of the `losing-side` and `echo` liars have about 1,050 bytes, which is about 65 of the mean. With 270 validators the mean went from 575 to 365.
+
+| Scenario (25 validators and 2 faulty batchers, unless given) | Bytes | Ordinary p99, ms | Conflict p99, ms |
+|---|---|---|---|
+| The three columns above | | 459, 491, 454 to 458, 491, 453 | 501, 504, 441 to 501, 502, 443 |
+| First column, another seed, 1,472-byte datagrams | 618 to 344 | 696 to 690 | 2,660 to 2,733 |
+| 140 validators, `mixed`, 2 flood, 2,000 payments/s, 7% double spends, two seeds | 635, 550 to 401, 356 | 554, 464 to 519, 463 | 553, 501 to 502, 501 |
+| `flood`, 3 flood, 3% loss, five seeds | 570-600 to 350-376 | 476-480 to 476-483 | 448, 448, 453, 458, 527 to 452, 453, 457, 550, 583 |
+| `mixed`, 1 floods, worst split, worldwide | 776 to 688 | 2,274 to 2,307 | 1,438 to 1,492 |
+| `losing-side`, 15% and 50% double spends | 1,072, 2,679 to 939, 2,579 | 464, 453 to 464, 453 | 503, 455 to 504, 457 |
+| `losing-side`, worst split, 20% double spends | 1,233 to 1,075 | 458 to 457 | 5,075 to 3,054 |
+| The same with 5%, and `echo` with 10% | The same fingerprint | | |
+
+**A flooder that stays under three times its share still gets the earlier limits.** A denser form would lower those too: a bitmap with one more bit for each
+exception, which selects one of two confidences, takes about 42 bytes where the lists of these runs took 104. It is not built, because flooded lanes now send no long lists
+and it needs a second decoder beside that of the log. Referring to the exceptions of an earlier status is not built either: one lost status would cost all later rounds.
 
 ## Slow checkpoints
 
