@@ -90,3 +90,14 @@ func TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff(t *testing.T)
 		t.Fatalf("refreshes %v list the batch, expected 1, 3 and 9", listing)
 	}
 }
+
+func TestStatusListsAnEntryThatLostAfterThePreviousStatus(t *testing.T) {
+	f := newFixture(t)
+	high := f.addBatch(openEpoch, 0, createPayment(1, 2), createPayment(2, 1))
+	f.BuildStatus(false, 900)
+	f.addBatch(openEpoch, 1, createPayment(1, 1))
+	f.deliverAnswers(10, high, Preferred, Exception{Index: 0, Confidence: None})
+	if claim := f.BuildStatus(false, 900)[0].Claims[0]; claim.Confidence != Voted || !slices.Equal(claim.Exceptions, []Exception{{Index: 0, Confidence: None}}) {
+		t.Fatalf("the claim is %+v, expected a vote on every entry but the first", claim)
+	}
+}

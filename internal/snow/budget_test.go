@@ -112,3 +112,18 @@ func TestCostlyStatusesAreLimitedPerTick(t *testing.T) {
 		t.Fatalf("the counted answer is %d, and %d in the next tick, expected %d and %d", limited, answers[0], maxCostlyPasses-1, maxCostlyPasses)
 	}
 }
+
+// Step skips a contested coin whose answers have not changed, but not one whose lock waits for the budget.
+func TestContestedEntryLocksOnceTheBudgetAllowsWithoutANewAnswer(t *testing.T) {
+	f := newFixture(t)
+	f.config.LockBudgetBytes = 1
+	low := f.addBatch(openEpoch, 0, createPayment(1, 1))
+	f.addBatch(openEpoch, 1, createPayment(1, 2))
+	f.deliverAnswers(10, low, Preferred)
+	f.deliverAnswers(10, low, Voted)
+	f.Step()
+	f.expectConfidence(low, 0, Voted)
+	f.config.LockBudgetBytes = 100
+	f.Step()
+	f.expectConfidence(low, 0, Voted+1)
+}

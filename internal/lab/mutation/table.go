@@ -32,6 +32,7 @@ var mutations = []mutation{
 	{"R3 an unbound exception counts as a vote", "snow/count.go", "", "min(exception.Confidence, claim.limit)", "min(exception.Confidence, v.beta)"},
 	{"R3 an unbound claim shares the pattern of a bound one", "snow/count.go", "", " && known.limit == claim.limit", ""},
 	{"R3 an exception inherits its batch's claim", "snow/count.go", "", "exception.entry.tally[confidence] -= count", "_ = confidence"},
+	{"R3 a status lists outdated exceptions", "snow/round.go", "", "	batch.hasStaleExceptions = true\n", ""},
 	{"R3 adoption replaces the vote", "snow/round.go", "", "			return nil // an adoption", "			_ = voted // an adoption"},
 	{"R3 a batch with payments is decided at once", "snow/voter.go", "", "if len(batch.Payments) == 0 {", "if len(batch.Payments) <= 1 {"},
 	{"R3 a member's statuses cost without limit", "snow/group.go", "", "if member.costlyPassCount < maxCostlyPasses {", "if true {"},
