@@ -219,6 +219,9 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 
 func (s *session) publishBacklog(now, nextTick time.Time, hasBacklog bool) {
 	s.node.server.RecordTick(now, nextTick, hasBacklog)
+	if hasBacklog && s.node.threads.recordBacklog() {
+		go s.node.threads.applyCount()
+	}
 }
 
 func (s *session) runLongJob(run func()) { s.node.threads.runLongJob(run) }

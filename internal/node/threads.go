@@ -40,6 +40,7 @@ type threadPolicy struct {
 	appliedCount  int
 	isIdle        bool
 	isBusy        bool
+	hasBacklog    bool // since the last sample
 	needsMaxCount bool
 	hasLongJob    bool
 }
@@ -74,7 +75,16 @@ func (p *threadPolicy) recordUsage(cores float64) (needsApply bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isIdle, p.needsMaxCount = cores < idleUsage, cores > highUsage || p.needsMaxCount && cores > lowUsage
-	p.isBusy = cores > busyUsage || p.isBusy && cores > lightUsage
+	p.isBusy = cores > busyUsage || p.isBusy && cores > lightUsage || p.hasBacklog
+	p.hasBacklog = false
+	return p.chooseCount() != p.appliedCount
+}
+
+// recordBacklog selects the second thread for at least usageInterval. A thread that the machine starves is saturated at any usage.
+func (p *threadPolicy) recordBacklog() (needsApply bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isBusy, p.hasBacklog = true, true
 	return p.chooseCount() != p.appliedCount
 }
 

@@ -24,9 +24,19 @@ func TestThreadCountFollowsUsageAndLongJobs(t *testing.T) {
 	require.Equal(t, 4, count)
 }
 
+func TestBacklogAddsSecondThreadAtLowUsage(t *testing.T) {
+	policy := &threadPolicy{maxCount: 4, appliedCount: 1}
+	require.True(t, policy.recordBacklog())
+	for _, expected := range []int{2, 1} {
+		policy.recordUsage(0.2)
+		require.Equal(t, expected, policy.chooseCount())
+	}
+}
+
 func TestFixedThreadCountNeverChanges(t *testing.T) {
 	policy := &threadPolicy{setCount: func(count int) int { t.Errorf("the count is set to %d", count); return 0 }}
 	require.False(t, policy.recordUsage(0.2))
+	require.False(t, policy.recordBacklog())
 	policy.runLongJob(func() {})
 	policy.restoreMaxCount()
 }
