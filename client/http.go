@@ -111,20 +111,28 @@ func fetchJSON[T any](ctx context.Context, c *Client, target string) (value T, e
 	return value, err
 }
 
-// decodeResponse keeps the attestations, which are nearly all of content, away from the JSON scanner,
-// which is the largest cost of a submission. It overwrites content. If a gateway makes the two parsers
-// disagree, it gains nothing, because the attestations are verified against the other fields.
-func decodeResponse(content []byte) (response payment.Response, err error) {
-	const key = `"attestations":"`
-	if before, after, isFound := bytes.Cut(content, []byte(key)); isFound {
-		if end := bytes.IndexByte(after, '"'); end > 0 {
-			if attestations, err := base64.StdEncoding.AppendDecode(nil, after[:end]); err == nil {
-				err = json.Unmarshal(append(content[:len(before)+len(key)], after[end:]...), &response)
-				response.Attestations = attestations
-				return response, err
-			}
-		}
+// decodeResponse parses a final outcome in the form that validators write without encoding/json, whose scanner
+// reads the attestations twice and whose call stack makes each request's goroutine grow.
+func decodeResponse(content []byte) (payment.Response, error) {
+	if response, isParsed := parseFinalResponse(content); isParsed {
+		return response, nil
 	}
-	err = json.Unmarshal(content, &response)
+	var response payment.Response
+	err := json.Unmarshal(content, &response)
 	return response, err
+}
+
+func parseFinalResponse(content []byte) (response payment.Response, isParsed bool) {
+	rest, hasStart := bytes.CutPrefix(content, []byte(`{"payment_id":"`))
+	id, rest, _ := bytes.Cut(rest, []byte(`","status":"final","epoch":`))
+	epoch, rest, _ := bytes.Cut(rest, []byte(`,"attestations":"`))
+	attestations, hasEnd := bytes.CutSuffix(bytes.TrimSuffix(rest, []byte("\n")), []byte(`"}`))
+	if !hasStart || !hasEnd || response.PaymentID.UnmarshalText(id) != nil {
+		return response, false
+	}
+	var epochError, attestationsError error
+	response.Status = payment.StatusFinal
+	response.Epoch, epochError = strconv.ParseUint(string(epoch), 10, 64)
+	response.Attestations, attestationsError = base64.StdEncoding.AppendDecode(nil, attestations)
+	return response, epochError == nil && attestationsError == nil
 }
