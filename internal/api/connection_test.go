@@ -19,7 +19,7 @@ import (
 
 func newCoalescingPipe() (*bufferedConnection, net.Conn) {
 	local, remote := net.Pipe()
-	connection := newBufferedConnection(local, newLoadShedder(1))
+	connection := newBufferedConnection(local, &loadShedder{})
 	connection.isHTTP2.Store(true)
 	return connection, remote
 }

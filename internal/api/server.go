@@ -95,7 +95,7 @@ func NewServer(configuration Config) *Server {
 		mux:            http.NewServeMux(),
 		outcomes:       newOutcomeTable(),
 		submissions:    newSubmissionTable(limits.MaxWaitingPayments),
-		shedder:        newLoadShedder(configuration.ValidatorCount),
+		shedder:        &loadShedder{},
 		paymentQuota:   newQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 		scrapeQuota:    newQuota(scrapesPerSecond, 0, limits.ClientSharePercent),

@@ -24,9 +24,9 @@ const (
 	// admittedRateWindow is the time constant of the admitted rate, and burstTime the size of the token bucket.
 	admittedRateWindow = time.Second
 	burstTime          = 100 * time.Millisecond
-	minBurstCount      = 4
-	// minNetworkRate is the sum of the validators' lowest limits, per second. Payments at that rate cause no overload.
-	minNetworkRate = 1000
+	// minLimit submissions a second cost about 3% of a core. Rejecting them would not relieve a validator that
+	// other work has saturated, and in a large network no gateway has more.
+	minLimit = 150
 
 	// While a limit applies and a tick is overdue by pauseDelay, HTTP/2 input waits for that tick, for at most maxPause.
 	pauseDelay = 10 * time.Millisecond
@@ -36,8 +36,6 @@ const (
 // loadShedder limits the rate of submissions while the validator's processors are saturated. Its only input is
 // whether each tick has a backlog, so slow outcomes in a faulty network never start a limit.
 type loadShedder struct {
-	minLimit float64
-
 	mutex                sync.Mutex
 	tickedAt, nextTickAt time.Time
 	ticked               chan struct{} // closed at the next tick; nil if no input waits
@@ -46,10 +44,6 @@ type loadShedder struct {
 	admittedCount float64
 	limit         float64 // submissions per second, or 0 for none
 	tokenCount    float64
-}
-
-func newLoadShedder(validatorCount int) *loadShedder {
-	return &loadShedder{minLimit: minNetworkRate / float64(validatorCount)}
 }
 
 // RecordTick tells the server whether the voting path had a backlog at a tick.
@@ -78,16 +72,16 @@ func (l *loadShedder) recordTick(now, nextTickAt time.Time, hasBacklog bool) {
 
 	switch isOverloaded := l.backlogTime == overloadBacklogTime; {
 	case isOverloaded && l.limit == 0:
-		l.limit, l.tokenCount = max(initialLimitShare*admittedRate, l.minLimit), 0
+		l.limit, l.tokenCount = max(initialLimitShare*admittedRate, minLimit), 0
 	case isOverloaded:
-		l.limit = max(l.limit*math.Exp(-elapsed.Seconds()/decreaseTime.Seconds()), l.minLimit)
+		l.limit = max(l.limit*math.Exp(-elapsed.Seconds()/decreaseTime.Seconds()), minLimit)
 	case hasBacklog:
 	case l.backlogTime == 0 && l.limit > releaseFactor*admittedRate:
 		l.limit = 0
 	default:
 		l.limit *= math.Exp(elapsed.Seconds() / increaseTime.Seconds())
 	}
-	l.tokenCount = min(l.tokenCount+l.limit*elapsed.Seconds(), max(l.limit*max(burstTime, nextTickAt.Sub(now)).Seconds(), minBurstCount))
+	l.tokenCount = min(l.tokenCount+l.limit*elapsed.Seconds(), l.limit*max(burstTime, nextTickAt.Sub(now)).Seconds())
 }
 
 // admitSubmission reports whether a submission is within the limit.

@@ -27,7 +27,7 @@ type modelResult struct {
 }
 
 func newProcessorModel(capacity float64) *processorModel {
-	return &processorModel{shedder: newLoadShedder(20), now: time.Unix(1000, 0), capacity: capacity}
+	return &processorModel{shedder: &loadShedder{}, now: time.Unix(1000, 0), capacity: capacity}
 }
 
 func (m *processorModel) runLoad(rate float64, duration time.Duration) (result modelResult) {
@@ -90,7 +90,7 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	m := newProcessorModel(0)
 	for range 1000 {
 		m.recordTick(testTick, true)
-		for range int(m.shedder.minLimit * testTick.Seconds()) {
+		for range minLimit * testTick / time.Second {
 			require.True(t, m.shedder.admitSubmission())
 		}
 	}
