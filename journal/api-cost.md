@@ -51,6 +51,23 @@ of 60,000 payments/s for 20 s, at a p99 of 2.5 to 2.9 s and 1.59 cores, and with
 Two defects came up. The lab handed rivals to a liar in HTTP/2 bodies of up to 1 MiB, and now uses HTTP/1.1. And curl 7.88 discards a 413 that arrives during its upload,
 which the slower server had hidden; a larger window alone did not help, so an oversized body is now read up to 1 MiB before the answer.
 
+### Within net/http
+
+4 validators at 3,200 payments/s without faults, continental geography, all versions at once on 7 shared cores, five times. Each validator served about 930 submissions a second.
+
+| Version | Cores per validator | Gain per submission, median |
+|---|---|---|
+| Before | 0.256, 0.291, 0.198, 0.250, 0.244 | |
+| A plain handler, `ReadTimeout` instead of a deadline per request, and buffered reads | 0.224, 0.265, 0.179, 0.222, 0.217 | 29 us |
+| Also: a goroutine that yields once and then writes all waiting frames (kept) | 0.216, 0.255, 0.172, 0.198, 0.203 | 11 us |
+| Instead: a timer of 1 ms before that write | 0.214, 0.257 | The same, with a delay |
+
+The p99 did not change. huma's own work was small; its call stack was the cost, because each handler's stack was copied to a larger one. `encoding/json` did the same to
+rejections (12% of an overloaded validator), so problems are now encoded once and the response by hand. That was not measured by itself.
+The submission's OpenAPI operation is built from the lookup's, and the document is unchanged. The load came over one or two connections, so clients with a connection each gain less from the last step.
+
+About 110 us remain, three quarters of it in net/http: its goroutines and channels, HPACK, and the scan of open streams.
+
 ## Query flood
 
 Lookups and statuses never reach the event loop, account queries are limited to 64 per iteration, and rate limits

@@ -110,3 +110,9 @@ Declining overdrafts in the wallet would remove every race, but then no trace wo
 
 On 20 real processes with `--faulty mixed` (one run each, shared 32-core machine, 1,472-byte datagrams), the five traces had
 a p99 of 371, 380, 367, 446 and 385 ms, in the order of the table, and every valid row was final.
+
+## Parsing the response
+
+`encoding/json` read only 100 bytes of each response, but its call stack made every request's goroutine grow. The SDK now parses the usual form directly. Against 6 validators at
+4,000/s, both versions at once, the generator took 149, 161 and 177 us per payment before, and 140, 154 and 168 after. Nothing else in the profile was an easy gain: socket writes
+and the scheduler take a quarter, the Merkle paths 7%, and allocation 12%.

@@ -114,3 +114,32 @@ to 2.5 s. That is probably a checkpoint leader on the minority side, which no te
 
 At 2,000 simulated validators, with 50,000 wallets, 500 payments/s, `--datagram-bytes 4400` and the same fault, the p99 of each second from 5 s after the cut is
 1.3 to 1.6 s. It was 2.0 to 3.2 s in `results/earlier/simulated-partition.json`, which also predates other changes to the rounds.
+
+## 5. Saturated processors
+
+**Seen.** 20 validators on separate machines left 24% of 50,000 payments/s unanswered, and 94% of 60,000, with 4.2 requests per payment. The lanes had room, so nothing limited
+admission. Rounds took 885 ms instead of 150, and every late payment was hedged and repeated.
+
+**The signal.** Five validators pinned to one core, under a rising load, logged their delays. At 90% use the median tick was 1 to 3 ms late and the median voting job took under 2 ms.
+Two seconds later they were 168 and 342 ms. The cliff is that steep because terminals hedge at their p95, so a short delay multiplies the requests. The latency of
+payments was rejected as a signal on paper: a partition or a slow disk raises it too.
+
+**Results.** Final payments of 119,467, at 6,000/s for 20 s with a timeout of 8 s, two threads per validator, no faults, on a shared machine. Single runs:
+
+| Bottleneck | No limit | Limit falls by e in 1 s and rises in 4 s | 2 s and 3 s (kept) |
+|---|---|---|---|
+| 4 validators whose event loops spin for 250 us per payment, so under 4,000/s | 8,813 | 47,158 | 57,107 |
+| 12 validators on 2 cores | 128 | 53,827 | 52,685 |
+
+Requests per payment fell from 5.3 and 4.0 to 2.1 and 2.4. In the first row, admitted payments took 242 ms from entry to outcome, against 1,744. These runs had a lowest
+limit of 250 and 83 a second. With the present 150 and a load that falls from 7,000 to 100/s in 30 s, the first network's p50 was under 600 ms from 2,600/s down, and without a limit from 1,000/s down.
+
+**What failed.** The limit alone finalized nothing at about three times the capacity. A rejection costs about 50 us in net/http, each rejected payment came back every second, and
+the goroutines that read requests filled the run queues: one event loop had no tick for 16 s. Three changes followed, which were not measured apart. The 429 is encoded once.
+It carries `Retry-After: 4`, which an SDK without budget now applies to all gateways. And HTTP/2 input pauses while a tick is overdue.
+
+**What remains.** Rejections still take processor time from payments. Five validators on one core, which can finalize about 3,300/s, finalized 1,600/s of 4,500. In one ramp to twice that capacity,
+they finalized fewer payments with the limit than a network without it on the next core (18,178 against 27,278), and both collapsed. So the limit helps where the event loop is the bottleneck or the network has more than a few validators.
+A payer whose rejected payment times out also blocks its later ones, which the limit admits in vain.
+
+The lowest limit was first 1,000/s divided by the validator count. A gateway among 2,000 on a slow host would then reject its 10 payments a second and gain nothing.
