@@ -59,7 +59,7 @@ func newProblem(status int, code, format string, arguments ...any) *problem {
 	var body bytes.Buffer
 	_ = huma.DefaultJSONFormat.Marshal(&body, &created.Problem) // It has only strings and an integer.
 	if created.body = body.Bytes(); status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		created.setRetryAfter(1)
+		return created.setRetryAfter(1)
 	}
 	return created
 }
