@@ -101,5 +101,17 @@ At 2,000 the old broadcast missed that tick too, because of its relays' bursts (
 | Groups, batch delay 15 ms | 449 / 494 | 881 | 3.44 |
 | **Groups, batch delay 25 ms** | 439 / 488 | 880 | 3.45 |
 
+**Wrong guess: the late seal helps wherever there are relays.** Other runs showed 20 to 60 ms more in networks of a few hundred. p50 / p99 in ms, and shard MB/s, 4,400-byte datagrams unless stated:
+
+| Validators, payments/s, faults | Neither | Late seal | Groups | Both |
+|---|---|---|---|---|
+| 140, 6,000, none, 1,472 bytes | 346 / 386, 1.8 | 371 / 409, 1.8 | no groups | no groups |
+| 140, 6,000, silent | 353 / 423, 2.5 | 375 / 416, 2.5 | 391 / 443, 2.0 | 376 / 431, 2.1 |
+| 270, 15,000, mixed | 354 / 431, 3.8 | 378 / 425, 3.8 | 395 / 456, 3.2 | 382 / 459, 3.3 |
+| 1,000, 15,000, none | 406 / 456, 4.3 | 431 / 477, 4.3 | 441 / 504, 3.4 | 431 / 482, 3.4 |
+
+So only a batcher whose last batch was in a group seals late. Groups are a real trade-off, up to 25 ms for a fifth of the shard bytes. The default datagram size forms none and keeps the lower
+latency. An operator who raises that size does so to cut traffic, and gets them.
+
 **Worldwide they are a loss.** The lanes' shards reach a relay up to 150 ms apart, so few share a datagram: at 600 validators 2,136 datagrams/s instead of 1,131,
-and a p99 of 1,467 instead of 1,425 ms. A batcher with a distant sample therefore forms no group. Nor does one with 1,472-byte datagrams, whose shards are small already.
+and a p99 of 1,467 instead of 1,425 ms. A batcher with a distant sample therefore forms no group.

@@ -88,7 +88,7 @@ A lab network that switches from the continental geography to the worldwide one 
 
 ## Sealing between ticks
 
-Two hops take 55 to 75 ms, so a batch that is sealed at a tick waits 25 to 45 ms for its first round. Sealing 25 ms later gains 22 ms at the median ([broadcast.md](broadcast.md#relay-groups)).
+In a relay group two hops take 55 to 75 ms, so a batch that is sealed at a tick waits 25 to 45 ms for its first round. Sealing 25 ms later gains 22 ms at the median ([broadcast.md](broadcast.md#relay-groups)).
 A second timer in both hosts was not needed: a busy batcher gets a message every half millisecond, and a quiet one seals at the next tick, as before.
 
 ## Smaller changes

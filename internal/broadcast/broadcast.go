@@ -57,7 +57,7 @@ type Config struct {
 	Deliver func(now time.Time, origin protocol.ValidatorIndex, topic Topic, payload []byte)
 }
 
-// Broadcaster is one validator's origin, relay and receiver. Only Encode and EncodeBatch are safe for concurrent use.
+// Broadcaster is one validator's origin, relay and receiver. Only Encode and EncodeInGroup are safe for concurrent use.
 type Broadcaster struct {
 	config Config
 
@@ -95,12 +95,12 @@ func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
 	return b.encodePayload(topic, payload, 0, b.config.MaxMessageBytes)
 }
 
-// EncodeBatch is Encode for a batch that one of laneCount lanes seals in a tick. It shares datagrams with the
-// batches that others seal with the same tickNumber.
-func (b *Broadcaster) EncodeBatch(topic Topic, payload []byte, tickNumber uint64, laneCount int) []protocol.Message {
+// EncodeInGroup is Encode for a batch that one of laneCount lanes seals in a tick. It shares datagrams with the
+// batches that others seal with the same tickNumber. It returns nil if no group saves anything.
+func (b *Broadcaster) EncodeInGroup(topic Topic, payload []byte, tickNumber uint64, laneCount int) []protocol.Message {
 	group, messageBytes := chooseGroup(tickNumber, int(topic.Index>>16), laneCount, b.config.MaxMessageBytes)
-	if !UsesRelays(b.config.ValidatorCount) || len(payload) < messageBytes {
-		return b.Encode(topic, payload)
+	if group == 0 || !usesRelays(b.config.ValidatorCount) || len(payload) < messageBytes {
+		return nil
 	}
 	return b.encodePayload(topic, payload, group, messageBytes)
 }

@@ -16,7 +16,7 @@ const testLaneCount = 8
 // encodeLane returns the broadcast of the batch of one lane, whose batcher has the same index.
 func (n *testNetwork) encodeLane(laneIndex int, tickNumber uint64, payload []byte) []protocol.Message {
 	topic := Topic{Kind: TopicBatch, Epoch: 1, Index: uint32(laneIndex<<16) | uint32(tickNumber)}
-	return n.validators[laneIndex].EncodeBatch(topic, payload, tickNumber, testLaneCount)
+	return n.validators[laneIndex].EncodeInGroup(topic, payload, tickNumber, testLaneCount)
 }
 
 func TestGroupsFitADatagramAndAgreeOnTheirSize(t *testing.T) {

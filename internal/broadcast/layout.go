@@ -44,7 +44,7 @@ type layout struct {
 
 // getShardLossRate returns the probability that a shard does not reach a given validator.
 func getShardLossRate(validatorCount int, topicKind uint8) float64 {
-	if !UsesRelays(validatorCount) {
+	if !usesRelays(validatorCount) {
 		return directLossRate
 	}
 	faultyShare := checkpointFaultyRelayShare

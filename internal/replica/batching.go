@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
@@ -13,18 +12,13 @@ import (
 // firstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
 const firstBatchEpoch = 2
 
-// getBatchDelay returns the time from a tick to its batch. Through relays a batch takes over one tick and well under
-// two. So it can collect payments for longer, and still reach the same round. See journal/tick.md.
-func (r *Replica) getBatchDelay() time.Duration {
-	if broadcast.UsesRelays(len(r.peers)) {
-		return r.config.Timing.Tick / 2
-	}
-	return 0
-}
-
-// tickBatcher schedules the batch of this tick. The replica has no timer between ticks, so a delayed batch waits for a message.
+// tickBatcher schedules the batch of this tick. In a relay group a batch takes over one tick and well under two, so
+// it can collect payments for half a tick longer and still reach the same round; see journal/tick.md.
+// The replica has no timer between ticks, so such a batch waits for a message.
 func (r *Replica) tickBatcher(now time.Time) {
-	r.lanes.batchDueAt = now.Add(r.getBatchDelay())
+	if r.lanes.batchDueAt = now; r.lanes.isGrouped {
+		r.lanes.batchDueAt = now.Add(r.config.Timing.Tick / 2)
+	}
 	r.sealDueBatch(now)
 }
 
@@ -36,7 +30,7 @@ func (r *Replica) sealDueBatch(now time.Time) {
 
 // sealOverdueBatch ends a tick. If that has had no batch, the queued payments do not wait for the next delay.
 func (r *Replica) sealOverdueBatch(now time.Time) {
-	if r.restart.isVoting && r.getBatchDelay() > 0 {
+	if r.restart.isVoting && r.lanes.isGrouped {
 		r.sealBatch(now)
 	}
 }
@@ -77,11 +71,13 @@ func (r *Replica) sealBatch(now time.Time) {
 
 // EncodeBatch returns the broadcast of a batch of the current tick. Where the sample is distant, the shards of
 // different lanes reach a relay too far apart to share a datagram, and waiting for them only costs time.
-func (r *Replica) EncodeBatch(now time.Time, batch *lane.Batch) []protocol.Message {
+func (r *Replica) EncodeBatch(now time.Time, batch *lane.Batch) (messages []protocol.Message) {
 	topic, tick := GetBatchTopic(&batch.Header), r.config.Timing.Tick
-	if !r.leases.IsSampleNear(now) {
-		return r.broadcaster.Encode(topic, batch.Encoded)
+	if r.leases.IsSampleNear(now) {
+		messages = r.broadcaster.EncodeInGroup(topic, batch.Encoded, uint64(now.UnixNano()/int64(tick)), r.config.Genesis.LaneCount)
 	}
-	tickNumber := now.Add(tick/4-r.getBatchDelay()).UnixNano() / int64(tick)
-	return r.broadcaster.EncodeBatch(topic, batch.Encoded, uint64(tickNumber), r.config.Genesis.LaneCount)
+	if r.lanes.isGrouped = messages != nil; r.lanes.isGrouped {
+		return messages
+	}
+	return r.broadcaster.Encode(topic, batch.Encoded)
 }

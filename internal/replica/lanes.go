@@ -25,6 +25,8 @@ type laneState struct {
 	packedTick    int
 	// batchDueAt is when the batch of the current tick is due, or zero after that.
 	batchDueAt time.Time
+	// isGrouped means that the last own batch was in a relay group.
+	isGrouped bool
 	// expectedBatches counts, by peer, the batches that it may still send in answer to requests.
 	expectedBatches map[protocol.ValidatorIndex]int
 	// servedBytes counts, by peer, the batch bytes served in the current serving window.

@@ -35,3 +35,15 @@ func TestRoundsWaitInACongestedNetworkButNotInADistantOne(t *testing.T) {
 		t.Errorf("statuses per tick and peer: %.2f when distant and %.2f when congested; expected at least 0.95 and at most 0.7", distant, congested)
 	}
 }
+
+func TestLargeDatagramsCarryTheShardsOfSeveralLanes(t *testing.T) {
+	t.Parallel()
+	config := GetSmallConfig(1, 40)
+	config.WalletCount, config.Rate, config.Seconds, config.WarmUp, config.DoubleSpendPercent = 20_000, 4000, 1, time.Second, 0
+	config.MaxDatagramBytes = 4400
+	result := runSuccessfully(t, config)
+	expectEveryOutcome(t, result)
+	if shards := result.TrafficByKind["shard"]; shards.MessagesPerSecond < 1.5*shards.DatagramsPerSecond {
+		t.Errorf("shard traffic is %+v, expected at least 1.5 messages per datagram", shards)
+	}
+}
