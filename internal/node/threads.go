@@ -14,6 +14,8 @@ const (
 	minDefaultProcs, maxDefaultProcs = 2, 4
 
 	usageInterval = 250 * time.Millisecond
+	// backlogHoldTime keeps the second thread on a machine whose stalls recur.
+	backlogHoldTime = 5 * time.Second
 	// The following are in cores. Below idleUsage no job is long.
 	idleUsage = 0.05
 	// From busyUsage on, messages queue for a single thread. The second one stays until lightUsage.
@@ -36,13 +38,14 @@ type threadPolicy struct {
 	// applyMutex is held while the count changes, which waits for the garbage collector.
 	applyMutex sync.Mutex
 
-	mutex         sync.Mutex
-	appliedCount  int
-	isIdle        bool
-	isBusy        bool
-	hasBacklog    bool // since the last sample
-	needsMaxCount bool
-	hasLongJob    bool
+	mutex        sync.Mutex
+	appliedCount int
+	isIdle       bool
+	isBusy       bool
+	// backlogSamples is the number of samples for which the last backlog still selects the second thread.
+	backlogSamples int
+	needsMaxCount  bool
+	hasLongJob     bool
 }
 
 // newThreadPolicy sets the highest count. maxProcs and the environment variable GOMAXPROCS fix it.
@@ -75,16 +78,16 @@ func (p *threadPolicy) recordUsage(cores float64) (needsApply bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isIdle, p.needsMaxCount = cores < idleUsage, cores > highUsage || p.needsMaxCount && cores > lowUsage
-	p.isBusy = cores > busyUsage || p.isBusy && cores > lightUsage || p.hasBacklog
-	p.hasBacklog = false
+	p.isBusy = cores > busyUsage || p.isBusy && cores > lightUsage
+	p.backlogSamples = max(p.backlogSamples-1, 0)
 	return p.chooseCount() != p.appliedCount
 }
 
-// recordBacklog selects the second thread for at least usageInterval. A thread that the machine starves is saturated at any usage.
+// recordBacklog selects the second thread for backlogHoldTime. A thread that the machine starves is saturated at any usage.
 func (p *threadPolicy) recordBacklog() (needsApply bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isBusy, p.hasBacklog = true, true
+	p.backlogSamples = int(backlogHoldTime / usageInterval)
 	return p.chooseCount() != p.appliedCount
 }
 
@@ -113,7 +116,7 @@ func (p *threadPolicy) chooseCount() int {
 	switch {
 	case p.maxCount == 0 || p.needsMaxCount:
 		return p.maxCount
-	case p.isBusy || p.hasLongJob && !p.isIdle:
+	case p.isBusy || p.backlogSamples > 0 || p.hasLongJob && !p.isIdle:
 		return minDefaultProcs
 	default:
 		return 1

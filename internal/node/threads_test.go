@@ -27,10 +27,11 @@ func TestThreadCountFollowsUsageAndLongJobs(t *testing.T) {
 func TestBacklogAddsSecondThreadAtLowUsage(t *testing.T) {
 	policy := &threadPolicy{maxCount: 4, appliedCount: 1}
 	require.True(t, policy.recordBacklog())
-	for _, expected := range []int{2, 1} {
+	for range backlogHoldTime / usageInterval {
+		require.Equal(t, 2, policy.chooseCount())
 		policy.recordUsage(0.2)
-		require.Equal(t, expected, policy.chooseCount())
 	}
+	require.Equal(t, 1, policy.chooseCount())
 }
 
 func TestFixedThreadCountNeverChanges(t *testing.T) {
