@@ -3,7 +3,9 @@ package api
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"net"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -62,7 +64,16 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 	return c.reader.Read(buffer)
 }
 
-// Write implements net.Conn. The write deadline ends a blocked call, because it also applies to flushOutput.
+// SetWriteDeadline implements net.Conn. Coalesced output has the deadline of writeOutput instead, because the
+// callers change theirs as soon as Write returns, and crypto/tls sets it to the present before Close.
+func (c *bufferedConnection) SetWriteDeadline(deadline time.Time) error {
+	if c.isHTTP2.Load() {
+		return nil
+	}
+	return c.Conn.SetWriteDeadline(deadline)
+}
+
+// Write implements net.Conn.
 func (c *bufferedConnection) Write(data []byte) (int, error) {
 	if !c.isHTTP2.Load() {
 		return c.Conn.Write(data)
@@ -94,11 +105,22 @@ func (c *bufferedConnection) flushOutput() {
 		if output == nil {
 			return
 		}
-		if _, err = c.Conn.Write(*output); err != nil {
+		if err = c.writeOutput(*output); err != nil {
 			_ = c.Conn.Close() // Output is lost, so the server's next read must fail too.
 		}
 		*output = (*output)[:0]
 		outputPool.Put(output)
+	}
+}
+
+// writeOutput fails once the socket has taken no byte for readTimeout.
+func (c *bufferedConnection) writeOutput(output []byte) error {
+	for {
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(readTimeout)) // If it fails, so does Write.
+		count, err := c.Conn.Write(output)
+		if output = output[count:]; count == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
 	}
 }
 

@@ -44,22 +44,23 @@ func TestCoalescedWritesArriveInOrderBeforeClose(t *testing.T) {
 	})
 }
 
-func TestClientThatDoesNotReadBlocksWritesUntilTheirDeadline(t *testing.T) {
+func TestClientThatDoesNotReadBlocksWritesUntilTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, _ := newCoalescingPipe()
-		require.NoError(t, connection.SetWriteDeadline(time.Now().Add(time.Second)))
+		start := time.Now()
 		var err error
 		var acceptedBytes, count int
 		for ; err == nil; acceptedBytes += count {
 			count, err = connection.Write(make([]byte, 1024))
 		}
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Equal(t, readTimeout, time.Since(start))
 		require.LessOrEqual(t, acceptedBytes, 2*maxPendingBytes)
 
 		connection, _ = newCoalescingPipe()
 		_, err = connection.Write([]byte{1})
 		require.NoError(t, err)
-		start := time.Now()
+		start = time.Now()
 		require.NoError(t, connection.Close())
 		require.Equal(t, closeTimeout, time.Since(start))
 	})
@@ -116,4 +117,36 @@ func TestReadTimeoutLimitsTheBodyAndNotTheWait(t *testing.T) {
 			running.Wait()
 		})
 	}
+}
+
+// The HTTP/2 server clears the deadline after each write, and crypto/tls ends it after the last one.
+func TestLaterDeadlineDoesNotAffectAcceptedOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, remote := newCoalescingPipe()
+		_, err := connection.Write([]byte("close_notify"))
+		require.NoError(t, err)
+		require.NoError(t, connection.SetWriteDeadline(time.Now()))
+		synctest.Wait()
+		go func() { _ = connection.Close() }()
+		content, _ := io.ReadAll(remote)
+		require.Equal(t, "close_notify", string(content))
+	})
+}
+
+func TestSlowReaderGetsAllOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const totalBytes, chunkBytes = 4 * maxPendingBytes, 1024
+		connection, remote := newCoalescingPipe()
+		go func() {
+			for range totalBytes / chunkBytes {
+				_ = connection.SetWriteDeadline(time.Now().Add(readTimeout))
+				_, _ = connection.Write(make([]byte, chunkBytes))
+			}
+		}()
+		for index := range totalBytes / chunkBytes {
+			time.Sleep(readTimeout / 3)
+			_, err := io.ReadFull(remote, make([]byte, chunkBytes))
+			require.NoError(t, err, "chunk %d", index)
+		}
+	})
 }
