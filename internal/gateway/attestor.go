@@ -20,9 +20,10 @@ const (
 	guaranteedWatches = 1 << 10
 	maxSharedWatches  = 1 << 17
 	// An entry takes few bytes of a request, so the transport's rate limits do not bound the work. Between two ticks,
-	// each gateway can name guaranteedEntries, and more while the total is below maxSharedEntries.
-	guaranteedEntries = 64
-	maxSharedEntries  = 1 << 13
+	// each gateway can name its share of maxSharedEntries, at least minGuaranteedEntries, and more while the total is
+	// below maxSharedEntries. The same limits apply to the named entries that have not arrived.
+	minGuaranteedEntries = 64
+	maxSharedEntries     = 1 << 13
 	// missingEntryTicks is how long a named entry can take to arrive.
 	missingEntryTicks = 8
 )
@@ -31,6 +32,7 @@ const (
 type Attestor struct {
 	config           Config
 	watches, entries gatewayQuota
+	missingEntries   gatewayQuota       // counts missing
 	queue            []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
 	nextExpiry       time.Time
 	missing          []missingEntry
@@ -42,12 +44,17 @@ type Attestor struct {
 
 // gatewayQuota is a count for each gateway, and their sum.
 type gatewayQuota struct {
-	counts     []int32
-	totalCount int
+	counts                          []int32
+	totalCount                      int
+	guaranteedCount, maxSharedCount int
 }
 
-func (q *gatewayQuota) isFull(gateway protocol.ValidatorIndex, guaranteedCount int32, maxSharedCount int) bool {
-	return q.counts[gateway] >= guaranteedCount && q.totalCount >= maxSharedCount
+func newGatewayQuota(validatorCount, guaranteedCount, maxSharedCount int) gatewayQuota {
+	return gatewayQuota{counts: make([]int32, validatorCount), guaranteedCount: guaranteedCount, maxSharedCount: maxSharedCount}
+}
+
+func (q *gatewayQuota) isFull(gateway protocol.ValidatorIndex) bool {
+	return int(q.counts[gateway]) >= q.guaranteedCount && q.totalCount >= q.maxSharedCount
 }
 
 func (q *gatewayQuota) addCount(gateway protocol.ValidatorIndex, count int) {
@@ -74,9 +81,12 @@ type missingEntry struct {
 // NewAttestor returns an Attestor.
 func NewAttestor(config Config) *Attestor {
 	validatorCount := len(config.Genesis.Validators)
+	guaranteedEntries := max(minGuaranteedEntries, maxSharedEntries/validatorCount)
 	return &Attestor{
 		config: config, due: map[protocol.ValidatorIndex][]payment.Outcome{},
-		watches: gatewayQuota{counts: make([]int32, validatorCount)}, entries: gatewayQuota{counts: make([]int32, validatorCount)},
+		watches:        newGatewayQuota(validatorCount, guaranteedWatches, maxSharedWatches),
+		entries:        newGatewayQuota(validatorCount, guaranteedEntries, maxSharedEntries),
+		missingEntries: newGatewayQuota(validatorCount, guaranteedEntries, maxSharedEntries),
 	}
 }
 
@@ -106,7 +116,7 @@ func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorInde
 	if len(message) > maxEntryRequestBytes {
 		return
 	}
-	for reader := wire.NewReader(message[1:]); reader.CountRemaining() > 0 && !a.entries.isFull(from, guaranteedEntries, maxSharedEntries); {
+	for reader := wire.NewReader(message[1:]); reader.CountRemaining() > 0 && !a.entries.isFull(from); {
 		location := readEntryLocation(&reader)
 		if reader.HasFailed() {
 			break
@@ -114,7 +124,8 @@ func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorInde
 		a.entries.addCount(from, 1)
 		if spend := a.findPayment(&location); spend != nil {
 			a.found = append(a.found, spend)
-		} else if len(a.missing) < maxSharedEntries {
+		} else if !a.missingEntries.isFull(from) {
+			a.missingEntries.addCount(from, 1)
 			a.missing = append(a.missing, missingEntry{location: location, gateway: from})
 		}
 	}
@@ -128,7 +139,7 @@ func (a *Attestor) findPayment(location *entryLocation) *lane.Payment {
 }
 
 func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, payments ...*lane.Payment) {
-	if len(payments) == 0 || a.watches.isFull(gateway, guaranteedWatches, maxSharedWatches) {
+	if len(payments) == 0 || a.watches.isFull(gateway) {
 		return
 	}
 	created := &attestorRequest{
@@ -185,7 +196,9 @@ func (a *Attestor) watchMissingEntries(now time.Time) {
 			a.startWatches(now, entry.gateway, spend)
 		} else if entry.tickCount++; entry.tickCount < missingEntryTicks {
 			remaining = append(remaining, entry)
+			continue
 		}
+		a.missingEntries.addCount(entry.gateway, -1)
 	}
 	a.missing = remaining
 }

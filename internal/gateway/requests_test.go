@@ -83,6 +83,7 @@ func TestAttestorAttestsItsOwnPaymentOfANamedEntry(t *testing.T) {
 		require.Empty(t, f.takeAttestedOutcomes(attestor))
 	}
 	require.Empty(t, attestor.missing)
+	require.Zero(t, attestor.missingEntries.totalCount)
 	require.Zero(t, attestor.watches.totalCount)
 }
 
@@ -96,6 +97,30 @@ func TestNamedEntriesAreLimitedInEachTick(t *testing.T) {
 				attestor.HandleRequest(f.now, gateway, request)
 			}
 		}
-		require.Len(t, f.takeAttestedOutcomes(attestor), maxSharedEntries+guaranteedEntries)
+		require.Len(t, f.takeAttestedOutcomes(attestor), maxSharedEntries+maxSharedEntries/len(f.config.Genesis.Validators))
 	}
+}
+
+func TestEntriesThatNeverArriveDoNotDisplaceThoseOfAnotherGateway(t *testing.T) {
+	f := newFixture(t)
+	attestor, late := NewAttestor(f.config), f.createPayment(1)
+	for range 2 * maxSharedEntries {
+		attestor.HandleRequest(f.now, 5, encodeEntryRequest(entryLocation{epoch: 1 << 40}))
+	}
+	attestor.HandleRequest(f.now, 6, encodeEntryRequest(entryLocation{epoch: openEpoch}))
+	f.decidePayment(0, late)
+	require.Equal(t, []payment.Outcome{{ID: late.ID, Status: payment.StatusFinal, Epoch: openEpoch}}, f.takeAttestedOutcomes(attestor))
+}
+
+func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
+	f := newFixture(t)
+	attestor, share := NewAttestor(f.config), maxSharedEntries/len(f.config.Genesis.Validators)
+	f.decidePayment(0, f.createPayment(1))
+	for range 2 * maxSharedEntries {
+		attestor.HandleRequest(f.now, 5, encodeEntryRequest(entryLocation{epoch: 1 << 40}))
+	}
+	for range share {
+		attestor.HandleRequest(f.now, 6, encodeEntryRequest(entryLocation{epoch: openEpoch}))
+	}
+	require.Equal(t, share, len(f.takeAttestedOutcomes(attestor)))
 }
