@@ -21,6 +21,8 @@ const (
 	faultyShare = 0.2
 	missFactor  = 2
 	missWindow  = 256
+	// Measurements show a new loss only after it has delayed payments, so reserveShare of the asked attestors can always miss.
+	reserveShare = 0.2
 	// maxRequiredCount excludes the thresholds whose answers would be larger than those of a shorter prefix need to be.
 	maxRequiredCount = 64
 	// A collection is delayed if it takes delayTolerance longer than the lags predict. Each such collection adds 1
@@ -143,7 +145,8 @@ func (s *attestorSelector) chooseFastest(now time.Time, order []protocol.Validat
 	}
 	slices.Sort(keys)
 	answerShare := max(1-max(faultyShare-float64(exposedCount)/float64(len(keys)), 0)-missFactor*s.missShare, faultyShare)
-	count := min(int(float64(minCount)/answerShare+s.extraMargin), s.firstCount)
+	reserveCount := min(int(float64(minCount)/(1-reserveShare)), len(keys)-exposedCount)
+	count := min(max(int(float64(minCount)/answerShare), reserveCount)+int(s.extraMargin), s.firstCount)
 	referenceCount := min(s.baseMargin+1, s.threshold.RequiredCount)
 	chosen := choice{
 		positions: make([]int, 0, count), referenceCount: referenceCount, canWiden: count < s.firstCount,

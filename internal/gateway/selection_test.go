@@ -60,7 +60,7 @@ func (f *selectorFixture) measurePayments(count int) {
 }
 
 func TestSelectorChoosesTheFastestThatMeetAThreshold(t *testing.T) {
-	for validatorCount, minCount := range map[int]int{20: 8, 64: 16, 100: 24, 256: 58, 2000: 68} {
+	for validatorCount, minCount := range map[int]int{20: 10, 64: 20, 100: 30, 256: 72, 2000: 75} {
 		f := newSelectorFixture(validatorCount)
 		require.Equal(t, f.order[:f.firstCount], f.listChosen(true), "%d validators, before any measurement", validatorCount)
 		f.measurePayments(2)
