@@ -105,7 +105,7 @@ Series 1 on A, against 0.99*, 0.98 and 0.96 for the same code with the profiler 
 - **Pooling the batches of a tick.** By the tables it would gain up to 0.01 core with IFMA and 0.08 with AVX2. But a tick's batches arrive over tens of
   milliseconds, so pooling delays the first round. Fewer lanes or a longer batch interval gain the same way.
 - **Status counting.** Its 27% in the simulator comes with 2,000 replicas sharing one cache. A real validator with a sample of 20 spent under 1% there; with 192 it is not measured.
-- **Longer idle ticks.**
+- **Longer idle ticks.** They came later: [idle-cost.md](idle-cost.md#skipping-ticks).
 
 ## Second pass
 

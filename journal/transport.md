@@ -36,6 +36,7 @@ they take turns, and in *emulated* the link emulation delays each datagram by 0 
 
 At 13 to 18 us, 5,500 datagrams/s cost 0.07 to 0.10 core. The floor from the system calls and AES-GCM is about 9 us.
 What remains is wake-ups of the receiver, the consumer and the timer wheel. Fewer datagrams is the larger lever.
+[wake-ups.md](wake-ups.md) has the later changes, among them a period of 3 ms.
 
 Steady state allocates nothing per status datagram except its share of a 32 KB slab (about 0.1
 allocations per datagram). A handshake costs 0.73 ms for both sides together, so 2,000 sessions cost each
