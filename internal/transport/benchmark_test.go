@@ -110,7 +110,9 @@ func BenchmarkColdPeers(b *testing.B) {
 		}
 		start := time.Now()
 		s.enqueueMessages(messages)
-		for s.takeSubmissions(now); s.sendScheduled(now); {
+		s.takeSubmissions(now)
+		for hasMore := true; hasMore; {
+			hasMore = s.sendScheduled(now)
 		}
 		s.wheel.releaseDue(now+time.Second, func([]datagram) {})
 		sendTime += time.Since(start)
