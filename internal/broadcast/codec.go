@@ -11,16 +11,19 @@ import (
 // codecs maps (dataCount, parityCount) to a reedsolomon.Encoder. layout.isValid limits the key count.
 var codecs sync.Map
 
-// workPool is the reedsolomon.WorkAllocator of all codecs. A set of buffers has megabytes, and the
-// garbage collector would empty a pool of one codec between most of its uses.
-type workPool struct{ sets sync.Pool }
+// workPool is the reedsolomon.WorkAllocator of all codecs. A set of buffers has megabytes, and a sync.Pool
+// would keep one for each thread and lose most of them to the garbage collector.
+type workPool chan [][]byte
 
-var sharedWorkPool workPool
+// sharedWorkPool holds as many sets as were ever in use at once: at most three in a validator, and one per core in the simulator.
+var sharedWorkPool = make(workPool, 64)
 
-func (p *workPool) Get(count, size int) [][]byte {
+func (p workPool) Get(count, size int) [][]byte {
 	var work [][]byte
-	if pooled, exists := p.sets.Get().(*[][]byte); exists {
-		work = (*pooled)[:cap(*pooled)]
+	select {
+	case work = <-p:
+		work = work[:cap(work)]
+	default:
 	}
 	if len(work) < count {
 		work = append(work, make([][]byte, count-len(work))...)
@@ -34,7 +37,12 @@ func (p *workPool) Get(count, size int) [][]byte {
 	return work[:count]
 }
 
-func (p *workPool) Put(work [][]byte) { p.sets.Put(&work) }
+func (p workPool) Put(work [][]byte) {
+	select {
+	case p <- work:
+	default:
+	}
+}
 
 func getCodec(l layout) reedsolomon.Encoder {
 	key := [2]uint8{l.dataCount, l.parityCount}
@@ -42,7 +50,7 @@ func getCodec(l layout) reedsolomon.Encoder {
 		return codec.(reedsolomon.Encoder)
 	}
 	codec, err := reedsolomon.New(int(l.dataCount), int(l.parityCount),
-		reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false), reedsolomon.WithWorkAllocator(&sharedWorkPool))
+		reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false), reedsolomon.WithWorkAllocator(sharedWorkPool))
 	if err != nil {
 		panic(fmt.Sprintf("broadcast: no codec for the valid layout %+v: %v", l, err))
 	}
