@@ -11,6 +11,9 @@ import (
 const (
 	baseHeadroomBytes = 32 << 20
 	maxGCPercent      = 800
+	// A busy validator has more to scan, and gets extraHeadroomFactor times that as well, up to maxExtraHeadroomBytes.
+	extraHeadroomFactor   = 3
+	maxExtraHeadroomBytes = 192 << 20
 )
 
 var startGCTuning = sync.OnceFunc(tuneGC)
@@ -32,9 +35,10 @@ func tuneGC() {
 	runtime.SetFinalizer(new(*byte), func(**byte) { tuneGC() })
 }
 
-// computeGCPercent returns the GOGC value at which the heap grows by baseHeadroomBytes plus
-// scannableBytes between cycles. The cost of a cycle follows scannableBytes, so pointer-free
+// computeGCPercent returns the GOGC value at which the heap grows by baseHeadroomBytes, scannableBytes
+// and the extra headroom between cycles. The cost of a cycle follows scannableBytes, so pointer-free
 // arrays, such as the payment index, need no headroom however much of liveBytes they are.
 func computeGCPercent(liveBytes, scannableBytes uint64) int {
-	return int(min(max(100*(baseHeadroomBytes+scannableBytes)/max(liveBytes, 1), 1), maxGCPercent))
+	headroomBytes := baseHeadroomBytes + scannableBytes + min(extraHeadroomFactor*scannableBytes, maxExtraHeadroomBytes)
+	return int(min(max(100*headroomBytes/max(liveBytes, 1), 1), maxGCPercent))
 }
