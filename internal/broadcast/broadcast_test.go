@@ -1,7 +1,9 @@
 package broadcast
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -42,10 +44,13 @@ func TestLayoutsAreValidAndFit(t *testing.T) {
 		if iteration%10 != 0 {
 			payloadSize = random.IntN(payloadSize + 1)
 		}
-		var header shardHeader
+		header := shardHeader{channel: newChannel(math.MaxUint16, Topic{math.MaxUint8, math.MaxUint64, math.MaxUint32}), group: maxRelayGroup}
 		header.chooseLayout(payloadSize, maxMessageBytes, getShardLossRate(4+100*(iteration%3), TopicBatch+uint8(iteration%2)))
-		if l := header.layout; !l.isValid() || l.countDataBytes() < payloadSize || header.getMessageSize() > maxMessageBytes {
-			t.Fatalf("layout %+v for maxMessageBytes %d", l, maxMessageBytes)
+		// The size of the last shard's message does not come from getMessageSize, which chooseLayout uses.
+		l, path := header.layout, appendPath(nil, make([]treeNode, 2<<getTreeDepth(header.layout.countShards())), 0)
+		size := headerOffset + len(binary.AppendUvarint(header.encode(), uint64(l.countShards()-1))) + l.getShardSize() + len(path)
+		if !l.isValid() || l.countDataBytes() < payloadSize || size > maxMessageBytes || size != header.getMessageSize() {
+			t.Fatalf("layout %+v has messages of %d bytes for maxMessageBytes %d", l, size, maxMessageBytes)
 		}
 	}
 }
@@ -83,6 +88,31 @@ func TestDecodeFailureRate(t *testing.T) {
 		if failureRate > 2*maxDecodeFailureRate || network.maxShareSize > 3*maxShareSize {
 			t.Errorf("%+v: failure rate is %g and the largest share is %d", test, failureRate, network.maxShareSize)
 		}
+	}
+}
+
+// The receivers can decode different bytes, but each delivers once and none blames a relay.
+func TestInvalidCodewordHarmsOnlyItsOwnPayload(t *testing.T) {
+	for _, isFromEnd := range []bool{false, true} {
+		network, header := newTestNetwork(64, 1400, nil), shardHeader{channel: newChannel(0, testTopic)}
+		header.chooseLayout(15_000, 1400, getShardLossRate(64, TopicBatch))
+		shards := encodeShards(header.layout, generatePayload(3, header.layout.countDataBytes()))
+		shards[len(shards)-1][0]++
+		messages := network.validators[0].buildMessages(header, shards)
+		if isFromEnd {
+			slices.Reverse(messages)
+		}
+		network.sendMessages(0, slices.Concat(messages, messages))
+		for index, v := range network.validators[1:] {
+			if len(v.delivered) != 1 || len(v.delivered[0]) != 15_000 || len(v.ignoredUntil) > 0 || v.collectedBytes.totalBytes > 0 {
+				t.Fatalf("validator %d delivered %d payloads, ignores %d senders and holds %d bytes, expected 1 payload of 15000 bytes, 0 and 0",
+					index+1, len(v.delivered), len(v.ignoredUntil), v.collectedBytes.totalBytes)
+			}
+			v.delivered = nil
+		}
+		payload := generatePayload(4, 15_000)
+		network.sendMessages(0, network.validators[0].Encode(Topic{Kind: TopicBatch, Epoch: testTopic.Epoch}, payload))
+		network.checkDelivered(t, payload)
 	}
 }
 

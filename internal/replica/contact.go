@@ -14,8 +14,8 @@ import (
 // than maxCertificateLag ahead. A false message withholds one confirmation, as silence does.
 //
 // Confirmations from countCoveringReplies validators prove it. Asking that many is costly, so alpha of the sample
-// suffice if each is confirmed itself. Liars and a cut-off minority fill alpha of few samples, and those few
-// validators cannot confirm one another.
+// suffice if each is confirmed itself. Liars and a cut-off minority fill alpha of few samples, and those
+// validators fill still fewer, so the confirmations end within three steps; docs/promises.md has the limits.
 const (
 	// contactTimeout is how long a confirmation is valid. With maxTickDelay and 500 ms of network
 	// delay it gives the 5 s of the freshness promise.

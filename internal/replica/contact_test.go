@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -141,7 +142,7 @@ func TestLiarsCannotKeepCutOffMinorityReadyInSampledNetwork(t *testing.T) {
 		number := observed.header.Number
 		status := (&snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsConfirmed: true}}).Encode()
 		for _, cutOff := range n.replicas[firstCutOff:] {
-			progress := wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, cutOff.restart.nonce, number, number), true), diskNotStale)
+			progress := encodeProgress(cutOff, number, true)
 			for liar := range protocol.ValidatorIndex(parameters.FaultyCount) {
 				cutOff.HandleMessage(n.now, liar, status)
 				cutOff.HandleMessage(n.now, liar, progress)
@@ -153,22 +154,62 @@ func TestLiarsCannotKeepCutOffMinorityReadyInSampledNetwork(t *testing.T) {
 	}
 }
 
-func TestSampleConfirmsOnlyIfItsMembersAreConfirmed(t *testing.T) {
+// The cases run in order on one validator, which hears nothing else. Each lasts until the previous confirmations have expired.
+func TestOnlyAConfirmedSampleOrACoveringPollConfirms(t *testing.T) {
 	t.Parallel()
 	n := startTestNetwork(t, sampledValidatorCount, 2)
-	machine, alpha := n.replicas[0], n.genesis.Parameters.Alpha
-	require.Less(t, alpha, countCoveringReplies(&n.genesis.Parameters))
+	machine, parameters := n.replicas[0], &n.genesis.Parameters
+	number, alpha, coveringCount := machine.header.Number, parameters.Alpha, countCoveringReplies(parameters)
+	require.Less(t, alpha, coveringCount)
+	members := machine.leases.GetSample(machine.epochs[1].number).Members
+	require.GreaterOrEqual(t, len(members), coveringCount)
+	encodeStatus := func(isConfirmed bool) []byte {
+		return (&snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsConfirmed: isConfirmed}}).Encode()
+	}
 	clear(n.replicas[1:])
-	for _, isConfirmed := range []bool{false, true} {
-		status := snow.Status{StatusHeader: snow.StatusHeader{Applied: machine.header.Number, HighestCertificate: machine.header.Number, IsConfirmed: isConfirmed}}
-		n.isLost = func(delivery) bool { return true }
+	for _, test := range []struct {
+		name          string
+		senderCount   int
+		message       []byte
+		expectedReady bool
+	}{
+		{"an unconfirmed sample", alpha, encodeStatus(false), false},
+		{"a confirmed sample", alpha, encodeStatus(true), true},
+		{"one member too few", alpha - 1, encodeStatus(true), false},
+		{"a covering poll", coveringCount, encodeProgress(machine, number, true), true},
+		{"one reply too few", coveringCount - 1, encodeProgress(machine, number, true), false},
+		{"replies of followers", coveringCount, encodeProgress(machine, number, false), false},
+	} {
+		var sentStatus []byte
+		requestCounts := make([]int, sampledValidatorCount)
+		n.isLost = func(next delivery) bool {
+			switch wire.Kind(next.payload[0]) {
+			case wire.KindStatus:
+				sentStatus = next.payload
+			case wire.KindProgressRequest:
+				if machine.findOwnProvider(next.to) == nil { // The catch-up probes the providers too.
+					requestCounts[next.to]++
+				}
+			default:
+			}
+			return true
+		}
 		for end := n.now.Add(freshnessTimeout); n.now.Before(end); n.runTick() {
-			for _, member := range machine.leases.GetSample(machine.epochs[1].number).Members[:alpha] {
-				machine.HandleMessage(n.now, member, status.Encode())
+			for _, member := range members[:test.senderCount] {
+				machine.HandleMessage(n.now, member, test.message)
 			}
 		}
-		require.Equal(t, isConfirmed, machine.isReady())
+		require.Equal(t, test.expectedReady, machine.isReady(), test.name)
+		status, err := snow.DecodeStatus(sentStatus)
+		require.NoError(t, err)
+		require.Equal(t, test.expectedReady, status.IsConfirmed, "IsConfirmed after %s", test.name)
+		require.LessOrEqual(t, slices.Max(requestCounts), int(freshnessTimeout/pollInterval+1), "progress requests to one validator during %s", test.name)
 	}
+}
+
+// encodeProgress returns a reply to machine's progress request from a validator at checkpoint number.
+func encodeProgress(machine *Replica, number uint64, isVoting bool) []byte {
+	return wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, machine.restart.nonce, number, number), isVoting), diskNotStale)
 }
 
 func TestConfirmedSampleNeedsNoPoll(t *testing.T) {
