@@ -181,3 +181,30 @@ E1 to E5, and 2^-66.94 in all. The thresholds 1,059, 455 and 1,128 follow. Each 
 | `TestProviderServesEachCheckpointOnceDespiteTheSharedLimit` is removed | Quotas replaced that property. Four tests limit the bytes instead |
 | The restart scripts inject statuses | Yes. Readiness still has to equal the voting state |
 | The others | Yes. They follow new thresholds, encodings or removed code |
+
+# Review of the CPU work on voting
+
+A model reviewer that wrote none of the code read the changes from bb41aa9 to 8e33615 in `snow`, `finality`, `replica`, `broadcast`,
+`edverify`, `lane`, `checkpoint`, `storage` and `tools/asmgen`. It found no way to a wrong outcome, a stall or a panic.
+
+| Subject | Result |
+|---|---|
+| Inbox, groups, skipped conflict steps | Sound. A new test gives arbitrary, repeated statuses to a voter and to one that counts each alone and steps every coin, across freezes and sample changes. The confidences are equal |
+| Flat deltas | Sound. `FindIndex` hides an account until its commit, and the same step moves its delta |
+| Shards | Each hash has one target, since it covers the header and a position. A relay forwards only a prefix whose signature it has verified, so no origin can get it ignored. Every consumer verifies the payload itself. A faulty origin can now choose its relays among 16,384 groups, within the same 32 MiB/s |
+| Marking the source of an invalid batch | Validity depends only on checkpoint e-2, and a validator serves only batches that it has verified or sealed |
+| Direct verifier | The biased scalars fit, the formulas are complete, and only validators' keys enter the cache. The reference test passed with 1,500 cases |
+| History rows | Equal to the old encoding for 0 to 199 payments, in a dirty buffer |
+| Polls | With 150 simulated validators, about 35% silent or killed and 3% loss, no running validator lost its confirmations |
+
+| Finding | Evidence | Action |
+|---|---|---|
+| "Under 0.3% of a minority" assumed a cut that ignores the samples, which the adversary may learn | A local search at n = 2,000 found cuts of 799 that keep up to 55 validators confirmed for a second timeout. In 13 searches it found none for a third | docs/promises.md gives the limits that E1 to E3 prove |
+| The freshness rule had no test for a follower's reply, a reply that counts as confirmed, a status that always sets `IsConfirmed`, or alpha - 1 | All four mutations survived the tests of `replica` | `TestOnlyAConfirmedSampleOrACoveringPollConfirms` detects them |
+| `TestLayoutsAreValidAndFit` had become weaker | It used the shortest header, and the size function of the code under test | It uses the longest header and a separate size |
+| No test sent an invalid codeword any more | Its test went with the re-encoding | `TestInvalidCodewordHarmsOnlyItsOwnPayload` |
+
+A wrong guess: that liars could make an honest lane count as flooded, by listing 8 exceptions, too few to hold a batch back, in three lanes only.
+With 200 validators, worldwide and 15,000 payments/s, the simulator's fingerprint was the same with and without the limit for flooded lanes.
+
+673 seeds with random faults passed: 400 with 7 validators, 150 with 10, 106 with 40 and 17 with 140. Of those, 301 had faulty validators, in every mode but `crash`.
