@@ -37,6 +37,8 @@ type collection struct {
 	sawOutcome   bool
 	retryCount   int
 	hasNewAnswer bool
+	// namedEntry is zero unless the attestors have only the name of an entry.
+	namedEntry entryLocation
 }
 
 type receivedOutcome struct {

@@ -110,12 +110,17 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 		case tracked.hasOutcome && now.Sub(attested.requestedAt) >= attested.getRetryInterval():
 			attested.startRetry(now)
 			g.sendFieldsRequest(tracked, attested.listMissing())
-		case !tracked.hasOutcome && now.Sub(attested.requestedAt) >= watchLifetime/2:
-			attested.requestedAt = now
+		case !tracked.hasOutcome && (now.Sub(attested.requestedAt) >= watchLifetime/2 || attested.hasNamedOtherEntry(tracked.route.location)):
+			attested.requestedAt, attested.namedEntry = now, entryLocation{}
 			g.sendFieldsRequest(tracked, attested.listMissing())
 		}
 		attested.sawOutcome = tracked.hasOutcome
 	}
+}
+
+// hasNamedOtherEntry reports whether the named entry has lost its lead. The attestors may never have received it.
+func (c *collection) hasNamedOtherEntry(leading entryLocation) bool {
+	return c.namedEntry != entryLocation{} && c.namedEntry != leading
 }
 
 type unaskedCollection struct {
@@ -146,7 +151,8 @@ func (g *Gateway) sendEntryRequests(now time.Time) {
 			if attested.requestedAt, attested.isAskedAhead = now, true; isMeasured {
 				g.selector.startMeasurement(now, tracked, attestors)
 			}
-			g.entryRequests.addEntry(g.config.Actions, &tracked.route.location, attestors)
+			attested.namedEntry = tracked.route.location
+			g.entryRequests.addEntry(g.config.Actions, &attested.namedEntry, attestors)
 		}
 		g.entryRequests.sendRequests(g.config.Actions)
 	}

@@ -124,3 +124,14 @@ func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
 	}
 	require.Equal(t, share, len(f.takeAttestedOutcomes(attestor)))
 }
+
+// A faulty batcher can show an entry to the gateway alone, so that no attestor knows its name.
+func TestGatewaySendsThePaymentOnceAnotherEntryLeads(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(1)
+	f.submitPayment(spend, testAttestors...)
+	f.expectRequestsAtFirstEntry(spend)
+	f.addEntry(2, spend, snow.Preferred+1)
+	f.runFor(3 * testTick)
+	require.Equal(t, firstAttestors, f.takeRecipients(wire.KindAttestationRequest))
+}
