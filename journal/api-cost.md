@@ -68,6 +68,18 @@ The submission's OpenAPI operation is built from the lookup's, and the document 
 
 About 110 us remain, three quarters of it in net/http: its goroutines and channels, HPACK, and the scan of open streams.
 
+### Review
+
+948 requests went to validators before and after these changes: 79 cases from curl, Node.js and Go, over HTTP/1.1 and HTTP/2, with and without TLS. Statuses, headers and bodies were equal, except:
+
+- An invalid `wait_ms` has another `detail`, and an invalid body is now reported before it.
+- A parameter without `=`, or with `;` in its value, is ignored. It was a 400.
+
+A body of 900 kB with `Connection: close` can end in a reset instead of the 413: 5 of 40 times before, and 11 after.
+
+The coalesced writes ran under their callers' deadlines, which belong to writes that have already returned. `crypto/tls` sets one to the present when it closes, so OpenSSL saw an unexpected
+end instead of `close_notify`, and a slow reader lost its connection although it made progress. The writing goroutine now sets its own deadline.
+
 ## Query flood
 
 Lookups and statuses never reach the event loop, account queries are limited to 64 per iteration, and rate limits

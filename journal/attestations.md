@@ -55,6 +55,31 @@ that the gateway has not yet seen fail. The last figure comes from the 2 s after
 Faulty attestors can answer first, get chosen, and then withhold. Each delayed collection widens the margin by one, and 333 timely ones narrow it again,
 which bounds the delayed share at about 0.3%. A unit test shows that; no mode of the lab does it.
 
+## Review
+
+**A sudden loss raised the p99.** With a fifth known to be faulty, the margin was 3 until measurements showed the loss. Now a fifth of the asked attestors can always miss.
+128 simulated validators, 1,500 payments/s for 6 s, a silent fifth, and 5% loss during the run:
+
+| Version | p99, ms | p99 of the worst second | Datagrams/s per validator |
+|---|---|---|---|
+| Fixed attestors | 365 | 375 | 3,495 |
+| Fastest attestors | 487 | 560 | 3,204 |
+| 12% can miss | 430 | 465 | 3,175 |
+| 20% can miss (kept) | 365 | 378 | 3,192 |
+
+Seeds 2 and 3 gave 365 and 363 ms, against 370 and 368 with fixed attestors. Without loss the reserve costs 51 datagrams a second at 64 validators and 4,000 payments/s, and 84 at 1,000
+and 7,500, both `mixed`. The p99.9 of 688 ms in the first table did not recur: 540 ms without the reserve, and 535 with it.
+
+Two more defects were shown by unit tests. No mode of the lab exercises them, and their fixes changed no simulated percentile beyond noise.
+
+- One gateway could fill the list of entries that have not arrived, and limit the others to 64 entries a round. Each gateway now has its share of both limits.
+- If the attestors never received the named entry and a retry won, they were asked again only 600 ms after the outcome. They now get the payment once another entry leads.
+
+A name cannot produce a wrong outcome: the attestor signs the ID of the payment in its own batch, and a fork only costs the retry.
+
+**What remains.** Between about 25 and 256 validators, a fifth that answers first and then stops at once can exceed the margin. By the code, the collections in flight then take the retry,
+about 0.2 s more, and the margin widens by their number. That is about 0.3% of the payments over time, but can be over 1% in a window of 10 s. Asking f more than required would prevent it, and undo most of the saving.
+
 ## Not built
 
 - **Requests by ID prefix.** The attestor would need an index of all recent final payments, which costs every validator more than a large network saves.

@@ -67,3 +67,21 @@ default stays HTTP/1.1, which every proxy accepts.
 - Reuse alone can pay a request twice: a gateway keeps the declined payment and wins the coin with it, and the
   payer repeats the request with the next coin. So the wallet retains a declined payment until a rival is
   final, and resubmits it for a repeated request (`TestWalletPaysOnceAfterForgedDecline`).
+
+## Wire version 2 against 3
+
+Devnets of 5 validators on 8 shared cores, no faults, one payer, each version with its own clients, alternately. No difference is beyond the noise.
+
+| Client | Version 2 | Version 3 |
+|---|---|---|
+| `payment send` on an idle devnet, median and maximum of 12, ms | 239, 264 | 237, 272 |
+| curl, median, ms | 256 | 255 |
+| `account balance`; `statement export` of 36,000 rows, ms | 13; 553 | 13; 530 |
+| Go wallet at 2,000/s over HTTP/1.1, p99 in ms | 278, 268, 267 | 281, 276, 288 |
+| The same over HTTP/2 | 275, 270, 267 | 270, 270, 268 |
+| TypeScript at 300/s, p99 in ms | 316, 335, 314 | 348, 311, 338 |
+
+The CPU per payment is about 0.5 ms in Go and 4.3 ms in TypeScript in both versions, so that gap is unchanged.
+
+The CLI and both SDKs of each version also paid through the validators of the other. One devnet with an archive went from version 2 to 3, back, and to 3 again after a SIGKILL at 1,000 payments/s.
+Balances, checkpoints, receipts and statements were equal at each step, and all 5,043 payments that were final before the kill had a receipt and a statement row.

@@ -143,3 +143,6 @@ they finalized fewer payments with the limit than a network without it on the ne
 A payer whose rejected payment times out also blocks its later ones, which the limit admits in vain.
 
 The lowest limit was first 1,000/s divided by the validator count. A gateway among 2,000 on a slow host would then reject its 10 payments a second and gain nothing.
+
+**No false limit was found.** `voltra_api_submission_limit` stayed 0, and no submission got a 429, with 8 to 10 processes on 8 cores at 4,000 to 6,000 payments/s and a silent, mixed or flooding fifth,
+restarts, or a partition. The same held on a devnet that was idle, and at 1,500/s after one or all validators were paused for 1 s.
