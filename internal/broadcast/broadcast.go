@@ -99,7 +99,7 @@ func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
 // batches that others seal with the same tickNumber. It returns nil if no group saves anything.
 func (b *Broadcaster) EncodeInGroup(topic Topic, payload []byte, tickNumber uint64, laneCount int) []protocol.Message {
 	group, messageBytes := chooseGroup(tickNumber, int(topic.Index>>16), laneCount, b.config.MaxMessageBytes)
-	if group == 0 || !usesRelays(b.config.ValidatorCount) || len(payload) < messageBytes {
+	if group == 0 || !usesRelays(b.config.ValidatorCount) || len(payload) < messageBytes || len(payload) > maxGroupedDatagrams*b.config.MaxMessageBytes {
 		return nil
 	}
 	return b.encodePayload(topic, payload, group, messageBytes)

@@ -13,6 +13,8 @@ const (
 	maxGroupSize = 4
 	// minGroupedMessageBytes is the size below which the headers of more shards outweigh their lower parity.
 	minGroupedMessageBytes = 1000
+	// A batch that fills over maxGroupedDatagrams needs little parity by itself, and four times its shards would cost more CPU.
+	maxGroupedDatagrams = 7
 	// groupFramingBytes is what the transport adds for each further message in a datagram.
 	groupFramingBytes = 3
 	// maxRelayGroup keeps a relayGroup within two bytes.

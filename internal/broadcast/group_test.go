@@ -104,3 +104,10 @@ func TestDecodeFailureRateOfGroups(t *testing.T) {
 	}
 	require.InDelta(t, 1, float64(deliveredCount)/((validatorCount-1)*tickCount*testLaneCount), 2*maxDecodeFailureRate)
 }
+
+func TestOnlyBatchesOfAFewDatagramsAreGrouped(t *testing.T) {
+	network := newTestNetwork(33, 4370, nil)
+	for size, isGrouped := range map[int]bool{500: false, 2000: true, 20_000: true, 40_000: false} {
+		require.Equal(t, isGrouped, network.encodeLane(0, 5, make([]byte, size)) != nil, "%d bytes", size)
+	}
+}
