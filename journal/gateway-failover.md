@@ -94,3 +94,18 @@ With real delays it also saves the attestors' one-way delay.
 `voltra-lab bench --validators 20 --wallets 10000 --rate 1000 --seconds 15 --faulty mixed` with the continental
 geography and 1,472-byte datagrams, one run on a shared 32-core machine: all 15,122 payments were final, with a
 verified p50 of 312 ms, a p99 of 367 ms and 1.15 requests per payment.
+
+## Two proven forgers
+
+**Seen.** In a run of 288 validators with liars, 138 of 300,000 valid payments had no outcome. One terminal got declines for 10 s, and the later payments of those
+payers waited behind them. Its first two gateways had apparently delivered outcomes just before they began to lie. A proven gateway kept its rank after a decline, so the two confirmed each other
+until a probe happened to reach a third.
+
+| Option | Verdict |
+|---|---|
+| Demote a gateway after consecutive declines | The forgers can alternate declines and outcomes |
+| Confirm with a random gateway | A fifth of the true declines would wait for a faulty one, and end as unknown |
+| **Demote the confirming gateway at its second confirmation** | Chosen. True declines cost a terminal its second gateway every other time, never its first |
+
+That the gateways were proven is an inference from the code: the records do not name gateways. The model reproduces it (`TestProvenGatewaysCannotKeepConfirmingEachOthersDeclines`).
+A terminal that has no proven gateway yet can still get a false decline, if the first two of its three answers are forged and the third is no admission.

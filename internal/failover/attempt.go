@@ -317,8 +317,8 @@ func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKin
 		terminal.promoteGateway(gateway, tried.isOverdue)
 	case kind == AnswerFailed, kind == AnswerUnproven, kind == AnswerUnavailable:
 		terminal.demoteGateway(gateway)
-	case kind == AnswerDeclined && !terminal.gateways[gateway].isProven:
-		terminal.demoteGateway(gateway) // Otherwise the same forgers could confirm each other's declines forever.
+	case kind == AnswerDeclined:
+		terminal.recordDecline(gateway, a.declineCount > 0 && !tried.hasDeclined)
 	}
 }
 

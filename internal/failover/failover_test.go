@@ -265,3 +265,20 @@ func TestRetryAfterPacesAPaymentWithoutBudget(t *testing.T) {
 		}
 	}
 }
+
+// The gateways at the first two ranks deliver outcomes until the terminal relies on them.
+func TestProvenGatewaysCannotKeepConfirmingEachOthersDeclines(t *testing.T) {
+	forgeLater := func(_ *rand.Rand, elapsed, honestDelay time.Duration) (AnswerKind, time.Duration) {
+		if elapsed >= 2*time.Second {
+			return AnswerDeclined, 40 * time.Millisecond
+		}
+		return AnswerVerified, honestDelay
+	}
+	for seed := range uint64(10) {
+		m := newModel(seed, slices.Concat([]behavior{forgeLater, forgeLater, stallAfter(0, 1, never)}, slices.Repeat([]behavior{answerHonestly}, 13)))
+		m.runPayments(100, time.Second)
+		if declinedCount := len(slices.DeleteFunc(m.latencies, func(latency time.Duration) bool { return latency != never })); declinedCount > 2 {
+			t.Errorf("seed %d: %d payments have no outcome, expected at most 2", seed, declinedCount)
+		}
+	}
+}

@@ -129,9 +129,8 @@ export class Attempt {
                 this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
             this.#mayBeAdmitted ||= answer.kind === "pending" || answer.kind === "failed";
             if (answer.kind === "declined") {
+                ranking.recordDecline(gateway, this.#declines.size > 0 && !this.#declines.has(gateway));
                 this.#declines.set(gateway, answer.detail);
-                if (!ranking.isProven(gateway))
-                    ranking.demoteGateway(gateway);
                 this.#fanout = Math.max(this.#fanout - 1, 1);
             }
             if (this.#declines.size >= REQUIRED_DECLINE_COUNT || this.#retryMillis.size === ranking.gateways.length)
