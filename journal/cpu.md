@@ -1,8 +1,8 @@
 # CPU per validator
 
-Changes 1 to 6 led to the release 8d51464. [The second pass](#second-pass) has the later ones and the present figures.
+Changes 1 to 6 led to the release 8d51464. The [second](#second-pass) and the [third pass](#third-pass) have the later ones.
 
-## Problem and result
+## Problem and first result
 
 The targets were 0.25 core at 15,000 payments/s, 60,000 payments/s with 20 validators of one core each, and 1% of a core
 when idle. **None of the three is shown.** The only quiet machine had no AVX-512, and the one with it was never quiet.
@@ -186,3 +186,38 @@ Simultaneous pairs as above, at 4,000/s for 20 s:
 In a later profile of 256 validators, with change 9: batch verification 17%, status counting 16%, sending 10%, checkpoint execution 7%, shards 7%, finality 6%.
 Signatures cost 4.3 us each there, against 2.3 in the benchmark. Verifying a tick's batches together just before the round could save about 4%, by the table of batch sizes. In a small
 network the gateway looks up the entries of every pending payment in every round, which was 7% in an overloaded run at 5,000 submissions a second.
+
+## Third pass
+
+The profile above was flat, so each part got its own entry: [status counting](status-counting.md), [work per payment](payment-pipeline.md), [wake-ups](wake-ups.md),
+[idle cost](idle-cost.md), [API cost](api-cost.md), [attestations](attestations.md) and [relay groups](broadcast.md#relay-groups). Their gains are from micro-benchmarks; on networks they were only measured together
+([benchmarks](../docs/benchmarks.md#cost)). On B, 34 validators at 15,000/s without faults then took 0.24 core, where 48 had taken 0.45 before. Both are single runs, and later ones with 64 validators and a
+fifth faulty took 0.33 and 0.35 on the same machine, which by then could not keep the generator on schedule.
+
+### 60,000 payments/s
+
+Twenty validators cannot do it on one core: 3,000 submissions a second alone cost a third of it, and more with what they cause in the scheduler and the collector. So we used more validators.
+Every run on separate machines, in order. All have Zen 5 cores, 8 million wallets, 4,400-byte datagrams and the continental geography, and last 12 to 20 s. The last rows of the series are in the manual.
+
+| Validators | Cores per machine, validators on it | Change | Faults | p50 / p99, ms | Cores | At 15,000/s |
+|---|---|---|---|---|---|---|
+| 72 | 8, 3 | | mixed | 4,254 / 11% unanswered | 1.85 | 0.48 |
+| 48 | 8, 2 | | none | 367 / 478 | 1.18 | |
+| 96 | 8, 3 | Reed-Solomon buffers are kept | silent | 766 / 3,885 | 1.54 | 0.39, no faults |
+| 96 | 8, 3 | More collector headroom | silent | 578 / 1,740 | 1.33 | 0.37, no faults |
+| 96 | 8, 3 | | mixed | 2,050 / 12,647 | 1.77 | |
+| 64 | 4, 1 | | silent | 960 / 5,597, then 1,254 / 5,167 | 1.62, 1.95 | 0.45 |
+| 64 | 4, 1 | Huge pages for everything | silent | 456 / 1,577 | 1.28 | 0.42 |
+| 96 | 8, 2 | 16 million wallets | none, silent, mixed | lost | 1.05, 1.23, 1.56 | 0.39, 0.39, 0.47 |
+| 96 | 8, 2 | No relay group for large batches, and audits end before the next run | none, silent, mixed | [manual](../docs/benchmarks.md) | 1.00, 1.09, 1.27 | 0.39, 0.40, 0.49 |
+
+- **None of these differences is established.** Each is one run, and a later run on the same machines also finds their memory already backed by the host.
+- **The headroom was kept** although two earlier trials at a low load had shown nothing: at this rate the collector was 6% of the profile. Huge pages were not, for the reason above.
+- **Wrong guess: one validator to a machine is cheapest.** It was the most expensive. A 4-core machine spends much of itself on the tunnel, and the hosts withheld up to 38% of the time.
+- **The slow runs were slow machines, not the protocol.** The simulator has 362 / 449 ms with a silent fifth and 366 / 458 ms with liars, at 64 validators and 60,000/s.
+- **Our mistakes.** One run stopped its validators before the load began, and one lost its terminals' records to the size limit of a fetch, for the second time. They cost 56 of the 181 core-hours.
+
+### What is left
+
+One of 48 validators at 60,000/s, 17.5 us a payment: HTTP/2 and its handlers 22%, batch verification 18%, the scheduler 7%, allocation 7% (also counted in its callers), the collector 6%, execution 6%, datagrams 8%, finality 5%,
+attestations 6%, shards 3%, storage 3%. The roofline's 0.17 core at 15,000/s has no HTTP, scheduler or collector, and assumes unshared cores. Nothing that remains is above 3% by itself, apart from net/http and the signatures.

@@ -94,3 +94,9 @@ outlasts an outage, so a variant ended it with the overdue payments unless the l
 - If a restart leaves no quorum of voting validators, and liars claim to vote, the restarted ones wait out the 10 s of R13. In `random`
   this gave gaps of up to 21 s without a final payment, counted from the start of the faults.
 - A payment that meets a paused or cut-off gateway takes about 1.05 s, of which 800 ms is the recorder's hedge delay.
+
+## A recorder on a starved machine
+
+In the power loss run with 40 validators, one of four recorders failed `latency` in every window from 5 s on, long before the first fault, with a p99 of up to 96 s. Its record shows first requests that left up to
+18 s after their scheduled time, and timeouts of 4 s that took 12. Its host had withheld 429 s of processor time, against 7 to 57 s for the other three. Those used the same validators at the same time, and had a p99 of
+under 290 ms in that first window. We conclude that it measured its own machine, and did not repeat the run. Its safety checks passed.
