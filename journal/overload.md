@@ -146,3 +146,17 @@ The lowest limit was first 1,000/s divided by the validator count. A gateway amo
 
 **No false limit was found.** `voltra_api_submission_limit` stayed 0, and no submission got a 429, with 8 to 10 processes on 8 cores at 4,000 to 6,000 payments/s and a silent, mixed or flooding fifth,
 restarts, or a partition. The same held on a devnet that was idle, and at 1,500/s after one or all validators were paused for 1 s.
+
+**The `overload` promise is missed on saturated processors.** No scenario of `voltra-lab promises` saturates them, so an independent check added one to a scratch build:
+300 payments/s with the product's caps, the validators pinned with `taskset`, and a 15 s surge whose payments are sent once. Real processes, single runs:
+
+| Validators and surge | Code | p99 of a 429 | Worst p99 from 10 s after the surge | Resident | p99 of the recorder's lag |
+|---|---|---|---|---|---|
+| 10 on 2 cores, 10,000/s | bb41aa9, no limit | 3.85 s | 3.0 s | 265 MiB | 59 ms |
+| The same | ca07d5a | 1.34 s | 0.32 s | 274 MiB | 4 ms |
+| The same | ca07d5a without the pause of HTTP/2 input | 1.34 s | 0.32 s | 271 MiB | 8 ms |
+| 5 on 5 cores, 35,000/s | ca07d5a | 4.0 s, and most requests reached the 4 s timeout | 0.29 s | 599 MiB | 298 ms |
+
+The promise is 1 s and 512 MiB. No safety promise failed. The first guess was the pause, but the third row has the same p99, and it finalized 91,381 payments against 104,177.
+The probable cause is that requests wait for the processor before the limit sees them; no profile was taken. In the last row the recorder's lag adds to the times, and `evidence` failed for 134 wallets:
+the audit does not repeat an account read after a 429.
