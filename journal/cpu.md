@@ -191,8 +191,8 @@ network the gateway looks up the entries of every pending payment in every round
 
 The profile above was flat, so each part got its own entry: [status counting](status-counting.md), [work per payment](payment-pipeline.md), [wake-ups](wake-ups.md),
 [idle cost](idle-cost.md), [API cost](api-cost.md), [attestations](attestations.md) and [relay groups](broadcast.md#relay-groups). Their gains are from micro-benchmarks; on networks they were only measured together
-([benchmarks](../docs/benchmarks.md#cost)). On B, 34 validators at 15,000/s without faults then took 0.24 core, where 48 had taken 0.45 before. Both are single runs, and later ones with 64 validators and a
-fifth faulty took 0.33 and 0.35 on the same machine, which by then could not keep the generator on schedule.
+([benchmarks](../docs/benchmarks.md#cost)). On B, 34 validators at 15,000/s without faults then took 0.24 core, where 48 had taken 0.45 before. **That did not repeat:** later the same binary took 0.30, and the final one 0.30, 0.30 and 0.31, while the generator too needed a quarter more.
+With 40 validators and a silent fifth, three runs took 0.38 to 0.39, at a p99 of 423 to 429 ms. So the target of 0.25 core is missed.
 
 ### 60,000 payments/s
 
