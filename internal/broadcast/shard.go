@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"encoding/binary"
 	"math"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -36,15 +35,12 @@ type shardHeader struct {
 	group   relayGroup
 }
 
+// encode returns the fields without the kind, which precedes the signature.
 func (h shardHeader) encode() []byte {
-	var encoded []byte
-	for _, field := range [...]uint64{
+	return wire.NewMessage(wire.KindShard,
 		uint64(h.channel.origin), uint64(h.channel.kind), h.channel.epoch, uint64(h.channel.index), uint64(h.layout.payloadSize),
 		uint64(h.layout.stripeCount), uint64(h.layout.dataCount), uint64(h.layout.parityCount), uint64(h.group),
-	} {
-		encoded = binary.AppendUvarint(encoded, field)
-	}
-	return encoded
+	)[1:]
 }
 
 // getMessageSize returns the size in bytes of the largest message with this header.

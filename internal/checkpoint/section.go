@@ -69,8 +69,10 @@ func encodeSection(report LaneReport) *Section {
 		encoded = append(wire.AppendUvarint(encoded, length<<4|form<<2|int(first.Level)), exceptions...)
 		batches = batches[batchCount:]
 	}
-	section := &Section{encoded: encoded, hash: sha256.Sum256(encoded), batchCount: len(report.Batches), groups: encoded[groupsOffset:]}
-	if section.exceptionalCount = exceptionalCount; section.batchCount > 0 {
+	section := &Section{
+		encoded: encoded, hash: sha256.Sum256(encoded), batchCount: len(report.Batches), groups: encoded[groupsOffset:], exceptionalCount: exceptionalCount,
+	}
+	if section.batchCount > 0 {
 		section.chainHash = report.ChainHash
 	}
 	return section

@@ -124,9 +124,9 @@ func getKindName(kind wire.Kind) string {
 	switch name, isNamed := kind.FindName(); {
 	case isNamed:
 		return name
-	case wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint:
+	case kind.IsCheckpoint():
 		return "checkpoint_" + number
-	case wire.KindFirstStateSync <= kind && kind <= wire.KindLastStateSync:
+	case kind.IsStateSync():
 		return "state_sync_" + number
 	}
 	return number

@@ -182,7 +182,7 @@ func (s *session) sendMessages(messages []protocol.Message) { s.node.transport.S
 func (s *session) routeMessage(now time.Time, received transport.Received) bool {
 	s.node.health.recordMessage(now, received.From)
 	if len(received.Payload) > 0 {
-		if kind := wire.Kind(received.Payload[0]); wire.KindFirstStateSync <= kind && kind <= wire.KindLastStateSync {
+		if kind := wire.Kind(received.Payload[0]); kind.IsStateSync() {
 			s.syncServer.HandleMessage(received.From, received.Payload)
 			return false
 		}

@@ -45,7 +45,7 @@ func (r *Replica) sealBatch(now time.Time) {
 	}
 	laneIndex := slices.Index(epoch.batchers, r.config.Self)
 	if laneIndex < 0 || epoch.number < r.lanes.firstOwnEpoch || r.voter.IsFrozen(epoch.number) || r.batcher.IsBusy() ||
-		time.Duration(r.tickCount-r.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
+		time.Duration(tickCount-r.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
 		return
 	}
 	chain, limit := &epoch.lanes[laneIndex].chain, epoch.ownBudget.CountPayments(now)

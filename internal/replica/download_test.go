@@ -50,7 +50,7 @@ func (l *sharedLink) interceptMessage(n *testNetwork, next delivery) bool {
 		n.replicas[laggingIndex].HandleMessage(n.now, next.from, wire.NewMessage(kind, number, uint64(l.getSize(number))))
 	default:
 		// The other way to a checkpoint is in parts, through the coordinator.
-		return next.to == laggingIndex && wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint
+		return next.to == laggingIndex && kind.IsCheckpoint()
 	}
 	return true
 }
@@ -129,7 +129,7 @@ func TestValidatorCatchesUpFromBackupsIfAllProvidersWithholdBundles(t *testing.T
 		target := lagging.header.Number + 4
 		n.isLost = func(next delivery) bool {
 			kind := wire.Kind(next.payload[0])
-			if wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint {
+			if kind.IsCheckpoint() {
 				return isStalled || next.to == laggingIndex
 			}
 			return kind == wire.KindBundleRequest && lagging.findOwnProvider(next.to) != nil

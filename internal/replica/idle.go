@@ -29,8 +29,7 @@ type idleState struct {
 
 // recordActivity takes the kind of each message. The effects of the kinds that it ignores are visible to isIdle.
 func (s *idleState) recordActivity(now time.Time, kind wire.Kind) {
-	isCheckpointKind := wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint
-	if kind != wire.KindStatus && kind != wire.KindShard && kind != wire.KindLease && kind != wire.KindLeaseAck && !isCheckpointKind {
+	if kind != wire.KindStatus && kind != wire.KindShard && kind != wire.KindLease && kind != wire.KindLeaseAck && !kind.IsCheckpoint() {
 		s.recordRequest(now)
 	}
 }
@@ -57,7 +56,7 @@ func (r *Replica) findTickFrom(earliest time.Time) time.Time {
 		return r.idle.regularTick
 	}
 	tick := r.config.Timing.Tick
-	return earliest.Add((tick - time.Duration(earliest.UnixNano())%tick) % tick)
+	return earliest.Add(getTimeToNextMultiple(earliest, tick) % tick)
 }
 
 // countSkippedTicks returns how many ticks the replica has skipped before the one at now.
@@ -70,7 +69,7 @@ func (r *Replica) countSkippedTicks(now time.Time) int {
 
 // findIdleEnd returns the time of the next refresh or of the report, whichever is first.
 func (r *Replica) findIdleEnd() time.Time {
-	untilRefresh := refreshInterval - time.Duration(r.now.UnixNano())%refreshInterval
+	untilRefresh := getTimeToNextMultiple(r.now, refreshInterval)
 	return r.now.Add(min(untilRefresh, r.epochs[1].openedAt.Add(r.getGracePeriod()).Sub(r.now)))
 }
 

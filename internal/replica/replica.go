@@ -193,7 +193,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handlePulledBundle(from, message)
 	default:
 		reader := wire.NewReader(message[1:])
-		if wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint {
+		if kind.IsCheckpoint() {
 			r.handleCheckpointMessage(now, from, reader.ReadUvarint(), message)
 		}
 	}
@@ -222,12 +222,17 @@ func (r *Replica) Tick(now time.Time) time.Time {
 
 	// When all validators tick together, their rounds need not wait for each other.
 	tick := r.config.Timing.Tick
-	wait := tick - time.Duration(now.UnixNano())%tick
+	wait := getTimeToNextMultiple(now, tick)
 	if wait < tick/4 {
 		wait += tick
 	}
 	r.idle.regularTick, r.idle.hasTicked = now.Add(wait), true
 	return r.idle.regularTick
+}
+
+// getTimeToNextMultiple returns the time from now to the next multiple of interval in Unix time, in (0, interval].
+func getTimeToNextMultiple(now time.Time, interval time.Duration) time.Duration {
+	return interval - time.Duration(now.UnixNano())%interval
 }
 
 // Submit implements Machine.

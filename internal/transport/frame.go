@@ -50,7 +50,7 @@ func IsStreamed(payload []byte, datagramBytes int) bool {
 		return false
 	}
 	kind := wire.Kind(payload[0])
-	return kind == wire.KindBundle || (kind >= wire.KindFirstStateSync && kind <= wire.KindLastStateSync) ||
+	return kind == wire.KindBundle || kind.IsStateSync() ||
 		len(payload) > min(maxFragmentedBytes, maxFragmentCount*GetMaxMessageBytes(datagramBytes))
 }
 

@@ -45,6 +45,12 @@ const (
 	KindLastStateSync  Kind = 111
 )
 
+// IsCheckpoint reports whether package checkpoint assigns k.
+func (k Kind) IsCheckpoint() bool { return KindFirstCheckpoint <= k && k <= KindLastCheckpoint }
+
+// IsStateSync reports whether package statesync assigns k.
+func (k Kind) IsStateSync() bool { return KindFirstStateSync <= k && k <= KindLastStateSync }
+
 var kindNames = map[Kind]string{
 	KindStatus: "status", KindLease: "lease", KindLeaseAck: "lease_ack", KindShard: "shard",
 	KindBatchRequest: "batch_request", KindBatch: "batch", KindForward: "forward",

@@ -175,7 +175,7 @@ func (l *Liar) rewriteMessages(messages []protocol.Message) []protocol.Message {
 		case kind == wire.KindProgress:
 			l.forgeProgress(message)
 			return true
-		case wire.KindFirstCheckpoint <= kind && kind <= wire.KindLastCheckpoint:
+		case kind.IsCheckpoint():
 			return l.tamperWithCheckpoint(message)
 		default:
 			return false

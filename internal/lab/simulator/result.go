@@ -108,7 +108,7 @@ func formatKind(kind wire.Kind) string {
 	if name, isNamed := kind.FindName(); isNamed {
 		return name
 	}
-	if kind >= wire.KindFirstCheckpoint && kind <= wire.KindLastCheckpoint {
+	if kind.IsCheckpoint() {
 		return fmt.Sprintf("checkpoint_%d", kind)
 	}
 	return fmt.Sprintf("kind_%d", kind)
