@@ -110,8 +110,9 @@ At 2,000 the old broadcast missed that tick too, because of its relays' bursts (
 | 270, 15,000, mixed | 354 / 431, 3.8 | 378 / 425, 3.8 | 395 / 456, 3.2 | 382 / 459, 3.3 |
 | 1,000, 15,000, none | 406 / 456, 4.3 | 431 / 477, 4.3 | 441 / 504, 3.4 | 431 / 482, 3.4 |
 
-So only a batcher whose last batch was in a group seals late. Groups are a real trade-off, up to 25 ms for a fifth of the shard bytes. The default datagram size forms none and keeps the lower
+So only a batcher whose last batch was in a group seals late. Groups are a real trade-off, about 25 to 30 ms at the median for a fifth of the shard bytes. The default datagram size forms none and keeps the lower
 latency. An operator who raises that size does so to cut traffic, and gets them.
+A reviewer's run of 1,000 simulated validators with `mixed` and 4,400-byte datagrams had a p50 / p99 of 440 / 492 ms, against 413 / 459 at bb41aa9. Groups are the probable cause; that was not isolated.
 
 **Worldwide they are a loss.** The lanes' shards reach a relay up to 150 ms apart, so few share a datagram: at 600 validators 2,136 datagrams/s instead of 1,131,
 and a p99 of 1,467 instead of 1,425 ms. A batcher with a distant sample therefore forms no group.
@@ -120,3 +121,4 @@ and a p99 of 1,467 instead of 1,425 ms. A batcher with a distant sample therefor
 
 **What remains** at 2,000 validators is in the [manual](../docs/benchmarks.md#2000-simulated-validators). Liars exceed both budgets. A flooder adds its lane's full capacity, and only a rule that replaces it in the checkpoint could end that;
 such a rule would change the snapshots of stored checkpoints, so it needs a version of its own. Statuses alone are 4,070 datagrams/s at a 50 ms tick, and a 60 ms tick puts the median over 500 ms.
+The continental `mixed` figure has one seed: a run with seed 2 was killed for lack of memory beside three other simulations, and was not repeated.

@@ -160,3 +160,5 @@ restarts, or a partition. The same held on a devnet that was idle, and at 1,500/
 The promise is 1 s and 512 MiB. No safety promise failed. The first guess was the pause, but the third row has the same p99, and it finalized 91,381 payments against 104,177.
 The probable cause is that requests wait for the processor before the limit sees them; no profile was taken. In the last row the recorder's lag adds to the times, and `evidence` failed for 134 wallets:
 the audit does not repeat an account read after a 429.
+
+The manual at first excluded saturated processors from the promise. That changed the limit to fit the result, so the promise stands as before and the manual lists the failure.

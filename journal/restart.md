@@ -101,6 +101,9 @@ The scripted restart tests had no statuses and relied on a second of readiness a
 
 The poll also starts the recursion, at the genesis and after a pause of the whole network. `TestLiarsCannotKeepCutOffMinorityReadyInSampledNetwork` fails with the old rule.
 
+`TestConfirmedSampleNeedsNoPoll` failed in its first form, in which a fifth could receive but not send, and now crashes that fifth instead. The expectation was wrong: validators that nobody hears
+lose their confirmations and must poll. In that setup with 150 validators, they send 440 requests in 100 ticks and the others none.
+
 ## Open
 
 A downtime of two checkpoints, about 3 s, makes a sound disk stale. At n = 5, two such validators at once stop the network
