@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
-	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -27,18 +27,49 @@ const (
 // It also queues while this validator has no lane, because a gateway can learn of a new term first.
 type Batcher struct {
 	config      Config
-	queues      map[protocol.ValidatorIndex][]queuedPayment
+	queues      []paymentQueue            // by gateway
 	order       []protocol.ValidatorIndex // gateways with a queue, next first
 	queuedCount int
+	// spare holds up to two full batches of unused elements, so that a forward allocates nothing.
+	spare       []*queuedPayment
 	hasForged   []bool // by gateway: it has forwarded an invalid signature
 	isVerifying bool
-	entries     []snow.Entry // scratch space
+	// The job of Pack owns selected and items while isVerifying is set.
+	selected      []*queuedPayment
+	selectedCoins hashindex.Index // of selected
+	items         []edverify.Item
+	entries       []snow.Entry // scratch space
 }
 
 type queuedPayment struct {
-	lane.Payment
+	next     *queuedPayment
 	gateway  protocol.ValidatorIndex
 	queuedAt time.Time
+	lane.Payment
+}
+
+// paymentQueue is a linked list.
+type paymentQueue struct {
+	first, last *queuedPayment
+	length      int
+}
+
+func (q *paymentQueue) pushPayment(queued *queuedPayment) {
+	if q.length++; q.first == nil {
+		q.first = queued
+	} else {
+		q.last.next = queued
+	}
+	q.last, queued.next = queued, nil
+}
+
+func (q *paymentQueue) popPayment() *queuedPayment {
+	popped := q.first
+	if q.first, q.length = popped.next, q.length-1; q.first == nil {
+		q.last = nil
+	}
+	popped.next = nil
+	return popped
 }
 
 // Target is the chain that a batch is for.
@@ -50,36 +81,56 @@ type Target struct {
 
 // NewBatcher returns a Batcher.
 func NewBatcher(config Config) *Batcher {
-	return &Batcher{config: config, queues: map[protocol.ValidatorIndex][]queuedPayment{}, hasForged: make([]bool, len(config.Genesis.Validators))}
+	validatorCount := len(config.Genesis.Validators)
+	return &Batcher{config: config, queues: make([]paymentQueue, validatorCount), hasForged: make([]bool, validatorCount)}
 }
 
 // HandleForward queues a payment from a gateway.
 func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	signed, isValid := DecodeForward(message)
-	queue, limit := b.queues[from], maxQueuedBatches*b.config.Genesis.MaxBatchPayments
+	limit := maxQueuedBatches * b.config.Genesis.MaxBatchPayments
 	// Beyond the limit, a gateway keeps an equal share of it.
-	if !isValid || b.hasForged[from] || (b.queuedCount >= limit && len(queue) >= max(guaranteedQueueLength, limit/(len(b.order)+1))) {
+	if !isValid || b.hasForged[from] || (b.queuedCount >= limit && b.queues[from].length >= max(guaranteedQueueLength, limit/(len(b.order)+1))) {
 		return
 	}
-	if len(queue) == 0 {
-		b.order = append(b.order, from)
+	var queued *queuedPayment
+	if last := len(b.spare) - 1; last >= 0 {
+		queued, b.spare = b.spare[last], b.spare[:last]
+	} else {
+		queued = new(queuedPayment)
 	}
-	b.queues[from] = append(queue, queuedPayment{Payment: lane.NewPayment(b.config.Genesis.NetworkID, &signed), gateway: from, queuedAt: now})
+	queued.Payment, queued.gateway, queued.queuedAt = lane.NewPayment(b.config.Genesis.NetworkID, &signed), from, now
+	b.enqueuePayment(queued)
+}
+
+func (b *Batcher) enqueuePayment(queued *queuedPayment) {
+	if b.queues[queued.gateway].length == 0 {
+		b.order = append(b.order, queued.gateway)
+	}
+	b.queues[queued.gateway].pushPayment(queued)
 	b.queuedCount++
+}
+
+func (b *Batcher) releasePayment(queued *queuedPayment) {
+	if len(b.spare) < 2*b.config.Genesis.MaxBatchPayments {
+		b.spare = append(b.spare, queued)
+	}
 }
 
 // DropExpired removes the payments that have waited too long.
 func (b *Batcher) DropExpired(now time.Time) {
+	oldestKept := now.Add(-maxQueueTime)
 	b.order = slices.DeleteFunc(b.order, func(gateway protocol.ValidatorIndex) bool {
-		queue := b.queues[gateway]
-		kept := slices.DeleteFunc(queue, func(queued queuedPayment) bool {
-			return b.hasForged[gateway] || now.Sub(queued.queuedAt) > maxQueueTime
-		})
-		b.queuedCount -= len(queue) - len(kept)
-		if b.queues[gateway] = kept; len(kept) == 0 {
-			delete(b.queues, gateway)
+		queue := &b.queues[gateway]
+		for range queue.length {
+			if queued := queue.popPayment(); b.hasForged[gateway] || queued.queuedAt.Before(oldestKept) {
+				b.queuedCount--
+				b.releasePayment(queued)
+			} else {
+				queue.pushPayment(queued)
+			}
 		}
-		return len(kept) == 0
+		return queue.length == 0
 	})
 }
 
@@ -87,92 +138,94 @@ func (b *Batcher) DropExpired(now time.Time) {
 func (b *Batcher) IsBusy() bool { return b.isVerifying }
 
 // Pack selects up to limit payments, verifies their signatures in a job, and passes the valid ones to seal.
-// If it selects none, it calls seal at once.
+// If it selects none, it calls seal at once. The Batcher must not be busy.
 func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now time.Time, payments []lane.Payment)) {
-	selected := b.selectPayments(now, target, min(limit, target.Rules.MaxBatchPayments))
-	if len(selected) == 0 {
+	if b.selectPayments(now, target, min(limit, target.Rules.MaxBatchPayments)); len(b.selected) == 0 {
 		seal(now, nil)
 		return
 	}
 	b.isVerifying = true
 	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
-		forgers := findForgers(selected)
-		payments := make([]lane.Payment, 0, len(selected))
-		for index := range selected {
-			if !slices.Contains(forgers, selected[index].gateway) {
-				packed := selected[index].Payment
-				packed.ResolveIndexes(b.config.Ledger, target.Rules.AccountCount)
-				payments = append(payments, packed)
+		forgers := b.findForgers()
+		payments := make([]lane.Payment, 0, len(b.selected))
+		for _, selected := range b.selected {
+			if !slices.Contains(forgers, selected.gateway) {
+				payments = append(payments, selected.Payment)
 			}
+		}
+		for index := range payments {
+			payments[index].ResolveIndexes(b.config.Ledger, target.Rules.AccountCount)
 		}
 		return func(now time.Time) {
 			for _, gateway := range forgers {
 				b.hasForged[gateway] = true
 			}
-			b.isVerifying = false
+			for _, selected := range b.selected {
+				b.releasePayment(selected)
+			}
+			b.selected, b.isVerifying = b.selected[:0], false
+			b.selectedCoins.Reset()
 			seal(now, payments)
 		}
 	})
 }
 
-// selectPayments takes one payment from each gateway in turn. A payment that its payer cannot
+// selectPayments fills b.selected with one payment from each gateway in turn. A payment that its payer cannot
 // make yet stays queued, because this validator can be a tick behind the gateway.
-func (b *Batcher) selectPayments(now time.Time, target Target, limit int) []queuedPayment {
-	var selected, early, deferred []queuedPayment
-	coins := make(map[payment.Coin]struct{}, min(limit, b.queuedCount))
-	for len(b.order) > 0 && len(selected) < limit {
+func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
+	var early, deferred []*queuedPayment
+	for len(b.order) > 0 && len(b.selected) < limit {
 		gateway := b.order[0]
-		next := b.queues[gateway][0]
-		b.order, b.queues[gateway] = b.order[1:], b.queues[gateway][1:]
-		b.queuedCount--
-		if len(b.queues[gateway]) > 0 {
+		next := b.queues[gateway].popPayment()
+		b.order, b.queuedCount = b.order[1:], b.queuedCount-1
+		if b.queues[gateway].length > 0 {
 			b.order = append(b.order, gateway)
-		} else {
-			delete(b.queues, gateway)
 		}
-		if _, isSelected := coins[next.GetCoin()]; isSelected || !b.needsEntry(target, &next.Payment) {
-			continue
-		}
-		if checkPayable(b.config.Tracker, &next.Payment, 0) != "" {
+		switch {
+		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
+			b.releasePayment(next)
+		case checkPayable(b.config.Tracker, &next.Payment, 0) != "":
 			deferred = append(deferred, next)
-			continue
-		}
-		if b.isEarly(now, &next, coins) {
+		case b.isEarly(now, next):
 			early = append(early, next)
-			continue
+		default:
+			b.selectPayment(next)
 		}
-		coins[next.GetCoin()] = struct{}{}
-		selected = append(selected, next)
 	}
-	slices.SortStableFunc(early, func(first, second queuedPayment) int { return cmp.Compare(first.Sequence, second.Sequence) })
+	slices.SortStableFunc(early, func(first, second *queuedPayment) int { return cmp.Compare(first.Sequence, second.Sequence) })
 	for _, next := range early {
-		switch _, isSelected := coins[next.GetCoin()]; {
-		case isSelected:
-		case len(selected) == limit || b.isEarly(now, &next, coins):
+		switch {
+		case b.isCoinSelected(&next.Payment):
+			b.releasePayment(next)
+		case len(b.selected) == limit || b.isEarly(now, next):
 			deferred = append(deferred, next)
 		default:
-			coins[next.GetCoin()] = struct{}{}
-			selected = append(selected, next)
+			b.selectPayment(next)
 		}
 	}
 	for _, queued := range deferred {
-		if len(b.queues[queued.gateway]) == 0 {
-			b.order = append(b.order, queued.gateway)
-		}
-		b.queues[queued.gateway] = append(b.queues[queued.gateway], queued)
-		b.queuedCount++
+		b.enqueuePayment(queued)
 	}
-	return selected
+}
+
+func (b *Batcher) selectPayment(queued *queuedPayment) {
+	b.selectedCoins.Insert(queued.HashCoin(), len(b.selected))
+	b.selected = append(b.selected, queued)
+}
+
+func (b *Batcher) isCoinSelected(spend *lane.Payment) bool {
+	_, isFound := b.selectedCoins.Find(spend.HashCoin(), func(position int) bool { return b.selected[position].HasSameCoin(spend) })
+	return isFound
 }
 
 // isEarly reports whether a payment should still wait for its payer's previous one to be packed.
-func (b *Batcher) isEarly(now time.Time, queued *queuedPayment, selectedCoins map[payment.Coin]struct{}) bool {
+func (b *Batcher) isEarly(now time.Time, queued *queuedPayment) bool {
 	if now.Sub(queued.queuedAt) > maxReorderTime || queued.Sequence <= b.config.Tracker.GetPayer(&queued.Payment).NextSequence {
 		return false
 	}
 	previous := queued.Payment
 	previous.Sequence--
-	if _, isSelected := selectedCoins[previous.GetCoin()]; isSelected {
+	if b.isCoinSelected(&previous) {
 		return false
 	}
 	b.entries = b.config.Voter.ListEntries(b.entries[:0], &previous)
@@ -200,18 +253,18 @@ func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
 }
 
 // findForgers returns the gateways that forwarded an invalid signature. An honest gateway verifies first.
-func findForgers(selected []queuedPayment) []protocol.ValidatorIndex {
-	items := make([]edverify.Item, len(selected))
-	for index := range selected {
-		items[index] = selected[index].GetSignatureItem()
+func (b *Batcher) findForgers() []protocol.ValidatorIndex {
+	b.items = b.items[:0]
+	for _, selected := range b.selected {
+		b.items = append(b.items, selected.GetSignatureItem())
 	}
-	if edverify.VerifyAll(items) {
+	if edverify.VerifyAll(b.items) {
 		return nil
 	}
 	var forgers []protocol.ValidatorIndex
-	for index := range items {
-		if gateway := selected[index].gateway; !slices.Contains(forgers, gateway) && !edverify.Verify(&items[index]) {
-			forgers = append(forgers, gateway)
+	for index, selected := range b.selected {
+		if !slices.Contains(forgers, selected.gateway) && !edverify.Verify(&b.items[index]) {
+			forgers = append(forgers, selected.gateway)
 		}
 	}
 	return forgers

@@ -261,7 +261,7 @@ func TestBatcherPacksValidPaymentsFairly(t *testing.T) {
 		forwardPayments(1, first)
 		forwardPayments(3, second)
 	}
-	if limit := maxQueuedBatches * f.config.Genesis.MaxBatchPayments; batcher.queuedCount > limit || len(batcher.queues[3]) > 0 {
+	if limit := maxQueuedBatches * f.config.Genesis.MaxBatchPayments; batcher.queuedCount > limit || batcher.queues[3].length > 0 {
 		t.Fatalf("%d payments are queued, expected at most %d and none of the forger", batcher.queuedCount, limit)
 	}
 }
