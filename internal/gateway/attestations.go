@@ -3,9 +3,11 @@ package gateway
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/sha256batch"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -30,21 +32,55 @@ type Attestations struct {
 	Signature   payment.Signature
 }
 
-func buildOutcomeTree(outcomes []payment.Outcome) merkle.Tree {
-	leaves := make([][32]byte, len(outcomes))
-	for index, outcome := range outcomes {
-		leaves[index] = payment.HashOutcome(outcome.ID, outcome.Status, outcome.Epoch)
+// outcomeLeafSize is the size of the input of payment.HashOutcome: a zero byte, the ID, the status and the epoch.
+const outcomeLeafSize = 1 + len(payment.ID{}) + 1 + 8
+
+var (
+	leafHasherPool = sync.Pool{New: func() any { return sha256batch.New(outcomeLeafSize) }}
+	// A tree of maxOutcomesPerMessage leaves, which is a power of 2, has under twice as many nodes.
+	signerNodesPool = sync.Pool{New: func() any { return new([2 * maxOutcomesPerMessage * maxMessagesPerRoot][32]byte) }}
+)
+
+// appendOutcomeTrees appends the tree of each group. The trees lie in nodes, or in new memory if that is nil.
+func appendOutcomeTrees(trees []merkle.Tree, nodes [][32]byte, groups ...[]payment.Outcome) []merkle.Tree {
+	if nodes == nil {
+		nodeCount := 0
+		for _, group := range groups {
+			nodeCount += merkle.CountNodes(len(group))
+		}
+		nodes = make([][32]byte, nodeCount)
 	}
-	return merkle.Build(leaves)
+	hasher := leafHasherPool.Get().(*sha256batch.Hasher)
+	defer leafHasherPool.Put(hasher)
+	for _, group := range groups {
+		var tree merkle.Tree
+		tree, nodes = merkle.NewTree(nodes, len(group))
+		trees = append(trees, tree)
+		for index := range group {
+			outcome, input := &group[index], (*[outcomeLeafSize]byte)(hasher.QueueMessage(&tree.GetLeaves()[index]))
+			*(*payment.ID)(input[1:]), input[1+len(outcome.ID)] = outcome.ID, byte(outcome.Status)
+			binary.BigEndian.PutUint64(input[2+len(outcome.ID):], outcome.Epoch)
+		}
+	}
+	hasher.FlushQueue()
+	merkle.HashLevels(trees[len(trees)-len(groups):]...)
+	return trees
+}
+
+func buildOutcomeTree(outcomes []payment.Outcome) merkle.Tree {
+	return appendOutcomeTrees(nil, nil, outcomes)[0]
 }
 
 // signAttestations returns a message for each of 1 to maxMessagesPerRoot groups, all with one signature.
 func signAttestations(network payment.NetworkID, keyring protocol.Keyring, groups [][]payment.Outcome) []Attestations {
-	subtreeRoots := make([][32]byte, len(groups))
-	for index, group := range groups {
-		subtreeRoots[index] = buildOutcomeTree(group).GetRoot()
+	nodes := signerNodesPool.Get().(*[2 * maxOutcomesPerMessage * maxMessagesPerRoot][32]byte)
+	defer signerNodesPool.Put(nodes)
+	var subtrees [maxMessagesPerRoot]merkle.Tree
+	var subtreeRoots [maxMessagesPerRoot][32]byte
+	for index, subtree := range appendOutcomeTrees(subtrees[:0], nodes[:], groups...) {
+		subtreeRoots[index] = subtree.GetRoot()
 	}
-	tree := merkle.Build(subtreeRoots)
+	tree := merkle.Build(subtreeRoots[:len(groups)])
 	signature := keyring.Sign(payment.ComputeAttestationDigest(network, tree.GetRoot()))
 	messages := make([]Attestations, len(groups))
 	for index, group := range groups {
@@ -74,20 +110,26 @@ func (a *Attestations) Encode() []byte {
 
 // DecodeAttestations is the inverse of Attestations.Encode. It does not verify the signature.
 func DecodeAttestations(message []byte) (decoded Attestations, err error) {
+	err = decoded.decodeMessage(message)
+	return decoded, err
+}
+
+// decodeMessage reuses the slices of a.
+func (a *Attestations) decodeMessage(message []byte) error {
 	reader := wire.NewReader(message[1:])
-	decoded.Outcomes = make([]payment.Outcome, reader.ReadInt(maxOutcomesPerMessage))
-	for index := range decoded.Outcomes {
-		outcome := &decoded.Outcomes[index]
+	a.Outcomes = append(a.Outcomes[:0], make([]payment.Outcome, reader.ReadInt(maxOutcomesPerMessage))...)
+	for index := range a.Outcomes {
+		outcome := &a.Outcomes[index]
 		reader.ReadInto(outcome.ID[:])
 		outcome.Status, outcome.Epoch = payment.Status(reader.ReadUint8()), reader.ReadUvarint()
 	}
-	decoded.SharedPath = make([][32]byte, reader.ReadInt(maxSharedPathLength))
-	decoded.SharedSides = reader.ReadInt(1<<len(decoded.SharedPath) - 1)
-	for index := range decoded.SharedPath {
-		reader.ReadInto(decoded.SharedPath[index][:])
+	a.SharedPath = append(a.SharedPath[:0], make([][32]byte, reader.ReadInt(maxSharedPathLength))...)
+	a.SharedSides = reader.ReadInt(1<<len(a.SharedPath) - 1)
+	for index := range a.SharedPath {
+		reader.ReadInto(a.SharedPath[index][:])
 	}
-	reader.ReadInto(decoded.Signature[:])
-	return decoded, reader.Finish()
+	reader.ReadInto(a.Signature[:])
+	return reader.Finish()
 }
 
 // ComputeDigest returns what Signature must sign.

@@ -37,9 +37,16 @@ type Attestor struct {
 	nextExpiry       time.Time
 	missing          []missingEntry
 	found            []*lane.Payment // scratch space
-	// due holds the unsent outcomes by gateway, and dueGateways those that have any.
-	due         map[protocol.ValidatorIndex][]payment.Outcome
+	// due holds the unsent outcomes. dueGateways lists their gateways, and dueCounts counts them by gateway.
+	due         []dueOutcome
 	dueGateways []protocol.ValidatorIndex
+	dueCounts   []int32
+	grouped     []payment.Outcome // scratch space
+}
+
+type dueOutcome struct {
+	payment.Outcome
+	gateway protocol.ValidatorIndex
 }
 
 // gatewayQuota is a count for each gateway, and their sum.
@@ -83,7 +90,7 @@ func NewAttestor(config Config) *Attestor {
 	validatorCount := len(config.Genesis.Validators)
 	guaranteedEntries := max(minGuaranteedEntries, maxSharedEntries/validatorCount)
 	return &Attestor{
-		config: config, due: map[protocol.ValidatorIndex][]payment.Outcome{},
+		config: config, dueCounts: make([]int32, validatorCount),
 		watches:        newGatewayQuota(validatorCount, guaranteedWatches, maxSharedWatches),
 		entries:        newGatewayQuota(validatorCount, guaranteedEntries, maxSharedEntries),
 		missingEntries: newGatewayQuota(validatorCount, guaranteedEntries, maxSharedEntries),
@@ -168,11 +175,10 @@ func (r *attestorRequest) endWatch() {
 }
 
 func (a *Attestor) queueOutcome(gateway protocol.ValidatorIndex, outcome payment.Outcome) {
-	outcomes := a.due[gateway]
-	if len(outcomes) == 0 {
+	if a.dueCounts[gateway]++; a.dueCounts[gateway] == 1 {
 		a.dueGateways = append(a.dueGateways, gateway)
 	}
-	a.due[gateway] = append(outcomes, outcome)
+	a.due = append(a.due, dueOutcome{Outcome: outcome, gateway: gateway})
 }
 
 // Tick sends the outcomes since the last tick, after the write-ahead log is durable (R4), and expires watches.
@@ -218,19 +224,37 @@ func (a *Attestor) expireWatches(now time.Time) {
 // sendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.
 func (a *Attestor) sendOutcomes() {
 	limit := min(maxOutcomesPerMessage, (a.config.MaxMessageBytes-maxAttestationsOverhead)/maxOutcomeSize)
-	var groups [][]payment.Outcome
-	var recipients []protocol.ValidatorIndex
+	a.groupOutcomes()
+	groups, recipients := make([][]payment.Outcome, 0, 64), make([]protocol.ValidatorIndex, 0, len(a.dueGateways))
+	start := int32(0)
 	for _, gateway := range a.dueGateways {
-		for group := range slices.Chunk(a.due[gateway], max(limit, 1)) {
+		for group := range slices.Chunk(a.grouped[start:a.dueCounts[gateway]], max(limit, 1)) {
 			groups, recipients = append(groups, group), append(recipients, gateway)
 		}
+		start, a.dueCounts[gateway] = a.dueCounts[gateway], 0
 	}
-	for first := 0; first < len(groups); first += maxMessagesPerRoot {
-		signed := signAttestations(a.config.Genesis.NetworkID, a.config.Keyring, groups[first:min(first+maxMessagesPerRoot, len(groups))])
+	for block := range slices.Chunk(groups, maxMessagesPerRoot) {
+		signed := signAttestations(a.config.Genesis.NetworkID, a.config.Keyring, block)
 		for index := range signed {
-			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[first+index])
+			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[:1:1]...)
+			recipients = recipients[1:]
 		}
 	}
-	clear(a.due)
-	a.dueGateways = a.dueGateways[:0]
+	if a.due, a.dueGateways = a.due[:0], a.dueGateways[:0]; cap(a.due) > maxSharedEntries { // A burst does not keep its memory.
+		a.due, a.grouped = nil, nil
+	}
+}
+
+// groupOutcomes sorts due into grouped, stably and in the order of dueGateways. It turns each of dueCounts into the gateway's end offset.
+func (a *Attestor) groupOutcomes() {
+	offset := int32(0)
+	for _, gateway := range a.dueGateways {
+		offset, a.dueCounts[gateway] = offset+a.dueCounts[gateway], offset
+	}
+	a.grouped = slices.Grow(a.grouped[:0], len(a.due))[:len(a.due)]
+	for index := range a.due {
+		due := &a.due[index]
+		a.grouped[a.dueCounts[due.gateway]] = due.Outcome
+		a.dueCounts[due.gateway]++
+	}
 }

@@ -50,16 +50,28 @@ type receivedOutcome struct {
 // signedOutcomes is one message of an attestor.
 type signedOutcomes struct {
 	Attestations
-	tree       merkle.Tree
-	signed     protocol.SignedDigest
-	isVerified bool
+	tree        merkle.Tree
+	signed      protocol.SignedDigest
+	isVerified  bool
+	pathStorage [maxSharedPathLength][32]byte
+}
+
+// newSignedOutcomes copies decoded.
+func newSignedOutcomes(signer protocol.ValidatorIndex, decoded *Attestations) *signedOutcomes {
+	source := &signedOutcomes{Attestations: *decoded, signed: protocol.SignedDigest{Signer: signer, Signature: decoded.Signature}}
+	source.Outcomes, source.SharedPath = slices.Clone(decoded.Outcomes), append(source.pathStorage[:0], decoded.SharedPath...)
+	return source
 }
 
 // rootCache holds an attestor's latest valid signature, which its next messages can share. Attestors share slots.
 type rootCache [64]*protocol.SignedDigest
 
 func (c *rootCache) addRoot(signed *protocol.SignedDigest) {
-	c[int(signed.Signer)%len(c)] = new(*signed)
+	slot := &c[int(signed.Signer)%len(c)]
+	if *slot == nil {
+		*slot = new(protocol.SignedDigest)
+	}
+	**slot = *signed
 }
 
 func (c *rootCache) hasRoot(signed *protocol.SignedDigest) bool {
@@ -128,21 +140,26 @@ func (c *collection) addAnswer(now time.Time, answer receivedOutcome) {
 
 // HandleAttestations stores an attestor's outcomes, and answers the requests that they complete.
 func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	decoded, err := DecodeAttestations(message)
-	if err != nil || g.hasForged[from] {
+	decoded := &g.decoded
+	if decoded.decodeMessage(message) != nil || g.hasForged[from] {
 		return
 	}
-	source := &signedOutcomes{Attestations: decoded, signed: protocol.SignedDigest{Signer: from, Signature: decoded.Signature}}
-	for leafIndex, outcome := range decoded.Outcomes {
-		g.selector.recordAnswer(now, from, &decoded.Outcomes[leafIndex])
+	var source *signedOutcomes // Most messages come after the threshold, and are not stored.
+	for leafIndex := range decoded.Outcomes {
+		outcome := &decoded.Outcomes[leafIndex]
+		g.selector.recordAnswer(now, from, outcome)
 		tracked := g.byID[outcome.ID]
 		if tracked == nil {
 			continue
 		}
 		for _, waiting := range tracked.requests {
-			if waiting.attested != nil {
-				waiting.attested.addAnswer(now, receivedOutcome{source: source, leafIndex: int32(leafIndex), attestor: from})
+			if waiting.attested == nil {
+				continue
 			}
+			if source == nil {
+				source = newSignedOutcomes(from, decoded)
+			}
+			waiting.attested.addAnswer(now, receivedOutcome{source: source, leafIndex: int32(leafIndex), attestor: from})
 		}
 		if tracked.hasOutcome {
 			g.answerRequests(now, tracked)
@@ -201,18 +218,24 @@ func (g *Gateway) completeCollection(attested *collection, outcome payment.Outco
 
 // verifySources verifies the messages behind the included attestations, and marks the attestors of invalid ones.
 func (g *Gateway) verifySources(included []receivedOutcome) bool {
-	var sources []*signedOutcomes
-	var signatures []protocol.SignedDigest
+	sources := make([]*signedOutcomes, 0, maxRequiredCount)
 	for _, received := range included {
-		if source := received.source; !source.isVerified {
-			source.tree = buildOutcomeTree(source.Outcomes)
-			source.signed.Digest = source.computeDigest(g.config.Genesis.NetworkID, source.tree)
-			if source.isVerified = g.verifiedRoots.hasRoot(&source.signed); !source.isVerified {
-				sources, signatures = append(sources, source), append(signatures, source.signed)
-			}
+		if !received.source.isVerified {
+			sources = append(sources, received.source)
 		}
 	}
-	areAllValid := len(signatures) == 0 || g.config.Keyring.Verify(signatures...)
+	if len(sources) == 0 {
+		return true
+	}
+	g.hashSources(sources)
+	g.signatures = g.signatures[:0]
+	sources = slices.DeleteFunc(sources, func(source *signedOutcomes) bool {
+		if source.isVerified = g.verifiedRoots.hasRoot(&source.signed); !source.isVerified {
+			g.signatures = append(g.signatures, source.signed)
+		}
+		return source.isVerified
+	})
+	areAllValid := len(sources) == 0 || g.config.Keyring.Verify(g.signatures...)
 	for _, source := range sources {
 		source.isVerified = areAllValid || g.config.Keyring.Verify(source.signed)
 		if source.isVerified {
@@ -223,4 +246,16 @@ func (g *Gateway) verifySources(included []receivedOutcome) bool {
 		}
 	}
 	return areAllValid
+}
+
+// hashSources sets the tree and the signed digest of each source.
+func (g *Gateway) hashSources(sources []*signedOutcomes) {
+	groups := make([][]payment.Outcome, 0, maxRequiredCount)
+	for _, source := range sources {
+		groups = append(groups, source.Outcomes)
+	}
+	for index, tree := range appendOutcomeTrees(make([]merkle.Tree, 0, maxRequiredCount), nil, groups...) {
+		source := sources[index]
+		source.tree, source.signed.Digest = tree, source.computeDigest(g.config.Genesis.NetworkID, tree)
+	}
 }

@@ -59,7 +59,10 @@ type Gateway struct {
 	unasked        []unaskedCollection
 	areRequestsDue bool
 	entryRequests  entryRequests
-	entries        []snow.Entry // scratch space
+	// The following fields are scratch space.
+	entries    []snow.Entry
+	decoded    Attestations
+	signatures []protocol.SignedDigest
 }
 
 type trackedPayment struct {

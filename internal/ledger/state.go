@@ -197,14 +197,15 @@ func (s *State) Commit(transition *Transition) {
 // BuildPaymentTree returns the tree whose root is Header.PaymentsRoot.
 func BuildPaymentTree(applied []*lane.Payment) merkle.Tree {
 	// This is merkle.HashLeaf of each ID: the message is a zero byte and the ID.
-	hasher, leaves := sha256batch.New(1+len(payment.ID{})), make([]protocol.Hash, 0, len(applied))
-	for group := range slices.Chunk(applied, sha256batch.LaneCount) {
-		for position, appliedPayment := range group {
-			*(*payment.ID)(hasher.GetMessage(position)[1:]) = appliedPayment.ID
-		}
-		leaves = append(leaves, hasher.ComputeDigests(len(group))...)
+	hasher := sha256batch.New(1 + len(payment.ID{}))
+	tree, _ := merkle.NewTree(make([]protocol.Hash, merkle.CountNodes(len(applied))), len(applied))
+	leaves := tree.GetLeaves()
+	for position, appliedPayment := range applied {
+		*(*payment.ID)(hasher.QueueMessage(&leaves[position])[1:]) = appliedPayment.ID
 	}
-	return merkle.Build(leaves)
+	hasher.FlushQueue()
+	merkle.HashLevels(tree)
+	return tree
 }
 
 // accountRoots holds the values that Header.AccountsRoot commits to.

@@ -17,8 +17,11 @@ const nodeInputSize = 1 + 2*sha256.Size
 
 var nodeHasherPool = sync.Pool{New: func() any { return sha256batch.New(nodeInputSize) }}
 
-// Tree holds every level of a tree, leaves first.
-type Tree struct{ levels [][][32]byte }
+// Tree holds every level of a tree in one slice, leaves first.
+type Tree struct {
+	nodes     [][32]byte
+	leafCount int
+}
 
 // HashLeaf returns the leaf hash of data.
 func HashLeaf(data []byte) [32]byte {
@@ -40,38 +43,73 @@ func HashNode(left, right [32]byte) [32]byte {
 	return sha256.Sum256(input[:])
 }
 
-// Build returns the tree over the given leaf hashes. The tree retains leaves.
-func Build(leaves [][32]byte) Tree {
+// CountNodes returns the storage that a tree of leafCount leaves needs.
+func CountNodes(leafCount int) int {
+	count := leafCount
+	for width := leafCount; width > 1; count += width {
+		width = (width + 1) / 2
+	}
+	return count
+}
+
+// NewTree returns a tree in the first CountNodes(leafCount) elements of storage, and the other elements.
+// The caller fills GetLeaves and then calls HashLevels.
+func NewTree(storage [][32]byte, leafCount int) (tree Tree, rest [][32]byte) {
+	count := CountNodes(leafCount)
+	return Tree{nodes: storage[:count], leafCount: leafCount}, storage[count:]
+}
+
+// GetLeaves returns the lowest level.
+func (t Tree) GetLeaves() [][32]byte { return t.nodes[:t.leafCount] }
+
+// dropLeaves returns the tree whose leaves are the second level of t, which has at least 2 leaves.
+func (t Tree) dropLeaves() Tree {
+	return Tree{nodes: t.nodes[t.leafCount:], leafCount: (t.leafCount + 1) / 2}
+}
+
+// HashLevels computes the inner nodes of the trees. Small trees share the lanes of the hasher.
+func HashLevels(trees ...Tree) {
 	hasher := nodeHasherPool.Get().(*sha256batch.Hasher)
 	defer nodeHasherPool.Put(hasher)
-	tree := Tree{levels: append(make([][][32]byte, 0, 1+bits.Len(uint(len(leaves)))), leaves)}
-	for level := leaves; len(level) > 1; {
-		parents, pairedCount := make([][32]byte, 0, (len(level)+1)/2), len(level)&^1
-		for children := range slices.Chunk(level[:pairedCount], 2*sha256batch.LaneCount) {
-			for lane := range len(children) / 2 { // HashNode of each pair
-				input := (*[nodeInputSize]byte)(hasher.GetMessage(lane))
-				input[0], *(*[32]byte)(input[1:]), *(*[32]byte)(input[33:]) = 1, children[2*lane], children[2*lane+1]
-			}
-			parents = append(parents, hasher.ComputeDigests(len(children)/2)...)
+	var storage [16]Tree
+	for remaining := append(storage[:0], trees...); len(remaining) > 0; hasher.FlushQueue() {
+		remaining = slices.DeleteFunc(remaining, func(tree Tree) bool { return tree.leafCount <= 1 })
+		for index, tree := range remaining {
+			remaining[index] = tree.dropLeaves()
+			queueParents(hasher, remaining[index].GetLeaves(), tree.GetLeaves())
 		}
-		parents = append(parents, level[pairedCount:]...)
-		tree.levels = append(tree.levels, parents)
-		level = parents
 	}
+}
+
+// queueParents queues HashNode of each pair of children.
+func queueParents(hasher *sha256batch.Hasher, parents, children [][32]byte) {
+	for index := range len(children) / 2 {
+		input := (*[nodeInputSize]byte)(hasher.QueueMessage(&parents[index]))
+		input[0], *(*[32]byte)(input[1:]), *(*[32]byte)(input[33:]) = 1, children[2*index], children[2*index+1]
+	}
+	if len(children)%2 == 1 {
+		parents[len(parents)-1] = children[len(children)-1]
+	}
+}
+
+// Build returns the tree over the given leaf hashes.
+func Build(leaves [][32]byte) Tree {
+	tree, _ := NewTree(make([][32]byte, CountNodes(len(leaves))), len(leaves))
+	copy(tree.GetLeaves(), leaves)
+	HashLevels(tree)
 	return tree
 }
 
 // GetRoot returns the root, which is zero for a tree without leaves.
 func (t Tree) GetRoot() [32]byte {
-	top := t.levels[len(t.levels)-1]
-	if len(top) == 0 {
+	if t.leafCount == 0 {
 		return [32]byte{}
 	}
-	return top[0]
+	return t.nodes[len(t.nodes)-1]
 }
 
 // GetHeight returns the length of the longest path.
-func (t Tree) GetHeight() int { return len(t.levels) - 1 }
+func (t Tree) GetHeight() int { return bits.Len(uint(max(t.leafCount, 1) - 1)) }
 
 // GetPath returns the siblings of leaf index, from the leaf level up.
 func (t Tree) GetPath(index int) [][32]byte {
@@ -81,23 +119,21 @@ func (t Tree) GetPath(index int) [][32]byte {
 // GetSides returns a bit for each sibling of GetPath(index), lowest first: 1 if it is a left child.
 func (t Tree) GetSides(index int) (sides int) {
 	siblingCount := 0
-	for _, level := range t.levels {
-		if index^1 < len(level) {
+	for ; t.leafCount > 1; t, index = t.dropLeaves(), index/2 {
+		if index^1 < t.leafCount {
 			sides |= index & 1 << siblingCount
 			siblingCount++
 		}
-		index /= 2
 	}
 	return sides
 }
 
 // AppendPath appends GetPath(index) to path.
 func (t Tree) AppendPath(path [][32]byte, index int) [][32]byte {
-	for _, level := range t.levels {
-		if index^1 < len(level) {
-			path = append(path, level[index^1])
+	for ; t.leafCount > 1; t, index = t.dropLeaves(), index/2 {
+		if index^1 < t.leafCount {
+			path = append(path, t.nodes[index^1])
 		}
-		index /= 2
 	}
 	return path
 }

@@ -38,6 +38,25 @@ func TestEveryPathLeadsToTheReferenceRoot(t *testing.T) {
 	}
 }
 
+func TestTreesHashedTogetherHaveTheReferenceRoots(t *testing.T) {
+	var trees []Tree
+	storage := make([][32]byte, 2000)
+	for _, leafCount := range []int{1, 32, 3, 2, 21, 7, 1, 12, 33, 5, 100, 6, 9, 4, 17, 31, 15, 8} {
+		var tree Tree
+		tree, storage = NewTree(storage, leafCount)
+		for index := range tree.GetLeaves() {
+			tree.GetLeaves()[index] = [32]byte{byte(len(trees)), byte(index)}
+		}
+		trees = append(trees, tree)
+	}
+	HashLevels(trees...)
+	for index, tree := range trees {
+		if tree.GetRoot() != computeReferenceRoot(tree.GetLeaves()) || tree.GetHeight() != len(tree.GetPath(0)) {
+			t.Errorf("tree %d with %d leaves has a wrong root or the wrong height %d", index, len(tree.GetLeaves()), tree.GetHeight())
+		}
+	}
+}
+
 func TestHashLeafPrefixesZeroAtEveryLength(t *testing.T) {
 	for _, size := range []int{0, 126, 127, 128, 129, 1000} {
 		data := make([]byte, size)

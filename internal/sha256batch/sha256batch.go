@@ -16,6 +16,9 @@ type Hasher struct {
 	// padded holds each message followed by its padding, paddedSize bytes in all.
 	padded                  []byte
 	messageSize, paddedSize int
+	// destinations belong to the first queuedCount messages.
+	destinations [LaneCount]*[sha256.Size]byte
+	queuedCount  int
 }
 
 // New returns a Hasher for messages of messageSize bytes, which start as zeros.
@@ -43,6 +46,26 @@ func (h *Hasher) ComputeDigests(count int) [][sha256.Size]byte {
 		}
 	}
 	return h.digests[:count]
+}
+
+// QueueMessage returns the buffer of the next free lane, which the caller fills. The digest of that message
+// is written to destination by a later call, at the latest by FlushQueue.
+func (h *Hasher) QueueMessage(destination *[sha256.Size]byte) []byte {
+	if h.queuedCount == LaneCount {
+		h.FlushQueue()
+	}
+	h.destinations[h.queuedCount] = destination
+	h.queuedCount++
+	return h.GetMessage(h.queuedCount - 1)
+}
+
+// FlushQueue hashes the queued messages.
+func (h *Hasher) FlushQueue() {
+	for lane := range h.ComputeDigests(h.queuedCount) {
+		*h.destinations[lane] = h.digests[lane]
+	}
+	clear(h.destinations[:h.queuedCount])
+	h.queuedCount = 0
 }
 
 // PrefetchMessage starts to load a future message into the cache, so that its misses overlap with ComputeDigests.
