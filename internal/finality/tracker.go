@@ -3,6 +3,7 @@
 package finality
 
 import (
+	"iter"
 	"runtime"
 	"slices"
 
@@ -140,6 +141,22 @@ func (t *Tracker) IsSpent(spend *lane.Payment) bool {
 	return spend.Sequence < account.NextSequence
 }
 
+// iterateSpent yields the payments for which IsSpent holds.
+func (t *Tracker) iterateSpent(payments []*lane.Payment) iter.Seq[*lane.Payment] {
+	return func(yield func(*lane.Payment) bool) {
+		for block := range lane.PrefetchBlocks(payments) {
+			for _, spend := range block {
+				t.prefetchPayer(spend)
+			}
+			for _, spend := range block {
+				if t.IsSpent(spend) && !yield(spend) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // PrefetchPayers loads into the cache what IsSpent reads for the payments, so that the misses overlap.
 func (t *Tracker) PrefetchPayers(payments []lane.Payment) {
 	for index := range payments {
@@ -258,16 +275,9 @@ func (t *Tracker) Advance() {
 	}}
 	closing.deltas.indexCreated(t.state)
 	// A payment counts once (R5): the checkpoint can have applied it through another entry.
-	for block := range lane.PrefetchBlocks(closing.spends) {
-		for _, spend := range block {
-			t.prefetchPayer(spend)
-		}
-		for _, spend := range block {
-			if t.IsSpent(spend) {
-				closing.deltas.addDelta(t.resolvePayer(spend), spend.Amount, ^uint32(0))
-				closing.deltas.addDelta(t.resolvePayee(spend), -spend.Amount, 0)
-			}
-		}
+	for spend := range t.iterateSpent(closing.spends) {
+		closing.deltas.addDelta(t.resolvePayer(spend), spend.Amount, ^uint32(0))
+		closing.deltas.addDelta(t.resolvePayee(spend), -spend.Amount, 0)
 	}
 	blocked := closing.blocked
 	closing.blocked, t.blocked, t.blockedPayers = nil, map[payment.Coin][]Finalized{}, addressFilter{}

@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -113,6 +114,26 @@ func (w *Watcher) PrefetchFinal(payments []lane.Payment) {
 	runtime.KeepAlive(loaded)
 }
 
+// PrefetchStart does the same for Start.
+func (w *Watcher) PrefetchStart(payments []*lane.Payment) {
+	var loaded uint64
+	for block := range lane.PrefetchBlocks(payments) {
+		for _, spend := range block {
+			coinHash := spend.HashCoin()
+			if *w.getBucket(coinHash) != nil {
+				loaded++
+			}
+			for _, live := range w.tracker.epochs {
+				live.spendIndex.Prefetch(coinHash)
+			}
+		}
+		for _, spend := range block {
+			w.tracker.prefetchPayer(spend)
+		}
+	}
+	runtime.KeepAlive(loaded)
+}
+
 // Start activates watch. If the outcome is at hand, the listener gets it before Start returns.
 func (w *Watcher) Start(watch *Watch) {
 	if spender, isFinal := w.tracker.FindSpender(watch.Payment); isFinal {
@@ -184,17 +205,31 @@ func (w *Watcher) HandleCheckpoint(transition *ledger.Transition) {
 	if len(w.buckets) > max(minBucketCount, 16*len(w.watches)) {
 		w.resizeBuckets(len(w.buckets) / 2)
 	}
-	for block := range lane.PrefetchBlocks(transition.Applied) {
-		if len(w.watches) == 0 {
-			return
-		}
-		for _, applied := range block {
-			w.HandleFinal(Finalized{Payment: applied, Epoch: transition.Header.Number})
-		}
+	for _, position := range w.findWatchedPositions(transition.Applied) {
+		w.HandleFinal(Finalized{Payment: transition.Applied[position], Epoch: transition.Header.Number})
 	}
 	for position := len(w.watches) - 1; position >= 0; position-- {
 		w.refuseIfExpired(w.watches[position], transition.Header)
 	}
+}
+
+// findWatchedPositions returns the ascending positions of the applied payments whose coin has a watch.
+// The rounds have settled nearly all applied payments before, so it starts from the watches.
+func (w *Watcher) findWatchedPositions(applied []*lane.Payment) (positions []int) {
+	watched := make([]*lane.Payment, len(w.watches))
+	for index, watch := range w.watches {
+		watched[index] = watch.Payment
+	}
+	compareCoins := func(first, second *lane.Payment) int {
+		return cmp.Or(cmp.Compare(w.tracker.resolvePayer(first).index, w.tracker.resolvePayer(second).index), cmp.Compare(first.Sequence, second.Sequence))
+	}
+	for spend := range w.tracker.iterateSpent(watched) {
+		if position, isFound := slices.BinarySearchFunc(applied, spend, compareCoins); isFound {
+			positions = append(positions, position)
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
 }
 
 // refuseIfExpired applies R6: checkpoint a leaves the coin unspent, and by the time of checkpoint a-1

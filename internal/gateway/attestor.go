@@ -154,6 +154,7 @@ func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, 
 	}
 	a.queue = append(a.queue, created)
 	a.watches.addCount(gateway, len(payments))
+	a.config.Watcher.PrefetchStart(payments)
 	for index, spend := range payments {
 		created.watches[index] = finality.Watch{Payment: spend, Listener: created}
 		a.config.Watcher.Start(&created.watches[index])

@@ -33,11 +33,12 @@ const (
 )
 
 // Payment is an immutable payment of a batch, with the values that every consumer needs.
+// These precede the coin, so that lookups touch only the first 88 bytes.
 type Payment struct {
-	payment.Signed
-	ID                     payment.ID
-	PayerIndex, PayeeIndex uint32 // account index or NoIndex
 	PayerHash              uint64 // HashAddress of the payer
+	PayerIndex, PayeeIndex uint32 // account index or NoIndex
+	ID                     payment.ID
+	payment.Signed
 }
 
 // hashSeed keeps payers from choosing keys that collide in hash tables. No behavior depends on its value.

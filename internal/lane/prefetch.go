@@ -16,7 +16,7 @@ func PrefetchBlocks(payments []*Payment) iter.Seq[[]*Payment] {
 		for block := range slices.Chunk(payments, prefetchBlockLength) {
 			var loaded uint64
 			for _, spend := range block {
-				loaded |= uint64(spend.Payer[0]|spend.ID[0]) | spend.Sequence | spend.PayerHash
+				loaded |= spend.PayerHash | uint64(spend.Payer[0]) | spend.Sequence
 			}
 			runtime.KeepAlive(loaded)
 			if !yield(block) {

@@ -63,7 +63,7 @@ var mutations = []mutation{
 	{"R5 a payment needs one unit less", "finality/tracker.go", "", "spend.Amount > payer.Balance ||", "spend.Amount > payer.Balance+1 ||"},
 	{"R5 a later epoch funds a payment", "finality/tracker.go", "", "case live.number > epoch:", "case false:"},
 	{"R5 later spends are ignored", "finality/tracker.go", "", "laterSpendCount > 0 {", "laterSpendCount > 1<<60 {"},
-	{"R5 an applied payment counts twice", "finality/tracker.go", "", "		if t.IsSpent(spend) {", "		if false {"},
+	{"R5 an applied payment counts twice", "finality/tracker.go", "", "range t.iterateSpent(closing.spends) {", "range t.iterateSpent(nil) {"},
 	{"R5 a created account loses its final payments", "finality/tracker.go", "", "	closing.deltas.indexCreated(t.state)\n", ""},
 	{"R5 duplicates of a blocked entry are kept", "finality/tracker.go", "", "held.Epoch == epoch && ", "false && "},
 	{"R5 a small first deposit is final", "finality/tracker.go", "", " || !t.isDepositAllowed(spend, entry.Epoch)", ""},
