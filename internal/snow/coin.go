@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"runtime"
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
@@ -149,6 +150,26 @@ type Entry struct {
 	Lane, Height, Index int
 	Confidence          Confidence
 	IsDecided           bool
+}
+
+// PrefetchEntries loads into the cache what ListEntries reads for the payments, so that the misses overlap.
+func (v *Voter) PrefetchEntries(payments []*lane.Payment) {
+	var loaded uint64
+	for block := range lane.PrefetchBlocks(payments) {
+		for _, epoch := range v.epochs {
+			for _, spend := range block {
+				epoch.firstIndex.Prefetch(spend.HashCoin())
+			}
+			for _, spend := range block {
+				epoch.firstIndex.Find(spend.HashCoin(), func(position int) bool {
+					first := &epoch.batches[epoch.firsts[position].batch].Payments[epoch.firsts[position].index]
+					loaded |= uint64(first.ID[0]) | first.Sequence
+					return true
+				})
+			}
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // ListEntries appends the newest live entries of the coin that spend spends, oldest first.
