@@ -120,7 +120,7 @@ func (w *Watcher) PrefetchStart(payments []*lane.Payment) {
 	for block := range lane.PrefetchBlocks(payments) {
 		for _, spend := range block {
 			coinHash := spend.HashCoin()
-			if *w.getBucket(coinHash) != nil {
+			if loaded |= spend.ExpiresAt; *w.getBucket(coinHash) != nil {
 				loaded++
 			}
 			for _, live := range w.tracker.epochs {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"runtime"
 	"slices"
 	"sort"
 	"time"
@@ -144,11 +145,16 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 	if decoded.decodeMessage(message) != nil || g.hasForged[from] {
 		return
 	}
+	// The lookups have a loop of their own, so that the cache misses of their results overlap.
+	var found [maxOutcomesPerMessage]*trackedPayment
+	for leafIndex := range decoded.Outcomes {
+		found[leafIndex] = g.byID[decoded.Outcomes[leafIndex].ID]
+	}
+	prefetchCollections(found[:len(decoded.Outcomes)])
 	var source *signedOutcomes // Most messages come after the threshold, and are not stored.
 	for leafIndex := range decoded.Outcomes {
-		outcome := &decoded.Outcomes[leafIndex]
-		g.selector.recordAnswer(now, from, outcome)
-		tracked := g.byID[outcome.ID]
+		g.selector.recordAnswer(now, from, &decoded.Outcomes[leafIndex])
+		tracked := found[leafIndex]
 		if tracked == nil {
 			continue
 		}
@@ -165,6 +171,20 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 			g.answerRequests(now, tracked)
 		}
 	}
+}
+
+func prefetchCollections(payments []*trackedPayment) {
+	var loaded int
+	for _, tracked := range payments {
+		if tracked == nil {
+			continue
+		}
+		attested := &tracked.firstRequest.storage
+		if loaded |= len(tracked.requests) | int(tracked.outcome.Status) | attested.answerCount; len(attested.received) > 0 {
+			loaded |= int(attested.received[0].attestor)
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // completeCollection returns attestations that meet a threshold, or nil, and the epoch to claim with them.

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	maxTrackingTime = 10 * time.Minute
 	// maxBlockedTime does the same for a payment that lacks funds or an earlier sequence number.
 	maxBlockedTime = 30 * time.Second
+	// maxPrefetchedPayments fit into a second-level cache.
+	maxPrefetchedPayments = 512
 )
 
 // Config holds the dependencies that a Gateway, a Batcher and an Attestor share.
@@ -61,6 +64,7 @@ type Gateway struct {
 	entryRequests  entryRequests
 	// The following fields are scratch space.
 	entries    []snow.Entry
+	prefetched []*lane.Payment
 	decoded    Attestations
 	signatures []protocol.SignedDigest
 }
@@ -83,13 +87,18 @@ type trackedPayment struct {
 
 	hasOutcome bool
 	outcome    payment.Outcome
+
+	// Most payments have one request. It lies here, which saves its allocations and cache misses.
+	firstRequest   request
+	requestStorage [1]*request
 }
 
 type request struct {
 	id         uint64
 	deadline   time.Time
-	attested   *collection // nil if the terminal requests no attestations
+	attested   *collection // nil if the terminal requests no attestations, else &storage
 	knowsRival bool        // it has had its interim reply
+	storage    collection
 }
 
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
@@ -122,9 +131,15 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 		g.config.Watcher.Start(&tracked.watch)
 	}
 	tracked.submittedAt = now
-	waiting := &request{id: submission.RequestID, deadline: submission.Deadline}
+	waiting := &tracked.firstRequest
+	if isNew {
+		tracked.requests = tracked.requestStorage[:0]
+	} else {
+		waiting = new(request)
+	}
+	waiting.id, waiting.deadline = submission.RequestID, submission.Deadline
 	if len(submission.Attestors) > 0 {
-		waiting.attested = &collection{order: submission.Attestors}
+		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
 	}
 	tracked.requests = append(tracked.requests, waiting)
 	if isNew && !tracked.hasOutcome {
@@ -146,6 +161,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.router.addRetryBudget(retriesPerSecond * min(now.Sub(g.congestion.tickedAt), time.Second).Seconds())
 	pendingCount, queuedCount, overdueCount := 0, 0, 0
 	overdueTime := g.congestion.getOverdueTime(g.router.getTimeout())
+	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
 		case tracked.isDropped:
@@ -175,6 +191,21 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.selector.finishMeasurements(now)
 	g.congestion.recordTick(now, g.config.Genesis, pendingCount, queuedCount, overdueCount)
 	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Genesis))
+}
+
+// prefetchPending loads into the cache what Tick reads about the payments without an outcome.
+func (g *Gateway) prefetchPending() {
+	var loaded int
+	for _, tracked := range g.tracked[:min(len(g.tracked), maxPrefetchedPayments)] {
+		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.answerCount
+		if !tracked.hasOutcome {
+			g.prefetched = append(g.prefetched, tracked.watch.Payment)
+		}
+	}
+	runtime.KeepAlive(loaded)
+	g.config.Voter.PrefetchEntries(g.prefetched)
+	clear(g.prefetched)
+	g.prefetched = g.prefetched[:0]
 }
 
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
