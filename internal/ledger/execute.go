@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
 
@@ -25,7 +26,6 @@ const noParticipant = -1
 
 // participant is an account, existing or not, that an eligible payment names.
 type participant struct {
-	account             Account
 	nextSpend, endSpend int32 // its kept payments that are not applied, as a range of execution.spends
 	// firstWaiter starts the list, linked by nextWaiter, of the payers that wait for this account to exist.
 	firstWaiter, nextWaiter int32
@@ -40,17 +40,34 @@ type spend struct {
 	isApplied        bool
 }
 
+// executionMemory holds the arrays that no result refers to. Each execution reuses those of the previous one.
+type executionMemory struct {
+	references, sortBuffer []uint64
+	unsortedSpends         []spend // by position in execution.eligible
+	spends                 []spend // by payer, then sequence
+	participants           []participant
+	payees                 []int32 // the participant that each eligible payment credits
+	treeNodes              []protocol.Hash
+}
+
+// reuseArray returns length zeroed elements, in the memory of array unless that is too small or far too large.
+func reuseArray[T any](array []T, length int) []T {
+	if cap(array) < length || cap(array) > 4*length {
+		return make([]T, length, length+length/4)
+	}
+	clear(array[:length])
+	return array[:length]
+}
+
 type execution struct {
+	*executionMemory
 	state    *State
 	eligible []*lane.Payment
 	// missingKeys holds the named keys without an account, ascending. Key i has the provisional index AccountCount+i.
-	missingKeys  []payment.Address
-	indexes      []uint32 // by participant, ascending
-	before       []Account
-	participants []participant
-	payees       []int32 // the participant that each eligible payment credits
-	spends       []spend // by payer, then sequence
-	queue        []int32
+	missingKeys   []payment.Address
+	indexes       []uint32  // by participant, ascending
+	before, after []Account // by participant
+	queue         []int32
 }
 
 type executionResult struct {
@@ -59,11 +76,12 @@ type executionResult struct {
 	before, after accountList
 }
 
-// executePayments computes the effect of eligible on the committed state in O(p log p) time. It modifies nothing.
+// executePayments computes the effect of eligible on the committed state in O(p log p) time. It modifies no account.
 func executePayments(state *State, eligible []*lane.Payment) executionResult {
-	e := &execution{state: state, eligible: eligible}
-	references, spends := e.resolveAccounts()
-	e.groupByAccount(sortByHighHalf(references), spends)
+	e := &execution{executionMemory: &state.memory, state: state, eligible: eligible}
+	e.resolveAccounts()
+	e.sortBuffer = reuseArray(e.sortBuffer, len(e.references))
+	e.groupByAccount(sortByHighHalf(e.references, e.sortBuffer))
 	e.loadAccounts()
 	for payer := range e.participants {
 		for e.enqueuePayer(int32(payer)); len(e.queue) > 0; {
@@ -75,10 +93,11 @@ func executePayments(state *State, eligible []*lane.Payment) executionResult {
 	return e.collectResult()
 }
 
-// resolveAccounts returns two references for each eligible payment, and its spend. A reference is the
+// resolveAccounts stores two references for each eligible payment, and its spend. A reference is the
 // account index in the high half, and in the low half twice the position of the payment, plus 1 for the payee.
-func (e *execution) resolveAccounts() ([]uint64, []spend) {
-	references, spends := make([]uint64, 2*len(e.eligible)), make([]spend, len(e.eligible))
+func (e *execution) resolveAccounts() {
+	e.references, e.unsortedSpends = reuseArray(e.references, 2*len(e.eligible)), reuseArray(e.unsortedSpends, len(e.eligible))
+	references, spends := e.references, e.unsortedSpends
 	for position, eligible := range e.eligible {
 		references[2*position] = uint64(eligible.PayerIndex)<<32 | uint64(2*position)
 		references[2*position+1] = uint64(eligible.PayeeIndex)<<32 | uint64(2*position+1)
@@ -119,7 +138,6 @@ func (e *execution) resolveAccounts() ([]uint64, []spend) {
 		// Stopping is safe; leaving out a final payment is not. So many accounts take over 170 GB of memory.
 		panic(fmt.Sprintf("ledger: the account count would exceed %d", uint64(maxAccountCount)))
 	}
-	return references, spends
 }
 
 func (e *execution) getReferencedKey(position int) *payment.Address {
@@ -129,14 +147,14 @@ func (e *execution) getReferencedKey(position int) *payment.Address {
 	return &e.eligible[position/2].Payee
 }
 
-// sortByHighHalf sorts values by their high 32 bits, with a radix sort unless there are few. It overwrites values.
-func sortByHighHalf(values []uint64) []uint64 {
+// sortByHighHalf sorts values by their high 32 bits, with a radix sort unless there are few. It overwrites
+// values and sorted, which have the same length, and returns one of them.
+func sortByHighHalf(values, sorted []uint64) []uint64 {
 	const digitBits, digitCount = 11, 1 << 11
 	if len(values) < digitCount/4 {
 		slices.Sort(values)
 		return values
 	}
-	sorted := make([]uint64, len(values))
 	for shift := 32; shift < 64; shift += digitBits {
 		var offsets [digitCount]int32
 		for _, value := range values {
@@ -157,9 +175,10 @@ func sortByHighHalf(values []uint64) []uint64 {
 }
 
 // groupByAccount creates one participant for each run of references, with its kept payments.
-func (e *execution) groupByAccount(references []uint64, spends []spend) {
-	e.indexes, e.participants = make([]uint32, 0, len(references)), make([]participant, 0, len(references))
-	e.payees, e.spends = make([]int32, len(spends)), make([]spend, 0, len(spends))
+func (e *execution) groupByAccount(references []uint64) {
+	spends := e.unsortedSpends
+	e.indexes, e.participants = make([]uint32, 0, len(references)), reuseArray(e.participants, len(references))[:0]
+	e.payees, e.spends = reuseArray(e.payees, len(spends)), reuseArray(e.spends, len(spends))[:0]
 	for len(references) > 0 {
 		index, firstSpend := references[0]>>32, len(e.spends)
 		for ; len(references) > 0 && references[0]>>32 == index; references = references[1:] {
@@ -197,8 +216,9 @@ func (e *execution) loadAccounts() {
 		e.before[position] = e.state.GetAccount(index)
 	}
 	for position := range existing {
-		e.participants[position].account, e.participants[position].exists = e.before[position], true
+		e.participants[position].exists = true
 	}
+	e.after = slices.Clone(e.before)
 }
 
 func (e *execution) enqueuePayer(index int32) {
@@ -211,13 +231,13 @@ func (e *execution) enqueuePayer(index int32) {
 // applySpends applies the payments of one payer until one is not applicable. A payer is queued
 // again only by a credit or by the creation of the payee that it waits for, so the total work is linear.
 func (e *execution) applySpends(index int32) {
-	payer := &e.participants[index]
+	payer, account := &e.participants[index], &e.after[index]
 	for ; payer.nextSpend < payer.endSpend; payer.nextSpend++ {
 		next := &e.spends[payer.nextSpend]
-		if next.sequence < payer.account.NextSequence {
+		if next.sequence < account.NextSequence {
 			continue // An earlier checkpoint spent the coin.
 		}
-		if next.sequence > payer.account.NextSequence || next.amount > payer.account.Balance {
+		if next.sequence > account.NextSequence || next.amount > account.Balance {
 			break
 		}
 		payeeIndex := e.payees[next.position]
@@ -226,9 +246,9 @@ func (e *execution) applySpends(index int32) {
 			payer.isWaiting, payer.nextWaiter, payee.firstWaiter = true, payee.firstWaiter, index
 			break
 		}
-		payer.account.Balance -= next.amount
-		payer.account.NextSequence++
-		payee.account.Balance += next.amount
+		account.Balance -= next.amount
+		account.NextSequence++
+		e.after[payeeIndex].Balance += next.amount
 		next.isApplied, payer.isChanged, payee.isChanged, payee.exists = true, true, true, true
 		for ; payee.firstWaiter != noParticipant; payee.firstWaiter = e.participants[payee.firstWaiter].nextWaiter {
 			e.participants[payee.firstWaiter].isWaiting = false
@@ -247,7 +267,7 @@ func (e *execution) collectResult() executionResult {
 		}
 	}
 	accountCount := e.state.GetHeader().AccountCount
-	indexes, before, after := e.indexes[:0], e.before[:0], make([]Account, 0, len(e.indexes))
+	indexes, before, after := e.indexes[:0], e.before[:0], e.after[:0]
 	for position, index := range e.indexes {
 		if !e.participants[position].isChanged {
 			continue
@@ -257,7 +277,7 @@ func (e *execution) collectResult() executionResult {
 			index = accountCount + uint32(len(result.createdKeys)) - 1
 		}
 		indexes, before = append(indexes, index), append(before, e.before[position])
-		after = append(after, e.participants[position].account)
+		after = append(after, e.after[position])
 	}
 	result.before, result.after = accountList{indexes, before}, accountList{indexes, after}
 	return result

@@ -27,6 +27,7 @@ type State struct {
 	minFirstDeposit uint64
 	header          atomic.Pointer[Header]
 	created         createdKeys
+	memory          executionMemory // only Prepare uses it
 
 	// mutex orders Commit with images and proofs. The goroutines of Commit and Prepare read accounts without it.
 	mutex    sync.Mutex
@@ -138,7 +139,7 @@ func (s *State) Prepare(input Input) *Transition {
 		NetworkID: previous.NetworkID, Number: previous.Number + 1, TotalSupply: previous.TotalSupply,
 		TimeMillis: input.TimeMillis, PreviousTimeMillis: previous.TimeMillis,
 		AccountCount: previous.AccountCount + uint32(len(result.createdKeys)), PreviousAccountCount: previous.AccountCount,
-		PaymentCount: uint32(len(result.applied)), PaymentsRoot: BuildPaymentTree(result.applied).GetRoot(),
+		PaymentCount: uint32(len(result.applied)), PaymentsRoot: s.computePaymentsRoot(result.applied),
 		Schedule: input.Schedule, PreviousRoot: previous.ComputeRoot(),
 	}
 	for _, list := range header.Schedule.getLists() {
@@ -194,18 +195,22 @@ func (s *State) Commit(transition *Transition) {
 	s.header.Store(transition.Header)
 }
 
-// BuildPaymentTree returns the tree whose root is Header.PaymentsRoot.
-func BuildPaymentTree(applied []*lane.Payment) merkle.Tree {
+// computePaymentsRoot returns Header.PaymentsRoot.
+func (s *State) computePaymentsRoot(applied []*lane.Payment) protocol.Hash {
+	s.memory.treeNodes = reuseArray(s.memory.treeNodes, merkle.CountNodes(len(applied)))
 	// This is merkle.HashLeaf of each ID: the message is a zero byte and the ID.
 	hasher := sha256batch.New(1 + len(payment.ID{}))
-	tree, _ := merkle.NewTree(make([]protocol.Hash, merkle.CountNodes(len(applied))), len(applied))
+	tree, _ := merkle.NewTree(s.memory.treeNodes, len(applied))
 	leaves := tree.GetLeaves()
-	for position, appliedPayment := range applied {
-		*(*payment.ID)(hasher.QueueMessage(&leaves[position])[1:]) = appliedPayment.ID
+	for block := range lane.PrefetchBlocks(applied) {
+		for position, appliedPayment := range block {
+			*(*payment.ID)(hasher.QueueMessage(&leaves[position])[1:]) = appliedPayment.ID
+		}
+		leaves = leaves[len(block):]
 	}
 	hasher.FlushQueue()
 	merkle.HashLevels(tree)
-	return tree
+	return tree.GetRoot()
 }
 
 // accountRoots holds the values that Header.AccountsRoot commits to.

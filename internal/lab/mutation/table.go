@@ -113,8 +113,8 @@ var mutations = []mutation{
 
 	{"R10 the highest ID is kept", "ledger/execute.go", "", "bytes.Compare(first.ID[:], second.ID[:])", "bytes.Compare(second.ID[:], first.ID[:])"},
 	{"R10 a spent coin applies again", "ledger/execute.go", "", "continue // An earlier checkpoint spent the coin.", ""},
-	{"R10 a sequence gap applies", "ledger/execute.go", "", "next.sequence > payer.account.NextSequence || ", ""},
-	{"R10 a balance can be negative", "ledger/execute.go", "", "next.amount > payer.account.Balance", "next.amount > payer.account.Balance+1"},
+	{"R10 a sequence gap applies", "ledger/execute.go", "", "next.sequence > account.NextSequence || ", ""},
+	{"R10 a balance can be negative", "ledger/execute.go", "", "next.amount > account.Balance", "next.amount > account.Balance+1"},
 	{"R10 the result depends on the order", "ledger/execute.go", "", "		e.enqueuePayer(payeeIndex)\n", ""},
 	{"R10 excluded entries apply", "checkpoint/bundle.go", "", "isEligible == nil || isEligible[index]", "isEligible == nil || true"},
 	{"R10 a later epoch's votes are released", "snow/coin.go", "", "return entry.batch.epoch == dropped", "return true"},

@@ -111,19 +111,20 @@ func encodeEntry(buffer []byte, number uint64, summary Summary, applied []*lane.
 	return append(entry, encodedSummary...), keys
 }
 
-// fillRows writes all of each row but its checksum. The payments are scattered in memory, so one short
-// loop reads them, in which the cache misses overlap.
+// fillRows writes all of each row but its checksum.
 func fillRows(rows []byte, applied []*lane.Payment) {
 	hasher := sha256batch.New(coinSize)
-	for group := range slices.Chunk(applied, sha256batch.LaneCount) {
-		for index, spend := range group {
-			coin := (*[coinSize]byte)(hasher.GetMessage(index))
-			*(*payment.Address)(coin[:]), *(*payment.ID)(rows[index*rowSize:]) = spend.Payer, spend.ID
-			binary.BigEndian.PutUint64(coin[len(spend.Payer):], spend.Sequence)
-		}
-		for _, digest := range hasher.ComputeDigests(len(group)) {
-			*(*[coinDigestSize]byte)(rows[len(payment.ID{}):]) = [coinDigestSize]byte(digest[:])
-			rows = rows[rowSize:]
+	for block := range lane.PrefetchBlocks(applied) {
+		for group := range slices.Chunk(block, sha256batch.LaneCount) {
+			for index, spend := range group {
+				coin := (*[coinSize]byte)(hasher.GetMessage(index))
+				*(*payment.Address)(coin[:]), *(*payment.ID)(rows[index*rowSize:]) = spend.Payer, spend.ID
+				binary.BigEndian.PutUint64(coin[len(spend.Payer):], spend.Sequence)
+			}
+			for _, digest := range hasher.ComputeDigests(len(group)) {
+				*(*[coinDigestSize]byte)(rows[len(payment.ID{}):]) = [coinDigestSize]byte(digest[:])
+				rows = rows[rowSize:]
+			}
 		}
 	}
 }
