@@ -185,13 +185,14 @@ func TestFloodAndDuplicatesKeepTrafficBounded(t *testing.T) {
 	t.Parallel()
 	measureTraffic := func(seconds float64, faults ...string) float64 {
 		config := getLyingConfig(1, 10, scenario.FaultyFlood)
-		config.Seconds, config.Faults = seconds, parseFaults(t, faults...)
+		// The liars pull the latest checkpoint, and the first two are empty.
+		config.WarmUp, config.Seconds, config.Faults = 4*time.Second, seconds, parseFaults(t, faults...)
 		result := runSuccessfully(t, config)
 		expectEveryOutcome(t, result)
 		return result.Traffic.BytesPerSecond
 	}
-	if short, long := measureTraffic(5), measureTraffic(20, "duplicate,amount=100", "reorder,delay=30ms"); long > 2*short {
-		t.Fatalf("a validator sends %.0f B/s in a long run with duplicates, expected at most twice the %.0f B/s of a short one", long, short)
+	if short, long := measureTraffic(5), measureTraffic(20, "duplicate,amount=100", "reorder,delay=30ms"); long > 1.5*short {
+		t.Fatalf("a validator sends %.0f B/s in a long run with duplicates, expected at most 1.5 times the %.0f B/s of a short one", long, short)
 	}
 }
 

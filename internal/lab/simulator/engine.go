@@ -59,7 +59,7 @@ type shard struct {
 	touched    []*validator // those whose Machine was called since its last TakeOutput
 	current    *validator   // for the report of a panic
 	coalescer  coalescer
-	traffic    trafficCounts
+	traffic    honestTraffic
 	observer   observer
 	results    []terminalResult
 	logLines   []byte

@@ -207,7 +207,7 @@ func TestTrafficIsCoalescedAndFragmented(t *testing.T) {
 	}
 	machines[1].output.Send(append(make([]byte, 0, 10000), byte(wire.KindBatch))[:10000], 0)
 	runFor(10 * time.Millisecond)
-	traffic := &s.shards[0].traffic
+	traffic := &s.shards[0].traffic.sent
 	if traffic[wire.KindLease].datagramCount != 2 || traffic[wire.KindBatch].datagramCount != 7 || len(machines[1].received) != 28 || len(machines[0].received) != 1 {
 		t.Errorf("28 messages of 100 bytes took %+v and one of 10,000 bytes %+v, expected 2 and 7 datagrams", traffic[wire.KindLease], traffic[wire.KindBatch])
 	}

@@ -75,11 +75,6 @@ type coalescer struct {
 	datagrams []openDatagram // by peer
 }
 
-type trafficCount struct{ messageCount, datagramCount, byteCount uint64 }
-
-// trafficCounts holds what validators sent, by kind. A datagram and its overhead count for its first message.
-type trafficCounts [256]trafficCount
-
 // sendMessages models one call of transport.Send with the messages of both lists.
 func (v *validator) sendMessages(first, second []protocol.Message) {
 	if len(first)+len(second) == 0 {
@@ -129,7 +124,7 @@ func (v *validator) sendMessage(message protocol.Message) {
 // planDatagramMessage coalesces and fragments as the transport does. A message needs all its fragments.
 func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []byte) datagramFate {
 	s := v.shard
-	counts, open := &s.traffic[payload[0]], &s.coalescer.datagrams[to]
+	open := &s.coalescer.datagrams[to]
 	if open.call != s.coalescer.call {
 		open.call, open.freeBytes = s.coalescer.call, 0
 	}
@@ -139,11 +134,11 @@ func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []by
 		framing = transport.FragmentOverheadBytes
 	}
 	var fate datagramFate
-	sentBytes := 0
+	datagramCount, sentBytes := 0, 0
 	for remaining := len(payload); remaining > 0; {
 		if room := int(open.freeBytes) - framing; room <= 0 || (!isFragmented && room < remaining) {
 			open.datagramFate, open.freeBytes = v.drawFate(to, wire.Kind(payload[0]) != wire.KindStatus), int32(capacity)
-			counts.datagramCount++
+			datagramCount++
 			sentBytes += transport.DatagramOverheadBytes
 		}
 		size := min(remaining, int(open.freeBytes)-framing)
@@ -151,8 +146,7 @@ func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []by
 		fate.delay, fate.isLost = max(fate.delay, open.delay), fate.isLost || open.isLost
 		fate.duplicateDelay = open.duplicateDelay
 	}
-	counts.messageCount++
-	counts.byteCount += uint64(sentBytes)
+	v.countMessage(to, payload[0], datagramCount, sentBytes)
 	if now := s.now.getDuration(); v.uplinkFreeAt < now+maxUplinkDelay {
 		v.uplinkFreeAt = max(v.uplinkFreeAt, now) + time.Duration(float64(sentBytes)*s.uplinkNanosPerByte)
 	}
@@ -181,9 +175,8 @@ func (v *validator) drawFate(to protocol.ValidatorIndex, waitsForUplink bool) da
 
 // planStreamMessage delivers in order, at the rate limit of a stream, and turns losses into delay.
 func (v *validator) planStreamMessage(to protocol.ValidatorIndex, payload []byte) datagramFate {
-	counts, now := &v.shard.traffic[payload[0]], v.shard.now.getDuration()
-	counts.messageCount++
-	counts.byteCount += uint64(len(payload))
+	v.countMessage(to, payload[0], 0, len(payload))
+	now := v.shard.now.getDuration()
 	for attempt := range maxTransmissionCount {
 		fate := v.drawFate(to, true)
 		if fate.isLost {

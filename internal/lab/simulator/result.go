@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -17,14 +16,6 @@ import (
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
-
-// TrafficRate is what one validator that is not silent sends in the measured period, on average.
-// Bytes include the overhead of the transport, but not that of UDP and IP.
-type TrafficRate struct {
-	MessagesPerSecond  float64 `json:"messages_per_second"`
-	DatagramsPerSecond float64 `json:"datagrams_per_second"`
-	BytesPerSecond     float64 `json:"bytes_per_second"`
-}
 
 // Peaks holds the highest values of any honest validator, sampled once per virtual second.
 type Peaks struct {
@@ -50,9 +41,12 @@ type Result struct {
 	ConvergenceTime history.Millis `json:"convergence_ms"`
 	VouchCount      int            `json:"vouch_count"`
 
-	Traffic       TrafficRate            `json:"traffic_per_validator"`
-	TrafficByKind map[string]TrafficRate `json:"traffic_per_validator_by_kind"`
-	Peaks         Peaks                  `json:"peaks"`
+	// Traffic is what one honest validator sends, and Received what is sent to it, lost datagrams included.
+	Traffic        TrafficRate            `json:"traffic_per_validator"`
+	TrafficByKind  map[string]TrafficRate `json:"traffic_per_validator_by_kind"`
+	Received       TrafficRate            `json:"received_per_validator"`
+	ReceivedByKind map[string]TrafficRate `json:"received_per_validator_by_kind"`
+	Peaks          Peaks                  `json:"peaks"`
 	// FaultyBatcherCount is for the first term. It depends on the seed and the genesis, and can be 0.
 	FaultyBatcherCount int `json:"faulty_batcher_count"`
 	// Conflicts is as the first honest validator saw them, warm-up included.
@@ -92,11 +86,8 @@ func (r *Result) FormatText() string {
 	} else {
 		fmt.Fprintf(&text, "convergence failed: %s\n", r.ConvergenceDetail)
 	}
-	fmt.Fprintf(&text, "traffic     %.0f datagrams/s and %.3f MB/s sent per validator\n", r.Traffic.DatagramsPerSecond, r.Traffic.BytesPerSecond/1e6)
-	for _, name := range slices.Sorted(maps.Keys(r.TrafficByKind)) {
-		rate := r.TrafficByKind[name]
-		fmt.Fprintf(&text, "  %-20s %8.1f messages/s %8.1f datagrams/s %7.3f MB/s\n", name, rate.MessagesPerSecond, rate.DatagramsPerSecond, rate.BytesPerSecond/1e6)
-	}
+	text.WriteString(formatTraffic("traffic", "sent", r.Traffic, r.TrafficByKind))
+	text.WriteString(formatTraffic("", "received", r.Received, r.ReceivedByKind))
 	fmt.Fprintf(&text, "peaks       status of %d bytes, %d pending entries, %d open conflicts, %d tracked payments, view %d\n",
 		r.Peaks.StatusBytes, r.Peaks.PendingEntryCount, r.Peaks.OpenConflictCount, r.Peaks.TrackedPaymentCount, r.Peaks.View)
 	fmt.Fprintf(&text, "simulation  %d events in %g virtual s; validator signatures: %s; fingerprint %s\n",
@@ -115,7 +106,7 @@ func formatKind(kind wire.Kind) string {
 }
 
 type measurements struct {
-	traffic         trafficCounts
+	traffic         honestTraffic
 	peaks           Peaks
 	convergenceTime time.Duration
 }
@@ -123,16 +114,14 @@ type measurements struct {
 func (s *simulation) scheduleMeasurements() {
 	s.scheduleAction(0, func() error {
 		for _, next := range s.shards {
-			next.traffic = trafficCounts{}
+			next.traffic = honestTraffic{}
 		}
 		return nil
 	})
 	s.scheduleAction(s.plan.Duration, func() error {
 		for _, next := range s.shards {
-			for kind, count := range &next.traffic {
-				total := &s.measured.traffic[kind]
-				*total = trafficCount{total.messageCount + count.messageCount, total.datagramCount + count.datagramCount, total.byteCount + count.byteCount}
-			}
+			s.measured.traffic.sent.addCounts(&next.traffic.sent)
+			s.measured.traffic.received.addCounts(&next.traffic.received)
 		}
 		return nil
 	})
@@ -188,7 +177,7 @@ func (s *simulation) buildResult(obstacle string) *Result {
 	result := &Result{
 		Summary: s.plan.Summarize(scenario.RunnerSimulator, &record), ValidatorSignatures: "keyed-hash", DefersStatuses: s.config.DefersStatuses, Faults: s.config.Faults,
 		IsConverged: obstacle == "", ConvergenceDetail: obstacle, ConvergenceTime: history.ConvertToMillis(s.measured.convergenceTime), VouchCount: s.vouchCount,
-		TrafficByKind: map[string]TrafficRate{}, Peaks: s.measured.peaks, VirtualSeconds: s.now.getDuration().Seconds(), History: &record,
+		Peaks: s.measured.peaks, VirtualSeconds: s.now.getDuration().Seconds(), History: &record,
 	}
 	for _, batcher := range s.genesisVersion.state.GetHeader().Schedule.Batchers[1] {
 		if s.plan.IsFaulty(batcher) {
@@ -206,20 +195,9 @@ func (s *simulation) buildResult(obstacle string) *Result {
 	result.ViolationCount += s.verdict.ViolationCount
 	result.Violations = append(s.verdict.Violations, result.Violations...)
 
-	senderCount := s.plan.ValidatorCount
-	if s.plan.Faulty == scenario.FaultySilent {
-		senderCount -= len(s.plan.FaultyValidators)
-	}
-	scale := 1 / (float64(senderCount) * s.plan.Duration.Seconds())
-	for kind, count := range &s.measured.traffic {
-		if count.messageCount > 0 {
-			rate := TrafficRate{float64(count.messageCount) * scale, float64(count.datagramCount) * scale, float64(count.byteCount) * scale}
-			result.TrafficByKind[formatKind(wire.Kind(kind))] = rate
-			result.Traffic.MessagesPerSecond += rate.MessagesPerSecond
-			result.Traffic.DatagramsPerSecond += rate.DatagramsPerSecond
-			result.Traffic.BytesPerSecond += rate.BytesPerSecond
-		}
-	}
+	validatorSeconds := float64(s.plan.ValidatorCount-len(s.plan.FaultyValidators)) * s.plan.Duration.Seconds()
+	result.Traffic, result.TrafficByKind = s.measured.traffic.sent.computeRates(validatorSeconds)
+	result.Received, result.ReceivedByKind = s.measured.traffic.received.computeRates(validatorSeconds)
 
 	var summary []byte
 	for _, next := range s.shards {

@@ -76,6 +76,7 @@ type simulation struct {
 	shards     []*shard
 	workers    *workerPool
 	validators []*validator
+	isFaulty   []bool      // by validator
 	terminals  []*terminal // created on first use
 	conditions networkConditions
 	cache      *sharedCache
@@ -138,6 +139,10 @@ func newSimulation(config Config) (*simulation, error) {
 		s.config.Adversary = s.liars
 	}
 	s.archive.bundles, s.archive.spends = map[uint64][][]byte{}, map[payment.Coin]spend{}
+	s.isFaulty = make([]bool, plan.ValidatorCount)
+	for _, faulty := range plan.FaultyValidators {
+		s.isFaulty[faulty] = true
+	}
 	s.random = s.newRandom(streamFaults)
 	s.timing.Tick, s.timing.BatchInterval = cmp.Or(plan.Tick, s.timing.Tick), cmp.Or(plan.BatchInterval, s.timing.BatchInterval)
 	if config.EditTiming != nil {
