@@ -193,7 +193,7 @@ func (a *Attestor) Tick(now time.Time) {
 		a.entries.totalCount = 0
 	}
 	a.watchMissingEntries(now)
-	a.sendOutcomes()
+	a.SendOutcomes()
 }
 
 func (a *Attestor) watchMissingEntries(now time.Time) {
@@ -222,8 +222,8 @@ func (a *Attestor) expireWatches(now time.Time) {
 	})
 }
 
-// sendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.
-func (a *Attestor) sendOutcomes() {
+// SendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.
+func (a *Attestor) SendOutcomes() {
 	limit := min(maxOutcomesPerMessage, (a.config.MaxMessageBytes-maxAttestationsOverhead)/maxOutcomeSize)
 	a.groupOutcomes()
 	groups, recipients := make([][]payment.Outcome, 0, 64), make([]protocol.ValidatorIndex, 0, len(a.dueGateways))

@@ -208,6 +208,15 @@ func (g *Gateway) prefetchPending() {
 	g.prefetched = g.prefetched[:0]
 }
 
+// AnswerSettled replies, ahead of the next Tick, to the requests that an outcome has completed.
+func (g *Gateway) AnswerSettled(now time.Time) {
+	for _, tracked := range g.tracked {
+		if tracked.hasOutcome {
+			g.answerRequests(now, tracked)
+		}
+	}
+}
+
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	age := now.Sub(tracked.submittedAt)
 	return tracked.hasOutcome || age > maxTrackingTime || (age > maxBlockedTime && !g.canApply(tracked.watch.Payment))

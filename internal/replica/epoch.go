@@ -86,8 +86,7 @@ func (r *Replica) tickEpoch(now time.Time) {
 		}
 		r.voter.Freeze()
 	}
-	r.logBatches()
-	r.voter.LogChanges(&r.output.Actions)
+	r.logVotes()
 	r.output.AppendRecord(closing.number, wire.RecordFreeze, nil)
 	r.rounds.reportedAt = now
 	r.coordinator.SubmitReport(now, r.BuildReport(now))

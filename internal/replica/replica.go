@@ -7,6 +7,8 @@
 //  1. Raise the confidences by the statuses received so far.
 //  2. Log the new batches and confidences. One fsync covers them.
 //  3. Send the status, attestations and replies, all of which wait for that fsync.
+//
+// Between two rounds, the same stages can run once more for the batches that become decided, without a status.
 package replica
 
 import (

@@ -105,10 +105,11 @@ func TestReportLevelsFollowTheConfidence(t *testing.T) {
 	spend, machine := n.createPayment(1, 1), n.replicas[0]
 	batch := n.deliverToAll(3, 0, *spend)
 	levels := map[snow.Confidence]checkpoint.Level{}
-	for range 8 {
+	n.isLost = func(delivery) bool { // A decision can follow a round within one tick.
 		levels[listConfidences(machine, spend)[0]] = machine.BuildReport(n.now).Lanes[0].Batches[batch.Height].Level
-		n.runTick()
+		return false
 	}
+	n.runFor(8 * testTiming.Tick)
 	expected := map[snow.Confidence]checkpoint.Level{0: checkpoint.LevelNone, 1: checkpoint.LevelVote, 2: checkpoint.LevelLock, 3: checkpoint.LevelLock}
 	if !maps.Equal(levels, expected) {
 		t.Fatalf("levels by confidence are %v, expected %v", levels, expected)

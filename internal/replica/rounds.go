@@ -16,10 +16,14 @@ const (
 	statusBudgetBytes = 900
 	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause.
 	roundTimeoutTicks = 2
+	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
+	minDecisionLead = 5 * time.Millisecond
 )
 
 type roundState struct {
 	isPermitted bool // a tick has passed since ranAt
+	// mayDecide permits one call of decideBatches after each round.
+	mayDecide   bool
 	ranAt       time.Time
 	refreshedAt time.Time
 	statusBytes int
@@ -47,9 +51,27 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 		r.rounds.hasHighView = true
 	}
 	r.recordCertificateClaim(now, from, header.HighestCertificate)
-	if r.rounds.isPermitted && r.voter.IsStepReady() {
+	switch rounds := &r.rounds; {
+	case rounds.isPermitted && r.voter.IsStepReady():
 		r.runRound(now)
+	case !rounds.isPermitted && rounds.mayDecide && r.idle.regularTick.Sub(now) >= minDecisionLead && r.voter.IsDecisionReady():
+		r.decideBatches(now)
 	}
+}
+
+// decideBatches ends the last round of a batch when its answers arrive. Only statuses need to wait for a tick.
+func (r *Replica) decideBatches(now time.Time) {
+	r.rounds.mayDecide = false
+	r.voter.DecideBatches()
+	r.logVotes()
+	r.attestor.SendOutcomes()
+	r.gateway.AnswerSettled(now)
+}
+
+// logVotes precedes every message and reply that depends on a confidence (R4).
+func (r *Replica) logVotes() {
+	r.logBatches()
+	r.voter.LogChanges(&r.output.Actions)
 }
 
 // tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
@@ -66,11 +88,10 @@ func (r *Replica) tickRound(now time.Time) {
 
 func (r *Replica) runRound(now time.Time) {
 	rounds := &r.rounds
-	rounds.isPermitted, rounds.ranAt = false, now
+	rounds.isPermitted, rounds.mayDecide, rounds.ranAt = false, true, now
 	r.voter.Step()
 	r.tickEpoch(now)
-	r.logBatches()
-	r.voter.LogChanges(&r.output.Actions)
+	r.logVotes()
 	r.sendStatus(now)
 	r.attestor.Tick(now)
 	r.gateway.Tick(now, rounds.isStalled)

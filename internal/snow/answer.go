@@ -104,7 +104,7 @@ func (v *Voter) countDeferred(chain *laneState) {
 		if deferred.length == len(chain.batches) {
 			chain.groupSection(position, &section{length: deferred.length, chainHash: deferred.encoded[:ChainHashSize], runs: deferred.encoded[ChainHashSize:]})
 			v.countGroups(chain, firstHeight)
-			v.inbox.missingCount = 0
+			v.inbox.resetBounds()
 		}
 	}
 }

@@ -18,10 +18,13 @@ const (
 type inbox struct {
 	statuses []queuedStatus
 	sections []byte
-	// missingCount is a lower bound on the number of further statuses before IsStepReady can be true.
-	// Whatever else changes a tally or the set of rising batches resets it.
-	missingCount int
+	// missingCount and decisionMissingCount are lower bounds on the number of further statuses before
+	// IsStepReady and IsDecisionReady can be true.
+	missingCount, decisionMissingCount int
 }
+
+// resetBounds follows whatever changes a tally or the set of rising batches, apart from a status.
+func (i *inbox) resetBounds() { i.missingCount, i.decisionMissingCount = 0, 0 }
 
 type queuedStatus struct {
 	applied uint64
@@ -40,7 +43,8 @@ func (v *Voter) CountStatus(from protocol.ValidatorIndex, message []byte) (Statu
 	if inbox := &v.inbox; reader.CountRemaining() > 0 {
 		inbox.sections = append(inbox.sections, reader.ReadRemaining()...)
 		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from})
-		if inbox.missingCount--; len(inbox.sections) >= maxInboxBytes || len(inbox.statuses) == maxInboxStatusCount {
+		inbox.missingCount, inbox.decisionMissingCount = inbox.missingCount-1, inbox.decisionMissingCount-1
+		if len(inbox.sections) >= maxInboxBytes || len(inbox.statuses) == maxInboxStatusCount {
 			v.countInbox()
 		}
 	}

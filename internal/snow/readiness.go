@@ -1,13 +1,18 @@
 package snow
 
 import (
+	"math"
 	"slices"
 
 	"voltra.dev/voltra/internal/params"
 )
 
-// readyPercent is over half, or two groups of batches would take turns and each get every second round.
-const readyPercent = 60
+const (
+	// readyPercent is over half, or two groups of batches would take turns and each get every second round.
+	readyPercent = 60
+	// decisionPercent is higher, because the other batches then wait for the next Step. It leaves out a faulty lane.
+	decisionPercent = 85
+)
 
 // IsStepReady reports whether Step would now raise most of the batches that the last Step raised and did not
 // decide, or whether there are none. It affects only the timing of the rounds.
@@ -16,12 +21,27 @@ const readyPercent = 60
 func (v *Voter) IsStepReady() bool {
 	if v.inbox.missingCount <= 0 {
 		v.countInbox()
-		v.inbox.missingCount = v.countMissingStatuses()
+		v.inbox.missingCount, _ = v.countMissingStatuses(Voted, readyPercent)
 	}
 	return v.inbox.missingCount <= 0
 }
 
-func (v *Voter) countMissingStatuses() int {
+// IsDecisionReady reports whether DecideBatches would now decide most of the batches that the last Step left
+// one round short of beta. It is false if there are none, and affects only the timing.
+func (v *Voter) IsDecisionReady() bool {
+	if v.inbox.decisionMissingCount <= 0 {
+		v.countInbox()
+		count, hasBatch := v.countMissingStatuses(v.beta-1, decisionPercent)
+		if v.inbox.decisionMissingCount = count; !hasBatch {
+			v.inbox.decisionMissingCount = math.MaxInt
+		}
+	}
+	return v.inbox.decisionMissingCount <= 0
+}
+
+// countMissingStatuses returns the least number of further statuses with which percent of the batches can rise that
+// the last Step raised to minConfidence or more and did not decide.
+func (v *Voter) countMissingStatuses(minConfidence Confidence, percent int) (count int, hasBatch bool) {
 	counts := make([]int, 0, 128)
 	for _, epoch := range v.epochs {
 		if epoch.isFrozen {
@@ -30,17 +50,17 @@ func (v *Voter) countMissingStatuses() int {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
 			for _, batch := range chain.batches[chain.firstOpen:] {
-				if batch.raisedTick == v.tick && batch.confidence >= Voted && batch.confidence < v.beta {
+				if batch.raisedTick == v.tick && batch.confidence >= minConfidence && batch.confidence < v.beta {
 					counts = append(counts, batch.tally.countMissingAnswers(v.config.Parameters, batch.confidence))
 				}
 			}
 		}
 	}
 	if len(counts) == 0 {
-		return 0
+		return 0, false
 	}
 	slices.Sort(counts)
-	return counts[(readyPercent*len(counts)-1)/100]
+	return counts[(percent*len(counts)-1)/100], true
 }
 
 // countMissingAnswers returns the least number of further answers with which advanceConfidence raises mine.

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
 )
 
 func TestStepIsReadyOnceMostRisingBatchesCanRiseAgain(t *testing.T) {
@@ -82,4 +85,86 @@ func TestStepIsReadyAtTheSameStatusAsWithAFullCount(t *testing.T) {
 	if readyCount == 0 {
 		t.Fatal("no step with a rising batch was ready")
 	}
+}
+
+// raiseToLastRound leaves batches one round short of beta, by one Step.
+func (f *fixture) raiseToLastRound(batches ...*lane.Batch) {
+	for _, batch := range batches {
+		f.countAnswers(testParameters.Alpha, batch, testBeta-2)
+	}
+	f.Step()
+}
+
+func TestDecisionIsReadyOnceTheLastRoundHasItsAnswers(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.addBatch(openEpoch, 0, createPayment(1, 0)), f.addBatch(openEpoch, 1, createPayment(2, 0))
+	f.countAnswers(testParameters.Alpha, first, Preferred)
+	require.False(t, f.IsDecisionReady(), "no batch is in its last round")
+	f.raiseToLastRound(first, second)
+	f.countAnswers(testParameters.Alpha, first, testBeta-1)
+	for count := range testParameters.Alpha {
+		require.False(t, f.IsDecisionReady(), "the second batch has %d answers", count)
+		f.CountStatus(f.sample.Members[count], f.encodeStatus(second, Claim{Confidence: testBeta - 1}))
+	}
+	require.True(t, f.IsDecisionReady())
+}
+
+// R2 and R3: only a batch with alpha answers in its last round changes, and of that no entry with a rival or with fewer answers.
+func TestDecideBatchesRaisesOnlyWhatIsDecided(t *testing.T) {
+	f := newFixture(t)
+	decided := f.addBatch(openEpoch, 0, createPayment(1, 0), createPayment(2, 0), createPayment(3, 0))
+	short := f.addBatch(openEpoch, 1, createPayment(4, 0))
+	f.raiseToLastRound(decided, short)
+	young := f.addBatch(openEpoch, 2, createPayment(5, 0), createPayment(3, 1))
+	f.countAnswers(testParameters.Alpha-1, decided, testBeta-1)
+	lastMember := f.sample.Members[testParameters.Alpha-1]
+	f.CountStatus(lastMember, f.encodeStatus(decided, Claim{Confidence: testBeta - 1, Exceptions: []Exception{{Index: 1, Confidence: testBeta - 2}}}))
+	f.countAnswers(testParameters.Alpha-1, short, testBeta-1)
+	f.countAnswers(testParameters.Alpha, young, Voted)
+	f.DecideBatches()
+	require.Equal(t, []payment.ID{decided.Payments[0].ID}, f.decided)
+	f.expectConfidence(short, 0, testBeta-1)
+	f.expectConfidence(young, 0, Preferred)
+	f.Step()
+	require.Equal(t, []payment.ID{decided.Payments[0].ID, decided.Payments[2].ID}, f.decided)
+}
+
+func TestDecideBatchesIncludesAnEntryThatOneMemberExcepts(t *testing.T) {
+	f := newFixture(t)
+	batch := f.addBatch(openEpoch, 0, createPayment(1, 0), createPayment(2, 0))
+	f.CountStatus(f.sample.Members[testParameters.Alpha], f.encodeStatus(batch, Claim{Confidence: Voted, Exceptions: []Exception{{Index: 1, Confidence: None}}}))
+	f.raiseToLastRound(batch)
+	f.countAnswers(testParameters.Alpha, batch, testBeta-1)
+	f.DecideBatches()
+	require.Len(t, f.decided, 2)
+}
+
+// R7
+func TestDecideBatchesAdoptsNothingAfterTheCertificate(t *testing.T) {
+	f := newFixture(t)
+	batch := f.addBatch(closingEpoch, 0, createPayment(1, 0))
+	f.raiseToLastRound(batch)
+	f.countAnswers(testParameters.SampleSize, batch, testBeta)
+	f.countInbox()
+	f.MarkCertified(closingEpoch)
+	f.DecideBatches()
+	require.Empty(t, f.decided)
+}
+
+func TestDecideBatchesChangesNoStatus(t *testing.T) {
+	var statuses [2][][]LaneStatus
+	for variant, decidesEarly := range []bool{false, true} {
+		f := newFixture(t)
+		batch := f.addBatch(openEpoch, 0, createPayment(1, 0))
+		f.raiseToLastRound(batch)
+		if f.countAnswers(testParameters.Alpha, batch, testBeta-1); decidesEarly {
+			f.DecideBatches()
+		}
+		for range 2 * repeatTicks {
+			f.Step()
+			statuses[variant] = append(statuses[variant], f.BuildStatus(false, 900))
+		}
+		require.Len(t, f.decided, 1)
+	}
+	require.Equal(t, statuses[0], statuses[1])
 }

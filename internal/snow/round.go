@@ -21,7 +21,8 @@ const overtakenTicks = 8
 // This package counts ticks by these calls, so its durations grow when the rounds wait for a slow network.
 func (v *Voter) Step() {
 	v.countInbox()
-	v.tick, v.inbox.missingCount = v.tick+1, 0
+	v.inbox.resetBounds()
+	v.tick++
 	for _, epoch := range v.epochs {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
@@ -56,6 +57,29 @@ func (v *Voter) Step() {
 			}
 		}
 	}
+}
+
+// DecideBatches runs the part of the next Step that decides batches. The other rises wait for that Step,
+// because nobody learns of them before its status.
+func (v *Voter) DecideBatches() {
+	v.countInbox()
+	v.inbox.resetBounds()
+	v.tick++ // The changes count as those of the next Step, so that as many statuses repeat them.
+	for _, epoch := range v.epochs {
+		if epoch.isFrozen {
+			continue
+		}
+		for index := range epoch.lanes {
+			chain := &epoch.lanes[index]
+			for _, batch := range chain.batches[chain.firstOpen:] {
+				if batch.confidence < v.beta && batch.tally.advanceConfidence(v.config.Parameters, batch.confidence, true) == v.beta {
+					v.recountEntries(batch)
+					v.stepBatch(batch)
+				}
+			}
+		}
+	}
+	v.tick--
 }
 
 // stepBatch advances the entries of a batch that have no rival.
@@ -221,7 +245,7 @@ func (v *Voter) Freeze() {
 
 // handleEpochChange invalidates what was derived from the set of live epochs and their phases.
 func (v *Voter) handleEpochChange() {
-	v.inbox.missingCount = 0
+	v.inbox.resetBounds()
 	for _, coin := range v.conflicts {
 		coin.needsStep = true
 	}

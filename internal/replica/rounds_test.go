@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
+)
+
+// The statuses of the last round arrive in the tick that sends them, and the terminal gets its reply then (R4).
+func TestDecisionPrecedesTheNextTickAndIsLogged(t *testing.T) {
+	n := startTestNetwork(t, 5, 1)
+	n.runFor(300 * time.Millisecond)
+	spend, beta := n.createPayment(1, 1), snow.Confidence(n.genesis.Parameters.Beta)
+	n.submitPayment(0, spend)
+	n.waitUntil("an entry", func() bool { return len(listConfidences(n.replicas[0], spend)) > 0 })
+	n.waitUntil("the last round", func() bool { return listConfidences(n.replicas[0], spend)[0] >= beta-1 })
+	require.Len(t, n.replies, 1)
+	require.Equal(t, payment.StatusFinal, n.replies[0].Outcome.Status)
+	require.NotEmpty(t, n.replies[0].Attestations)
+	require.Equal(t, []snow.Confidence{beta}, listConfidences(n.restoreReplica(0, n.disks[0].copyAfterPowerLoss()), spend))
+}
