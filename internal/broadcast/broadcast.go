@@ -43,6 +43,8 @@ type Config struct {
 	NetworkID      payment.NetworkID
 	Self           protocol.ValidatorIndex
 	ValidatorCount int
+	// LaneCount is needed only for relay groups.
+	LaneCount int
 	// MaxMessageBytes is the size of the largest message that fits one datagram. It affects only
 	// Encode, so validators can have different values.
 	MaxMessageBytes int
@@ -71,7 +73,7 @@ type Broadcaster struct {
 	// collectedBytes counts the shards of incomplete payloads, by origin.
 	collectedBytes byteQuota
 
-	held     []heldGroup // oldest first
+	holdState
 	deferred []deferredShard
 	// deferredBytes counts deferred, by sender.
 	deferredBytes byteQuota
@@ -81,6 +83,7 @@ type Broadcaster struct {
 func New(config Config) *Broadcaster {
 	return &Broadcaster{
 		config:         config,
+		holdState:      holdState{groupedAt: make([]time.Time, config.LaneCount)},
 		roots:          make(map[channel]*signedRoot),
 		origins:        make(map[protocol.ValidatorIndex]*originState),
 		ignoredUntil:   make(map[protocol.ValidatorIndex]time.Time),
@@ -95,10 +98,10 @@ func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
 	return b.encodePayload(topic, payload, 0, b.config.MaxMessageBytes)
 }
 
-// EncodeInGroup is Encode for a batch that one of laneCount lanes seals in a tick. It shares datagrams with the
+// EncodeInGroup is Encode for a batch that a lane seals in a tick. It shares datagrams with the
 // batches that others seal with the same tickNumber. It returns nil if no group saves anything.
-func (b *Broadcaster) EncodeInGroup(topic Topic, payload []byte, tickNumber uint64, laneCount int) []protocol.Message {
-	group, messageBytes := chooseGroup(tickNumber, int(topic.Index>>16), laneCount, b.config.MaxMessageBytes)
+func (b *Broadcaster) EncodeInGroup(topic Topic, payload []byte, tickNumber uint64) []protocol.Message {
+	group, messageBytes := chooseGroup(tickNumber, int(topic.Index>>16), b.config.LaneCount, b.config.MaxMessageBytes)
 	if group == 0 || !usesRelays(b.config.ValidatorCount) || len(payload) < messageBytes || len(payload) > maxGroupedDatagrams*b.config.MaxMessageBytes {
 		return nil
 	}

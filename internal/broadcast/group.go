@@ -1,12 +1,5 @@
 package broadcast
 
-import (
-	"slices"
-	"time"
-
-	"voltra.dev/voltra/internal/protocol"
-)
-
 // Many small shards need less parity than a few large ones, but more datagrams. So the batches that several lanes
 // seal in one tick use the same relays, and a relay forwards one shard of each in a datagram. See journal/broadcast.md.
 const (
@@ -19,10 +12,6 @@ const (
 	groupFramingBytes = 3
 	// maxRelayGroup keeps a relayGroup within two bytes.
 	maxRelayGroup = 1<<14 - 1
-	// holdTimeout is how long a relay waits for the other shards of a group. It is the spread of continental delays.
-	holdTimeout = 30 * time.Millisecond
-	// maxHeldGroups limits the groups that wait. Beyond it the oldest is forwarded.
-	maxHeldGroups = 64
 )
 
 // relayGroup is 0 for a payload with relays of its own. Otherwise it is a number that selects the relays, times
@@ -31,9 +20,14 @@ type relayGroup uint16
 
 func (g relayGroup) countPayloads() int { return int(g%maxGroupSize) + 1 }
 
+// countGroups returns the groups of one tick. The lanes of a group are equal modulo that count.
+func countGroups(laneCount, maxMessageBytes int) int {
+	return divideUp(laneCount, min(max(maxMessageBytes/minGroupedMessageBytes, 1), maxGroupSize))
+}
+
 // chooseGroup returns the group of a lane's batch in a tick, and the message size at which its shards share a datagram.
 func chooseGroup(tickNumber uint64, laneIndex, laneCount, maxMessageBytes int) (group relayGroup, messageBytes int) {
-	groupCount := divideUp(laneCount, min(max(maxMessageBytes/minGroupedMessageBytes, 1), maxGroupSize))
+	groupCount := countGroups(laneCount, maxMessageBytes)
 	groupIndex := laneIndex % groupCount
 	groupSize := divideUp(laneCount-groupIndex, groupCount)
 	if groupSize < 2 {
@@ -42,41 +36,3 @@ func chooseGroup(tickNumber uint64, laneIndex, laneCount, maxMessageBytes int) (
 	number := (tickNumber*uint64(groupCount) + uint64(groupIndex)) % ((maxRelayGroup + 1) / maxGroupSize)
 	return relayGroup(int(number)*maxGroupSize + groupSize - 1), (maxMessageBytes - (groupSize-1)*groupFramingBytes) / groupSize
 }
-
-// heldGroup holds the shards with one index of a group's payloads, which have the same receivers.
-type heldGroup struct {
-	group      relayGroup
-	shardIndex int
-	heldAt     time.Time
-	messages   []protocol.Message
-}
-
-// forwardShard sends s to receivers once the other shards of its group have arrived.
-func (b *Broadcaster) forwardShard(now time.Time, s *shard, receivers []protocol.ValidatorIndex) {
-	position := slices.IndexFunc(b.held, func(held heldGroup) bool { return held.group == s.group && held.shardIndex == s.index })
-	if position < 0 {
-		position, b.held = len(b.held), append(b.held, heldGroup{group: s.group, shardIndex: s.index, heldAt: now})
-	}
-	held := &b.held[position]
-	held.messages = append(held.messages, protocol.Message{To: receivers, Payload: s.message})
-	if len(held.messages) >= s.group.countPayloads() {
-		b.forwardGroup(position)
-	} else if len(b.held) > maxHeldGroups {
-		b.forwardGroup(0)
-	}
-}
-
-func (b *Broadcaster) forwardGroup(position int) {
-	b.config.Actions.Messages = append(b.config.Actions.Messages, b.held[position].messages...)
-	b.held = slices.Delete(b.held, position, position+1)
-}
-
-// ForwardOverdue forwards the shards that have waited for holdTimeout. The caller invokes it for every message and tick.
-func (b *Broadcaster) ForwardOverdue(now time.Time) {
-	for len(b.held) > 0 && now.Sub(b.held[0].heldAt).Abs() >= holdTimeout { // The clock can step back.
-		b.forwardGroup(0)
-	}
-}
-
-// HoldsShards reports whether a call of ForwardOverdue can still forward anything.
-func (b *Broadcaster) HoldsShards() bool { return len(b.held) > 0 }

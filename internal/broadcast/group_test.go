@@ -2,9 +2,7 @@ package broadcast
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +14,7 @@ const testLaneCount = 8
 // encodeLane returns the broadcast of the batch of one lane, whose batcher has the same index.
 func (n *testNetwork) encodeLane(laneIndex int, tickNumber uint64, payload []byte) []protocol.Message {
 	topic := Topic{Kind: TopicBatch, Epoch: 1, Index: uint32(laneIndex<<16) | uint32(tickNumber)}
-	return n.validators[laneIndex].EncodeInGroup(topic, payload, tickNumber, testLaneCount)
+	return n.validators[laneIndex].EncodeInGroup(topic, payload, tickNumber)
 }
 
 func TestGroupsFitADatagramAndAgreeOnTheirSize(t *testing.T) {
@@ -36,46 +34,6 @@ func TestGroupsFitADatagramAndAgreeOnTheirSize(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestRelayForwardsAGroupTogether(t *testing.T) {
-	network, payload := newTestNetwork(200, 4370, nil), generatePayload(1, 9400)
-	relayIndex := slices.Max(network.encodeLane(0, 5, payload)[0].To)
-	relay := network.validators[relayIndex]
-	sendShard := func(now time.Time, laneIndex int) {
-		relay.HandleShard(now, protocol.ValidatorIndex(laneIndex), network.encodeLane(laneIndex, 5, payload)[0].Payload)
-	}
-	for _, laneIndex := range []int{0, 2, 4} {
-		sendShard(testTime, laneIndex)
-	}
-	relay.ForwardOverdue(testTime.Add(holdTimeout - 1))
-	require.Empty(t, relay.actions.Messages)
-	sendShard(testTime, 6)
-	require.Len(t, relay.actions.Messages, 4)
-	require.False(t, relay.HoldsShards())
-}
-
-func TestRelayForwardsAnIncompleteGroupAfterTheTimeout(t *testing.T) {
-	network, payload := newTestNetwork(200, 4370, nil), generatePayload(1, 9400)
-	network.sendMessages(0, network.encodeLane(0, 5, payload))
-	require.Empty(t, network.validators[199].delivered)
-	for index, v := range network.validators {
-		v.ForwardOverdue(testTime.Add(holdTimeout))
-		network.flushActions(protocol.ValidatorIndex(index))
-	}
-	network.checkDelivered(t, payload)
-}
-
-func TestHeldGroupsAreLimited(t *testing.T) {
-	network, payload := newTestNetwork(33, 4370, nil), generatePayload(1, 9400)
-	relay := network.validators[1]
-	for tickNumber := range uint64(200) {
-		for _, message := range network.encodeLane(0, tickNumber, payload) {
-			relay.HandleShard(testTime, 0, message.Payload)
-		}
-	}
-	require.Len(t, relay.held, maxHeldGroups)
-	require.NotEmpty(t, relay.actions.Messages)
 }
 
 // A fifth of the relays drop every shard, and each hop loses 1%. The batchers are honest.

@@ -143,6 +143,7 @@ func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *sh
 		b.origins[s.channel.origin] = origin
 	}
 	origin.rootCount++
+	b.recordGroupedBatch(now, s)
 	return root
 }
 

@@ -26,6 +26,9 @@ func newChannel(origin protocol.ValidatorIndex, topic Topic) channel {
 	return channel{epoch: topic.Epoch, index: topic.Index, origin: origin, kind: uint16(topic.Kind)}
 }
 
+// getLane has a meaning only for a batch.
+func (c channel) getLane() int { return int(c.index >> 16) }
+
 func (c channel) getTopic() Topic { return Topic{Kind: uint8(c.kind), Epoch: c.epoch, Index: c.index} }
 
 // shardHeader is what the origin signs together with the root of the shards.

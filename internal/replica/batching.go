@@ -9,17 +9,29 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// firstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
-const firstBatchEpoch = 2
+const (
+	// firstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
+	firstBatchEpoch = 2
+	// groupedBroadcastTime is the time from sealing a batch in a relay group until nearly all validators have verified it.
+	groupedBroadcastTime = 75 * time.Millisecond
+	// minSealLead keeps the verification of a batch's payments within its tick, which selects the relay group.
+	minSealLead = 10 * time.Millisecond
+)
 
-// tickBatcher schedules the batch of this tick. In a relay group a batch takes over one tick and well under two, so
-// it can collect payments for half a tick longer and still reach the same round; see journal/tick.md.
-// The replica has no timer between ticks, so such a batch waits for a message.
+// tickBatcher schedules the batch of this tick. A batch in a relay group collects payments for as long as
+// it still reaches the same round; see journal/tick.md. The replica has no timer between ticks, so it waits for a message.
 func (r *Replica) tickBatcher(now time.Time) {
+	tick := r.config.Timing.Tick
+	groupedAt := now.Add(min(tick-groupedBroadcastTime%tick, tick-minSealLead))
+	r.broadcaster.ExpectGroups(r.getTickNumber(now), groupedAt)
 	if r.lanes.batchDueAt = now; r.lanes.isGrouped {
-		r.lanes.batchDueAt = now.Add(r.config.Timing.Tick / 2)
+		r.lanes.batchDueAt = groupedAt
 	}
 	r.sealDueBatch(now)
+}
+
+func (r *Replica) getTickNumber(now time.Time) uint64 {
+	return uint64(now.UnixNano() / int64(r.config.Timing.Tick))
 }
 
 func (r *Replica) sealDueBatch(now time.Time) {
@@ -72,9 +84,9 @@ func (r *Replica) sealBatch(now time.Time) {
 // EncodeBatch returns the broadcast of a batch of the current tick. Where the sample is distant, the shards of
 // different lanes reach a relay too far apart to share a datagram, and waiting for them only costs time.
 func (r *Replica) EncodeBatch(now time.Time, batch *lane.Batch) (messages []protocol.Message) {
-	topic, tick := GetBatchTopic(&batch.Header), r.config.Timing.Tick
+	topic := GetBatchTopic(&batch.Header)
 	if r.leases.IsSampleNear(now) {
-		messages = r.broadcaster.EncodeInGroup(topic, batch.Encoded, uint64(now.UnixNano()/int64(tick)), r.config.Genesis.LaneCount)
+		messages = r.broadcaster.EncodeInGroup(topic, batch.Encoded, r.getTickNumber(now))
 	}
 	if r.lanes.isGrouped = messages != nil; r.lanes.isGrouped {
 		return messages

@@ -135,7 +135,7 @@ func (r *Replica) composePackages(now time.Time) {
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
 	r.broadcaster = broadcast.New(broadcast.Config{
-		NetworkID: network.NetworkID, Self: config.Self, ValidatorCount: len(network.Validators),
+		NetworkID: network.NetworkID, Self: config.Self, ValidatorCount: len(network.Validators), LaneCount: network.LaneCount,
 		MaxMessageBytes: config.MaxMessageBytes, Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 		Authorize: r.authorizeBroadcast, Deliver: r.deliverBroadcast,
 	})
