@@ -33,7 +33,7 @@ func (f *fixture) expectRequestsAtFirstEntry(spend *lane.Payment) {
 		f.t.Fatalf("validators %v are asked before the payment has an entry, expected none", asked)
 	}
 	f.addEntry(1, spend, snow.Preferred)
-	f.runFor(testTick)
+	f.runFor(2 * testTick)
 	if asked := f.takeRecipients(wire.KindAttestationRequest, wire.KindEntryAttestationRequest); !slices.Equal(asked, firstAttestors) {
 		f.t.Fatalf("validators %v are asked ahead of the outcome, expected %v", asked, firstAttestors)
 	}

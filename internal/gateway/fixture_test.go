@@ -140,12 +140,12 @@ func (f *fixture) applyCheckpoint(eligible ...*lane.Payment) {
 
 // takeRecipients returns the recipients of the messages of the given kinds since the last call, and drops all messages.
 func (f *fixture) takeRecipients(kinds ...wire.Kind) (recipients []protocol.ValidatorIndex) {
-	for _, message := range f.actions.Messages {
+	for _, message := range slices.Concat(f.actions.Messages, f.actions.SyncedMessages) {
 		if slices.Contains(kinds, wire.Kind(message.Payload[0])) {
 			recipients = append(recipients, message.To...)
 		}
 	}
-	f.actions.Messages = nil
+	f.actions.Messages, f.actions.SyncedMessages = nil, nil
 	return recipients
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -45,7 +44,8 @@ func encodeAttestationRequest(spend *lane.Payment) []byte {
 	return spend.AppendFields(append(make([]byte, 0, attestationRequestSize), byte(wire.KindAttestationRequest)))
 }
 
-// entryRequests collects the entries of one tick for each attestor.
+// entryRequests collects the entries of one tick for each attestor. Its messages wait for the log only to share
+// a datagram with the status, if the attestor gets one.
 type entryRequests struct {
 	// messages holds the buffers of attestors, and indexes, by validator, 1 plus an index into both.
 	attestors []protocol.ValidatorIndex
@@ -65,7 +65,7 @@ func (r *entryRequests) addEntry(actions *protocol.Actions, location *entryLocat
 		}
 		message := &r.messages[r.indexes[attestor]-1]
 		if len(*message)+len(encoded) > maxEntryRequestBytes {
-			actions.Send(bytes.Clone(*message), attestor)
+			actions.SendAfterSync(bytes.Clone(*message), attestor)
 			*message = (*message)[:1]
 		}
 		*message = append(*message, encoded...)
@@ -77,7 +77,7 @@ func (r *entryRequests) sendRequests(actions *protocol.Actions) {
 	recipients, first := slices.Clone(r.attestors), 0
 	for index, attestor := range recipients {
 		if end := index + 1; end == len(recipients) || !bytes.Equal(r.messages[index], r.messages[end]) {
-			actions.Send(bytes.Clone(r.messages[index]), recipients[first:end:end]...)
+			actions.SendAfterSync(bytes.Clone(r.messages[index]), recipients[first:end:end]...)
 			first = end
 		}
 		r.messages[index], r.indexes[attestor] = r.messages[index][:1], 0
@@ -102,9 +102,9 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 			g.sendFieldsRequest(tracked, attested.setChoice(g.chooseAttestors(now, tracked, attested, false)))
 		case attested.requestedAt.IsZero():
 			g.unasked = append(g.unasked, unaskedCollection{tracked, attested})
-			// The rounds take beta ticks, so a request can wait for later ones and share their datagrams.
-			beta := g.config.Genesis.Parameters.Beta
-			g.areRequestsDue = g.areRequestsDue || g.tickCount-tracked.route.seenTick >= beta-3 || tracked.route.confidence >= snow.Confidence(beta-2)
+			// A request can wait for later ones and share their datagrams, until two rounds remain.
+			dueRound := g.config.Genesis.Parameters.Beta - 2
+			g.areRequestsDue = g.areRequestsDue || max(g.tickCount-tracked.route.seenTick, int(tracked.route.confidence)) >= dueRound
 		case tracked.hasOutcome && !attested.sawOutcome:
 			attested.requestedAt = now
 		case tracked.hasOutcome && now.Sub(attested.requestedAt) >= attested.getRetryInterval():

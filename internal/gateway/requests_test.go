@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,13 +41,28 @@ func TestGatewayNamesEntriesUnlessTheyAreContested(t *testing.T) {
 	f.addEntry(1, second, snow.Preferred)
 	f.addEntry(2, f.createPayment(3, setAmount(2)), snow.Preferred)
 	f.actions.Messages = nil
-	f.runFor(testTick)
+	f.runFor(2 * testTick)
 	firstLocation, secondLocation := entryLocation{epoch: openEpoch, lane: 1}, entryLocation{epoch: openEpoch, lane: 1, height: 1}
 	require.Equal(t, []protocol.Message{
 		{To: []protocol.ValidatorIndex{7}, Payload: encodeAttestationRequest(contested)},
 		{To: []protocol.ValidatorIndex{4, 5}, Payload: encodeEntryRequest(firstLocation, secondLocation)},
 		{To: []protocol.ValidatorIndex{6}, Payload: encodeEntryRequest(firstLocation)},
-	}, f.actions.Messages)
+	}, slices.Concat(f.actions.Messages, f.actions.SyncedMessages))
+}
+
+// With beta 3, two rounds remain one tick after the entry, or at confidence 1.
+func TestRequestWaitsUntilTwoRoundsRemain(t *testing.T) {
+	for confidence, expectedTickCount := range map[snow.Confidence]int{snow.Preferred: 2, snow.Voted: 1} {
+		f := newFixture(t)
+		spend := f.createPayment(1)
+		f.submitPayment(spend, 4)
+		f.addEntry(1, spend, confidence)
+		for range expectedTickCount {
+			require.Empty(t, f.takeRecipients(wire.KindEntryAttestationRequest))
+			f.runFor(testTick)
+		}
+		require.Equal(t, []protocol.ValidatorIndex{4}, f.takeRecipients(wire.KindEntryAttestationRequest))
+	}
 }
 
 func TestLongEntryRequestsAreSplit(t *testing.T) {
@@ -56,7 +72,7 @@ func TestLongEntryRequestsAreSplit(t *testing.T) {
 	}
 	requests.sendRequests(actions)
 	count := 0
-	for _, message := range actions.Messages {
+	for _, message := range actions.SyncedMessages {
 		require.LessOrEqual(t, len(message.Payload), maxEntryRequestBytes)
 		for reader := wire.NewReader(message.Payload[1:]); reader.CountRemaining() > 0; count++ {
 			require.Equal(t, entryLocation{index: count}, readEntryLocation(&reader))
