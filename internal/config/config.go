@@ -50,8 +50,8 @@ type Transport struct {
 
 // Timing trades latency for traffic. It never affects safety.
 type Timing struct {
-	TickMillis          int `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds."`
-	BatchIntervalMillis int `toml:"batch_interval_ms" comment:"The interval between the batches of a lane. It is rounded to whole ticks."`
+	TickMillis          int `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds. 0 selects 50, or up to 64 for the sample of a large network."`
+	BatchIntervalMillis int `toml:"batch_interval_ms" comment:"The interval between the batches of a lane. It is rounded to whole ticks. 0 selects the default of tick_ms."`
 }
 
 // API configures the HTTP server for terminals.
@@ -88,7 +88,6 @@ func GetDefault() *Config {
 		KeyPath:     "validator.key",
 		Storage:     Storage{DataDirectory: "data", DiskCapMiB: 8192},
 		Transport:   Transport{MaxDatagramBytes: 1472},
-		Timing:      Timing{TickMillis: 50, BatchIntervalMillis: 50},
 		API: API{
 			ListenAddress:      "127.0.0.1:7400",
 			AllowedOrigins:     []string{"*"},
@@ -166,7 +165,10 @@ func (c *Config) Validate() error {
 		require(lowest <= value && value <= highest, key, value, fmt.Sprintf("%d to %d", lowest, highest))
 	}
 	// The genesis cap on a batch is sized for maxIntervalMillis, so a longer interval would lower the capacity.
-	const maxLimit, maxIntervalMillis = 10_000_000, 100
+	const maxLimit, minIntervalMillis, maxIntervalMillis = 10_000_000, 20, 100
+	requireInterval := func(key string, millis int) {
+		require(millis == 0 || minIntervalMillis <= millis && millis <= maxIntervalMillis, key, millis, fmt.Sprintf("0, or %d to %d", minIntervalMillis, maxIntervalMillis))
+	}
 	require(c.GenesisPath != "", "genesis_path", c.GenesisPath, "a path")
 	require(c.KeyPath != "", "key_path", c.KeyPath, "a path")
 	require(c.Storage.DataDirectory != "", "storage.data_directory", c.Storage.DataDirectory, "a path")
@@ -174,8 +176,8 @@ func (c *Config) Validate() error {
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")
 	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 65507)
-	requireRange("timing.tick_ms", c.Timing.TickMillis, 20, maxIntervalMillis)
-	requireRange("timing.batch_interval_ms", c.Timing.BatchIntervalMillis, 20, maxIntervalMillis)
+	requireInterval("timing.tick_ms", c.Timing.TickMillis)
+	requireInterval("timing.batch_interval_ms", c.Timing.BatchIntervalMillis)
 	require(isHostPort(c.API.ListenAddress), "api.listen_address", c.API.ListenAddress, "host:port")
 	require((c.API.TLSCertificatePath == "") == (c.API.TLSKeyPath == ""),
 		"api.tls_key_path", c.API.TLSKeyPath, "a path if and only if api.tls_certificate_path is set")

@@ -110,11 +110,9 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	return err
 }
 
-func buildTiming(configured config.Timing) replica.Timing {
-	timing := replica.GetDefaultTiming()
-	timing.Tick = time.Duration(configured.TickMillis) * time.Millisecond
-	timing.BatchInterval = time.Duration(configured.BatchIntervalMillis) * time.Millisecond
-	return timing
+func buildTiming(configured config.Timing, sampleSize int) replica.Timing {
+	return replica.GetDefaultTiming(sampleSize).WithIntervals(
+		time.Duration(configured.TickMillis)*time.Millisecond, time.Duration(configured.BatchIntervalMillis)*time.Millisecond)
 }
 
 func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error) {
@@ -125,7 +123,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		Keyring:         n.keyring,
 		Ledger:          recovery.State,
 		Store:           s.store,
-		Timing:          buildTiming(n.options.Config.Timing),
+		Timing:          buildTiming(n.options.Config.Timing, n.Genesis.Parameters.SampleSize),
 		MaxMessageBytes: transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
 		Certificate:     recovery.Certificate,
 		IsStale:         recovery.IsStale,

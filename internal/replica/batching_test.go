@@ -10,7 +10,7 @@ import (
 )
 
 func TestGroupedBatchIsSealedAfterHalfATickOrAtTheNextTick(t *testing.T) {
-	tick := GetDefaultTiming().Tick
+	tick := testTiming.Tick
 	for name, test := range map[string]struct {
 		forwardDelay   time.Duration
 		isSealedAtOnce bool

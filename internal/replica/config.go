@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -23,12 +24,23 @@ type Timing struct {
 	ViewTimeout time.Duration
 }
 
-// GetDefaultTiming returns the timing that journal/tick.md selects.
-func GetDefaultTiming() Timing {
-	return Timing{
-		Tick: 50 * time.Millisecond, BatchInterval: 50 * time.Millisecond,
-		EpochInterval: 2 * time.Second, ViewTimeout: 1500 * time.Millisecond,
-	}
+const (
+	// minDefaultTick is just above the continental delays; see journal/tick.md.
+	minDefaultTick = 50 * time.Millisecond
+	// maxStatusesPerSecond lengthens the default tick of a large sample; see journal/traffic.md.
+	maxStatusesPerSecond = 3250
+)
+
+// GetDefaultTiming returns the timing of a network with samples of sampleSize.
+func GetDefaultTiming(sampleSize int) Timing {
+	tick := max(minDefaultTick, (time.Duration(sampleSize) * time.Second / maxStatusesPerSecond).Round(time.Millisecond))
+	return Timing{Tick: tick, BatchInterval: tick, EpochInterval: 2 * time.Second, ViewTimeout: 1500 * time.Millisecond}
+}
+
+// WithIntervals returns t with tick and batchInterval. A zero keeps the interval of t.
+func (t Timing) WithIntervals(tick, batchInterval time.Duration) Timing {
+	t.Tick, t.BatchInterval = cmp.Or(tick, t.Tick), cmp.Or(batchInterval, t.BatchInterval)
+	return t
 }
 
 // Validate returns an error if an interval is not usable.

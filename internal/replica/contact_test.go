@@ -21,7 +21,7 @@ const freshnessTimeout = 5 * time.Second
 func (n *testNetwork) runAndCheckFreshness(index int, duration time.Duration, beforeTick func()) {
 	n.t.Helper()
 	var numbers []uint64
-	lagging, delayTicks := n.replicas[index], int(freshnessTimeout/GetDefaultTiming().Tick)
+	lagging, delayTicks := n.replicas[index], int(freshnessTimeout/testTiming.Tick)
 	for end := n.now.Add(duration); n.now.Before(end); {
 		beforeTick()
 		n.runTick()

@@ -24,6 +24,7 @@ const testWalletCount = 8
 
 var (
 	testStartTime   = time.UnixMilli(1_800_000_000_000)
+	testTiming      = GetDefaultTiming(5)
 	getTestAccounts = sync.OnceValue(func() *ledger.GenesisAccounts { return ledger.NewTestWalletAccounts(testWalletCount) })
 )
 
@@ -154,7 +155,7 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 	n.startCount++
 	restored, err := New(n.now, Config{
 		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: plainKeyring(index), Ledger: state, Store: disk,
-		Timing: GetDefaultTiming(), MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
+		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, Records: disk.records,
 	})
 	require.NoError(n.t, err)
@@ -216,7 +217,7 @@ func (n *testNetwork) deliverMessages() {
 }
 
 func (n *testNetwork) runTick() {
-	n.now = n.now.Add(GetDefaultTiming().Tick)
+	n.now = n.now.Add(testTiming.Tick)
 	for index, machine := range n.replicas {
 		if machine != nil && (n.runsEveryTick || !n.now.Before(n.nextTicks[machine])) {
 			n.tickCount++

@@ -38,8 +38,8 @@ func TestIdleNetworkSkipsMostTicksAndKeepsItsPace(t *testing.T) {
 }
 
 func TestSkippedTicksDoNotDelayPayment(t *testing.T) {
-	for _, batchInterval := range []time.Duration{GetDefaultTiming().BatchInterval, 8 * GetDefaultTiming().Tick} {
-		for delay := time.Duration(0); delay < GetDefaultTiming().EpochInterval; delay += 3 * GetDefaultTiming().Tick {
+	for _, batchInterval := range []time.Duration{testTiming.BatchInterval, 8 * testTiming.Tick} {
+		for delay := time.Duration(0); delay < testTiming.EpochInterval; delay += 3 * testTiming.Tick {
 			skipping, regular := startIdleNetworks(t)
 			for _, n := range []*testNetwork{skipping, regular} {
 				for _, machine := range n.replicas {

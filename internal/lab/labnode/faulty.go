@@ -1,7 +1,6 @@
 package labnode
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -9,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/adversary"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/replica"
@@ -45,7 +45,7 @@ type controlledMachine struct {
 func (m *controlledMachine) Tick(now time.Time) time.Time {
 	if current := m.controller.state.Load(); current != m.applied {
 		m.applied = current
-		m.SetPlot(&adversary.Plot{Mode: current.Faulty, FaultyValidators: current.FaultyValidators, Split: adversary.GetSplit(current.Split)}, current.getTiming())
+		m.SetPlot(&adversary.Plot{Mode: current.Faulty, FaultyValidators: current.FaultyValidators, Split: adversary.GetSplit(current.Split)}, current.getTiming(m.config.Genesis))
 	}
 	m.isFloodDue = slices.Contains(m.applied.SyncFlooders, m.config.Self)
 	return m.Liar.Tick(now)
@@ -67,10 +67,8 @@ func (c *controller) acceptRivals(writer http.ResponseWriter, request *http.Requ
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func (s *state) getTiming() replica.Timing {
-	timing := replica.GetDefaultTiming()
-	timing.Tick, timing.BatchInterval = cmp.Or(s.Tick, timing.Tick), cmp.Or(s.BatchInterval, timing.BatchInterval)
-	return timing
+func (s *state) getTiming(network *genesis.Genesis) replica.Timing {
+	return replica.GetDefaultTiming(network.Parameters.SampleSize).WithIntervals(s.Tick, s.BatchInterval)
 }
 
 // wrapHandler stalls the requests of terminals while the validator is silent. The status, the probes

@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	}()
 	return node.Run(ctx, node.Options{
 		Config: configuration, Logger: logger, Link: c.link, WrapMachine: c.wrapMachine, WrapHandler: c.wrapHandler,
-		EditTiming: func(timing *replica.Timing) { *timing = c.state.Load().getTiming() },
+		EditTiming: func(timing *replica.Timing) { *timing = c.state.Load().getTiming(identity.Genesis) },
 	})
 }
 

@@ -29,7 +29,7 @@ func TestRoundsWaitInACongestedNetworkButNotInADistantOne(t *testing.T) {
 		config := GetSmallConfig(1, 16)
 		config.WalletCount, config.Rate, config.Seconds, config.WarmUp, config.DoubleSpendPercent = 2000, 200, 4, 2*time.Second, 0
 		config.Geography, config.Faults = geography, parseFaults(t, faults...)
-		return runSuccessfully(t, config).TrafficByKind["status"].MessagesPerSecond * replica.GetDefaultTiming().Tick.Seconds() / 15
+		return runSuccessfully(t, config).TrafficByKind["status"].MessagesPerSecond * replica.GetDefaultTiming(16).Tick.Seconds() / 15
 	}
 	if distant, congested := countStatusesPerTick("worldwide"), countStatusesPerTick("continental", "reorder,delay=250ms"); distant < 0.95 || congested > 0.7 {
 		t.Errorf("statuses per tick and peer: %.2f when distant and %.2f when congested; expected at least 0.95 and at most 0.7", distant, congested)

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -132,7 +131,7 @@ func newSimulation(config Config) (*simulation, error) {
 		return nil, err
 	}
 	config.LogsMessages = config.LogsMessages && config.EventLog != nil
-	s := &simulation{config: config, plan: plan, timing: replica.GetDefaultTiming(), cache: &sharedCache{},
+	s := &simulation{config: config, plan: plan, cache: &sharedCache{},
 		terminals: make([]*terminal, plan.TerminalCount), uplinkNanosPerByte: 1e9 / config.UplinkBytesPerSecond}
 	if config.Adversary == nil && adversary.IsLyingMode(plan.Faulty) {
 		s.liars = newLiars(s)
@@ -144,12 +143,12 @@ func newSimulation(config Config) (*simulation, error) {
 		s.isFaulty[faulty] = true
 	}
 	s.random = s.newRandom(streamFaults)
-	s.timing.Tick, s.timing.BatchInterval = cmp.Or(plan.Tick, s.timing.Tick), cmp.Or(plan.BatchInterval, s.timing.BatchInterval)
-	if config.EditTiming != nil {
-		config.EditTiming(&s.timing)
-	}
 	if err := s.createGenesis(); err != nil {
 		return nil, err
+	}
+	s.timing = replica.GetDefaultTiming(s.genesis.Parameters.SampleSize).WithIntervals(plan.Tick, plan.BatchInterval)
+	if config.EditTiming != nil {
+		config.EditTiming(&s.timing)
 	}
 	batchSize := max(plan.Rate, plan.EndRate) * s.timing.BatchInterval.Seconds() / float64(s.genesis.LaneCount)
 	s.jobCosts[protocol.JobVoting] = baseJobCost + scaleDuration(verificationCost, batchSize)

@@ -1,0 +1,16 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDefaultTickGrowsWithALargeSample(t *testing.T) {
+	for sampleSize, expectedMillis := range map[int]time.Duration{1: 50, 164: 50, 165: 51, 196: 60, 208: 64} {
+		timing := GetDefaultTiming(sampleSize)
+		require.Equal(t, expectedMillis*time.Millisecond, timing.Tick, "sampleSize %d", sampleSize)
+		require.Equal(t, timing.Tick, timing.BatchInterval, "sampleSize %d", sampleSize)
+	}
+}
