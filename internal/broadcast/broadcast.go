@@ -114,7 +114,9 @@ func (b *Broadcaster) encodePayload(topic Topic, payload []byte, group relayGrou
 	}
 	header := shardHeader{channel: newChannel(b.config.Self, topic), group: group}
 	header.chooseLayout(len(payload), maxMessageBytes, getShardLossRate(b.config.ValidatorCount, topic.Kind))
-	return b.buildMessages(header, encodeShards(header.layout, payload))
+	data := make([]byte, header.layout.countDataBytes())
+	copy(data, payload)
+	return b.buildMessages(header, encodeShards(header.layout, data))
 }
 
 // buildMessages signs the root of shards and addresses each shard to its first hop.

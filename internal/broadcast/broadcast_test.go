@@ -49,7 +49,7 @@ func TestLayoutsAreValidAndFit(t *testing.T) {
 		// The size of the last shard's message does not come from getMessageSize, which chooseLayout uses.
 		l, path := header.layout, appendPath(nil, make([]treeNode, 2<<getTreeDepth(header.layout.countShards())), 0)
 		size := headerOffset + len(binary.AppendUvarint(header.encode(), uint64(l.countShards()-1))) + l.getShardSize() + len(path)
-		if !l.isValid() || l.countDataShards()*l.getShardSize() < payloadSize || size > maxMessageBytes || size != header.getMessageSize() {
+		if !l.isValid() || l.countDataBytes() < payloadSize || size > maxMessageBytes || size != header.getMessageSize() {
 			t.Fatalf("layout %+v has messages of %d bytes for maxMessageBytes %d", l, size, maxMessageBytes)
 		}
 	}
@@ -96,7 +96,7 @@ func TestInvalidCodewordHarmsOnlyItsOwnPayload(t *testing.T) {
 	for _, isFromEnd := range []bool{false, true} {
 		network, header := newTestNetwork(64, 1400, nil), shardHeader{channel: newChannel(0, testTopic)}
 		header.chooseLayout(15_000, 1400, getShardLossRate(64, TopicBatch))
-		shards := encodeShards(header.layout, generatePayload(3, 15_000))
+		shards := encodeShards(header.layout, generatePayload(3, header.layout.countDataBytes()))
 		shards[len(shards)-1][0]++
 		messages := network.validators[0].buildMessages(header, shards)
 		if isFromEnd {
@@ -312,12 +312,12 @@ func FuzzHandleShard(f *testing.F) {
 			return
 		}
 		network = newTestNetwork(2, 600, nil)
-		data := make([]byte, s.layout.payloadSize)
+		data := make([]byte, s.layout.countDataBytes())
 		copy(data, s.data)
 		messages := network.validators[0].buildMessages(shardHeader{channel: newChannel(0, s.channel.getTopic()), layout: s.layout}, encodeShards(s.layout, data))
 		slices.Reverse(messages)
 		network.sendMessages(0, messages)
-		network.checkDelivered(t, data)
+		network.checkDelivered(t, data[:s.layout.payloadSize])
 	})
 }
 

@@ -8,9 +8,6 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-// shardAlignment is a requirement of the Leopard codec.
-const shardAlignment = 64
-
 // codecs maps (dataCount, parityCount) to a reedsolomon.Encoder. layout.isValid limits the key count.
 var codecs sync.Map
 
@@ -75,27 +72,25 @@ func transformStripes(l layout, shards [][]byte, transform func(stripe [][]byte)
 	return nil
 }
 
-// allocateShards returns shards of zeros, with the padding that the codec requires. Each byte position is a
-// codeword of its own, so the padding stays zero in every shard and is not sent.
-func allocateShards(l layout) [][]byte {
-	count, paddedSize := l.countShards(), divideUp(l.getShardSize(), shardAlignment)*shardAlignment
-	return slices.AppendSeq(make([][]byte, 0, count), slices.Chunk(make([]byte, count*paddedSize), paddedSize))
+// splitShards appends the shards of buffer to shards.
+func splitShards(shards [][]byte, buffer []byte, shardSize int) [][]byte {
+	for offset := 0; offset < len(buffer); offset += shardSize {
+		shards = append(shards, buffer[offset:offset+shardSize:offset+shardSize])
+	}
+	return shards
 }
 
-// encodeShards returns the shards of payload, which can alias it.
-func encodeShards(l layout, payload []byte) [][]byte {
+// encodeShards returns the shards of data, which has l.countDataBytes() bytes.
+// The data shards alias data.
+func encodeShards(l layout, data []byte) [][]byte {
 	if l.isRepetition() {
-		return slices.Repeat([][]byte{payload}, l.countShards())
+		return slices.Repeat([][]byte{data}, l.countShards())
 	}
-	shardSize, shards := l.getShardSize(), allocateShards(l)
-	for index := 0; index*shardSize < len(payload); index++ {
-		copy(shards[index][:shardSize], payload[index*shardSize:])
-	}
+	shardSize := l.getShardSize()
+	shards := splitShards(make([][]byte, 0, l.countShards()), data, shardSize)
+	shards = splitShards(shards, make([]byte, (l.countShards()-l.countDataShards())*shardSize), shardSize)
 	if err := transformStripes(l, shards, getCodec(l).Encode); err != nil {
 		panic(fmt.Sprintf("broadcast: cannot encode the valid layout %+v: %v", l, err))
-	}
-	for index := range shards {
-		shards[index] = shards[index][:shardSize]
 	}
 	return shards
 }
@@ -108,20 +103,22 @@ type indexedShard struct {
 
 // decodePayload returns the payload, given dataCount shards of each stripe.
 func decodePayload(l layout, received []indexedShard) []byte {
-	shards := allocateShards(l)
+	shardSize := l.getShardSize()
+	data := make([]byte, l.countDataBytes())
+	shards := splitShards(make([][]byte, 0, l.countShards()), data, shardSize)
 	for index := range shards {
 		shards[index] = shards[index][:0] // missing; the codec reconstructs into its capacity
 	}
+	shards = shards[:l.countShards()]
 	for _, shard := range received {
-		shards[shard.index] = shards[shard.index][:cap(shards[shard.index])]
-		copy(shards[shard.index], shard.data)
+		if shard.index < l.countDataShards() {
+			shards[shard.index] = append(shards[shard.index], shard.data...)
+		} else {
+			shards[shard.index] = shard.data
+		}
 	}
 	if transformStripes(l, shards, getCodec(l).ReconstructData) != nil {
 		return nil
 	}
-	payload := make([]byte, 0, l.countDataShards()*l.getShardSize())
-	for _, data := range shards[:l.countDataShards()] {
-		payload = append(payload, data[:l.getShardSize()]...)
-	}
-	return payload[:l.payloadSize:l.payloadSize]
+	return data[:l.payloadSize:l.payloadSize]
 }

@@ -20,6 +20,8 @@ const (
 )
 
 const (
+	// shardAlignment is a requirement of the Leopard codec.
+	shardAlignment = 64
 	// maxStripeDataCount and maxStripeParityCount keep a stripe within GF(2^8).
 	maxStripeDataCount   = 128
 	maxStripeParityCount = 128
@@ -54,13 +56,11 @@ func getShardLossRate(validatorCount int, topicKind uint8) float64 {
 
 // chooseLayout sets the layout with the fewest shards that each fit maxMessageBytes.
 func (h *shardHeader) chooseLayout(payloadSize, maxMessageBytes int, shardLossRate float64) {
-	for capacity := min(maxMessageBytes-headerOffset, maxShardBytes); ; {
+	for capacity := min(maxMessageBytes-headerOffset, maxShardBytes) / shardAlignment * shardAlignment; ; capacity -= shardAlignment {
 		h.layout = newLayout(payloadSize, max(1, divideUp(payloadSize, max(capacity, minShardCapacity))), shardLossRate)
-		excessBytes := h.getMessageSize() - maxMessageBytes
-		if capacity <= minShardCapacity || excessBytes <= 0 {
+		if capacity <= minShardCapacity || h.getMessageSize() <= maxMessageBytes {
 			return
 		}
-		capacity = min(capacity, h.layout.getShardSize()) - excessBytes
 	}
 }
 
@@ -96,7 +96,14 @@ func (l layout) countShards() int {
 
 func (l layout) countDataShards() int { return int(l.stripeCount) * int(l.dataCount) }
 
-func (l layout) getShardSize() int { return divideUp(int(l.payloadSize), l.countDataShards()) }
+func (l layout) countDataBytes() int { return l.countDataShards() * l.getShardSize() }
+
+func (l layout) getShardSize() int {
+	if l.isRepetition() {
+		return int(l.payloadSize)
+	}
+	return divideUp(int(l.payloadSize), l.countDataShards()*shardAlignment) * shardAlignment
+}
 
 // getStripe returns the stripe of a shard. Stripes are interleaved, which spreads a burst of loss.
 func (l layout) getStripe(shardIndex int) int { return shardIndex % int(l.stripeCount) }
