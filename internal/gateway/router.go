@@ -49,7 +49,6 @@ type router struct {
 type laneHealth struct {
 	batcher      protocol.ValidatorIndex
 	avoidedUntil time.Time
-	isPenalized  bool
 	lastBatch    int // router.batchCount at the lane's latest batch
 }
 
@@ -67,11 +66,6 @@ func (g *Gateway) SetBatchers(batchers []protocol.ValidatorIndex) {
 			*health = laneHealth{batcher: batcher, lastBatch: g.router.batchCount}
 		}
 	}
-}
-
-// SetPenalized tells the gateway whether a lane of the open epoch has too small a budget to be of use.
-func (g *Gateway) SetPenalized(laneIndex int, isPenalized bool) {
-	g.router.lanes[laneIndex].isPenalized = isPenalized
 }
 
 // RecordBatch notes that a chain of the lane has grown.
@@ -103,8 +97,7 @@ func (r *router) countMissedRounds(laneIndex int) int {
 }
 
 func (r *router) isAvoided(now time.Time, laneIndex int) bool {
-	health := &r.lanes[laneIndex]
-	return health.isPenalized || now.Before(health.avoidedUntil) || r.countMissedRounds(laneIndex) >= silentRounds
+	return now.Before(r.lanes[laneIndex].avoidedUntil) || r.countMissedRounds(laneIndex) >= silentRounds
 }
 
 func (r *router) countUsedLanes(now time.Time) (count int) {

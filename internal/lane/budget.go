@@ -29,15 +29,14 @@ func (r Rules) NewBudget(startedAt time.Time) Budget {
 }
 
 // CountPayments returns how many typical payments the unspent budget covers.
-func (b *Budget) CountPayments(now time.Time) int { return b.CountBytes(now) / budgetBytesPerPayment }
+func (b *Budget) CountPayments(now time.Time) int { return b.countBytes(now) / budgetBytesPerPayment }
 
-// CountBytes returns the unspent budget.
-func (b *Budget) CountBytes(now time.Time) int {
+func (b *Budget) countBytes(now time.Time) int {
 	return int(now.Sub(b.startedAt).Milliseconds())*b.fullBatchBytes/int(BudgetInterval.Milliseconds()) - b.spentBytes
 }
 
 // IsOverdrawn reports whether the lane has spent more than it has earned.
-func (b *Budget) IsOverdrawn(now time.Time) bool { return b.CountBytes(now) < 0 }
+func (b *Budget) IsOverdrawn(now time.Time) bool { return b.countBytes(now) < 0 }
 
 // Charge spends the cost of one batch.
 func (b *Budget) Charge(sizeBytes int) {

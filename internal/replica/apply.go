@@ -15,7 +15,7 @@ import (
 func (r *Replica) startCheckpoint(now time.Time) {
 	config := &r.config
 	r.lanes.expectedBatches, r.lanes.servedBytes = map[protocol.ValidatorIndex]int{}, map[protocol.ValidatorIndex]int{}
-	r.announceBatchers()
+	r.gateway.SetBatchers(r.epochs[1].batchers)
 	r.voter.MarkCertified(r.catchUp.highestNumber)
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
@@ -95,7 +95,6 @@ func (r *Replica) commitCheckpoint(now time.Time, transition *ledger.Transition)
 	r.config.Ledger.Commit(transition)
 	r.header = transition.Header
 	r.output.Applied = append(r.output.Applied, transition)
-	r.judgeLanes()
 	r.epochs = [2]*liveEpoch{r.epochs[1], r.newEpoch(now, 1)}
 	r.logBatches()
 	r.leases.Advance(r.header.Number)

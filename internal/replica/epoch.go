@@ -55,11 +55,9 @@ func (r *Replica) newEpoch(now time.Time, offset int) *liveEpoch {
 			TimeMillis:   [2]uint64{r.header.PreviousTimeMillis, r.header.TimeMillis}[offset],
 		},
 	}
+	epoch.ownBudget = epoch.rules.NewBudget(now)
 	for index := range epoch.lanes {
-		epoch.lanes[index].budget = r.newLaneBudget(epoch, index, now.Add(-budgetSlack))
-		if epoch.batchers[index] == r.config.Self {
-			epoch.ownBudget = r.newLaneBudget(epoch, index, now)
-		}
+		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack))
 	}
 	return epoch
 }

@@ -60,7 +60,6 @@ type Replica struct {
 	peers     []peerState
 	rounds    roundState
 	lanes     laneState
-	penalties lanePenalties
 	catchUp   catchUpState
 	providers providerState
 	serving   servingQueues
@@ -92,7 +91,6 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
 		header: config.Ledger.GetHeader(), peers: make([]peerState, len(config.Genesis.Validators)),
-		penalties: make(lanePenalties, config.Genesis.LaneCount),
 	}
 	r.composePackages(now)
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}

@@ -61,7 +61,6 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 	if earlier.batch == nil {
 		return
 	}
-	batch.repeated = append(batch.repeated, index)
 	coin := v.coins[spend.GetCoin()]
 	if coin == nil {
 		coin = &coinState{entries: []coinEntry{earlier}}

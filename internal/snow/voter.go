@@ -90,7 +90,6 @@ type batchState struct {
 	answers    answers       // released when the batch is closed
 	entries    []*entryState // entries with their own confidence, by ascending index
 	openCount  int           // entries that are not closed
-	repeated   []int         // ascending indexes of the entries whose coin had a live entry before
 	// exceptions is the immutable result of getExceptions, unless hasStaleExceptions is set.
 	exceptions         []Exception
 	hasStaleExceptions bool
