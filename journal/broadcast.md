@@ -119,6 +119,6 @@ and a p99 of 1,467 instead of 1,425 ms. A batcher with a distant sample therefor
 
 **Nor do large batches gain much.** At 60,000 payments/s a batch of 38 KB became 66 shards, and handling 10,000 a second was 5.6% of a profile, for a tenth fewer bytes by calculation. A batch over seven datagrams now forms no group.
 
-**What remains** at 2,000 validators is in the [manual](../docs/benchmarks.md#2000-simulated-validators). Liars exceed both budgets. A flooder adds its lane's full capacity, and only a rule that replaces it in the checkpoint could end that;
+**What remained** at 2,000 validators is the subject of [traffic.md](traffic.md). Liars exceed both budgets. A flooder adds its lane's full capacity, and only a rule that replaces it in the checkpoint could end that;
 such a rule would change the snapshots of stored checkpoints, so it needs a version of its own. Statuses alone are 4,070 datagrams/s at a 50 ms tick, and a 60 ms tick puts the median over 500 ms.
 The continental `mixed` figure has one seed: a run with seed 2 was killed for lack of memory beside three other simulations, and was not repeated.

@@ -21,7 +21,7 @@ to cut latency. [round-count.md](round-count.md) has those that change the param
 With a fifth silent, a round needs 87% of the members that answer, and the one-way delay to those is about 35 ms plus the
 fsync. An aligned tick just above that makes a round exactly one tick. At 30 ms a round takes two, so the shorter tick is
 slower. 40 ms is the best here, but has no margin for real queueing and a quarter more statuses, which are already
-over the datagram budget. The default stays at 50 ms.
+over the datagram budget. The default stays at 50 ms, apart from [large samples](traffic.md).
 
 ## Real machines
 
@@ -89,6 +89,7 @@ A lab network that switches from the continental geography to the worldwide one 
 ## Sealing between ticks
 
 In a relay group two hops take 55 to 75 ms, so a batch that is sealed at a tick waits 25 to 45 ms for its first round. Sealing 25 ms later gains 22 ms at the median ([broadcast.md](broadcast.md#relay-groups)).
+The delay now follows from 75 ms for the broadcast, which gives the same at a tick of 50 ms.
 A second timer in both hosts was not needed: a busy batcher gets a message every half millisecond, and a quiet one seals at the next tick, as before.
 
 ## Smaller changes

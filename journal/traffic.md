@@ -2,6 +2,101 @@
 
 ## Problem
 
-The budget of an honest validator is 4.7 MB/s and 5,500 datagrams/s each way, with shards of 4 KB. Only `silent` met it.
+The budget of an honest validator is 4.7 MB/s and 5,500 datagrams/s each way, with shards of 4 KB, at a continental p50 / p99 of at most 500 / 700 ms. Only `silent` met it.
 
 A first attempt wrote the code of four options. Its measurements were lost in a shutdown of the machine, so every figure here is new.
+Unless a line says otherwise they are single runs of the [manual's command](../docs/benchmarks.md#2000-simulated-validators): the simulator, 2,000 validators, 1 million wallets,
+15,000 payments/s, 1% double spends, continental, 4,400-byte datagrams, seed 4, four faulty batchers. Traffic is datagrams/s and MB/s.
+
+**The earlier figures were too low.** They were the mean of all senders, and liars relay nothing. The released code (ff79f8b), counted for honest validators only:
+
+| Faults | p50 / p99, ms | Reported before | Sent | Received |
+|---|---|---|---|---|
+| none | 430 / 476 | 5,941, 4.55 | 5,941, 4.55 | 5,941, 4.55 |
+| `silent` | 452 / 523 | 5,294, 4.46 | 5,294, 4.46 | 5,047, 3.75 |
+| `losing-side` | 449 / 528 | 6,173, 4.87 | 6,470, 4.96 | 6,346, 4.90 |
+| `mixed` | 444 / 518 | 7,058, 6.47 | 7,413, 6.92 | 7,215, 6.40 |
+
+The new count also broke `TestFloodAndDuplicatesKeepTrafficBounded`, with a ratio of 2.1. Its short run began with two empty checkpoints, and the liars' own traffic had hidden that.
+After a warm-up, runs of 5, 20 and 60 s send 601, 578 and 576 kB/s. So the test now has one, and a limit of 1.5 instead of 2.
+
+## Each change
+
+`losing-side`. Each row is compared with the one that it names.
+
+| Change | Compared with | p50 / p99, ms | Sent | Gain by itself | Verdict |
+|---|---|---|---|---|---|
+| A: the released code | | 449 / 528 | 6,470, 4.96 | | |
+| B: shards without padding | A | 450 / 531 | 6,474, 4.91 | 0.05 MB/s | Reverted |
+| Decisions between ticks | B | 434 / 517 | 6,553, 4.87 | 16 ms at the median; **79 more** datagrams/s | Kept |
+| Holding a group for the lanes in use | B | 449 / 528 | 6,233, 4.86 | 241 datagrams/s, 0.05 MB/s | Kept |
+| A tick of 60 ms | A | 522 / 604 | 5,938, 4.69 | 532 datagrams/s, 0.27 MB/s; **73 ms more** at the median | Kept |
+| C: B, decisions, holding and a tick of 59 ms | | 482 / 569 | 5,570, 4.59 | | |
+| Later attestation requests | C | 482 / 587 | 5,513, 4.61 | 57 datagrams/s | Kept |
+
+**Decisions between ticks** pay for part of the longer tick. They cost datagrams because a tenth of the attestations had shared one with a status, and some now leave in two parts.
+Deciding at 60% of the ready batches instead of 85% changed nothing (`silent`, 59 ms: 464 / 548 against 464 / 549 ms).
+
+**Holding.** The lab's faulty batchers seal at the tick, 25 ms before the honest ones, which started the timeout of the group. Part of the gain is that their shards
+now share datagrams too. A batcher that uses no group takes that part back, and nothing can prevent it.
+
+**Wrong guess: a relay that skips absent lanes permits a later seal.** With 62 ms for the broadcast instead of 75, `silent` at 59 ms went from 464 / 549 to 470 / 558 ms, with 77 more datagrams/s.
+
+**Requests** fell from 340 to 261 datagrams/s: 53 from one more tick of waiting, and 26 from sharing the datagram of a status. The higher p99 is from one second of the run.
+
+**The tick.** Statuses are the sample size divided by the tick, and 63% of the datagrams. 59 ms missed the budget by 13 datagrams/s, so the default is 60 ms. It follows the sample size,
+because a small network has no such problem and would only lose latency. This is the expensive change: see the rows with `--tick 50ms` in the manual.
+It costs most where faulty batchers seal at the tick, because their batches then wait 45 ms for their first round instead of 25.
+
+## Rejected
+
+**Shards without padding** (commit fbbfb1f, reverted by the next). They need wire version 4, and so a stop of all validators, for 1% of the bytes.
+
+**A penalty for a lane that mostly carries useless entries** (commit 8ebfeb4, reverted by the next). Validators cut its budget to a sixteenth for a term, and gateways avoid it.
+
+| `mixed`, 59 ms | p50 / p99, ms | Sent | Received | Shards sent, MB/s |
+|---|---|---|---|---|
+| Without (with later requests, which save about 90 datagrams/s) | 489 / 569 | 6,181, 6.52 | 6,017, 6.09 | 5.03 |
+| With the penalty | 497 / 590 | 5,803, 5.12 | 5,678, 4.71 | 3.56 |
+
+That is the largest gain in bytes, and still over both budgets. By the code, it has two defects:
+
+- **It can be turned against an honest batcher.** A batcher packs a funded payment whose predecessor is missing after 120 ms. One lying gateway with one funded wallet can
+  fill an honest lane with those, and the lane then has the penalty.
+- **A flooder evades it** with valid payments between two wallets of its own, which cost nothing.
+
+| Not built | Reason |
+|---|---|
+| A penalty only for payers without an account | No honest batcher packs those, so it cannot be misused. But it stops only the lab's flooder, which owns no funds. One funded wallet evades it |
+| Half-rate leases for surplus sample members | With a fifth faulty, a round needs 137 of about 157 honest members, so there is little surplus. Liars lease at the full rate anyway |
+| Less parity | A validator that cannot decode a batch stops voting on that lane until it has pulled it, which uses up the slack for silent validators |
+| The signature in only p+1 of the shards | 3% of their bytes by calculation, and a wire version |
+
+## Result
+
+The [manual](../docs/benchmarks.md#2000-simulated-validators) has all runs. Without faults and with `silent`, both budgets are met, for 16 ms more at the median and 20 to 27 ms more at p99.
+`losing-side` meets them with some seeds and not with others. `mixed` misses both, and is 54 ms slower at the median: the flooded lane is load beyond the 15,000 payments/s, and its batches are now too large for a relay group.
+
+16 real processes on 8 cores of a shared machine, 100,000 wallets, 5,000 payments/s for 10 s, continental, 1,472-byte datagrams, seeds 1 to 3, alternately with d56733c. The tick is 50 ms in both.
+
+| Faults | Version | p50, ms | p99, ms | Cores per validator | Datagrams/s |
+|---|---|---|---|---|---|
+| none | Before | 310, 312, 324 | 354, 354, 1,403 | 0.206, 0.206, 0.194 | 1,473, 1,475, 1,431 |
+| none | After | 280, 276, 287 | 323, 318, 348 | 0.214, 0.167, 0.194 | 1,561, 1,524, 1,531 |
+| `mixed`, 1% double spends | Before | 313, 310, 317 | 357, 355, 374 | 0.238, 0.204, 0.205 | 1,737, 1,661, 1,737 |
+| `mixed`, 1% double spends | After | 284, 278, 283 | 330, 341, 326 | 0.211, 0.231, 0.210 | 1,787, 1,696, 1,761 |
+
+The second fsync is below the noise of these CPU figures. The cause of the 1,403 ms was not examined. Double spends gain nothing, and had a p99 of 356, 359 and 386 ms before, and 357, 404 and 359 ms after.
+
+Each of the six lying modes with both splits (25 validators, 10% double spends, 6 seeds), and 300 seeds of 4 random faults (7 validators), had no violation and converged.
+
+## A checkpoint that arrives unevenly
+
+With the final code and seed 4, `losing-side` has a p99 of 862 ms, all from one second. The event log shows why. Validators usually apply a checkpoint within 90 ms of each other.
+A third of them got the broadcast of checkpoint 5 incompletely and pulled it: 20% applied it over 200 ms after the median, and 5% over 650 ms. Batchers move to the new epoch after a fixed 150 ms, so its
+first batches stalled for up to 450 ms, and the terminals' hedges added traffic. A faulty leader is the probable cause; we did not identify the leader.
+
+The released code has the same event: in a run at 300 payments/s with `--defer-statuses`, 1 of 20 checkpoints reached a fifth of the validators 160 to 840 ms late. Which run meets one
+depends on the checkpoint roots, so any change draws again. We kept the run instead of looking for a setting without it.
+
+**It is not fixed.** A batcher could stay in the closing epoch until its sample's statuses name the new checkpoint. That needs a limit against liars and a longer grace period, and does not help the payments in faulty lanes.
