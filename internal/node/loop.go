@@ -167,7 +167,6 @@ func (l *eventLoop) drainInput() {
 func (l *eventLoop) scheduleTick(next time.Time) {
 	l.nextTick, l.backlog.tickDueAt = next, next
 	l.timer.Reset(time.Until(next))
-	pacedTickTime.Store(next.UnixNano())
 }
 
 // drainChannel handles up to limit values that are ready.

@@ -129,7 +129,6 @@ func (p *threadPolicy) applyCount() {
 	p.mutex.Lock()
 	previous, count := p.appliedCount, p.chooseCount()
 	p.appliedCount = count
-	isPacing.Store(count == 1 && !p.isIdle)
 	p.mutex.Unlock()
 	if count != previous {
 		p.setCount(count)
