@@ -92,3 +92,29 @@ With 30 such entries it takes 3 to 5 ms, and a certificate of 1,201 signatures 2
 | Reusing the arrays of the execution | 165 bytes less a payment, but 1,065 and 1,106 ns instead of 1,030 and 985. Clearing a new array seems to bring it into the cache |
 | Writing the bundle from its parts | Not built. It would save a copy of 100 bytes a payment, 2% of a validator's allocations |
 | Reusing decoded batches | Not built. Pointers to their payments reach other goroutines, so their end of life is not known. They hold no pointers |
+
+## Gateways, attestors and execution
+
+In a profile of one of 40 validators at 15,000 payments/s, the gateway and the attestor took 9%, and applying checkpoints 6%. The simulator runs that code without HTTP,
+and checks each signature once for all validators, so it shows small changes. The command is `GOMAXPROCS=1 voltra-lab simulate --wallets 1000000 --rate 15000 --warm-up 2s --faulty silent --datagram-bytes 4400`.
+
+- *Same vCPU:* all six versions at once on one Zen 5 vCPU, with 24 validators for 5 s, seeds 1 to 3. Seconds of user time.
+- *Alternating:* each version against its parent on a quiet machine without AVX-512, with 48 validators for 4 s, six seeds at once, four runs. Median and range of the summed user time.
+
+| Commit | Change | Same vCPU | Gain | Alternating, before | After |
+|---|---|---|---|---|---|
+| ff79f8b | | 15.29, 14.14, 15.63 | | | |
+| f334e15 | The batcher reuses its queue elements | 14.98, 14.05, 15.27 | 1% to 2% | 106.1 (105.1 to 110.2) | 104.8 (102.7 to 105.5) |
+| 321a97a | Attestation trees are hashed 16 nodes at a time, which needs AVX-512 | 14.17, 13.24, 14.63 | 4% to 6% | 100.6 (96.4 to 103.3) | 98.2 (96.7 to 106.8) |
+| 147aae2 | New watches are prefetched, and a checkpoint visits the watches, not every payment | 13.90, 13.21, 14.29 | 0% to 2% | 101.5 (98.4 to 109.6) | 105.4 (100.0 to 108.5) |
+| 2671c2a | The gateway prefetches the lookups of a tick or a message | 13.36, 12.51, 13.90 | 3% to 5% | 105.8 (101.6 to 106.5) | 102.8 (101.7 to 113.4) |
+| d56733c | Execution reuses its arrays | 13.42, 12.60, 13.87 | none | 98.2 (98.1 to 107.3) | 97.7 (96.8 to 107.7) |
+
+Together that is 11% to 12% of the simulator on one vCPU. The alternating runs resolve none of the steps. d56733c retries a variant that the table above rejects, this time with prefetching.
+The simulator executes each checkpoint once for all validators, so only `go test ./internal/ledger -run - -bench Checkpoint -cpu 1` shows it: at 40 million accounts, 67.8 to 71.0 ms became 62.3 to 65.0 ms
+in the same four alternating runs, and 9.5 MB of allocations became 3.1 MB.
+
+**On real processes without AVX-512 the five changes gain nothing measurable.** `voltra-lab bench --validators 20 --wallets 1000000 --rate 15000 --seconds 12 --faulty silent --datagram-bytes 4400`
+took 0.671, 0.668, 0.736 and 0.695 core at ff79f8b, and 0.670, 0.678, 0.688 and 0.701 at d56733c, alternately.
+
+Not kept, and not measured: holding a batch's verification until 6 ms before the next tick (at most 3% by count), and keeping the verifier's last workspace outside its pool.

@@ -89,3 +89,26 @@ A disarmed one-shot registration still runs a callback for every datagram sent o
 Not built: one goroutine for receiving, the loop and sending. On one thread it would save only handoffs that need no system call, and a slow
 loop would leave load shedding to the kernel, which drops statuses too. Connected sockets could save the route lookup, which is 8% of `sendmmsg`.
 Publishing the final payments takes 0.3% of a validator at 7,000/s and the log 1.3%, so both are unchanged.
+
+## 5. Waking only at multiples of a slot (not kept)
+
+With 40 validators at 15,000 payments/s, `perf` put 14% of a validator in the scheduler and the monitor thread, mostly around single HTTP requests.
+The prototype (commit 7a5a6ac) keeps the only thread in a raw `nanosleep` until the next slot or tick, so that the input of a slot shares one wake-up.
+Real processes, continental geography, 4,400-byte datagrams, 1 million wallets, 32 vCPUs of Zen 5. The first two rows are pairs that ran at the same time. The others are one run each.
+
+| Validators, payments/s | Slot | Cores without | Cores with | Cost |
+|---|---|---|---|---|
+| 14, 5,000 | 3 ms | 0.149, 0.106 | 0.131, 0.095 | 4 to 8 ms of p50 and p99 |
+| 14, 5,000 | 6 ms | 0.104 | 0.085, 0.086 | 11 to 16 ms |
+| 20, 15,000, a fifth silent | 5 ms | 0.189 | 0.165 | p99 from 356 to 386 ms |
+| 30, 15,000, a fifth silent | 5 ms | 0.166 | 0.154 | p99 from 364 to 394 ms |
+
+The gain shrinks as a validator's share of the submissions does, and the p99 comes first, so it was removed.
+
+With the pacer on, 12 validators at 8,000/s in simultaneous pairs also tried:
+
+| Variant | One version | The other | Verdict |
+|---|---|---|---|
+| Huge pages for the heap through `MADV_COLLAPSE` | 0.129, 0.129, 0.124 | 0.131, 0.126, 0.126 | No gain |
+| The same on all mappings | 0.127, 0.132, 0.131 | 0.128, 0.135, 0.131 | No gain |
+| Profile-guided optimization from a 6 s profile, with and without | 0.130, 0.128, 0.123 | 0.132, 0.130, 0.127 | 2% at most; not worth a profile in the repository that every change outdates |
