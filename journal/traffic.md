@@ -99,4 +99,22 @@ first batches stalled for up to 450 ms, and the terminals' hedges added traffic.
 The released code has the same event: in a run at 300 payments/s with `--defer-statuses`, 1 of 20 checkpoints reached a fifth of the validators 160 to 840 ms late. Which run meets one
 depends on the checkpoint roots, so any change draws again. We kept the run instead of looking for a setting without it.
 
-**It is not fixed.** A batcher could stay in the closing epoch until its sample's statuses name the new checkpoint. That needs a limit against liars and a longer grace period, and does not help the payments in faulty lanes.
+**The fix.** A batcher now stays in the closing epoch while the members of its sample that still report the previous checkpoint exceed a quarter of k - alpha, for at most half of the grace period.
+It counts those that are behind, not those that are current, because liars could claim the new checkpoint and then withhold their votes. They can force the longest stay instead, so the last column tests that.
+A longer fixed delay was not chosen: a batcher that is itself late would add it to its own lateness. The fix does not help the payments in faulty lanes.
+
+Simulator, 100,000 wallets, 4,400-byte datagrams, one run for each seed. p99 in ms of the run, and in parentheses of its worst 10 s:
+
+| Run | Seed | Fixed 150 ms | With the fix | Always the longest stay |
+|---|---|---|---|---|
+| 150 validators, `losing-side`, 500/s for 120 s, continental | 4 | 482 (748) | 432 (592) | |
+| | 5 | 377 (396) | 377 (394) | |
+| | 6 | 423 (794) | 380 (407) | |
+| 100 validators, `mixed`, 1% double spends, 400/s for 100 s, continental | 1 | 330 (435) | 329 (435) | 333 (529) |
+| | 2 | 322 (326) | 322 (326) | 322 (324) |
+| | 3 | 326 (348) | 326 (348) | 327 (340) |
+| 100 validators, `losing-side`, 400/s for 100 s, worldwide | 1 | 863 (878) | 843 (860) | 846 (890) |
+| | 2 | 843 (851) | 842 (848) | 844 (849) |
+| | 3 | 875 (888) | 870 (927) | 862 (874) |
+
+With seed 4 of the first row the median rose from 336 to 349 ms. We did not find out why; the runs draw different batchers from their first difference on.

@@ -47,14 +47,38 @@ func (r *Replica) sealOverdueBatch(now time.Time) {
 	}
 }
 
+// selectBatchEpoch returns the epoch of this validator's next batch. A faulty leader can give a checkpoint to
+// only a part of the validators, and until the others have pulled it, only the closing epoch has enough voters.
+// Liars that report an old checkpoint cost nothing: half of the grace period remains for the last batches.
+func (r *Replica) selectBatchEpoch(now time.Time) *liveEpoch {
+	closing, open := r.epochs[0], r.epochs[1]
+	if age := now.Sub(open.openedAt); !open.isBatching && age >= switchDelay {
+		canStay := age < r.getGracePeriod()/2 && !r.rounds.isStalled && !r.voter.IsFrozen(closing.number) &&
+			closing.number >= r.lanes.firstOwnEpoch && slices.Contains(closing.batchers, r.config.Self)
+		open.isBatching = !canStay || !r.isSampleBehind()
+	}
+	if open.isBatching {
+		return open
+	}
+	return closing
+}
+
+// isSampleBehind reports whether the members that have not opened the open epoch use up over a quarter of the rounds' slack.
+func (r *Replica) isSampleBehind() bool {
+	members, behindCount := r.leases.GetSample(r.epochs[1].number).Members, 0
+	for _, member := range members {
+		if member != r.config.Self && r.peers[member].applied+1 == r.header.Number {
+			behindCount++
+		}
+	}
+	return 4*behindCount > len(members)-r.config.Genesis.Parameters.Alpha
+}
+
 // sealBatch seals the next batch of this validator's lane, if it has one and the batch interval has passed.
 func (r *Replica) sealBatch(now time.Time) {
 	r.lanes.batchDueAt = time.Time{}
 	timing, tickCount := r.config.Timing, r.tickCount
-	epoch := r.epochs[1]
-	if now.Sub(epoch.openedAt) < switchDelay {
-		epoch = r.epochs[0]
-	}
+	epoch := r.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, r.config.Self)
 	if laneIndex < 0 || epoch.number < r.lanes.firstOwnEpoch || r.voter.IsFrozen(epoch.number) || r.batcher.IsBusy() ||
 		time.Duration(tickCount-r.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {

@@ -31,3 +31,41 @@ func TestGroupedBatchIsSealedAfterHalfATickOrAtTheNextTick(t *testing.T) {
 		})
 	}
 }
+
+func TestBatcherStaysInTheClosingEpochWhileItsSampleIsBehind(t *testing.T) {
+	const validatorCount = 10
+	setApplied := func(r *Replica, number uint64) {
+		for index := range r.peers {
+			r.peers[index].applied = number
+		}
+	}
+	for name, test := range map[string]struct {
+		age           time.Duration
+		prepare       func(*Replica)
+		expectsSwitch bool
+	}{
+		"behind":                      {2 * switchDelay, func(*Replica) {}, false},
+		"current, before the delay":   {switchDelay / 2, func(r *Replica) { setApplied(r, r.header.Number) }, false},
+		"current":                     {switchDelay, func(r *Replica) { setApplied(r, r.header.Number) }, true},
+		"silent for two checkpoints":  {switchDelay, func(r *Replica) { setApplied(r, r.header.Number-2) }, true},
+		"behind for half of a period": {testTiming.EpochInterval * 3 / 8, func(*Replica) {}, true},
+		"behind, with stalled rounds": {switchDelay, func(r *Replica) { r.rounds.isStalled = true }, true},
+		"behind, after the freeze":    {switchDelay, func(r *Replica) { r.voter.Freeze() }, true},
+		"behind, without an old lane": {switchDelay, func(r *Replica) { r.epochs[0].batchers = nil }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, validatorCount, 3)
+			batcher := n.replicas[n.replicas[0].epochs[0].batchers[0]]
+			closing, open := batcher.epochs[0], batcher.epochs[1]
+			setApplied(batcher, batcher.header.Number-1)
+			test.prepare(batcher)
+			now, expected := open.openedAt.Add(test.age), closing.number
+			if test.expectsSwitch {
+				expected = open.number
+			}
+			require.Equal(t, expected, batcher.selectBatchEpoch(now).number)
+			setApplied(batcher, batcher.header.Number-1)
+			require.Equal(t, expected, batcher.selectBatchEpoch(now).number, "a batcher never returns to the closing epoch")
+		})
+	}
+}

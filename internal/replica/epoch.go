@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// switchDelay is how long a batcher stays in the closing epoch, so that the others have opened the next one.
+	// switchDelay is the least time for which a batcher stays in the closing epoch, so that the others have opened the next one.
 	switchDelay = 150 * time.Millisecond
 	// minGracePeriod lets the last batches of the closing epoch arrive.
 	minGracePeriod = switchDelay + 150*time.Millisecond
@@ -33,6 +33,8 @@ type liveEpoch struct {
 	openedAt time.Time
 	// ownBudget paces this validator's own lane, if it has one.
 	ownBudget lane.Budget
+	// isBatching is true once this validator's batches have moved to this epoch.
+	isBatching bool
 }
 
 type liveLane struct {
