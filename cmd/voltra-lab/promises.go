@@ -103,6 +103,13 @@ func (f *promisesFlags) runScenarios(command *cobra.Command) error {
 	var failures []error
 	reports, slots, logger := map[string]*promises.Report{}, make(chan struct{}, f.parallelCount), newProgressLogger(command)
 	for _, definition := range selected {
+		if err := definition.CheckCores(); err != nil && f.isLong {
+			logger.Warn("skipped", "scenario", definition.Name, "reason", err)
+			continue
+		}
+		if definition.IsExclusive() {
+			runs.Wait()
+		}
 		slots <- struct{}{}
 		runs.Go(func() {
 			defer func() { <-slots }()
@@ -121,6 +128,9 @@ func (f *promisesFlags) runScenarios(command *cobra.Command) error {
 			reports[definition.Name] = report
 			options.Logger.Info("checked", "failed_promises", slices.Sorted(maps.Keys(report.Violations)), "directory", options.Directory)
 		})
+		if definition.IsExclusive() {
+			runs.Wait()
+		}
 	}
 	runs.Wait()
 	return errors.Join(append(failures, printReports(command, reports))...)

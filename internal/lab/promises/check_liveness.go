@@ -116,30 +116,52 @@ func isSettled(spend *Payment) bool {
 }
 
 // checkOverload checks that excess load is either rejected quickly or completed, within the memory limit.
+// A request of the surge that got no answer counts as an infinitely slow 429.
 func (c *checker) checkOverload() {
 	var delays []Millis
-	hasSurge := false
 	for index := range c.outcomes {
 		current := &c.outcomes[index]
-		hasSurge = hasSurge || current.Kind == KindSurge
+		if current.Kind == KindSurge {
+			c.countSurgePayment(current)
+		}
 		for _, answer := range current.Answers {
 			switch {
 			case answer.IsAudit || slices.Contains(c.record.Faulty, answer.Validator):
 			case answer.HTTPStatus == http.StatusTooManyRequests:
+				c.OverloadedCount++
 				delays = append(delays, answer.ReceivedAt-answer.SentAt)
+			case answer.HTTPStatus == 0 && current.Kind == KindSurge:
+				c.Surge.UnansweredCount++
+				delays = append(delays, never)
 			case answer.HTTPStatus == http.StatusAccepted && current.Kind == KindSurge && current.firstFinal == nil:
 				c.AddViolation(PromiseOverload, "%s: validator %d accepted it, but it is not final at the end", current, answer.Validator)
 			}
 		}
 	}
 	slices.Sort(delays)
-	if c.OverloadedCount = len(delays); len(delays) > 0 && *getQuantile(delays, 99) > maxOverloadedP99 {
-		c.AddViolation(PromiseOverload, "the p99 of status 429 is %s, expected at most %s", getQuantile(delays, 99), maxOverloadedP99)
+	if len(delays) > 0 {
+		p99 := getQuantile(delays, 99)
+		if p99 == nil || *p99 > maxOverloadedP99 {
+			c.AddViolation(PromiseOverload, "the p99 of status 429 is %s, expected at most %s", formatQuantile(p99), maxOverloadedP99)
+		}
+		if c.Surge != nil {
+			c.Surge.OverloadedP99 = p99
+		}
 	}
-	if hasSurge && len(delays) == 0 {
+	if c.Surge != nil && c.OverloadedCount == 0 {
 		c.AddViolation(PromiseOverload, "no submission got status 429 during the surge")
 	}
 	if limit := c.expectations.MaxResidentBytes; limit > 0 && c.MaxResidentBytes > limit {
 		c.AddViolation(PromiseOverload, "a validator had %d resident bytes, expected at most %d", c.MaxResidentBytes, limit)
+	}
+}
+
+func (c *checker) countSurgePayment(current *outcome) {
+	if c.Surge == nil {
+		c.Surge = &Surge{}
+	}
+	c.Surge.PaymentCount++
+	if current.attestedAt != never {
+		c.Surge.AttestedCount++
 	}
 }

@@ -149,7 +149,11 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 		}, []Promise{PromiseRecovery}},
 		{"quick 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 429, ReceivedAt: 10}) }, nil},
 		{"slow 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 429, ReceivedAt: 1001}) }, []Promise{PromiseOverload}},
-		{"no 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{}) }, []Promise{PromiseOverload}},
+		{"no 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 503}) }, []Promise{PromiseOverload}},
+		{"unanswered surge", func(r *Record, _ *Expectations) {
+			addSurge(r, Answer{HTTPStatus: 429})
+			addSurge(r, Answer{})
+		}, []Promise{PromiseOverload}},
 		{"remaining backlog", func(r *Record, _ *Expectations) {
 			addSurge(r, Answer{HTTPStatus: 429})
 			addSurge(r, Answer{HTTPStatus: 202})

@@ -37,6 +37,8 @@ type Config struct {
 	Seed uint64
 	// The recorder uses the test wallets from FirstWallet on, which nothing else may have used.
 	FirstWallet, WalletCount int
+	// PresignedCount payments of a surge are signed before the load starts. They use the last wallets.
+	PresignedCount int
 	// DrainTimeout limits the wait for outcomes after the load, and then the wait for the validators.
 	DrainTimeout time.Duration
 	// OnRivals, if set, receives each simultaneous double spend before the terminals submit it.
@@ -82,7 +84,7 @@ func NewHTTPClient() *http.Client {
 // Start checks that the wallets are unused, and starts the load and the observers.
 func Start(ctx context.Context, config Config) (*Recorder, error) {
 	accounts := config.Genesis.Accounts
-	if !accounts.AreTestWallets() || config.FirstWallet < 0 || config.WalletCount < MinWalletCount || config.FirstWallet+config.WalletCount > accounts.Count {
+	if !accounts.AreTestWallets() || config.FirstWallet < 0 || config.WalletCount-config.PresignedCount < MinWalletCount || config.FirstWallet+config.WalletCount > accounts.Count {
 		return nil, fmt.Errorf("wallets %d to %d: expected at least %d of the %d test wallets of the genesis",
 			config.FirstWallet, config.FirstWallet+config.WalletCount-1, MinWalletCount, accounts.Count)
 	}
@@ -93,12 +95,13 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	if err := r.checkWalletsUnused(ctx); err != nil {
 		return nil, err
 	}
+	presigned := r.presignSurge()
 	r.record.Start = time.Now()
 	var loadContext, terminalContext, observerContext context.Context
 	loadContext, r.stopLoad = context.WithCancel(ctx)
 	terminalContext, r.stopTerminals = context.WithCancel(ctx)
 	observerContext, r.stopObservers = context.WithCancel(ctx)
-	r.generator.Go(func() { r.generatorError = r.generateLoad(loadContext, terminalContext) })
+	r.generator.Go(func() { r.generatorError = r.generateLoad(loadContext, terminalContext, presigned) })
 	for _, validator := range r.honest {
 		r.observers.Go(func() { r.observeValidator(observerContext, validator) })
 	}

@@ -55,6 +55,16 @@ type Window struct {
 	IsExempt     bool    `json:"exempt,omitempty"`
 }
 
+// Surge summarizes the KindSurge payments.
+type Surge struct {
+	PaymentCount int `json:"payment_count"`
+	// AttestedCount payments were final in the answer to their one request, and UnansweredCount got no answer.
+	AttestedCount   int `json:"attested_count"`
+	UnansweredCount int `json:"unanswered_count"`
+	// OverloadedP99 covers every status 429 of the record. nil is infinite.
+	OverloadedP99 *Millis `json:"overloaded_p99_ms"`
+}
+
 // Report is the verdict on a record, and the amount of evidence behind it.
 type Report struct {
 	Violations map[Promise]*Violation `json:"violations"`
@@ -68,6 +78,7 @@ type Report struct {
 	ReceiptCount        int `json:"receipt_count"`
 	OverloadedCount     int `json:"overloaded_count"`
 
+	Surge   *Surge   `json:"surge,omitempty"`
 	Windows []Window `json:"windows"`
 	// LongestGap is the longest time during the load in which no payment became final.
 	LongestGap Millis `json:"longest_gap_ms"`
@@ -111,6 +122,10 @@ func (r *Report) FormatText(title string) string {
 			verdict, title, r.PaymentCount, r.FinalCount, r.RefusedCount, r.AnswerCount, r.OverloadedCount, r.AccountReadCount, r.CheckpointReadCount, r.ReceiptCount),
 		"  p99 by window (exempt in parentheses): " + strings.Join(windows, " "),
 		fmt.Sprintf("  longest gap %s, recovery times %v, resident memory up to %d MiB", r.LongestGap, r.RecoveryTimes, r.MaxResidentBytes>>20),
+	}
+	if surge := r.Surge; surge != nil {
+		lines = append(lines, fmt.Sprintf("  surge of %d payments: %d final in their answer, %d unanswered; p99 of status 429 %s",
+			surge.PaymentCount, surge.AttestedCount, surge.UnansweredCount, formatQuantile(surge.OverloadedP99)))
 	}
 	for _, promise := range slices.Sorted(maps.Keys(r.Violations)) {
 		violation := r.Violations[promise]

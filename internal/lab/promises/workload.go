@@ -31,26 +31,35 @@ func (r *Recorder) getShop(rank int) uint32 { return uint32(r.config.FirstWallet
 
 func (r *Recorder) getFrequentPayer(rank int) uint32 { return r.getShop(shopCount + rank) }
 
+func newShopDistribution(random *rand.Rand) *rand.Zipf {
+	return rand.NewZipf(random, 1.2, 1, shopCount-1)
+}
+
+func (r *Recorder) drawPayment(random *rand.Rand, shops *rand.Zipf, payer uint32) Payment {
+	return Payment{Payer: payer, Payee: r.getShop(int(shops.Uint64())), Amount: 1 + random.Uint64N(2000)}
+}
+
 // workload draws the payments. Only the generator goroutine uses it.
 type workload struct {
 	*Recorder
 	random    *rand.Rand
 	shops     *rand.Zipf
 	nextPayer uint32
+	presigned []presignedPayment // not yet scheduled
 	frequent  [frequentPayerCount]struct{ nextSequence, spentAmount uint64 }
 }
 
 // generateLoad schedules payments in an open loop until loadContext ends. Their terminals run until ctx ends.
-func (r *Recorder) generateLoad(loadContext, ctx context.Context) error {
+func (r *Recorder) generateLoad(loadContext, ctx context.Context, presigned []presignedPayment) error {
 	random := rand.New(rand.NewPCG(r.config.Seed, uint64(r.config.FirstWallet)))
-	w := &workload{Recorder: r, random: random, shops: rand.NewZipf(random, 1.2, 1, shopCount-1), nextPayer: r.getFrequentPayer(frequentPayerCount)}
+	w := &workload{Recorder: r, random: random, shops: newShopDistribution(random), nextPayer: r.getFrequentPayer(frequentPayerCount), presigned: presigned}
 	for offset := time.Duration(0); ; {
 		rate := r.config.Rate + float64(r.surgeRate.Load())
 		offset += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
 		if !SleepFor(loadContext, offset-time.Since(r.record.Start)) {
 			return nil
 		}
-		if int(w.nextPayer) == r.config.FirstWallet+r.config.WalletCount {
+		if w.nextPayer == r.getFirstPresignedPayer() {
 			return fmt.Errorf("all %d wallets are used after %s; a run needs about one per payment", r.config.WalletCount, offset)
 		}
 		w.schedulePayments(ctx, ConvertToMillis(offset), random.Float64()*rate > r.config.Rate)
@@ -59,7 +68,15 @@ func (r *Recorder) generateLoad(loadContext, ctx context.Context) error {
 
 // schedulePayments starts the terminals of one arrival.
 func (w *workload) schedulePayments(ctx context.Context, now Millis, isSurge bool) {
-	first := &Payment{Payer: w.nextPayer, Payee: w.getShop(int(w.shops.Uint64())), Amount: 1 + w.random.Uint64N(2000), ScheduledAt: now}
+	if isSurge && len(w.presigned) > 0 {
+		next := &w.presigned[0]
+		next.spend.ScheduledAt, w.presigned = now, w.presigned[1:]
+		w.addPayment(&next.spend)
+		w.terminals.Go(func() { w.submitPayment(ctx, &next.spend, next.signed) })
+		return
+	}
+	first := new(w.drawPayment(w.random, w.shops, w.nextPayer))
+	first.ScheduledAt = now
 	second := *first
 	second.Payee = w.getShop((int(first.Payee) - w.config.FirstWallet + 1) % shopCount)
 	w.nextPayer++
@@ -121,10 +138,19 @@ func (r *Recorder) signPayment(spend *Payment) payment.Signed {
 	if spend.Kind == KindExpiring {
 		lifetime = 1500 * time.Millisecond
 	}
-	signed, id := deriveKey(spend.Payer).Sign(r.config.Genesis.NetworkID, payment.Payment{
+	signed := r.signWithLifetime(spend, lifetime)
+	r.addPayment(spend)
+	return signed
+}
+
+func (r *Recorder) addPayment(spend *Payment) {
+	r.editRecord(func(record *Record) { record.Payments = append(record.Payments, spend) })
+}
+
+// signWithLifetime also sets the ID of spend.
+func (r *Recorder) signWithLifetime(spend *Payment, lifetime time.Duration) (signed payment.Signed) {
+	signed, spend.id = deriveKey(spend.Payer).Sign(r.config.Genesis.NetworkID, payment.Payment{
 		Sequence: spend.Sequence, Payee: deriveKey(spend.Payee).GetAddress(), Amount: spend.Amount, ExpiresAt: uint64(time.Now().Add(lifetime).Unix()),
 	})
-	spend.id = id
-	r.editRecord(func(record *Record) { record.Payments = append(record.Payments, spend) })
 	return signed
 }

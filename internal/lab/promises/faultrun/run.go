@@ -78,23 +78,30 @@ type run struct {
 // Run starts a network, runs the scenario under load, and checks the record.
 // A step of the scenario that fails is a violation; the error is for a run without a record.
 func Run(ctx context.Context, definition Scenario, options Options) (report *promises.Report, err error) {
-	options.Rate = cmp.Or(definition.rate, options.Rate)
+	if err := definition.CheckCores(); err != nil {
+		return nil, err
+	}
+	options.Rate, options.ValidatorCount = cmp.Or(definition.rate, options.Rate), cmp.Or(definition.validatorCount, options.ValidatorCount)
 	r := &run{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), client: promises.NewHTTPClient(), isSuspect: map[int]bool{}}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	defer r.client.CloseIdleConnections()
-	if err := r.startNetwork(definition); err != nil {
+	restoreAffinity, err := startConfined(definition.coreCount, func() error { return r.startNetwork(definition) })
+	defer restoreAffinity()
+	if r.network != nil {
+		defer func() {
+			stopError := r.network.Stop()
+			if report != nil {
+				r.checkProcesses(report, stopError)
+			}
+		}()
+	}
+	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		stopError := r.network.Stop()
-		if report != nil {
-			r.checkProcesses(report, stopError)
-		}
-	}()
 	r.recorder, err = promises.Start(ctx, promises.Config{
 		Genesis: r.network.Genesis, APIURLs: r.network.GetAPIURLs(), Faulty: r.faulty, Rate: float64(options.Rate), Seed: options.Seed,
-		WalletCount: r.network.Genesis.Accounts.Count, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
+		WalletCount: r.network.Genesis.Accounts.Count, PresignedCount: definition.presignedCount, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
 	})
 	if err != nil {
 		return nil, err

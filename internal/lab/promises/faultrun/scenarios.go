@@ -21,9 +21,6 @@ const (
 	faultTime = 16 * time.Second
 	// settleTime follows a fault that has stopped the rounds, for the backlog.
 	settleTime = 10 * time.Second
-	// lowCapacity is in payments per second.
-	lowCapacity = 180
-	surgeTime   = 15 * time.Second
 )
 
 // badLinks is the impairment of the scenarios.
@@ -35,8 +32,12 @@ type Scenario struct {
 	inject func(*run)
 	// countFaulty gives the number of validators whose answers are not evidence. nil means 0.
 	countFaulty func(validatorCount int) int
-	// capacity sizes the genesis caps, and rate replaces Options.Rate, unless they are 0.
-	capacity, rate, extraWalletCount int
+	// capacity sizes the genesis caps, and rate and validatorCount replace those of Options, unless they are 0.
+	capacity, rate, validatorCount int
+	// extraWalletCount wallets are for a surge, and presignedCount of its payments are signed before the load.
+	extraWalletCount, presignedCount int
+	// Unless coreCount is 0, the validators share that many cores, and the recorder has the others.
+	coreCount int
 	// hasFewLanes leaves a quorum when all batchers are down. The others have the product's lane count.
 	hasFewLanes bool
 }
@@ -90,7 +91,8 @@ func ListScenarios() []Scenario {
 		Scenario{Name: "pause-leaders", inject: func(r *run) { r.interruptLeaders(interruptByPause) }},
 		Scenario{Name: "partition-largest-minority", inject: func(r *run) {
 			r.exemptFromLatency(0, func() { r.holdFault(faultTime, interruptByPartition(r, r.listMinority()...)) })
-		}})
+		}},
+		newSaturationScenario(10, 2, 20_000), newSaturationScenario(5, 2, 35_000))
 }
 
 // FindScenario returns the scenario with the name.
@@ -286,22 +288,4 @@ func injectMalformedDatagrams(r *run) {
 	stop := r.floodDatagrams(captured, receiver)
 	r.holdFault(0, undo)
 	r.holdFault(faultTime, stop)
-}
-
-// newOverloadScenario offers factor times the capacity, and expects the backlog to drain within settleTime.
-func newOverloadScenario(factor int) Scenario {
-	const baseRate = lowCapacity / 4
-	return Scenario{
-		Name: fmt.Sprintf("overload-%dx", factor), hasFewLanes: true, capacity: lowCapacity, rate: baseRate, extraWalletCount: factor * lowCapacity * int(surgeTime/time.Second),
-		inject: func(r *run) {
-			r.exemptFromLatency(settleTime, func() {
-				r.logStep("load of %d payments/s", factor*lowCapacity)
-				r.recorder.SetSurgeRate(factor*lowCapacity - baseRate)
-				r.sleepFor(surgeTime)
-				r.logStep("load of %d payments/s", baseRate)
-				r.recorder.SetSurgeRate(0)
-			})
-			r.sleepFor(coolDown)
-		},
-	}
 }

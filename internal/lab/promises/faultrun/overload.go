@@ -1,0 +1,81 @@
+package faultrun
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// lowCapacity is in payments per second.
+	lowCapacity = 180
+	surgeTime   = 15 * time.Second
+	// saturationBaseRate is the rate of the valid payments whose latency the saturation scenarios check.
+	saturationBaseRate = 300
+	// minRecorderCoreCount cores record a surge of 35,000 payments/s.
+	minRecorderCoreCount = 3
+)
+
+// newOverloadScenario offers factor times the capacity that the genesis caps give.
+func newOverloadScenario(factor int) Scenario {
+	const baseRate = lowCapacity / 4
+	return Scenario{
+		Name: fmt.Sprintf("overload-%dx", factor), hasFewLanes: true, capacity: lowCapacity, rate: baseRate, extraWalletCount: countSurgePayments(factor * lowCapacity),
+		inject: func(r *run) { r.injectSurge(factor * lowCapacity) },
+	}
+}
+
+// newSaturationScenario has the product's caps, and offers more than validators on coreCount cores can finalize.
+func newSaturationScenario(validatorCount, coreCount, surgeRate int) Scenario {
+	return Scenario{
+		Name: fmt.Sprintf("saturation-%d", validatorCount), validatorCount: validatorCount, coreCount: coreCount, rate: saturationBaseRate,
+		extraWalletCount: countSurgePayments(surgeRate), presignedCount: countSurgePayments(surgeRate),
+		inject: func(r *run) { r.injectSurge(surgeRate) },
+	}
+}
+
+func countSurgePayments(rate int) int { return rate * int(surgeTime/time.Second) }
+
+// injectSurge raises the load to rate, and expects the backlog to drain within settleTime.
+func (r *run) injectSurge(rate int) {
+	r.exemptFromLatency(settleTime, func() {
+		r.logStep("load of %d payments/s", rate)
+		r.recorder.SetSurgeRate(rate - r.options.Rate)
+		r.sleepFor(surgeTime)
+		r.logStep("load of %d payments/s", r.options.Rate)
+		r.recorder.SetSurgeRate(0)
+	})
+	r.sleepFor(coolDown)
+}
+
+// IsExclusive reports whether the scenario sets the affinity of this process, so that no other may run meanwhile.
+func (s Scenario) IsExclusive() bool { return s.coreCount > 0 }
+
+// CheckCores returns an error if this process cannot give the scenario its cores.
+func (s Scenario) CheckCores() error {
+	if !s.IsExclusive() {
+		return nil
+	}
+	cores, err := listCores()
+	if err == nil && len(cores) < s.coreCount+minRecorderCoreCount {
+		err = fmt.Errorf("this process has %d cores, expected %d for the validators and at least %d for the recorder", len(cores), s.coreCount, minRecorderCoreCount)
+	}
+	return err
+}
+
+// startConfined calls start on the first coreCount cores, so that the processes that it starts inherit them.
+// It then confines this process to the other cores until restore is called.
+func startConfined(coreCount int, start func() error) (restore func(), err error) {
+	if coreCount == 0 {
+		return func() {}, start()
+	}
+	cores, err := listCores()
+	if err != nil {
+		return func() {}, err
+	}
+	restore = func() { _ = setAffinity(cores) } // The kernel has accepted subsets of these cores.
+	if err := setAffinity(cores[:coreCount]); err != nil {
+		return restore, err
+	}
+	return restore, errors.Join(start(), setAffinity(cores[coreCount:]))
+}
