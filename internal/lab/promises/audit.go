@@ -39,8 +39,8 @@ func (r *Recorder) waitForAuditNumber(ctx context.Context) (available []int) {
 	for position, validator := range r.honest {
 		waiters.Go(func() {
 			for !isAvailable[position] && SleepFor(ctx, minProbeInterval) {
-				number, isServed := r.readCheckpoint(ctx, validator, "latest")
-				isAvailable[position] = isServed && number >= r.record.AuditNumber
+				number, status := r.readCheckpoint(ctx, validator, "latest")
+				isAvailable[position] = status == http.StatusOK && number >= r.record.AuditNumber
 			}
 		})
 	}
@@ -67,7 +67,8 @@ func (r *Recorder) auditValidators(ctx context.Context, available []int) {
 	runInParallel(len(wallets), func(index int) {
 		needsEveryValidator := wallets[index] < r.getFrequentPayer(frequentPayerCount)
 		queryValidators(available, index, func(validator int) bool {
-			return r.readAccount(ctx, validator, wallets[index], true) && !needsEveryValidator
+			status := retryRateLimited(ctx, func() int { return r.readAccount(ctx, validator, wallets[index], true) })
+			return status == http.StatusOK && !needsEveryValidator
 		})
 	})
 	receiptStride := len(payments)/maxReceiptCount + 1
@@ -87,7 +88,10 @@ func (r *Recorder) auditValidators(ctx context.Context, available []int) {
 	}
 	runInParallel(int(r.record.AuditNumber-firstNumber+1), func(index int) {
 		queryValidators(available, index, func(validator int) bool {
-			r.readCheckpoint(ctx, validator, strconv.FormatUint(firstNumber+uint64(index), 10))
+			retryRateLimited(ctx, func() int {
+				_, status := r.readCheckpoint(ctx, validator, strconv.FormatUint(firstNumber+uint64(index), 10))
+				return status
+			})
 			return false
 		})
 	})
@@ -96,12 +100,7 @@ func (r *Recorder) auditValidators(ctx context.Context, available []int) {
 func (r *Recorder) lookUpPayment(ctx context.Context, validator int, spend *Payment) payment.Status {
 	var response payment.Response
 	answer := Answer{Validator: validator, SentAt: r.GetElapsed(), IsAudit: true}
-	for range rateLimitRetryCount {
-		answer.HTTPStatus = r.sendRequest(ctx, validator, "/v1/payments/"+spend.id.String(), nil, &response)
-		if answer.HTTPStatus != http.StatusTooManyRequests || !SleepFor(ctx, addJitter(time.Second)) {
-			break
-		}
-	}
+	answer.HTTPStatus = retryRateLimited(ctx, func() int { return r.sendRequest(ctx, validator, "/v1/payments/"+spend.id.String(), nil, &response) })
 	answer.ReceivedAt, answer.Status, answer.Epoch = r.GetElapsed(), response.Status, response.Epoch
 	spend.Answers = append(spend.Answers, answer)
 	return answer.Status
@@ -110,11 +109,22 @@ func (r *Recorder) lookUpPayment(ctx context.Context, validator int, spend *Paym
 func (r *Recorder) readReceipt(ctx context.Context, validator, paymentIndex int) {
 	var receipt payment.Receipt
 	id := r.record.Payments[paymentIndex].id
-	if r.sendRequest(ctx, validator, "/v1/payments/"+id.String()+"/receipt", nil, &receipt) == http.StatusOK {
+	path := "/v1/payments/" + id.String() + "/receipt"
+	if retryRateLimited(ctx, func() int { return r.sendRequest(ctx, validator, path, nil, &receipt) }) == http.StatusOK {
 		r.editRecord(func(record *Record) {
 			record.Receipts = append(record.Receipts, decodeReceipt(paymentIndex, id, &receipt))
 		})
 	}
+}
+
+// retryRateLimited repeats send while its HTTP status is 429, and returns the last status. A large audit exceeds the query limits.
+func retryRateLimited(ctx context.Context, send func() int) (status int) {
+	for range rateLimitRetryCount {
+		if status = send(); status != http.StatusTooManyRequests || !SleepFor(ctx, addJitter(time.Second)) {
+			break
+		}
+	}
+	return status
 }
 
 // queryValidators calls ask for validators, from an offset on, until it returns true.

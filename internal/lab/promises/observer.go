@@ -25,7 +25,7 @@ func (r *Recorder) observeValidator(ctx context.Context, validator int) {
 	var nextNumber uint64
 	for probeIndex := rand.IntN(probesPerMetrics); SleepFor(ctx, addJitter(interval)); probeIndex++ {
 		r.readAccount(ctx, validator, wallets[probeIndex%len(wallets)], false)
-		if latest, isServed := r.readCheckpoint(ctx, validator, "latest"); isServed {
+		if latest, status := r.readCheckpoint(ctx, validator, "latest"); status == http.StatusOK {
 			for number := nextNumber; nextNumber > 0 && number < latest; number++ {
 				r.readCheckpoint(ctx, validator, strconv.FormatUint(number, 10))
 			}
@@ -37,30 +37,30 @@ func (r *Recorder) observeValidator(ctx context.Context, validator int) {
 	}
 }
 
-func (r *Recorder) readAccount(ctx context.Context, validator int, wallet uint32, isAudit bool) (isServed bool) {
+func (r *Recorder) readAccount(ctx context.Context, validator int, wallet uint32, isAudit bool) (status int) {
 	var account payment.Account
 	path := "/v1/accounts/" + deriveKey(wallet).GetAddress().String()
 	read := AccountRead{Validator: validator, Wallet: wallet, IsAudit: isAudit, SentAt: r.GetElapsed()}
-	if r.sendRequest(ctx, validator, path, nil, &account) != http.StatusOK {
-		return false
+	if status = r.sendRequest(ctx, validator, path, nil, &account); status != http.StatusOK {
+		return status
 	}
 	read.ReceivedAt, read.Balance, read.NextSequence = r.GetElapsed(), account.Balance, account.NextSequence
 	r.editRecord(func(record *Record) { record.Accounts = append(record.Accounts, read) })
-	return true
+	return status
 }
 
-func (r *Recorder) readCheckpoint(ctx context.Context, validator int, name string) (number uint64, isServed bool) {
+func (r *Recorder) readCheckpoint(ctx context.Context, validator int, name string) (number uint64, status int) {
 	var checkpoint payment.Checkpoint
 	sentAt := r.GetElapsed()
-	if r.sendRequest(ctx, validator, "/v1/checkpoints/"+name, nil, &checkpoint) != http.StatusOK {
-		return 0, false
+	if status = r.sendRequest(ctx, validator, "/v1/checkpoints/"+name, nil, &checkpoint); status != http.StatusOK {
+		return 0, status
 	}
 	read := CheckpointRead{
 		Validator: validator, SentAt: sentAt, ReceivedAt: r.GetElapsed(), IsLatest: name == "latest", Number: checkpoint.Number,
 		TotalSupply: checkpoint.TotalSupply, Cutoff: ConvertToMillis(checkpoint.Cutoff.Sub(r.record.Start)), Root: checkpoint.SnapshotRoot,
 	}
 	r.editRecord(func(record *Record) { record.Checkpoints = append(record.Checkpoints, read) })
-	return checkpoint.Number, true
+	return checkpoint.Number, status
 }
 
 func (r *Recorder) readResidentBytes(ctx context.Context, validator int) {
