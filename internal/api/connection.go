@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"runtime"
 	"sync"
@@ -27,9 +28,9 @@ var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 // calls and writes each response in up to four. See journal/api-cost.md.
 type bufferedConnection struct {
 	net.Conn
-	reader  *bufio.Reader
-	shedder *loadShedder
-	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response, and reads paused.
+	input  backlogReader
+	reader *bufio.Reader // reads input
+	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response.
 	isHTTP2 atomic.Bool
 
 	mutex      sync.Mutex
@@ -39,9 +40,9 @@ type bufferedConnection struct {
 	writeError error
 }
 
-func newBufferedConnection(connection net.Conn, shedder *loadShedder) *bufferedConnection {
-	c := &bufferedConnection{Conn: connection, reader: bufio.NewReader(connection), shedder: shedder}
-	c.flushed.L = &c.mutex
+func newBufferedConnection(connection net.Conn) *bufferedConnection {
+	c := &bufferedConnection{Conn: connection, input: backlogReader{socket: connection}}
+	c.reader, c.flushed.L = bufio.NewReader(&c.input), &c.mutex
 	return c
 }
 
@@ -56,13 +57,17 @@ func findBufferedConnection(connection net.Conn) *bufferedConnection {
 	return nil
 }
 
-// Read implements net.Conn.
-func (c *bufferedConnection) Read(buffer []byte) (int, error) {
-	if c.reader.Buffered() == 0 && c.isHTTP2.Load() {
-		c.shedder.waitForOverdueTick()
+// getHTTP2Connection returns nil unless request has come over HTTP/2 from LimitConnections.
+func getHTTP2Connection(request *http.Request) *bufferedConnection {
+	if request.ProtoMajor != 2 {
+		return nil
 	}
-	return c.reader.Read(buffer)
+	connection, _ := request.Context().Value(connectionKey{}).(*bufferedConnection)
+	return connection
 }
+
+// Read implements net.Conn.
+func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 // SetWriteDeadline implements net.Conn. Coalesced output has the deadline of writeOutput instead, because the
 // callers change theirs as soon as Write returns, and crypto/tls sets it to the present before Close.

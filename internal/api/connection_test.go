@@ -19,7 +19,7 @@ import (
 
 func newCoalescingPipe() (*bufferedConnection, net.Conn) {
 	local, remote := net.Pipe()
-	connection := newBufferedConnection(local, &loadShedder{})
+	connection := newBufferedConnection(local)
 	connection.isHTTP2.Store(true)
 	return connection, remote
 }

@@ -8,13 +8,12 @@ import (
 // LimitConnections returns a listener that closes each connection beyond maxConnections in total,
 // or beyond the client's share of that number.
 func (s *Server) LimitConnections(listener net.Listener, maxConnections int) net.Listener {
-	return &limitedListener{Listener: listener, shedder: s.shedder, limit: newConcurrencyLimit(maxConnections, s.config.Limits.ClientSharePercent)}
+	return &limitedListener{Listener: listener, limit: newConcurrencyLimit(maxConnections, s.config.Limits.ClientSharePercent)}
 }
 
 type limitedListener struct {
 	net.Listener
-	shedder *loadShedder
-	limit   *concurrencyLimit
+	limit *concurrencyLimit
 }
 
 // Accept implements net.Listener.
@@ -25,7 +24,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if client := hashClient(connection.RemoteAddr()); l.limit.acquireSlot(client) {
-			return &limitedConnection{bufferedConnection: newBufferedConnection(connection, l.shedder), release: sync.OnceFunc(func() { l.limit.releaseSlot(client) })}, nil
+			return &limitedConnection{bufferedConnection: newBufferedConnection(connection), release: sync.OnceFunc(func() { l.limit.releaseSlot(client) })}, nil
 		}
 		_ = connection.Close() // Nothing was written to it.
 	}

@@ -79,6 +79,7 @@ type Server struct {
 	batches        batchTable
 	verifier       signatureVerifier
 	shedder        *loadShedder
+	runQueue       runQueueProbe
 	paymentQuota   *quota
 	queryQuota     *quota
 	scrapeQuota    *quota
@@ -138,7 +139,7 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 
 // ServeHTTP implements http.Handler. It applies the rate limits before any parsing.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if connection, _ := request.Context().Value(connectionKey{}).(*bufferedConnection); connection != nil && request.ProtoMajor == 2 {
+	if connection := getHTTP2Connection(request); connection != nil {
 		connection.isHTTP2.Store(true)
 	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {

@@ -1,8 +1,8 @@
 package api
 
 import (
-	"context"
 	"math"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -15,12 +15,13 @@ const (
 	overloadBacklogTime = 200 * time.Millisecond
 
 	// The limit starts at initialLimitShare of the admitted rate. It then changes by a factor of e in
-	// decreaseTime of overload, and in increaseTime without a backlog.
+	// decreaseTime with a backlog, and in increaseTime without one.
 	initialLimitShare = 0.7
-	decreaseTime      = 2 * time.Second
+	decreaseTime      = time.Second
 	increaseTime      = 3 * time.Second
-	// The limit ends when it is releaseFactor times the admitted rate.
-	releaseFactor = 2
+	// The limit ends when it is releaseFactor times the admitted rate. A backlog first lowers it to maxUnusedFactor times that.
+	releaseFactor   = 2
+	maxUnusedFactor = 1.5
 	// admittedRateWindow is the time constant of the admitted rate, and burstTime the size of the token bucket.
 	admittedRateWindow = time.Second
 	burstTime          = 100 * time.Millisecond
@@ -28,41 +29,47 @@ const (
 	// other work has saturated, and in a large network no gateway has more.
 	minLimit = 150
 
-	// While a limit applies and a tick is overdue by pauseDelay, HTTP/2 input waits for that tick, for at most maxPause.
-	pauseDelay = 10 * time.Millisecond
-	maxPause   = 500 * time.Millisecond
+	// A tick also has a backlog if the run queue's delay was over maxRunQueueDelay.
+	maxRunQueueDelay = 10 * time.Millisecond
+	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
+	maxInputBacklogTime = 100 * time.Millisecond
 )
 
 // loadShedder limits the rate of submissions while the validator's processors are saturated. Its only input is
 // whether each tick has a backlog, so slow outcomes in a faulty network never start a limit.
 type loadShedder struct {
-	mutex                sync.Mutex
-	tickedAt, nextTickAt time.Time
-	ticked               chan struct{} // closed at the next tick; nil if no input waits
-	backlogTime          time.Duration
+	mutex       sync.Mutex
+	tickedAt    time.Time
+	backlogTime time.Duration
 	// admittedCount is a moving sum over admittedRateWindow.
 	admittedCount float64
 	limit         float64 // submissions per second, or 0 for none
 	tokenCount    float64
 }
 
-// RecordTick tells the server whether the voting path had a backlog at a tick.
+// RecordTick tells the server whether the voting path had a backlog at a tick. Calls must not overlap.
 func (s *Server) RecordTick(now, nextTickAt time.Time, hasBacklog bool) {
-	s.shedder.recordTick(now, nextTickAt, hasBacklog)
+	hasBacklog = s.runQueue.takeDelay() > maxRunQueueDelay || hasBacklog
+	// A probe can wake a thread, and no limit affects less than minLimit.
+	if admittedRate := s.shedder.recordTick(now, nextTickAt, hasBacklog); admittedRate > minLimit/releaseFactor {
+		s.runQueue.startProbe()
+	}
+}
+
+// hasInputBacklog reports whether the connection of request delivers requests faster than they are read. One goroutine
+// reads it in order, so only quick rejections shorten the wait. This never feeds the limit, which one client could otherwise lower for all.
+func hasInputBacklog(request *http.Request) bool {
+	connection := getHTTP2Connection(request)
+	return connection != nil && connection.input.getBacklogTime() > maxInputBacklogTime
 }
 
 // recordTick is also the only source of tokens, so a stalled event loop gets at most one burst.
-func (l *loadShedder) recordTick(now, nextTickAt time.Time, hasBacklog bool) {
+func (l *loadShedder) recordTick(now, nextTickAt time.Time, hasBacklog bool) (admittedRate float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	elapsed := min(max(now.Sub(l.tickedAt), 0), admittedRateWindow)
 	l.tickedAt = now
-	l.nextTickAt = nextTickAt
-	if l.ticked != nil {
-		close(l.ticked)
-		l.ticked = nil
-	}
-	admittedRate := l.admittedCount / admittedRateWindow.Seconds()
+	admittedRate = l.admittedCount / admittedRateWindow.Seconds()
 	l.admittedCount *= math.Exp(-elapsed.Seconds() / admittedRateWindow.Seconds())
 	if hasBacklog {
 		l.backlogTime = min(l.backlogTime+min(elapsed, maxTickWeight), overloadBacklogTime)
@@ -70,18 +77,19 @@ func (l *loadShedder) recordTick(now, nextTickAt time.Time, hasBacklog bool) {
 		l.backlogTime = max(l.backlogTime-elapsed/2, 0)
 	}
 
-	switch isOverloaded := l.backlogTime == overloadBacklogTime; {
-	case isOverloaded && l.limit == 0:
+	switch {
+	case l.limit == 0 && l.backlogTime == overloadBacklogTime:
 		l.limit, l.tokenCount = max(initialLimitShare*admittedRate, minLimit), 0
-	case isOverloaded:
-		l.limit = max(l.limit*math.Exp(-elapsed.Seconds()/decreaseTime.Seconds()), minLimit)
+	case l.limit == 0:
 	case hasBacklog:
+		l.limit = max(min(l.limit, maxUnusedFactor*admittedRate)*math.Exp(-elapsed.Seconds()/decreaseTime.Seconds()), minLimit)
 	case l.backlogTime == 0 && l.limit > releaseFactor*admittedRate:
 		l.limit = 0
 	default:
 		l.limit *= math.Exp(elapsed.Seconds() / increaseTime.Seconds())
 	}
 	l.tokenCount = min(l.tokenCount+l.limit*elapsed.Seconds(), l.limit*max(burstTime, nextTickAt.Sub(now)).Seconds())
+	return admittedRate
 }
 
 // admitSubmission reports whether a submission is within the limit.
@@ -96,22 +104,6 @@ func (l *loadShedder) admitSubmission() bool {
 	}
 	l.admittedCount++
 	return true
-}
-
-// waitForOverdueTick gives the event loop priority over reading requests. Go has no goroutine priorities, and even
-// requests that are rejected can fill its run queues. Unread requests cost nothing.
-func (l *loadShedder) waitForOverdueTick() {
-	l.mutex.Lock()
-	if l.limit == 0 || time.Since(l.nextTickAt) < pauseDelay {
-		l.mutex.Unlock()
-		return
-	}
-	if l.ticked == nil {
-		l.ticked = make(chan struct{})
-	}
-	ticked := l.ticked
-	l.mutex.Unlock()
-	receiveValue(context.Background(), ticked, maxPause)
 }
 
 // removeLimit is called when the ticks end.

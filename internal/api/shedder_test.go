@@ -96,7 +96,7 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	}
 }
 
-func TestSaturatedValidatorRejectsBeforeParsingAndPausesInput(t *testing.T) {
+func TestSaturatedValidatorRejectsBeforeParsing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		for f.shedder.getLimit() == 0 {
@@ -110,20 +110,28 @@ func TestSaturatedValidatorRejectsBeforeParsingAndPausesInput(t *testing.T) {
 		require.Equal(t, "4", recorder.Header().Get("Retry-After"))
 		decodeBody[Status](t, f.sendRequest("GET", "/v1/status", nil), http.StatusOK)
 
-		measurePause := func() time.Duration {
-			start := time.Now()
-			f.shedder.waitForOverdueTick()
-			return time.Since(start)
-		}
-		require.Zero(t, measurePause(), "the tick is not due")
-		time.Sleep(testTick + pauseDelay)
-		require.Equal(t, maxPause, measurePause(), "no tick comes")
-		time.AfterFunc(time.Millisecond, func() { f.RecordTick(time.Now(), time.Now(), true) })
-		require.Equal(t, time.Millisecond, measurePause())
-
 		f.AbandonSubmissions()
-		time.Sleep(time.Second)
-		require.Zero(t, measurePause(), "the replica has stopped")
 		expectProblem(t, f.sendRequest("POST", "/v1/payments", []byte("{")), http.StatusBadRequest, "malformed_payment")
+	})
+}
+
+func TestRunQueueDelayStartsALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		runTicks := func(delay time.Duration) {
+			for range 2 * overloadBacklogTime / testTick {
+				for range 100 {
+					f.shedder.admitSubmission()
+				}
+				f.RecordTick(time.Now(), time.Now().Add(testTick), false)
+				time.Sleep(testTick)
+				<-f.runQueue.result
+				f.runQueue.result <- delay // Virtual time does not pass in a run queue.
+			}
+		}
+		runTicks(maxRunQueueDelay)
+		require.Zero(t, f.shedder.getLimit())
+		runTicks(maxRunQueueDelay + 1)
+		require.Positive(t, f.shedder.getLimit())
 	})
 }

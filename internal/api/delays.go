@@ -1,0 +1,77 @@
+package api
+
+import (
+	"io"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// A request waits in two queues before a handler can reject it: the socket of its connection, and the run queue
+// of the Go scheduler. A tick waits in neither, because an expired timer runs first. See journal/overload.md.
+
+// runQueueProbe measures how long a goroutine waits at the end of the scheduler's global queue.
+// Its owner serializes the calls. The zero value is ready.
+type runQueueProbe struct {
+	startedAt time.Time
+	result    chan time.Duration // nil unless a measurement has started and its result was not taken
+}
+
+// startProbe does nothing while the previous result is outstanding.
+func (p *runQueueProbe) startProbe() {
+	if p.result != nil {
+		return
+	}
+	startedAt, result := time.Now(), make(chan time.Duration, 1)
+	p.startedAt, p.result = startedAt, result
+	go func() {
+		runtime.Gosched() // A new goroutine would run next.
+		result <- time.Since(startedAt)
+	}()
+}
+
+// takeDelay returns the result of the last probe, its age if it still waits, or 0 without one.
+func (p *runQueueProbe) takeDelay() time.Duration {
+	if p.result == nil {
+		return 0
+	}
+	select {
+	case delay := <-p.result:
+		p.result = nil
+		return delay
+	default:
+		return time.Since(p.startedAt)
+	}
+}
+
+// backlogReader measures for how long the input of a socket has arrived faster than it is processed: the time since
+// the last read that did not fill its buffer. Reading an empty socket blocks, so the time in Read is subtracted.
+type backlogReader struct {
+	socket io.Reader
+	// filledAt is the end of the last read if that filled its buffer, and otherwise zero.
+	filledAt    time.Time
+	backlogTime atomic.Int64 // a time.Duration
+}
+
+// Read implements io.Reader.
+func (r *backlogReader) Read(buffer []byte) (int, error) {
+	var startedAt time.Time
+	if !r.filledAt.IsZero() {
+		startedAt = time.Now()
+	}
+	count, err := r.socket.Read(buffer)
+	if count < len(buffer) {
+		r.filledAt = time.Time{}
+		r.backlogTime.Store(0)
+		return count, err
+	}
+	now := time.Now()
+	if !r.filledAt.IsZero() {
+		r.backlogTime.Store(int64(max(r.getBacklogTime()+startedAt.Sub(r.filledAt)-now.Sub(startedAt), 0)))
+	}
+	r.filledAt = now
+	return count, err
+}
+
+// getBacklogTime is safe for concurrent use.
+func (r *backlogReader) getBacklogTime() time.Duration { return time.Duration(r.backlogTime.Load()) }
