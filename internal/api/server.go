@@ -17,6 +17,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/http2"
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
@@ -121,7 +122,7 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	maxWait := time.Duration(s.config.Limits.MaxWaitMillis) * time.Millisecond
-	return &http.Server{
+	server := &http.Server{
 		Handler:        handler,
 		Protocols:      &protocols,
 		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: readTimeout},
@@ -135,6 +136,12 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 			return context.WithValue(ctx, connectionKey{}, findBufferedConnection(connection))
 		},
 	}
+	// The default write scheduler scans every open stream of a connection several times for each response, so a
+	// backlog made each rejection slower. This one keeps only streams with output. From Go 1.27, x/net ignores
+	// the option unless the build tag http2legacy is set. See journal/api-cost.md.
+	scheduling := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler} //nolint:staticcheck // It is deprecated without a replacement.
+	_ = http2.ConfigureServer(server, scheduling)                                 // It fails only for a server.TLSConfig with unsuitable cipher suites.
+	return server
 }
 
 // ServeHTTP implements http.Handler. It applies the rate limits before any parsing.
