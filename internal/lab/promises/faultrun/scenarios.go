@@ -92,7 +92,7 @@ func ListScenarios() []Scenario {
 		Scenario{Name: "partition-largest-minority", inject: func(r *run) {
 			r.exemptFromLatency(0, func() { r.holdFault(faultTime, interruptByPartition(r, r.listMinority()...)) })
 		}},
-		newSaturationScenario(10, 2, 20_000), newSaturationScenario(5, 2, 35_000))
+		newSaturationScenario(10, 2, 30_000), newSaturationScenario(5, 2, 35_000))
 }
 
 // FindScenario returns the scenario with the name.
