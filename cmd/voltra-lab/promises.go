@@ -70,6 +70,9 @@ func (f *promisesFlags) selectScenarios(command *cobra.Command) (selected []faul
 		if err != nil {
 			return nil, err
 		}
+		if err := found.CheckCores(); err != nil {
+			return nil, err
+		}
 		selected = append(selected, found)
 	}
 	if f.ValidatorCount < shortValidatorCount || f.Rate < 1 || f.parallelCount < 1 {
@@ -103,8 +106,8 @@ func (f *promisesFlags) runScenarios(command *cobra.Command) error {
 	var failures []error
 	reports, slots, logger := map[string]*promises.Report{}, make(chan struct{}, f.parallelCount), newProgressLogger(command)
 	for _, definition := range selected {
-		if err := definition.CheckCores(); err != nil && f.isLong {
-			logger.Warn("skipped", "scenario", definition.Name, "reason", err)
+		if err := definition.CheckCores(); err != nil { // selectScenarios has rejected those of --scenario.
+			logger.Warn("skipped", "reason", err)
 			continue
 		}
 		if definition.IsExclusive() {

@@ -107,3 +107,8 @@ func TestPromisesRejectsInvalidFlags(t *testing.T) {
 		runLab(t, cli.ExitUsage, "", append([]string{"promises"}, strings.Fields(flags)...)...)
 	}
 }
+
+func TestPromisesRejectsSaturationWithTooFewCores(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "4")
+	runLab(t, cli.ExitUsage, "", "promises", "--scenario", "short,saturation-10")
+}

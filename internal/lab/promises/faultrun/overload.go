@@ -3,6 +3,7 @@ package faultrun
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 )
 
@@ -15,6 +16,9 @@ const (
 	// minRecorderCoreCount cores record a surge of 35,000 payments/s.
 	minRecorderCoreCount = 3
 )
+
+// initialMaxProcs reflects a container's CPU quota, which the affinity does not. The later value follows setAffinity.
+var initialMaxProcs = runtime.GOMAXPROCS(0)
 
 // newOverloadScenario offers factor times the capacity that the genesis caps give.
 func newOverloadScenario(factor int) Scenario {
@@ -57,10 +61,14 @@ func (s Scenario) CheckCores() error {
 		return nil
 	}
 	cores, err := listCores()
-	if err == nil && len(cores) < s.coreCount+minRecorderCoreCount {
-		err = fmt.Errorf("this process has %d cores, expected %d for the validators and at least %d for the recorder", len(cores), s.coreCount, minRecorderCoreCount)
+	if err != nil {
+		return fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
-	return err
+	if count := min(len(cores), initialMaxProcs); count < s.coreCount+minRecorderCoreCount {
+		return fmt.Errorf("scenario %s needs %d cores for the validators and at least %d for the recorder, but this process may use %d",
+			s.Name, s.coreCount, minRecorderCoreCount, count)
+	}
+	return nil
 }
 
 // startConfined calls start on the first coreCount cores, so that the processes that it starts inherit them.
