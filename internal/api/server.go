@@ -29,8 +29,11 @@ const (
 	maxBodyBytes         = 4096
 	maxHeaderBytes       = 64 << 10 // holds the attestors parameter for 10,000 validators
 	maxConcurrentStreams = 16384
-	readTimeout          = 10 * time.Second
-	idleTimeout          = 2 * time.Minute
+	// receiveWindowBytes is the most that net/http allows for an HTTP/2 connection, and holds 10,000 payments. Go clients
+	// that exhaust the window wake all their waiting requests for each frame, and collapse. See journal/overload.md.
+	receiveWindowBytes = 4<<20 - 1
+	readTimeout        = 10 * time.Second
+	idleTimeout        = 2 * time.Minute
 	// replyTimeout is how long past its deadline a request waits for a stalled event loop.
 	replyTimeout = 5 * time.Second
 
@@ -125,7 +128,7 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 	server := &http.Server{
 		Handler:        handler,
 		Protocols:      &protocols,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, WriteByteTimeout: readTimeout},
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveWindowBytes, WriteByteTimeout: readTimeout},
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout, // It ends with the body, so it does not limit wait_ms.
 		WriteTimeout:   maxWait + replyTimeout + 2*readTimeout,
