@@ -19,7 +19,8 @@ const (
 	initialLimitShare = 0.7
 	decreaseTime      = time.Second
 	increaseTime      = 3 * time.Second
-	// The limit ends when it is releaseFactor times the admitted rate. A backlog first lowers it to maxUnusedFactor times that.
+	// The limit rises to releaseFactor times the admitted rate, and ends there at a tick without rejections.
+	// A backlog first lowers it to maxUnusedFactor times that rate.
 	releaseFactor   = 2
 	maxUnusedFactor = 1.5
 	// admittedRateWindow is the time constant of the admitted rate, and burstTime the size of the token bucket.
@@ -45,6 +46,8 @@ type loadShedder struct {
 	admittedCount float64
 	limit         float64 // submissions per second, or 0 for none
 	tokenCount    float64
+	// hasRejected is set by a rejection since the last tick.
+	hasRejected bool
 }
 
 // RecordTick tells the server whether the voting path had a backlog at a tick. Calls must not overlap.
@@ -57,7 +60,7 @@ func (s *Server) RecordTick(now, nextTickAt time.Time, hasBacklog bool) {
 }
 
 // hasInputBacklog reports whether the connection of request delivers requests faster than they are read. One goroutine
-// reads it in order, so only quick rejections shorten the wait. This never feeds the limit, which one client could otherwise lower for all.
+// reads it in order, so only quick rejections shorten the wait. This never lowers the limit, which one client could otherwise do for all.
 func hasInputBacklog(request *http.Request) bool {
 	connection := getHTTP2Connection(request)
 	return connection != nil && connection.input.getBacklogTime() > maxInputBacklogTime
@@ -83,23 +86,25 @@ func (l *loadShedder) recordTick(now, nextTickAt time.Time, hasBacklog bool) (ad
 	case l.limit == 0:
 	case hasBacklog:
 		l.limit = max(min(l.limit, maxUnusedFactor*admittedRate)*math.Exp(-elapsed.Seconds()/decreaseTime.Seconds()), minLimit)
-	case l.backlogTime == 0 && l.limit > releaseFactor*admittedRate:
-		l.limit = 0
-	default:
+	case l.limit <= releaseFactor*admittedRate:
 		l.limit *= math.Exp(elapsed.Seconds() / increaseTime.Seconds())
+	case l.backlogTime == 0 && !l.hasRejected:
+		l.limit = 0
 	}
+	l.hasRejected = false
 	l.tokenCount = min(l.tokenCount+l.limit*elapsed.Seconds(), l.limit*max(burstTime, nextTickAt.Sub(now)).Seconds())
 	return admittedRate
 }
 
-// admitSubmission reports whether a submission is within the limit.
-func (l *loadShedder) admitSubmission() bool {
+// admitSubmission reports whether a submission is within the limit, and its connection has no input backlog.
+func (l *loadShedder) admitSubmission(hasInputBacklog bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if hasInputBacklog || l.limit > 0 && l.tokenCount < 1 {
+		l.hasRejected = true
+		return false
+	}
 	if l.limit > 0 {
-		if l.tokenCount < 1 {
-			return false
-		}
 		l.tokenCount--
 	}
 	l.admittedCount++

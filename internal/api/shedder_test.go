@@ -34,7 +34,7 @@ func (m *processorModel) runLoad(rate float64, duration time.Duration) (result m
 	tickCapacity := m.capacity * testTick.Seconds()
 	for range duration / testTick {
 		for range int(rate * testTick.Seconds()) {
-			if m.shedder.admitSubmission() {
+			if m.shedder.admitSubmission(false) {
 				m.queuedCount++
 			} else {
 				result.rejectedCount++
@@ -91,7 +91,7 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	for range 1000 {
 		m.recordTick(testTick, true)
 		for range minLimit * testTick / time.Second {
-			require.True(t, m.shedder.admitSubmission())
+			require.True(t, m.shedder.admitSubmission(false))
 		}
 	}
 }
@@ -103,7 +103,7 @@ func TestSaturatedValidatorRejectsBeforeParsing(t *testing.T) {
 			time.Sleep(testTick)
 			f.RecordTick(time.Now(), time.Now().Add(testTick), true)
 		}
-		for f.shedder.admitSubmission() {
+		for f.shedder.admitSubmission(false) {
 		}
 		recorder := f.sendRequest("POST", "/v1/payments", []byte("{"))
 		expectProblem(t, recorder, http.StatusTooManyRequests, "overloaded")
@@ -121,7 +121,7 @@ func TestRunQueueDelayStartsALimit(t *testing.T) {
 		runTicks := func(delay time.Duration) {
 			for range 2 * overloadBacklogTime / testTick {
 				for range 100 {
-					f.shedder.admitSubmission()
+					f.shedder.admitSubmission(false)
 				}
 				f.RecordTick(time.Now(), time.Now().Add(testTick), false)
 				time.Sleep(testTick)
@@ -134,4 +134,17 @@ func TestRunQueueDelayStartsALimit(t *testing.T) {
 		runTicks(maxRunQueueDelay + 1)
 		require.Positive(t, f.shedder.getLimit())
 	})
+}
+
+func TestLimitOutlastsTheRejectionsOfAnInputBacklog(t *testing.T) {
+	m := newProcessorModel(2000)
+	m.runLoad(20_000, 15*time.Second)
+	limit := m.shedder.getLimit()
+	for range 10 * time.Second / testTick {
+		require.False(t, m.shedder.admitSubmission(true))
+		m.recordTick(testTick, false)
+	}
+	require.InDelta(t, limit, m.shedder.getLimit(), limit/2)
+	m.recordTick(testTick, false)
+	require.Zero(t, m.shedder.getLimit())
 }

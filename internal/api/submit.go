@@ -40,7 +40,7 @@ type submitInput struct {
 // serveSubmission is the only handler that huma does not call. Its deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
-	if hasInputBacklog(request) || !s.shedder.admitSubmission() {
+	if !s.shedder.admitSubmission(hasInputBacklog(request)) {
 		s.writeProblem(writer, errSaturated)
 		return
 	}
