@@ -32,6 +32,8 @@ type bufferedConnection struct {
 	reader *bufio.Reader // reads input
 	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response.
 	isHTTP2 atomic.Bool
+	// stallCount counts the completed waits of Write for the socket.
+	stallCount atomic.Uint64
 
 	mutex      sync.Mutex
 	flushed    sync.Cond // signals a change of the following fields
@@ -87,6 +89,7 @@ func (c *bufferedConnection) Write(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	for c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
 		c.flushed.Wait()
+		c.stallCount.Add(1)
 	}
 	if c.writeError != nil {
 		return 0, c.writeError

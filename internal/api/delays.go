@@ -2,13 +2,14 @@ package api
 
 import (
 	"io"
+	"net/http"
 	"runtime"
 	"sync/atomic"
 	"time"
 )
 
-// A request waits in two queues before a handler can reject it: the socket of its connection, and the run queue
-// of the Go scheduler. A tick waits in neither, because an expired timer runs first. See journal/overload.md.
+// A rejection waits in three queues: the socket of its connection, the run queue of the Go scheduler, and the
+// HTTP/2 server's queue of frames to write. A tick waits in none, because an expired timer runs first. See journal/overload.md.
 
 // runQueueProbe measures how long a goroutine waits at the end of the scheduler's global queue.
 // Its owner serializes the calls. The zero value is ready.
@@ -41,6 +42,44 @@ func (p *runQueueProbe) takeDelay() time.Duration {
 		return delay
 	default:
 		return time.Since(p.startedAt)
+	}
+}
+
+// responseProbe measures how long the HTTP/2 server takes to write the headers of one response per tick.
+// Headers are exempt from flow control, so a client can delay them only by not reading its socket.
+type responseProbe struct {
+	isDue atomic.Bool
+	delay atomic.Int64 // the last result, a time.Duration
+}
+
+// renewProbe requests the next measurement. It returns the last result, or 0 if no request has arrived since the last call.
+func (p *responseProbe) renewProbe() time.Duration {
+	if p.isDue.Swap(true) {
+		p.delay.Store(0)
+	}
+	return time.Duration(p.delay.Load())
+}
+
+// wrapWriter returns writer itself unless a measurement is due.
+func (p *responseProbe) wrapWriter(writer http.ResponseWriter, connection *bufferedConnection) http.ResponseWriter {
+	if connection == nil || !p.isDue.CompareAndSwap(true, false) {
+		return writer
+	}
+	return &timedWriter{ResponseWriter: writer, probe: p, connection: connection}
+}
+
+type timedWriter struct {
+	http.ResponseWriter
+	probe      *responseProbe
+	connection *bufferedConnection
+}
+
+// WriteHeader implements http.ResponseWriter.
+func (w *timedWriter) WriteHeader(status int) {
+	startedAt, stallCount := time.Now(), w.connection.stallCount.Load()
+	w.ResponseWriter.WriteHeader(status)
+	if http.NewResponseController(w.ResponseWriter).Flush() == nil && w.connection.stallCount.Load() == stallCount {
+		w.probe.delay.Store(int64(time.Since(startedAt)))
 	}
 }
 

@@ -84,6 +84,7 @@ type Server struct {
 	verifier       signatureVerifier
 	shedder        *loadShedder
 	runQueue       runQueueProbe
+	responses      responseProbe
 	paymentQuota   *quota
 	queryQuota     *quota
 	scrapeQuota    *quota

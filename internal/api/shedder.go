@@ -2,7 +2,6 @@ package api
 
 import (
 	"math"
-	"net/http"
 	"sync"
 	"time"
 )
@@ -30,8 +29,9 @@ const (
 	// other work has saturated, and in a large network no gateway has more.
 	minLimit = 150
 
-	// A tick also has a backlog if the run queue's delay was over maxRunQueueDelay.
+	// A tick also has a backlog if a probe's result is over one of these.
 	maxRunQueueDelay = 10 * time.Millisecond
+	maxResponseDelay = 25 * time.Millisecond
 	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
 	maxInputBacklogTime = 100 * time.Millisecond
 )
@@ -53,16 +53,16 @@ type loadShedder struct {
 // RecordTick tells the server whether the voting path had a backlog at a tick. Calls must not overlap.
 func (s *Server) RecordTick(now, nextTickAt time.Time, hasBacklog bool) {
 	hasBacklog = s.runQueue.takeDelay() > maxRunQueueDelay || hasBacklog
+	hasBacklog = s.responses.renewProbe() > maxResponseDelay || hasBacklog
 	// A probe can wake a thread, and no limit affects less than minLimit.
 	if admittedRate := s.shedder.recordTick(now, nextTickAt, hasBacklog); admittedRate > minLimit/releaseFactor {
 		s.runQueue.startProbe()
 	}
 }
 
-// hasInputBacklog reports whether the connection of request delivers requests faster than they are read. One goroutine
+// hasInputBacklog reports whether connection, which may be nil, delivers requests faster than they are read. One goroutine
 // reads it in order, so only quick rejections shorten the wait. This never lowers the limit, which one client could otherwise do for all.
-func hasInputBacklog(request *http.Request) bool {
-	connection := getHTTP2Connection(request)
+func hasInputBacklog(connection *bufferedConnection) bool {
 	return connection != nil && connection.input.getBacklogTime() > maxInputBacklogTime
 }
 

@@ -40,7 +40,9 @@ type submitInput struct {
 // serveSubmission is the only handler that huma does not call. Its deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
-	if !s.shedder.admitSubmission(hasInputBacklog(request)) {
+	connection := getHTTP2Connection(request)
+	writer = s.responses.wrapWriter(writer, connection)
+	if !s.shedder.admitSubmission(hasInputBacklog(connection)) {
 		s.writeProblem(writer, errSaturated)
 		return
 	}
