@@ -56,6 +56,7 @@ func TestClientThatDoesNotReadBlocksWritesUntilTheTimeout(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Equal(t, readTimeout, time.Since(start))
 		require.LessOrEqual(t, acceptedBytes, 2*maxPendingBytes)
+		require.Positive(t, connection.stallCount.Load())
 
 		connection, _ = newCoalescingPipe()
 		_, err = connection.Write([]byte{1})
@@ -85,25 +86,35 @@ func (l pipeListener) dialPipe(string, string) (net.Conn, error) {
 	return local, nil
 }
 
+// startPipeServer returns a client of the fixture's HTTP server.
+func (f *fixture) startPipeServer(t *testing.T, usesHTTP2 bool) *http.Client {
+	listener, server := make(pipeListener), f.NewHTTPServer(f)
+	var running sync.WaitGroup
+	running.Go(func() { _ = server.Serve(f.LimitConnections(listener, 8)) })
+	t.Cleanup(func() {
+		time.Sleep(time.Minute)
+		require.NoError(t, server.Close())
+		running.Wait()
+	})
+	transport := &http.Transport{Dial: listener.dialPipe, Protocols: new(http.Protocols)} //nolint:staticcheck // A pipe needs no context.
+	transport.Protocols.SetHTTP1(!usesHTTP2)
+	transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
+	return &http.Client{Transport: transport}
+}
+
 func TestReadTimeoutLimitsTheBodyAndNotTheWait(t *testing.T) {
 	for _, usesHTTP2 := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			f, listener := newFixture(nil), make(pipeListener)
-			server := f.NewHTTPServer(f)
-			var running sync.WaitGroup
-			running.Go(func() { _ = server.Serve(f.LimitConnections(listener, 8)) })
-			transport := &http.Transport{Dial: listener.dialPipe, Protocols: new(http.Protocols)} //nolint:staticcheck // A pipe needs no context.
-			transport.Protocols.SetHTTP1(!usesHTTP2)
-			transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
+			f := newFixture(nil)
+			client := f.startPipeServer(t, usesHTTP2)
 			expectStatus := func(body io.Reader, expected int) {
-				response, err := (&http.Client{Transport: transport}).Post("http://validator/v1/payments?wait_ms=30000", jsonContentType, body)
+				response, err := client.Post("http://validator/v1/payments?wait_ms=30000", jsonContentType, body)
 				require.NoError(t, err)
 				require.NoError(t, response.Body.Close())
 				require.Equal(t, expected, response.StatusCode)
 			}
 
-			running.Go(func() {
-				time.Sleep(2 * readTimeout)
+			time.AfterFunc(2*readTimeout, func() {
 				f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusFinal}})
 			})
 			body, _ := signPayment(0)
@@ -112,9 +123,6 @@ func TestReadTimeoutLimitsTheBodyAndNotTheWait(t *testing.T) {
 			stalledBody, bodyWriter := io.Pipe()
 			time.AfterFunc(readTimeout+time.Second, func() { _ = bodyWriter.Close() })
 			expectStatus(stalledBody, http.StatusRequestTimeout)
-			time.Sleep(time.Minute)
-			require.NoError(t, server.Close())
-			running.Wait()
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,58 @@ func TestProbeReportsItsAgeWhileItWaits(t *testing.T) {
 		probe.result <- 2 * time.Second
 		require.Equal(t, 2*time.Second, probe.takeDelay())
 		require.Zero(t, probe.takeDelay(), "the result was taken")
+	})
+}
+
+func TestTimedResponseEqualsAnUntimedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		client := f.startPipeServer(t, true)
+		fetchResponse := func() string {
+			response, err := client.Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
+			require.NoError(t, err)
+			defer func() { _ = response.Body.Close() }()
+			text, err := httputil.DumpResponse(response, true)
+			require.NoError(t, err)
+			return string(text)
+		}
+		expected := fetchResponse()
+		f.responses.renewProbe()
+		require.Equal(t, expected, fetchResponse())
+		require.False(t, f.responses.isDue.Load(), "the second response was timed")
+	})
+}
+
+// slowWriter calls flush instead of sending the headers.
+type slowWriter struct {
+	http.ResponseWriter
+	flush func()
+}
+
+func (w slowWriter) Flush() { w.flush() }
+
+func TestSlowResponsesStartALimitUnlessTheClientStallsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		connection, _ := newCoalescingPipe()
+		runTicks := func(delay time.Duration, stallCount uint64) {
+			for range 2 * overloadBacklogTime / testTick {
+				f.RecordTick(time.Now(), time.Now().Add(testTick), false)
+				writer := slowWriter{httptest.NewRecorder(), func() {
+					time.Sleep(delay)
+					connection.stallCount.Add(stallCount)
+				}}
+				f.responses.wrapWriter(writer, connection).WriteHeader(http.StatusOK)
+				time.Sleep(testTick - delay)
+			}
+		}
+		runTicks(maxResponseDelay, 0)
+		runTicks(maxResponseDelay+1, 1)
+		require.Zero(t, f.shedder.getLimit())
+		runTicks(maxResponseDelay+1, 0)
+		require.Positive(t, f.shedder.getLimit())
+		require.Positive(t, f.responses.renewProbe())
+		require.Zero(t, f.responses.renewProbe(), "no request has arrived since the last tick")
 	})
 }
 
