@@ -109,6 +109,6 @@ func TestPromisesRejectsInvalidFlags(t *testing.T) {
 }
 
 func TestPromisesRejectsSaturationWithTooFewCores(t *testing.T) {
-	t.Setenv("GOMAXPROCS", "4")
+	t.Setenv("GOMAXPROCS", "9")
 	runLab(t, cli.ExitUsage, "", "promises", "--scenario", "short,saturation-10")
 }

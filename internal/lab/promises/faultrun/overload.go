@@ -13,8 +13,8 @@ const (
 	surgeTime   = 15 * time.Second
 	// saturationBaseRate is the rate of the valid payments whose latency the saturation scenarios check.
 	saturationBaseRate = 300
-	// minRecorderCoreCount cores record a surge of 35,000 payments/s.
-	minRecorderCoreCount = 3
+	// The recorder uses 4 to 7 cores in these surges. With fewer than minRecorderCoreCount it measures its own delay.
+	minRecorderCoreCount = 8
 )
 
 // initialMaxProcs reflects a container's CPU quota, which the affinity does not. The later value follows setAffinity.
