@@ -18,6 +18,10 @@ const (
 	maxPendingBytes = 64 << 10
 	// closeTimeout is how long Close waits for the socket to take the pending output.
 	closeTimeout = 100 * time.Millisecond
+	// An HTTP/2 connection with busySubmissionCount waiting submissions is not read for readInterval after its input
+	// has drained. Requests that are handled together need fewer system calls and find warm caches.
+	busySubmissionCount = 32
+	readInterval        = 5 * time.Millisecond
 )
 
 type connectionKey struct{}
@@ -34,6 +38,8 @@ type bufferedConnection struct {
 	isHTTP2 atomic.Bool
 	// stallCount counts the completed waits of Write for the socket.
 	stallCount atomic.Uint64
+	// submissionCount counts the admitted HTTP/2 submissions that have no response yet.
+	submissionCount atomic.Int64
 
 	mutex      sync.Mutex
 	flushed    sync.Cond // signals a change of the following fields
@@ -69,7 +75,12 @@ func getHTTP2Connection(request *http.Request) *bufferedConnection {
 }
 
 // Read implements net.Conn.
-func (c *bufferedConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *bufferedConnection) Read(buffer []byte) (int, error) {
+	if c.reader.Buffered() == 0 && c.submissionCount.Load() >= busySubmissionCount {
+		time.Sleep(readInterval - time.Since(c.input.drainedAt))
+	}
+	return c.reader.Read(buffer)
+}
 
 // SetWriteDeadline implements net.Conn. Coalesced output has the deadline of writeOutput instead, because the
 // callers change theirs as soon as Write returns, and crypto/tls sets it to the present before Close.

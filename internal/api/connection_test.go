@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -125,6 +126,32 @@ func TestReadTimeoutLimitsTheBodyAndNotTheWait(t *testing.T) {
 			expectStatus(stalledBody, http.StatusRequestTimeout)
 		})
 	}
+}
+
+func TestOnlyABusyConnectionIsReadAtIntervals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		f.submissions = make(chan gateway.Submission, busySubmissionCount)
+		connection, remote := newCoalescingPipe()
+		measureRead := func() time.Duration {
+			go func() { _, _ = remote.Write([]byte("ab")) }()
+			start := time.Now()
+			_, err := io.ReadFull(iotest.OneByteReader(connection), make([]byte, 2))
+			require.NoError(t, err)
+			return time.Since(start)
+		}
+		for sequence := range uint64(busySubmissionCount) {
+			require.Zero(t, measureRead()+measureRead(), "with %d waiting submissions", sequence)
+			body, _ := signPayment(sequence)
+			go f.submitOver(connection, 2, body)
+			time.Sleep(verifyInterval)
+		}
+		require.Zero(t, measureRead(), "the last read is older than readInterval")
+		require.Equal(t, readInterval, measureRead())
+		f.AbandonSubmissions()
+		synctest.Wait()
+		require.Zero(t, measureRead())
+	})
 }
 
 // The HTTP/2 server clears the deadline after each write, and crypto/tls ends it after the last one.

@@ -89,6 +89,7 @@ type backlogReader struct {
 	socket io.Reader
 	// filledAt is the end of the last read if that filled its buffer, and otherwise zero.
 	filledAt    time.Time
+	drainedAt   time.Time    // the end of the last read that did not fill its buffer
 	backlogTime atomic.Int64 // a time.Duration
 }
 
@@ -99,12 +100,12 @@ func (r *backlogReader) Read(buffer []byte) (int, error) {
 		startedAt = time.Now()
 	}
 	count, err := r.socket.Read(buffer)
+	now := time.Now()
 	if count < len(buffer) {
-		r.filledAt = time.Time{}
+		r.filledAt, r.drainedAt = time.Time{}, now
 		r.backlogTime.Store(0)
 		return count, err
 	}
-	now := time.Now()
 	if !r.filledAt.IsZero() {
 		r.backlogTime.Store(int64(max(r.getBacklogTime()+startedAt.Sub(r.filledAt)-now.Sub(startedAt), 0)))
 	}

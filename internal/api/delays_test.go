@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net"
 	"net/http"
@@ -83,13 +82,6 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		connection, remote := newCoalescingPipe()
-		submitOver := func(connection *bufferedConnection, protocolMajor int) *httptest.ResponseRecorder {
-			ctx := context.WithValue(t.Context(), connectionKey{}, connection)
-			request, recorder := httptest.NewRequestWithContext(ctx, "POST", submitPath, bytes.NewReader([]byte("{"))), httptest.NewRecorder()
-			request.ProtoMajor = protocolMajor
-			f.ServeHTTP(recorder, request)
-			return recorder
-		}
 		go func() { _, _ = remote.Write(make([]byte, 3*connection.reader.Size()+1)) }()
 		readBuffer := func(byteCount int) {
 			_, err := io.ReadFull(connection, make([]byte, byteCount))
@@ -99,15 +91,15 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 		readBuffer(connection.reader.Size())
 		time.Sleep(maxInputBacklogTime)
 		readBuffer(connection.reader.Size())
-		expectProblem(t, submitOver(connection, 2), http.StatusBadRequest, "malformed_payment")
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		time.Sleep(1)
 		readBuffer(connection.reader.Size())
-		expectProblem(t, submitOver(connection, 2), http.StatusTooManyRequests, "overloaded")
-		expectProblem(t, submitOver(connection, 1), http.StatusBadRequest, "malformed_payment")
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
+		expectProblem(t, f.submitOver(connection, 1, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		other, _ := newCoalescingPipe()
-		expectProblem(t, submitOver(other, 2), http.StatusBadRequest, "malformed_payment")
+		expectProblem(t, f.submitOver(other, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		readBuffer(1)
-		expectProblem(t, submitOver(connection, 2), http.StatusBadRequest, "malformed_payment")
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
 	})
 }
 

@@ -46,6 +46,10 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		s.writeProblem(writer, errSaturated)
 		return
 	}
+	if connection != nil {
+		connection.submissionCount.Add(1)
+		defer connection.submissionCount.Add(-1)
+	}
 	var input submitInput
 	var output *paymentOutput
 	failure := s.parseSubmission(request, &input)
