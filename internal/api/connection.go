@@ -22,6 +22,8 @@ const (
 	// has drained. Requests that are handled together need fewer system calls and find warm caches.
 	busySubmissionCount = 32
 	readInterval        = 5 * time.Millisecond
+	// With over maxQueuedResponses, a connection is not read. The HTTP/2 server would read far ahead of its writes.
+	maxQueuedResponses = 64
 )
 
 type connectionKey struct{}
@@ -40,6 +42,9 @@ type bufferedConnection struct {
 	stallCount atomic.Uint64
 	// submissionCount counts the admitted HTTP/2 submissions that have no response yet.
 	submissionCount atomic.Int64
+	// queuedCount counts the responses that wait in timedWriter. dequeued signals that it is maxQueuedResponses.
+	queuedCount atomic.Int64
+	dequeued    chan struct{}
 
 	mutex      sync.Mutex
 	flushed    sync.Cond // signals a change of the following fields
@@ -49,7 +54,7 @@ type bufferedConnection struct {
 }
 
 func newBufferedConnection(connection net.Conn) *bufferedConnection {
-	c := &bufferedConnection{Conn: connection, input: backlogReader{socket: connection}}
+	c := &bufferedConnection{Conn: connection, input: backlogReader{socket: connection}, dequeued: make(chan struct{}, 1)}
 	c.reader, c.flushed.L = bufio.NewReader(&c.input), &c.mutex
 	return c
 }
@@ -76,10 +81,24 @@ func getHTTP2Connection(request *http.Request) *bufferedConnection {
 
 // Read implements net.Conn.
 func (c *bufferedConnection) Read(buffer []byte) (int, error) {
-	if c.reader.Buffered() == 0 && c.submissionCount.Load() >= busySubmissionCount {
-		time.Sleep(readInterval - time.Since(c.input.drainedAt))
+	if c.reader.Buffered() == 0 {
+		if c.submissionCount.Load() >= busySubmissionCount {
+			time.Sleep(readInterval - time.Since(c.input.drainedAt))
+		}
+		for c.queuedCount.Load() > maxQueuedResponses {
+			<-c.dequeued // If the client does not read, writeOutput fails, which ends every response.
+		}
 	}
 	return c.reader.Read(buffer)
+}
+
+func (c *bufferedConnection) addQueuedResponses(count int64) {
+	if c.queuedCount.Add(count) == maxQueuedResponses {
+		select {
+		case c.dequeued <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // SetWriteDeadline implements net.Conn. Coalesced output has the deadline of writeOutput instead, because the

@@ -45,41 +45,22 @@ func (p *runQueueProbe) takeDelay() time.Duration {
 	}
 }
 
-// responseProbe measures how long the HTTP/2 server takes to write the headers of one response per tick.
+// timedWriter waits until the HTTP/2 server has written the headers of a response, and measures that time.
 // Headers are exempt from flow control, so a client can delay them only by not reading its socket.
-type responseProbe struct {
-	isDue atomic.Bool
-	delay atomic.Int64 // the last result, a time.Duration
-}
-
-// renewProbe requests the next measurement. It returns the last result, or 0 if no request has arrived since the last call.
-func (p *responseProbe) renewProbe() time.Duration {
-	if p.isDue.Swap(true) {
-		p.delay.Store(0)
-	}
-	return time.Duration(p.delay.Load())
-}
-
-// wrapWriter returns writer itself unless a measurement is due.
-func (p *responseProbe) wrapWriter(writer http.ResponseWriter, connection *bufferedConnection) http.ResponseWriter {
-	if connection == nil || !p.isDue.CompareAndSwap(true, false) {
-		return writer
-	}
-	return &timedWriter{ResponseWriter: writer, probe: p, connection: connection}
-}
-
 type timedWriter struct {
 	http.ResponseWriter
-	probe      *responseProbe
 	connection *bufferedConnection
+	delay      *atomic.Int64 // receives the result, a time.Duration
 }
 
 // WriteHeader implements http.ResponseWriter.
 func (w *timedWriter) WriteHeader(status int) {
 	startedAt, stallCount := time.Now(), w.connection.stallCount.Load()
 	w.ResponseWriter.WriteHeader(status)
+	w.connection.addQueuedResponses(1)
+	defer w.connection.addQueuedResponses(-1)
 	if http.NewResponseController(w.ResponseWriter).Flush() == nil && w.connection.stallCount.Load() == stallCount {
-		w.probe.delay.Store(int64(time.Since(startedAt)))
+		w.delay.Store(int64(time.Since(startedAt)))
 	}
 }
 

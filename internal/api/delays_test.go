@@ -2,16 +2,18 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 )
 
 func TestProbeReportsItsAgeWhileItWaits(t *testing.T) {
@@ -26,22 +28,14 @@ func TestProbeReportsItsAgeWhileItWaits(t *testing.T) {
 	})
 }
 
-func TestTimedResponseEqualsAnUntimedOne(t *testing.T) {
+func TestTimedResponseKeepsItsContentLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(nil)
-		client := f.startPipeServer(t, true)
-		fetchResponse := func() string {
-			response, err := client.Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
-			require.NoError(t, err)
-			defer func() { _ = response.Body.Close() }()
-			text, err := httputil.DumpResponse(response, true)
-			require.NoError(t, err)
-			return string(text)
-		}
-		expected := fetchResponse()
-		f.responses.renewProbe()
-		require.Equal(t, expected, fetchResponse())
-		require.False(t, f.responses.isDue.Load(), "the second response was timed")
+		response, err := newFixture(nil).startPipeServer(t, true).Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), "malformed_payment")
+		require.EqualValues(t, len(body), response.ContentLength)
 	})
 }
 
@@ -53,6 +47,11 @@ type slowWriter struct {
 
 func (w slowWriter) Flush() { w.flush() }
 
+func (f *fixture) writeSlowly(connection *bufferedConnection, flush func()) {
+	writer := timedWriter{ResponseWriter: slowWriter{httptest.NewRecorder(), flush}, connection: connection, delay: &f.responseDelay}
+	writer.WriteHeader(http.StatusOK)
+}
+
 func TestSlowResponsesStartALimitUnlessTheClientStallsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
@@ -60,11 +59,10 @@ func TestSlowResponsesStartALimitUnlessTheClientStallsThem(t *testing.T) {
 		runTicks := func(delay time.Duration, stallCount uint64) {
 			for range 2 * overloadBacklogTime / testTick {
 				f.RecordTick(time.Now(), time.Now().Add(testTick), false)
-				writer := slowWriter{httptest.NewRecorder(), func() {
+				f.writeSlowly(connection, func() {
 					time.Sleep(delay)
 					connection.stallCount.Add(stallCount)
-				}}
-				f.responses.wrapWriter(writer, connection).WriteHeader(http.StatusOK)
+				})
 				time.Sleep(testTick - delay)
 			}
 		}
@@ -73,8 +71,46 @@ func TestSlowResponsesStartALimitUnlessTheClientStallsThem(t *testing.T) {
 		require.Zero(t, f.shedder.getLimit())
 		runTicks(maxResponseDelay+1, 0)
 		require.Positive(t, f.shedder.getLimit())
-		require.Positive(t, f.responses.renewProbe())
-		require.Zero(t, f.responses.renewProbe(), "no request has arrived since the last tick")
+	})
+}
+
+func TestQueuedResponsesStopTheInputOfTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		connection, remote := newCoalescingPipe()
+		for index := range time.Duration(maxQueuedResponses + 3) {
+			go f.writeSlowly(connection, func() { time.Sleep((index + 1) * time.Second) })
+		}
+		go func() { _, _ = remote.Write([]byte{1}) }()
+		synctest.Wait()
+		start := time.Now()
+		_, err := connection.Read(make([]byte, 1))
+		require.NoError(t, err)
+		require.Equal(t, 3*time.Second, time.Since(start))
+		time.Sleep(maxQueuedResponses * time.Second)
+	})
+}
+
+func TestClientThatDoesNotReadItsResponsesIsDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket, err := newFixture(nil).startPipeServer(t, true).Transport.(*http.Transport).Dial("", "") //nolint:staticcheck // A pipe needs no context.
+		require.NoError(t, err)
+		var block bytes.Buffer
+		encoder, framer := hpack.NewEncoder(&block), http2.NewFramer(socket, nil)
+		_, err = io.WriteString(socket, http2.ClientPreface)
+		require.NoError(t, errors.Join(err, framer.WriteSettings()))
+		start, requestCount := time.Now(), uint32(0)
+		for ; err == nil; requestCount++ {
+			block.Reset()
+			for name, value := range map[string]string{":method": "POST", ":scheme": "http", ":path": submitPath} {
+				require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
+			}
+			err = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*requestCount + 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true})
+			synctest.Wait()
+		}
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+		require.LessOrEqual(t, time.Since(start), readTimeout)
+		require.Less(t, requestCount, uint32(maxConcurrentStreams/4))
 	})
 }
 

@@ -99,9 +99,7 @@ func (s *Server) writeProblem(writer http.ResponseWriter, failure *problem) {
 
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	writer.Header()["Content-Type"] = []string{contentType}
-	if _, isTimed := writer.(*timedWriter); isTimed { // Its headers leave before net/http knows the length.
-		writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	}
+	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))} // timedWriter sends the headers before net/http knows it.
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body) // A write fails only if the client has gone.
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -84,7 +85,7 @@ type Server struct {
 	verifier       signatureVerifier
 	shedder        *loadShedder
 	runQueue       runQueueProbe
-	responses      responseProbe
+	responseDelay  atomic.Int64 // the last result of timedWriter since the last tick
 	paymentQuota   *quota
 	queryQuota     *quota
 	scrapeQuota    *quota

@@ -29,7 +29,7 @@ const (
 	// other work has saturated, and in a large network no gateway has more.
 	minLimit = 150
 
-	// A tick also has a backlog if a probe's result is over one of these.
+	// A tick also has a backlog if the result of runQueueProbe or the last one of timedWriter is over these.
 	maxRunQueueDelay = 10 * time.Millisecond
 	maxResponseDelay = 25 * time.Millisecond
 	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
@@ -53,7 +53,7 @@ type loadShedder struct {
 // RecordTick tells the server whether the voting path had a backlog at a tick. Calls must not overlap.
 func (s *Server) RecordTick(now, nextTickAt time.Time, hasBacklog bool) {
 	hasBacklog = s.runQueue.takeDelay() > maxRunQueueDelay || hasBacklog
-	hasBacklog = s.responses.renewProbe() > maxResponseDelay || hasBacklog
+	hasBacklog = time.Duration(s.responseDelay.Swap(0)) > maxResponseDelay || hasBacklog
 	// A probe can wake a thread, and no limit affects less than minLimit.
 	if admittedRate := s.shedder.recordTick(now, nextTickAt, hasBacklog); admittedRate > minLimit/releaseFactor {
 		s.runQueue.startProbe()

@@ -41,7 +41,9 @@ type submitInput struct {
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
 	connection := getHTTP2Connection(request)
-	writer = s.responses.wrapWriter(writer, connection)
+	if connection != nil {
+		writer = &timedWriter{ResponseWriter: writer, connection: connection, delay: &s.responseDelay}
+	}
 	if !s.shedder.admitSubmission(hasInputBacklog(connection)) {
 		s.writeProblem(writer, errSaturated)
 		return
