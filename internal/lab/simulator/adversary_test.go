@@ -191,8 +191,8 @@ func TestFloodAndDuplicatesKeepTrafficBounded(t *testing.T) {
 		expectEveryOutcome(t, result)
 		return result.Traffic.BytesPerSecond
 	}
-	if short, long := measureTraffic(5), measureTraffic(20, "duplicate,amount=100", "reorder,delay=30ms"); long > 1.5*short {
-		t.Fatalf("a validator sends %.0f B/s in a long run with duplicates, expected at most 1.5 times the %.0f B/s of a short one", long, short)
+	if short, long := measureTraffic(5), measureTraffic(20, "duplicate,amount=100", "reorder,delay=30ms"); long > 1.2*short {
+		t.Fatalf("a validator sends %.0f B/s in a long run with duplicates, expected at most 1.2 times the %.0f B/s of a short one", long, short)
 	}
 }
 
