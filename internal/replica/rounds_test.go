@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -22,4 +23,31 @@ func TestDecisionPrecedesTheNextTickAndIsLogged(t *testing.T) {
 	require.Equal(t, payment.StatusFinal, n.replies[0].Outcome.Status)
 	require.NotEmpty(t, n.replies[0].Attestations)
 	require.Equal(t, []snow.Confidence{beta}, listConfidences(n.restoreReplica(0, n.disks[0].copyAfterPowerLoss()), spend))
+}
+
+// A restored batch can be one round short of beta, and a validator that only follows must not decide it (R13).
+func TestFollowerDoesNotDecideBetweenTicks(t *testing.T) {
+	n := startTestNetwork(t, 5, 1)
+	n.runFor(300 * time.Millisecond)
+	spend, beta := n.createPayment(1, 1), snow.Confidence(n.genesis.Parameters.Beta)
+	var withheld []delivery
+	n.isLost = func(sent delivery) bool {
+		confidences := listConfidences(n.replicas[0], spend)
+		if sent.to != 0 || len(confidences) == 0 || confidences[0] < beta-1 {
+			return false
+		}
+		withheld = append(withheld, sent)
+		return true
+	}
+	n.submitPayment(0, spend)
+	n.runFor(900 * time.Millisecond)
+	follower := n.restoreReplica(0, n.disks[0].copyAfterPowerLoss())
+	follower.Tick(n.now)
+	for _, sent := range withheld {
+		if wire.Kind(sent.payload[0]) == wire.KindStatus {
+			follower.HandleMessage(n.now, sent.from, sent.payload)
+		}
+	}
+	require.True(t, follower.voter.IsDecisionReady())
+	require.Equal(t, []snow.Confidence{beta - 1}, listConfidences(follower, spend))
 }

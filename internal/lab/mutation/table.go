@@ -136,6 +136,7 @@ var mutations = []mutation{
 	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
 
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
+	{"R13 a follower decides between ticks", "replica/rounds.go", "", " && rounds.mayDecide &&", " &&"},
 	{"R13 a follower casts checkpoint votes", "replica/apply.go", "", "if r.restart.isVoting {", "if true {"},
 	{"R13 an old nonce counts", "replica/restart.go", "", " || nonce != r.restart.nonce", " || nonce == 0"},
 	{"R13 the validator's own reply counts", "replica/restart.go", "", "if from == r.config.Self {", "if false {"},
