@@ -208,3 +208,25 @@ A wrong guess: that liars could make an honest lane count as flooded, by listing
 With 200 validators, worldwide and 15,000 payments/s, the simulator's fingerprint was the same with and without the limit for flooded lanes.
 
 673 seeds with random faults passed: 400 with 7 validators, 150 with 10, 106 with 40 and 17 with 140. Of those, 301 had faulty validators, in every mode but `crash`.
+
+# Review of the traffic, CPU and overload work
+
+A short review of ff79f8b to 083f66d, mostly by reading: decisions between ticks, the batcher's change of epoch, the relay hold, later attestation
+requests, the default tick, the reused buffers and the API's shedding. It found no wrong answer, data race or deadlock.
+The argument holds unchanged; [docs/safety.md](../docs/safety.md#decisions-between-ticks) now says why.
+
+| Finding | Evidence | Action |
+|---|---|---|
+| The replaced `TestFloodAndDuplicatesKeepTrafficBounded` was weaker, despite its lower ratio | The short and the long run sent 325 and 611 kB/s at ff79f8b, 6% below the limit. With the warm-up they send 591 and 682 kB/s, and 1.5 allowed 30% more | A limit of 1.2, which allows 4% more |
+| Only `mayDecide` keeps a follower from deciding a restored batch (R13), and no test covered it | Without that condition, every earlier test of `replica` passed | `TestFollowerDoesNotDecideBetweenTicks`, and a mutation |
+| The slow responses of one HTTP/2 connection count toward the limit of all clients, unless its socket stalls | By reading. Whether one client can cause them on an otherwise idle validator was not measured | Open |
+
+The changed packages outside the lab pass with the race detector. 116 simulated runs with 10% double spends had no violation and converged:
+
+| Validators | Faulty modes | Faults | Seeds for each mode |
+|---|---|---|---|
+| 10 | The six lying modes and `silent` | Two crashes of 30%, and a partition of the honest validators | 6 |
+| 7 | The same | 4 random faults | 10 |
+| 40 | `mixed`, with 4,400-byte datagrams | Two crashes of 15%, and the same partition | 4 |
+
+At these sizes the sample is the whole network, so no run covers a partial sample. The mode `crash` was not run.
