@@ -276,3 +276,41 @@ func TestWatchesKeepTheirOrderWhileTheTableIsResized(t *testing.T) {
 		t.Errorf("%d buckets remain without a watch", len(f.buckets))
 	}
 }
+
+// HandleCheckpoint searches the applied payments by account index, which a new payer gets only in that checkpoint.
+func TestCheckpointSettlesTheWatchOfEveryCoinThatItSpends(t *testing.T) {
+	const newWalletCount = 3
+	for seed := range uint64(50) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		var eligible []*lane.Payment
+		expected := map[payment.ID]payment.Status{}
+		for payer := range walletCount + newWalletCount {
+			for sequence := range uint64(2) {
+				spend := f.createPayment(payer, sequence, 0, 1+random.Uint64N(2))
+				if payer < newWalletCount && sequence == 0 {
+					spend = f.createPayment(payer, sequence, walletCount+newWalletCount-1-payer, balance/2)
+				}
+				eligible = append(eligible, spend)
+				switch random.IntN(3) {
+				case 0:
+					f.startWatch(spend)
+					expected[spend.ID] = payment.StatusFinal
+				case 1:
+					rival := f.createPayment(payer, sequence, 1, 3+random.Uint64N(2))
+					f.startWatch(rival)
+					expected[rival.ID] = payment.StatusRefused
+				}
+			}
+			f.startWatch(f.createPayment(payer, 2, 0, 1)) // Its coin stays unspent.
+		}
+		random.Shuffle(len(eligible), func(a, b int) { eligible[a], eligible[b] = eligible[b], eligible[a] })
+		if applied := f.applyCheckpoint(1, eligible...).Applied; len(applied) != len(eligible) || len(f.outcomes) != len(expected) {
+			t.Fatalf("seed %d: %d payments are applied and %d watches settled, expected %d and %d", seed, len(applied), len(f.outcomes), len(eligible), len(expected))
+		}
+		for id, status := range expected {
+			if outcome := f.outcomes[id]; outcome.Status != status {
+				t.Fatalf("seed %d: outcome %+v, expected status %v", seed, outcome, status)
+			}
+		}
+	}
+}
