@@ -118,3 +118,17 @@ measured the machine. The served queries still cost about 0.4 core; lower `queri
 
 Not built: pausing the connection after a quick 429, because behind a proxy the next request on it can be a payment, and queueing
 the excess instead of rejecting it, because the client then never learns that it is over the limit.
+
+## Reading a busy connection every 5 ms
+
+HTTP was 24% of one of 40 validators at 15,000 payments/s. Requests that are handled together share system calls and caches, so a connection with 32 waiting submissions is read at most every 5 ms.
+A terminal with one payment in flight is not affected. `voltra-lab bench --validators 20 --wallets 1000000 --rate 15000 --seconds 10 --warm-up 4s`, alternately on 14 shared cores:
+
+| Commit | Cores per validator | p99, ms |
+|---|---|---|
+| 583f341, before the [shedding changes](overload.md#6-where-a-rejection-waits) | 0.377, 0.388, 0.383 | 374, 371, 379 |
+| 89fdb06, with the interval | 0.336, 0.371, 0.373 | 369, 381, 381 |
+| 878bf98, which also times each response's headers | 0.403 (fell behind on a saturated machine), 0.343, 0.341 | 5,279, 389, 387 |
+
+The write scheduler and the other shedding changes before it had shown no gain: 0.368, 0.366 and 0.372 against 0.376, 0.376 and 0.360. The scheduler is kept for the rejections of a connection with thousands of open streams.
+On a quiet machine without AVX-512, all changes since ff79f8b together did not lower the CPU ([cpu.md](cpu.md#fourth-pass)).

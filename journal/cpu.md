@@ -221,3 +221,40 @@ Every run on separate machines, in order. All have Zen 5 cores, 8 million wallet
 
 One of 48 validators at 60,000/s, 17.5 us a payment: HTTP/2 and its handlers 22%, batch verification 18%, the scheduler 7%, allocation 7% (also counted in its callers), the collector 6%, execution 6%, datagrams 8%, finality 5%,
 attestations 6%, shards 3%, storage 3%. The roofline's 0.17 core at 15,000/s has no HTTP, scheduler or collector, and assumes unshared cores. Nothing that remains is above 3% by itself, apart from net/http and the signatures.
+
+## Fourth pass
+
+The changes are in [work per payment](payment-pipeline.md#gateways-attestors-and-execution), [wake-ups](wake-ups.md#5-waking-only-at-multiples-of-a-slot-not-kept), [API cost](api-cost.md#reading-a-busy-connection-every-5-ms) and [traffic](traffic.md).
+`perf record -a -g` of 40 validators at 15,000/s with a silent fifth gave: HTTP 24%, transport 15%, scheduler and monitor thread 14%, batch verification 12%, gateway and attestor 9%, checkpoints 6%, finality and voting 5%, shards 4.5%, the collector 2%.
+
+On A, in alternating runs at 15,000/s with 20 validators and `mixed`, the pass lowered the p99 from 364, 367 and 362 ms to 342, 345 and 346 ms, **and did not lower the CPU:** 0.638, 0.680 and 0.676 core at ff79f8b, and 0.653, 0.700 and 0.712 at 083f66d.
+We assume that the second fsync and the second round of replies in each tick cost what the other changes gain.
+
+### The machine matters more than any change
+
+The same binary (ff79f8b) on B, 40 validators at 15,000/s with a silent fifth, took 0.453 core in a first run under `perf`, and 0.159, 0.161, 0.162 and 0.165 thirteen minutes later. `mixed` then took 0.178, 20 validators 0.189, and 30 took 0.166.
+After a restart of B, `mixed` took 0.308 at d56733c. The load generator, whose code did not change, moved with them: 247, 152 and 213 us a payment. We attribute this to other tenants of the host's cores and caches, which a guest cannot see.
+
+One part can be seen. A virtual machine's first write to a page took 14 to 37 us, against 2 to 5 us later. On fresh machines the first of several equal simulations took up to a quarter more user time and twice the wall time, and the first run at 15,000/s fell behind in both series.
+A long-running machine does not pay that, so the final runs on separate machines first wrote 10 GiB on each. That is one of the differences from the runs before them, so their gain is not the code's alone:
+
+| 96 validators, 60,000/s | fb8235b: p99, ms | Cores | 083f66d: p99, ms | Cores |
+|---|---|---|---|---|
+| No faults | 4,922 | 1.00 | 420 | 0.90 |
+| `silent` | 671 | 1.09 | 473 | 1.01 |
+| `mixed` | 756 | 1.27 | 906 | 1.23 |
+
+At 15,000/s the CPU did not change: 0.39, 0.40 and 0.49 core before, and 0.36, 0.40 and 0.51 after. The p99 was 388, 420 and 425 ms, and is 479, 388 and 414 ms. We did not examine the 479 ms of the first phase.
+
+### 60,000 payments/s do not fit one machine
+
+20 validators and the generator on an otherwise free B sustained 40,000/s once (0.47 core, p99 377 ms), and collapsed in all seven runs at 60,000/s and in one at 45,000/s. A timeline of the generator shows the onset at about 53,000/s in the warm-up:
+latency passes the hedge delay, the requests triple within a second, and the machine is 90% busy.
+
+| Wrong guess | Test | Result |
+|---|---|---|
+| The generator's collections start it | A prefaulted heap of 6 to 8 GB, with no collection before the onset | The same onset; 120 to 137 us a payment instead of 165 |
+| The single tick loop of `multiplex` | 4 or 8 loops, by host | The same onset |
+| The generator waits for the validators' threads | 12 cores for it and 20 for them | The same onset, with the validators' cores saturated |
+
+None of these was committed.

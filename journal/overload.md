@@ -162,3 +162,38 @@ The probable cause is that requests wait for the processor before the limit sees
 the audit does not repeat an account read after a 429.
 
 The manual at first excluded saturated processors from the promise. That changed the limit to fit the result, so the promise stands as before and the manual lists the failure.
+
+## 6. Where a rejection waits
+
+**Problem.** The miss above. `saturation-10` and `saturation-5` now reproduce it: 10 or 5 validators on 2 cores, with a surge of 30,000 or 35,000 payments/s. The rates of section 5 did not
+saturate an otherwise idle machine, so these are higher. The checker also became stricter: a request of the surge without an answer now counts as an infinitely slow 429.
+
+**Cause.** The ticks were on time while requests waited for seconds. An expired timer runs before the run queue, so the limit's signal saw none of the three queues that a request passes:
+the socket, the Go scheduler's run queue, and the HTTP/2 server's frames to write. Pausing the input only moved the wait into the socket, and is removed.
+
+Real processes, seed 1, one run for each cell, with the audit skipped, on 14 cores of a machine with a load average of 27 to 39. Each row includes those above it. A cell has the unanswered requests of about 445,000 or 520,000,
+the p99 of a 429 if that is finite, and the payments that were final in their answer.
+
+| Commit | Change | `saturation-10` | `saturation-5` |
+|---|---|---|---|
+| 583f341 | Before | 315,889; 31,287 final | 466,100; 30,767 final |
+| 7dc3421 | The run queue's delay is a backlog, and a connection whose input does not drain gets only rejections | 18,712; 33,464 final | 324,520; 19,356 final |
+| 510d283 | A write scheduler that does not scan the open streams | 112,726; 19,691 final | 351,833; 29,601 final |
+| 80522dc | A receive window of 4 MiB | 289, 2.4 s; 29,977 final | 14,705; 38,346 final |
+| de4f956 | The limit stays while a connection's backlog is rejected | 0, 1.3 s; 23,814 final | 0, 1.7 s; 20,960 final |
+| ba662b6 | Slow responses are a backlog | 0, 2.2 s; 9,066 final | 347, 2.6 s; 34,221 final |
+| 89fdb06 | A busy connection is read every 5 ms | 0, 0.87 s; 14,392 final | 71,930, with 520 MiB resident; 12,608 final |
+| 878bf98 | A connection is not read while over 64 responses wait | 0, 1.24 s; 8,142 final | 0, 1.26 s; 18,858 final |
+
+Single runs on so busy a machine establish only the large steps: the first signal, the window, and the kept limit. In several of them the recorder itself stalled for up to 1.8 s.
+**The write scheduler alone made it worse** in this series, and in two earlier runs of it `saturation-10` had 23,270 and 0 unanswered. With about 2,600 unread payments the window of 1 MiB was exhausted, and a Go client then wakes all its waiting requests for each frame.
+
+The two cases of section 5, in the same way:
+
+| Validators and surge | 583f341 | 878bf98 |
+|---|---|---|
+| 10 on 2 cores, 10,000/s | 2.2 s, 252 MiB; 107,260 final | 0.26 s, 169 MiB; 80,755 final |
+| 5 on 5 cores, 35,000/s | 244,240 unanswered, 650 MiB; 197,177 final | 0.35 s, 421 MiB; 425,201 final |
+
+**The cost.** The first of these finalizes a quarter less, because the limit now starts earlier. At 15,000 requests a second per core, the rejections alone take most of the processors, so the two scenarios are at the edge of the promise:
+the last row above misses it, and the [manual](../docs/promises.md#results) has the runs on a less busy machine. No safety promise is checked by runs without an audit.

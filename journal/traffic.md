@@ -45,7 +45,7 @@ now share datagrams too. A batcher that uses no group takes that part back, and 
 **Requests** fell from 340 to 261 datagrams/s: 53 from one more tick of waiting, and 26 from sharing the datagram of a status. The higher p99 is from one second of the run.
 
 **The tick.** Statuses are the sample size divided by the tick, and 63% of the datagrams. 59 ms missed the budget by 13 datagrams/s, so the default is 60 ms. It follows the sample size,
-because a small network has no such problem and would only lose latency. This is the expensive change: see the rows with `--tick 50ms` in the manual.
+because a small network has no such problem and would only lose latency. This is the expensive change: see the runs with `--tick 50ms` below.
 It costs most where faulty batchers seal at the tick, because their batches then wait 45 ms for their first round instead of 25.
 
 ## Rejected
@@ -75,7 +75,8 @@ That is the largest gain in bytes, and still over both budgets. By the code, it 
 ## Result
 
 The [manual](../docs/benchmarks.md#2000-simulated-validators) has all runs. Without faults and with `silent`, both budgets are met, for 16 ms more at the median and 20 to 27 ms more at p99.
-`losing-side` meets them with some seeds and not with others. `mixed` misses both, and is 54 ms slower at the median: the flooded lane is load beyond the 15,000 payments/s, and its batches are now too large for a relay group.
+`losing-side` meets them with some seeds and not with others: before the fix below, seeds 5, 6 and 7 sent 5,302, 5,368 and 5,395 datagrams/s and 5.06, 4.66 and 4.67 MB/s.
+With `--tick 50ms` it had 433 / 512 ms, 6,226 and 4.93, and no faults had 402 / 447 ms, 5,912 and 4.54. The unused seed 9 of `silent` had 471 / 563 ms, 4,723 and 4.20. `mixed` misses both, and is 54 ms slower at the median: the flooded lane is load beyond the 15,000 payments/s, and its batches are now too large for a relay group.
 
 16 real processes on 8 cores of a shared machine, 100,000 wallets, 5,000 payments/s for 10 s, continental, 1,472-byte datagrams, seeds 1 to 3, alternately with d56733c. The tick is 50 ms in both.
 
@@ -118,3 +119,7 @@ Simulator, 100,000 wallets, 4,400-byte datagrams, one run for each seed. p99 in 
 | | 3 | 875 (888) | 870 (927) | 862 (874) |
 
 With seed 4 of the first row the median rose from 336 to 349 ms. We did not find out why; the runs draw different batchers from their first difference on.
+
+**At 2,000 validators the fix is not enough.** The run that showed the problem went from a p99 of 862 to 814 ms. Four of its eight batchers are liars, which switch after a fixed time, and the late third of the gateways cannot follow payments in their lanes.
+We did not make the lab's liars use the new rule, because that would only weaken the adversary. The event log shows that about 30% pulled the certificate, 200 ms late. A guess that we did not test: the leader was a liar that many relays ignored, for corrupt shards.
+Faster pulls of the certificate and the proposal would be the next step.
