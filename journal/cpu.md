@@ -228,12 +228,21 @@ The changes are in [work per payment](payment-pipeline.md#gateways-attestors-and
 `perf record -a -g` of 40 validators at 15,000/s with a silent fifth gave: HTTP 24%, transport 15%, scheduler and monitor thread 14%, batch verification 12%, gateway and attestor 9%, checkpoints 6%, finality and voting 5%, shards 4.5%, the collector 2%.
 
 On A, in alternating runs at 15,000/s with 20 validators and `mixed`, the pass lowered the p99 from 364, 367 and 362 ms to 342, 345 and 346 ms, **and did not lower the CPU:** 0.638, 0.680 and 0.676 core at ff79f8b, and 0.653, 0.700 and 0.712 at 083f66d.
-We assume that the second fsync and the second round of replies in each tick cost what the other changes gain.
+On B, four networks of 14 validators ran at the same time, at 5,000/s with a silent fifth, seeds 1 to 3. That resolves each group of changes, and gives 5% in all:
+
+| Commit | Adds | Cores | p99, ms |
+|---|---|---|---|
+| ff79f8b | | 0.257, 0.263, 0.263 | 361, 359, 361 |
+| d56733c | The work per payment | 0.248, 0.256, 0.256 | 360, 361, 359 |
+| edbaf2d | Decisions between ticks, with their second fsync | 0.254, 0.262, 0.263 | 330, 334, 331 |
+| 083f66d | The API's read interval and shedding | 0.243, 0.250, 0.247 | 333, 339, 333 |
+
+An idle devnet at 083f66d used 0.62% of a core with 5 validators and 0.77% with 20, while a fault check ran on B.
 
 ### The machine matters more than any change
 
 The same binary (ff79f8b) on B, 40 validators at 15,000/s with a silent fifth, took 0.453 core in a first run under `perf`, and 0.159, 0.161, 0.162 and 0.165 thirteen minutes later. `mixed` then took 0.178, 20 validators 0.189, and 30 took 0.166.
-After a restart of B, `mixed` took 0.308 at d56733c. The load generator, whose code did not change, moved with them: 247, 152 and 213 us a payment. We attribute this to other tenants of the host's cores and caches, which a guest cannot see.
+After a restart of B, `mixed` took 0.308 at d56733c, and two hours later 0.36 to 0.42 at 083f66d. The load generator, whose code did not change, moved with them: 247, 152, 213 and 255 us a payment. We attribute this to other tenants of the host's cores and caches, which a guest cannot see.
 
 One part can be seen. A virtual machine's first write to a page took 14 to 37 us, against 2 to 5 us later. On fresh machines the first of several equal simulations took up to a quarter more user time and twice the wall time, and the first run at 15,000/s fell behind in both series.
 A long-running machine does not pay that, so the final runs on separate machines first wrote 10 GiB on each. That is one of the differences from the runs before them, so their gain is not the code's alone:
@@ -248,7 +257,7 @@ At 15,000/s the CPU did not change: 0.39, 0.40 and 0.49 core before, and 0.36, 0
 
 ### 60,000 payments/s do not fit one machine
 
-20 validators and the generator on an otherwise free B sustained 40,000/s once (0.47 core, p99 377 ms), and collapsed in all seven runs at 60,000/s and in one at 45,000/s. A timeline of the generator shows the onset at about 53,000/s in the warm-up:
+20 validators and the generator on an otherwise free B sustained 40,000/s once (0.47 core, p99 377 ms), and collapsed in every run at 60,000/s and in one at 45,000/s. A timeline of the generator shows the onset at about 53,000/s in the warm-up:
 latency passes the hedge delay, the requests triple within a second, and the machine is 90% busy.
 
 | Wrong guess | Test | Result |

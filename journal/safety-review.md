@@ -230,3 +230,6 @@ The changed packages outside the lab pass with the race detector. 116 simulated 
 | 40 | `mixed`, with 4,400-byte datagrams | Two crashes of 15%, and the same partition | 4 |
 
 At these sizes the sample is the whole network, so no run covers a partial sample. The mode `crash` was not run.
+
+A second reading found that no test settled the watch of a payer that the same checkpoint creates, on whose order the search in `HandleCheckpoint` relies.
+`TestCheckpointSettlesTheWatchOfEveryCoinThatItSpends` covers it, and passed without a change to the code.

@@ -18,7 +18,7 @@ Unless a line says otherwise they are single runs of the [manual's command](../d
 | `mixed` | 444 / 518 | 7,058, 6.47 | 7,413, 6.92 | 7,215, 6.40 |
 
 The new count also broke `TestFloodAndDuplicatesKeepTrafficBounded`, with a ratio of 2.1. Its short run began with two empty checkpoints, and the liars' own traffic had hidden that.
-After a warm-up, runs of 5, 20 and 60 s send 601, 578 and 576 kB/s. So the test now has one, and a limit of 1.5 instead of 2.
+After a warm-up, runs of 5, 20 and 60 s send 601, 578 and 576 kB/s. So the test now has one, and a limit of 1.2 instead of 2. The first choice, 1.5, was [weaker than the old test](safety-review.md#review-of-the-traffic-cpu-and-overload-work).
 
 ## Each change
 
