@@ -128,7 +128,7 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 		time.Sleep(maxInputBacklogTime)
 		readBuffer(connection.reader.Size())
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		readBuffer(connection.reader.Size())
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
 		expectProblem(t, f.submitOver(connection, 1, []byte("{")), http.StatusBadRequest, "malformed_payment")

@@ -144,8 +144,8 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 	// The default write scheduler scans every open stream of a connection several times for each response, so a
 	// backlog made each rejection slower. This one keeps only streams with output. From Go 1.27, x/net ignores
 	// the option unless the build tag http2legacy is set. See journal/api-cost.md.
-	scheduling := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler} //nolint:staticcheck // It is deprecated without a replacement.
-	_ = http2.ConfigureServer(server, scheduling)                                 // It fails only for a server.TLSConfig with unsuitable cipher suites.
+	// ConfigureServer fails only for a server.TLSConfig with unsuitable cipher suites.
+	_ = http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}) //nolint:staticcheck // The scheduler option is deprecated without a replacement.
 	return server
 }
 
