@@ -34,7 +34,9 @@ type Config struct {
 	Cache    protocol.Cache
 	Actions  *protocol.Actions
 	Previous *ledger.Header // the last applied snapshot
-	Lanes    Lanes
+	// PreviousBundle formed Previous, and is nil after a start. Peers that lack a part of it can still request that.
+	PreviousBundle *Bundle
+	Lanes          Lanes
 	// EncodeBroadcast is broadcast.Broadcaster.Encode. It is called inside jobs.
 	EncodeBroadcast func(broadcast.Topic, []byte) []protocol.Message
 	ViewTimeout     time.Duration // of view 0
@@ -179,8 +181,9 @@ func (c *Coordinator) Close() { c.isClosed = true }
 // HandleMessage processes a message of a checkpoint kind. It can retain message.
 func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message)
-	kind := wire.Kind(reader.ReadUint8())
-	if reader.ReadUvarint() != c.epoch || int(from) >= len(c.config.Genesis.Validators) || c.isFaulty[from] {
+	kind, epoch := wire.Kind(reader.ReadUint8()), reader.ReadUvarint()
+	isForPreviousBundle := epoch == c.epoch-1 && c.config.PreviousBundle != nil && (kind == KindProposalRequest || kind == KindEligibleRequest)
+	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Genesis.Validators) || c.isFaulty[from] {
 		return
 	}
 	switch kind {
@@ -201,7 +204,7 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 	case KindEligible:
 		c.handleEligibleBatch(now, reader.ReadRemaining())
 	default:
-		c.serveRequest(now, from, kind, &reader)
+		c.serveRequest(now, from, kind, epoch, &reader)
 	}
 }
 

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"time"
 
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -49,7 +50,7 @@ func (c *Coordinator) chargeReply(now time.Time, peer protocol.ValidatorIndex, s
 }
 
 // serveRequest answers a request for an envelope, a lock, a proposal, a chain or batches.
-func (c *Coordinator) serveRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, reader *wire.Reader) {
+func (c *Coordinator) serveRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
 	if c.limiter.isTotalExhausted(now) || c.limiter.isPeerExhausted(now, from) {
 		return
 	}
@@ -71,8 +72,8 @@ func (c *Coordinator) serveRequest(now time.Time, from protocol.ValidatorIndex, 
 		}
 	case KindProposalRequest:
 		reader.ReadInto(hash[:])
-		if held := c.holdings.findProposal(hash); held != nil {
-			sendReply(append(wire.NewMessage(KindProposal, c.epoch), held.Encoded...))
+		if proposal := c.findServedProposal(epoch, hash); proposal != nil {
+			sendReply(append(wire.NewMessage(KindProposal, epoch), proposal.Encoded...))
 		}
 	case KindChainRequest:
 		laneIndex, batchCount := reader.ReadInt(c.config.Genesis.LaneCount-1), reader.ReadInt(c.config.Genesis.MaxEpochBatches)
@@ -87,10 +88,35 @@ func (c *Coordinator) serveRequest(now time.Time, from protocol.ValidatorIndex, 
 		for count := 0; count < maxRequestBatches && reader.CountRemaining() > 0; count++ {
 			laneIndex, height := reader.ReadInt(c.config.Genesis.LaneCount-1), reader.ReadInt(c.config.Genesis.MaxEpochBatches)
 			reader.ReadInto(hash[:])
-			if batch := c.findBatch(laneIndex, height, hash); batch != nil {
-				sendReply(append(wire.NewMessage(KindEligible, c.epoch), batch.Encoded...))
+			if batch := c.findServedBatch(epoch, laneIndex, height, hash); batch != nil {
+				sendReply(append(wire.NewMessage(KindEligible, epoch), batch.Encoded...))
 			}
 		}
 	}
 	c.chargeReply(now, from, size)
+}
+
+// findServedProposal takes the Coordinator's epoch or that of Config.PreviousBundle. It returns nil for an unknown hash.
+func (c *Coordinator) findServedProposal(epoch uint64, hash protocol.Hash) *Proposal {
+	if epoch != c.epoch {
+		if proposal := c.config.PreviousBundle.Proposal; proposal.Hash == hash {
+			return proposal
+		}
+	} else if held := c.holdings.findProposal(hash); held != nil {
+		return held.Proposal
+	}
+	return nil
+}
+
+// findServedBatch is findServedProposal for a batch.
+func (c *Coordinator) findServedBatch(epoch uint64, laneIndex, height int, hash protocol.Hash) *lane.Sealed {
+	if epoch == c.epoch {
+		return c.findBatch(laneIndex, height, hash)
+	}
+	for _, batch := range c.config.PreviousBundle.Batches {
+		if batch.Hash == hash {
+			return batch
+		}
+	}
+	return nil
 }

@@ -11,15 +11,15 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// startCheckpoint prepares the forming of the checkpoint after the applied one.
-func (r *Replica) startCheckpoint(now time.Time) {
+// startCheckpoint prepares the forming of the checkpoint after the applied one, whose bundle is nil at a start.
+func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	config := &r.config
 	r.lanes.expectedBatches, r.lanes.servedBytes = map[protocol.ValidatorIndex]int{}, map[protocol.ValidatorIndex]int{}
 	r.gateway.SetBatchers(r.epochs[1].batchers)
 	r.voter.MarkCertified(r.catchUp.highestNumber)
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
-		Previous: r.header, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
+		Previous: r.header, PreviousBundle: applied, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
 		EncodeBroadcast: r.broadcaster.Encode, ViewTimeout: config.Timing.ViewTimeout,
 		OnCertificate: r.recordCertificate,
 		OnBundle:      r.queueBundle,
@@ -41,8 +41,8 @@ func (r *Replica) tickCheckpoint(now time.Time) {
 func (r *Replica) handleCheckpointMessage(now time.Time, from protocol.ValidatorIndex, epoch uint64, message []byte) {
 	if epoch == r.epochs[0].number {
 		r.idle.formingEpoch = epoch
-		r.coordinator.HandleMessage(now, from, message)
 	}
+	r.coordinator.HandleMessage(now, from, message)
 }
 
 // queueBundle accepts a certified checkpoint, from the coordinator or from a peer.
@@ -84,13 +84,13 @@ func (r *Replica) applyNextBundle() {
 				return
 			}
 			r.providers.refillQuotas(len(encoded))
-			r.commitCheckpoint(now, transition)
+			r.commitCheckpoint(now, bundle, transition)
 		}
 	})
 }
 
 // commitCheckpoint applies the payments and releases the closing epoch's votes in one step (R10).
-func (r *Replica) commitCheckpoint(now time.Time, transition *ledger.Transition) {
+func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, transition *ledger.Transition) {
 	r.now = now
 	r.config.Ledger.Commit(transition)
 	r.header = transition.Header
@@ -103,7 +103,7 @@ func (r *Replica) commitCheckpoint(now time.Time, transition *ledger.Transition)
 	r.watcher.HandleCheckpoint(transition)
 	r.finishCatchUpStep()
 	r.coordinator.Close()
-	r.startCheckpoint(now)
+	r.startCheckpoint(now, bundle)
 	r.broadcaster.DropThrough(r.header.Number)
 	r.broadcaster.RetryDeferred(now)
 	r.applyNextBundle()

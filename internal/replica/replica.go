@@ -98,7 +98,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.initializeProviders()
 	r.initializeServing()
 	r.initializeContact(now)
-	r.startCheckpoint(now)
+	r.startCheckpoint(now, nil)
 	r.initializeRestart(now, len(records) > 0)
 	if err := r.restoreRecords(records); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
