@@ -140,10 +140,13 @@ func (r *Replica) handleCertificateRequest(now time.Time, from protocol.Validato
 	if number := reader.ReadUvarint(); reader.Finish() != nil || number >= r.catchUp.highestNumber {
 		return
 	}
+	queue := &r.serving.unleasedCertificates
 	if _, isLessee := slices.BinarySearch(r.leases.GetLessees(r.epochs[0].number, r.epochs[1].number), from); isLessee || r.isProviderOf(from) {
-		r.serving.certificates.queueRequest(now, from, 0)
-	} else {
-		r.serving.unleasedCertificates.queueRequest(now, from, 0)
+		queue = &r.serving.certificates
+	}
+	// Requests arrive just after a tick. Only those that compete with others wait for the next one.
+	if queue.queueRequest(now, from, 0); len(queue.waiting) == 1 {
+		r.serveCertificates(now, queue)
 	}
 }
 

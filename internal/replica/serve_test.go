@@ -170,3 +170,16 @@ func TestCertificatesGoSlowlyToPeersWithoutALease(t *testing.T) {
 	require.Equal(t, peakCertificateBytes, s.servedBytes[provided[0]])
 	require.Zero(t, s.servedBytes[provided[1]], "the peer has the highest certificate")
 }
+
+func TestCertificateRequestWithinTheLimitNeedsNoTick(t *testing.T) {
+	s := newServerScript(t)
+	provided, _ := s.splitPeers()
+	s.drainOutput(0)
+	s.queue = nil
+	for range 100 {
+		s.sendRequests(wire.KindCertificateRequest, 0, provided[0])
+	}
+	s.drainOutput(0)
+	require.Len(t, s.queue, 1+servedBurstBytes/peakCertificateBytes)
+	require.Len(t, s.queue[0].payload, peakCertificateBytes)
+}
