@@ -108,13 +108,18 @@ func (r *Replica) isCertificateOverdue(now time.Time) bool {
 	return now.Sub(r.catchUp.certifiedAt) >= stalledNetworkTimeout
 }
 
-// pullCertificate asks one claimant. It prefers providers, which answer soon even if this validator's leases have ended.
+// pullCertificate asks one claimant, or two at once if over a third of a sample's size have claimed: the certificate
+// then exists, and the open epoch needs this validator's votes. It prefers providers, which answer soon even if this validator's leases have ended.
 func (r *Replica) pullCertificate(now time.Time) {
 	state := &r.catchUp
-	if now.Sub(state.claimedAt) < certificatePullDelay || now.Sub(state.pulledAt) < certificatePullInterval {
+	requestCount, delay := 1, certificatePullDelay
+	if 3*len(state.claimants) > r.config.Genesis.Parameters.SampleSize {
+		requestCount, delay = 2, 0
+	}
+	if now.Sub(state.claimedAt) < delay || now.Sub(state.pulledAt) < certificatePullInterval {
 		return
 	}
-	for len(state.claimants) > 0 {
+	for requestCount > 0 && len(state.claimants) > 0 {
 		position := slices.IndexFunc(state.claimants, func(peer protocol.ValidatorIndex) bool { return r.findOwnProvider(peer) != nil })
 		// Liars among the providers can claim without end, so half of the requests go to any claimant.
 		if position < 0 || r.random.IntN(2) == 0 {
@@ -125,7 +130,7 @@ func (r *Replica) pullCertificate(now time.Time) {
 		if now.Sub(state.certificateAskedAt[peer]) >= certificateCooldown {
 			state.certificateAskedAt[peer], state.isAwaited[peer], state.pulledAt = now, true, now
 			r.output.Send(wire.NewMessage(wire.KindCertificateRequest, state.highestNumber), peer)
-			return
+			requestCount--
 		}
 	}
 }
