@@ -16,6 +16,8 @@ const (
 	maxBatchRequests  = 16
 	// batchFetchDelay gives the broadcast time to deliver an eligible batch before it is requested.
 	batchFetchDelay = 20 * time.Millisecond
+	// proposalFetchInterval does not grow with the validator count, because the signers share the requests.
+	proposalFetchInterval = 100 * time.Millisecond
 )
 
 // heldProposal is a valid proposal with the eligible batches that are here so far.
@@ -163,7 +165,7 @@ func (c *Coordinator) fetchProposal(now time.Time, certificate *agreement.Certif
 	if h.requested == nil || h.requested.ProposalHash != certificate.ProposalHash {
 		h.requested, h.requestedPeers, h.proposalFetch = certificate, map[protocol.ValidatorIndex]bool{}, fetchState{}
 	}
-	peers := c.choosePeers(certificate.Signers, h.proposalFetch.beginAttempt(now, c.retryInterval))
+	peers := c.choosePeers(certificate.Signers, h.proposalFetch.beginAttempt(now, proposalFetchInterval))
 	if len(peers) == 0 {
 		return nil
 	}
