@@ -85,7 +85,8 @@ type Server struct {
 	verifier       signatureVerifier
 	shedder        *loadShedder
 	runQueue       runQueueProbe
-	responseDelay  atomic.Int64 // the last result of timedWriter since the last tick
+	responseDelay  atomic.Int64              // the last result of timedWriter since the last tick
+	unreadyAt      atomic.Pointer[time.Time] // when a submission last found the validator not ready
 	paymentQuota   *quota
 	queryQuota     *quota
 	scrapeQuota    *quota

@@ -34,6 +34,8 @@ const (
 	maxResponseDelay = 25 * time.Millisecond
 	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
 	maxInputBacklogTime = 100 * time.Millisecond
+	// For outageBacklogTime after a submission has found the validator not ready, rejections have status 503.
+	outageBacklogTime = 3 * time.Second
 )
 
 // loadShedder limits the rate of submissions while the validator's processors are saturated. Its only input is
@@ -58,6 +60,21 @@ func (s *Server) RecordTick(now, nextTickAt time.Time, hasBacklog bool) {
 	if admittedRate := s.shedder.recordTick(now, nextTickAt, hasBacklog); admittedRate > minLimit/releaseFactor {
 		s.runQueue.startProbe()
 	}
+}
+
+// shedSubmission returns nil if a submission on connection, which may be nil, is admitted.
+func (s *Server) shedSubmission(connection *bufferedConnection) *problem {
+	if !s.config.Backend.IsReady() {
+		s.unreadyAt.Store(new(time.Now()))
+	}
+	if s.shedder.admitSubmission(hasInputBacklog(connection)) {
+		return nil
+	}
+	// Requests that queued during an outage say nothing about the load, and errSaturated makes SDKs avoid all gateways.
+	if unreadyAt := s.unreadyAt.Load(); unreadyAt != nil && time.Since(*unreadyAt) < outageBacklogTime {
+		return errNotReady
+	}
+	return errSaturated
 }
 
 // hasInputBacklog reports whether connection, which may be nil, delivers requests faster than they are read. One goroutine

@@ -96,15 +96,36 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	}
 }
 
+// newSaturatedFixture returns a server whose limit has no token left. It needs a synctest bubble.
+func newSaturatedFixture() *fixture {
+	f := newFixture(nil)
+	for f.shedder.getLimit() == 0 {
+		time.Sleep(testTick)
+		f.RecordTick(time.Now(), time.Now().Add(testTick), true)
+	}
+	for f.shedder.admitSubmission(false) {
+	}
+	return f
+}
+
+func TestBacklogOfAnOutageIsNotReportedAsOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaturatedFixture()
+		f.isReady.Store(false)
+		expectProblem(t, f.sendRequest("POST", "/v1/payments", []byte("{")), http.StatusServiceUnavailable, "not_ready")
+		f.isReady.Store(true)
+		time.Sleep(outageBacklogTime - time.Nanosecond)
+		recorder := f.sendRequest("POST", "/v1/payments", []byte("{"))
+		expectProblem(t, recorder, http.StatusServiceUnavailable, "not_ready")
+		require.Equal(t, "1", recorder.Header().Get("Retry-After"))
+		time.Sleep(time.Nanosecond)
+		expectProblem(t, f.sendRequest("POST", "/v1/payments", []byte("{")), http.StatusTooManyRequests, "overloaded")
+	})
+}
+
 func TestSaturatedValidatorRejectsBeforeParsing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(nil)
-		for f.shedder.getLimit() == 0 {
-			time.Sleep(testTick)
-			f.RecordTick(time.Now(), time.Now().Add(testTick), true)
-		}
-		for f.shedder.admitSubmission(false) {
-		}
+		f := newSaturatedFixture()
 		recorder := f.sendRequest("POST", "/v1/payments", []byte("{"))
 		expectProblem(t, recorder, http.StatusTooManyRequests, "overloaded")
 		require.Equal(t, "4", recorder.Header().Get("Retry-After"))

@@ -44,8 +44,8 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if connection != nil {
 		writer = &timedWriter{ResponseWriter: writer, connection: connection, delay: &s.responseDelay}
 	}
-	if !s.shedder.admitSubmission(hasInputBacklog(connection)) {
-		s.writeProblem(writer, errSaturated)
+	if rejection := s.shedSubmission(connection); rejection != nil {
+		s.writeProblem(writer, rejection)
 		return
 	}
 	if connection != nil {
