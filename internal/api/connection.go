@@ -65,7 +65,7 @@ func findBufferedConnection(connection net.Conn) *bufferedConnection {
 		connection = secure.NetConn()
 	}
 	if limited, isLimited := connection.(*limitedConnection); isLimited {
-		return limited.bufferedConnection
+		return limited.buffered
 	}
 	return nil
 }

@@ -8,12 +8,13 @@ import (
 // LimitConnections returns a listener that closes each connection beyond maxConnections in total,
 // or beyond the client's share of that number.
 func (s *Server) LimitConnections(listener net.Listener, maxConnections int) net.Listener {
-	return &limitedListener{Listener: listener, limit: newConcurrencyLimit(maxConnections, s.config.Limits.ClientSharePercent)}
+	return &limitedListener{Listener: listener, server: s, limit: newConcurrencyLimit(maxConnections, s.config.Limits.ClientSharePercent)}
 }
 
 type limitedListener struct {
 	net.Listener
-	limit *concurrencyLimit
+	server *Server
+	limit  *concurrencyLimit
 }
 
 // Accept implements net.Listener.
@@ -24,26 +25,28 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if client := hashClient(connection.RemoteAddr()); l.limit.acquireSlot(client) {
-			return &limitedConnection{bufferedConnection: newBufferedConnection(connection), release: sync.OnceFunc(func() { l.limit.releaseSlot(client) })}, nil
+			buffered, release := newBufferedConnection(connection), sync.OnceFunc(func() { l.limit.releaseSlot(client) })
+			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, release: release}, nil
 		}
 		_ = connection.Close() // Nothing was written to it.
 	}
 }
 
 type limitedConnection struct {
-	*bufferedConnection
-	release func()
+	net.Conn
+	buffered *bufferedConnection
+	release  func()
 }
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
 	defer c.release()
-	return c.bufferedConnection.Close()
+	return c.Conn.Close()
 }
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
 func (c *limitedConnection) CloseWrite() error {
-	if connection, isTCP := c.Conn.(*net.TCPConn); isTCP {
+	if connection, isTCP := c.buffered.Conn.(*net.TCPConn); isTCP {
 		return connection.CloseWrite()
 	}
 	return nil

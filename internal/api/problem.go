@@ -97,9 +97,13 @@ func (s *Server) writeProblem(writer http.ResponseWriter, failure *problem) {
 	writeBody(writer, failure.Status, problemContentType, failure.body)
 }
 
+func describeBody(header http.Header, contentType string, body []byte) {
+	header["Content-Type"] = []string{contentType}
+	header["Content-Length"] = []string{strconv.Itoa(len(body))} // timedWriter sends the headers before net/http knows it.
+}
+
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
-	writer.Header()["Content-Type"] = []string{contentType}
-	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))} // timedWriter sends the headers before net/http knows it.
+	describeBody(writer.Header(), contentType, body)
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body) // A write fails only if the client has gone.
 }

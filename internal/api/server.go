@@ -18,8 +18,8 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/http2"
 
+	"voltra.dev/voltra/internal/api/h2filter"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/ledger"
@@ -129,9 +129,12 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	maxWait := time.Duration(s.config.Limits.MaxWaitMillis) * time.Millisecond
 	server := &http.Server{
-		Handler:        handler,
-		Protocols:      &protocols,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveWindowBytes, WriteByteTimeout: readTimeout},
+		Handler:   handler,
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConcurrentStreams, MaxReceiveBufferPerConnection: receiveWindowBytes, WriteByteTimeout: readTimeout,
+			MaxDecoderHeaderTableSize: h2filter.HeaderTableBytes, MaxReadFrameSize: h2filter.MaxFrameBytes,
+		},
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout, // It ends with the body, so it does not limit wait_ms.
 		WriteTimeout:   maxWait + replyTimeout + 2*readTimeout,
@@ -142,11 +145,7 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 			return context.WithValue(ctx, connectionKey{}, findBufferedConnection(connection))
 		},
 	}
-	// The default write scheduler scans every open stream of a connection several times for each response, so a
-	// backlog made each rejection slower. This one keeps only streams with output. From Go 1.27, x/net ignores
-	// the option unless the build tag http2legacy is set. See journal/api-cost.md.
-	// ConfigureServer fails only for a server.TLSConfig with unsuitable cipher suites.
-	_ = http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}) //nolint:staticcheck // The scheduler option is deprecated without a replacement.
+	s.configureHTTP2(server)
 	return server
 }
 

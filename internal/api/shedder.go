@@ -62,14 +62,15 @@ func (s *Server) RecordTick(now, nextTickAt time.Time, hasBacklog bool) {
 	}
 }
 
-// shedSubmission returns nil if a submission on connection, which may be nil, is admitted.
-func (s *Server) shedSubmission(connection *bufferedConnection) *problem {
+// recordReadiness is called for each submission.
+func (s *Server) recordReadiness() {
 	if !s.config.Backend.IsReady() {
 		s.unreadyAt.Store(new(time.Now()))
 	}
-	if s.shedder.admitSubmission(hasInputBacklog(connection)) {
-		return nil
-	}
+}
+
+// chooseRejection returns the answer to a submission that the shedder has not admitted.
+func (s *Server) chooseRejection() *problem {
 	// Requests that queued during an outage say nothing about the load, and errSaturated makes SDKs avoid all gateways.
 	if unreadyAt := s.unreadyAt.Load(); unreadyAt != nil && time.Since(*unreadyAt) < outageBacklogTime {
 		return errNotReady
@@ -117,8 +118,7 @@ func (l *loadShedder) recordTick(now, nextTickAt time.Time, hasBacklog bool) (ad
 func (l *loadShedder) admitSubmission(hasInputBacklog bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if hasInputBacklog || l.limit > 0 && l.tokenCount < 1 {
-		l.hasRejected = true
+	if l.checkExcess(hasInputBacklog) {
 		return false
 	}
 	if l.limit > 0 {
@@ -126,6 +126,20 @@ func (l *loadShedder) admitSubmission(hasInputBacklog bool) bool {
 	}
 	l.admittedCount++
 	return true
+}
+
+// rejectsSubmission reports whether admitSubmission would return false. It takes no token.
+func (l *loadShedder) rejectsSubmission(hasInputBacklog bool) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.checkExcess(hasInputBacklog)
+}
+
+// checkExcess requires the mutex.
+func (l *loadShedder) checkExcess(hasInputBacklog bool) (isExcess bool) {
+	isExcess = hasInputBacklog || l.limit > 0 && l.tokenCount < 1
+	l.hasRejected = l.hasRejected || isExcess
+	return isExcess
 }
 
 // removeLimit is called when the ticks end.

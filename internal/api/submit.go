@@ -44,8 +44,8 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if connection != nil {
 		writer = &timedWriter{ResponseWriter: writer, connection: connection, delay: &s.responseDelay}
 	}
-	if rejection := s.shedSubmission(connection); rejection != nil {
-		s.writeProblem(writer, rejection)
+	if s.recordReadiness(); !s.shedder.admitSubmission(hasInputBacklog(connection)) {
+		s.writeProblem(writer, s.chooseRejection())
 		return
 	}
 	if connection != nil {

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"voltra.dev/voltra/internal/api/h2filter"
+)
+
+// filterResponses holds the results of Server.chooseRejection in the form that the filter writes.
+var filterResponses = map[*problem]*h2filter.Response{errSaturated: newFilterResponse(errSaturated), errNotReady: newFilterResponse(errNotReady)}
+
+func newFilterResponse(failure *problem) *h2filter.Response {
+	header := failure.header.Clone()
+	describeBody(header, problemContentType, failure.body)
+	return h2filter.NewResponse(failure.Status, header, failure.body)
+}
+
+// newFilter rejects the excess submissions of plaintext, which is buffered or a TLS connection over it.
+func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2filter.Connection {
+	return h2filter.NewConnection(plaintext, h2filter.Config{
+		MaxHeaderBytes: 2 * maxHeaderBytes,
+		FindResponse: func(request *http2.MetaHeadersFrame) (*h2filter.Response, func()) {
+			if !isPlainSubmission(request) || !s.shedder.rejectsSubmission(hasInputBacklog(buffered)) {
+				return nil, nil
+			}
+			s.recordReadiness()
+			rejection := s.chooseRejection()
+			return filterResponses[rejection], func() { s.metrics.countProblem(rejection) }
+		},
+	})
+}
+
+// isPlainSubmission is false for the request of a browser, whose answer needs CORS headers.
+func isPlainSubmission(request *http2.MetaHeadersFrame) bool {
+	path, _, _ := strings.Cut(request.PseudoValue("path"), "?")
+	return path == submitPath && request.PseudoValue("method") == http.MethodPost &&
+		!slices.ContainsFunc(request.RegularFields(), func(field hpack.HeaderField) bool { return field.Name == "origin" })
+}
+
+// filteredTLSConnection lets the HTTP/2 server check the TLS parameters.
+type filteredTLSConnection struct {
+	net.Conn
+	secure *tls.Conn
+}
+
+// ConnectionState is tls.Conn.ConnectionState.
+func (c filteredTLSConnection) ConnectionState() tls.ConnectionState {
+	return c.secure.ConnectionState()
+}
+
+// configureHTTP2 selects the write scheduler, and puts the filter above TLS. LimitConnections adds it for cleartext.
+//
+//nolint:staticcheck // net/http has no replacement for the scheduler option or for ServeConn.
+func (s *Server) configureHTTP2(server *http.Server) {
+	// The default write scheduler scans every open stream of a connection several times for each response, so a
+	// backlog made each rejection slower. This one keeps only streams with output. From Go 1.27, x/net ignores
+	// the option unless the build tag http2legacy is set. See journal/api-cost.md.
+	protocol := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
+	_ = http2.ConfigureServer(server, protocol) // It fails only for a server.TLSConfig with unsuitable cipher suites.
+	if server.TLSNextProto == nil {
+		return // Without that tag, net/http of Go 1.27 keeps TLS connections to itself, and the handler rejects their excess.
+	}
+	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
+		filtered := filteredTLSConnection{Conn: s.newFilter(secure, findBufferedConnection(secure)), secure: secure}
+		protocol.ServeConn(filtered, &http2.ServeConnOpts{Context: server.ConnContext(context.Background(), secure), BaseConfig: server, Handler: handler})
+	}
+}
