@@ -26,7 +26,7 @@ func newFilterResponse(failure *problem) *h2filter.Response {
 // newFilter rejects the excess submissions of plaintext, which is buffered or a TLS connection over it.
 func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2filter.Connection {
 	return h2filter.NewConnection(plaintext, h2filter.Config{
-		MaxHeaderBytes: 2 * maxHeaderBytes,
+		MaxHeaderBytes: maxHeaderBytes,
 		FindResponse: func(request *http2.MetaHeadersFrame) (*h2filter.Response, func()) {
 			if !isPlainSubmission(request) || !s.shedder.rejectsSubmission(hasInputBacklog(buffered)) {
 				return nil, nil

@@ -7,6 +7,7 @@ package h2filter
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -16,16 +17,19 @@ import (
 )
 
 const (
-	// HeaderTableBytes and MaxFrameBytes must be the values that the server advertises.
+	// HeaderTableBytes must be the server's SETTINGS_HEADER_TABLE_SIZE.
 	HeaderTableBytes = 4096
-	MaxFrameBytes    = 1 << 20
-	// maxIdleBufferBytes is the largest buffer that a connection keeps between frames.
+	// MaxFrameBytes must be the server's SETTINGS_MAX_FRAME_SIZE.
+	MaxFrameBytes = 1 << 20
+	// headerListOverheadBytes is what the HTTP/2 server adds to http.Server.MaxHeaderBytes.
+	headerListOverheadBytes = 320
+	// maxIdleBufferBytes is the largest capacity that Connection.pending keeps between frames.
 	maxIdleBufferBytes = 4 << 10
 )
 
 // Config configures a Connection.
 type Config struct {
-	// MaxHeaderBytes is the size of a header list that ends the connection. It must exceed the server's limit.
+	// MaxHeaderBytes must be the server's http.Server.MaxHeaderBytes.
 	MaxHeaderBytes uint32
 	// FindResponse returns the answer to a request and a function to call once that is written, or nil to pass the
 	// request on. The server also gets the request if the answer cannot be written at once. It must not retain request.
@@ -58,7 +62,7 @@ func NewConnection(connection net.Conn, config Config) *Connection {
 // Write implements net.Conn.
 func (c *Connection) Write(data []byte) (int, error) { return c.output.writeFromServer(data) }
 
-// Read implements net.Conn. It returns the errors of http2.Framer unchanged, so the server treats them as its own.
+// Read implements net.Conn.
 func (c *Connection) Read(buffer []byte) (int, error) {
 	if c.isOtherProtocol {
 		return c.Conn.Read(buffer)
@@ -70,7 +74,14 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		if c.pending.Cap() > maxIdleBufferBytes {
 			c.pending, c.headerBlock = bytes.Buffer{}, nil
 		}
-		if err := c.filterFrame(); err != nil {
+		header, err := c.framer.ReadFrameHeader()
+		if err == nil {
+			err = c.filterFrame(header)
+		}
+		if err != nil {
+			err = c.passError(header.StreamID, err)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -88,28 +99,46 @@ func (c *Connection) readPreface(buffer []byte) (int, error) {
 	c.prefaceBytes += count
 	if c.isOtherProtocol = !strings.HasPrefix(expected, string(buffer[:count])); !c.isOtherProtocol && count == len(expected) {
 		c.framer = http2.NewFramer(&c.pending, c.Conn)
-		c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(HeaderTableBytes, nil), c.config.MaxHeaderBytes
+		c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(HeaderTableBytes, nil), c.config.MaxHeaderBytes+headerListOverheadBytes
 		c.framer.SetMaxReadFrameSize(MaxFrameBytes)
 		c.output.isHTTP2.Store(true)
 	}
 	return count, err
 }
 
-// filterFrame consumes one frame, or at least its header.
-func (c *Connection) filterFrame() error {
-	header, err := c.framer.ReadFrameHeader()
-	if err != nil {
+// passError gives the server a frame that causes the protocol error err, and returns any other err. The server of
+// net/http has its own error types, so it would close the connection without GOAWAY if Read returned a stream error.
+func (c *Connection) passError(streamID uint32, err error) error {
+	writeFrame := func(frameType http2.FrameType, streamID uint32, payload ...byte) error {
+		return c.framer.WriteRawFrame(frameType, http2.FlagHeadersEndHeaders, streamID, payload)
+	}
+	switch {
+	case errors.As(err, new(http2.StreamError)):
+		return writeFrame(http2.FrameHeaders, streamID, appendLiterals(nil, hpack.HeaderField{Name: "invalid name"})...)
+	case errors.Is(err, http2.ConnectionError(http2.ErrCodeCompression)):
+		return writeFrame(http2.FrameHeaders, streamID, 0x80) // The HPACK table has no index 0.
+	case errors.Is(err, http2.ConnectionError(http2.ErrCodeFrameSize)) || errors.Is(err, http2.ErrFrameTooLarge):
+		return writeFrame(http2.FramePing, 0)
+	case errors.Is(err, http2.ConnectionError(http2.ErrCodeFlowControl)):
+		return c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 31})
+	case errors.As(err, new(http2.ConnectionError)):
+		return writeFrame(http2.FrameContinuation, 0)
+	default:
 		return err
 	}
+}
+
+// filterFrame consumes the payload after header, or leaves it to the server.
+func (c *Connection) filterFrame(header http2.FrameHeader) error {
 	// The server would take these for idle streams, and end the connection. Below passedStreamID it takes them for closed ones.
-	isAnswered := c.passedStreamID < header.StreamID && header.StreamID <= c.answeredStreamID
+	isAnswered := c.passedStreamID < header.StreamID && header.StreamID <= c.answeredStreamID && header.StreamID%2 == 1
 	switch {
 	case header.Type == http2.FrameHeaders:
 		frame, err := c.framer.ReadFrameForHeader(header)
-		if err != nil || isAnswered {
+		if err != nil {
 			return err
 		}
-		return c.filterHeaders(frame.(*http2.MetaHeadersFrame))
+		return c.filterHeaders(frame.(*http2.MetaHeadersFrame), isAnswered)
 	case header.Type == http2.FrameWindowUpdate && header.StreamID == 0:
 		frame, err := c.framer.ReadFrameForHeader(header)
 		if err != nil {
@@ -125,7 +154,7 @@ func (c *Connection) filterFrame() error {
 			return err
 		}
 		return c.passSettings(frame.(*http2.SettingsFrame))
-	case isAnswered:
+	case isAnswered && needsKnownStream(header):
 		return c.discardPayload(header)
 	default:
 		c.pending.Write(appendFrameHeader(c.pending.AvailableBuffer(), header))
@@ -134,12 +163,20 @@ func (c *Connection) filterFrame() error {
 	}
 }
 
-func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame) error {
-	if frame.Truncated {
+// needsKnownStream reports whether header starts a frame that is valid on a closed stream, but not on an idle one.
+func needsKnownStream(header http2.FrameHeader) bool {
+	return header.Type == http2.FrameData || (header.Type == http2.FrameRSTStream || header.Type == http2.FrameWindowUpdate) && header.Length == 4
+}
+
+func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered bool) error {
+	if isAnswered {
+		if isTrailer := len(frame.PseudoFields()) == 0; isTrailer {
+			return nil
+		}
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	if isNewStream := frame.StreamID > c.passedStreamID && frame.StreamID%2 == 1; isNewStream {
-		if response, onWritten := c.config.FindResponse(frame); response != nil {
+		if response, onWritten := c.config.FindResponse(frame); response != nil && !frame.Truncated {
 			if isWritten, err := c.output.writeResponse(frame.StreamID, !frame.StreamEnded(), response); isWritten {
 				c.answeredStreamID = frame.StreamID
 				onWritten()
@@ -149,6 +186,9 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame) error {
 		c.passedStreamID = frame.StreamID
 	}
 	c.headerBlock = appendLiterals(c.headerBlock[:0], frame.Fields...)
+	if frame.Truncated { // One field over the limit replaces the dropped ones, so the server answers with status 431.
+		c.headerBlock = appendLiterals(c.headerBlock, hpack.HeaderField{Name: "x", Value: strings.Repeat("x", int(c.framer.MaxHeaderListSize))})
+	}
 	return c.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: frame.StreamID, BlockFragment: c.headerBlock, EndStream: frame.StreamEnded(), EndHeaders: true, Priority: frame.Priority,
 	})
