@@ -74,14 +74,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		if c.pending.Cap() > maxIdleBufferBytes {
 			c.pending, c.headerBlock = bytes.Buffer{}, nil
 		}
-		header, err := c.framer.ReadFrameHeader()
-		if err == nil {
-			err = c.filterFrame(header)
-		}
-		if err != nil {
-			err = c.passError(header.StreamID, err)
-		}
-		if err != nil {
+		if err := c.fillPending(); err != nil {
 			return 0, err
 		}
 	}
@@ -104,6 +97,21 @@ func (c *Connection) readPreface(buffer []byte) (int, error) {
 		c.output.isHTTP2.Store(true)
 	}
 	return count, err
+}
+
+// fillPending handles at most one frame, which can leave pending empty.
+func (c *Connection) fillPending() error {
+	if increment := c.output.releaseWindow(); increment > 0 {
+		return c.framer.WriteWindowUpdate(0, increment)
+	}
+	header, err := c.framer.ReadFrameHeader()
+	if err == nil {
+		err = c.filterFrame(header)
+	}
+	if err != nil {
+		return c.passError(header.StreamID, err)
+	}
+	return nil
 }
 
 // passError gives the server a frame that causes the protocol error err, and returns any other err. The server of

@@ -16,8 +16,10 @@ import (
 )
 
 // The server cannot count the filter's bodies against the client's flow control window. So the filter withholds
-// a share of a large window from the server. Clients renew theirs when about half of it is used.
+// a share of a large window from the server. Most clients renew theirs when about half of it is used. Another one
+// could wait for the withheld bytes forever, so the server gets them once it has exhausted its own window.
 const (
+	initialWindowBytes   = 65535
 	minSharedWindowBytes = 1 << 20
 	windowShareDivisor   = 8
 	maxReservedBytes     = 4 << 20
@@ -45,6 +47,10 @@ func NewResponse(status int, header http.Header, body []byte) *Response {
 type outputState struct {
 	connection io.Writer
 	isHTTP2    atomic.Bool
+	// grantedBytes is the sum of the increments of the server's connection window.
+	grantedBytes atomic.Int64
+	// hasShare is set while the filter withholds a share of the window. isServerBlocked ends that share.
+	hasShare, isServerBlocked atomic.Bool
 
 	// Only Connection.Read uses these fields.
 	reservedBytes, reserveTargetBytes uint32
@@ -62,12 +68,24 @@ type outputState struct {
 
 // reserveWindow returns the part of the client's increment that the server gets.
 func (o *outputState) reserveWindow(increment uint32) uint32 {
-	if o.reserveTargetBytes == 0 && increment >= minSharedWindowBytes {
+	if increment >= minSharedWindowBytes && !o.hasShare.Swap(true) {
 		o.reserveTargetBytes = min(increment/windowShareDivisor, maxReservedBytes)
 	}
 	taken := min(increment, o.reserveTargetBytes-o.reservedBytes)
 	o.reservedBytes += taken
+	o.grantedBytes.Add(int64(increment - taken))
 	return increment - taken
+}
+
+// releaseWindow returns the increment that the server gets because it has exhausted its window.
+func (o *outputState) releaseWindow() (increment uint32) {
+	if o.isServerBlocked.Load() {
+		increment, o.reservedBytes, o.reserveTargetBytes = o.reservedBytes, 0, 0
+		o.grantedBytes.Add(int64(increment))
+		o.hasShare.Store(false)
+		o.isServerBlocked.Store(false)
+	}
+	return increment
 }
 
 func (o *outputState) applySettings(settings []http2.Setting) {
@@ -88,6 +106,11 @@ func (o *outputState) writeFromServer(data []byte) (int, error) {
 	count, err := o.connection.Write(data)
 	if o.scanner.scanBytes(data[:count]); err == nil {
 		err = o.flushRefund()
+	}
+	isExhausted := o.scanner.dataBytes >= initialWindowBytes+o.grantedBytes.Load()
+	if err == nil && isExhausted && o.scanner.isAtBoundary() && o.hasShare.Load() && !o.isServerBlocked.Swap(true) {
+		// The acknowledgment unblocks Connection.Read, which calls releaseWindow. The server ignores it.
+		err = o.writeFrames(func(framer *http2.Framer) error { return framer.WritePing(false, [8]byte{}) })
 	}
 	return count, err
 }

@@ -12,6 +12,7 @@ type frameScanner struct {
 	payloadBytes    int          // that the current frame still lacks
 	isInHeaderBlock bool
 	hasGoAway       bool
+	dataBytes       int64 // of all DATA frames so far
 	// settingsAckCount counts the acknowledgments of SETTINGS, and appliedSettingsCount those before the last header block.
 	settingsAckCount, appliedSettingsCount int
 }
@@ -36,6 +37,8 @@ func (s *frameScanner) scanBytes(data []byte) {
 func (s *frameScanner) startFrame(header http2.FrameHeader) {
 	s.payloadBytes = int(header.Length)
 	switch {
+	case header.Type == http2.FrameData:
+		s.dataBytes += int64(header.Length)
 	case header.Type == http2.FrameHeaders || header.Type == http2.FramePushPromise || header.Type == http2.FrameContinuation:
 		s.isInHeaderBlock, s.appliedSettingsCount = !header.Flags.Has(http2.FlagHeadersEndHeaders), s.settingsAckCount
 	case header.Type == http2.FrameSettings && header.Flags.Has(http2.FlagSettingsAck):
