@@ -31,6 +31,7 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 			if !isPlainSubmission(request) || !s.shedder.rejectsSubmission(hasInputBacklog(buffered)) {
 				return nil, nil
 			}
+			buffered.isHTTP2.Store(true) // If no handler has run, the answer would otherwise have no write timeout.
 			s.recordReadiness()
 			rejection := s.chooseRejection()
 			return filterResponses[rejection], func() { s.metrics.countProblem(rejection) }
