@@ -25,6 +25,7 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 				}
 				f.ServeHTTP(writer, request)
 			}))
+			isFiltered := !usesTLS || server.Config.TLSNextProto != nil // See configureHTTP2 for Go 1.27.
 			server.Listener, server.EnableHTTP2 = f.LimitConnections(server.Listener, 8), true
 			if usesTLS {
 				server.StartTLS()
@@ -62,7 +63,9 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 			for range requestCount - 1 {
 				require.Equal(t, expected, sendRequest("POST", "/v1/payments?wait_ms=1", http.Header{}))
 			}
-			require.Less(t, handledCount.Load(), int64(5))
+			if isFiltered {
+				require.Less(t, handledCount.Load(), int64(5))
+			}
 			require.Contains(t, sendRequest("GET", "/metrics", http.Header{}).body, `{code="overloaded"} 100`+"\n")
 
 			const origin = "https://shop.example"
