@@ -185,7 +185,7 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 	}
 	if isNewStream := frame.StreamID > c.passedStreamID && frame.StreamID%2 == 1; isNewStream {
 		if response, onWritten := c.config.FindResponse(frame); response != nil && !frame.Truncated {
-			if isWritten, err := c.output.writeResponse(frame.StreamID, !frame.StreamEnded(), response); isWritten {
+			if isWritten, err := c.output.writeResponse(frame.StreamID, response); isWritten {
 				c.answeredStreamID = frame.StreamID
 				onWritten()
 				return err
@@ -214,6 +214,11 @@ func (c *Connection) passSettings(frame *http2.SettingsFrame) error {
 func (c *Connection) discardPayload(header http2.FrameHeader) error {
 	if _, err := io.CopyN(io.Discard, c.Conn, int64(header.Length)); err != nil || header.Type != http2.FrameData {
 		return err
+	}
+	if !header.Flags.Has(http2.FlagDataEndStream) {
+		if err := c.output.stopUpload(header.StreamID); err != nil {
+			return err
+		}
 	}
 	return c.output.refundWindow(header.Length)
 }

@@ -67,7 +67,17 @@ func TestTrailersReachTheHandlerAfterALaterStreamIsAnswered(t *testing.T) {
 	c.sendData(streamID, false, "body", 0)
 	c.sendFrame(http2.FrameHeaders, endFlags, streamID, c.encodeFields("x-value", "indexed")...)
 	require.Equal(t, "|body|indexed", c.readResult(streamID).body)
-	require.Equal(t, streamResult{status: "429", body: rejectionBody, resetCode: "NO_ERROR", isEnded: true}, c.results[answeredID])
+	require.Equal(t, streamResult{status: "429", body: rejectionBody, isEnded: true}, c.results[answeredID])
+}
+
+func TestFilterResetsOnlyAnUploadOfSeveralFrames(t *testing.T) {
+	c := connectClient(t, true, minSharedWindowBytes)
+	for endsStream, expected := range map[bool]string{true: "", false: "NO_ERROR"} {
+		streamID := c.startUpload(excessPath)
+		c.sendData(streamID, endsStream, "body", 0)
+		c.exchangePing()
+		require.Equal(t, expected, c.results[streamID].resetCode)
+	}
 }
 
 func TestFramesOfAnAnsweredStreamKeepTheConnectionOpen(t *testing.T) {

@@ -132,8 +132,19 @@ func (o *outputState) flushRefund() error {
 	return o.writeFrames(func(framer *http2.Framer) error { return framer.WriteWindowUpdate(0, increment) })
 }
 
-// writeResponse answers a stream if it can, and also resets one whose request is incomplete, as the server would.
-func (o *outputState) writeResponse(streamID uint32, isIncomplete bool, response *Response) (isWritten bool, err error) {
+// stopUpload resets an answered stream if the output is at a frame boundary. Nothing renews that stream's window.
+func (o *outputState) stopUpload(streamID uint32) error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if !o.scanner.isAtBoundary() {
+		return nil
+	}
+	return o.writeFrames(func(framer *http2.Framer) error { return framer.WriteRSTStream(streamID, http2.ErrCodeNo) })
+}
+
+// writeResponse answers a stream if it can. It adds no RST_STREAM, because curl 7.88 drops the response if that
+// arrives before it has sent the request body.
+func (o *outputState) writeResponse(streamID uint32, response *Response) (isWritten bool, err error) {
 	if o.hasSmallStreamWindow || len(response.body) > min(maxBodyBytes, int(o.reservedBytes)) {
 		return false, nil
 	}
@@ -147,14 +158,10 @@ func (o *outputState) writeResponse(streamID uint32, isIncomplete bool, response
 	date := hpack.HeaderField{Name: "date", Value: time.Now().UTC().Format(http.TimeFormat)}
 	o.headerBlock = appendLiterals(append(o.headerBlock[:0], response.headerBlock...), date)
 	return true, o.writeFrames(func(framer *http2.Framer) error {
-		err := errors.Join(
+		return errors.Join(
 			framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: o.headerBlock, EndHeaders: true}),
 			framer.WriteData(streamID, true, response.body),
 		)
-		if err == nil && isIncomplete {
-			err = framer.WriteRSTStream(streamID, http2.ErrCodeNo)
-		}
-		return err
 	})
 }
 

@@ -109,7 +109,7 @@ func TestFilterWritesOnlyBetweenTheServersFrames(t *testing.T) {
 			_, err = connection.Write(chunk)
 			require.NoError(t, err)
 		}
-		isWritten, err := connection.output.writeResponse(3, false, NewResponse(429, nil, nil))
+		isWritten, err := connection.output.writeResponse(3, NewResponse(429, nil, nil))
 		require.NoError(t, errors.Join(err, connection.output.refundWindow(minRefundBytes)))
 		require.Equal(t, slices.Contains(boundaries, offset), isWritten, "offset %d", offset)
 		_, err = connection.Write(serverOutput.Bytes()[offset:])
