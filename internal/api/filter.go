@@ -14,8 +14,10 @@ import (
 	"voltra.dev/voltra/internal/api/h2filter"
 )
 
-// filterResponses holds the results of Server.chooseRejection in the form that the filter writes.
-var filterResponses = map[*problem]*h2filter.Response{errSaturated: newFilterResponse(errSaturated), errNotReady: newFilterResponse(errNotReady)}
+// filterResponses holds the rejections of a submission in the form that the filter writes.
+var filterResponses = map[*problem]*h2filter.Response{
+	errSaturated: newFilterResponse(errSaturated), errNotReady: newFilterResponse(errNotReady), errRateLimited: newFilterResponse(errRateLimited),
+}
 
 func newFilterResponse(failure *problem) *h2filter.Response {
 	header := failure.header.Clone()
@@ -25,6 +27,7 @@ func newFilterResponse(failure *problem) *h2filter.Response {
 
 // newFilter rejects the excess submissions of plaintext, which is buffered or a TLS connection over it.
 func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2filter.Connection {
+	client := hashClient(buffered.RemoteAddr())
 	return h2filter.NewConnection(plaintext, h2filter.Config{
 		MaxHeaderBytes: maxHeaderBytes,
 		FindResponse: func(request *http2.MetaHeadersFrame) (*h2filter.Response, func()) {
@@ -32,8 +35,13 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 				return nil, nil
 			}
 			buffered.isHTTP2.Store(true) // If no handler has run, the answer would otherwise have no write timeout.
-			s.recordReadiness()
-			rejection := s.chooseRejection()
+
+			// As in ServeHTTP, the quota comes first. A flood would otherwise spend its whole quota on the shedder's tokens.
+			rejection := errRateLimited
+			if s.paymentQuota.admitRequest(client) {
+				s.recordReadiness()
+				rejection = s.chooseRejection()
+			}
 			return filterResponses[rejection], func() { s.metrics.countProblem(rejection) }
 		},
 	})

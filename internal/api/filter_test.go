@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
@@ -78,5 +79,29 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 			f.AbandonSubmissions()
 			require.Equal(t, http.StatusBadRequest, sendRequest("POST", "/v1/payments", http.Header{}).status)
 		})
+	}
+}
+
+func TestFilterChargesThePaymentQuota(t *testing.T) {
+	f := newFixture(nil)
+	f.shedder.limit = minLimit
+	const quotaSize = 10
+	f.paymentQuota.totalRate = rate.NewLimiter(0, quotaSize)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.Listener = f.NewHTTPServer(f), f.LimitConnections(server.Listener, 8)
+	server.Start()
+	defer server.Close()
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	server.Client().Transport.(*http.Transport).Protocols = protocols
+	for index := range 2 * quotaSize {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+submitPath, nil)
+		require.NoError(t, err)
+		response, err := server.Client().Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, string([]*problem{errSaturated, errRateLimited}[index/quotaSize].body), string(body))
 	}
 }
