@@ -30,10 +30,10 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 	client := hashClient(buffered.RemoteAddr())
 	return h2filter.NewConnection(plaintext, h2filter.Config{
 		MaxHeaderBytes: maxHeaderBytes,
-		FindResponse: func(request *http2.MetaHeadersFrame) (*h2filter.Response, func()) {
-			if !isPlainSubmission(request) || !s.shedder.rejectsSubmission(hasInputBacklog(buffered)) {
-				return nil, nil
-			}
+		IsExcess: func(request *http2.MetaHeadersFrame) bool {
+			return isPlainSubmission(request) && s.shedder.rejectsSubmission(hasInputBacklog(buffered))
+		},
+		ChooseResponse: func() *h2filter.Response {
 			buffered.isHTTP2.Store(true) // If no handler has run, the answer would otherwise have no write timeout.
 
 			// As in ServeHTTP, the quota comes first. A flood would otherwise spend its whole quota on the shedder's tokens.
@@ -42,7 +42,8 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 				s.recordReadiness()
 				rejection = s.chooseRejection()
 			}
-			return filterResponses[rejection], func() { s.metrics.countProblem(rejection) }
+			s.metrics.countProblem(rejection)
+			return filterResponses[rejection]
 		},
 	})
 }

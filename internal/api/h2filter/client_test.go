@@ -31,12 +31,8 @@ func newTestConnection(connection net.Conn) *Connection {
 	rejection := NewResponse(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(rejectionBody))
 	return NewConnection(connection, Config{
 		MaxHeaderBytes: testMaxHeaderBytes,
-		FindResponse: func(request *http2.MetaHeadersFrame) (*Response, func()) {
-			if request.PseudoValue("path") != excessPath {
-				return nil, nil
-			}
-			return rejection, func() {}
-		},
+		IsExcess:       func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
+		ChooseResponse: func() *Response { return rejection },
 	})
 }
 
@@ -58,6 +54,8 @@ func echoRequest(writer http.ResponseWriter, request *http.Request) {
 }
 
 // useExtensionServer selects the server of x/net instead of the one that net/http bundles.
+//
+//nolint:staticcheck // Package api uses this deprecated server.
 func useExtensionServer(server *http.Server) {
 	_ = http2.ConfigureServer(server, nil) // It fails only for a server.TLSConfig with unsuitable cipher suites.
 }

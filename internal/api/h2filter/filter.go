@@ -31,9 +31,11 @@ const (
 type Config struct {
 	// MaxHeaderBytes must be the server's http.Server.MaxHeaderBytes.
 	MaxHeaderBytes uint32
-	// FindResponse returns the answer to a request and a function to call once that is written, or nil to pass the
-	// request on. The server also gets the request if the answer cannot be written at once. It must not retain request.
-	FindResponse func(request *http2.MetaHeadersFrame) (response *Response, onWritten func())
+	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
+	// the answer cannot be written at once.
+	IsExcess func(request *http2.MetaHeadersFrame) bool
+	// ChooseResponse is called once for each request that the server does not get.
+	ChooseResponse func() *Response
 }
 
 // Connection is the server's side of a connection. It changes nothing unless the input starts with the HTTP/2 preface.
@@ -184,10 +186,9 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	if isNewStream := frame.StreamID > c.passedStreamID && frame.StreamID%2 == 1; isNewStream {
-		if response, onWritten := c.config.FindResponse(frame); response != nil && !frame.Truncated {
-			if isWritten, err := c.output.writeResponse(frame.StreamID, response); isWritten {
+		if !frame.Truncated && c.config.IsExcess(frame) {
+			if isWritten, err := c.output.writeResponse(frame.StreamID, c.config.ChooseResponse); isWritten {
 				c.answeredStreamID = frame.StreamID
-				onWritten()
 				return err
 			}
 		}

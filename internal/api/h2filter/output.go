@@ -32,7 +32,7 @@ const (
 // Response is an immutable answer.
 type Response struct{ headerBlock, body []byte }
 
-// NewResponse returns an answer with header and a Date. The filter writes none whose body is over 4 KiB.
+// NewResponse returns an answer with header and a Date. body must have at most 4 KiB.
 func NewResponse(status int, header http.Header, body []byte) *Response {
 	block := appendLiterals(nil, hpack.HeaderField{Name: ":status", Value: strconv.Itoa(status)})
 	for name, values := range header {
@@ -144,8 +144,8 @@ func (o *outputState) stopUpload(streamID uint32) error {
 
 // writeResponse answers a stream if it can. It adds no RST_STREAM, because curl 7.88 drops the response if that
 // arrives before it has sent the request body.
-func (o *outputState) writeResponse(streamID uint32, response *Response) (isWritten bool, err error) {
-	if o.hasSmallStreamWindow || len(response.body) > min(maxBodyBytes, int(o.reservedBytes)) {
+func (o *outputState) writeResponse(streamID uint32, chooseResponse func() *Response) (isWritten bool, err error) {
+	if o.hasSmallStreamWindow || o.reservedBytes < maxBodyBytes {
 		return false, nil
 	}
 	o.mutex.Lock()
@@ -154,6 +154,7 @@ func (o *outputState) writeResponse(streamID uint32, response *Response) (isWrit
 	if !o.scanner.isAtBoundary() || o.scanner.appliedSettingsCount < max(o.settingsCount, 1) || o.scanner.hasGoAway {
 		return false, nil
 	}
+	response := chooseResponse()
 	o.reservedBytes -= uint32(len(response.body))
 	date := hpack.HeaderField{Name: "date", Value: time.Now().UTC().Format(http.TimeFormat)}
 	o.headerBlock = appendLiterals(append(o.headerBlock[:0], response.headerBlock...), date)

@@ -28,7 +28,7 @@ func TestDiscardedBodiesReturnToTheSendWindow(t *testing.T) {
 func TestFilterAnswersOnlyWithinItsShareOfTheWindow(t *testing.T) {
 	for increment, shareBytes := range map[int]int{minSharedWindowBytes - 1: 0, minSharedWindowBytes: minSharedWindowBytes / windowShareDivisor, 1 << 30: maxReservedBytes} {
 		c := connectClient(t, true, increment)
-		for range shareBytes / len(rejectionBody) {
+		for ; shareBytes >= maxBodyBytes; shareBytes -= len(rejectionBody) {
 			require.Equal(t, "429", c.fetchPath(excessPath).status)
 		}
 		require.Equal(t, "200", c.fetchPath(excessPath).status)
@@ -109,7 +109,7 @@ func TestFilterWritesOnlyBetweenTheServersFrames(t *testing.T) {
 			_, err = connection.Write(chunk)
 			require.NoError(t, err)
 		}
-		isWritten, err := connection.output.writeResponse(3, NewResponse(429, nil, nil))
+		isWritten, err := connection.output.writeResponse(3, connection.config.ChooseResponse)
 		require.NoError(t, errors.Join(err, connection.output.refundWindow(minRefundBytes)))
 		require.Equal(t, slices.Contains(boundaries, offset), isWritten, "offset %d", offset)
 		_, err = connection.Write(serverOutput.Bytes()[offset:])
