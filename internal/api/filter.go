@@ -66,6 +66,11 @@ func (c filteredTLSConnection) ConnectionState() tls.ConnectionState {
 	return c.secure.ConnectionState()
 }
 
+// usesTLSNextProto reports whether x/net has installed its own HTTP/2 server. That of Go 1.27 ignores the entry for "h2".
+func usesTLSNextProto(server *http.Server) bool {
+	return server.TLSNextProto["unencrypted_http2"] != nil
+}
+
 // configureHTTP2 selects the write scheduler, and puts the filter above TLS. LimitConnections adds it for cleartext.
 //
 //nolint:staticcheck // net/http has no replacement for the scheduler option or for ServeConn.
@@ -75,7 +80,7 @@ func (s *Server) configureHTTP2(server *http.Server) {
 	// the option unless the build tag http2legacy is set. See journal/api-cost.md.
 	protocol := &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}
 	_ = http2.ConfigureServer(server, protocol) // It fails only for a server.TLSConfig with unsuitable cipher suites.
-	if server.TLSNextProto == nil {
+	if !usesTLSNextProto(server) {
 		return // Without that tag, net/http of Go 1.27 keeps TLS connections to itself, and the handler rejects their excess.
 	}
 	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secure *tls.Conn, handler http.Handler) {

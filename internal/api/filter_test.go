@@ -26,7 +26,7 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 				}
 				f.ServeHTTP(writer, request)
 			}))
-			isFiltered := !usesTLS || server.Config.TLSNextProto != nil // See configureHTTP2 for Go 1.27.
+			isFiltered := !usesTLS || usesTLSNextProto(server.Config)
 			server.Listener, server.EnableHTTP2 = f.LimitConnections(server.Listener, 8), true
 			if usesTLS {
 				server.StartTLS()
