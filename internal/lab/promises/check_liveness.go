@@ -116,7 +116,7 @@ func isSettled(spend *Payment) bool {
 }
 
 // checkOverload checks that excess load is either rejected quickly or completed, within the memory limit.
-// A request of the surge that got no answer counts as an infinitely slow 429, and one that got 503 must be as quick as a 429.
+// A request of the surge that got no answer, or status 503, counts as an infinitely slow 429.
 func (c *checker) checkOverload() {
 	var delays []Millis
 	for index := range c.outcomes {
@@ -130,12 +130,7 @@ func (c *checker) checkOverload() {
 			case answer.HTTPStatus == http.StatusTooManyRequests:
 				c.OverloadedCount++
 				delays = append(delays, answer.ReceivedAt-answer.SentAt)
-			case answer.HTTPStatus == http.StatusServiceUnavailable && current.Kind == KindSurge:
-				// Quick ones would dilute the percentile.
-				if delay := answer.ReceivedAt - answer.SentAt; delay > maxOverloadedP99 {
-					delays = append(delays, delay)
-				}
-			case answer.HTTPStatus == 0 && current.Kind == KindSurge:
+			case (answer.HTTPStatus == 0 || answer.HTTPStatus == http.StatusServiceUnavailable) && current.Kind == KindSurge:
 				c.Surge.UnansweredCount++
 				delays = append(delays, never)
 			case answer.HTTPStatus == http.StatusAccepted && current.Kind == KindSurge && current.firstFinal == nil:

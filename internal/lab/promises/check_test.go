@@ -149,10 +149,10 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 		}, []Promise{PromiseRecovery}},
 		{"quick 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 429, ReceivedAt: 10}) }, nil},
 		{"slow 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 429, ReceivedAt: 1001}) }, []Promise{PromiseOverload}},
-		{"no 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 503}) }, []Promise{PromiseOverload}},
-		{"slow 503 in a surge", func(r *Record, _ *Expectations) {
+		{"no 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 422}) }, []Promise{PromiseOverload}},
+		{"503 in a surge", func(r *Record, _ *Expectations) {
 			addSurge(r, Answer{HTTPStatus: 429})
-			addSurge(r, Answer{HTTPStatus: 503, ReceivedAt: 1001})
+			addSurge(r, Answer{HTTPStatus: 503})
 		}, []Promise{PromiseOverload}},
 		{"unanswered surge", func(r *Record, _ *Expectations) {
 			addSurge(r, Answer{HTTPStatus: 429})

@@ -58,7 +58,7 @@ type Window struct {
 // Surge summarizes the KindSurge payments.
 type Surge struct {
 	PaymentCount int `json:"payment_count"`
-	// AttestedCount payments were final in the answer to their one request, and UnansweredCount got no answer.
+	// AttestedCount payments were final in the answer to their one request, and UnansweredCount got no answer or status 503.
 	AttestedCount   int `json:"attested_count"`
 	UnansweredCount int `json:"unanswered_count"`
 	// OverloadedP99 covers every status 429 of the record. nil is infinite.
