@@ -108,8 +108,8 @@ func (r *Replica) isCertificateOverdue(now time.Time) bool {
 	return now.Sub(r.catchUp.certifiedAt) >= stalledNetworkTimeout
 }
 
-// pullCertificate asks one claimant, or two at once if over a third of a sample's size have claimed: the certificate
-// then exists, and the open epoch needs this validator's votes. It prefers providers, which answer soon even if this validator's leases have ended.
+// pullCertificate asks one claimant, or two at once if over a third of a sample's size have claimed, because the open
+// epoch then probably needs this validator's votes. It prefers providers, which answer soon even if this validator's leases have ended.
 func (r *Replica) pullCertificate(now time.Time) {
 	state := &r.catchUp
 	requestCount, delay := 1, certificatePullDelay
