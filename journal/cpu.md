@@ -267,3 +267,18 @@ latency passes the hedge delay, the requests triple within a second, and the mac
 | The generator waits for the validators' threads | 12 cores for it and 20 for them | The same onset, with the validators' cores saturated |
 
 None of these was committed.
+
+### A slow host
+
+Two days later B took about 50 us for the first write to a page. 40 validators at 15,000/s used 0.43 and 0.45 core with a silent fifth (a048138; p99 416 and 765 ms).
+With `mixed` and seeds 1 to 4 (2acd409) they used 0.53, 0.52, 0.56 and 0.53 core, at a p99 of 1,822, 677, 3,096 and 1,065 ms. The p99 of the generator's own lag was 463, 33, 469 and 151 ms.
+One of those 720,000 payments was falsely declined. 25 validators with a silent fifth had a p99 of 343 ms over 70 s at 0.48 core, and of 1,254 ms while `perf` ran.
+
+In the profiles the kernel took 7 to 10% for new pages, and 9 to 11% for switching and waking threads. Payers' signatures were 9%. 60 validators at only 5,000/s still used 0.27 and 0.31 core, so on this host most of the target is spent on work that does not grow with the payments.
+
+| Tried, as simultaneous networks of 10 validators at 4,000/s | Without | With | Verdict |
+|---|---|---|---|
+| `GODEBUG=gcshrinkstackoff=1` | 0.306, 0.309, 0.286 | 0.322, 0.308, 0.280 | No gain |
+| `GODEBUG=madvdontneed=0` | The same | 0.311, 0.304, 0.280 | No gain |
+
+Not built: evicting the checkpoint log's pages after each append, and reusing the buffer of a bundle's encoding. Each is at most 2% of the profile, and the first would make peers and the archive read from the disk.

@@ -100,3 +100,20 @@ outlasts an outage, so a variant ended it with the overdue payments unless the l
 In the power loss run with 40 validators, one of four recorders failed `latency` in every window from 5 s on, long before the first fault, with a p99 of up to 96 s. Its record shows first requests that left up to
 18 s after their scheduled time, and timeouts of 4 s that took 12. Its host had withheld 429 s of processor time, against 7 to 57 s for the other three. Those used the same validators at the same time, and had a p99 of
 under 290 ms in that first window. We conclude that it measured its own machine, and did not repeat the run. Its safety checks passed.
+
+## Slow 429s after a pause
+
+An independent run at 44260f7 failed `overload` in `pause-all`. Its record was lost in a shutdown, but the failure repeats when four networks share 10 cores. Requests wait in the sockets during the pause.
+The [new signal for a connection's backlog](overload.md#6-where-a-rejection-waits) then answered them with 429 and `Retry-After: 4`, where the released code had answered 503. That is the wrong answer: the validator was unavailable, not overloaded,
+and an SDK without budget applies that pause to all gateways.
+
+| Version | Seeds 1 to 3, 300 payments/s: p99 of a 429 |
+|---|---|
+| Before | 4.0, 4.6 and 4.3 s |
+| 503 while not ready, and until that connection's input has drained | Two passed; 1.3 s. Probably one short read ended the state too early |
+| 503 while not ready, and for 3 s after that (kept) | All passed |
+
+The answers are no faster; nothing can answer during a pause. So that the other status cannot hide an overload, the checker now counts every 503 of a surge as a missing 429. Its first version counted only slow ones, which a review found too weak.
+
+The fourth network had 1,000 payments/s, and failed `overload` with all three versions, and `latency` with the last two. A first attempt with six networks on 3 cores failed too, with 429s after up to 69 s.
+In both, answers came later than the request timeout of 4 s, so the recorders lacked processor time.

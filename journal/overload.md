@@ -197,3 +197,38 @@ The two cases of section 5, in the same way:
 
 **The cost.** The first of these finalizes a quarter less, because the limit now starts earlier. At 15,000 requests a second per core, the rejections alone take most of the processors, so the two scenarios are at the edge of the promise:
 the last row above misses it, and the [manual](../docs/promises.md#results) has the runs on a less busy machine. No safety promise is checked by runs without an audit.
+
+## 7. Rejections before the HTTP/2 server
+
+**Problem.** `saturation-10` failed with one seed of three at 083f66d (p99 of 1,280 ms). On a slower host it left 110,003 of 444,847 requests unanswered, and 4,711 were final in their answer.
+`perf` showed over 80% of the two cores in the HTTP/2 server and its goroutines, about 70 us for each rejection.
+
+| Option | Verdict |
+|---|---|
+| A cheaper handler: no body, no `Date`, no router | Not built. By the profile it saves a third, which leaves no processor for payments, and the SDKs need the body's `code` |
+| `REFUSED_STREAM` or a lower stream limit | Not built. The client queues or repeats the request, and sees no 429 |
+| `GOAWAY`, and a rejecting server for the next connection | Not built. It would also reject queries, and make clients reconnect under load |
+| An HPACK table of size 0, so that a request can be dropped undecoded | Not built. Clients use the table before they have read the settings |
+| Our own HTTP/2 server ([api-cost.md](api-cost.md)) | Removed earlier, in favor of the library |
+| **A filter on x/net's `Framer` between the connection and the server** | Chosen. The server still handles every admitted request |
+
+Alternating runs of `voltra-lab promises --scenario saturation-10 --seed 2` on an otherwise idle machine without IFMA, real processes:
+
+| Commit | p99 of a 429 | Unanswered | Final in their answer |
+|---|---|---|---|
+| 1e50d61, without the filter | infinite, 2,114 ms, 732 ms | 274,056, 0, 0 | 10,673, 9,818, 14,497 |
+| ff85ab3 | 177, 213, 218 ms | 0 | 33,907, 32,966, 31,981 |
+
+**The cost** is a second decoding of every header block. Simultaneous networks of 10 validators at 4,000/s used 0.292, 0.287 and 0.260 core with the filter, and 0.291, 0.284 and 0.258 without (means of two networks), at the same p99.
+In an earlier series the version without it took 8 to 21% more; it had started first there, and the difference did not repeat. The larger cost is about 500 lines of protocol code on the path of every HTTP/2 request.
+
+The first two runs with the filter failed, with 35,898 and 155,152 unanswered. They shared their recorders' cores with each other and with a simulation, and one recorder sent only 63% of its load. The next run, alone, passed.
+
+**An independent review found eight defects in the first version,** and fixed them. The two worst: the share of the flow control window that the filter withholds could stall a large response without any overload,
+and a reset after each answer made curl 7.88 lose 37 of 3,000. Rejections also skipped the client's quota, and some invalid input had another result than without the filter.
+
+| Left, by that review | Effect |
+|---|---|
+| The server merges its acknowledgments of consecutive `SETTINGS` | The filter stays off on that connection |
+| The server does not see answered requests | They do not reset its idle timer |
+| Trailers on an answered stream, after a later stream has passed | The connection ends |

@@ -123,3 +123,27 @@ With seed 4 of the first row the median rose from 336 to 349 ms. We did not find
 **At 2,000 validators the fix is not enough.** The run that showed the problem went from a p99 of 862 to 814 ms. Four of its eight batchers are liars, which switch after a fixed time, and the late third of the gateways cannot follow payments in their lanes.
 We did not make the lab's liars use the new rule, because that would only weaken the adversary. The event log shows that about 30% pulled the certificate, 200 ms late. A guess that we did not test: the leader was a liar that many relays ignored, for corrupt shards.
 Faster pulls of the certificate and the proposal would be the next step.
+
+### Peers did not serve what they had applied
+
+The guess was right: in a private build that logged the events, relays dropped 572 shards of that leader. We left that alone, because a faulty leader can also omit validators on purpose. The log also showed **a hole in the repair**.
+A validator answered a request for a proposal or an eligible batch only until it had applied that checkpoint, which is just when the late ones ask. 115 of the 2,000 therefore got no answer, and fell back to the whole bundle after 400 ms.
+
+The same run, and 150 validators as above. Each row includes those above it, and is one run of the simulator for each cell. *Lag* is the time from the median validator's having the whole checkpoint until 95% and 99% have it.
+
+| Commit | Change | p99, ms | Lag, ms | Sent | 150 validators, seeds 4 to 6: p99 (worst 10 s) |
+|---|---|---|---|---|---|
+| a048138 | Before | 814 | over 680 for both | 5,615, 4.74 | 432 (592), 377 (394), 380 (407) |
+| b951fbb | Serve the parts of the applied checkpoint | 585 | 320, 455 | 5,434, 4.61 | 375 (380), 376 (379), 375 (380) |
+| 6e61ded | Answer a certificate request without waiting for a tick | 587 | 285, 432 | 5,425, 4.62 | 375 (378), 376 (380), 374 (380) |
+| 5e8d1d1 | Ask two peers, at once, when a third of a sample's size announce a certificate | 582 | 212, 311 | 5,423, 4.61 | 375 (379), 376 (378), 375 (383) |
+| c6b456d | Repeat a proposal request after 100 ms instead of 300 | 583 | 125, 217 | 5,410, 4.61 | 376 (378), 376 (378), 375 (383) |
+
+**The first change is the whole gain at the terminal.** We had expected it from the faster pulls. They are kept because they cut the lag by over half, at no traffic that these runs show.
+The cost of the first is one bundle in memory, about 3 MB at 15,000 payments/s. Sixteen liars can use up a validator's limit for these answers, as before, and the bundle then remains.
+
+## What still exceeds the budget
+
+**Rivals in every lane.** Seed 5 of `losing-side` has no faulty batcher, so its rivals go to all honest lanes. Statuses are then 1.52 MB/s instead of 0.99, and the total is 5.06. A denser form of exceptions needs a wire version, and was not built.
+
+**A flooder.** A budget of twice the median lane's bytes would not depend on the content. By estimate it leaves `mixed` above 5 MB/s, and it would throttle the home lane of a busy payer. Not built.
