@@ -117,3 +117,12 @@ The answers are no faster; nothing can answer during a pause. So that the other 
 
 The fourth network had 1,000 payments/s, and failed `overload` with all three versions, and `latency` with the last two. A first attempt with six networks on 3 cores failed too, with 429s after up to 69 s.
 In both, answers came later than the request timeout of 4 s, so the recorders lacked processor time.
+
+An independent check of ff85ab3 then passed all 35 scenarios, `saturation-5` with seed 3, `pause-all` and `random` with seeds 11 and 12, and that run at 1,000 payments/s on a free machine.
+In the last one every 503 over 1 s answered a request from during the pause; later requests got theirs within 744 ms.
+
+| Part of the checker | Gap that the check found, still open |
+|---|---|
+| `overload` | It does not time a 503 outside a surge, ignores other statuses of a surge, and passes the memory limit if `/metrics` never answers |
+| `recovery` | `random` does not record its restarts. Its longest time without a final payment was 15.6 s |
+| Receipts | They are sampled, a failed fetch is ignored, and their certificates are not verified |

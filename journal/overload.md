@@ -200,7 +200,7 @@ the last row above misses it, and the [manual](../docs/promises.md#results) has 
 
 ## 7. Rejections before the HTTP/2 server
 
-**Problem.** `saturation-10` failed with one seed of three at 083f66d (p99 of 1,280 ms). On a slower host it left 110,003 of 444,847 requests unanswered, and 4,711 were final in their answer.
+**Problem.** `saturation-10` failed with one seed of three at 083f66d (p99 of 1,280 ms; `results/earlier/promises-saturation.json`). On a slower host it left 110,003 of 444,847 requests unanswered, and 4,711 were final in their answer.
 `perf` showed over 80% of the two cores in the HTTP/2 server and its goroutines, about 70 us for each rejection.
 
 | Option | Verdict |
