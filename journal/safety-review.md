@@ -233,3 +233,6 @@ At these sizes the sample is the whole network, so no run covers a partial sampl
 
 A second reading found that no test settled the watch of a payer that the same checkpoint creates, on whose order the search in `HandleCheckpoint` relies.
 `TestCheckpointSettlesTheWatchOfEveryCoinThatItSpends` covers it, and passed without a change to the code.
+
+The author of the changes later ran partial samples at ff85ab3, once each: `voltra-lab simulate --validators 300 --wallets 50000 --rate 500 --seconds 15 --double-spend-percent 10 --split worst --seed 21` with the six lying modes and `crash`.
+None had a violation or an unanswered payment. Ordinary payments had a p99 of 385 to 654 ms, and double spends of up to 5.2 s (`echo`). With 22% of 500 validators crashed instead, the rounds went on, at a p99 of 597 ms.
