@@ -12,50 +12,61 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// startHTTP2Server returns a server on loopback, whose client speaks only HTTP/2.
+func (f *fixture) startHTTP2Server(t *testing.T, handler http.Handler, usesTLS bool) *httptest.Server {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.Listener, server.EnableHTTP2 = f.NewHTTPServer(handler), f.LimitConnections(server.Listener, 8), true
+	if usesTLS {
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
+	t.Cleanup(server.Close)
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server.Client().Transport.(*http.Transport).Protocols = protocols
+	return server
+}
+
+type httpAnswer struct {
+	status int
+	header http.Header
+	body   string
+}
+
+// fetchAnswer requires a valid Date header, and returns the response without it.
+func fetchAnswer(t *testing.T, server *httptest.Server, method, target string, header http.Header, requestBody io.Reader) httpAnswer {
+	request, err := http.NewRequestWithContext(t.Context(), method, server.URL+target, requestBody)
+	require.NoError(t, err)
+	request.Header = header
+	response, err := server.Client().Do(request)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	_, err = http.ParseTime(response.Header.Get("Date"))
+	require.NoError(t, err)
+	response.Header.Del("Date")
+	return httpAnswer{response.StatusCode, response.Header, string(body)}
+}
+
 func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 	for name, usesTLS := range map[string]bool{"cleartext": false, "TLS": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(nil)
 			f.shedder.limit = minLimit // No tick adds a token.
 			var handledCount atomic.Int64
-			server := httptest.NewUnstartedServer(nil)
-			server.Config = f.NewHTTPServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			server := f.startHTTP2Server(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				handledCount.Add(1)
 				if (request.TLS != nil) != usesTLS || getHTTP2Connection(request) == nil {
 					t.Errorf("request over %s has the TLS state %v, or no connection", request.Proto, request.TLS)
 				}
 				f.ServeHTTP(writer, request)
-			}))
-			isFiltered := !usesTLS || usesTLSNextProto(server.Config)
-			server.Listener, server.EnableHTTP2 = f.LimitConnections(server.Listener, 8), true
-			if usesTLS {
-				server.StartTLS()
-			} else {
-				server.Start()
-			}
-			defer server.Close()
-			protocols := new(http.Protocols)
-			protocols.SetHTTP2(true)
-			protocols.SetUnencryptedHTTP2(true)
-			server.Client().Transport.(*http.Transport).Protocols = protocols
-			type answer struct {
-				status int
-				header http.Header
-				body   string
-			}
-			sendRequest := func(method, target string, header http.Header) answer {
-				request, err := http.NewRequestWithContext(t.Context(), method, server.URL+target, bytes.NewReader([]byte("{")))
-				require.NoError(t, err)
-				request.Header = header
-				response, err := server.Client().Do(request)
-				require.NoError(t, err)
-				body, err := io.ReadAll(response.Body)
-				require.NoError(t, err)
-				require.NoError(t, response.Body.Close())
-				_, err = http.ParseTime(response.Header.Get("Date"))
-				require.NoError(t, err)
-				response.Header.Del("Date")
-				return answer{response.StatusCode, response.Header, string(body)}
+			}), usesTLS)
+			isFiltered := !usesTLS || usesTLSNextProto(f.NewHTTPServer(f))
+			sendRequest := func(method, target string, header http.Header) httpAnswer {
+				return fetchAnswer(t, server, method, target, header, bytes.NewReader([]byte("{")))
 			}
 
 			const requestCount = 100
@@ -87,21 +98,9 @@ func TestFilterChargesThePaymentQuota(t *testing.T) {
 	f.shedder.limit = minLimit
 	const quotaSize = 10
 	f.paymentQuota.totalRate = rate.NewLimiter(0, quotaSize)
-	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener = f.NewHTTPServer(f), f.LimitConnections(server.Listener, 8)
-	server.Start()
-	defer server.Close()
-	protocols := new(http.Protocols)
-	protocols.SetUnencryptedHTTP2(true)
-	server.Client().Transport.(*http.Transport).Protocols = protocols
+	server := f.startHTTP2Server(t, f, false)
 	for index := range 2 * quotaSize {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+submitPath, nil)
-		require.NoError(t, err)
-		response, err := server.Client().Do(request)
-		require.NoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, string([]*problem{errSaturated, errRateLimited}[index/quotaSize].body), string(body))
+		body := fetchAnswer(t, server, http.MethodPost, submitPath, http.Header{}, nil).body
+		require.Equal(t, string([]*problem{errSaturated, errRateLimited}[index/quotaSize].body), body)
 	}
 }
