@@ -98,12 +98,14 @@ func (c *Coordinator) serveRequest(now time.Time, from protocol.ValidatorIndex, 
 
 // findServedProposal takes the Coordinator's epoch or that of Config.PreviousBundle. It returns nil for an unknown hash.
 func (c *Coordinator) findServedProposal(epoch uint64, hash protocol.Hash) *Proposal {
-	if epoch != c.epoch {
-		if proposal := c.config.PreviousBundle.Proposal; proposal.Hash == hash {
-			return proposal
+	if epoch == c.epoch {
+		if held := c.holdings.findProposal(hash); held != nil {
+			return held.Proposal
 		}
-	} else if held := c.holdings.findProposal(hash); held != nil {
-		return held.Proposal
+		return nil
+	}
+	if proposal := c.config.PreviousBundle.Proposal; proposal.Hash == hash {
+		return proposal
 	}
 	return nil
 }
