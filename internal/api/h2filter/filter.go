@@ -2,7 +2,8 @@
 // the server's cost for a stream and its handler. See journal/overload.md.
 //
 // The filter decodes every header block, because each can change the HPACK table, and passes the server
-// literals. It passes on all other frames unparsed, except those of the streams that it has answered.
+// literals. It also reads SETTINGS, reduces the connection's WINDOW_UPDATE frames, and drops the frames of the
+// streams that it has answered. All other frames pass unparsed.
 package h2filter
 
 import (
