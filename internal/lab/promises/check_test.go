@@ -150,6 +150,7 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 		{"quick 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 429, ReceivedAt: 10}) }, nil},
 		{"slow 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 429, ReceivedAt: 1001}) }, []Promise{PromiseOverload}},
 		{"no 429", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 422}) }, []Promise{PromiseOverload}},
+		{"only 503", func(r *Record, _ *Expectations) { addSurge(r, Answer{HTTPStatus: 503}) }, []Promise{PromiseOverload}},
 		{"503 in a surge", func(r *Record, _ *Expectations) {
 			addSurge(r, Answer{HTTPStatus: 429})
 			addSurge(r, Answer{HTTPStatus: 503})
