@@ -282,3 +282,15 @@ In the profiles the kernel took 7 to 10% for new pages, and 9 to 11% for switchi
 | `GODEBUG=madvdontneed=0` | The same | 0.311, 0.304, 0.280 | No gain |
 
 Not built: evicting the checkpoint log's pages after each append, and reusing the buffer of a bundle's encoding. Each is at most 2% of the profile, and the first would make peers and the archive read from the disk.
+
+### Against the baseline and the release
+
+Alternating runs on A, real processes, with the [manual's command](../docs/benchmarks.md#cost). An earlier series of the first pair had 0.64 to 0.67 core for the baseline, and 0.40 to 0.42 at 083f66d.
+In this one the vCPUs waited 2 to 52 s a run for the host, and the cores of ff85ab3 follow that wait.
+
+| Load | Commit | Cores | p99, ms |
+|---|---|---|---|
+| 8,000/s | 69373b2 | 0.655, 0.628, 0.612, 0.676 | 361, 354, 358, 364 |
+| | ff85ab3 | 0.409, 0.515, 0.433, 0.334 | 329, 348, 329, 327 |
+| 15,000/s, `mixed` | ff79f8b | 0.667, 0.663, 0.725 | 368, 372, 392 |
+| | ff85ab3 | 0.672, 0.672, 0.700 | 357, 352, 349 |

@@ -104,7 +104,7 @@ under 290 ms in that first window. We conclude that it measured its own machine,
 ## Slow 429s after a pause
 
 An independent run at 44260f7 failed `overload` in `pause-all`. Its record was lost in a shutdown, but the failure repeats when four networks share 10 cores. Requests wait in the sockets during the pause.
-The [new signal for a connection's backlog](overload.md#6-where-a-rejection-waits) then answered them with 429 and `Retry-After: 4`, where the released code had answered 503. That is the wrong answer: the validator was unavailable, not overloaded,
+The [new signal for a connection's backlog](overload.md#6-where-a-rejection-waits) then answered them with 429 and `Retry-After: 4`, where the released code, by reading, answers 503 until it is ready. That is the wrong answer: the validator was unavailable, not overloaded,
 and an SDK without budget applies that pause to all gateways.
 
 | Version | Seeds 1 to 3, 300 payments/s: p99 of a 429 |

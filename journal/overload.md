@@ -219,8 +219,9 @@ Alternating runs of `voltra-lab promises --scenario saturation-10 --seed 2` on a
 | 1e50d61, without the filter | infinite, 2,114 ms, 732 ms | 274,056, 0, 0 | 10,673, 9,818, 14,497 |
 | ff85ab3 | 177, 213, 218 ms | 0 | 33,907, 32,966, 31,981 |
 
-**The cost** is a second decoding of every header block. Simultaneous networks of 10 validators at 4,000/s used 0.292, 0.287 and 0.260 core with the filter, and 0.291, 0.284 and 0.258 without (means of two networks), at the same p99.
-In an earlier series the version without it took 8 to 21% more; it had started first there, and the difference did not repeat. The larger cost is about 500 lines of protocol code on the path of every HTTP/2 request.
+**The cost** is a second decoding of every header block. At 0bed6fd, before the review, simultaneous networks of 10 validators at 4,000/s used 0.292, 0.287 and 0.260 core with the filter, and 0.291, 0.284 and 0.258 without (means of two networks), at the same p99.
+In an earlier series the version without it took 8 to 21% more; it had started first there, and the difference did not repeat. One run of each with 25 validators at 15,000/s and a silent fifth, in sequence, gave 0.477 core with it and 0.457 without.
+The larger cost is about 500 lines of protocol code on the path of every HTTP/2 request.
 
 The first two runs with the filter failed, with 35,898 and 155,152 unanswered. They shared their recorders' cores with each other and with a simulation, and one recorder sent only 63% of its load. The next run, alone, passed.
 

@@ -142,6 +142,9 @@ The same run, and 150 validators as above. Each row includes those above it, and
 **The first change is the whole gain at the terminal.** We had expected it from the faster pulls. They are kept because they cut the lag by over half, at no traffic that these runs show.
 The cost of the first is one bundle in memory, about 3 MB at 15,000 payments/s. Sixteen liars can use up a validator's limit for these answers, as before, and the bundle then remains.
 
+The manual's row for seed 4 is the last run above, from the logging build. Its other `losing-side` rows and `mixed` are of 1e50d61, and the rest of ff85ab3. The simulated code differs only in a comment.
+Worldwide, `silent` went from a p99 of 1,475 to 1,480 ms and from 5.37 to 5.43 MB/s, nearly all of it shards, and `mixed` from 1,328 to 1,326 ms.
+
 ## What still exceeds the budget
 
 **Rivals in every lane.** Seed 5 of `losing-side` has no faulty batcher, so its rivals go to all honest lanes. Statuses are then 1.52 MB/s instead of 0.99, and the total is 5.06. A denser form of exceptions needs a wire version, and was not built.
