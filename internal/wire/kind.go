@@ -2,7 +2,7 @@
 package wire
 
 // Version is the version of all messages between validators. The transport handshake checks it.
-const Version = 3
+const Version = 4
 
 // Kind is the first byte of a message.
 type Kind uint8
