@@ -11,3 +11,5 @@ func verifyBatch(items []Item) bool { return verifyPortably(items) }
 func convertSeeds(seeds [][32]byte) { convertSeedsPortably(seeds) }
 
 func signItems(items []Item, seeds [][32]byte) { signItemsPortably(items, seeds) }
+
+func checkOrdersFastest(encodings [][32]byte) bool { return checkOrdersPortably(encodings) }

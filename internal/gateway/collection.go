@@ -255,9 +255,9 @@ func (g *Gateway) verifySources(included []receivedOutcome) bool {
 		}
 		return source.isVerified
 	})
-	areAllValid := len(sources) == 0 || g.config.Keyring.Verify(g.signatures...)
+	areAllValid := len(sources) == 0 || g.verifySignatures(g.signatures...)
 	for _, source := range sources {
-		source.isVerified = areAllValid || g.config.Keyring.Verify(source.signed)
+		source.isVerified = areAllValid || g.verifySignatures(source.signed)
 		if source.isVerified {
 			g.verifiedRoots.addRoot(&source.signed)
 		} else {
@@ -266,6 +266,20 @@ func (g *Gateway) verifySources(included []receivedOutcome) bool {
 		}
 	}
 	return areAllValid
+}
+
+// strictKeyring is a protocol.Keyring with Ed25519 signatures, on some of which verifiers disagree.
+type strictKeyring interface {
+	VerifyStrictly(signatures ...protocol.SignedDigest) bool
+}
+
+// verifySignatures accepts only what every terminal accepts. A terminal gets no spare attestation, so one
+// that it rejects would void the answer.
+func (g *Gateway) verifySignatures(signatures ...protocol.SignedDigest) bool {
+	if keyring, isStrict := g.config.Keyring.(strictKeyring); isStrict {
+		return keyring.VerifyStrictly(signatures...)
+	}
+	return g.config.Keyring.Verify(signatures...)
 }
 
 // hashSources sets the tree and the signed digest of each source.

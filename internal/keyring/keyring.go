@@ -2,6 +2,8 @@
 package keyring
 
 import (
+	"sync/atomic"
+
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
 
@@ -15,12 +17,14 @@ type Keyring struct {
 	privateKey ed25519.PrivateKey
 	publicKeys [][32]byte
 	keyCache   edverify.KeyCache
+	// hasPrimeOrder marks the public keys that VerifyStrictly has checked.
+	hasPrimeOrder []atomic.Bool
 }
 
 // New returns the keyring of the validator whose Ed25519 seed is given.
 // A caller that only verifies can pass any seed.
 func New(seed [32]byte, publicKeys [][32]byte) *Keyring {
-	return &Keyring{privateKey: ed25519.NewKeyFromSeed(seed[:]), publicKeys: publicKeys}
+	return &Keyring{privateKey: ed25519.NewKeyFromSeed(seed[:]), publicKeys: publicKeys, hasPrimeOrder: make([]atomic.Bool, len(publicKeys))}
 }
 
 // DerivePublicKey returns the Ed25519 public key of seed.
@@ -40,6 +44,30 @@ func (k *Keyring) Verify(signatures ...protocol.SignedDigest) bool {
 		items[index] = k.GetSignatureItem(signed)
 	}
 	return k.keyCache.VerifyAll(items)
+}
+
+// VerifyStrictly reports whether every signature is valid for every Ed25519 verifier, and not only by ZIP-215.
+// An honest signer's always is.
+func (k *Keyring) VerifyStrictly(signatures ...protocol.SignedDigest) bool {
+	if !k.Verify(signatures...) {
+		return false
+	}
+	points := make([][32]byte, 0, len(signatures))
+	for index := range signatures {
+		signed := &signatures[index]
+		if points = append(points, [32]byte(signed.Signature[:32])); !k.hasPrimeOrder[signed.Signer].Load() {
+			points = append(points, k.publicKeys[signed.Signer])
+		}
+	}
+	if !edverify.AllHavePrimeOrder(points) {
+		return false
+	}
+	if len(points) > len(signatures) {
+		for index := range signatures {
+			k.hasPrimeOrder[signatures[index].Signer].Store(true)
+		}
+	}
+	return true
 }
 
 // GetSignatureItem returns signed in the form that edverify checks. A signer index that is out of range
