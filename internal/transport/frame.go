@@ -7,7 +7,7 @@ const (
 	// DefaultDatagramBytes is the UDP payload that fits a 1,500-byte IPv4 MTU.
 	DefaultDatagramBytes = 1472
 	// MaxPayloadBytes is the largest message.
-	MaxPayloadBytes = 64 << 20
+	MaxPayloadBytes = wire.MaxMessageBytes
 	// DatagramOverheadBytes is the size of a data packet without its frames.
 	DatagramOverheadBytes = dataHeaderBytes + tagBytes
 	// FrameOverheadBytes bounds the framing of a message that is not fragmented.
@@ -17,7 +17,7 @@ const (
 
 	minDatagramBytes   = 512
 	maxDatagramBytes   = 60000
-	maxFragmentedBytes = 128 << 10
+	maxFragmentedBytes = wire.MaxDatagramMessageBytes
 	// maxFragmentCount bounds the loss amplification: one lost fragment loses the message.
 	maxFragmentCount = 32
 	tagBytes         = 16
@@ -49,9 +49,9 @@ func IsStreamed(payload []byte, datagramBytes int) bool {
 	if len(payload) == 0 {
 		return false
 	}
-	kind := wire.Kind(payload[0])
-	return kind == wire.KindBundle || kind.IsStateSync() ||
-		len(payload) > min(maxFragmentedBytes, maxFragmentCount*GetMaxMessageBytes(datagramBytes))
+	carrier := wire.Kind(payload[0]).GetSpec().Carrier
+	return carrier == wire.CarrierStream ||
+		(carrier == wire.CarrierAny && len(payload) > min(maxFragmentedBytes, maxFragmentCount*GetMaxMessageBytes(datagramBytes)))
 }
 
 // frame is a whole message, or the fragment of one that starts at offset.

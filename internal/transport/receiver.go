@@ -51,7 +51,7 @@ func (r *receiver) run() {
 		packetCount, isDrained := 0, false
 		for readCount := 0; readCount < maxReadsPerBatch && !isDrained; readCount++ {
 			packets, err := r.socket.readBatch(readCount == 0)
-			if err != nil && r.sleepFor(drainInterval) {
+			if err != nil && sleepUnlessDone(r.lifetime, drainInterval) {
 				r.config.Logger.Debug("datagram receive failed", "error", err)
 			}
 			r.now = r.getUptime()
@@ -183,7 +183,7 @@ func (r *receiver) handleFrames(remote *peer, frames []byte) (isValid bool) {
 	state := &r.states[remote.index]
 	for reader := wire.NewReader(frames); reader.CountRemaining() > 0; {
 		next, isValid := readFrame(&reader)
-		if !isValid {
+		if !isValid || !next.kind.IsAllowed(next.messageBytes, wire.CarrierDatagram) {
 			return false
 		}
 		if payload := r.acceptFrame(state, next); payload != nil {

@@ -71,17 +71,15 @@ func (s *sender) enqueueMessages(messages []protocol.Message) {
 	}
 	s.mutex.Lock()
 	for _, message := range messages {
-		if IsStreamed(message.Payload, s.config.MaxDatagramBytes) {
+		if !wire.IsWithinLimit(message.Payload) || IsStreamed(message.Payload, s.config.MaxDatagramBytes) {
 			continue
 		}
-		if len(message.Payload) > 0 {
-			if cost := &s.submitted.costBytes[getTrafficClass(wire.Kind(message.Payload[0]))]; *cost < maxSubmittedBytes {
-				*cost += max(len(message.Payload), minMessageCostBytes)
-				s.submitted.messages = append(s.submitted.messages, message)
-				continue
-			}
+		if cost := &s.submitted.costBytes[getTrafficClass(wire.Kind(message.Payload[0]))]; *cost < maxSubmittedBytes {
+			*cost += max(len(message.Payload), minMessageCostBytes)
+			s.submitted.messages = append(s.submitted.messages, message)
+		} else {
+			s.counters.sendDropCount.Add(uint64(len(message.To)))
 		}
-		s.counters.sendDropCount.Add(uint64(len(message.To)))
 	}
 	s.mutex.Unlock()
 	signalChannel(s.wake)

@@ -8,15 +8,13 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"voltra.dev/voltra/internal/wire"
 )
 
 const (
 	// maxUnconfirmedStreams bounds the connections that have not yet delivered a valid record. The oldest is evicted.
 	maxUnconfirmedStreams = 1024
-	// Messages over maxSmallMessageBytes share maxLargeMessageStorageBytes while they arrive.
-	// Smaller ones are bounded by the single stream of each peer.
-	maxSmallMessageBytes        = 2 << 20
-	maxLargeMessageStorageBytes = 512 << 20
 	// minStreamBytesPerSecond sets the deadline of a message, so that a slow sender releases the storage.
 	minStreamBytesPerSecond = 1 << 20
 	inboxPollInterval       = 5 * time.Millisecond
@@ -64,7 +62,7 @@ func (s *streams) acceptConnections() {
 	for {
 		connection, err := s.listener.Accept()
 		if err != nil {
-			if !s.sleepFor(streamRetryInterval) { // the error can be temporary, such as EMFILE
+			if !sleepUnlessDone(s.lifetime, streamRetryInterval) { // the error can be temporary, such as EMFILE
 				return
 			}
 			continue
@@ -147,44 +145,55 @@ func (s *streams) acceptStream(connection net.Conn) (*peer, *streamReader, error
 	return remote, &streamReader{connection: connection, session: accepted}, err
 }
 
-// receiveMessage reads and delivers a message of size bytes. Every limit delays the read, and so the sender.
+// receiveMessage reads and delivers a message of size bytes. It allocates one record at a time, as they arrive.
 func (s *streams) receiveMessage(lifetime context.Context, connection net.Conn, remote *peer, reader *streamReader, size int) error {
-	s.mutex.Lock()
-	delay := s.inbound[remote.index].bytes.borrowTokens(s.getUptime(), s.receiveLimit, max(size, 16*minMessageCostBytes))
-	s.mutex.Unlock()
-	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-lifetime.Done():
-			return lifetime.Err()
-		}
-	}
-	if size > maxSmallMessageBytes {
-		if err := s.receiveStorage.Acquire(lifetime, int64(size)); err != nil {
-			return err
-		}
-		defer s.receiveStorage.Release(int64(size))
-	}
-	payload := make([]byte, size)
+	var records [][]byte
+	var held *reservation
 	startTime := time.Now()
 	for offset := 0; offset < size; offset += maxRecordBytes {
 		if err := connection.SetDeadline(startTime.Add(streamTimeout + time.Duration(offset)*time.Second/minStreamBytesPerSecond)); err != nil {
 			return err
 		}
-		if err := reader.readRecord(payload[offset:min(offset+maxRecordBytes, size)]); err != nil {
+		record := make([]byte, min(maxRecordBytes, size-offset))
+		if err := reader.readRecord(record); err != nil {
 			return err
 		}
 		s.counters.receivedStreamBytes.Add(uint64(len(reader.record)))
+		if held == nil {
+			kind := wire.Kind(record[0])
+			if !kind.IsAllowed(size, wire.CarrierStream) {
+				s.counters.invalidPacketCount.Add(1)
+				return errInvalidStream
+			}
+			held = s.storage.openReservation(s.getUptime(), remote.index, kind, func() { _ = connection.Close() })
+			defer s.storage.releaseReservation(held)
+		}
+		if !s.storage.growReservation(s.getUptime(), held, len(record)) {
+			return errEvictedMessage
+		}
+		records = append(records, record)
+		s.mutex.Lock()
+		delay := s.inbound[remote.index].bytes.borrowTokens(s.getUptime(), s.receiveLimit, max(len(record), 16*minMessageCostBytes))
+		s.mutex.Unlock()
+		if !sleepUnlessDone(lifetime, delay) {
+			return lifetime.Err()
+		}
 	}
-	s.counters.received[payload[0]].addMessage(size)
+	return s.deliverMessage(lifetime, held, Received{remote.index, slices.Concat(records...)})
+}
+
+// deliverMessage waits for room in the inbox, which delays the next read and so the sender.
+func (s *streams) deliverMessage(lifetime context.Context, held *reservation, message Received) error {
+	s.counters.received[message.Payload[0]].addMessage(len(message.Payload))
 	for {
-		if _, occupancy := s.inbox.measureOccupancy(); occupancy < maxStreamOccupancy && s.inbox.pushBatch([]Received{{remote.index, payload}}, true) {
+		if _, occupancy := s.inbox.measureOccupancy(); occupancy < maxStreamOccupancy && s.inbox.pushBatch([]Received{message}, true) {
 			return nil
 		}
-		select {
-		case <-time.After(inboxPollInterval):
-		case <-lifetime.Done():
+		if !sleepUnlessDone(lifetime, inboxPollInterval) {
 			return lifetime.Err()
+		}
+		if !s.storage.growReservation(s.getUptime(), held, 0) {
+			return errEvictedMessage
 		}
 	}
 }

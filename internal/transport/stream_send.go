@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -32,7 +30,10 @@ const (
 	maxEmulatedTransmissions    = 4
 )
 
-var errInvalidStream = errors.New("stream has an unauthenticated or malformed handshake or record")
+var (
+	errInvalidStream  = errors.New("stream has an unauthenticated or malformed handshake or record, or a message that its kind does not allow")
+	errEvictedMessage = errors.New("stream message was evicted because all incomplete messages exceed maxStreamStorageBytes")
+)
 
 type streamMessage struct {
 	payload []byte
@@ -49,9 +50,9 @@ type outboundStream struct {
 // streams carries bulk messages. A stream has one direction: only the side that dials sends messages.
 type streams struct {
 	*Transport
-	listener       net.Listener
-	receiveLimit   rateLimit
-	receiveStorage *semaphore.Weighted
+	listener     net.Listener
+	receiveLimit rateLimit
+	storage      *streamStorage
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -63,7 +64,7 @@ type streams struct {
 
 func newStreams(t *Transport, listener net.Listener) *streams {
 	_, receiveLimit := computeReceiveLimits(len(t.peers))
-	return &streams{Transport: t, listener: listener, receiveLimit: receiveLimit, receiveStorage: semaphore.NewWeighted(maxLargeMessageStorageBytes),
+	return &streams{Transport: t, listener: listener, receiveLimit: receiveLimit, storage: newStreamStorage(maxStreamStorageBytes),
 		outbound: map[protocol.ValidatorIndex]*outboundStream{}, inbound: map[protocol.ValidatorIndex]*inboundStream{}}
 }
 
@@ -85,8 +86,7 @@ func (s *streams) enqueueMessage(message protocol.Message) {
 		}
 		stream := s.outbound[index]
 		delay, isLost := s.planMessage(index)
-		if isLost || costBytes > MaxPayloadBytes ||
-			(stream != nil && stream.costBytes > 0 && (stream.costBytes > maxStreamQueueBytes || s.outboundBytes > maxTotalStreamBytes)) {
+		if isLost || (stream != nil && stream.costBytes > 0 && (stream.costBytes > maxStreamQueueBytes || s.outboundBytes > maxTotalStreamBytes)) {
 			s.counters.sendDropCount.Add(1)
 			continue
 		}
@@ -145,7 +145,7 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 	defer func() { writer.closeConnection() }()
 	for {
 		message, isFound := s.waitForMessage(remote, stream)
-		if !isFound || !s.sleepFor(message.dueTime-s.getUptime()) {
+		if !isFound || !sleepUnlessDone(s.lifetime, message.dueTime-s.getUptime()) {
 			return
 		}
 		// A connection that was open before can belong to the peer's previous process, so its failure is retried.
@@ -160,7 +160,7 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 			}
 			if err != nil {
 				s.config.Logger.Debug("stream send failed", "peer", remote.index, "error", err)
-				s.sleepFor(streamRetryInterval)
+				sleepUnlessDone(s.lifetime, streamRetryInterval)
 			}
 		}
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -144,15 +145,22 @@ func completeConfig(config *Config) error {
 }
 
 // Send queues messages and never blocks. It retains each To and Payload, but not the messages slice.
-// It drops, and counts in Stats, a message that is empty, exceeds MaxPayloadBytes or meets a full queue.
+// It drops, and counts in Stats, a message that fails wire.IsWithinLimit or meets a full queue.
 // It skips Self and unknown indexes in To: the host loops its own messages back.
 func (t *Transport) Send(messages []protocol.Message) {
-	t.sender.enqueueMessages(messages)
 	for _, message := range messages {
+		if !wire.IsWithinLimit(message.Payload) {
+			t.counters.sendDropCount.Add(uint64(len(message.To)))
+			continue
+		}
+		if isRequestKind[message.Payload[0]] {
+			t.streams.storage.recordRequest(t.getUptime(), message)
+		}
 		if IsStreamed(message.Payload, t.config.MaxDatagramBytes) {
 			t.streams.enqueueMessage(message)
 		}
 	}
+	t.sender.enqueueMessages(messages)
 }
 
 // Receive returns the channel of inbound messages. Close does not close it.
@@ -187,15 +195,15 @@ func (t *Transport) planPacket(index protocol.ValidatorIndex) (delay time.Durati
 	return t.config.Link.Plan(index)
 }
 
-// sleepFor reports whether duration elapsed before the transport was closed.
-func (t *Transport) sleepFor(duration time.Duration) bool {
+// sleepUnlessDone reports whether duration elapsed before lifetime ended.
+func sleepUnlessDone(lifetime context.Context, duration time.Duration) bool {
 	if duration <= 0 {
-		return t.lifetime.Err() == nil
+		return lifetime.Err() == nil
 	}
 	select {
 	case <-time.After(duration):
 		return true
-	case <-t.lifetime.Done():
+	case <-lifetime.Done():
 		return false
 	}
 }

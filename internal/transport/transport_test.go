@@ -20,9 +20,9 @@ func TestMessagesOfEverySizeArriveIntact(t *testing.T) {
 		configs[0].MaxDatagramBytes = datagramBytes
 		first, second := startPair(t, configs)
 		limit := GetMaxMessageBytes(datagramBytes)
-		for _, kind := range []wire.Kind{wire.KindStatus, wire.KindShard, wire.KindBundle} {
+		for _, kind := range []wire.Kind{wire.KindStatus, wire.KindBatch, wire.KindBundle} {
 			for _, size := range []int{1, 63, 64, limit, limit + 1, 32 * limit, maxRecordBytes, maxFragmentedBytes, maxFragmentedBytes + 1, 3 << 20} {
-				payload := createPayload(kind, size)
+				payload := createPayload(kind, min(size, kind.GetSpec().MaxBytes))
 				sendPayloads(first, 1, payload)
 				if message := receiveMessages(t, second, 1)[0]; message.From != 0 || !bytes.Equal(message.Payload, payload) {
 					t.Fatalf("datagramBytes %d, kind %d: a message of %d bytes was altered", datagramBytes, kind, size)

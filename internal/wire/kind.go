@@ -4,7 +4,7 @@ package wire
 // Version is the version of all messages between validators. The transport handshake checks it.
 const Version = 4
 
-// Kind is the first byte of a message.
+// Kind is the first byte of a message. Each kind has a row in kindSpecs.
 type Kind uint8
 
 // Messages on the voting path.
@@ -50,22 +50,6 @@ func (k Kind) IsCheckpoint() bool { return KindFirstCheckpoint <= k && k <= Kind
 
 // IsStateSync reports whether package statesync assigns k.
 func (k Kind) IsStateSync() bool { return KindFirstStateSync <= k && k <= KindLastStateSync }
-
-var kindNames = map[Kind]string{
-	KindStatus: "status", KindLease: "lease", KindLeaseAck: "lease_ack", KindShard: "shard",
-	KindBatchRequest: "batch_request", KindBatch: "batch", KindForward: "forward",
-	KindAttestationRequest: "attestation_request", KindAttestations: "attestations",
-	KindEntryAttestationRequest: "entry_attestation_request",
-	KindProgressRequest:         "progress_request", KindProgress: "progress",
-	KindCertificateRequest: "certificate_request", KindCertificate: "certificate",
-	KindBundleRequest: "bundle_request", KindBundle: "bundle", KindBundleNotice: "bundle_notice",
-}
-
-// FindName returns the name in metrics and simulator results of a kind that this package assigns.
-func (k Kind) FindName() (name string, isNamed bool) {
-	name, isNamed = kindNames[k]
-	return name, isNamed
-}
 
 // RecordKind is the type of a write-ahead log record.
 type RecordKind uint8

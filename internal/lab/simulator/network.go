@@ -84,7 +84,7 @@ func (v *validator) sendMessages(first, second []protocol.Message) {
 	for _, isStatusPass := range [...]bool{true, false} {
 		for _, messages := range [...][]protocol.Message{first, second} {
 			for _, message := range messages {
-				if size := len(message.Payload); size > 0 && size <= transport.MaxPayloadBytes && (wire.Kind(message.Payload[0]) == wire.KindStatus) == isStatusPass {
+				if wire.IsWithinLimit(message.Payload) && (wire.Kind(message.Payload[0]) == wire.KindStatus) == isStatusPass {
 					v.sendMessage(message)
 				}
 			}
