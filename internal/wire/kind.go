@@ -45,6 +45,9 @@ const (
 	KindLastStateSync  Kind = 111
 )
 
+// KindLab carries the messages between the faulty validators of an experiment. Honest validators ignore it.
+const KindLab Kind = 200
+
 // IsCheckpoint reports whether package checkpoint assigns k.
 func (k Kind) IsCheckpoint() bool { return KindFirstCheckpoint <= k && k <= KindLastCheckpoint }
 

@@ -75,6 +75,8 @@ var kindSpecs = [256]KindSpec{
 	KindFirstStateSync + 1: {"", 8<<20 + maxControlBytes, CarrierStream, KindFirstStateSync}, // offer
 	KindFirstStateSync + 2: {"", maxControlBytes, CarrierStream, 0},                          // chunk request
 	KindFirstStateSync + 3: {"", 2 << 20, CarrierStream, KindFirstStateSync + 2},             // chunk
+
+	KindLab: {"", maxControlBytes, CarrierDatagram, 0},
 }
 
 // GetSpec returns the zero value for an unknown kind.

@@ -21,7 +21,7 @@ const ShopDelay = 150 * time.Millisecond
 const (
 	// kindRival is a message between liars: a release time in Unix milliseconds, whether the payment
 	// has the higher ID, and a forward message.
-	kindRival wire.Kind = 200
+	kindRival = wire.KindLab
 	// maxQueuedRivals bounds the rivals that wait for a faulty batcher.
 	maxQueuedRivals = 1 << 12
 	// shardOverheadBytes covers the headers of a shard and of a batch.

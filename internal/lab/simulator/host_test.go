@@ -138,7 +138,7 @@ type scriptedMachine struct {
 func (m *scriptedMachine) Tick(now time.Time) time.Time { return now.Add(time.Hour) }
 
 func (m *scriptedMachine) HandleMessage(_ time.Time, _ protocol.ValidatorIndex, message []byte) {
-	m.received = append(m.received, string(message))
+	m.received = append(m.received, string(message[1:]))
 }
 
 func (m *scriptedMachine) TakeOutput() *replica.Output {
@@ -178,8 +178,8 @@ func TestSyncedMessagesWaitForDurableRecords(t *testing.T) {
 		for _, crashTime := range []time.Duration{20 * time.Millisecond, 2 * time.Second} {
 			s, machines, runFor := startScripted(t, seed)
 			machines[0].output.AppendRecord(2, wire.RecordStart, nil)
-			machines[0].output.SendAfterSync([]byte("synced"), 1)
-			machines[0].output.Send([]byte("immediate"), 1)
+			machines[0].output.SendAfterSync(append(wire.NewMessage(wire.KindLab), "synced"...), 1)
+			machines[0].output.Send(append(wire.NewMessage(wire.KindLab), "immediate"...), 1)
 			runFor(crashTime)
 			s.validators[0].stopProcess(true)
 			runFor(2 * time.Second)

@@ -84,7 +84,7 @@ func (v *validator) sendMessages(first, second []protocol.Message) {
 	for _, isStatusPass := range [...]bool{true, false} {
 		for _, messages := range [...][]protocol.Message{first, second} {
 			for _, message := range messages {
-				if wire.IsWithinLimit(message.Payload) && (wire.Kind(message.Payload[0]) == wire.KindStatus) == isStatusPass {
+				if len(message.Payload) > 0 && (wire.Kind(message.Payload[0]) == wire.KindStatus) == isStatusPass {
 					v.sendMessage(message)
 				}
 			}
@@ -110,7 +110,7 @@ func (v *validator) sendMessage(message protocol.Message) {
 		} else {
 			fate = v.planDatagramMessage(to, message.Payload)
 		}
-		if fate.isLost || s.conditions.isBlocked(v.index, to) {
+		if fate.isLost || s.conditions.isBlocked(v.index, to) || !wire.IsWithinLimit(message.Payload) {
 			continue
 		}
 		destination := s.getShard(int(to))
