@@ -15,21 +15,23 @@ import (
 const (
 	// maxQueueTime drops a payment that its gateway has retried elsewhere by then.
 	maxQueueTime = 600 * time.Millisecond
-	// maxReorderTime is how long a payment waits for its payer's previous one. If that one
+	// maxReorderTime is how long a payment in its payer's window waits for the previous one. If that one
 	// landed in a later epoch, R5 would make this one need a second entry.
 	maxReorderTime = 120 * time.Millisecond
-	// The queues hold maxQueuedBatches full batches in all, and guaranteedQueueLength for any gateway.
+	// After each Pack, the queue holds maxQueuedBatches full batches, and guaranteedQueueLength payments for any gateway.
 	maxQueuedBatches      = 8
 	guaranteedQueueLength = 8
 )
 
-// Batcher queues forwarded payments fairly per gateway, and selects those of the next batch.
+// Batcher queues forwarded payments, and selects those of the next batch by their Priority.
 // It also queues while this validator has no lane, because a gateway can learn of a new term first.
 type Batcher struct {
-	config      Config
-	queues      []paymentQueue            // by gateway
-	order       []protocol.ValidatorIndex // gateways with a queue, next first
-	queuedCount int
+	config Config
+	queue  []*queuedPayment
+	// queuedCounts is by gateway, and gatewayCount is the number of its positive elements.
+	queuedCounts []int
+	gatewayCount int
+	chains       chainCache
 	// spare holds up to two full batches of unused elements, so that a forward allocates nothing.
 	spare       []*queuedPayment
 	hasForged   []bool // by gateway: it has forwarded an invalid signature
@@ -38,38 +40,18 @@ type Batcher struct {
 	selected      []*queuedPayment
 	selectedCoins hashindex.Index // of selected
 	items         []edverify.Item
-	entries       []snow.Entry // scratch space
+	// The following fields are scratch space.
+	entries []snow.Entry
+	blocked []*queuedPayment
 }
 
 type queuedPayment struct {
-	next     *queuedPayment
 	gateway  protocol.ValidatorIndex
 	queuedAt time.Time
+	// selectPayments sets priority, and distance to the number of the payer's earlier coins that are not final.
+	priority Priority
+	distance uint64
 	lane.Payment
-}
-
-// paymentQueue is a linked list.
-type paymentQueue struct {
-	first, last *queuedPayment
-	length      int
-}
-
-func (q *paymentQueue) pushPayment(queued *queuedPayment) {
-	if q.length++; q.first == nil {
-		q.first = queued
-	} else {
-		q.last.next = queued
-	}
-	q.last, queued.next = queued, nil
-}
-
-func (q *paymentQueue) popPayment() *queuedPayment {
-	popped := q.first
-	if q.first, q.length = popped.next, q.length-1; q.first == nil {
-		q.last = nil
-	}
-	popped.next = nil
-	return popped
 }
 
 // Target is the chain that a batch is for.
@@ -82,15 +64,14 @@ type Target struct {
 // NewBatcher returns a Batcher.
 func NewBatcher(config Config) *Batcher {
 	validatorCount := len(config.Genesis.Validators)
-	return &Batcher{config: config, queues: make([]paymentQueue, validatorCount), hasForged: make([]bool, validatorCount)}
+	return &Batcher{config: config, chains: newChainCache(config), queuedCounts: make([]int, validatorCount), hasForged: make([]bool, validatorCount)}
 }
 
 // HandleForward queues a payment from a gateway.
 func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	signed, isValid := DecodeForward(message)
-	limit := maxQueuedBatches * b.config.Genesis.MaxBatchPayments
-	// Beyond the limit, a gateway keeps an equal share of it.
-	if !isValid || b.hasForged[from] || (b.queuedCount >= limit && b.queues[from].length >= max(guaranteedQueueLength, limit/(len(b.order)+1))) {
+	// The room beyond the limit lets the next Pack drop the lowest priorities instead of the latest arrivals.
+	if !isValid || b.hasForged[from] || !b.hasRoom(from, 2*maxQueuedBatches) {
 		return
 	}
 	var queued *queuedPayment
@@ -103,12 +84,35 @@ func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, mes
 	b.enqueuePayment(queued)
 }
 
+// hasRoom reports whether the queue holds fewer than batchCount full batches, or gateway has less than an equal share of those.
+func (b *Batcher) hasRoom(gateway protocol.ValidatorIndex, batchCount int) bool {
+	limit := batchCount * b.config.Genesis.MaxBatchPayments
+	return len(b.queue) < limit || b.queuedCounts[gateway] < max(guaranteedQueueLength, limit/(b.gatewayCount+1))
+}
+
 func (b *Batcher) enqueuePayment(queued *queuedPayment) {
-	if b.queues[queued.gateway].length == 0 {
-		b.order = append(b.order, queued.gateway)
+	if b.queuedCounts[queued.gateway]++; b.queuedCounts[queued.gateway] == 1 {
+		b.gatewayCount++
 	}
-	b.queues[queued.gateway].pushPayment(queued)
-	b.queuedCount++
+	b.queue = append(b.queue, queued)
+}
+
+// takeQueue empties the queue. The result shares its memory, so each enqueuePayment must follow the read of an element.
+func (b *Batcher) takeQueue() (taken []*queuedPayment) {
+	for _, queued := range b.queue {
+		b.queuedCounts[queued.gateway] = 0
+	}
+	taken, b.queue, b.gatewayCount = b.queue, b.queue[:0], 0
+	return taken
+}
+
+// requeuePayment drops a payment for which the queue has no room.
+func (b *Batcher) requeuePayment(queued *queuedPayment) {
+	if b.hasRoom(queued.gateway, maxQueuedBatches) {
+		b.enqueuePayment(queued)
+	} else {
+		b.releasePayment(queued)
+	}
 }
 
 func (b *Batcher) releasePayment(queued *queuedPayment) {
@@ -120,18 +124,13 @@ func (b *Batcher) releasePayment(queued *queuedPayment) {
 // DropExpired removes the payments that have waited too long.
 func (b *Batcher) DropExpired(now time.Time) {
 	oldestKept := now.Add(-maxQueueTime)
-	b.order = slices.DeleteFunc(b.order, func(gateway protocol.ValidatorIndex) bool {
-		queue := &b.queues[gateway]
-		for range queue.length {
-			if queued := queue.popPayment(); b.hasForged[gateway] || queued.queuedAt.Before(oldestKept) {
-				b.queuedCount--
-				b.releasePayment(queued)
-			} else {
-				queue.pushPayment(queued)
-			}
+	for _, queued := range b.takeQueue() {
+		if b.hasForged[queued.gateway] || queued.queuedAt.Before(oldestKept) {
+			b.releasePayment(queued)
+		} else {
+			b.enqueuePayment(queued)
 		}
-		return queue.length == 0
-	})
+	}
 }
 
 // IsBusy reports whether a call of Pack has not completed yet.
@@ -170,42 +169,46 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 	})
 }
 
-// selectPayments fills b.selected with one payment from each gateway in turn. A payment that its payer cannot
-// make yet stays queued, because this validator can be a tick behind the gateway.
+// selectPayments fills b.selected by priority with payments that can become final. A payment that lacks funds or an earlier
+// sequence number stays queued, because this validator can be a tick behind the gateway and forwards can be reordered.
 func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
-	var early, deferred []*queuedPayment
-	for len(b.order) > 0 && len(b.selected) < limit {
-		gateway := b.order[0]
-		next := b.queues[gateway].popPayment()
-		b.order, b.queuedCount = b.order[1:], b.queuedCount-1
-		if b.queues[gateway].length > 0 {
-			b.order = append(b.order, gateway)
-		}
-		switch {
-		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
+	b.sortQueue()
+	b.blocked = b.blocked[:0]
+	for _, next := range b.takeQueue() {
+		switch chain := b.chains.getChain(&next.Payment); {
+		case b.hasForged[next.gateway] || b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
 			b.releasePayment(next)
-		case checkPayable(b.config.Tracker, &next.Payment, 0) != "":
-			deferred = append(deferred, next)
-		case b.isEarly(now, next):
-			early = append(early, next)
-		default:
+		case !chain.canEnter(&next.Payment) || !b.config.Tracker.IsDepositAllowed(&next.Payment):
+			b.blocked = append(b.blocked, next)
+		case len(b.selected) < limit:
+			chain.addEntry(&next.Payment, target.Lane)
 			b.selectPayment(next)
+		default:
+			chain.addEntry(&next.Payment, target.Lane) // The payer's later payments keep their priority in the queue.
+			b.requeuePayment(next)
 		}
 	}
-	slices.SortStableFunc(early, func(first, second *queuedPayment) int { return cmp.Compare(first.Sequence, second.Sequence) })
-	for _, next := range early {
-		switch {
-		case b.isCoinSelected(&next.Payment):
-			b.releasePayment(next)
-		case len(b.selected) == limit || b.isEarly(now, next):
-			deferred = append(deferred, next)
-		default:
+	for _, next := range b.blocked {
+		chain := b.chains.getChain(&next.Payment)
+		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.nextSequence && chain.isInWindow(&next.Payment)
+		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && checkPayable(b.config.Tracker, &next.Payment, 0) == "" {
 			b.selectPayment(next)
+		} else {
+			b.requeuePayment(next)
 		}
 	}
-	for _, queued := range deferred {
-		b.enqueuePayment(queued)
+}
+
+// sortQueue puts each payer's payments in the order of their sequence numbers, and otherwise keeps the order within one priority.
+func (b *Batcher) sortQueue() {
+	b.chains.resetChains()
+	for _, queued := range b.queue {
+		chain := b.chains.getChain(&queued.Payment)
+		queued.priority, queued.distance = chain.getPriority(&queued.Payment), max(queued.Sequence, chain.finalSequence)-chain.finalSequence
 	}
+	slices.SortStableFunc(b.queue, func(first, second *queuedPayment) int {
+		return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(first.distance, second.distance))
+	})
 }
 
 func (b *Batcher) selectPayment(queued *queuedPayment) {
@@ -216,20 +219,6 @@ func (b *Batcher) selectPayment(queued *queuedPayment) {
 func (b *Batcher) isCoinSelected(spend *lane.Payment) bool {
 	_, isFound := b.selectedCoins.Find(spend.HashCoin(), func(position int) bool { return b.selected[position].HasSameCoin(spend) })
 	return isFound
-}
-
-// isEarly reports whether a payment should still wait for its payer's previous one to be packed.
-func (b *Batcher) isEarly(now time.Time, queued *queuedPayment) bool {
-	if now.Sub(queued.queuedAt) > maxReorderTime || queued.Sequence <= b.config.Tracker.GetPayer(&queued.Payment).NextSequence {
-		return false
-	}
-	previous := queued.Payment
-	previous.Sequence--
-	if b.isCoinSelected(&previous) {
-		return false
-	}
-	b.entries = b.config.Voter.ListEntries(b.entries[:0], &previous)
-	return len(b.entries) == 0
 }
 
 // needsEntry is false for a payment that is expired, spent, a rival of a live entry, or already packed.

@@ -226,46 +226,6 @@ func TestOnlyTheLowestRivalIsResubmitted(t *testing.T) {
 	}
 }
 
-func TestBatcherPacksValidPaymentsFairly(t *testing.T) {
-	f := newFixture(t)
-	batcher, forged := NewBatcher(f.config), f.createPayment(9)
-	forged.Signature[0] ^= 1
-	f.addEntry(1, f.createPayment(8), snow.Preferred)
-	forwardPayments := func(gateway protocol.ValidatorIndex, spends ...*lane.Payment) {
-		for _, spend := range spends {
-			batcher.HandleForward(f.now, gateway, EncodeForward(&spend.Signed))
-		}
-	}
-	packPayments := func(limit int) (ids []payment.ID) {
-		target := Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
-		batcher.Pack(f.now, target, limit, func(_ time.Time, payments []lane.Payment) {
-			for _, packed := range payments {
-				ids = append(ids, packed.ID)
-			}
-		})
-		f.runJobs()
-		return ids
-	}
-	first, second, third := f.createPayment(1), f.createPayment(2), f.createPayment(3)
-	forwardPayments(1, first, third, f.createPayment(3, setAmount(2)), f.createPayment(8, setAmount(2)),
-		f.createPayment(4, setAmount(genesis.TestWalletBalance+1)), f.createPayment(5, func(fields *payment.Payment) { fields.ExpiresAt = 1000 }))
-	forwardPayments(2, second)
-	if ids := packPayments(2); !slices.Equal(ids, []payment.ID{first.ID, second.ID}) {
-		t.Fatalf("the first batch is %v, expected one payment of each gateway", ids)
-	}
-	forwardPayments(3, forged)
-	if ids := packPayments(100); !slices.Equal(ids, []payment.ID{third.ID}) {
-		t.Fatalf("the second batch is %v, expected no rival and no unfunded, expired or forged payment", ids)
-	}
-	for range 2 * maxQueuedBatches * f.config.Genesis.MaxBatchPayments {
-		forwardPayments(1, first)
-		forwardPayments(3, second)
-	}
-	if limit := maxQueuedBatches * f.config.Genesis.MaxBatchPayments; batcher.queuedCount > limit || batcher.queues[3].length > 0 {
-		t.Fatalf("%d payments are queued, expected at most %d and none of the forger", batcher.queuedCount, limit)
-	}
-}
-
 func TestCopiesInAFaultyLaneCannotMakeABatcherPackARivalOfItsOwnEntry(t *testing.T) {
 	f := newFixture(t)
 	rival := f.createPayment(1, setAmount(2))

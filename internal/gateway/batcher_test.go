@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
+)
+
+// batcherFixture is the batcher of lane 0.
+type batcherFixture struct {
+	*fixture
+	batcher *Batcher
+}
+
+func newBatcherFixture(t *testing.T) batcherFixture {
+	f := newFixture(t)
+	return batcherFixture{fixture: f, batcher: NewBatcher(f.config)}
+}
+
+func (f batcherFixture) forwardPayments(gateway protocol.ValidatorIndex, spends ...*lane.Payment) {
+	for _, spend := range spends {
+		f.batcher.HandleForward(f.now, gateway, EncodeForward(&spend.Signed))
+	}
+}
+
+// expectBatch packs up to limit payments after the reordering time, and gives them entries.
+func (f batcherFixture) expectBatch(limit int, expected ...*lane.Payment) {
+	f.t.Helper()
+	f.now = f.now.Add(maxReorderTime + time.Millisecond)
+	var packed []lane.Payment
+	target := Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
+	f.batcher.Pack(f.now, target, limit, func(_ time.Time, payments []lane.Payment) { packed = payments })
+	f.runJobs()
+	if !slices.EqualFunc(packed, expected, func(actual lane.Payment, expected *lane.Payment) bool { return actual.ID == expected.ID }) {
+		f.t.Fatalf("the batch has the %d payments %+v, expected %d other ones", len(packed), packed, len(expected))
+	}
+	for index := range packed {
+		f.addEntry(0, &packed[index], snow.Voted)
+	}
+}
+
+func TestBatcherPacksOnlyValidPayments(t *testing.T) {
+	f := newBatcherFixture(t)
+	first, second, forged := f.createPayment(1), f.createPayment(3), f.createPayment(9)
+	forged.Signature[0] ^= 1
+	f.addEntry(1, f.createPayment(8), snow.Preferred)
+	f.forwardPayments(1, first, second, f.createPayment(3, setAmount(2)), f.createPayment(8, setAmount(2)),
+		f.createPayment(4, setAmount(genesis.TestWalletBalance+1)), f.createPayment(5, func(fields *payment.Payment) { fields.ExpiresAt = 1000 }))
+	f.forwardPayments(3, forged)
+	f.expectBatch(100, first, second)
+	f.forwardPayments(3, f.createPayment(10))
+	f.expectBatch(100)
+}
+
+func TestBatcherPacksNoPaymentBehindAGap(t *testing.T) {
+	f := newBatcherFixture(t)
+	first, second, third := f.createPayment(1), f.createPayment(1, setSequence(1)), f.createPayment(1, setSequence(2))
+	f.addEntry(1, f.createPayment(2, setSequence(5)), snow.Voted) // from a faulty batcher
+	f.forwardPayments(1, third, second, f.createPayment(2, setSequence(6)))
+	f.expectBatch(100)
+	f.forwardPayments(2, first)
+	f.expectBatch(100, first, second, third)
+}
+
+func TestBatcherPacksNoPaymentThatEarlierEntriesLeaveUnfunded(t *testing.T) {
+	f := newBatcherFixture(t)
+	first := f.createPayment(1, setAmount(genesis.TestWalletBalance))
+	f.forwardPayments(1, first, f.createPayment(1, setSequence(1)), f.createPayment(1, setSequence(2)))
+	f.expectBatch(100, first)
+	f.expectBatch(100)
+}
+
+func TestBatcherPacksNoPaymentBehindOpenRivals(t *testing.T) {
+	f := newBatcherFixture(t)
+	f.addEntry(1, f.createPayment(1), snow.Preferred)
+	f.addEntry(2, f.createPayment(1, setAmount(2)), snow.Preferred)
+	f.forwardPayments(1, f.createPayment(1, setSequence(1)))
+	f.expectBatch(100)
+}
+
+func TestEachRecentFinalPaymentPermitsOneEntryBehindAGap(t *testing.T) {
+	f := newBatcherFixture(t)
+	f.decidePayment(1, f.createPayment(1))
+	f.decidePayment(1, f.createPayment(1, setSequence(1)))
+	first, second := f.createPayment(1, setSequence(3)), f.createPayment(1, setSequence(4))
+	f.forwardPayments(1, first, second, f.createPayment(1, setSequence(5)))
+	f.expectBatch(100, first, second)
+	f.expectBatch(100)
+}
+
+func TestBatcherPrefersBalancePerRecentPayment(t *testing.T) {
+	f := newBatcherFixture(t)
+	f.decidePayment(1, f.createPayment(1, setAmount(genesis.TestWalletBalance-100)))
+	for sequence := range uint64(3) {
+		f.decidePayment(1, f.createPayment(2, setSequence(sequence)))
+	}
+	poor, busy, idle := f.createPayment(1, setSequence(1)), f.createPayment(2, setSequence(3)), f.createPayment(3)
+	f.forwardPayments(1, poor, busy, idle)
+	f.expectBatch(2, idle, busy)
+	f.expectBatch(2, poor)
+}
+
+func TestFullQueueKeepsOtherGatewaysAndHighPriorities(t *testing.T) {
+	f := newBatcherFixture(t)
+	limit, behindGap := maxQueuedBatches*f.config.Genesis.MaxBatchPayments, f.createPayment(1, setSequence(1))
+	for range 4 * limit {
+		f.forwardPayments(1, behindGap)
+	}
+	first, second := f.createPayment(2), f.createPayment(3)
+	f.forwardPayments(2, first)
+	if length := len(f.batcher.queue); length != 2*limit+1 {
+		t.Fatalf("%d payments are queued, expected %d", length, 2*limit+1)
+	}
+	f.expectBatch(100, first)
+	f.forwardPayments(1, second)
+	f.expectBatch(100, second)
+	if length := len(f.batcher.queue); length > limit {
+		t.Fatalf("%d payments are queued after a batch, expected at most %d", length, limit)
+	}
+}
