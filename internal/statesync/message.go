@@ -20,6 +20,9 @@ const (
 	kindChunkRequest
 	// kindChunk carries a chunk, or no payload if the peer does not have it.
 	kindChunk
+	kindCheckpointRequest
+	// kindCheckpoint carries a past checkpoint for an archive, or no payload if the peer does not have it.
+	kindCheckpoint
 )
 
 type message struct {
@@ -29,7 +32,9 @@ type message struct {
 	payload    []byte
 }
 
-func (m message) isRequest() bool { return m.kind == kindOfferRequest || m.kind == kindChunkRequest }
+func (m message) isRequest() bool {
+	return m.kind == kindOfferRequest || m.kind == kindChunkRequest || m.kind == kindCheckpointRequest
+}
 
 func (m message) encode() []byte {
 	return append(wire.NewMessage(m.kind, m.number, uint64(m.chunkIndex)), m.payload...)
@@ -40,9 +45,9 @@ func decodeMessage(encoded []byte) (message, error) {
 	reader := wire.NewReader(encoded)
 	decoded := message{kind: wire.Kind(reader.ReadUint8()), number: reader.ReadUvarint(), chunkIndex: reader.ReadInt(math.MaxInt32)}
 	switch decoded.kind {
-	case kindOffer, kindChunk:
+	case kindOffer, kindChunk, kindCheckpoint:
 		decoded.payload = reader.ReadRemaining()
-	case kindOfferRequest, kindChunkRequest:
+	case kindOfferRequest, kindChunkRequest, kindCheckpointRequest:
 	default:
 		reader.Fail()
 	}

@@ -24,6 +24,7 @@ type ImageSource interface {
 	ListImages() []uint64
 	ReadImageDescriptor(number uint64) (descriptor *imagefile.Descriptor, isStored bool)
 	ReadImageChunk(number uint64, index int) (chunk []byte, isStored bool)
+	ReadCheckpoint(number uint64) (encoded []byte, isStored bool)
 }
 
 // Server answers state sync requests. Each peer with queued requests has one goroutine, and these
@@ -103,6 +104,10 @@ func (s *Server) waitFor(duration time.Duration) {
 }
 
 func (s *Server) buildReply(request message) message {
+	if request.kind == kindCheckpointRequest {
+		encoded, _ := s.source.ReadCheckpoint(request.number)
+		return message{kind: kindCheckpoint, number: request.number, payload: encoded}
+	}
 	if request.kind == kindChunkRequest {
 		chunk, _ := s.source.ReadImageChunk(request.number, request.chunkIndex)
 		return message{kind: kindChunk, number: request.number, chunkIndex: request.chunkIndex, payload: chunk}

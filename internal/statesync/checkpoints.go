@@ -1,0 +1,101 @@
+package statesync
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+)
+
+const (
+	// checkpointGroupSize peers are asked at once while no peer is known to have the checkpoints.
+	checkpointGroupSize = 16
+	// checkpointTimeout is the longest time until the next group is asked. Later replies still count.
+	checkpointTimeout = 2 * time.Second
+)
+
+// CheckpointFetcher downloads past checkpoints for an archive, from whichever validators have them.
+type CheckpointFetcher struct {
+	send    func([]protocol.Message)
+	replies chan checkpointReply
+	// peers starts with the one that delivered the last checkpoint. Only FetchCheckpoint uses it.
+	peers []protocol.ValidatorIndex
+
+	mutex sync.Mutex
+	// awaited holds the checkpoint number of each peer's open request.
+	awaited map[protocol.ValidatorIndex]uint64
+}
+
+type checkpointReply struct {
+	message
+	from protocol.ValidatorIndex
+}
+
+// NewCheckpointFetcher returns a fetcher that requests through send, which must not block.
+func NewCheckpointFetcher(validatorCount int, self protocol.ValidatorIndex, send func([]protocol.Message)) *CheckpointFetcher {
+	f := &CheckpointFetcher{send: send, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[protocol.ValidatorIndex]uint64{}}
+	for _, index := range rand.Perm(validatorCount) {
+		if peer := protocol.ValidatorIndex(index); peer != self {
+			f.peers = append(f.peers, peer)
+		}
+	}
+	return f
+}
+
+// HandleMessage queues a requested reply without blocking, and ignores any other message.
+func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded []byte) {
+	reply, err := decodeMessage(encoded)
+	if err != nil || reply.kind != kindCheckpoint {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if number, isAwaited := f.awaited[from]; isAwaited && number == reply.number {
+		delete(f.awaited, from)
+		select {
+		case f.replies <- checkpointReply{message: reply, from: from}:
+		default: // A later FetchCheckpoint asks this peer again.
+		}
+	}
+}
+
+// FetchCheckpoint asks each peer at most once, until isValid accepts a reply. It must not run concurrently with itself.
+func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, isValid func(encoded []byte) bool) (isFound bool) {
+	for start, size := 0, 1; start < len(f.peers) && ctx.Err() == nil; start, size = start+size, checkpointGroupSize {
+		if f.askGroup(ctx, slices.Clone(f.peers[start:min(start+size, len(f.peers))]), number, isValid) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, number uint64, isValid func([]byte) bool) (isFound bool) {
+	f.mutex.Lock()
+	for _, peer := range group {
+		f.awaited[peer] = number
+	}
+	f.mutex.Unlock()
+	f.send([]protocol.Message{{To: slices.Clone(group), Payload: message{kind: kindCheckpointRequest, number: number}.encode()}})
+	for timeout := time.After(checkpointTimeout); len(group) > 0; {
+		select {
+		case reply := <-f.replies:
+			if reply.number != number {
+				continue
+			}
+			if len(reply.payload) > 0 && isValid(reply.payload) {
+				position := slices.Index(f.peers, reply.from)
+				f.peers[0], f.peers[position] = reply.from, f.peers[0]
+				return true
+			}
+			group = slices.DeleteFunc(group, func(peer protocol.ValidatorIndex) bool { return peer == reply.from })
+		case <-timeout:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
+}
