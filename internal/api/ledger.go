@@ -20,9 +20,10 @@ type Account struct {
 
 // AccountQuery asks the event loop for an account.
 type AccountQuery struct {
-	Address payment.Address
+	Address     payment.Address
+	RequestedAt time.Time
 	// Result has capacity 1. It receives the account once the state behind it is durable (R4),
-	// or nil if the replica is not ready.
+	// or nil if the replica is not ready or cannot tell that the account is current.
 	Result chan *Account
 }
 
@@ -79,7 +80,7 @@ func (s *Server) getAccount(ctx context.Context, input *accountInput) (*bodyOutp
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	query := AccountQuery{Address: address, Result: make(chan *Account, 1)}
+	query := AccountQuery{Address: address, RequestedAt: time.Now(), Result: make(chan *Account, 1)}
 	if !s.config.Backend.QueryAccount(query) {
 		return nil, errOverloaded
 	}

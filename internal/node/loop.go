@@ -58,11 +58,6 @@ type heldOutput struct {
 	accounts  []accountAnswer
 }
 
-type accountAnswer struct {
-	result  chan<- *api.Account
-	account *api.Account
-}
-
 // eventLoop is the only goroutine that calls a Machine. Each iteration has these stages:
 //
 //  1. Wait for any input or the next tick.
@@ -86,7 +81,9 @@ type eventLoop struct {
 	isReady  bool
 	loopback [][]byte // messages to self, for the next iteration
 	accounts []accountAnswer
-	held     []heldOutput // ascending position
+	// waitingQueries are for accounts that are not current yet.
+	waitingQueries []api.AccountQuery
+	held           []heldOutput // ascending position
 }
 
 // run returns nil when ctx ends. All jobs have ended and the log is synced when it returns.
@@ -134,7 +131,7 @@ func (l *eventLoop) waitForInput(ctx context.Context) {
 	case submission := <-l.submissions:
 		l.machine.Submit(time.Now(), submission)
 	case query := <-l.queries:
-		l.answerQuery(query)
+		l.handleQuery(query)
 	case <-l.wal.progress:
 	case <-l.timer.C:
 		l.nextTick = time.Time{}
@@ -159,9 +156,10 @@ func (l *eventLoop) drainInput() {
 		status := l.machine.GetStatus()
 		l.isReady = status.IsReady
 		l.host.publishStatus(now, status)
+		l.answerWaitingQueries(now)
 	}
 	drainChannel(l.submissions, maxIterationSubmissions, func(submission gateway.Submission) { l.machine.Submit(now, submission) })
-	drainChannel(l.queries, maxIterationQueries, l.answerQuery)
+	drainChannel(l.queries, maxIterationQueries, l.handleQuery)
 }
 
 func (l *eventLoop) scheduleTick(next time.Time) {
@@ -188,17 +186,6 @@ func (l *eventLoop) handleBatch(batch []transport.Received) {
 			l.machine.HandleMessage(now, received.From, received.Payload)
 		}
 	}
-}
-
-func (l *eventLoop) answerQuery(query api.AccountQuery) {
-	if !l.isReady { // R13
-		query.Result <- nil
-		return
-	}
-	state, exists := l.machine.GetAccount(query.Address)
-	account := &api.Account{Exists: exists}
-	account.Balance, account.NextSequence = state.Balance, state.NextSequence
-	l.accounts = append(l.accounts, accountAnswer{result: query.Result, account: account})
 }
 
 // dispatchOutput makes no other call into the Machine, because that would invalidate the output.

@@ -111,8 +111,9 @@ func (f *loopFixture) TakeOutput() *replica.Output {
 	return &f.taken
 }
 
-func (f *loopFixture) Submit(time.Time, gateway.Submission) { f.addEvent("submit") }
-func (f *loopFixture) GetStatus() replica.Status            { return replica.Status{IsReady: true} }
+func (f *loopFixture) Submit(time.Time, gateway.Submission)             { f.addEvent("submit") }
+func (f *loopFixture) GetStatus() replica.Status                        { return replica.Status{IsReady: true} }
+func (f *loopFixture) IsAccountCurrent(time.Time, payment.Address) bool { return true }
 func (f *loopFixture) GetAccount(payment.Address) (ledger.Account, bool) {
 	return ledger.Account{Balance: 5}, true
 }

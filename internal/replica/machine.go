@@ -24,6 +24,8 @@ type Machine interface {
 	TakeOutput() *Output
 	// GetAccount returns an account after all final payments.
 	GetAccount(address payment.Address) (ledger.Account, bool)
+	// IsAccountCurrent reports whether GetAccount reflects every payment that was final MaxReadAge before requestedAt.
+	IsAccountCurrent(requestedAt time.Time, address payment.Address) bool
 	GetStatus() Status
 }
 

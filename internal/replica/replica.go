@@ -65,6 +65,7 @@ type Replica struct {
 	serving   servingQueues
 	restart   restartState
 	contact   contactState
+	freshness freshnessState
 	idle      idleState
 }
 
@@ -98,6 +99,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.initializeProviders()
 	r.initializeServing()
 	r.initializeContact(now)
+	r.freshness.members = make([]memberClock, len(r.peers))
 	r.startCheckpoint(now, nil)
 	r.initializeRestart(now, len(records) > 0)
 	if err := r.restoreRecords(records); err != nil {
@@ -210,6 +212,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
 	r.tickContact(now)
+	r.updateFreshness()
 	if r.restart.isVoting {
 		r.tickRound(now)
 		r.tickBatcher(now)

@@ -45,6 +45,7 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 	}
 	r.leases.RecordStatus(now, from)
 	r.recordConfirmation(now, from, header.Applied, header.IsConfirmed)
+	r.recordStatusTime(now, from, &header)
 	peer := &r.peers[from]
 	peer.applied, peer.view = header.Applied, header.View
 	if header.View > 0 && header.Applied == r.header.Number {
@@ -103,6 +104,7 @@ func (r *Replica) sendStatus(now time.Time) {
 	status := snow.Status{
 		StatusHeader: snow.StatusHeader{
 			Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
+			IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now),
 		},
 		Lanes: r.voter.BuildStatus(isRefresh, statusBudgetBytes),
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// repeatTicks is the number of statuses that repeat a change, so that the next tick repairs a loss.
-	repeatTicks = 3
+	// RepeatTicks is the number of statuses that repeat a change, so that the next tick repairs a loss.
+	RepeatTicks = 3
 	// exceptionRepeatTicks is the same for a decided batch with exceptions, whose claim costs bytes.
 	exceptionRepeatTicks = 1
 	// undecidedActiveTicks is the time without a change after which an undecided batch is left to refreshes.
@@ -46,9 +46,9 @@ func (v *Voter) isActive(batch *batchState) bool {
 	case age <= exceptionRepeatTicks:
 		return true
 	case batch.confidence == v.beta:
-		return age <= repeatTicks && !batch.hasExceptions() && len(batch.Payments) > 0 // an empty batch has no vote to repeat
+		return age <= RepeatTicks && !batch.hasExceptions() && len(batch.Payments) > 0 // an empty batch has no vote to repeat
 	default:
-		return age <= repeatTicks || (age <= undecidedActiveTicks && !batch.epoch.isFrozen)
+		return age <= RepeatTicks || (age <= undecidedActiveTicks && !batch.epoch.isFrozen)
 	}
 }
 

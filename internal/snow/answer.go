@@ -1,7 +1,6 @@
 package snow
 
 import (
-	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -27,6 +26,8 @@ type memberState struct {
 	claimedLength uint16
 	// forkLength is the length at which the member's chain hash differed, or 0.
 	forkLength uint16
+	// lockedLength ends at the last batch that the member has locked while its chain was longer or a fork.
+	lockedLength uint16
 	// groupIndex is the member's latest group in laneState.groups, or 0.
 	groupIndex uint16
 	// costlyPassCount is for the tick whose low byte is costlyTick.
@@ -34,17 +35,21 @@ type memberState struct {
 }
 
 // groupSections puts the sender of a status into a group for each of its sections.
-func (v *Voter) groupSections(from protocol.ValidatorIndex, applied uint64, reader wire.Reader) {
+func (v *Voter) groupSections(status queuedStatus, reader wire.Reader) {
 	var parsed section
 	for remaining := len(v.epochs) * v.config.LaneCount; remaining > 0 && reader.CountRemaining() > 0; remaining-- {
-		parsed.read(&reader, applied)
+		parsed.read(&reader, status.applied)
 		epoch := v.findEpoch(parsed.epoch)
 		if reader.HasFailed() || epoch == nil || epoch.isCertified || parsed.lane >= len(epoch.lanes) {
 			continue
 		}
 		// R1: only the epoch's sample counts.
-		if position, isMember := epoch.sample.FindPosition(from); isMember {
-			epoch.lanes[parsed.lane].groupSection(position, &parsed)
+		if position, isMember := epoch.sample.FindPosition(status.from); isMember {
+			chain := &epoch.lanes[parsed.lane]
+			chain.groupSection(position, &parsed)
+			if member := &chain.members[position]; parsed.length > len(chain.batches) || member.forkLength != 0 {
+				v.recordLocks(member, &parsed, status.isRefresh)
+			}
 		}
 	}
 }

@@ -27,9 +27,10 @@ type inbox struct {
 func (i *inbox) resetBounds() { i.missingCount, i.decisionMissingCount = 0, 0 }
 
 type queuedStatus struct {
-	applied uint64
-	end     int // in inbox.sections
-	from    protocol.ValidatorIndex
+	applied   uint64
+	end       int // in inbox.sections
+	from      protocol.ValidatorIndex
+	isRefresh bool
 }
 
 // CountStatus makes the answers in a status message part of every later tally, and returns its header.
@@ -42,7 +43,7 @@ func (v *Voter) CountStatus(from protocol.ValidatorIndex, message []byte) (Statu
 	}
 	if inbox := &v.inbox; reader.CountRemaining() > 0 {
 		inbox.sections = append(inbox.sections, reader.ReadRemaining()...)
-		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from})
+		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from, isRefresh: header.IsRefresh})
 		inbox.missingCount, inbox.decisionMissingCount = inbox.missingCount-1, inbox.decisionMissingCount-1
 		if len(inbox.sections) >= maxInboxBytes || len(inbox.statuses) == maxInboxStatusCount {
 			v.countInbox()
@@ -58,7 +59,7 @@ func (v *Voter) countInbox() {
 	}
 	start := 0
 	for _, status := range v.inbox.statuses {
-		v.groupSections(status.from, status.applied, wire.NewReader(v.inbox.sections[start:status.end]))
+		v.groupSections(status, wire.NewReader(v.inbox.sections[start:status.end]))
 		start = status.end
 	}
 	for _, epoch := range v.epochs {

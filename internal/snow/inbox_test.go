@@ -109,7 +109,7 @@ func TestEveryReaderCountsTheInbox(t *testing.T) {
 	} {
 		f := newFixture(t)
 		held := f.addBatch(openEpoch, 0) // An empty batch is decided at once.
-		for range repeatTicks {
+		for range RepeatTicks {
 			f.Step()
 		}
 		require.False(t, hasCounted(f), name)

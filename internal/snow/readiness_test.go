@@ -160,7 +160,7 @@ func TestDecideBatchesChangesNoStatus(t *testing.T) {
 		if f.countAnswers(testParameters.Alpha, batch, testBeta-1); decidesEarly {
 			f.DecideBatches()
 		}
-		for range 2 * repeatTicks {
+		for range 2 * RepeatTicks {
 			f.Step()
 			statuses[variant] = append(statuses[variant], f.BuildStatus(false, 900))
 		}

@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"voltra.dev/voltra/internal/lane"
@@ -8,7 +9,7 @@ import (
 )
 
 // A status is its kind, three uvarints (the applied checkpoint, the highest certificate minus that,
-// twice the view of the next checkpoint plus 1 if IsConfirmed), and then one section for each lane that it covers:
+// four times the view of the next checkpoint plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
 //	uvarint   the chain length, at least 1
@@ -33,6 +34,10 @@ type StatusHeader struct {
 	View               uint32
 	// IsConfirmed means that other validators have recently confirmed Applied (R13).
 	IsConfirmed bool
+	// IsRefresh means that the status covers every lane.
+	IsRefresh bool
+	// ClockMillis advances with the sender's time. Only its differences have a meaning.
+	ClockMillis uint32
 }
 
 // Exception is the confidence in one entry where it differs from that of the batch.
@@ -67,11 +72,15 @@ type Status struct {
 
 // Encode returns the status as a message.
 func (s *Status) Encode() []byte {
-	flaggedView := uint64(s.View) << 1
+	flaggedView := uint64(s.View) << 2
+	if s.IsRefresh {
+		flaggedView += 2
+	}
 	if s.IsConfirmed {
 		flaggedView++
 	}
 	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.HighestCertificate-s.Applied, flaggedView)...)
+	message = binary.BigEndian.AppendUint32(message, s.ClockMillis)
 	var runs []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
@@ -157,7 +166,12 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	const maxNumber = 1 << 60
 	applied := uint64(reader.ReadInt(maxNumber))
 	lead, flaggedView := uint64(reader.ReadInt(maxNumber)), reader.ReadUvarint()
-	return StatusHeader{Applied: applied, HighestCertificate: applied + lead, View: uint32(flaggedView >> 1), IsConfirmed: flaggedView&1 == 1}
+	var clock [4]byte
+	reader.ReadInto(clock[:])
+	return StatusHeader{
+		Applied: applied, HighestCertificate: applied + lead, View: uint32(flaggedView >> 2),
+		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]),
+	}
 }
 
 func (s *section) read(reader *wire.Reader, applied uint64) {

@@ -78,7 +78,7 @@ func TestTallyEqualsTheNaiveCount(t *testing.T) {
 
 func TestStatusRoundTrips(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true}}
+	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true, IsRefresh: true, ClockMillis: 1 << 31}}
 	for laneIndex := range 6 {
 		section := LaneStatus{Epoch: 301 + uint64(laneIndex%2), Lane: laneIndex, ChainHash: [ChainHashSize]byte{byte(laneIndex)}, Claims: make([]Claim, 40)}
 		if laneIndex%3 == 2 {

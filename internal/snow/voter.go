@@ -3,6 +3,7 @@ package snow
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
@@ -43,6 +44,8 @@ type Voter struct {
 	unlogged  []*batchState
 	inbox     inbox
 	tick      int // number of calls of Step
+
+	coveredTime time.Duration // the last result of UpdateCoverage
 
 	decidedBatchCount int
 	decidedAddedTick  int // the latest addedTick of a decided batch
@@ -97,8 +100,10 @@ type batchState struct {
 	heldTicks              int
 	addedTick, changedTick int
 	raisedTick             int
-	isUnlogged             bool
-	refreshCount           int // refreshes since the batch was last active
+	// undecidedUntil is the covered time at the batch's arrival. No validator had decided an entry of it before.
+	undecidedUntil time.Duration
+	isUnlogged     bool
+	refreshCount   int // refreshes since the batch was last active
 	// lockBytes bounds the size in a report of the entries whose lock differs from the batch's.
 	lockBytes  int
 	hasNewLock bool
@@ -142,6 +147,7 @@ func (v *Voter) AddBatch(batch *lane.Batch) { v.RestoreBatch(batch, Claim{Confid
 func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 	epoch := v.findEpoch(batch.Epoch)
 	state := &batchState{Batch: batch, epoch: epoch, confidence: claim.Confidence, addedTick: v.tick, changedTick: v.tick, hasStaleExceptions: true}
+	state.undecidedUntil = v.coveredTime
 	if len(batch.Payments) == 0 {
 		state.confidence = v.beta // an empty batch has no entry to vote on
 	}

@@ -2,7 +2,7 @@ package main
 
 // mutations lists, by rule: the name, the file, the tested package if it is another, the original and its replacement.
 var mutations = []mutation{
-	{"R1 any validator's answer counts", "snow/answer.go", "", "FindPosition(from); isMember {", "FindPosition(from); isMember || true {\nposition %= len(epoch.sample.Members)"},
+	{"R1 any validator's answer counts", "snow/answer.go", "", "FindPosition(status.from); isMember {", "FindPosition(status.from); isMember || true {\nposition %= len(epoch.sample.Members)"},
 	{"R1 a missing answer agrees", "snow/rule.go", "", "total := 0", "total := 1 - min(int(confidence), 1)"},
 	{"R1 the sample is not uniform", "snow/sample.go", "", "position + int(value%bound)", "position + int(value%bound)/2"},
 	{"R1 the sample is never redrawn", "snow/sample.go", "", "AppendUint64(nil, period)", "AppendUint64(nil, 0)"},
@@ -136,6 +136,10 @@ var mutations = []mutation{
 	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
 
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
+	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "if state.coveredTime >= required && ", "if "},
+	{"R13 a read ignores open entries", "replica/freshness.go", "", "return isUncertain", "return isUncertain && false"},
+	{"R13 a delayed status counts as new", "replica/freshness.go", "", "c.fastestArrival == 0 || arrival < expected", "true"},
+	{"R13 a read ignores missing batches", "snow/coverage.go", "replica", " && epoch.holdsLocksOf(position)", " && position >= 0"},
 	{"R13 a follower decides between ticks", "replica/rounds.go", "", " && rounds.mayDecide &&", " &&"},
 	{"R13 a follower casts checkpoint votes", "replica/apply.go", "", "if r.restart.isVoting {", "if true {"},
 	{"R13 an old nonce counts", "replica/restart.go", "", " || nonce != r.restart.nonce", " || nonce == 0"},

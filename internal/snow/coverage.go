@@ -1,0 +1,88 @@
+package snow
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// A decided entry has the locks of so many honest validators that alpha members of a sample include one of them.
+// So if this validator holds every batch that alpha members had locked at some time, it holds every entry that was
+// decided by then: that time is *covered*. Times are durations since an origin that the caller chooses.
+
+// recordLocks notes the longest chain in which a section can hide a lock. In a refresh, a batch
+// without a claim can be a decided one whose exceptions did not fit.
+func (v *Voter) recordLocks(member *memberState, parsed *section, isRefresh bool) {
+	var next run
+	for reader, height := wire.NewReader(parsed.runs), 0; reader.CountRemaining() > 0; {
+		next.read(&reader)
+		height = min(height+next.batchCount, parsed.length)
+		if int(next.confidence) >= v.config.Parameters.LockConfidence || (isRefresh && next.confidence == None) {
+			member.lockedLength = max(member.lockedLength, uint16(height))
+		}
+	}
+}
+
+// holdsLocksOf reports whether this validator has every batch that the member at position has locked.
+func (e *epochState) holdsLocksOf(position int) bool {
+	for index := range e.lanes {
+		chain := &e.lanes[index]
+		member := &chain.members[position]
+		if int(member.lockedLength) > len(chain.batches) || (member.forkLength != 0 && member.lockedLength > member.boundLength) {
+			return false
+		}
+	}
+	return true
+}
+
+// UpdateCoverage advances the covered time and returns it. getKnownUntil returns the time up to which
+// the counted statuses of a member show all its locks.
+func (v *Voter) UpdateCoverage(getKnownUntil func(protocol.ValidatorIndex) time.Duration) time.Duration {
+	v.countInbox()
+	var covered [2]time.Duration
+	var storage [256]time.Duration
+	for index, epoch := range v.epochs {
+		times := storage[:0]
+		for position, member := range epoch.sample.Members {
+			if knownUntil := getKnownUntil(member); knownUntil > v.coveredTime && epoch.holdsLocksOf(position) {
+				times = append(times, knownUntil)
+			}
+		}
+		if len(times) < v.config.Parameters.Alpha {
+			return v.coveredTime
+		}
+		slices.Sort(times)
+		covered[index] = times[len(times)-v.config.Parameters.Alpha]
+	}
+	v.coveredTime = min(covered[0], covered[1])
+	return v.coveredTime
+}
+
+// IterateOpenPayments yields the payments of the open entries that another validator can have decided before limit.
+func (v *Voter) IterateOpenPayments(limit time.Duration) iter.Seq[*lane.Payment] {
+	return func(yield func(*lane.Payment) bool) {
+		for _, epoch := range v.epochs {
+			for _, batch := range epoch.batches {
+				if batch.undecidedUntil >= limit || v.isClosed(batch) {
+					continue
+				}
+				for index := range batch.Payments {
+					if v.isEntryOpen(batch, index) && !yield(&batch.Payments[index]) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func (v *Voter) isEntryOpen(batch *batchState, index int) bool {
+	if position, isSeparate := batch.searchEntry(index); isSeparate {
+		return !batch.entries[position].isClosed
+	}
+	return batch.confidence < v.beta
+}
