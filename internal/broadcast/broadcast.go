@@ -9,6 +9,7 @@ package broadcast
 import (
 	"time"
 
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -66,17 +67,18 @@ type Broadcaster struct {
 	// minEpoch is the lowest epoch that DropThrough has not dropped.
 	minEpoch uint64
 	// roots holds the first signed root of each channel, which links to the second.
-	roots   map[channel]*signedRoot
-	origins map[protocol.ValidatorIndex]*originState
+	roots map[channel]*signedRoot
+	// rootCounts and relayedBytes count the roots and the forwarded bytes, by origin.
+	rootCounts, relayedBytes *peerbudget.Budget
 	// ignoredUntil holds the senders of shards with an invalid signature.
 	ignoredUntil map[protocol.ValidatorIndex]time.Time
 	// collectedBytes counts the shards of incomplete payloads, by origin.
-	collectedBytes byteQuota
+	collectedBytes *peerbudget.Budget
 
 	holdState
 	deferred []deferredShard
 	// deferredBytes counts deferred, by sender.
-	deferredBytes byteQuota
+	deferredBytes *peerbudget.Budget
 }
 
 // New returns a Broadcaster.
@@ -85,10 +87,11 @@ func New(config Config) *Broadcaster {
 		config:         config,
 		holdState:      holdState{groupedAt: make([]time.Time, config.LaneCount)},
 		roots:          make(map[channel]*signedRoot),
-		origins:        make(map[protocol.ValidatorIndex]*originState),
+		rootCounts:     peerbudget.New(rootLimits),
+		relayedBytes:   peerbudget.New(relayedLimits),
 		ignoredUntil:   make(map[protocol.ValidatorIndex]time.Time),
-		collectedBytes: newByteQuota(collectedLimits),
-		deferredBytes:  newByteQuota(deferredLimits),
+		collectedBytes: peerbudget.New(collectedLimits),
+		deferredBytes:  peerbudget.New(deferredLimits),
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -29,8 +30,8 @@ func TestEveryValidatorDelivers(t *testing.T) {
 			network.sendMessages(0, messages)
 			network.checkDelivered(t, payload)
 			for index, v := range network.validators[1:] {
-				if v.keyring.verifyCount != 1 || v.collectedBytes.totalBytes != 0 {
-					t.Fatalf("validator %d verified %d signatures and holds %d bytes", index+1, v.keyring.verifyCount, v.collectedBytes.totalBytes)
+				if v.keyring.verifyCount != 1 || v.collectedBytes.GetTotalUsed() != 0 {
+					t.Fatalf("validator %d verified %d signatures and holds %d bytes", index+1, v.keyring.verifyCount, v.collectedBytes.GetTotalUsed())
 				}
 			}
 		})
@@ -104,9 +105,9 @@ func TestInvalidCodewordHarmsOnlyItsOwnPayload(t *testing.T) {
 		}
 		network.sendMessages(0, slices.Concat(messages, messages))
 		for index, v := range network.validators[1:] {
-			if len(v.delivered) != 1 || len(v.delivered[0]) != 15_000 || len(v.ignoredUntil) > 0 || v.collectedBytes.totalBytes > 0 {
+			if len(v.delivered) != 1 || len(v.delivered[0]) != 15_000 || len(v.ignoredUntil) > 0 || v.collectedBytes.GetTotalUsed() > 0 {
 				t.Fatalf("validator %d delivered %d payloads, ignores %d senders and holds %d bytes, expected 1 payload of 15000 bytes, 0 and 0",
-					index+1, len(v.delivered), len(v.ignoredUntil), v.collectedBytes.totalBytes)
+					index+1, len(v.delivered), len(v.ignoredUntil), v.collectedBytes.GetTotalUsed())
 			}
 			v.delivered = nil
 		}
@@ -229,7 +230,7 @@ func TestDeferredShards(t *testing.T) {
 				v.verdict = Accept
 				v.RetryDeferred(testTime)
 				network.flushActions(protocol.ValidatorIndex(index))
-				if len(v.deferred)+v.deferredBytes.totalBytes != 0 {
+				if len(v.deferred)+v.deferredBytes.GetTotalUsed() != 0 {
 					t.Fatalf("validator %d still holds deferred shards", index)
 				}
 			}
@@ -248,9 +249,10 @@ func TestFloodDoesNotStarveAnotherValidator(t *testing.T) {
 				receiver.HandleShard(testTime, origin, network.validators[origin].Encode(Topic{Index: index}, large)[0].Payload)
 			}
 		}
-		quota := map[Verdict]byteQuota{Accept: receiver.collectedBytes, Defer: receiver.deferredBytes}[verdict]
-		if excess := quota.totalBytes - quota.limits.totalBytes; excess < -len(large) || excess > 9*quota.limits.reservedBytes {
-			t.Fatalf("verdict %d: %d bytes are held with limits %+v", verdict, quota.totalBytes, quota.limits)
+		quota := map[Verdict]*peerbudget.Budget{Accept: receiver.collectedBytes, Defer: receiver.deferredBytes}[verdict]
+		limits := map[Verdict]peerbudget.Limits{Accept: collectedLimits, Defer: deferredLimits}[verdict]
+		if excess := quota.GetTotalUsed() - limits.Shared; excess < -len(large) || excess > 9*limits.Reserved {
+			t.Fatalf("verdict %d: %d bytes are held with limits %+v", verdict, quota.GetTotalUsed(), limits)
 		}
 		network.validators[0].config.MaxMessageBytes = 1400
 		for _, message := range network.validators[0].Encode(testTopic, large[:15_000]) {
@@ -261,7 +263,7 @@ func TestFloodDoesNotStarveAnotherValidator(t *testing.T) {
 			t.Fatalf("verdict %d: the honest payload was not delivered", verdict)
 		}
 		receiver.DropThrough(testTopic.Epoch)
-		if len(receiver.roots)+len(receiver.origins)+receiver.collectedBytes.totalBytes+len(receiver.collectedBytes.usedBytes) != 0 {
+		if len(receiver.roots)+receiver.rootCounts.GetTotalUsed()+receiver.collectedBytes.GetTotalUsed() != 0 {
 			t.Fatalf("verdict %d: state remains after DropThrough", verdict)
 		}
 	}
@@ -270,7 +272,7 @@ func TestFloodDoesNotStarveAnotherValidator(t *testing.T) {
 func TestRootsAndRelayedBytesPerOriginAreLimited(t *testing.T) {
 	network := newTestNetwork(33, 60_000, nil)
 	origin, relay, payload := network.validators[0], network.validators[1], make([]byte, 8000)
-	for index := range uint32(maxOriginRootCount + 10) {
+	for index := range uint32(rootLimits.Reserved + 10) {
 		for _, message := range origin.Encode(Topic{Index: index}, payload) {
 			relay.HandleShard(testTime, 0, message.Payload)
 		}
@@ -279,9 +281,9 @@ func TestRootsAndRelayedBytesPerOriginAreLimited(t *testing.T) {
 	for _, message := range relay.actions.Messages {
 		relayedBytes += len(message.To) * len(message.Payload)
 	}
-	burstBytes := int(relayBytesPerSecond * relayBurstDuration.Seconds())
-	if len(relay.roots) != maxOriginRootCount || relayedBytes > burstBytes+1000 || relayedBytes < burstBytes*9/10 {
-		t.Errorf("%d roots and %d relayed bytes, expected %d and about %d", len(relay.roots), relayedBytes, maxOriginRootCount, burstBytes)
+	burstBytes := relayedLimits.Reserved
+	if len(relay.roots) != rootLimits.Reserved || relayedBytes > burstBytes+1000 || relayedBytes < burstBytes*9/10 {
+		t.Errorf("%d roots and %d relayed bytes, expected %d and about %d", len(relay.roots), relayedBytes, rootLimits.Reserved, burstBytes)
 	}
 }
 

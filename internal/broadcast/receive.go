@@ -80,7 +80,8 @@ func (b *Broadcaster) processShard(now, arrivalTime time.Time, from protocol.Val
 	if shareMask != 0 && !root.relayed.hasIndex(s.index) {
 		root.relayed.addIndex(s.index)
 		receivers := routes.listSecondHop(s.index, shareMask, b.config.Self)
-		if len(receivers) > 0 && b.origins[origin].acquireRelayBytes(now, len(receivers)*countChargedBytes(message)) {
+		b.relayedBytes.Renew(now)
+		if len(receivers) > 0 && b.relayedBytes.Acquire(origin, len(receivers)*countChargedBytes(message)) {
 			b.forwardShard(now, &s, receivers)
 		}
 	}
@@ -111,7 +112,7 @@ func (r *signedRoot) needsShard(index int) bool {
 // authorizeShard reports whether Config.Authorize accepts s, and holds s if the verdict is Defer.
 func (b *Broadcaster) authorizeShard(arrivalTime time.Time, from protocol.ValidatorIndex, s *shard) bool {
 	verdict := b.config.Authorize(s.channel.origin, s.channel.getTopic(), int(s.layout.payloadSize))
-	if verdict == Defer && b.deferredBytes.acquireBytes(from, countChargedBytes(s.message)) {
+	if verdict == Defer && b.deferredBytes.Acquire(from, countChargedBytes(s.message)) {
 		b.deferred = append(b.deferred, deferredShard{arrivalTime: arrivalTime, epoch: s.channel.epoch, sender: from, message: s.message})
 	}
 	return verdict == Accept
@@ -119,8 +120,8 @@ func (b *Broadcaster) authorizeShard(arrivalTime time.Time, from protocol.Valida
 
 // addRoot verifies the signature of a new root and stores it. It returns nil if it does not store it.
 func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *shard) *signedRoot {
-	first, origin := b.roots[s.channel], b.origins[s.channel.origin]
-	if origin != nil && origin.rootCount >= maxOriginRootCount {
+	first := b.roots[s.channel]
+	if b.rootCounts.GetAvailable(s.channel.origin) == 0 {
 		return nil
 	}
 	root := &signedRoot{prefix: bytes.Clone(s.prefix), root: s.computeRoot(), layout: s.layout}
@@ -138,11 +139,7 @@ func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *sh
 	} else {
 		first.second = root
 	}
-	if origin == nil {
-		origin = &originState{}
-		b.origins[s.channel.origin] = origin
-	}
-	origin.rootCount++
+	b.rootCounts.Charge(s.channel.origin, 1)
 	b.recordGroupedBatch(now, s)
 	return root
 }
@@ -155,7 +152,7 @@ func (b *Broadcaster) collectShard(now time.Time, root *signedRoot, s *shard) {
 		b.deliverPayload(now, s.shardHeader, root, append(c.shards, indexedShard{s.index, s.data}))
 		return
 	}
-	if size := countChargedBytes(s.message); b.collectedBytes.acquireBytes(s.channel.origin, size) {
+	if size := countChargedBytes(s.message); b.collectedBytes.Acquire(s.channel.origin, size) {
 		c.chargedBytes += size
 		c.shards = append(c.shards, indexedShard{s.index, s.data})
 		c.received.addIndex(s.index)
@@ -165,7 +162,7 @@ func (b *Broadcaster) collectShard(now time.Time, root *signedRoot, s *shard) {
 
 func (b *Broadcaster) releaseCollector(origin protocol.ValidatorIndex, root *signedRoot) {
 	if root.collector != nil {
-		b.collectedBytes.releaseBytes(origin, root.collector.chargedBytes)
+		b.collectedBytes.Release(origin, root.collector.chargedBytes)
 		root.collector = nil
 	}
 }
@@ -197,7 +194,7 @@ func (b *Broadcaster) RetryDeferred(now time.Time) {
 	deferred := b.deferred
 	b.deferred = nil
 	for _, held := range deferred {
-		b.deferredBytes.releaseBytes(held.sender, countChargedBytes(held.message))
+		b.deferredBytes.Release(held.sender, countChargedBytes(held.message))
 		if now.Sub(held.arrivalTime) < deferredTimeout {
 			b.processShard(now, held.arrivalTime, held.sender, held.message)
 		}
@@ -215,18 +212,14 @@ func (b *Broadcaster) DropThrough(epoch uint64) {
 			continue
 		}
 		delete(b.roots, key)
-		origin := b.origins[key.origin]
 		for root := first; root != nil; root = root.second {
 			b.releaseCollector(key.origin, root)
-			origin.rootCount--
-		}
-		if origin.rootCount == 0 {
-			delete(b.origins, key.origin)
+			b.rootCounts.Release(key.origin, 1)
 		}
 	}
 	b.deferred = slices.DeleteFunc(b.deferred, func(held deferredShard) bool {
 		if held.epoch <= epoch {
-			b.deferredBytes.releaseBytes(held.sender, countChargedBytes(held.message))
+			b.deferredBytes.Release(held.sender, countChargedBytes(held.message))
 		}
 		return held.epoch <= epoch
 	})

@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -37,6 +38,7 @@ type Config struct {
 	// PreviousBundle formed Previous, and is nil after a start. Peers that lack a part of it can still request that.
 	PreviousBundle *Bundle
 	Lanes          Lanes
+	Requests       *RequestQueue
 	// EncodeBroadcast is broadcast.Broadcaster.Encode. It is called inside jobs.
 	EncodeBroadcast func(broadcast.Topic, []byte) []protocol.Message
 	ViewTimeout     time.Duration // of view 0
@@ -76,8 +78,10 @@ type Coordinator struct {
 	// isVerifying marks peers with a quorum certificate of a phase in a verification job.
 	isVerifying map[verification]bool
 
+	// repeatedBytes counts the reports and votes that leaders have asked for again.
+	repeatedBytes *peerbudget.Budget
+
 	holdings    holdings
-	limiter     serveLimiter
 	pool        reportPool
 	leaderships []*leadership // of the views next to the timer view; at most three
 }
@@ -90,7 +94,8 @@ func NewCoordinator(config Config) *Coordinator {
 		// A leader needs longer to receive more votes: 100 ms for a few validators, 300 ms for 2,000.
 		retryInterval:  min(100*time.Millisecond+time.Duration(len(g.Validators))*100*time.Microsecond, config.ViewTimeout/4),
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
-		holdings: holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}},
+		repeatedBytes: peerbudget.New(repeatedLimits),
+		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}},
 	}
 	c.leaders = protocol.Memoize(config.Cache, "checkpoint/leaders", func() protocol.Hash { return c.root },
 		func() LeaderOrder { return NewLeaderOrder(g, config.Previous) })
@@ -166,11 +171,12 @@ func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
 	}
 }
 
-// Tick runs the view timer and repeats requests. Call it about every 50 ms.
+// Tick runs the view timer, answers queued requests and repeats its own. Call it about every 50 ms.
 func (c *Coordinator) Tick(now time.Time) {
 	if c.certificate == nil {
 		c.voter.Tick(now)
 	}
+	c.serveRequests(now)
 	c.advanceState(now)
 }
 
@@ -182,7 +188,7 @@ func (c *Coordinator) Close() { c.isClosed = true }
 func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message)
 	kind, epoch := wire.Kind(reader.ReadUint8()), reader.ReadUvarint()
-	isForPreviousBundle := epoch == c.epoch-1 && c.config.PreviousBundle != nil && (kind == KindProposalRequest || kind == KindEligibleRequest)
+	isForPreviousBundle := epoch == c.epoch-1 && (kind == KindProposalRequest || kind == KindEligibleRequest)
 	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Genesis.Validators) || c.isFaulty[from] {
 		return
 	}
@@ -204,7 +210,7 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 	case KindEligible:
 		c.handleEligibleBatch(now, reader.ReadRemaining())
 	default:
-		c.serveRequest(now, from, kind, epoch, &reader)
+		c.handleRequest(now, from, kind, epoch, &reader)
 	}
 }
 

@@ -155,7 +155,7 @@ func TestServingIsLimitedPerPeer(t *testing.T) {
 		}
 		return len(node.actions.Messages)
 	}
-	if size := countReplies(1, 1000) * len(chain[0].Encoded); size == 0 || size > 3*minPeerServeRate || countReplies(2, 1) != 1 {
+	if size := countReplies(1, 1000) * len(chain[0].Encoded); size == 0 || size > 256<<10 || countReplies(2, 1) != 1 {
 		t.Fatalf("one peer received %d bytes at once, or starved another peer", size)
 	}
 }

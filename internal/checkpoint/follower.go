@@ -6,9 +6,16 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
+
+// voteCostBytes is the charge for signing a vote again.
+const voteCostBytes = 2 << 10
+
+// repeatedLimits has no shared part, so the requests of other peers cannot delay a vote. Only leaders draw on it.
+var repeatedLimits = peerbudget.Limits{Reserved: 256 << 10, Period: time.Second}
 
 // verification identifies a running verification of a peer's quorum certificate.
 type verification struct {
@@ -77,11 +84,11 @@ func (c *Coordinator) castVotes(now time.Time) {
 }
 
 // handleVoteRequest repeats a report or vote that a leader lacks, or asks the leader for its precondition.
-// The total serving limit does not apply, so other peers' requests cannot delay a vote.
 func (c *Coordinator) handleVoteRequest(now time.Time, from protocol.ValidatorIndex, reader *wire.Reader) {
 	view, phase := readView(reader), agreement.Phase(reader.ReadInt(int(agreement.PhaseCommit)))
+	c.repeatedBytes.Renew(now)
 	if reader.Finish() != nil || !c.isVoting || c.certificate != nil || from != c.leaders.GetLeader(view) ||
-		view < c.voter.GetView() || !c.isInWindow(view) || c.limiter.isPeerExhausted(now, from) {
+		view < c.voter.GetView() || !c.isInWindow(view) || c.repeatedBytes.GetAvailable(from) == 0 {
 		return
 	}
 	size := 0
@@ -96,7 +103,7 @@ func (c *Coordinator) handleVoteRequest(now time.Time, from protocol.ValidatorIn
 		c.prepareRank, c.commitRank = 0, 0
 		c.castVotes(now)
 	}
-	c.chargeReply(now, from, size)
+	c.repeatedBytes.Charge(from, size+voteCostBytes)
 }
 
 // handleEnvelope verifies the first envelope of a view from its leader.

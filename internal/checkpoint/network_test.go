@@ -114,7 +114,7 @@ func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator
 	n := node.network
 	coordinator := NewCoordinator(Config{
 		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous,
-		Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
+		Requests: NewRequestQueue(len(n.genesis.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.genesis.Validators)), int(node.self), int(node.self)+1)
 			return []protocol.Message{{To: others, Payload: append(wire.NewMessage(kindTestBroadcast, uint64(topic.Kind), uint64(topic.Index)), payload...)}}

@@ -3,122 +3,164 @@ package checkpoint
 import (
 	"time"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
 const (
-	// A validator serves at most totalServeRate bytes per second, and one peer at most its share of twice
-	// that, but at least minPeerServeRate. Each limit has a burst of its rate times its burst duration.
-	totalServeRate   = 4 << 20
-	minPeerServeRate = 256 << 10
-	totalServeBurst  = 500 * time.Millisecond
-	peerServeBurst   = 2 * time.Second
-	// requestCostBytes is charged for each request, whatever its reply, and covers a signature.
-	requestCostBytes = 2 << 10
+	// A validator answers at most servedBytesPerSecond, and gives each peer an equal share of that over
+	// sharePeriod. A share is small in a large network, where a validator has as many more peers to ask.
+	servedBytesPerSecond = 4 << 20
+	servedBurstBytes     = 1 << 20
+	sharePeriod          = time.Minute
+	// requestCostBytes is the charge for a request, and the least charge for an answer.
+	requestCostBytes = 512
+	// requestLifetime exceeds every interval at which a request is repeated.
+	requestLifetime = time.Second
 )
 
-// serveLimiter limits replies with the generic cell rate algorithm. A reply is charged after it is
-// sent, so one that exceeds the burst is still possible.
-type serveLimiter struct {
-	totalIdleTime time.Time
-	peerIdleTimes map[protocol.ValidatorIndex]time.Time
+// request names one answer. Each kind uses only some of the fields.
+type request struct {
+	kind  wire.Kind
+	epoch uint64
+	view  uint32
+	// height is the batch count in a request for a chain.
+	lane, height int
+	hash         protocol.Hash
 }
 
-func (l *serveLimiter) isTotalExhausted(now time.Time) bool {
-	return l.totalIdleTime.After(now.Add(totalServeBurst))
+// RequestQueue holds the requests of peers and their charges. It passes from one Coordinator to the next,
+// so that a new epoch does not renew the peers' shares.
+type RequestQueue struct {
+	*peerbudget.Queue[request]
+	shares *peerbudget.Budget
 }
 
-func (l *serveLimiter) isPeerExhausted(now time.Time, peer protocol.ValidatorIndex) bool {
-	return l.peerIdleTimes[peer].After(now.Add(peerServeBurst))
+// NewRequestQueue returns an empty RequestQueue.
+func NewRequestQueue(validatorCount int) *RequestQueue {
+	return &RequestQueue{
+		Queue: peerbudget.NewQueue[request](peerbudget.QueueLimits{
+			BytesPerSecond: servedBytesPerSecond, BurstBytes: servedBurstBytes, RequestBytes: requestCostBytes,
+			MaxPeerRequests: maxBatchRequests * maxRequestBatches, Lifetime: requestLifetime,
+		}),
+		shares: peerbudget.New(peerbudget.Limits{Reserved: servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount, Period: sharePeriod}),
+	}
 }
 
-func (c *Coordinator) chargeReply(now time.Time, peer protocol.ValidatorIndex, size int) {
-	addCost := func(idleTime time.Time, rate int) time.Time {
-		if idleTime.Before(now) {
-			idleTime = now
+// handleRequest queues a request for an envelope, a lock, a proposal, a chain or batches.
+func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
+	g, queue := c.config.Genesis, c.config.Requests
+	queue.shares.Renew(now)
+	for range maxRequestBatches {
+		next := request{kind: kind, epoch: epoch}
+		switch kind {
+		case KindEnvelopeRequest, KindLockRequest:
+			next.view = readView(reader)
+		case KindChainRequest, KindEligibleRequest:
+			next.lane, next.height = reader.ReadInt(g.LaneCount-1), reader.ReadInt(g.MaxEpochBatches)
 		}
-		return idleTime.Add(time.Duration(size+requestCostBytes) * time.Second / time.Duration(rate))
+		if kind == KindProposalRequest || kind == KindEligibleRequest {
+			reader.ReadInto(next.hash[:])
+		}
+		if reader.HasFailed() || queue.shares.GetAvailable(from) == 0 {
+			break
+		}
+		if answer := c.findAnswer(next); answer.appendBody != nil {
+			queue.AddRequest(now, from, next, answer.maxBodyBytes)
+		}
+		if kind != KindEligibleRequest {
+			break
+		}
 	}
-	if c.limiter.peerIdleTimes == nil {
-		c.limiter.peerIdleTimes = map[protocol.ValidatorIndex]time.Time{}
+	// Only a request that competes with others waits for the next tick.
+	if queue.CountWaiting() == 1 {
+		c.serveRequests(now)
 	}
-	peerRate := max(minPeerServeRate, 2*totalServeRate/len(c.config.Genesis.Validators))
-	c.limiter.totalIdleTime = addCost(c.limiter.totalIdleTime, totalServeRate)
-	c.limiter.peerIdleTimes[peer] = addCost(c.limiter.peerIdleTimes[peer], peerRate)
 }
 
-// serveRequest answers a request for an envelope, a lock, a proposal, a chain or batches.
-func (c *Coordinator) serveRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
-	if c.limiter.isTotalExhausted(now) || c.limiter.isPeerExhausted(now, from) {
-		return
+// serveRequests sends the answers that the rate allows.
+func (c *Coordinator) serveRequests(now time.Time) {
+	queue := c.config.Requests
+	for peer, next, isFound := queue.TakeRequest(now); isFound; peer, next, isFound = queue.TakeRequest(now) {
+		var message []byte
+		if answer := c.findAnswer(next); answer.appendBody != nil && queue.shares.GetAvailable(peer) > 0 {
+			message = answer.appendBody(wire.NewMessage(answer.kind, next.epoch))
+			if answer.kind == KindEnvelope {
+				c.config.Actions.SendAfterSync(message, peer) // R4
+			} else {
+				c.config.Actions.Send(message, peer)
+			}
+		}
+		queue.shares.Charge(peer, queue.ChargeAnswer(now, len(message)))
 	}
-	size := 0
-	sendReply := func(message []byte) {
-		size += len(message)
-		c.config.Actions.Send(message, from)
+}
+
+// answer is encoded only when it is sent, so a request that stays queued costs no copy.
+type answer struct {
+	kind         wire.Kind
+	maxBodyBytes int
+	appendBody   func(message []byte) []byte // nil if there is no answer
+}
+
+func newEncodedAnswer(kind wire.Kind, body []byte) answer {
+	return answer{kind, len(body), func(message []byte) []byte { return append(message, body...) }}
+}
+
+// findAnswer serves the Coordinator's epoch, and the proposal and the batches of Config.PreviousBundle.
+func (c *Coordinator) findAnswer(next request) answer {
+	if next.epoch != c.epoch {
+		return c.findPreviousAnswer(next)
 	}
-	var hash protocol.Hash
-	switch kind {
+	switch next.kind {
 	case KindEnvelopeRequest:
-		if lead := c.findLeadership(readView(reader)); lead != nil && lead.isPublished {
-			size = len(lead.envelope)
-			c.config.Actions.SendAfterSync(append(wire.NewMessage(KindEnvelope, c.epoch), lead.envelope...), from) // R4
+		if lead := c.findLeadership(next.view); lead != nil && lead.isPublished {
+			return newEncodedAnswer(KindEnvelope, lead.envelope)
 		}
 	case KindLockRequest:
-		if lock := c.voter.GetLock(); getLockRank(lock) > readView(reader) {
-			sendReply(append(wire.NewMessage(KindLock, c.epoch, uint64(lock.View)), lock.Encode()...))
+		if lock := c.voter.GetLock(); getLockRank(lock) > next.view {
+			return answer{KindLock, agreement.GetMaxCertificateSize(len(c.config.Genesis.Validators)), func(message []byte) []byte {
+				return append(wire.AppendUvarint(message, lock.View), lock.Encode()...)
+			}}
 		}
 	case KindProposalRequest:
-		reader.ReadInto(hash[:])
-		if proposal := c.findServedProposal(epoch, hash); proposal != nil {
-			sendReply(append(wire.NewMessage(KindProposal, epoch), proposal.Encoded...))
+		if held := c.holdings.findProposal(next.hash); held != nil {
+			return newEncodedAnswer(KindProposal, held.Encoded)
 		}
 	case KindChainRequest:
-		laneIndex, batchCount := reader.ReadInt(c.config.Genesis.LaneCount-1), reader.ReadInt(c.config.Genesis.MaxEpochBatches)
-		if chain := c.config.Lanes.GetChain(laneIndex); batchCount > 0 && batchCount <= len(chain) {
-			reply := wire.NewMessage(KindChain, c.epoch, uint64(laneIndex), uint64(batchCount))
-			for _, batch := range chain[:batchCount] {
-				reply = wire.AppendUvarint(append(reply, batch.BodyHash[:]...), batch.PaymentCount)
-			}
-			sendReply(reply)
+		if chain := c.config.Lanes.GetChain(next.lane); next.height > 0 && next.height <= len(chain) {
+			return answer{KindChain, next.height * maxHeaderSize, func(message []byte) []byte { return appendChain(message, next.lane, chain[:next.height]) }}
 		}
 	case KindEligibleRequest:
-		for count := 0; count < maxRequestBatches && reader.CountRemaining() > 0; count++ {
-			laneIndex, height := reader.ReadInt(c.config.Genesis.LaneCount-1), reader.ReadInt(c.config.Genesis.MaxEpochBatches)
-			reader.ReadInto(hash[:])
-			if batch := c.findServedBatch(epoch, laneIndex, height, hash); batch != nil {
-				sendReply(append(wire.NewMessage(KindEligible, epoch), batch.Encoded...))
+		if batch := c.findBatch(next.lane, next.height, next.hash); batch != nil {
+			return newEncodedAnswer(KindEligible, batch.Encoded)
+		}
+	}
+	return answer{}
+}
+
+func (c *Coordinator) findPreviousAnswer(next request) answer {
+	bundle := c.config.PreviousBundle
+	switch {
+	case bundle == nil || next.epoch != c.epoch-1:
+	case next.kind == KindProposalRequest && next.hash == bundle.Proposal.Hash:
+		return newEncodedAnswer(KindProposal, bundle.Proposal.Encoded)
+	case next.kind == KindEligibleRequest:
+		for _, batch := range bundle.Batches {
+			if batch.Hash == next.hash {
+				return newEncodedAnswer(KindEligible, batch.Encoded)
 			}
 		}
 	}
-	c.chargeReply(now, from, size)
+	return answer{}
 }
 
-// findServedProposal takes the Coordinator's epoch or that of Config.PreviousBundle. It returns nil for an unknown hash.
-func (c *Coordinator) findServedProposal(epoch uint64, hash protocol.Hash) *Proposal {
-	if epoch == c.epoch {
-		if held := c.holdings.findProposal(hash); held != nil {
-			return held.Proposal
-		}
-		return nil
+func appendChain(message []byte, laneIndex int, chain []*lane.Batch) []byte {
+	message = wire.AppendUvarint(wire.AppendUvarint(message, laneIndex), len(chain))
+	for _, batch := range chain {
+		message = wire.AppendUvarint(append(message, batch.BodyHash[:]...), batch.PaymentCount)
 	}
-	if proposal := c.config.PreviousBundle.Proposal; proposal.Hash == hash {
-		return proposal
-	}
-	return nil
-}
-
-// findServedBatch is findServedProposal for a batch.
-func (c *Coordinator) findServedBatch(epoch uint64, laneIndex, height int, hash protocol.Hash) *lane.Sealed {
-	if epoch == c.epoch {
-		return c.findBatch(laneIndex, height, hash)
-	}
-	for _, batch := range c.config.PreviousBundle.Batches {
-		if batch.Hash == hash {
-			return batch
-		}
-	}
-	return nil
+	return message
 }

@@ -143,11 +143,11 @@ func TestAttestorWatchesAreBoundedAndExpire(t *testing.T) {
 		attestor.HandleRequest(f.now, 5, encodeAttestationRequest(spend))
 	}
 	attestor.HandleRequest(f.now, 6, encodeAttestationRequest(spend))
-	if attestor.watches.totalCount != maxSharedWatches+1 {
-		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", attestor.watches.totalCount, maxSharedWatches)
+	if attestor.watches.GetTotalUsed() != maxSharedWatches+1 {
+		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", attestor.watches.GetTotalUsed(), maxSharedWatches)
 	}
-	if attestor.Tick(f.now.Add(watchLifetime + testTick)); attestor.watches.totalCount+len(attestor.queue) > 0 {
-		t.Fatalf("%d watches outlive watchLifetime", attestor.watches.totalCount)
+	if attestor.Tick(f.now.Add(watchLifetime + testTick)); attestor.watches.GetTotalUsed()+len(attestor.queue) > 0 {
+		t.Fatalf("%d watches outlive watchLifetime", attestor.watches.GetTotalUsed())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -19,9 +20,14 @@ const (
 	// Each gateway can hold guaranteedWatches, and more while the total is below maxSharedWatches.
 	guaranteedWatches = 1 << 10
 	maxSharedWatches  = 1 << 17
-	// An entry takes few bytes of a request, so the transport's rate limits do not bound the work. Between two ticks,
-	// each gateway can name its share of maxSharedEntries, at least minGuaranteedEntries, and more while the total is
-	// below maxSharedEntries. The same limits apply to the named entries that have not arrived.
+	// An entry takes few bytes of a request, so the transport's rate limits bound neither the work nor the answers.
+	// Each gateway can name an equal share of maxEntriesPerPeriod in each entryPeriod.
+	maxEntriesPerPeriod = 80_000
+	entryPeriod         = 500 * time.Millisecond
+	// A payment needs at most maxAskedCount attestors, so a larger network asks each of them less often.
+	maxAskedCount = 96
+	// Of the named entries that have not arrived, each gateway can hold its share of maxSharedEntries,
+	// at least minGuaranteedEntries, and more while the total is below maxSharedEntries.
 	minGuaranteedEntries = 64
 	maxSharedEntries     = 1 << 13
 	// missingEntryTicks is how long a named entry can take to arrive.
@@ -31,8 +37,8 @@ const (
 // Attestor signs the outcomes that gateways ask for.
 type Attestor struct {
 	config           Config
-	watches, entries gatewayQuota
-	missingEntries   gatewayQuota       // counts missing
+	watches, entries *peerbudget.Budget
+	missingEntries   *peerbudget.Budget // counts missing
 	queue            []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
 	nextExpiry       time.Time
 	missing          []missingEntry
@@ -47,26 +53,6 @@ type Attestor struct {
 type dueOutcome struct {
 	payment.Outcome
 	gateway protocol.ValidatorIndex
-}
-
-// gatewayQuota is a count for each gateway, and their sum.
-type gatewayQuota struct {
-	counts                          []int32
-	totalCount                      int
-	guaranteedCount, maxSharedCount int
-}
-
-func newGatewayQuota(validatorCount, guaranteedCount, maxSharedCount int) gatewayQuota {
-	return gatewayQuota{counts: make([]int32, validatorCount), guaranteedCount: guaranteedCount, maxSharedCount: maxSharedCount}
-}
-
-func (q *gatewayQuota) isFull(gateway protocol.ValidatorIndex) bool {
-	return int(q.counts[gateway]) >= q.guaranteedCount && q.totalCount >= q.maxSharedCount
-}
-
-func (q *gatewayQuota) addCount(gateway protocol.ValidatorIndex, count int) {
-	q.counts[gateway] += int32(count)
-	q.totalCount += count
 }
 
 // attestorRequest holds the watches of one message. All of them count against the quota until the last one ends.
@@ -88,13 +74,19 @@ type missingEntry struct {
 // NewAttestor returns an Attestor.
 func NewAttestor(config Config) *Attestor {
 	validatorCount := len(config.Genesis.Validators)
-	guaranteedEntries := max(minGuaranteedEntries, maxSharedEntries/validatorCount)
 	return &Attestor{
 		config: config, dueCounts: make([]int32, validatorCount),
-		watches:        newGatewayQuota(validatorCount, guaranteedWatches, maxSharedWatches),
-		entries:        newGatewayQuota(validatorCount, guaranteedEntries, maxSharedEntries),
-		missingEntries: newGatewayQuota(validatorCount, guaranteedEntries, maxSharedEntries),
+		watches:        peerbudget.New(peerbudget.Limits{Reserved: guaranteedWatches, Shared: maxSharedWatches}),
+		entries:        peerbudget.New(getEntryLimits(validatorCount)),
+		missingEntries: peerbudget.New(peerbudget.Limits{Reserved: max(minGuaranteedEntries, maxSharedEntries/validatorCount), Shared: maxSharedEntries}),
 	}
+}
+
+// getEntryLimits lets a busy gateway exceed its share while all together name less than an attestor gets at
+// maxEntriesPerPeriod payments in the network, or less than the shares of a fifth.
+func getEntryLimits(validatorCount int) peerbudget.Limits {
+	sharedCount := max(maxEntriesPerPeriod/5, maxEntriesPerPeriod*maxAskedCount/max(validatorCount, maxAskedCount))
+	return peerbudget.Limits{Reserved: maxEntriesPerPeriod / validatorCount, Shared: sharedCount, Period: entryPeriod}
 }
 
 // HandleRequest starts to watch payments for a gateway. It takes both forms of a request.
@@ -123,19 +115,20 @@ func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorInde
 	if len(message) > maxEntryRequestBytes {
 		return
 	}
-	for reader := wire.NewReader(message[1:]); reader.CountRemaining() > 0 && !a.entries.isFull(from); {
+	a.entries.Renew(now)
+	namedCount, availableCount := 0, a.entries.GetAvailable(from)
+	for reader := wire.NewReader(message[1:]); reader.CountRemaining() > 0 && namedCount < availableCount; namedCount++ {
 		location := readEntryLocation(&reader)
 		if reader.HasFailed() {
 			break
 		}
-		a.entries.addCount(from, 1)
 		if spend := a.findPayment(&location); spend != nil {
 			a.found = append(a.found, spend)
-		} else if !a.missingEntries.isFull(from) {
-			a.missingEntries.addCount(from, 1)
+		} else if a.missingEntries.Acquire(from, 1) {
 			a.missing = append(a.missing, missingEntry{location: location, gateway: from})
 		}
 	}
+	a.entries.Charge(from, namedCount)
 	a.startWatches(now, from, a.found...)
 	clear(a.found)
 	a.found = a.found[:0]
@@ -146,14 +139,14 @@ func (a *Attestor) findPayment(location *entryLocation) *lane.Payment {
 }
 
 func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, payments ...*lane.Payment) {
-	if len(payments) == 0 || a.watches.isFull(gateway) {
+	if len(payments) == 0 || a.watches.GetAvailable(gateway) == 0 {
 		return
 	}
 	created := &attestorRequest{
 		attestor: a, gateway: gateway, expiresAt: now.Add(watchLifetime), watches: make([]finality.Watch, len(payments)), activeCount: len(payments),
 	}
 	a.queue = append(a.queue, created)
-	a.watches.addCount(gateway, len(payments))
+	a.watches.Charge(gateway, len(payments))
 	a.config.Watcher.PrefetchStart(payments)
 	for index, spend := range payments {
 		created.watches[index] = finality.Watch{Payment: spend, Listener: created}
@@ -171,7 +164,7 @@ func (r *attestorRequest) HandleOutcome(_ *finality.Watch, outcome payment.Outco
 
 func (r *attestorRequest) endWatch() {
 	if r.activeCount--; r.activeCount == 0 {
-		r.attestor.watches.addCount(r.gateway, -len(r.watches))
+		r.attestor.watches.Release(r.gateway, len(r.watches))
 	}
 }
 
@@ -188,10 +181,6 @@ func (a *Attestor) Tick(now time.Time) {
 		a.nextExpiry = now.Add(expiryInterval)
 		a.expireWatches(now)
 	}
-	if a.entries.totalCount > 0 {
-		clear(a.entries.counts)
-		a.entries.totalCount = 0
-	}
 	a.watchMissingEntries(now)
 	a.SendOutcomes()
 }
@@ -205,7 +194,7 @@ func (a *Attestor) watchMissingEntries(now time.Time) {
 			remaining = append(remaining, entry)
 			continue
 		}
-		a.missingEntries.addCount(entry.gateway, -1)
+		a.missingEntries.Release(entry.gateway, 1)
 	}
 	a.missing = remaining
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -99,21 +100,22 @@ func TestAttestorAttestsItsOwnPaymentOfANamedEntry(t *testing.T) {
 		require.Empty(t, f.takeAttestedOutcomes(attestor))
 	}
 	require.Empty(t, attestor.missing)
-	require.Zero(t, attestor.missingEntries.totalCount)
-	require.Zero(t, attestor.watches.totalCount)
+	require.Zero(t, attestor.missingEntries.GetTotalUsed())
+	require.Zero(t, attestor.watches.GetTotalUsed())
 }
 
-func TestNamedEntriesAreLimitedInEachTick(t *testing.T) {
+func TestNamedEntriesAreLimitedInEachPeriod(t *testing.T) {
 	f := newFixture(t)
 	attestor, request := NewAttestor(f.config), encodeEntryRequest(entryLocation{epoch: openEpoch})
 	f.decidePayment(0, f.createPayment(1))
 	for range 2 {
 		for _, gateway := range []protocol.ValidatorIndex{5, 6} {
-			for range 2 * maxSharedEntries {
+			for range 2 * maxEntriesPerPeriod {
 				attestor.HandleRequest(f.now, gateway, request)
 			}
 		}
-		require.Len(t, f.takeAttestedOutcomes(attestor), maxSharedEntries+maxSharedEntries/len(f.config.Genesis.Validators))
+		require.Equal(t, maxEntriesPerPeriod+maxEntriesPerPeriod/len(f.config.Genesis.Validators), len(f.takeAttestedOutcomes(attestor)))
+		f.now = f.now.Add(entryPeriod)
 	}
 }
 
@@ -130,15 +132,33 @@ func TestEntriesThatNeverArriveDoNotDisplaceThoseOfAnotherGateway(t *testing.T) 
 
 func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
 	f := newFixture(t)
-	attestor, share := NewAttestor(f.config), maxSharedEntries/len(f.config.Genesis.Validators)
+	attestor, share := NewAttestor(f.config), maxEntriesPerPeriod/len(f.config.Genesis.Validators)
 	f.decidePayment(0, f.createPayment(1))
-	for range 2 * maxSharedEntries {
+	for range 2 * maxEntriesPerPeriod {
 		attestor.HandleRequest(f.now, 5, encodeEntryRequest(entryLocation{epoch: 1 << 40}))
 	}
 	for range share {
 		attestor.HandleRequest(f.now, 6, encodeEntryRequest(entryLocation{epoch: openEpoch}))
 	}
 	require.Equal(t, share, len(f.takeAttestedOutcomes(attestor)))
+}
+
+func TestFaultyFifthOfALargeNetworkGetsFewAnswers(t *testing.T) {
+	const validatorCount, faultyCount = 2000, 400
+	f := newFixture(t)
+	config, network := f.config, *f.config.Genesis
+	network.Validators, config.Genesis = make([]genesis.Validator, validatorCount), &network
+	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: openEpoch}}, 100)...)
+	f.decidePayment(0, f.createPayment(1))
+	for gateway := range protocol.ValidatorIndex(faultyCount) {
+		for range 200 {
+			attestor.HandleRequest(f.now, gateway, request)
+		}
+	}
+	faultyAnswerCount := len(attestor.due)
+	require.LessOrEqual(t, faultyAnswerCount, 2*maxEntriesPerPeriod*faultyCount/validatorCount)
+	attestor.HandleRequest(f.now, faultyCount, request)
+	require.Equal(t, maxEntriesPerPeriod/validatorCount, len(attestor.due)-faultyAnswerCount, "answers to an honest gateway")
 }
 
 // A faulty batcher can show an entry to the gateway alone, so that no attestor knows its name.

@@ -14,12 +14,12 @@ import (
 // startCheckpoint prepares the forming of the checkpoint after the applied one, whose bundle is nil at a start.
 func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	config := &r.config
-	r.lanes.expectedBatches, r.lanes.servedBytes = map[protocol.ValidatorIndex]int{}, map[protocol.ValidatorIndex]int{}
+	r.lanes.expectedBatches = map[protocol.ValidatorIndex]int{}
 	r.gateway.SetBatchers(r.epochs[1].batchers)
 	r.voter.MarkCertified(r.catchUp.highestNumber)
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
-		Previous: r.header, PreviousBundle: applied, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
+		Previous: r.header, PreviousBundle: applied, Requests: r.serving.checkpointParts, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
 		EncodeBroadcast: r.broadcaster.Encode, ViewTimeout: config.Timing.ViewTimeout,
 		OnCertificate: r.recordCertificate,
 		OnBundle:      r.queueBundle,

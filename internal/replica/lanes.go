@@ -29,9 +29,6 @@ type laneState struct {
 	isGrouped bool
 	// expectedBatches counts, by peer, the batches that it may still send in answer to requests.
 	expectedBatches map[protocol.ValidatorIndex]int
-	// servedBytes counts, by peer, the batch bytes served in the current serving window.
-	servedBytes      map[protocol.ValidatorIndex]int
-	totalServedBytes int
 }
 
 // GetBatchTopic returns the broadcast topic of a batch.

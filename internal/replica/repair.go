@@ -2,8 +2,10 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -13,17 +15,18 @@ const (
 	// Each gap is pulled from two holders, because one can be lying.
 	pullSourceCount  = 2
 	maxPulledBatches = 8
-	// servingWindowTicks is the period in which one peer gets servedFullBatches batches of the largest size.
-	servingWindowTicks = 10
-	servedFullBatches  = 4
+	// In each pullPeriod a lessee gets one batch, and up to twice the largest batch size while others leave room.
+	pullPeriod = 500 * time.Millisecond
 )
+
+func (r *Replica) getPullLimits() peerbudget.Limits {
+	return peerbudget.Limits{
+		Reserved: 1, Shared: r.getUploadShare(networkServedBytesPerSecond), PerPeer: 2 * r.epochs[0].rules.GetMaxBatchSize(), Period: pullPeriod,
+	}
+}
 
 // pullMissingBatches asks sample members for the batches that the broadcast has not delivered.
 func (r *Replica) pullMissingBatches() {
-	if r.tickCount%servingWindowTicks == 0 {
-		clear(r.lanes.servedBytes)
-		r.lanes.totalServedBytes = 0
-	}
 	for _, gap := range r.voter.ListGaps() {
 		live := &r.findEpoch(gap.Epoch).lanes[gap.Lane]
 		holders := slices.DeleteFunc(gap.Holders, func(holder protocol.ValidatorIndex) bool { return r.peers[holder].isFaulty })
@@ -55,15 +58,13 @@ func (r *Replica) handleBatchRequest(from protocol.ValidatorIndex, message []byt
 	if _, isLessee := slices.BinarySearch(r.leases.GetLessees(epoch.number, epoch.number), from); !isLessee {
 		return
 	}
-	batches := epoch.lanes[laneIndex].chain.GetBatches()
+	batches, budget := epoch.lanes[laneIndex].chain.GetBatches(), r.serving.pulledBytes
+	budget.Renew(r.now)
 	for _, batch := range batches[min(height, len(batches)):min(height+count, len(batches))] {
-		// Once the window's total is spent, a peer gets one batch.
-		isTotalSpent := r.lanes.totalServedBytes > r.getUploadShare(networkServedBytesPerSecond)
-		if served := r.lanes.servedBytes[from]; served >= servedFullBatches*epoch.rules.GetMaxBatchSize()/2 || (served > 0 && isTotalSpent) {
+		if budget.GetAvailable(from) == 0 {
 			return
 		}
-		r.lanes.servedBytes[from] += len(batch.Encoded)
-		r.lanes.totalServedBytes += len(batch.Encoded)
+		budget.Charge(from, len(batch.Encoded))
 		r.output.Send(append([]byte{byte(wire.KindBatch)}, batch.Encoded...), from)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -29,30 +31,17 @@ const (
 // servingQueues separates certificates from bundles, because the epochs advance only with certificates.
 type servingQueues struct {
 	// certificates serves the lessees, and the peers that this validator is a provider of. unleasedCertificates serves the others.
-	certificates, unleasedCertificates servingQueue
+	certificates, unleasedCertificates *servingQueue
 	// providedBundles serves peers within their quota. backupBundles serves them beyond it, and as a backup.
-	providedBundles, backupBundles servingQueue
+	providedBundles, backupBundles *servingQueue
+	// checkpointParts is served by the coordinator.
+	checkpointParts *checkpoint.RequestQueue
+	// pulledBytes counts the batches that lessees pull.
+	pulledBytes *peerbudget.Budget
 }
 
-// servingQueue answers the peers that catch up. Requests and answers are both charged, and the peer with the
-// lowest charge goes first, so a flood of requests delays only its senders. See journal/safety-review.md.
-type servingQueue struct {
-	bytesPerSecond int
-	requesters     map[protocol.ValidatorIndex]*requester
-	waiting        []*requester
-	// nextAt is when the bytes served so far are paid off.
-	nextAt          time.Time
-	ignoredAt       time.Time
-	lastAnswerBytes int
-	isReading       bool
-}
-
-type requester struct {
-	peer         protocol.ValidatorIndex
-	numbers      []uint64
-	requestedAt  time.Time
-	chargedBytes int
-}
+// servingQueue holds the checkpoint numbers that peers ask for while they catch up. See journal/safety-review.md.
+type servingQueue = peerbudget.Queue[uint64]
 
 // getUploadShare returns this validator's part of a rate for the network, in bytes per second.
 func (r *Replica) getUploadShare(networkBytesPerSecond int) int {
@@ -60,79 +49,20 @@ func (r *Replica) getUploadShare(networkBytesPerSecond int) int {
 }
 
 func (r *Replica) initializeServing() {
-	newQueue := func(networkBytesPerSecond int) servingQueue {
-		return servingQueue{bytesPerSecond: r.getUploadShare(networkBytesPerSecond)}
+	newQueue := func(bytesPerSecond int) *servingQueue {
+		return peerbudget.NewQueue[uint64](peerbudget.QueueLimits{
+			BytesPerSecond: bytesPerSecond, BurstBytes: min(servedBurstBytes, bytesPerSecond*int(servedBurstDuration/time.Second)),
+			RequestBytes: minServedBytes, MaxPeerRequests: bundleWindow + 1, Lifetime: requestLifetime,
+		})
 	}
 	r.serving = servingQueues{
-		certificates: newQueue(networkServedBytesPerSecond), unleasedCertificates: newQueue(networkUnleasedBytesPerSecond),
-		providedBundles: servingQueue{bytesPerSecond: maxServedBytesPerSecond}, backupBundles: newQueue(networkBackupBytesPerSecond),
+		certificates:         newQueue(r.getUploadShare(networkServedBytesPerSecond)),
+		unleasedCertificates: newQueue(r.getUploadShare(networkUnleasedBytesPerSecond)),
+		providedBundles:      newQueue(maxServedBytesPerSecond),
+		backupBundles:        newQueue(r.getUploadShare(networkBackupBytesPerSecond)),
+		checkpointParts:      checkpoint.NewRequestQueue(len(r.peers)),
+		pulledBytes:          peerbudget.New(r.getPullLimits()),
 	}
-}
-
-// chargeRequest ends all charges first if the upload is idle and no request has been ignored lately.
-func (s *servingQueue) chargeRequest(now time.Time, from protocol.ValidatorIndex) *requester {
-	if len(s.waiting) == 0 && !s.isReading && s.nextAt.Before(now) && now.Sub(s.ignoredAt) > requestLifetime {
-		s.requesters = map[protocol.ValidatorIndex]*requester{}
-	}
-	sender := s.requesters[from]
-	if sender == nil {
-		sender = &requester{peer: from}
-		s.requesters[from] = sender
-	}
-	sender.chargedBytes += minServedBytes
-	return sender
-}
-
-// ignoreRequest only charges the sender, so that its later requests do not count as a first one.
-func (s *servingQueue) ignoreRequest(now time.Time, from protocol.ValidatorIndex) {
-	s.chargeRequest(now, from)
-	s.ignoredAt = now
-}
-
-func (s *servingQueue) queueRequest(now time.Time, from protocol.ValidatorIndex, number uint64) {
-	sender := s.chargeRequest(now, from)
-	if len(sender.numbers) == 0 {
-		s.waiting = append(s.waiting, sender)
-	}
-	if len(sender.numbers) <= bundleWindow && !slices.Contains(sender.numbers, number) {
-		sender.numbers = append(sender.numbers, number)
-	}
-	sender.requestedAt = now
-}
-
-// takeRequest removes the next request, or returns nil if none waits or the limit allows no answer yet.
-func (s *servingQueue) takeRequest(now time.Time) (next *requester, number uint64) {
-	s.waiting = slices.DeleteFunc(s.waiting, func(candidate *requester) bool {
-		if now.Sub(candidate.requestedAt) > requestLifetime {
-			candidate.numbers = nil
-		}
-		return len(candidate.numbers) == 0
-	})
-	// A tie goes to the newest request, whose sender is the most likely to need the answer still.
-	for _, candidate := range s.waiting {
-		if next == nil || candidate.chargedBytes <= next.chargedBytes {
-			next = candidate
-		}
-	}
-	if next == nil || s.isReading {
-		return nil, 0
-	}
-	// A first request does not wait until the last answer is paid off, which can take longer than requestLifetime.
-	allowedBytes := min(servedBurstBytes, s.bytesPerSecond*int(servedBurstDuration/time.Second))
-	if next.chargedBytes == minServedBytes {
-		allowedBytes += s.lastAnswerBytes
-	}
-	if s.nextAt.Sub(now) > s.getUploadDuration(allowedBytes) {
-		return nil, 0
-	}
-	if number, next.numbers = next.numbers[0], next.numbers[1:]; len(next.numbers) == 0 {
-		s.waiting = slices.DeleteFunc(s.waiting, func(candidate *requester) bool { return candidate == next })
-	}
-	return next, number
-}
-
-func (s *servingQueue) getUploadDuration(byteCount int) time.Duration {
-	return time.Duration(byteCount) * time.Second / time.Duration(s.bytesPerSecond)
 }
 
 func (r *Replica) handleCertificateRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -140,12 +70,12 @@ func (r *Replica) handleCertificateRequest(now time.Time, from protocol.Validato
 	if number := reader.ReadUvarint(); reader.Finish() != nil || number >= r.catchUp.highestNumber {
 		return
 	}
-	queue := &r.serving.unleasedCertificates
+	queue := r.serving.unleasedCertificates
 	if _, isLessee := slices.BinarySearch(r.leases.GetLessees(r.epochs[0].number, r.epochs[1].number), from); isLessee || r.isProviderOf(from) {
-		queue = &r.serving.certificates
+		queue = r.serving.certificates
 	}
 	// Requests arrive just after a tick. Only those that compete with others wait for the next one.
-	if queue.queueRequest(now, from, 0); len(queue.waiting) == 1 {
+	if queue.AddRequest(now, from, 0, 0); queue.CountWaiting() == 1 {
 		r.serveCertificates(now, queue)
 	}
 }
@@ -158,34 +88,37 @@ func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorInde
 	}
 	switch isProvider := r.isProviderOf(from); {
 	case isProvider && number <= r.header.Number && r.providers.usedBytes[from] < providerBurstBytes:
-		r.serving.providedBundles.queueRequest(now, from, number)
+		r.serving.providedBundles.AddRequest(now, from, number, 0)
 	case isProvider || r.isBackupOf(now, from):
-		r.serving.backupBundles.queueRequest(now, from, number)
+		r.serving.backupBundles.AddRequest(now, from, number, 0)
 	default:
-		r.serving.backupBundles.ignoreRequest(now, from)
+		r.serving.backupBundles.IgnoreRequest(now, from)
 	}
 }
 
 func (q *servingQueues) hasRequests() bool {
-	return len(q.certificates.waiting)+len(q.unleasedCertificates.waiting)+len(q.providedBundles.waiting)+len(q.backupBundles.waiting) > 0
+	return q.certificates.CountWaiting()+q.unleasedCertificates.CountWaiting()+
+		q.providedBundles.CountWaiting()+q.backupBundles.CountWaiting()+q.checkpointParts.CountWaiting() > 0
 }
 
 func (r *Replica) tickServing(now time.Time) {
-	r.serveCertificates(now, &r.serving.certificates)
-	r.serveCertificates(now, &r.serving.unleasedCertificates)
-	r.serveBundle(now, &r.serving.providedBundles)
-	r.serveBundle(now, &r.serving.backupBundles)
+	r.serveCertificates(now, r.serving.certificates)
+	r.serveCertificates(now, r.serving.unleasedCertificates)
+	r.serveBundle(now, r.serving.providedBundles)
+	r.serveBundle(now, r.serving.backupBundles)
 }
 
 func (r *Replica) serveCertificates(now time.Time, queue *servingQueue) {
-	for next, _ := queue.takeRequest(now); next != nil; next, _ = queue.takeRequest(now) {
-		r.serveMessage(now, queue, next, r.getCertificateMessage())
+	for peer, _, isFound := queue.TakeRequest(now); isFound; peer, _, isFound = queue.TakeRequest(now) {
+		message := r.getCertificateMessage()
+		if queue.ChargeAnswer(now, len(message)); len(message) > 0 {
+			r.output.Send(message, peer)
+		}
 	}
 }
 
 func (r *Replica) serveBundle(now time.Time, queue *servingQueue) {
-	if next, number := queue.takeRequest(now); next != nil {
-		queue.isReading = true
+	if peer, number, isFound := queue.TakeRequest(now); isFound {
 		header := wire.NewMessage(wire.KindBundle, number, r.header.Number)
 		store := r.config.Store
 		r.output.StartJob(protocol.JobService, func() protocol.Completion {
@@ -195,13 +128,12 @@ func (r *Replica) serveBundle(now time.Time, queue *servingQueue) {
 			}
 			message := append(header, bundle...)
 			return func(now time.Time) {
-				queue.isReading = false
 				if size := len(message) - len(header); size > 0 {
-					r.output.Send(wire.NewMessage(wire.KindBundleNotice, number, uint64(size)), next.peer)
+					r.output.Send(wire.NewMessage(wire.KindBundleNotice, number, uint64(size)), peer)
 				}
-				r.serveMessage(now, queue, next, message)
-				if queue == &r.serving.providedBundles {
-					r.providers.usedBytes[next.peer] += queue.lastAnswerBytes
+				r.output.Send(message, peer)
+				if chargedBytes := queue.ChargeAnswer(now, len(message)); queue == r.serving.providedBundles {
+					r.providers.usedBytes[peer] += chargedBytes
 				}
 				r.serveBundle(now, queue)
 			}
@@ -215,16 +147,4 @@ func (r *Replica) getCertificateMessage() []byte {
 		state.highestMessage = append([]byte{byte(wire.KindCertificate)}, state.highest.Encode()...)
 	}
 	return state.highestMessage
-}
-
-func (r *Replica) serveMessage(now time.Time, queue *servingQueue, receiver *requester, message []byte) {
-	charge := max(len(message), minServedBytes)
-	receiver.chargedBytes, queue.lastAnswerBytes = receiver.chargedBytes+charge, charge
-	if queue.nextAt.Before(now) {
-		queue.nextAt = now
-	}
-	queue.nextAt = queue.nextAt.Add(queue.getUploadDuration(charge))
-	if len(message) > 0 {
-		r.output.Send(message, receiver.peer)
-	}
 }

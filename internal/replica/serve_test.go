@@ -150,7 +150,7 @@ func TestOnlyProvidersAndBackupsServeBundlesWhileCertificatesForm(t *testing.T) 
 			s.sendRequests(wire.KindBundleRequest, 1, peer)
 		}
 	}
-	require.Empty(t, s.server.serving.backupBundles.waiting)
+	require.Zero(t, s.server.serving.backupBundles.CountWaiting())
 	s.sendRequests(wire.KindBundleRequest, 1, backedPeer)
 	s.serveFor(bundleHedgeDelay, func() {})
 	require.Len(t, s.servedBytes, 1)

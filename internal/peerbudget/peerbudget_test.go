@@ -1,0 +1,87 @@
+package peerbudget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/protocol"
+)
+
+const faultyCount, honestPeer = 400, 400
+
+var startTime = time.Unix(1000, 0)
+
+func TestFaultyPeersCannotTakeTheReserveOfAnother(t *testing.T) {
+	limits := Limits{Reserved: 10, Shared: 1000, PerPeer: 300}
+	budget := New(limits)
+	for peer := range protocol.ValidatorIndex(faultyCount) {
+		usedAmount := 0
+		for budget.Acquire(peer, 1) {
+			usedAmount++
+		}
+		require.LessOrEqual(t, usedAmount, limits.PerPeer)
+	}
+	require.LessOrEqual(t, budget.GetTotalUsed(), limits.Shared+faultyCount*limits.Reserved)
+	require.False(t, budget.Acquire(honestPeer, limits.Reserved+1))
+	require.True(t, budget.Acquire(honestPeer, limits.Reserved))
+	budget.Release(honestPeer, 4)
+	require.Equal(t, 4, budget.GetAvailable(honestPeer))
+}
+
+func TestBudgetIsRenewedOncePerPeriod(t *testing.T) {
+	budget := New(Limits{Reserved: 10, Period: time.Second})
+	for _, step := range []struct {
+		offset            time.Duration
+		expectedAvailable int
+	}{{0, 10}, {999 * time.Millisecond, 0}, {time.Second, 10}, {1500 * time.Millisecond, 0}, {-time.Hour, 10}} {
+		budget.Renew(startTime.Add(step.offset))
+		require.Equal(t, step.expectedAvailable, budget.GetAvailable(1), "at %v", step.offset)
+		budget.Charge(1, 25)
+	}
+}
+
+// Faulty peers ask for large answers without pause, each also as its first request. The honest peer asks once a second.
+func TestSmallAnswerPassesAFloodOfLargeOnes(t *testing.T) {
+	const largeBytes, smallBytes, tick, seconds = 200_000, 1000, 50 * time.Millisecond, 10
+	limits := QueueLimits{BytesPerSecond: 4 << 20, BurstBytes: 1 << 20, RequestBytes: 512, MaxPeerRequests: 4, Lifetime: time.Second}
+	queue, servedBytes := NewQueue[int](limits), 0
+	var requestedAt time.Time
+	var delays []time.Duration
+	for offset := time.Duration(0); offset < seconds*time.Second; offset += tick {
+		now := startTime.Add(offset)
+		if offset%time.Second == 10*tick {
+			requestedAt = now
+			queue.AddRequest(now, honestPeer, smallBytes, smallBytes)
+		}
+		for peer := range protocol.ValidatorIndex(faultyCount) {
+			queue.AddRequest(now, peer, largeBytes, largeBytes)
+		}
+		for peer, size, isFound := queue.TakeRequest(now); isFound; peer, size, isFound = queue.TakeRequest(now) {
+			if servedBytes += queue.ChargeAnswer(now, size); peer == honestPeer {
+				delays = append(delays, now.Sub(requestedAt))
+			}
+		}
+	}
+	require.Equal(t, make([]time.Duration, seconds), delays)
+	require.LessOrEqual(t, servedBytes, seconds*limits.BytesPerSecond+limits.BurstBytes+2*largeBytes)
+}
+
+func TestQueueDropsRepeatedExcessAndExpiredRequests(t *testing.T) {
+	queue := NewQueue[int](QueueLimits{BytesPerSecond: 1000, BurstBytes: 1000, RequestBytes: 1, MaxPeerRequests: 2, Lifetime: time.Second})
+	queue.AddRequest(startTime, 1, 9, 0)
+	now := startTime.Add(2 * time.Second)
+	for _, request := range []int{1, 1, 2, 3} {
+		queue.AddRequest(now, 2, request, 0)
+	}
+	var requests []int
+	for _, request, isFound := queue.TakeRequest(now); isFound; _, request, isFound = queue.TakeRequest(now) {
+		_, _, isSecondFound := queue.TakeRequest(now)
+		require.False(t, isSecondFound, "a request was returned before ChargeAnswer")
+		requests = append(requests, request)
+		queue.ChargeAnswer(now, 0)
+	}
+	require.Equal(t, []int{1, 2}, requests)
+	require.Zero(t, queue.CountWaiting())
+}
