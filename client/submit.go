@@ -20,6 +20,7 @@ const (
 	EvidenceAttestations Evidence = "attestations"
 	EvidenceReceipt      Evidence = "receipt"
 	EvidenceTrust        Evidence = "trusted_gateway" // Config.TrustGateways
+	EvidenceWallet       Evidence = "wallet"          // a Wallet has verified the outcome earlier
 )
 
 // Result is what a client knows about a payment. Status is payment.StatusPending unless Evidence is set.

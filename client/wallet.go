@@ -15,12 +15,11 @@ import (
 const (
 	// DefaultLifetime is the time to expiry of a payment whose request names none.
 	DefaultLifetime = time.Minute
-	// DefaultRetention is the default of WalletConfig.Retention.
-	DefaultRetention = time.Minute
+	// DefaultRetention is the default and the minimum of WalletConfig.Retention.
+	DefaultRetention = 31 * 24 * time.Hour
 
 	// maxPendingCount is the most payments of one payer that a gateway admits at once.
 	maxPendingCount = 1 << 14
-	maxSaleCount    = 1 << 21
 	// The log is rewritten when it has grown by minRewriteRecordCount and by twice its last size.
 	minRewriteRecordCount = 1 << 12
 )
@@ -28,7 +27,7 @@ const (
 // ErrWalletLocked means that another Wallet, in any process, has the file open.
 var ErrWalletLocked = walletlog.ErrLocked
 
-// ErrWalletFull means that too many payments are pending or retained. No payment was signed.
+// ErrWalletFull means that too many payments are pending. No payment was signed.
 var ErrWalletFull = errors.New("wallet is full")
 
 // ErrWalletClosed is the error of a call after Close.
@@ -38,9 +37,10 @@ var ErrWalletClosed = errors.New("wallet is closed")
 type WalletConfig struct {
 	Client *Client
 	Key    *payment.Key
-	// Path is the wallet's file. It holds no secret. Use one file per key and network.
+	// Path is the wallet's file. It holds no secret. Use one file per key and network. After some
+	// thousand payments, Path + ".index" holds the older ones; copy and back up the two together.
 	Path string
-	// Retention is how long after a payment's expiry Send still recognizes its request.
+	// Retention is how long after a payment's expiry Send still recognizes its request, at least DefaultRetention.
 	Retention time.Duration
 	// OnSettle, if not nil, receives the outcomes of payments that the wallet resubmitted on its own.
 	// Calls can be concurrent, and must not call Close.
@@ -77,7 +77,7 @@ func OpenWallet(config WalletConfig) (*Wallet, error) {
 	if config.Client == nil || config.Key == nil || config.Path == "" || config.Retention < 0 {
 		return nil, errors.New("client: WalletConfig needs Client, Key and Path, and a Retention of at least 0")
 	}
-	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	config.Retention = max(config.Retention, DefaultRetention)
 	log, content, err := walletlog.Open(config.Path, config.Client.config.Network.GetID(), config.Key.GetAddress())
 	if err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func OpenWallet(config WalletConfig) (*Wallet, error) {
 		config: config, refreshSlot: make(chan struct{}, 1), log: log, state: newWalletState(content), idle: map[*walletEntry]struct{}{},
 		recordCount: len(content.Records), isSequenceKnown: content.SpentCount > 0 || len(content.Records) > 0, isSequenceOld: true,
 	}
-	w.rewriteThreshold = computeRewriteThreshold(len(w.pruneState().Records))
+	w.rewriteThreshold = computeRewriteThreshold(len(w.state.pending))
 	for _, entry := range w.state.pending {
 		w.idle[entry] = struct{}{}
 	}
@@ -110,9 +110,11 @@ func (w *Wallet) Close() error {
 
 // Send pays a request and returns like Client.Submit. An ExpiresAt of 0 selects DefaultLifetime.
 //
-// A request with a non-zero reference is paid at most once: while the wallet retains a payment with
-// the same payee, amount and reference that is not refused, Send submits that payment again. So after
-// an *OutcomeUnknownError or a crash, repeat the call. Without a reference, call Resume instead.
+// A request with a non-zero reference is paid at most once by this wallet file: for Retention after
+// the expiry of a payment with the same payee, amount and reference that is not refused, Send returns
+// the outcome of that payment. So after an *OutcomeUnknownError or a crash, repeat the call. Without a
+// reference, call Resume instead. The ledger does not compare references, so a second device with the
+// same key and its own file can pay the request again.
 //
 // Earlier payments with an unknown outcome must be final first, so Send resubmits them too.
 func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Signed, Result, error) {
@@ -189,8 +191,8 @@ func (w *Wallet) Resume(ctx context.Context) ([]Settlement, error) {
 	return settlements, nil
 }
 
-// Discard forgets a pending payment whose outcome no gateway can tell any more. Its coin must be
-// spent, so that the wallet cannot sign a rival of it.
+// Discard stops resubmitting a pending payment whose outcome no gateway can tell any more. Its coin must be
+// spent, so that the wallet cannot sign a rival of it. It may be final, so Send does not pay its request again.
 func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
 	if err := w.refreshSequence(ctx); err != nil {
 		return err
@@ -204,7 +206,7 @@ func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
 		if sequence >= w.state.getFirstUnspent() {
 			return fmt.Errorf("payment %s can still become final, because sequence number %d is unspent", id, sequence)
 		}
-		return w.recordState(entry, walletlog.StateRefused)
+		return w.recordState(entry, walletlog.StateDiscarded)
 	}
 	return fmt.Errorf("payment %s is not pending in this wallet", id)
 }
@@ -225,7 +227,10 @@ func (w *Wallet) startPayment(ctx context.Context, request payment.Request) (sta
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for !w.isClosed {
-		entry := w.state.sales[saleKey{request.Payee, request.Amount, request.Reference}]
+		entry, err := w.findSale(walletlog.GetSaleKey(&fields))
+		if err != nil {
+			return startedSubmission{}, err
+		}
 		if entry == nil {
 			if isRequestExpired(request) {
 				return startedSubmission{}, fmt.Errorf("the request expired at %s", payment.FormatTime(request.ExpiresAt))
@@ -251,6 +256,18 @@ func (w *Wallet) startPayment(ctx context.Context, request payment.Request) (sta
 	return startedSubmission{}, ErrWalletClosed
 }
 
+// findSale returns the payment of a request that is not refused, or nil. The caller holds the mutex.
+func (w *Wallet) findSale(key walletlog.SaleKey) (*walletEntry, error) {
+	if entry := w.state.sales[key]; entry != nil || key.Reference == (payment.Reference{}) {
+		return entry, nil
+	}
+	record, isFound, err := w.log.FindSale(key)
+	if !isFound {
+		return nil, err
+	}
+	return &walletEntry{Record: record, submissionCount: 1}, nil
+}
+
 // awaitSettlement releases the mutex while it waits.
 func (w *Wallet) awaitSettlement(ctx context.Context, entry *walletEntry) error {
 	settled := entry.settled
@@ -270,11 +287,6 @@ func (w *Wallet) awaitSettlement(ctx context.Context, entry *walletEntry) error 
 func (w *Wallet) signPayment(fields payment.Payment) (startedSubmission, error) {
 	if len(w.state.pending) >= maxPendingCount {
 		return startedSubmission{}, fmt.Errorf("%w: %d payments are pending", ErrWalletFull, len(w.state.pending))
-	}
-	if len(w.state.sales) >= maxSaleCount {
-		if w.pruneState(); len(w.state.sales) >= maxSaleCount {
-			return startedSubmission{}, fmt.Errorf("%w: %d payments are retained", ErrWalletFull, len(w.state.sales))
-		}
 	}
 	fields.Sequence = w.state.findFreeSequence()
 	fields.ExpiresAt = cmp.Or(fields.ExpiresAt, uint64(time.Now().Add(DefaultLifetime).Unix()))
@@ -318,23 +330,21 @@ func (w *Wallet) refreshSequence(ctx context.Context) error {
 // recordState appends a change to the log and applies it. The caller holds the mutex.
 func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 	if w.recordCount >= w.rewriteThreshold {
-		content := w.pruneState()
-		if err := w.log.Rewrite(content); err != nil {
+		content, settled := w.state.extractSettled()
+		if err := w.log.Rewrite(content, settled, uint64(max(time.Now().Add(-w.config.Retention).Unix(), 0))); err != nil {
 			return err
 		}
 		w.recordCount, w.rewriteThreshold = len(content.Records), computeRewriteThreshold(len(content.Records))
 	}
-	if err := w.log.Append(&walletlog.Record{State: state, Signed: entry.Signed}); err != nil {
+	record := entry.Record
+	record.State = state
+	if err := w.log.Append(&record); err != nil {
 		return err
 	}
 	w.recordCount++
 	w.state.setState(entry, state)
 	delete(w.idle, entry)
 	return nil
-}
-
-func (w *Wallet) pruneState() walletlog.Content {
-	return w.state.pruneExpired(uint64(max(time.Now().Add(-w.config.Retention).Unix(), 0)))
 }
 
 func computeRewriteThreshold(retainedCount int) int { return 3*retainedCount + minRewriteRecordCount }

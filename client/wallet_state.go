@@ -19,22 +19,14 @@ type walletEntry struct {
 	settled                      chan struct{} // closed when the entry stops being pending
 }
 
-type saleKey struct {
-	payee     payment.Address
-	amount    uint64
-	reference payment.Reference
-}
-
-func (e *walletEntry) getSaleKey() saleKey {
-	return saleKey{e.Signed.Payee, e.Signed.Amount, e.Signed.Reference}
-}
+func (e *walletEntry) getSaleKey() walletlog.SaleKey { return walletlog.GetSaleKey(&e.Signed.Payment) }
 
 // walletState assigns sequence numbers. Its invariant is that a coin has at most one pending payment,
 // so the wallet signs a rival only of a payment that is refused or that every gateway declined.
 type walletState struct {
 	pending map[uint64]*walletEntry // by sequence number
-	// sales holds the pending, final and declined payments that have a reference.
-	sales map[saleKey]*walletEntry
+	// sales holds the payments with a reference that are not refused, until they move to the index on disk.
+	sales map[walletlog.SaleKey]*walletEntry
 	// declined lists the declined members of sales by sequence number.
 	declined map[uint64][]*walletEntry
 
@@ -47,14 +39,15 @@ type walletState struct {
 
 func newWalletState(content walletlog.Content) *walletState {
 	s := &walletState{
-		pending: map[uint64]*walletEntry{}, sales: map[saleKey]*walletEntry{}, declined: map[uint64][]*walletEntry{},
+		pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, declined: map[uint64][]*walletEntry{},
 		spentCount: content.SpentCount,
 	}
 	for _, record := range content.Records {
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
-			entry = &walletEntry{Record: walletlog.Record{Signed: record.Signed}}
+			entry = &walletEntry{}
 		}
+		entry.Record = record
 		s.setState(entry, record.State)
 		entry.submissionCount = 1 // The previous process may have sent it.
 	}
@@ -70,7 +63,7 @@ func (s *walletState) setState(entry *walletEntry, state walletlog.State) {
 	}
 	s.removeDeclined(sequence, func(other *walletEntry) bool { return other.Signed == entry.Signed })
 	entry.State = state
-	hasReference := key.reference != payment.Reference{}
+	hasReference := key.Reference != payment.Reference{}
 	if state == walletlog.StateRefused {
 		if other := s.sales[key]; other != nil && other.Signed == entry.Signed {
 			delete(s.sales, key)
@@ -129,21 +122,21 @@ func (s *walletState) listPending() []*walletEntry {
 	})
 }
 
-// pruneExpired forgets the settled payments that expired before the Unix time cutoff, and returns the rest.
-func (s *walletState) pruneExpired(cutoff uint64) walletlog.Content {
-	content := walletlog.Content{SpentCount: s.spentCount, Records: make([]walletlog.Record, 0, len(s.sales)+len(s.pending))}
+// extractSettled removes the sales that belong in the index, and returns them and the rest of the state.
+func (s *walletState) extractSettled() (content walletlog.Content, settled []walletlog.Record) {
+	content.SpentCount = s.spentCount
 	for key, entry := range s.sales {
-		switch {
-		case entry.State == walletlog.StatePending:
-		case entry.Signed.ExpiresAt < cutoff:
-			delete(s.sales, key)
-			s.removeDeclined(entry.Signed.Sequence, func(other *walletEntry) bool { return other == entry })
-		default:
+		switch entry.State {
+		case walletlog.StatePending:
+		case walletlog.StateDeclined:
 			content.Records = append(content.Records, entry.Record)
+		default:
+			settled = append(settled, entry.Record)
+			delete(s.sales, key)
 		}
 	}
 	for _, entry := range s.pending {
 		content.Records = append(content.Records, entry.Record)
 	}
-	return content
+	return content, settled
 }

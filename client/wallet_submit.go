@@ -19,6 +19,7 @@ const settleExpiredTimeout = 2 * time.Second
 // startedSubmission is a submission that the wallet has counted and must end.
 type startedSubmission struct {
 	entry          *walletEntry
+	record         walletlog.Record // a copy, to be read without the mutex
 	isNew, wasSent bool
 }
 
@@ -28,7 +29,7 @@ func (w *Wallet) beginSubmission(entry *walletEntry) startedSubmission {
 	entry.submissionCount++
 	entry.activeCount++
 	delete(w.idle, entry)
-	return startedSubmission{entry: entry, wasSent: entry.submissionCount > 1 || entry.State == walletlog.StateFinal}
+	return startedSubmission{entry: entry, record: entry.Record, wasSent: entry.submissionCount > 1 || entry.State == walletlog.StateFinal}
 }
 
 // endSubmission requires the mutex.
@@ -46,8 +47,11 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 
 	entry := started.entry
 	settlement := Settlement{Payment: entry.Signed}
-	// The payment is durable before it leaves the process.
-	if err := w.log.Sync(); err != nil {
+	if record := &started.record; record.State == walletlog.StateFinal && record.IsVerified {
+		// Validators forget a payment long before the wallet does.
+		id := entry.Signed.ComputeID(w.config.Client.config.Network.GetID())
+		settlement.Result = Result{PaymentID: id, Status: payment.StatusFinal, Epoch: record.Epoch, Evidence: EvidenceWallet}
+	} else if err := w.log.Sync(); err != nil { // The payment is durable before it leaves the process.
 		// The record can still have reached the disk, and the next process would then submit it.
 		settlement.Result.PaymentID = entry.Signed.ComputeID(w.config.Client.config.Network.GetID())
 		settlement.Err = &OutcomeUnknownError{PaymentID: settlement.Result.PaymentID, Cause: err}
@@ -78,6 +82,7 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) error
 	if entry.State != walletlog.StatePending {
 		return err
 	}
+	entry.Epoch, entry.Reason, entry.IsVerified = result.Epoch, result.Reason, result.Evidence != "" && result.Evidence != EvidenceTrust
 	if result.Status == payment.StatusFinal {
 		_ = w.recordState(entry, walletlog.StateFinal)
 		return nil

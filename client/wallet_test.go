@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,6 +97,32 @@ func TestWalletPaysRequestOnceAcrossRestarts(t *testing.T) {
 			requireValue(0, wallet.Close())
 		}
 		f.requireDebit(t, 350)
+	})
+}
+
+// The fixture is from the released format: sales 1, 3 and 4 are final, 2 and 5 are declined, and 6 is signed for a shop.
+func TestWalletOpensVersion1(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		path := getWalletPath(t)
+		requireValue(0, os.WriteFile(path, requireValue(os.ReadFile("testdata/version1.wallet")), 0o600))
+		requests := []payment.Request{newRequest(350, 1), newRequest(100, 3), newRequest(5, 4), newRequest(7, 6)}
+		for sequence, request := range requests[:3] {
+			signed, _ := payerKey.Sign(f.GetID(), payment.Payment{
+				Sequence: uint64(sequence), Payee: shop, Amount: request.Amount, Reference: request.Reference, ExpiresAt: uint64(time.Now().Add(DefaultLifetime).Unix()),
+			})
+			f.applyPayment(&signed)
+		}
+		for expectedPendingCount := 1; expectedPendingCount >= 0; expectedPendingCount-- {
+			wallet := f.openWallet(t, path, f.serveHonestly)
+			if pending := wallet.ListPending(); len(pending) != expectedPendingCount {
+				t.Fatalf("pending payments are %v, expected %d", pending, expectedPendingCount)
+			}
+			for sequence, request := range slices.Backward(requests) {
+				requireSend(t, wallet, request, "final", uint64(sequence))
+			}
+			requireValue(0, wallet.Close())
+		}
+		f.requireDebit(t, 462)
 	})
 }
 
@@ -238,11 +265,42 @@ func TestWalletSendsConcurrentlyAndCompactsItsFile(t *testing.T) {
 		if wallet.recordCount >= minRewriteRecordCount {
 			t.Errorf("file holds %d records", wallet.recordCount)
 		}
+		if saleCount := len(wallet.state.sales); saleCount > minRewriteRecordCount/2 {
+			t.Errorf("%d sales are in memory", saleCount)
+		}
+		time.Sleep(30 * 24 * time.Hour)
+		repeating := f.openWallet(t, path, f.serveHonestly)
+		repeating.rewriteThreshold = 0 // The next record prunes the index.
+		requireSend(t, repeating, newRequest(1, 2), "final", roundCount*concurrency)
+		for round := range roundCount {
+			if _, _, err := repeating.Send(t.Context(), payment.Request{Payee: shop, Amount: 1, Reference: payment.Reference{1, byte(round)}}); err != nil {
+				t.Error(err)
+			}
+		}
+		f.requireDebit(t, roundCount*concurrency+1)
+		requireValue(0, repeating.Close())
 		// Without a gateway, the sequence number comes from the file.
 		offline := f.openWallet(t, path, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) })
-		if signed := requireValue(offline.Sign(t.Context(), newRequest(1, 0))); signed.Sequence != roundCount*concurrency {
+		if signed := requireValue(offline.Sign(t.Context(), newRequest(1, 0))); signed.Sequence != roundCount*concurrency+1 {
 			t.Errorf("sequence number is %d", signed.Sequence)
 		}
+	})
+}
+
+func TestWalletAnswersARetryThatNoGatewayRemembers(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		path := getWalletPath(t)
+		wallet := f.openWallet(t, path, f.serveHonestly)
+		requireSend(t, wallet, newRequest(350, 1), "final", 0)
+		discarded := requireValue(wallet.Sign(t.Context(), newRequest(100, 2)))
+		f.applyPayment(&discarded)
+		requireValue(0, wallet.Close())
+		time.Sleep(30 * 24 * time.Hour)
+
+		wallet = f.openWallet(t, path, f.serveQueriesOnly(serveNothing))
+		requireValue(0, wallet.Discard(t.Context(), discarded.ComputeID(f.GetID())))
+		requireSend(t, wallet, newRequest(350, 1), "final", 0)
+		requireSend(t, wallet, newRequest(100, 2), "unknown", 1)
 	})
 }
 

@@ -15,9 +15,6 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// walletRetention is how long after its expiry a repeated command still finds its payment.
-const walletRetention = 24 * time.Hour
-
 // walletFlags selects a key and its wallet file.
 type walletFlags struct {
 	clientFlags
@@ -45,7 +42,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 			return err
 		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
-			Client: session.Client, Key: payment.NewKey(seed), Retention: walletRetention,
+			Client: session.Client, Key: payment.NewKey(seed),
 			Path: cmp.Or(f.walletPath, fmt.Sprintf("%s.%.8s.wallet", keyPath, session.network.GetID())),
 			OnSettle: func(settlement client.Settlement) {
 				command.PrintErrf("earlier payment %s (%s) is %s\n", settlement.Result.PaymentID, describePayment(&settlement.Payment.Payment), settlement.Result.Status)
@@ -103,7 +100,9 @@ func newPaymentSendCommand() *cobra.Command {
 		Use:   "send [REQUEST_URI] --key FILE",
 		Short: "Sign, record and submit a payment, and verify its outcome",
 		Long: "Sign, record and submit a payment, and verify its outcome. A request URI, or a payment with\n" +
-			"--reference, is paid once however often the command runs." + exitCodeHelp,
+			"--reference, is paid once by this wallet file, which remembers it for 31 days after its expiry.\n" +
+			"The ledger does not compare references: a second device with the same key and its own wallet\n" +
+			"file can pay the same request again, and can get this device's pending payments refused." + exitCodeHelp,
 		Example: "  voltra payment send --devnet DIR --key customer.key --payee ADDRESS --amount 3.50\n" +
 			"  voltra payment send --devnet DIR --key customer.key 'voltra:vlt1...?amount=3.50&...'",
 		Args: cobra.MaximumNArgs(1),
@@ -172,7 +171,7 @@ func newWalletCommand() *cobra.Command {
 	command.AddCommand(
 		newWalletSubcommand("list", "List the payments whose outcome is unknown", 0, listPendingPayments),
 		newWalletSubcommand("resume", "Submit them again and verify their outcomes; exits with the highest exit code of these", 0, resumePayments),
-		newWalletSubcommand("discard PAYMENT_ID", "Forget one whose coin is spent and whose outcome no gateway knows", 1, discardPayment),
+		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one whose coin is spent and whose outcome no gateway knows", 1, discardPayment),
 	)
 	return command
 }

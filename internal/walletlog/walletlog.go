@@ -1,22 +1,12 @@
-// Package walletlog is the durable record of the payments that one wallet has signed.
-//
-// The file is a header followed by fixed-size records. Each ends with its big-endian CRC-32C.
-//
-//	header: "voltra/wallet/1\n" | network_id 32 | payer 32 | spent_count u64 | crc
-//	record: state u8 | payment fields 104 | signature 64 | crc
-//
-// The last record of a payment holds its state.
+// Package walletlog is the durable record of the payments that one wallet has signed: a log of the
+// recent changes, which Open reads into memory, and an index of older sales, which stays on disk.
 package walletlog
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,14 +15,6 @@ import (
 	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/payment"
 )
-
-const (
-	magic      = "voltra/wallet/1\n"
-	headerSize = len(magic) + 32 + 32 + 8 + 4
-	recordSize = 1 + payment.FieldsSize + len(payment.Signature{}) + 4
-)
-
-var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ErrLocked means that another Log has the file open.
 var ErrLocked = errors.New("wallet is in use by another process")
@@ -46,12 +28,21 @@ const (
 	StateFinal
 	StateRefused
 	StateDeclined
+	StateDiscarded // the coin is spent, possibly by this payment
 )
 
 // Record is one change of state.
 type Record struct {
 	State  State
 	Signed payment.Signed
+	// HandedOverAtMillis is the Unix time at which the payment was last given to a shop to submit, or 0.
+	HandedOverAtMillis int64
+	// IsAbandoned means that the payment was declined or its cancellation was requested.
+	IsAbandoned bool
+	// Epoch, Reason and IsVerified describe the outcome of a record with StateFinal or StateRefused.
+	Epoch      uint64
+	Reason     payment.Reason
+	IsVerified bool
 }
 
 // Content is what a log holds.
@@ -65,8 +56,8 @@ type Content struct {
 // After a failed write or fsync every call fails, because the content of the file is unknown.
 type Log struct {
 	path    string
-	network payment.NetworkID
-	payer   payment.Address
+	account owner
+	index   saleIndex
 	lock    *flock.Flock
 
 	appendedCount atomic.Uint64
@@ -77,10 +68,11 @@ type Log struct {
 	file        *os.File
 }
 
-// Open locks and reads the log at path, or creates it. It drops a torn tail.
+// Open locks and reads the log at path, or creates it. It drops a torn tail, and migrates version 1.
 func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, Content, error) {
 	// The lock has its own file, because Rewrite replaces the log.
-	l := &Log{path: path, network: network, payer: payer, lock: flock.New(path + ".lock")}
+	account := owner{network, payer}
+	l := &Log{path: path, account: account, index: saleIndex{path: path + IndexSuffix, account: account}, lock: flock.New(path + ".lock")}
 	if isLocked, err := l.lock.TryLock(); err != nil {
 		return nil, Content{}, fmt.Errorf("lock wallet: %w", err)
 	} else if !isLocked {
@@ -88,21 +80,27 @@ func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, 
 	}
 	content, err := l.loadContent()
 	if err != nil {
-		return nil, Content{}, errors.Join(fmt.Errorf("wallet %s: %w", path, err), l.lock.Unlock())
+		return nil, Content{}, errors.Join(fmt.Errorf("wallet %s: %w", path, err), l.index.closeFile(), l.lock.Unlock())
 	}
 	return l, content, nil
 }
 
 func (l *Log) loadContent() (Content, error) {
+	var decoded decodedLog
 	encoded, err := os.ReadFile(l.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Content{}, l.Rewrite(Content{})
-	} else if err != nil {
-		return Content{}, err
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if err == nil {
+		decoded, err = decodeLog(encoded, l.account)
 	}
-	content, err := decodeContent(encoded, l.network, l.payer)
+	if err == nil || isNew {
+		err = l.index.openFile(decoded.indexGeneration)
+	}
 	if err != nil {
 		return Content{}, err
+	}
+	content := decoded.Content
+	if isNew || decoded.isVersion1 {
+		return content, l.Rewrite(content, nil, 0)
 	}
 	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
 		return Content{}, err
@@ -114,48 +112,9 @@ func (l *Log) loadContent() (Content, error) {
 	return content, nil
 }
 
-func decodeContent(encoded []byte, network payment.NetworkID, payer payment.Address) (Content, error) {
-	if len(encoded) < headerSize || !bytes.HasPrefix(encoded, []byte(magic)) || !hasValidCRC(encoded[:headerSize]) {
-		return Content{}, errors.New("the header is corrupt, or this is not a wallet file of version 1")
-	}
-	header := encoded[len(magic):headerSize]
-	if stored := payment.NetworkID(header); stored != network {
-		return Content{}, fmt.Errorf("it belongs to network %s, expected %s", stored, network)
-	}
-	if stored := payment.Address(header[32:]); stored != payer {
-		return Content{}, fmt.Errorf("it belongs to account %s, expected %s", stored, payer)
-	}
-	content := Content{SpentCount: binary.BigEndian.Uint64(header[64:])}
-	isTorn := false
-	for record := range slices.Chunk(encoded[headerSize:], recordSize) {
-		switch {
-		case len(record) < recordSize || !hasValidCRC(record):
-			isTorn = true
-		case isTorn || State(record[0]) < StatePending || State(record[0]) > StateDeclined:
-			return Content{}, fmt.Errorf("record %d is corrupt; delete the file once all its payments have expired", len(content.Records))
-		default:
-			content.Records = append(content.Records, Record{State: State(record[0]), Signed: payment.Signed{
-				Payment:   payment.DecodeFields((*[payment.FieldsSize]byte)(record[1:])),
-				Signature: payment.Signature(record[1+payment.FieldsSize:]),
-			}})
-		}
-	}
-	return content, nil
-}
-
-func hasValidCRC(block []byte) bool {
-	end := len(block) - 4
-	return crc32.Checksum(block[:end], crcTable) == binary.BigEndian.Uint32(block[end:])
-}
-
-func appendCRC(buffer []byte, start int) []byte {
-	return binary.BigEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], crcTable))
-}
-
-func appendRecord(buffer []byte, record *Record) []byte {
-	start := len(buffer)
-	buffer = record.Signed.AppendFields(append(buffer, byte(record.State)))
-	return appendCRC(append(buffer, record.Signed.Signature[:]...), start)
+// FindSale returns the record that Rewrite has moved to the index for key.
+func (l *Log) FindSale(key SaleKey) (record Record, isFound bool, err error) {
+	return l.index.findSale(key)
 }
 
 // recordFailure stores err if it is the first error, and returns the first error.
@@ -192,17 +151,16 @@ func (l *Log) Sync() error {
 	return l.recordFailure(l.file.Sync())
 }
 
-// Rewrite atomically and durably replaces the content of the log.
-func (l *Log) Rewrite(content Content) error {
+// Rewrite atomically and durably replaces the content of the log. It first adds sales to the index,
+// which can then drop the sales that expired before the Unix time cutoff.
+func (l *Log) Rewrite(content Content, sales []Record, cutoff uint64) error {
 	if err := l.recordFailure(nil); err != nil {
 		return err
 	}
-	encoded := append(make([]byte, 0, headerSize+recordSize*len(content.Records)), magic...)
-	encoded = append(append(encoded, l.network[:]...), l.payer[:]...)
-	encoded = appendCRC(binary.BigEndian.AppendUint64(encoded, content.SpentCount), 0)
-	for index := range content.Records {
-		encoded = appendRecord(encoded, &content.Records[index])
+	if err := l.recordFailure(l.index.addSales(sales, cutoff)); err != nil {
+		return err
 	}
+	encoded := encodeLog(l.account, content, l.index.generation)
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	var err error
@@ -221,5 +179,5 @@ func (l *Log) Rewrite(content Content) error {
 
 // Close syncs the log and releases the lock.
 func (l *Log) Close() error {
-	return errors.Join(l.Sync(), l.file.Close(), l.lock.Unlock())
+	return errors.Join(l.Sync(), l.file.Close(), l.index.closeFile(), l.lock.Unlock())
 }
