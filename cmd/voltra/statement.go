@@ -7,10 +7,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -18,6 +22,7 @@ import (
 type statementOptions struct {
 	clientFlags
 	from, to, outputPath string
+	keyPath, tokenPath   string
 }
 
 func newStatementCommand() *cobra.Command {
@@ -29,12 +34,16 @@ func newStatementCommand() *cobra.Command {
 func newStatementExportCommand() *cobra.Command {
 	var options statementOptions
 	command := &cobra.Command{
-		Use:   "export ADDRESS --genesis FILE --gateway URL",
+		Use:   "export ADDRESS --key FILE --genesis FILE --gateway URL",
 		Short: "Write an account's payments as CSV, with proven opening and closing balances",
 		Long: `Write the statement of an account from a validator in archive mode. The command verifies
 the opening and the closing balance against certified checkpoints, and that the opening
 balance plus the credits minus the debits is the closing balance. If a check fails, it
-writes nothing and exits with code 5.
+writes nothing and exits with code 5. If the archive lacks a part of the period, it writes
+nothing and exits with code 1.
+
+An archive shows an account only to the holder of its key (--key), and to the archive's
+operator (--token-file). With --devnet, the devnet's operator token is the default.
 
 --from and --to take a checkpoint number, a date in UTC such as 2027-01-31, or an RFC 3339
 time. A number or a date is included in the period. A time ends the period before it.`,
@@ -66,20 +75,69 @@ time. A number or a date is included in the period. A time ends the period befor
 	flags := command.Flags()
 	options.addNetworkFlags(command)
 	flags.StringSliceVar(&options.gateways, "gateway", nil, "base URL of a validator; the first one in archive mode is used (default $VOLTRA_GATEWAYS)")
-	flags.StringVar(&options.from, "from", "", "start of the period (default: the start of the archive's range)")
+	flags.StringVar(&options.keyPath, "key", "", "key file of the account")
+	flags.StringVar(&options.tokenPath, "token-file", "", "instead of --key: the file "+statement.TokenFileName+" of the archive's directory; needs a single --gateway")
+	flags.StringVar(&options.from, "from", "", "start of the period (default: the start of the archive)")
 	flags.StringVar(&options.to, "to", "", "end of the period (default: the latest certified checkpoint)")
 	flags.StringVarP(&options.outputPath, "output", "o", "", "path of the CSV file (default: stdout)")
 	return command
 }
 
+// loadCredential returns the credential that the flags select.
+func (o *statementOptions) loadCredential(network payment.NetworkID, address payment.Address) (statement.Credential, error) {
+	tokenPath := o.tokenPath
+	switch {
+	case o.keyPath != "" && tokenPath != "":
+		return nil, cli.NewUsageError("--key excludes --token-file")
+	case o.keyPath != "":
+		seed, err := client.LoadKeyFile(o.keyPath)
+		if err != nil {
+			return nil, err
+		}
+		if owner := payment.NewKey(seed).GetAddress(); owner != address {
+			return nil, cli.NewUsageError("--key is the key of %s, expected that of ADDRESS %s", owner, address)
+		}
+		return statement.NewAccountCredential(network, seed), nil
+	case tokenPath != "" && len(o.gateways) > 1:
+		return nil, cli.NewUsageError("--token-file needs a single --gateway, so that no other operator receives the token")
+	case tokenPath == "" && o.devnetDirectory == "":
+		return nil, cli.NewUsageError("--key or --token-file is required, because an archive shows an account only to its holder and to the operator")
+	case tokenPath == "":
+		var err error
+		if tokenPath, err = findDevnetToken(o.devnetDirectory); err != nil {
+			return nil, err
+		}
+	}
+	token, err := statement.ReadToken(tokenPath)
+	return statement.NewOperatorCredential(token), err
+}
+
+// findDevnetToken returns the path of the operator token of the first validator in archive mode.
+func findDevnetToken(directory string) (string, error) {
+	var manifest devnet.Manifest
+	if err := readJSONFile(nil, filepath.Join(directory, "devnet.json"), &manifest); err != nil {
+		return "", err
+	}
+	for _, validator := range manifest.Validators {
+		configuration, err := config.Load(validator.ConfigPath)
+		if err != nil {
+			return "", err
+		}
+		if archiveDirectory := configuration.Storage.ArchiveDirectory; archiveDirectory != "" {
+			return filepath.Join(archiveDirectory, statement.TokenFileName), nil
+		}
+	}
+	return "", fmt.Errorf("the devnet in %s has no archive; create one with voltra devnet --archive", directory)
+}
+
 // findArchive returns a client of the first gateway that runs in archive mode.
-func findArchive(ctx context.Context, gateways []string) (*statement.Client, error) {
+func findArchive(ctx context.Context, gateways []string, credential statement.Credential) (*statement.Client, error) {
 	if len(gateways) == 0 {
 		return nil, cli.NewUsageError("--gateway or --devnet is required")
 	}
 	var failures []error
 	for _, gateway := range gateways {
-		source := statement.NewClient(gateway)
+		source := statement.NewClient(gateway, credential)
 		_, err := source.GetCoverage(ctx)
 		if err == nil {
 			return source, nil
@@ -100,7 +158,12 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if err != nil {
 		return nil, err
 	}
-	source, err := findArchive(ctx, options.gateways)
+	credential, err := options.loadCredential(network.NetworkID, address)
+	if err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	source, err := findArchive(ctx, options.gateways, credential)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +184,7 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if err != nil {
 		return nil, err
 	}
-	if err := summary.CheckBounds(from, to); err != nil {
+	if err := errors.Join(summary.CheckBounds(from, to), summary.CheckClosing(ctx, network, source, to, startTime)); err != nil {
 		return nil, err
 	}
 	if options.outputPath == "" {

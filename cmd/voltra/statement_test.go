@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,8 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -45,8 +50,11 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 	}
 	f.waitUntilArchived(lastEpoch)
 
+	keyPath := filepath.Join(t.TempDir(), "shop.key")
+	seed := genesis.DeriveTestWalletSeed(shop)
+	require.NoError(t, os.WriteFile(keyPath, fmt.Appendf(nil, "voltra-key-1:%x\n", seed), 0o600))
 	runExport := func(arguments ...string) commandResult {
-		return runVoltra(t, append([]string{"statement", "export", address,
+		return runVoltra(t, append([]string{"statement", "export", address, "--key", keyPath,
 			"--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[1], "--gateway", f.urls[0]}, arguments...)...)
 	}
 	result := runExport("--from", "2020-01-01", "--to", time.Now().UTC().AddDate(0, 0, 1).Format(time.DateOnly))
@@ -77,15 +85,40 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 		}
 	}
 
+	configuration, err := config.Load(f.GetManifest().Validators[0].ConfigPath)
+	require.NoError(t, err)
+	tokenPath := filepath.Join(configuration.Storage.ArchiveDirectory, statement.TokenFileName)
+	for arguments, exitCode := range map[string]int{
+		"--token-file " + tokenPath: 0, "": cli.ExitUsage, "--token-file " + tokenPath + " --gateway " + f.urls[1]: cli.ExitUsage,
+	} {
+		command := []string{"statement", "export", address, "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0]}
+		require.Equal(t, exitCode, runVoltra(t, append(command, strings.Fields(arguments)...)...).exitCode, arguments)
+	}
+
+	accountURL := f.urls[0] + "/v1/archive/accounts/" + address
+	fetch := func(path, authorization string, body any) int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, accountURL+path, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", authorization)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(body), response.Body.Close()))
+		return response.StatusCode
+	}
+	own := statement.NewAccountCredential(f.Genesis.NetworkID, seed)(time.Now())
 	var page statement.Page
-	paymentsURL := f.urls[0] + "/v1/archive/accounts/" + address + "/payments?"
-	if status := sendRequest("GET", paymentsURL+"reference="+sale.Reference.String(), nil, &page); status != http.StatusOK ||
+	if status := fetch("/payments?reference="+sale.Reference.String(), own, &page); status != http.StatusOK ||
 		len(page.Payments) != 1 || page.Payments[0].PaymentID != saleID {
 		t.Errorf("the query by reference gave %d %+v, expected payment %s", status, page, saleID)
 	}
 	for _, query := range []string{"reference=xyz", "cursor=abc", "limit=1001", "from=3&to=2", "from=-1"} {
-		if status := sendRequest("GET", paymentsURL+query, nil, new(payment.Problem)); status != http.StatusBadRequest {
+		if status := fetch("/payments?"+query, own, new(payment.Problem)); status != http.StatusBadRequest {
 			t.Errorf("the query %s gave status %d, expected 400", query, status)
+		}
+	}
+	for _, path := range []string{"/payments", "/balances/1"} {
+		for _, authorization := range []string{"", "Bearer guess", statement.NewAccountCredential(f.Genesis.NetworkID, [32]byte{1})(time.Now())} {
+			require.Equal(t, http.StatusUnauthorized, fetch(path, authorization, new(payment.Problem)), "%s with %q", path, authorization)
 		}
 	}
 }

@@ -16,22 +16,31 @@ import (
 
 // archiveHandle holds the archive, which is nil unless the validator runs in archive mode.
 type archiveHandle struct {
-	mutex   sync.RWMutex
-	archive *archive.Archive
+	mutex         sync.RWMutex
+	archive       *archive.Archive
+	operatorToken string
+	proofs        proofQueue
+}
+
+// ArchiveAccountInput names an account, and proves the right to read its history. huma reads only exported embedded types.
+type ArchiveAccountInput struct {
+	Address       string `path:"address" doc:"bech32m with the prefix vlt"`
+	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE' by the account's key, or 'Bearer TOKEN' of the archive's operator"`
 }
 
 type archivePaymentsInput struct {
-	Address   string `path:"address" doc:"bech32m with the prefix vlt"`
-	From      uint64 `query:"from" doc:"First checkpoint; by default the start of the covered range"`
-	To        uint64 `query:"to" doc:"Last checkpoint; by default the end of the covered range"`
+	ArchiveAccountInput
+	HasVoids  bool   `query:"voids" doc:"Also list the voids, which have amount 0 and consume a sequence number"`
+	From      uint64 `query:"from" doc:"First checkpoint; by default the start of the archive"`
+	To        uint64 `query:"to" doc:"Last checkpoint; by default the end of the archive"`
 	Reference string `query:"reference" doc:"32 hex digits; selects the payments with this reference"`
 	Cursor    string `query:"cursor" doc:"next_cursor of the previous page"`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 }
 
 type archiveBalanceInput struct {
-	Address string `path:"address" doc:"bech32m with the prefix vlt"`
-	Number  uint64 `path:"number" doc:"Checkpoint number"`
+	ArchiveAccountInput
+	Number uint64 `path:"number" doc:"Checkpoint number"`
 }
 
 type archiveTimeInput struct {
@@ -41,10 +50,10 @@ type archiveTimeInput struct {
 var errArchiveDisabled = newProblem(http.StatusNotFound, "archive_disabled", "this validator does not run in archive mode, or is still starting")
 
 // SetArchive selects the archive that the routes under /v1/archive serve, or none. It returns once no request uses the previous one.
-func (s *Server) SetArchive(served *archive.Archive) {
+func (s *Server) SetArchive(served *archive.Archive, operatorToken string) {
 	s.archive.mutex.Lock()
 	defer s.archive.mutex.Unlock()
-	s.archive.archive = served
+	s.archive.archive, s.archive.operatorToken = served, operatorToken
 }
 
 // The archive holds certified checkpoints only, so its routes also answer while the validator is not ready (R13).
@@ -67,6 +76,25 @@ func (s *Server) registerArchiveRoutes() {
 	}, s.findArchivedCheckpoint)
 }
 
+// authorizeAccount returns the address of input if the request may read its history.
+func (s *Server) authorizeAccount(input *ArchiveAccountInput) (payment.Address, *problem) {
+	address, err := payment.ParseAddress(input.Address)
+	if err != nil {
+		return address, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	}
+	s.archive.mutex.RLock()
+	defer s.archive.mutex.RUnlock()
+	if s.archive.archive == nil {
+		return address, errArchiveDisabled
+	}
+	if err := statement.VerifyAuthorization(input.Authorization, s.config.NetworkID, address, s.archive.operatorToken, time.Now()); err != nil {
+		failure := newProblem(http.StatusUnauthorized, "unauthorized", "%v", err)
+		failure.header = http.Header{"Www-Authenticate": {"Voltra, Bearer"}}
+		return address, failure
+	}
+	return address, nil
+}
+
 // queryArchive runs query and converts its error to a problem.
 func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*bodyOutput[T], *problem) {
 	s.archive.mutex.RLock()
@@ -84,8 +112,6 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	case errors.Is(err, archive.ErrLoading):
 		return nil, newProblem(http.StatusServiceUnavailable, errNotReady.Code, "%v", err)
-	case errors.Is(err, archive.ErrBusy):
-		return nil, errOverloaded
 	}
 	s.config.Logger.Error("an archive query failed", "error", err)
 	return nil, newProblem(http.StatusInternalServerError, "archive_failed", "the archive cannot read its database; the validator's log has the cause")
@@ -96,14 +122,19 @@ func (s *Server) getArchiveCoverage(context.Context, *struct{}) (*bodyOutput[sta
 }
 
 func (s *Server) listArchivedPayments(_ context.Context, input *archivePaymentsInput) (*bodyOutput[*statement.Page], *problem) {
-	query := archive.Query{Period: statement.Range{FirstCheckpoint: input.From, LastCheckpoint: input.To}, Cursor: input.Cursor, Limit: input.Limit}
-	var err error
-	if query.Address, err = payment.ParseAddress(input.Address); err == nil && input.Reference != "" {
-		query.Reference = new(payment.Reference)
-		err = query.Reference.UnmarshalText([]byte(input.Reference))
+	address, failure := s.authorizeAccount(&input.ArchiveAccountInput)
+	if failure != nil {
+		return nil, failure
 	}
-	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	query := archive.Query{
+		Address: address, Period: statement.Range{FirstCheckpoint: input.From, LastCheckpoint: input.To},
+		HasVoids: input.HasVoids, Cursor: input.Cursor, Limit: input.Limit,
+	}
+	if input.Reference != "" {
+		query.Reference = new(payment.Reference)
+		if err := query.Reference.UnmarshalText([]byte(input.Reference)); err != nil {
+			return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+		}
 	}
 	if input.To != 0 && input.From > input.To {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "from is %d, expected at most to, which is %d", input.From, input.To)
@@ -111,11 +142,16 @@ func (s *Server) listArchivedPayments(_ context.Context, input *archivePaymentsI
 	return queryArchive(s, func(served *archive.Archive) (*statement.Page, error) { return served.ListPayments(query) })
 }
 
-func (s *Server) getArchivedBalance(_ context.Context, input *archiveBalanceInput) (*bodyOutput[*statement.BalanceProof], *problem) {
-	address, err := payment.ParseAddress(input.Address)
-	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+func (s *Server) getArchivedBalance(ctx context.Context, input *archiveBalanceInput) (*bodyOutput[*statement.BalanceProof], *problem) {
+	address, failure := s.authorizeAccount(&input.ArchiveAccountInput)
+	if failure != nil {
+		return nil, failure
 	}
+	release, isAcquired := s.archive.proofs.acquirePermit(ctx, address)
+	if !isAcquired {
+		return nil, errOverloaded
+	}
+	defer release()
 	return queryArchive(s, func(served *archive.Archive) (*statement.BalanceProof, error) {
 		return served.ProveBalance(address, input.Number)
 	})

@@ -208,7 +208,7 @@ func (s *Server) applyCORS(writer http.ResponseWriter, request *http.Request) (i
 		return false
 	}
 	header.Set("Access-Control-Allow-Methods", "GET, POST")
-	header.Set("Access-Control-Allow-Headers", "Content-Type")
+	header.Set("Access-Control-Allow-Headers", "Content-Type, Authorization")
 	header.Set("Access-Control-Max-Age", "86400")
 	return true
 }

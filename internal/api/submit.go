@@ -138,6 +138,11 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	if reply.Decline != "" {
 		return nil, newDeclineProblem(reply.Decline)
 	}
+	if reply.IsForgotten { // An archive knows the payment beyond the retention. Its receipt is the proof.
+		if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
+			reply.Outcome = newFinalOutcome(submitted.ID, epoch)
+		}
+	}
 	reply.Outcome.ID = submitted.ID
 	response := newResponse(reply.Outcome)
 	if response.Status == payment.StatusPending {

@@ -3,6 +3,7 @@
 // It reads finished checkpoints from the checkpoint log and executes them on a state of its own, so it
 // shares no lock, queue or memory with voting. Each checkpoint is one atomic, synced batch. After a
 // restart the archive rebuilds that state from its own rows and continues with the next checkpoint.
+// If the log lacks checkpoints, it continues from a later image, and fills the gap from peers on a second state.
 package archive
 
 import (
@@ -11,14 +12,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/wire"
@@ -27,14 +31,11 @@ import (
 const (
 	memTableBytes = 64 << 20
 	cacheBytes    = 64 << 20
-	// maxConcurrentProofs bounds the CPU of balance proofs, each of which hashes 2 MiB.
-	maxConcurrentProofs = 2
 )
 
 // Errors of queries, besides statement.ErrNotCovered.
 var (
 	ErrLoading = errors.New("the archive is loading its accounts")
-	ErrBusy    = errors.New("the archive is at its limit of concurrent proofs")
 	ErrCursor  = errors.New("the cursor is not one that this query returned")
 )
 
@@ -56,14 +57,25 @@ type view struct {
 	spans []span // ascending
 	// keys is the archive's state, or nil while it loads. Queries use only its lock-free methods.
 	keys *ledger.State
+	// failure is the error that has stopped Follow or Repair.
+	failure error
 }
 
-// Archive is an open archive. Queries are safe for concurrent use with each other and with one Follow.
+// Archive is an open archive. Queries are safe for concurrent use with each other, with one Follow and with one Repair.
 type Archive struct {
-	options      Options
-	database     *pebble.DB
-	view         atomic.Pointer[view]
-	proofPermits chan struct{}
+	options  Options
+	database *pebble.DB
+	verifier *keyring.Keyring
+	// isReadOnly is set if the disk was full at Open.
+	isReadOnly  bool
+	wasDiskFull atomic.Bool // at the last check
+	trees       treeCache
+
+	readWarningLimiter rate.Sometimes
+
+	// writeMutex serializes the changes of view, and the commits that cause them.
+	writeMutex sync.Mutex
+	view       atomic.Pointer[view]
 }
 
 // Open opens the database, creating it if necessary. Queries by account work once Follow has loaded the state.
@@ -71,14 +83,19 @@ func Open(options Options) (*Archive, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys())}
+	archive.isReadOnly, archive.readWarningLimiter.Interval = archive.isDiskFull(), time.Minute
+	monitor := databaseMonitor{logger: options.Logger, directory: options.Directory}
 	database, err := pebble.Open(options.Directory, &pebble.Options{
-		FS: options.FS, Logger: databaseLogger{options.Logger}, FormatMajorVersion: pebble.FormatValueSeparation,
+		FS: options.FS, Logger: monitor, EventListener: monitor.newListener(), ReadOnly: archive.isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize: memTableBytes, CacheSize: cacheBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
 	})
-	if err != nil {
+	if err != nil && archive.isReadOnly {
+		return nil, fmt.Errorf("open archive %s, whose disk is full: %w", options.Directory, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
-	archive := &Archive{options: options, database: database, proofPermits: make(chan struct{}, maxConcurrentProofs)}
+	archive.database = database
 	if err := errors.Join(archive.checkIdentity(), archive.loadSpans()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive %s: %w", options.Directory, err), database.Close())
 	}
@@ -86,17 +103,23 @@ func Open(options Options) (*Archive, error) {
 }
 
 func (a *Archive) checkIdentity() error {
-	expected := append([]byte{formatVersion}, a.options.Genesis.NetworkID[:]...)
+	network := a.options.Genesis.NetworkID
+	expected := append([]byte{formatVersion}, network[:]...)
 	found, err := a.readValue([]byte{tableIdentity})
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return a.database.Set([]byte{tableIdentity}, expected, pebble.Sync)
 	case err != nil:
 		return err
-	case len(found) == 0 || found[0] != formatVersion:
-		return fmt.Errorf("its format version is %.1x, expected %02x", found, formatVersion)
-	case !bytes.Equal(found, expected):
-		return fmt.Errorf("it belongs to network %x, expected %s", found[1:], a.options.Genesis.NetworkID)
+	case len(found) == 0 || found[0] != 1 && found[0] != formatVersion:
+		return fmt.Errorf("its format version is %.1x, expected 01 or %02x", found, formatVersion)
+	case !bytes.Equal(found[1:], network[:]):
+		return fmt.Errorf("it belongs to network %x, expected %s", found[1:], network)
+	case found[0] == 1 && !a.isReadOnly:
+		return a.writeBatch(nil, func(writer *rowWriter) {
+			writer.setRow([]byte{tableIdentity}, expected)
+			writer.setRow([]byte{tableMigration}, []byte{tablePayments})
+		})
 	}
 	return nil
 }
@@ -146,7 +169,37 @@ func (v *view) getCoverage() statement.Coverage {
 			ranges = append(ranges, statement.Range{FirstCheckpoint: archived.first + 1, LastCheckpoint: archived.last - 1})
 		}
 	}
-	return statement.Coverage{Ranges: ranges}
+	return statement.Coverage{Ranges: ranges, Gaps: v.listGaps()}
+}
+
+// listGaps returns the checkpoints before and between the spans.
+func (v *view) listGaps() []statement.Range {
+	gaps, last := []statement.Range{}, uint64(0)
+	for _, archived := range v.spans {
+		if archived.first > last {
+			gaps = append(gaps, statement.Range{FirstCheckpoint: last + 1, LastCheckpoint: archived.first})
+		}
+		last = archived.last
+	}
+	return gaps
+}
+
+// hasSnapshot reports whether snapshot number is archived with the certificate that certifies it.
+func (v *view) hasSnapshot(number uint64) bool {
+	return slices.ContainsFunc(v.spans, func(archived span) bool { return archived.first <= number && number < archived.last })
+}
+
+// editView replaces the view with an edited copy, unless edit fails.
+func (a *Archive) editView(edit func(*view) error) error {
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	edited := *a.view.Load()
+	edited.spans = slices.Clone(edited.spans)
+	if err := edit(&edited); err != nil {
+		return err
+	}
+	a.view.Store(&edited)
+	return nil
 }
 
 // GetCoverage returns the checkpoints that queries can name.
@@ -154,22 +207,5 @@ func (a *Archive) GetCoverage() statement.Coverage {
 	return a.view.Load().getCoverage()
 }
 
-// Close closes the database. Follow and all queries must have returned.
+// Close closes the database. Follow, Repair and all queries must have returned.
 func (a *Archive) Close() error { return a.database.Close() }
-
-// databaseLogger implements pebble.Logger.
-type databaseLogger struct{ logger *slog.Logger }
-
-func (l databaseLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("archive database: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l databaseLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("archive database: " + fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return: Pebble calls it after a failed fsync or on corruption.
-func (l databaseLogger) Fatalf(format string, arguments ...any) {
-	l.Errorf(format, arguments...)
-	os.Exit(1)
-}

@@ -72,7 +72,7 @@ func (a *testArchive) archiveThrough(t testing.TB, number uint64) {
 }
 
 func (a *testArchive) ListPayments(_ context.Context, address payment.Address, period statement.Range, cursor string) (*statement.Page, error) {
-	page, err := a.Archive.ListPayments(Query{Address: address, Period: period, Cursor: cursor, Limit: 7})
+	page, err := a.Archive.ListPayments(Query{Address: address, Period: period, HasVoids: true, Cursor: cursor, Limit: 7})
 	if err == nil && a.editPage != nil && cursor == "" {
 		a.editPage(page)
 	}

@@ -2,8 +2,8 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
@@ -23,9 +23,14 @@ type Source interface {
 // Follow archives the checkpoints of source as they appear, until ctx ends, when it returns nil.
 // Another Follow, which can have another source, continues where it stopped.
 func (a *Archive) Follow(ctx context.Context, source Source) error {
+	return a.pollUntilDone(ctx, func() error { return a.CatchUp(ctx, source) })
+}
+
+// pollUntilDone calls step repeatedly. An error ends it, and stays in the archive's Health.
+func (a *Archive) pollUntilDone(ctx context.Context, step func() error) error {
 	for {
-		if err := a.CatchUp(ctx, source); err != nil {
-			return err
+		if err := step(); err != nil {
+			return errors.Join(err, a.editView(func(edited *view) error { edited.failure = err; return nil }))
 		}
 		select {
 		case <-ctx.Done():
@@ -41,17 +46,23 @@ func (a *Archive) CatchUp(ctx context.Context, source Source) error {
 		var err error
 		if hasAdvanced, err = a.advanceState(source); err != nil {
 			// The state can be ahead of the database, so the next call reloads it.
-			a.view.Store(&view{spans: a.view.Load().spans})
-			return fmt.Errorf("archive %s: %w", a.options.Directory, err)
+			return errors.Join(fmt.Errorf("archive %s: %w", a.options.Directory, err), a.setKeys(nil))
 		}
 	}
 	return nil
 }
 
+func (a *Archive) setKeys(state *ledger.State) error {
+	return a.editView(func(edited *view) error { edited.keys = state; return nil })
+}
+
 func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 	current := a.view.Load()
-	if len(current.spans) == 0 {
-		return a.startSpan(source, 0)
+	if (len(current.spans) == 0 || current.spans[0].first > 0) && a.canWrite() {
+		// Every archive starts at the genesis, so what precedes its first image is a gap like any other.
+		return true, a.writeFirstSnapshot(ledger.NewState(a.options.Genesis, a.options.Accounts))
+	} else if len(current.spans) == 0 {
+		return false, nil
 	}
 	last := current.spans[len(current.spans)-1].last
 	if current.keys == nil {
@@ -59,21 +70,24 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		if err != nil {
 			return false, fmt.Errorf("restore snapshot %d: %w", last, err)
 		}
-		a.view.Store(&view{spans: current.spans, keys: state})
-		return true, nil
+		return true, a.setKeys(state)
 	}
-	if source.GetStoredNumber() <= last {
+	if source.GetStoredNumber() <= last || !a.canWrite() {
 		return false, nil
 	}
 	if encoded, isStored := source.ReadCheckpoint(last + 1); isStored {
-		return true, a.applyBundle(current, encoded)
+		bundle, err := checkpoint.DecodeBundle(a.options.Genesis, nil, encoded)
+		if err != nil {
+			return false, fmt.Errorf("decode checkpoint %d: %w", last+1, err)
+		}
+		return true, a.applyBundle(current.keys, bundle)
 	}
 	return a.startSpan(source, last+1)
 }
 
 // startSpan starts at the oldest snapshot, from minNumber on, whose next checkpoint source has or will have.
 func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, err error) {
-	for _, number := range append([]uint64{0}, source.ListImages()...) {
+	for _, number := range source.ListImages() {
 		if number < minNumber {
 			continue
 		}
@@ -90,32 +104,24 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 		if err := a.writeFirstSnapshot(state); err != nil {
 			return false, err
 		}
-		if minNumber > 0 {
-			a.options.Logger.Warn("the archive has a gap, because the validator does not have these checkpoints", "first", minNumber, "last", number)
-		}
-		a.options.Logger.Info("the archive starts a range", "first_checkpoint", number+1)
-		a.view.Store(&view{spans: append(slices.Clone(a.view.Load().spans), span{first: number, last: number}), keys: state})
+		a.options.Logger.Warn("the validator's log lacks checkpoints, so the archive requests them from peers", "first", minNumber, "last", number)
 		return true, nil
 	}
 	return false, nil
 }
 
-func (a *Archive) applyBundle(current *view, encoded []byte) error {
-	state, spans := current.keys, slices.Clone(current.spans)
-	extended := &spans[len(spans)-1]
-	extended.last++
-	bundle, err := checkpoint.DecodeBundle(a.options.Genesis, nil, encoded)
-	if err != nil {
-		return fmt.Errorf("decode checkpoint %d: %w", extended.last, err)
-	}
+func (a *Archive) applyBundle(state *ledger.State, bundle *checkpoint.Bundle) error {
 	transition, err := checkpoint.Execute(a.options.Genesis, state, bundle, nil, nil)
 	if err != nil {
-		return fmt.Errorf("execute checkpoint %d: %w", extended.last, err)
+		return fmt.Errorf("execute checkpoint %d: %w", bundle.Proposal.Epoch, err)
 	}
+	return a.commitTransition(state, transition, bundle.Certificate.Encode())
+}
+
+func (a *Archive) commitTransition(state *ledger.State, transition *ledger.Transition, certificate []byte) error {
 	state.Commit(transition)
-	if err := a.writeCheckpoint(*extended, state, transition, bundle.Certificate.Encode()); err != nil {
-		return fmt.Errorf("write checkpoint %d: %w", extended.last, err)
+	if err := a.writeCheckpoint(state, transition, certificate); err != nil {
+		return fmt.Errorf("write checkpoint %d: %w", transition.Header.Number, err)
 	}
-	a.view.Store(&view{spans: spans, keys: state})
 	return nil
 }

@@ -19,10 +19,12 @@ import (
 // Query selects payments of one account.
 type Query struct {
 	Address payment.Address
-	// Period must lie within one covered range. A zero bound selects that bound of the newest range that has the other one.
+	// Period must lie within one covered range. A zero bound selects that end of the archive.
 	Period statement.Range
 	// Reference, if not nil, selects the payments with that reference.
 	Reference *payment.Reference
+	// HasVoids also selects the voids, which consume sequence numbers. They count toward Limit either way.
+	HasVoids bool
 	// Cursor is the NextCursor of the previous page, or empty.
 	Cursor string
 	// Limit is clamped to between 1 and statement.MaxPageSize.
@@ -57,9 +59,10 @@ func (a *Archive) ListPayments(query Query) (*statement.Page, error) {
 	if query.Reference != nil {
 		prefix = append(appendIndexPrefix(nil, tableReferences, account), query.Reference[:]...)
 	}
+	rowCount := 0
 	err = a.scanRows(slices.Concat(prefix, start), slices.Concat(prefix, end), func(key, value []byte) (_ bool, err error) {
 		position := key[len(prefix):]
-		if len(page.Payments) == min(max(query.Limit, 1), statement.MaxPageSize) {
+		if rowCount++; rowCount > min(max(query.Limit, 1), statement.MaxPageSize) {
 			page.NextCursor = base64.RawURLEncoding.EncodeToString(position)
 			return false, nil
 		}
@@ -68,7 +71,11 @@ func (a *Archive) ListPayments(query Query) (*statement.Page, error) {
 				return false, err
 			}
 		}
-		return true, a.appendEntry(page, current.keys, query.Address, binary.BigEndian.Uint64(position), value)
+		row, err := decodePaymentRow(value)
+		if err != nil || row.amount == 0 && !query.HasVoids {
+			return true, err
+		}
+		return true, a.appendEntry(page, current.keys, account, binary.BigEndian.Uint64(position), &row)
 	})
 	if err != nil {
 		return nil, err
@@ -76,17 +83,14 @@ func (a *Archive) ListPayments(query Query) (*statement.Page, error) {
 	return page, nil
 }
 
-func (a *Archive) appendEntry(page *statement.Page, keys *ledger.State, address payment.Address, number uint64, value []byte) error {
-	row, err := decodePaymentRow(value)
-	if err != nil || row.counterparty >= keys.GetHeader().AccountCount {
-		return fmt.Errorf("a payment row of checkpoint %d: %w", number, wire.ErrMalformed)
+func (a *Archive) appendEntry(page *statement.Page, keys *ledger.State, account uint32, number uint64, row *paymentRow) error {
+	fields, err := row.getFields(keys, account)
+	if err != nil {
+		return fmt.Errorf("a payment row of checkpoint %d: %w", number, err)
 	}
 	entry := statement.Entry{
-		Checkpoint: number, Payer: address, Sequence: row.sequence, Payee: keys.GetKey(row.counterparty),
-		Amount: row.amount, ExpiresAtSeconds: row.expiresAt, Reference: row.reference,
-	}
-	if row.roles == rolePayee {
-		entry.Payer, entry.Payee = entry.Payee, entry.Payer
+		Checkpoint: number, Payer: fields.Payer, Sequence: fields.Sequence, Payee: fields.Payee,
+		Amount: fields.Amount, ExpiresAtSeconds: fields.ExpiresAt, Reference: fields.Reference,
 	}
 	entry.PaymentID = entry.ComputeID(a.options.Genesis.NetworkID)
 	if count := len(page.Payments); count > 0 && page.Payments[count-1].Checkpoint == number {

@@ -9,7 +9,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a key selects its table. docs/formats/storage.md lists the keys and values.
 // Integers in keys are big-endian, so keys sort by them.
@@ -22,7 +22,13 @@ const (
 	tableCreatedKeys = 'k'
 	tablePayments    = 'p'
 	tableReferences  = 'r'
+	tableLeaves      = 'l'
+	tableIDs         = 'd'
+	tableMigration   = 'm'
 )
+
+// idPrefixSize is the part of a payment ID that a key of tableIDs has. A lookup compares the whole ID.
+const idPrefixSize = 8
 
 // positionSize is the length of a checkpoint number followed by a leaf index.
 const positionSize = 8 + 4
@@ -79,6 +85,20 @@ func decodePaymentRow(value []byte) (paymentRow, error) {
 	}
 	reader.ReadInto(row.reference[:])
 	return row, reader.Finish()
+}
+
+// getFields returns the payment of a row that is in the list of account owner.
+func (r *paymentRow) getFields(keys *ledger.State, owner uint32) (payment.Payment, error) {
+	if max(owner, r.counterparty) >= keys.GetHeader().AccountCount {
+		return payment.Payment{}, wire.ErrMalformed
+	}
+	fields := payment.Payment{
+		Payer: keys.GetKey(owner), Sequence: r.sequence, Payee: keys.GetKey(r.counterparty), Amount: r.amount, ExpiresAt: r.expiresAt, Reference: r.reference,
+	}
+	if r.roles == rolePayee {
+		fields.Payer, fields.Payee = fields.Payee, fields.Payer
+	}
+	return fields, nil
 }
 
 // appendAccount appends an account in the encoding of an image chunk.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -111,32 +110,32 @@ func (a *Archive) appendKeyChunk(buffer []byte, header *ledger.Header, keyChunk 
 	return buffer, err
 }
 
+// readCertifiedManifest returns the manifest of snapshot number, certificate number, and certificate number+1, which certifies it.
+func (a *Archive) readCertifiedManifest(number uint64) (manifest *ledger.Manifest, certificate, nextCertificate []byte, err error) {
+	row, rowErr := a.readSnapshotRow(number)
+	nextRow, nextErr := a.readSnapshotRow(number + 1)
+	if err := errors.Join(rowErr, nextErr); err != nil {
+		return nil, nil, nil, err
+	}
+	manifest, err = ledger.DecodeManifest(a.options.Genesis, a.options.Accounts, row.manifest)
+	return manifest, row.certificate, nextRow.certificate, err
+}
+
 // ProveBalance returns the account in snapshot number, with the evidence that a client verifies against the genesis.
 func (a *Archive) ProveBalance(address payment.Address, number uint64) (*statement.BalanceProof, error) {
 	current := a.view.Load()
-	if !slices.ContainsFunc(current.spans, func(archived span) bool { return archived.first <= number && number < archived.last }) {
+	if !current.hasSnapshot(number) {
 		return nil, fmt.Errorf("%w: snapshot %d; %s", statement.ErrNotCovered, number, current.getCoverage())
 	}
 	if current.keys == nil {
 		return nil, ErrLoading
 	}
-	select {
-	case a.proofPermits <- struct{}{}:
-		defer func() { <-a.proofPermits }()
-	default:
-		return nil, ErrBusy
-	}
-	row, rowErr := a.readSnapshotRow(number)
-	nextRow, nextErr := a.readSnapshotRow(number + 1)
-	if err := errors.Join(rowErr, nextErr); err != nil {
-		return nil, err
-	}
-	manifest, err := ledger.DecodeManifest(a.options.Genesis, a.options.Accounts, row.manifest)
+	manifest, _, certificate, err := a.readCertifiedManifest(number)
 	if err != nil {
 		return nil, err
 	}
 	header := manifest.GetHeader()
-	result := &statement.BalanceProof{Header: header.Encode(), Certificate: nextRow.certificate}
+	result := &statement.BalanceProof{Header: header.Encode(), Certificate: certificate}
 	index, exists := current.keys.FindIndex(&address)
 	if !exists || index >= header.AccountCount {
 		return result, nil

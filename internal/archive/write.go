@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -56,10 +57,18 @@ func (a *Archive) writeFirstSnapshot(state *ledger.State) error {
 			return err
 		}
 	}
-	return a.writeBatch(state, func(writer *rowWriter) { writer.setSnapshot(span{first: header.Number, last: header.Number}, nil) })
+	return a.editView(func(edited *view) error {
+		started := span{first: header.Number, last: header.Number}
+		position := sort.Search(len(edited.spans), func(index int) bool { return edited.spans[index].first > started.first })
+		if edited.spans = slices.Insert(edited.spans, position, started); position == len(edited.spans)-1 {
+			edited.keys = state
+		}
+		return a.writeBatch(state, func(writer *rowWriter) { writer.setSnapshot(started, nil) })
+	})
 }
 
-func (a *Archive) writeCheckpoint(extended span, state *ledger.State, transition *ledger.Transition, certificate []byte) error {
+// writeCheckpoint extends the span that ends before the checkpoint, and joins it with a span that starts there.
+func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transition, certificate []byte) error {
 	header := transition.Header
 	var dueChunks []int
 	for chunk := int(header.Number % baseInterval); chunk < countChunks(header); chunk += baseInterval {
@@ -71,13 +80,25 @@ func (a *Archive) writeCheckpoint(extended span, state *ledger.State, transition
 			dueChunks = append(dueChunks, chunk)
 		}
 	}
-	return a.writeBatch(state, func(writer *rowWriter) {
-		writer.setChunkDeltas(writer.setPayments(transition.Applied))
-		for _, chunk := range dueChunks {
-			writer.setChunkBase(chunk) // replaces the delta of this checkpoint
+	return a.editView(func(edited *view) error {
+		position := slices.IndexFunc(edited.spans, func(archived span) bool { return archived.last+1 == header.Number })
+		edited.spans[position].last++
+		isJoined := position+1 < len(edited.spans) && edited.spans[position+1].first == header.Number
+		if isJoined {
+			edited.spans[position].last = edited.spans[position+1].last
+			edited.spans = slices.Delete(edited.spans, position+1, position+2)
 		}
-		writer.setCreatedKeys(header.PreviousAccountCount, header.AccountCount)
-		writer.setSnapshot(extended, certificate)
+		return a.writeBatch(state, func(writer *rowWriter) {
+			if isJoined {
+				writer.err = writer.batch.Delete(newNumberKey(tableRanges, header.Number), nil)
+			}
+			writer.setChunkDeltas(writer.setPayments(transition.Applied))
+			for _, chunk := range dueChunks {
+				writer.setChunkBase(chunk) // replaces the delta of this checkpoint
+			}
+			writer.setCreatedKeys(header.PreviousAccountCount, header.AccountCount)
+			writer.setSnapshot(edited.spans[position], certificate)
+		})
 	})
 }
 
@@ -142,6 +163,7 @@ func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
 			row.roles, row.counterparty = rolePayer, payee
 		}
 		w.setPayment(payer, uint32(leafIndex), &row)
+		w.setLeaf(w.state.GetHeader().Number, uint32(leafIndex), &spend.ID, payer, &row)
 	}
 	return changed
 }
@@ -151,6 +173,17 @@ func (w *rowWriter) setPayment(account, leafIndex uint32, row *paymentRow) {
 	w.key = appendPosition(appendIndexPrefix(w.key[:0], tablePayments, account), number, leafIndex)
 	w.value = row.appendValue(w.value[:0])
 	w.setRow(w.key, w.value)
-	w.key = appendPosition(append(appendIndexPrefix(w.key[:0], tableReferences, account), row.reference[:]...), number, leafIndex)
+	if row.amount > 0 { // A void has no reference.
+		w.key = appendPosition(append(appendIndexPrefix(w.key[:0], tableReferences, account), row.reference[:]...), number, leafIndex)
+		w.setRow(w.key, nil)
+	}
+}
+
+// setLeaf sets the rows that find a payment by its position and by its ID. row is the payer's.
+func (w *rowWriter) setLeaf(number uint64, leafIndex uint32, id *payment.ID, payer uint32, row *paymentRow) {
+	w.key = appendPosition(append(w.key[:0], tableLeaves), number, leafIndex)
+	w.value = row.appendValue(binary.BigEndian.AppendUint32(w.value[:0], payer))
+	w.setRow(w.key, w.value)
+	w.key = appendPosition(append(append(w.key[:0], tableIDs), id[:idPrefixSize]...), number, leafIndex)
 	w.setRow(w.key, nil)
 }

@@ -2,11 +2,24 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
 
+	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
 )
+
+// maxArchiveLag is the number of checkpoints, about a minute, by which a healthy archive can trail its validator.
+const maxArchiveLag = 30
 
 // openArchive opens and serves the archive if the validator runs in archive mode.
 func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func() error, err error) {
@@ -14,32 +27,101 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 	if directory == "" {
 		return func() error { return nil }, nil
 	}
-	if n.archive, err = archive.Open(archive.Options{Directory: directory, Genesis: n.Genesis, Accounts: accounts, Logger: n.logger}); err != nil {
+	opened, err := archive.Open(archive.Options{Directory: directory, Genesis: n.Genesis, Accounts: accounts, Logger: n.logger})
+	if err != nil {
 		return nil, err
 	}
-	n.server.SetArchive(n.archive)
+	token, err := loadOperatorToken(filepath.Join(directory, statement.TokenFileName))
+	if err != nil {
+		n.logger.Error("the archive has no operator token, so only account keys can read it", "error", err)
+	}
+	n.archive, n.checkpoints = opened, statesync.NewCheckpointFetcher(len(n.Genesis.Validators), n.Self, n.transport.Send)
+	n.health.archive.Store(opened)
+	n.server.SetArchive(opened, token)
 	return func() error {
-		n.server.SetArchive(nil)
-		return n.archive.Close()
+		n.server.SetArchive(nil, "")
+		return opened.Close()
 	}, nil
 }
 
-// startArchiving feeds the archive, if there is one, from store until the returned function is called.
+// loadOperatorToken creates a random token if path does not exist.
+func loadOperatorToken(path string) (string, error) {
+	token, err := statement.ReadToken(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return token, err
+	}
+	token = rand.Text()
+	if err := atomicfile.Create(path, 0o600, []byte(token+"\n")); err != nil {
+		return "", err
+	}
+	return token, nil
+}
+
+// startArchiving feeds the archive, if there is one, from store and from peers until the returned function is called.
 // No vote depends on the archive, so its failure does not stop the validator.
 func (n *node) startArchiving(ctx context.Context, store *storage.Store) (stop func()) {
 	if n.archive == nil {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if err := n.archive.Follow(ctx, store); err != nil {
+	report := func(err error) {
+		if err != nil {
 			n.logger.Error("archiving has stopped until the next start", "error", err)
 		}
-	}()
+	}
+	var workers sync.WaitGroup
+	workers.Go(func() { report(n.archive.Follow(ctx, store)) })
+	workers.Go(func() { report(n.archive.Repair(ctx, n.checkpoints)) })
 	return func() {
 		cancel()
-		<-done
+		workers.Wait()
 	}
+}
+
+// syncSource serves peers from the store, and from the archive what the log no longer has.
+type syncSource struct {
+	*storage.Store
+	archive *archive.Archive // can be nil
+}
+
+// ReadCheckpoint implements statesync.ImageSource.
+func (s syncSource) ReadCheckpoint(number uint64) (encoded []byte, isStored bool) {
+	if encoded, isStored = s.Store.ReadCheckpoint(number); !isStored && s.archive != nil {
+		return s.archive.ReadExtract(number)
+	}
+	return encoded, isStored
+}
+
+func countMissingCheckpoints(health *archive.Health) (count uint64) {
+	for _, gap := range health.Gaps {
+		count += gap.LastCheckpoint - gap.FirstCheckpoint + 1
+	}
+	return count
+}
+
+// diagnoseArchive reports what the archive of a validator at the given checkpoint lacks.
+func diagnoseArchive(health archive.Health, checkpoint uint64) (diagnosis api.Diagnosis, hasFault bool) {
+	report := func(code, format string, arguments ...any) (api.Diagnosis, bool) {
+		return api.Diagnosis{Fault: api.FaultValidator, Code: code, Message: "this validator votes, but " + fmt.Sprintf(format, arguments...)}, true
+	}
+	switch {
+	case health.Failure != nil:
+		return report("archive_failed", "its archive has stopped until the next start: %v", health.Failure)
+	case health.NeedsRestart:
+		return report("archive_disk_full", "the disk of its archive was full at the start; free some space, then start the validator again")
+	case health.IsDiskFull:
+		return report("archive_disk_full", "its archive pauses at checkpoint %d because its disk is full; it resumes once space is free", health.LastCheckpoint)
+	case len(health.Gaps) > 0:
+		return report("archive_gap", "its archive lacks %d checkpoints from %d on, and requests them from all peers; GET /v1/archive lists the gaps",
+			countMissingCheckpoints(&health), health.Gaps[0].FirstCheckpoint)
+	case checkpoint > health.LastCheckpoint+maxArchiveLag:
+		return report("archive_behind", "its archive is at checkpoint %d of %d", health.LastCheckpoint, checkpoint)
+	}
+	return api.Diagnosis{}, false
+}
+
+func (o metricOutput) addArchive(health archive.Health, checkpoint uint64) {
+	o.addGauge("archive_missing_checkpoints", "Past checkpoints that the archive lacks.", float64(countMissingCheckpoints(&health)))
+	o.addGauge("archive_lag", "Applied checkpoints that are not archived yet.", float64(max(checkpoint, health.LastCheckpoint)-health.LastCheckpoint))
+	o.addFlag("archive_stopped", "1 if a full disk or a failure has stopped the archive.", health.IsDiskFull || health.NeedsRestart || health.Failure != nil)
 }

@@ -26,19 +26,28 @@ func (n *node) QueryAccount(query api.AccountQuery) bool { return offerValue(n.q
 
 // FindPayment implements api.Backend.
 func (n *node) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
-	n.readStore(func(store *storage.Store) { epoch, isKnown = store.FindPayment(id) })
+	n.searchHistory(func(source history) bool {
+		epoch, isKnown = source.FindPayment(id)
+		return isKnown
+	})
 	return epoch, isKnown
 }
 
 // GetPaymentPath implements api.Backend.
 func (n *node) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {
-	n.readStore(func(store *storage.Store) { epoch, index, path, isKnown = store.GetPaymentPath(id) })
+	n.searchHistory(func(source history) bool {
+		epoch, index, path, isKnown = source.GetPaymentPath(id)
+		return isKnown
+	})
 	return epoch, index, path, isKnown
 }
 
 // GetCertifiedHeader implements api.Backend.
 func (n *node) GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool) {
-	n.readStore(func(store *storage.Store) { header, certificate, isKnown = store.GetCertifiedHeader(number) })
+	n.searchHistory(func(source history) bool {
+		header, certificate, isKnown = source.GetCertifiedHeader(number)
+		return isKnown
+	})
 	return header, certificate, isKnown
 }
 
@@ -46,6 +55,22 @@ func (n *node) GetCertifiedHeader(number uint64) (header *ledger.Header, certifi
 func (n *node) GetLatestCertifiedNumber() (number uint64, isKnown bool) {
 	n.readStore(func(store *storage.Store) { number, isKnown = store.GetLatestCertifiedNumber() })
 	return number, isKnown
+}
+
+// history is the record of applied checkpoints that the store keeps for its retention, and an archive for ever.
+type history interface {
+	FindPayment(id payment.ID) (epoch uint64, isKnown bool)
+	GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool)
+	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
+}
+
+// searchHistory calls find with the store, and then with the archive, which is open while a store is.
+func (n *node) searchHistory(find func(history) (isKnown bool)) {
+	n.readStore(func(store *storage.Store) {
+		if !find(store) && n.archive != nil {
+			find(n.archive)
+		}
+	})
 }
 
 // readStore calls read with the store, unless that is closed.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
@@ -30,7 +31,8 @@ type health struct {
 	startTime time.Time
 
 	status   atomic.Pointer[replica.Status]
-	lastSync atomic.Int64 // a time.Duration
+	archive  atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
+	lastSync atomic.Int64                    // a time.Duration
 	// The following are offsets from startTime, as time.Duration. replicaOffset is 0 while the
 	// store is being opened, and a peer that was never heard has 0.
 	replicaOffset    atomic.Int64
@@ -142,5 +144,10 @@ func (h *health) getStatus(now time.Time) api.Status {
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
 	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
+	if opened := h.archive.Load(); opened != nil && status.Diagnosis.Fault == api.FaultNone {
+		if diagnosis, hasFault := diagnoseArchive(opened.GetHealth(), current.Checkpoint); hasFault {
+			status.Diagnosis = diagnosis
+		}
+	}
 	return status
 }

@@ -76,6 +76,9 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 	c.node.readStore(func(store *storage.Store) {
 		output.addGauge("disk_usage_bytes", "Size of the data directory.", float64(store.GetDiskUsage()))
 	})
+	if opened := c.node.health.archive.Load(); opened != nil {
+		output.addArchive(opened.GetHealth(), current.Checkpoint)
+	}
 
 	stats := c.node.transport.GetStats()
 	output.addTraffic("sent", stats.SentDatagrams, stats.SentStreamBytes, stats.SentByKind)

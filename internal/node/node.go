@@ -25,6 +25,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/replica"
+	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/transport"
 )
@@ -58,6 +59,8 @@ type node struct {
 	metrics   *nodeMetrics
 	health    *health
 	archive   *archive.Archive // nil unless the validator runs in archive mode
+	// checkpoints fills the gaps of archive, and is nil if that is.
+	checkpoints *statesync.CheckpointFetcher
 
 	submissions *submissionQueue
 	queries     chan api.AccountQuery

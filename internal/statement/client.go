@@ -26,7 +26,7 @@ const (
 
 // Source is an archive. Nothing that it returns is trusted.
 type Source interface {
-	// ListPayments returns the page that follows cursor, which is empty for the first page.
+	// ListPayments returns the page that follows cursor, which is empty for the first page. It includes the voids.
 	ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error)
 	ProveBalance(ctx context.Context, address payment.Address, number uint64) (*BalanceProof, error)
 }
@@ -46,11 +46,12 @@ func (e *ResponseError) Error() string {
 type Client struct {
 	baseURL    string
 	httpClient *http.Client
+	credential Credential
 }
 
-// NewClient returns a client of the validator at baseURL.
-func NewClient(baseURL string) *Client {
-	return &Client{baseURL: strings.TrimSuffix(baseURL, "/") + "/v1/archive", httpClient: &http.Client{Timeout: requestTimeout}}
+// NewClient returns a client of the validator at baseURL. The requests about an account need credential.
+func NewClient(baseURL string, credential Credential) *Client {
+	return &Client{baseURL: strings.TrimSuffix(baseURL, "/") + "/v1/archive", httpClient: &http.Client{Timeout: requestTimeout}, credential: credential}
 }
 
 // GetCoverage returns the checkpoints that the archive covers.
@@ -73,7 +74,7 @@ func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (number 
 func (c *Client) ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error) {
 	return fetchJSON[Page](ctx, c, "/accounts/"+address.String()+"/payments", url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
-		"limit": {strconv.Itoa(MaxPageSize)}, "cursor": {cursor},
+		"limit": {strconv.Itoa(MaxPageSize)}, "cursor": {cursor}, "voids": {"true"},
 	})
 }
 
@@ -85,7 +86,7 @@ func (c *Client) ProveBalance(ctx context.Context, address payment.Address, numb
 func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
 	location := strings.TrimSuffix(c.baseURL+path+"?"+query.Encode(), "?")
 	for attempt := 1; ; attempt++ {
-		status, body, err := c.fetchBody(ctx, location)
+		status, body, err := c.fetchBody(ctx, location, strings.HasPrefix(path, "/accounts/"))
 		switch {
 		case err != nil:
 			return nil, err
@@ -109,10 +110,13 @@ func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Val
 	}
 }
 
-func (c *Client) fetchBody(ctx context.Context, location string) (status int, body []byte, err error) {
+func (c *Client) fetchBody(ctx context.Context, location string, needsCredential bool) (status int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
 	if err != nil {
 		return 0, nil, err
+	}
+	if needsCredential && c.credential != nil {
+		request.Header.Set("Authorization", c.credential(time.Now()))
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {

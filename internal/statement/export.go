@@ -75,7 +75,9 @@ func Export(ctx context.Context, network *genesis.Genesis, source Source, addres
 			if err := e.addEntry(&page.Payments[index]); err != nil {
 				return nil, err
 			}
-			table.writeEntry(&page.Payments[index])
+			if page.Payments[index].Amount > 0 { // A void only accounts for its sequence number.
+				table.writeEntry(&page.Payments[index])
+			}
 		}
 	}
 	if err := e.checkTotals(); err != nil {
@@ -86,8 +88,8 @@ func Export(ctx context.Context, network *genesis.Genesis, source Source, addres
 }
 
 // fetchSnapshot returns the archive's answer for snapshot number, with its header, which a quorum has certified (R12).
-func (e *exporter) fetchSnapshot(ctx context.Context, number uint64) (*ledger.Header, []byte, error) {
-	answer, err := e.source.ProveBalance(ctx, e.summary.Address, number)
+func fetchSnapshot(ctx context.Context, network *genesis.Genesis, source Source, address payment.Address, number uint64) (*ledger.Header, []byte, error) {
+	answer, err := source.ProveBalance(ctx, address, number)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,12 +97,12 @@ func (e *exporter) fetchSnapshot(ctx context.Context, number uint64) (*ledger.He
 	if err != nil {
 		return nil, nil, newVerificationError("header of snapshot %d: %w", number, err)
 	}
-	if header.NetworkID != e.network.NetworkID || header.Number != number {
+	if header.NetworkID != network.NetworkID || header.Number != number {
 		return nil, nil, newVerificationError("the header is of snapshot %d of network %s, expected snapshot %d of network %s",
-			header.Number, header.NetworkID, number, e.network.NetworkID)
+			header.Number, header.NetworkID, number, network.NetworkID)
 	}
-	verifier := keyring.New([32]byte{}, e.network.GetPublicKeys())
-	if err := receipt.VerifyHeader(e.network.NetworkID, e.network.Parameters.Quorum, verifier, header, answer.Certificate); err != nil {
+	verifier := keyring.New([32]byte{}, network.GetPublicKeys())
+	if err := receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, verifier, header, answer.Certificate); err != nil {
 		return nil, nil, newVerificationError("snapshot %d: %w", number, err)
 	}
 	return header, answer.Proof, nil
@@ -114,7 +116,7 @@ func newBalance(header *ledger.Header, account ledger.Account) Balance {
 }
 
 func (e *exporter) proveBalances(ctx context.Context, period Range) error {
-	closingHeader, proof, err := e.fetchSnapshot(ctx, period.LastCheckpoint)
+	closingHeader, proof, err := fetchSnapshot(ctx, e.network, e.source, e.summary.Address, period.LastCheckpoint)
 	if err != nil {
 		return err
 	}
@@ -125,7 +127,7 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 	if err != nil {
 		return newVerificationError("closing balance: %w", err)
 	}
-	openingHeader, proof, err := e.fetchSnapshot(ctx, period.FirstCheckpoint-1)
+	openingHeader, proof, err := fetchSnapshot(ctx, e.network, e.source, e.summary.Address, period.FirstCheckpoint-1)
 	if err != nil {
 		return err
 	}
@@ -151,7 +153,7 @@ func (e *exporter) addEntry(entry *Entry) error {
 	switch {
 	case entry.PaymentID != entry.ComputeID(e.network.NetworkID):
 		problem = "its fields do not match its ID"
-	case !isDebit && !isCredit || entry.Amount == 0:
+	case !isDebit && !isCredit || entry.Amount == 0 && isDebit != isCredit:
 		problem = "it does not change the account"
 	case entry.Checkpoint <= summary.Opening.Checkpoint || entry.Checkpoint > summary.Closing.Checkpoint || entry.Time.After(summary.Closing.Time):
 		problem = "it is outside the period"
@@ -175,7 +177,9 @@ func (e *exporter) addEntry(entry *Entry) error {
 		return fmt.Errorf("the credits or debits up to checkpoint %d exceed 64 bits; export a shorter period", entry.Checkpoint)
 	}
 	e.latest.Checkpoint, e.latest.Time, e.seenIDs[entry.PaymentID] = entry.Checkpoint, entry.Time, true
-	summary.PaymentCount++
+	if entry.Amount > 0 {
+		summary.PaymentCount++
+	}
 	return nil
 }
 

@@ -8,7 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"voltra.dev/voltra/internal/genesis"
 )
+
+// maxClosingAge is how long before the end of its period a statement can close without a proof that nothing follows.
+const maxClosingAge = time.Minute
 
 // Bound is one end of a period: a checkpoint number, a time, or neither.
 type Bound struct {
@@ -39,8 +44,8 @@ func ParseBound(text string, isEnd bool) (Bound, error) {
 	return Bound{Time: instant}, nil
 }
 
-// ResolvePeriod returns the checkpoints between two bounds. An open bound is resolved as by
-// Coverage.ResolvePeriod. An end time that the archive has not reached selects its latest checkpoint.
+// ResolvePeriod returns the checkpoints between two bounds. An open start is that of the archive.
+// An open end, or an end time that the archive has not reached, selects its latest checkpoint; see CheckClosing.
 func (c *Client) ResolvePeriod(ctx context.Context, from, to Bound) (Range, error) {
 	period := Range{FirstCheckpoint: from.Number, LastCheckpoint: to.Number}
 	if !from.Time.IsZero() {
@@ -85,14 +90,17 @@ func (c *Client) findLastCheckpoint(ctx context.Context, end time.Time) (uint64,
 // ErrNotCovered reports checkpoints that are not within one covered range.
 var ErrNotCovered = errors.New("the archive does not cover the requested checkpoints")
 
-// ResolvePeriod replaces a zero bound of period with that of the newest range that has the other bound.
-// It returns ErrNotCovered unless the result is within one range.
+// ResolvePeriod replaces a zero bound of period with that end of the archive.
+// It returns ErrNotCovered unless the result is within one range, so no gap shortens a period.
 func (c Coverage) ResolvePeriod(period Range) (Range, error) {
-	for _, covered := range slices.Backward(c.Ranges) {
-		first, last := cmp.Or(period.FirstCheckpoint, covered.FirstCheckpoint), cmp.Or(period.LastCheckpoint, covered.LastCheckpoint)
-		if covered.FirstCheckpoint <= first && first <= last && last <= covered.LastCheckpoint {
-			return Range{FirstCheckpoint: first, LastCheckpoint: last}, nil
-		}
+	if len(c.Ranges) > 0 {
+		period.FirstCheckpoint = cmp.Or(period.FirstCheckpoint, c.Ranges[0].FirstCheckpoint)
+		period.LastCheckpoint = cmp.Or(period.LastCheckpoint, c.Ranges[len(c.Ranges)-1].LastCheckpoint)
+	}
+	if slices.ContainsFunc(c.Ranges, func(covered Range) bool {
+		return covered.FirstCheckpoint <= period.FirstCheckpoint && period.FirstCheckpoint <= period.LastCheckpoint && period.LastCheckpoint <= covered.LastCheckpoint
+	}) {
+		return period, nil
 	}
 	return Range{}, fmt.Errorf("%w: from=%d to=%d; %s", ErrNotCovered, period.FirstCheckpoint, period.LastCheckpoint, c)
 }
@@ -120,4 +128,24 @@ func (s *Summary) CheckBounds(from, to Bound) error {
 		return newVerificationError("the period ends at %s, but the closing balance is of %s", to.Time.Format(time.RFC3339), s.Closing.Time.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// CheckClosing fails if the statement closes well before the end of the period, or before now if that is
+// earlier, as it does at an archive that has stopped or that lies. The next checkpoint can prove that the network had paused.
+func (s *Summary) CheckClosing(ctx context.Context, network *genesis.Genesis, source Source, to Bound, now time.Time) error {
+	end := now
+	if !to.Time.IsZero() && to.Time.Before(now) {
+		end = to.Time
+	}
+	if to.Number != 0 || end.Sub(s.Closing.Time) <= maxClosingAge {
+		return nil
+	}
+	next, _, err := fetchSnapshot(ctx, network, source, s.Address, s.Closing.Checkpoint+1)
+	if err == nil && !time.UnixMilli(int64(next.TimeMillis)).Before(end) {
+		return nil
+	} else if errors.Is(err, ErrVerification) {
+		return err
+	}
+	return fmt.Errorf("%w: the period ends at %s by this device's clock, but the archive's answer ends with checkpoint %d of %s; use another archive, or end the period there",
+		ErrNotCovered, end.UTC().Format(time.RFC3339), s.Closing.Checkpoint, s.Closing.Time.Format(time.RFC3339))
 }

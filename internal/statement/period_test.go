@@ -39,7 +39,7 @@ func startArchiveServer(t *testing.T, coverage Coverage) *Client {
 		}
 	}))
 	t.Cleanup(server.Close)
-	return NewClient(server.URL + "/")
+	return NewClient(server.URL+"/", nil)
 }
 
 func TestPeriodIsResolvedAndNeverShortenedByGap(t *testing.T) {
@@ -49,8 +49,10 @@ func TestPeriodIsResolvedAndNeverShortenedByGap(t *testing.T) {
 		from, to string
 		expected Range
 	}{
-		{"", "", Range{20, 30}},
-		{"3", "", Range{3, 10}},
+		{"", "", notCovered},
+		{"3", "", notCovered},
+		{"", "25", notCovered},
+		{"23", "", Range{23, 30}},
 		{"", "7", Range{1, 7}},
 		{"2026-06-01", "2027-01-05", Range{1, 5}},
 		{"2027-01-22", "2027-01-22", Range{22, 22}},

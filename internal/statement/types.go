@@ -23,10 +23,11 @@ type Range struct {
 
 // Coverage is the body of GET /v1/archive.
 type Coverage struct {
-	Ranges []Range `json:"ranges" doc:"Ascending. A gap follows a range if the validator had to skip checkpoints, as in a state sync"`
+	Ranges []Range `json:"ranges" doc:"Ascending"`
+	Gaps   []Range `json:"gaps" doc:"Past checkpoints that the archive lacks, and keeps requesting from its peers"`
 }
 
-// Entry is one applied payment.
+// Entry is one applied payment, or a void, whose Amount is 0.
 type Entry struct {
 	Checkpoint       uint64            `json:"checkpoint"`
 	Time             time.Time         `json:"time" doc:"Time of the checkpoint"`
@@ -34,7 +35,7 @@ type Entry struct {
 	Payer            payment.Address   `json:"payer"`
 	Sequence         uint64            `json:"sequence,string"`
 	Payee            payment.Address   `json:"payee"`
-	Amount           uint64            `json:"amount,string" doc:"Minor units"`
+	Amount           uint64            `json:"amount,string" doc:"Minor units; 0 for a void"`
 	ExpiresAtSeconds uint64            `json:"expires_at_seconds,string" doc:"Unix seconds"`
 	Reference        payment.Reference `json:"reference"`
 }

@@ -75,6 +75,8 @@ var kindSpecs = [256]KindSpec{
 	KindFirstStateSync + 1: {"", 8<<20 + maxControlBytes, CarrierStream, KindFirstStateSync}, // offer
 	KindFirstStateSync + 2: {"", maxControlBytes, CarrierStream, 0},                          // chunk request
 	KindFirstStateSync + 3: {"", 2 << 20, CarrierStream, KindFirstStateSync + 2},             // chunk
+	KindFirstStateSync + 4: {"", maxControlBytes, CarrierStream, 0},                          // checkpoint request
+	KindFirstStateSync + 5: {"", MaxMessageBytes, CarrierStream, KindFirstStateSync + 4},     // checkpoint
 
 	KindLab: {"", maxControlBytes, CarrierDatagram, 0},
 }

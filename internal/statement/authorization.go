@@ -1,0 +1,90 @@
+package statement
+
+import (
+	"crypto/ed25519"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// TokenFileName is the file in the archive directory that holds the operator's token.
+	TokenFileName = "operator.token"
+
+	// A client signs for half of maxSignatureLifetime, so its clock can be off by that much in either direction.
+	maxSignatureLifetime         = 10 * time.Minute
+	minTokenBytes, maxTokenBytes = 16, 256
+	schemeAccount                = "Voltra"
+	schemeOperator               = "Bearer"
+)
+
+// Credential returns the Authorization header of a request that is sent at now.
+type Credential func(now time.Time) string
+
+// getSignedText is ASCII, and no other signed message has its prefix.
+func getSignedText(network payment.NetworkID, address payment.Address, expiresAtSeconds int64) []byte {
+	return fmt.Appendf(nil, "voltra/history/1 %s %s %d", network, address, expiresAtSeconds)
+}
+
+// NewAccountCredential grants access to the history of the account of seed.
+func NewAccountCredential(network payment.NetworkID, seed [32]byte) Credential {
+	key, address := ed25519.NewKeyFromSeed(seed[:]), payment.NewKey(seed).GetAddress()
+	return func(now time.Time) string {
+		expiresAt := now.Add(maxSignatureLifetime / 2).Unix()
+		return fmt.Sprintf("%s %d.%x", schemeAccount, expiresAt, ed25519.Sign(key, getSignedText(network, address, expiresAt)))
+	}
+}
+
+// NewOperatorCredential grants access to every account at the archive whose token it is.
+func NewOperatorCredential(token string) Credential {
+	return func(time.Time) string { return schemeOperator + " " + token }
+}
+
+// ReadToken returns the operator token in the file at path.
+func ReadToken(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, 2*maxTokenBytes))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", err
+	}
+	token := strings.TrimSpace(string(content))
+	if len(token) < minTokenBytes || len(token) > maxTokenBytes || strings.ContainsFunc(token, func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }) {
+		return "", fmt.Errorf("%s is not an operator token, which has %d to %d letters and digits", path, minTokenBytes, maxTokenBytes)
+	}
+	return token, nil
+}
+
+// VerifyAuthorization checks that an Authorization header grants access to the history of address. An empty operatorToken matches nothing.
+func VerifyAuthorization(header string, network payment.NetworkID, address payment.Address, operatorToken string, now time.Time) error {
+	scheme, value, _ := strings.Cut(header, " ")
+	if strings.EqualFold(scheme, schemeOperator) {
+		if operatorToken == "" || subtle.ConstantTimeCompare([]byte(value), []byte(operatorToken)) != 1 {
+			return errors.New("the token is not this archive's operator token")
+		}
+		return nil
+	}
+	expiryText, signatureText, _ := strings.Cut(value, ".")
+	expiresAt, expiryErr := strconv.ParseInt(expiryText, 10, 64)
+	signature, signatureErr := hex.DecodeString(signatureText)
+	switch {
+	case !strings.EqualFold(scheme, schemeAccount) || expiryErr != nil || signatureErr != nil:
+		return errors.New("an account's history needs the Authorization header 'Voltra EXPIRY.SIGNATURE' by its key, or 'Bearer TOKEN' of the archive's operator")
+	case expiresAt < now.Unix() || expiresAt > now.Add(maxSignatureLifetime).Unix():
+		return fmt.Errorf("the signature expires at Unix time %d, expected %d to %d; check this device's clock", expiresAt, now.Unix(), now.Add(maxSignatureLifetime).Unix())
+	case !ed25519.Verify(address[:], getSignedText(network, address, expiresAt), signature):
+		return fmt.Errorf("the signature is not by account %s for network %s", address, network)
+	}
+	return nil
+}
