@@ -13,7 +13,27 @@ const (
 	AdmissionTimeout = time.Second
 	// MaxSequenceGap is the most payments that one payer can have in flight.
 	MaxSequenceGap = 1 << 14
+	// maxBlockedPayments bounds the tracked payments of priorityBlocked. A payer gets as many as remain free.
+	maxBlockedPayments = 1 << 13
 )
+
+// pendingPayer sums up one payer's tracked payments without an outcome.
+type pendingPayer struct {
+	reservedAmount uint64
+	// nextSequence follows the payments that this gateway has admitted without a gap, or is 0.
+	nextSequence uint64
+	blockedCount int
+}
+
+// editPayer keeps a payer only while it has a reserved amount or a blocked payment.
+func (g *Gateway) editPayer(spend *lane.Payment, edit func(*pendingPayer)) {
+	payer := g.payers[spend.Payer]
+	if edit(&payer); payer.reservedAmount == 0 && payer.blockedCount == 0 {
+		delete(g.payers, spend.Payer)
+	} else {
+		g.payers[spend.Payer] = payer
+	}
+}
 
 // checkPayable returns why the payer cannot make the payment, given the final payments and
 // reservedAmount of earlier pending ones. A later final payment can change each answer.
@@ -41,7 +61,14 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		return // the history has the outcome, and such a payment is never declined (R6)
 	}
 	isLive := len(g.listEntries(spend)) > 0
-	decline := checkPayable(g.config.Tracker, spend, g.reserved[spend.Payer])
+	decline := checkPayable(g.config.Tracker, spend, g.payers[spend.Payer].reservedAmount)
+	priority, overload := priorityBlocked, OverloadNone
+	if decline == "" || isLive {
+		priority = g.choosePriority(spend)
+	}
+	if isFirstAttempt && !isLive {
+		overload = g.controller.checkLimit(priority)
+	}
 	switch {
 	case isLive:
 		decline = "" // the coin is being voted on, so the answer is an outcome
@@ -49,14 +76,15 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		decline = DeclineAmountTooLarge
 	case lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) || lane.IsExpired(spend.ExpiresAt, uint64(now.UnixMilli())):
 		decline = DeclineExpired
-	case isFirstAttempt && g.congestion.declinesPayment(now, g.router.getTimeout()):
+	case overload != OverloadNone || isFirstAttempt && priority == priorityBlocked && !g.hasRoomForBlocked(spend):
 		decline = DeclineOverloaded
 	case decline != "" && decline != DeclineSequenceTooFar && now.Before(tracked.admitBy):
+		g.setPriority(now, tracked, priorityBlocked)
 		return
 	}
 	if decline != "" {
 		for _, waiting := range tracked.requests {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline})
+			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline, Overload: overload})
 		}
 		tracked.requests = nil
 		g.dropPayment(tracked)
@@ -64,47 +92,70 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	}
 	tracked.admitBy = time.Time{}
 	g.router.duplicateBudget.RecordPayment(now)
+	g.setPriority(now, tracked, priority)
 	if !isLive {
 		tracked.isReserved, tracked.times.isMeasurable = true, true
-		g.reserved[spend.Payer] += spend.Amount
+		nextSequence := g.getNextSequence(spend)
+		if spend.Sequence == nextSequence {
+			nextSequence++
+		}
+		g.editPayer(spend, func(payer *pendingPayer) {
+			payer.reservedAmount, payer.nextSequence = payer.reservedAmount+spend.Amount, nextSequence
+		})
 		g.router.addRetryBudget(retriesPerPayment)
-		g.congestion.queuedCount++
 	}
 	g.followEntries(now, tracked, false)
 }
 
-func (g *Gateway) releaseFunds(tracked *trackedPayment) {
-	if !tracked.isReserved {
+// getNextSequence returns the payer's first coin that has no entry and that this gateway has not forwarded.
+func (g *Gateway) getNextSequence(spend *lane.Payment) uint64 {
+	return max(g.chains.getChain(spend).nextSequence, g.payers[spend.Payer].nextSequence)
+}
+
+// choosePriority returns priorityBlocked for a new payment behind a gap, although another gateway may have its predecessor.
+func (g *Gateway) choosePriority(spend *lane.Payment) Priority {
+	nextSequence := g.getNextSequence(spend)
+	if chain := g.chains.getChain(spend); spend.Sequence <= nextSequence || chain.isInWindow(spend) {
+		return chain.getPriority(spend)
+	}
+	return priorityBlocked
+}
+
+func (g *Gateway) hasRoomForBlocked(spend *lane.Payment) bool {
+	return g.payers[spend.Payer].blockedCount < maxBlockedPayments-g.controller.pendingCounts[priorityBlocked]
+}
+
+// setPriority counts the payment as pending with priority.
+func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority Priority) {
+	if tracked.isCounted && tracked.priority == priority {
 		return
 	}
-	tracked.isReserved = false
-	spend := tracked.watch.Payment
-	if g.reserved[spend.Payer] -= spend.Amount; g.reserved[spend.Payer] == 0 {
-		delete(g.reserved, spend.Payer)
+	g.changeCounts(tracked, -1)
+	tracked.isCounted, tracked.priority, tracked.prioritizedAt = true, priority, now
+	g.changeCounts(tracked, 1)
+}
+
+func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
+	if !tracked.isCounted {
+		return
 	}
+	g.controller.pendingCounts[tracked.priority] += change
+	if tracked.priority == priorityBlocked {
+		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.blockedCount += change })
+	}
+}
+
+// releasePayment ends what a pending payment holds of the admission limit and of its payer's funds.
+func (g *Gateway) releasePayment(tracked *trackedPayment) {
+	g.changeCounts(tracked, -1)
+	if spend := tracked.watch.Payment; tracked.isReserved {
+		g.editPayer(spend, func(payer *pendingPayer) { payer.reservedAmount -= spend.Amount })
+	}
+	tracked.isCounted, tracked.isReserved = false, false
 }
 
 // canApply reports whether an entry of the payment in the open epoch could become final.
 func (g *Gateway) canApply(spend *lane.Payment) bool {
-	if lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) || checkPayable(g.config.Tracker, spend, 0) != "" {
-		return false
-	}
-	if spend.Sequence <= g.config.Tracker.GetPayer(spend).NextSequence {
-		return true
-	}
-	previous := *spend
-	previous.Sequence--
-	return len(g.listEntries(&previous)) > 0 || g.reserved[spend.Payer] > spend.Amount
-}
-
-// mustWaitForGap reports whether the lanes are full, and the next checkpoint would leave a new entry of the payment out.
-func (g *Gateway) mustWaitForGap(now time.Time, spend *lane.Payment) bool {
-	return g.congestion.isCausedByLoad(now) && g.isBehindGap(spend)
-}
-
-// isBehindGap reports whether the payer's next coin precedes that of the payment and has no live entry.
-func (g *Gateway) isBehindGap(spend *lane.Payment) bool {
-	next := *spend
-	next.Sequence = g.config.Tracker.GetPayer(spend).NextSequence
-	return next.Sequence < spend.Sequence && len(g.listEntries(&next)) == 0
+	return g.chains.getChain(spend).canEnter(spend) && g.config.Tracker.IsDepositAllowed(spend) &&
+		!lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis)
 }

@@ -8,8 +8,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 )
 
-// When the lanes do not take what a gateway forwards, it admits and retries only as fast as its payments get
-// entries. journal/fault-testing.md has the measurements.
+// Congestion is a queue delay in front of the lanes. It lowers the admission limit, and paces the retries.
 const (
 	// Congestion starts when over 1/overdueDivisor of the pending payments, and more than minOverdueCount, are overdue.
 	overdueDivisor  = 4
@@ -20,17 +19,9 @@ const (
 	fullLaneShare   = 2.0 / 3
 	// maxLaneUtilization is the share of their caps up to which avoiding other lanes may fill the remaining ones.
 	maxLaneUtilization = 0.85
-	// Congestion ends congestionHoldTime after its last sign, so that a lasting overload gets no second burst in.
+	// Congestion ends congestionHoldTime after its last sign.
 	congestionHoldTime = 2 * time.Second
-
-	// During congestion, the payments without an entry are limited to as many as get one in a timeout plus
-	// queueAllowance at the rate of the last rateWindow, or to minQueueLimit.
-	queueAllowance = 200 * time.Millisecond
-	rateWindow     = 400 * time.Millisecond
-	minQueueLimit  = 4
-	// The limit is mildOverloadFactor times higher while the gateway declines fewer payments than get entries.
-	// Such a queue absorbs the backlog of a surge, and saves its terminals another backoff.
-	mildOverloadFactor = 4
+	rateWindow         = 400 * time.Millisecond
 	// congestedRetryInterval exceeds maxQueueTime, so that a payment waits in one lane at a time.
 	congestedRetryInterval = maxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
@@ -38,14 +29,10 @@ const (
 )
 
 type congestion struct {
-	tickedAt, endsAt, lanesFullAt time.Time
-	areLanesFull                  bool
-	// queuedCount is the number of forwarded payments without an entry.
-	queuedCount int
-	// These are moving sums over rateWindow: this gateway's payments that got their first entry or a decline, and all entries.
-	recentEntryCount, recentDeclineCount, recentLaneEntryCount float64
-	// recentFinalCount is that sum of all final payments, which a flooding batcher cannot inflate.
-	recentFinalCount float64
+	endsAt, lanesFullAt time.Time
+	areLanesFull        bool
+	// These are moving sums over rateWindow: all entries, and all final payments, which a flooding batcher cannot inflate.
+	recentLaneEntryCount, recentFinalCount float64
 }
 
 // RecordEntries notes the payment count of a new batch of any lane.
@@ -79,31 +66,16 @@ func (c *congestion) getOverdueTime(timeout time.Duration) time.Duration {
 	return overdueTimeouts * timeout
 }
 
-// recordTick takes the counts of the admitted payments without an outcome.
-func (c *congestion) recordTick(now time.Time, network *genesis.Genesis, pendingCount, queuedCount, overdueCount int) {
+// recordTick takes the counts of the pending payments that are not blocked, and reports whether they have a queue delay.
+func (c *congestion) recordTick(now time.Time, elapsed time.Duration, network *genesis.Genesis, pendingCount, overdueCount int) (hasLaneDelay bool) {
 	capacity := float64(network.LaneCount) * getLaneCapacity(network)
 	if c.areLanesFull = c.recentLaneEntryCount >= fullLaneShare*capacity; c.areLanesFull {
 		c.lanesFullAt = now
 	}
-	decay := 1 - min(1, now.Sub(c.tickedAt).Seconds()/rateWindow.Seconds())
-	c.recentEntryCount, c.recentLaneEntryCount = decay*c.recentEntryCount, decay*c.recentLaneEntryCount
-	c.recentDeclineCount, c.recentFinalCount = decay*c.recentDeclineCount, decay*c.recentFinalCount
-	c.tickedAt, c.queuedCount = now, queuedCount
-	if overdueCount > minOverdueCount && overdueCount > pendingCount/overdueDivisor {
+	decay := 1 - min(1, elapsed.Seconds()/rateWindow.Seconds())
+	c.recentLaneEntryCount, c.recentFinalCount = decay*c.recentLaneEntryCount, decay*c.recentFinalCount
+	if hasLaneDelay = overdueCount > minOverdueCount && overdueCount > pendingCount/overdueDivisor; hasLaneDelay {
 		c.endsAt = now.Add(congestionHoldTime)
 	}
-}
-
-// declinesPayment reports whether a new payment must get DeclineOverloaded, which prolongs the congestion.
-func (c *congestion) declinesPayment(now time.Time, timeout time.Duration) bool {
-	limit := max(minQueueLimit, c.recentEntryCount*(timeout+queueAllowance).Seconds()/rateWindow.Seconds())
-	if c.recentDeclineCount < c.recentEntryCount {
-		limit *= mildOverloadFactor
-	}
-	if !c.isActive(now) || float64(c.queuedCount) < limit {
-		return false
-	}
-	c.recentDeclineCount++
-	c.endsAt = now.Add(congestionHoldTime)
-	return true
+	return hasLaneDelay
 }

@@ -7,7 +7,6 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
-	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -37,11 +36,11 @@ func TestBacklogIsRetriedWithoutBackoff(t *testing.T) {
 		t.Fatalf("%d forwards in one retry interval, expected at least %d and no admission", count, backlogCount)
 	}
 	for _, spend := range backlog {
-		f.addEntry(0, spend, snow.Voted)
+		f.decidePayment(0, spend)
 	}
 	f.runFor(testTick)
 	if f.isNewPaymentDeclined() {
-		t.Error("a payment is declined although the backlog has entries")
+		t.Error("a payment is declined although the backlog is final")
 	}
 }
 
@@ -78,49 +77,6 @@ func (f *fixture) countForwards(spend *lane.Payment) (count int) {
 	}
 	f.actions.Messages = nil
 	return count
-}
-
-func TestPaymentBehindAGapStaysOutOfFullLanes(t *testing.T) {
-	const wallet = testWalletCount - 1
-	f := newFixture(t)
-	leftOut, missing := f.createPayment(wallet, setSequence(1)), f.createPayment(wallet, setSequence(2))
-	f.submitPayment(leftOut)
-	f.submitPayment(missing)
-	f.decidePayment(0, leftOut)
-	f.submitBacklog(4 * minOverdueCount)
-	f.runWithFullLanes(time.Second)
-	f.applyCheckpoint()
-	f.applyCheckpoint()
-	for _, spend := range []*lane.Payment{leftOut, missing} {
-		f.actions.Messages = nil
-		if f.runWithFullLanes(2 * congestedRetryInterval); f.countForwards(spend) > 0 {
-			t.Errorf("sequence %d is forwarded although sequence 0 has no entry", spend.Sequence)
-		}
-		f.applyCheckpoint()
-	}
-	f.addEntry(0, f.createPayment(wallet), snow.Voted)
-	if f.runWithFullLanes(testTick); f.countForwards(leftOut) != 1 {
-		t.Error("sequence 1 is not forwarded although sequence 0 has an entry")
-	}
-}
-
-func TestQueueIsLongerInAMildOverload(t *testing.T) {
-	const entryCount = 2
-	for declineCount, isExpectedDeclined := range map[int]bool{0: false, 10 * entryCount: true} {
-		f := newFixture(t)
-		backlog := f.submitBacklog(minOverdueCount + 1 + entryCount)
-		f.runWithFullLanes(time.Second)
-		for range declineCount {
-			f.isNewPaymentDeclined()
-		}
-		for _, spend := range backlog[:entryCount] {
-			f.addEntry(0, spend, snow.Voted)
-		}
-		f.runWithFullLanes(testTick)
-		if isDeclined := f.isNewPaymentDeclined(); isDeclined != isExpectedDeclined {
-			t.Errorf("after %d declines and %d entries, isDeclined is %t", declineCount, entryCount, isDeclined)
-		}
-	}
 }
 
 func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {

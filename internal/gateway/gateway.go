@@ -23,7 +23,7 @@ const (
 	maxRequestsPerPayment = 16
 	// maxTrackingTime ends the retries of a payment that nobody has submitted again.
 	maxTrackingTime = 10 * time.Minute
-	// maxBlockedTime does the same for a payment that lacks funds or an earlier sequence number.
+	// maxBlockedTime ends the tracking of a payment that has had priorityBlocked for that long. A submission does not restart it.
 	maxBlockedTime = 30 * time.Second
 	// maxPrefetchedPayments fit into a second-level cache.
 	maxPrefetchedPayments = 512
@@ -48,11 +48,13 @@ type Gateway struct {
 	onReply   func(Reply)
 	router    router
 	tickCount int
+	tickedAt  time.Time
 
-	byID    map[payment.ID]*trackedPayment
-	tracked []*trackedPayment // in order of submission
-	// reserved is, by payer, the sum of the admitted payments that have no outcome yet.
-	reserved   map[payment.Address]uint64
+	byID       map[payment.ID]*trackedPayment
+	tracked    []*trackedPayment // in order of submission
+	payers     map[payment.Address]pendingPayer
+	chains     chainCache // reset at each tick
+	controller admissionController
 	congestion congestion
 	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
 	hasForged     []bool
@@ -76,10 +78,14 @@ type trackedPayment struct {
 	submittedAt time.Time // of the latest submission
 
 	// admitBy is the end of the admission check. It is zero once the payment is admitted.
-	admitBy     time.Time
-	isReserved  bool
-	isDropped   bool
-	isContested bool
+	admitBy time.Time
+	// isCounted tells that admissionController counts the payment, with priority since prioritizedAt.
+	isCounted     bool
+	priority      Priority
+	prioritizedAt time.Time
+	isReserved    bool
+	isDropped     bool
+	isContested   bool
 	// lowestRival is the known rival with the lowest ID, if that is below the payment's own.
 	lowestRival *lane.Payment
 	route       route
@@ -106,7 +112,8 @@ func New(config Config, onReply func(Reply)) *Gateway {
 	validatorCount := len(config.Genesis.Validators)
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Genesis.LaneCount),
-		byID: map[payment.ID]*trackedPayment{}, reserved: map[payment.Address]uint64{},
+		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{},
+		chains: newChainCache(config), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
 		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
 		selector: newAttestorSelector(config.Self, validatorCount, config.Genesis.AttestationThresholds),
 	}
@@ -118,6 +125,7 @@ func (g *Gateway) CountTracked() int { return len(g.byID) }
 // Submit handles a terminal's request. Submitting one payment again is idempotent.
 func (g *Gateway) Submit(now time.Time, submission Submission) {
 	spend := submission.Payment
+	g.controller.hasBacklog = submission.HasBacklog
 	tracked := g.byID[spend.ID]
 	isNew := tracked == nil
 	if isNew && len(g.byID) >= maxTrackedPayments || !isNew && len(tracked.requests) >= maxRequestsPerPayment {
@@ -151,16 +159,17 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 // HandleOutcome implements finality.Listener.
 func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
 	t.hasOutcome, t.outcome, t.admitBy = true, outcome, time.Time{}
-	t.gateway.releaseFunds(t)
+	t.gateway.releasePayment(t)
 }
 
 // Tick retries, answers and drops payments. The caller invokes it after each round.
 // isStalled tells that the rounds decide nothing at present, so that another lane would not help.
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
-	g.tickCount++
-	g.router.addRetryBudget(retriesPerSecond * min(now.Sub(g.congestion.tickedAt), time.Second).Seconds())
-	pendingCount, queuedCount, overdueCount := 0, 0, 0
-	overdueTime := g.congestion.getOverdueTime(g.router.getTimeout())
+	elapsed := min(max(now.Sub(g.tickedAt), 0), time.Second)
+	g.tickCount, g.tickedAt = g.tickCount+1, now
+	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
+	g.chains.resetChains()
+	overdueCount, overdueTime := 0, g.congestion.getOverdueTime(g.router.getTimeout())
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
@@ -172,12 +181,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			g.admitPayment(now, tracked, false)
 		default:
 			g.followEntries(now, tracked, isStalled)
-			pendingCount++
-			if tracked.route.isQueued() {
-				queuedCount++
-				if now.Sub(tracked.route.startedAt) > overdueTime {
-					overdueCount++
-				}
+			if tracked.priority != priorityBlocked && tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > overdueTime {
+				overdueCount++
 			}
 		}
 		g.requestAttestations(now, tracked)
@@ -189,7 +194,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	})
 	g.sendEntryRequests(now)
 	g.selector.finishMeasurements(now)
-	g.congestion.recordTick(now, g.config.Genesis, pendingCount, queuedCount, overdueCount)
+	hasLaneDelay := g.congestion.recordTick(now, elapsed, g.config.Genesis, g.controller.countPending(priorityBlocked), overdueCount)
+	g.controller.adjustLimit(elapsed, hasLaneDelay)
 	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Genesis))
 }
 
@@ -218,8 +224,8 @@ func (g *Gateway) AnswerSettled(now time.Time) {
 }
 
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
-	age := now.Sub(tracked.submittedAt)
-	return tracked.hasOutcome || age > maxTrackingTime || (age > maxBlockedTime && !g.canApply(tracked.watch.Payment))
+	isBlocked := tracked.isCounted && tracked.priority == priorityBlocked
+	return tracked.hasOutcome || now.Sub(tracked.submittedAt) > maxTrackingTime || isBlocked && now.Sub(tracked.prioritizedAt) > maxBlockedTime
 }
 
 func (g *Gateway) dropPayment(tracked *trackedPayment) {
@@ -227,7 +233,7 @@ func (g *Gateway) dropPayment(tracked *trackedPayment) {
 		return
 	}
 	tracked.isDropped = true
-	g.releaseFunds(tracked)
+	g.releasePayment(tracked)
 	g.config.Watcher.Cancel(&tracked.watch)
 	delete(g.byID, tracked.watch.Payment.ID)
 }

@@ -37,7 +37,7 @@ func TestAdmissionDeclinesWithoutRefusing(t *testing.T) {
 			if reply := f.takeOnlyReply(); reply.Decline != expected || reply.Outcome.Status != payment.StatusPending {
 				t.Errorf("the reply is %+v, expected a pending payment with this decline", reply)
 			}
-			if len(f.actions.Messages)+f.CountTracked()+len(f.reserved) > 0 {
+			if len(f.actions.Messages)+f.CountTracked()+len(f.payers) > 0 {
 				t.Error("a declined payment is forwarded, tracked or reserved")
 			}
 		})
@@ -97,7 +97,7 @@ func TestRequestsOfOnePaymentAreBoundedAndShareItsForward(t *testing.T) {
 	}
 	f.decidePayment(0, spend)
 	f.runFor(testTick)
-	if len(f.replies) != maxRequestsPerPayment || f.replies[0].Outcome.Status != payment.StatusFinal || f.CountTracked()+len(f.reserved) > 0 {
+	if len(f.replies) != maxRequestsPerPayment || f.replies[0].Outcome.Status != payment.StatusFinal || f.CountTracked()+len(f.payers) > 0 {
 		t.Fatalf("%d replies and %d tracked payments, expected %d final replies and no state", len(f.replies), f.CountTracked(), maxRequestsPerPayment)
 	}
 }

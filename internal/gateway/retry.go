@@ -31,6 +31,9 @@ type route struct {
 	isRepeated   bool
 	retryCount   int
 	retriedAt    time.Time
+	// chainSequence is payerChain.nextSequence at the latest forward. isBehindGap tells that the payment has waited for it.
+	chainSequence uint64
+	isBehindGap   bool
 	// isLate tells that lateLane has missed a deadline. duplicateCount is what the retries took from the duplicate budget.
 	isLate                   bool
 	lateLane, duplicateCount int
@@ -48,7 +51,6 @@ type route struct {
 // isQueued reports whether the payment was forwarded and has no entry yet.
 func (r *route) isQueued() bool { return !r.startedAt.IsZero() && r.seenAt.IsZero() }
 
-// hasSeenEntry does not read seenAt, which is also set when a payment without an entry starts to wait.
 func (r *route) hasSeenEntry() bool { return r.epoch > 0 }
 
 func (r *route) markLate(laneIndex int) {
@@ -82,6 +84,9 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	if current.seenAt.IsZero() {
 		g.recordFirstEntry(now, current, best.Lane)
 	}
+	if tracked.priority == priorityBlocked && g.canApply(spend) {
+		g.setPriority(now, tracked, g.chains.getChain(spend).getPriority(spend))
+	}
 	if best.Epoch > current.epoch { // The age and the confidence of an entry that was left out say nothing about this one.
 		current.epoch, current.confidence, current.seenAt, current.progressedAt = best.Epoch, best.Confidence, now, now
 	}
@@ -93,7 +98,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 		// The rounds or the checkpoint settle it, and more entries would only hold the votes for longer.
 	case best.IsDecided:
 		isDue := current.retryCount == 0 || now.Sub(current.retriedAt) > timeout
-		if isDue && g.config.Tracker.IsBehindEarlierSpend(spend, best.Epoch) && !g.mustWaitForGap(now, spend) {
+		if isDue && g.config.Tracker.IsBehindEarlierSpend(spend, best.Epoch) && g.canApply(spend) {
 			current.triedLanes, current.firstLane = 0, best.Lane
 			g.retryPayment(now, spend, current, 1)
 		}
@@ -111,10 +116,9 @@ func (g *Gateway) recordFirstEntry(now time.Time, current *route, laneIndex int)
 	if current.startedAt.IsZero() {
 		return
 	}
-	g.congestion.recentEntryCount++
 	if g.congestion.isActive(now) {
 		g.router.addRetryBudget(retriesPerEntry)
-	} else if laneIndex == current.firstLane && !g.congestion.areLanesFull { // Queueing must not raise the timeout.
+	} else if laneIndex == current.firstLane && !current.isBehindGap && !g.congestion.areLanesFull { // Queueing must not raise the timeout.
 		g.router.recordDelay(now.Sub(current.startedAt))
 	}
 }
@@ -148,16 +152,15 @@ func (g *Gateway) followMissingEntry(now time.Time, tracked *trackedPayment) {
 	}
 	isBatcherReplaced := g.router.lanes[current.firstLane].batcher != current.firstBatcher
 	switch {
-	case wasLeftOut && (!g.canApply(spend) || g.mustWaitForGap(now, spend)):
-	case wasLeftOut || current.startedAt.IsZero() || (isBatcherReplaced && current.retryCount == 0):
-		laneIndex := g.router.chooseLane(now, spend, 0)
-		*current = route{startedAt: now, retriedAt: now, firstLane: laneIndex, firstBatcher: g.router.lanes[laneIndex].batcher}
-		g.forwardPayment(spend, current, laneIndex)
+	case current.startedAt.IsZero() && !wasLeftOut, isBatcherReplaced && current.retryCount == 0 && !current.isBehindGap && !wasLeftOut:
+		g.startRoute(now, spend, current)
+	case (wasLeftOut || current.isBehindGap || now.Sub(current.retriedAt) > timeout) && !g.canApply(spend):
+		g.followGap(now, tracked)
+	case wasLeftOut || current.isBehindGap:
+		g.setPriority(now, tracked, g.chains.getChain(spend).getPriority(spend))
+		g.startRoute(now, spend, current)
 	case now.Sub(current.retriedAt) > timeout:
-		if !g.canApply(spend) || g.mustWaitForGap(now, spend) {
-			current.seenAt = now // An entry would be useless, so it waits as if a checkpoint had left it out.
-			return
-		}
+		g.setPriority(now, tracked, g.chains.getChain(spend).getPriority(spend))
 		if current.retryCount == 0 && !isOverloaded {
 			g.router.avoidLane(current.firstLane, now.Add(suspectTime))
 		}
@@ -174,6 +177,41 @@ func (g *Gateway) followMissingEntry(now time.Time, tracked *trackedPayment) {
 	case !current.isRepeated && now.Sub(current.startedAt) >= repeatDelay:
 		current.isRepeated = true
 		g.forwardPayment(spend, current, current.firstLane)
+	}
+}
+
+func (g *Gateway) startRoute(now time.Time, spend *lane.Payment, current *route) {
+	laneIndex := g.router.chooseLane(now, spend, 0)
+	*current = route{
+		startedAt: now, retriedAt: now, firstLane: laneIndex, firstBatcher: g.router.lanes[laneIndex].batcher,
+		chainSequence: g.chains.getChain(spend).nextSequence,
+	}
+	g.forwardPayment(spend, current, laneIndex)
+}
+
+// followGap handles a payment without an entry that cannot apply yet, which is no fault of a lane. It is blocked while
+// its payer's chain does not grow. Otherwise it follows that chain into its lane, with an exponential backoff.
+func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
+	spend, current := tracked.watch.Payment, &tracked.route
+	chain := *g.chains.getChain(spend)
+	if !current.seenAt.IsZero() { // A checkpoint has left it out.
+		*current = route{startedAt: now, chainSequence: chain.nextSequence}
+	}
+	current.isBehindGap, current.isLate = true, false
+	waitTime, timeout := now.Sub(current.retriedAt), g.router.getTimeout()
+	switch {
+	case chain.nextSequence <= current.chainSequence || chain.nextSequence >= spend.Sequence:
+		if waitTime > timeout && tracked.priority != priorityBlocked {
+			g.setPriority(now, tracked, priorityBlocked)
+			g.editPayer(spend, func(payer *pendingPayer) { payer.nextSequence = 0 })
+		}
+	case waitTime > timeout<<min(current.retryCount, maxBackoffBits):
+		laneIndex := chain.lastLane
+		if laneIndex < 0 || g.router.isAvoided(now, laneIndex) {
+			laneIndex = g.router.chooseLane(now, spend, 0)
+		}
+		current.retryCount, current.retriedAt, current.chainSequence = current.retryCount+1, now, chain.nextSequence
+		g.forwardPayment(spend, current, laneIndex)
 	}
 }
 

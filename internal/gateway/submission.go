@@ -18,6 +18,8 @@ type Submission struct {
 	// Deadline is when the reply is due even without an outcome. An admission check that is
 	// still open delays the reply by up to AdmissionTimeout.
 	Deadline time.Time
+	// HasBacklog tells that work waited too long for this validator's processors at the last tick.
+	HasBacklog bool
 }
 
 // Reply answers a Submission.
@@ -28,8 +30,10 @@ type Reply struct {
 	// IsInterim marks a reply that only reports a rival. The request stays open, and gets at most one of these.
 	IsInterim bool
 	// IsForgotten means that the coin is spent by a payment that is past retention.
-	IsForgotten  bool
-	Decline      Decline
+	IsForgotten bool
+	Decline     Decline
+	// Overload is the cause of a DeclineOverloaded by the admission limit.
+	Overload     Overload
 	Attestations []payment.Attestation
 	// Stages is set in the first complete reply about a final payment that this gateway forwarded and that had no rival.
 	Stages *Stages
