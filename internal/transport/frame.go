@@ -6,6 +6,8 @@ import "voltra.dev/voltra/internal/wire"
 const (
 	// DefaultDatagramBytes is the UDP payload that fits a 1,500-byte IPv4 MTU.
 	DefaultDatagramBytes = 1472
+	// SocketBufferBytes is the size that the transport requests for each buffer of its UDP socket.
+	SocketBufferBytes = 16 << 20
 	// MaxPayloadBytes is the largest message.
 	MaxPayloadBytes = wire.MaxMessageBytes
 	// DatagramOverheadBytes is the size of a data packet without its frames.

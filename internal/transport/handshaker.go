@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxConcurrentLookups = 16
 	lookupTimeout        = 5 * time.Second
 	lookupInterval       = 10 * time.Second
+	// maxRecordCount bounds the copies of a handshake packet. Each lookup draws that many addresses of a name.
+	maxRecordCount = 4
 )
 
 // handshakeEvent is an authenticated handshake packet, or the end of a host name lookup if packet is nil.
@@ -53,15 +56,16 @@ type handshakeProgress struct {
 // address, never to a packet's source, so a second process with the same key cannot take over a session.
 type handshaker struct {
 	*Transport
-	events      chan handshakeEvent
-	wake        chan struct{}
-	progress    []handshakeProgress
-	lookupCount int
+	events         chan handshakeEvent
+	wake           chan struct{}
+	lookupRequests chan *peer
+	progress       []handshakeProgress
+	lookupCount    int
 }
 
 func newHandshaker(t *Transport) *handshaker {
 	h := &handshaker{Transport: t, events: make(chan handshakeEvent, 64+2*len(t.peers)), wake: make(chan struct{}, 1),
-		progress: make([]handshakeProgress, len(t.peers))}
+		lookupRequests: make(chan *peer, len(t.peers)), progress: make([]handshakeProgress, len(t.peers))}
 	for index, remote := range t.config.Peers {
 		if address, err := netip.ParseAddrPort(remote.Address); err == nil {
 			t.peers[index].address.Store(t.socket.encodeAddress(address))
@@ -79,6 +83,14 @@ func (h *handshaker) requestHandshake(remote *peer) {
 	}
 }
 
+// requestLookup asks to resolve the host name of remote again, if it has one.
+func (h *handshaker) requestLookup(remote *peer) {
+	select {
+	case h.lookupRequests <- remote:
+	default:
+	}
+}
+
 func (h *handshaker) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -89,6 +101,8 @@ func (h *handshaker) run() {
 			return
 		case event := <-h.events:
 			h.handleEvent(event)
+		case remote := <-h.lookupRequests:
+			h.startLookup(h.getUptime(), remote, &h.progress[remote.index])
 		case <-h.wake:
 			timer.Reset(earliestScanTime - h.getUptime())
 		case <-timer.C:
@@ -194,8 +208,8 @@ func (h *handshaker) answerInitiation(now time.Duration, event handshakeEvent, p
 	h.sender.enqueueControl(remote.index, response)
 }
 
-// startLookup resolves the host name of remote in the background. It runs with every handshake,
-// at most once per lookupInterval, so a peer can restart at another IP address.
+// startLookup resolves the host name of remote in the background. It runs with every handshake and
+// unanswered check, at most once per lookupInterval, so a peer can move to another IP address.
 func (h *handshaker) startLookup(now time.Duration, remote *peer, progress *handshakeProgress) {
 	if !progress.hasHostName || progress.isResolving || now < progress.nextLookupTime {
 		return
@@ -217,7 +231,7 @@ func (h *handshaker) startLookup(now time.Duration, remote *peer, progress *hand
 	})
 }
 
-// resolveAddress prefers IPv4, as net.Listen does for a host name.
+// resolveAddress keeps the address in use while the name has it. Otherwise it prefers IPv4, as net.Listen does.
 func (h *handshaker) resolveAddress(remote *peer) error {
 	lookup, cancel := context.WithTimeout(h.lifetime, lookupTimeout)
 	defer cancel()
@@ -233,13 +247,17 @@ func (h *handshaker) resolveAddress(remote *peer) error {
 	if err != nil || len(addresses) == 0 {
 		return err
 	}
-	chosen := addresses[0]
+	slices.SortStableFunc(addresses, func(first, second netip.Addr) int { return first.Unmap().BitLen() - second.Unmap().BitLen() })
+	var records []*socketAddress
 	for _, address := range addresses {
-		if address.Unmap().Is4() {
-			chosen = address
-			break
-		}
+		records = append(records, h.socket.encodeAddress(netip.AddrPortFrom(address, uint16(port))))
 	}
-	remote.address.Store(h.socket.encodeAddress(netip.AddrPortFrom(chosen, uint16(port))))
+	if len(records) > maxRecordCount {
+		rand.Shuffle(len(records)-1, func(first, second int) { records[first+1], records[second+1] = records[second+1], records[first+1] })
+	}
+	remote.records.Store(new(records[:min(len(records), maxRecordCount)]))
+	if used := remote.address.Load(); used == nil || !slices.ContainsFunc(records, func(record *socketAddress) bool { return *record == *used }) {
+		remote.address.Store(records[0])
+	}
 	return nil
 }

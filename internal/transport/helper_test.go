@@ -69,7 +69,13 @@ func startPair(t testing.TB, configs []Config) (first, second *Transport) {
 	t.Helper()
 	first, second = startTransport(t, configs[0]), startTransport(t, configs[1])
 	exchangeMessages(t, first, second)
+	waitForDatagramBytes(t, first, 1, first.config.MaxDatagramBytes)
 	return first, second
+}
+
+func waitForDatagramBytes(t testing.TB, from *Transport, to protocol.ValidatorIndex, expectedBytes int) {
+	t.Helper()
+	waitUntil(t, "the path has the expected size", func() bool { return from.GetReport().Paths[to].DatagramBytes == expectedBytes })
 }
 
 func createPayload(kind wire.Kind, size int) []byte {

@@ -13,6 +13,8 @@ type rateLimit struct {
 var (
 	// handshakeLimit applies to each peer, separately to fresh initiations, repeated ones and streams.
 	handshakeLimit = rateLimit{perSecond: 1, burst: 8}
+	// probeLimit applies to each peer's probes and acknowledgments. Its burst holds two searches in each direction.
+	probeLimit = rateLimit{perSecond: 8, burst: 12 * maxMissCount}
 	// recoveryLimit applies to each peer's packets with an unknown session ID.
 	recoveryLimit = rateLimit{perSecond: 10, burst: 1}
 )

@@ -65,11 +65,10 @@ func (o *outbox) dropExcess(now time.Duration, limitBytes int) (droppedCount uin
 
 // appendFrames moves as much as fits into packet, which will hold at most datagramBytes with its tag.
 // Only a message that exceeds an empty datagram is fragmented.
-func (s *sender) appendFrames(packet []byte, source *outbox) []byte {
-	datagramBytes := s.config.MaxDatagramBytes
+func (s *sender) appendFrames(packet []byte, source *outbox, datagramBytes int) []byte {
 	for source.messages.countItems() > 0 {
 		payload, freeBytes := source.messages.peekItem().payload, datagramBytes-tagBytes-len(packet)
-		next := frame{data: payload, kind: wire.Kind(payload[0]), isFragment: len(payload) > GetMaxMessageBytes(datagramBytes)}
+		next := frame{data: payload, kind: wire.Kind(payload[0]), isFragment: source.sentBytes > 0 || len(payload) > GetMaxMessageBytes(datagramBytes)}
 		if next.isFragment {
 			size := min(len(payload)-source.sentBytes, freeBytes-FragmentOverheadBytes)
 			if size <= 0 {

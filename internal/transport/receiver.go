@@ -12,11 +12,10 @@ const (
 	// drainInterval is the time between reads under load. A wake-up costs more CPU than ten datagrams.
 	drainInterval = 3 * time.Millisecond
 	// maxReadsPerBatch bounds the delay and size of one batch of Receive during a flood.
-	maxReadsPerBatch  = 8
-	readBatchSize     = 32
-	readBufferBytes   = 64 << 10
-	statusSlabBytes   = 32 << 10
-	socketBufferBytes = 16 << 20
+	maxReadsPerBatch = 8
+	readBatchSize    = 32
+	readBufferBytes  = 64 << 10
+	statusSlabBytes  = 32 << 10
 )
 
 // inboundState is the receiver's state for one peer.
@@ -27,6 +26,7 @@ type inboundState struct {
 	isRecovering     bool // a packet with an unknown session ID requested a handshake
 	// Replays are charged to repeatedHandshakes, so they cannot block a peer that restarts.
 	freshHandshakes, repeatedHandshakes, recoveries tokenBucket
+	probes                                          tokenBucket
 }
 
 // receiver turns datagrams into batches of messages.
@@ -176,7 +176,32 @@ func (r *receiver) handleDataPacket(packet []byte) (isValid bool) {
 		state.isRecovering = false
 		remote.isHandshakeRequested.Store(false)
 	}
+	if len(frames) > 0 && frames[0] == pathFrameMarker {
+		return r.handlePathFrame(remote, frames)
+	}
 	return r.handleFrames(remote, frames)
+}
+
+func (r *receiver) handlePathFrame(remote *peer, frames []byte) (isValid bool) {
+	received, isValid := readPathFrame(frames)
+	if !isValid {
+		return false
+	}
+	var replyAddresses []*socketAddress
+	if received.frameType == frameProbe {
+		replyAddresses = remote.listAddresses() // The one in use can be unreachable.
+	}
+	if !r.states[remote.index].probes.takeTokens(r.now, probeLimit, max(1, len(replyAddresses))) {
+		r.counters.rateLimitDropCount.Add(1)
+		return true
+	}
+	acknowledgment := received
+	acknowledgment.frameType = frameAcknowledgment
+	for _, address := range replyAddresses {
+		r.sender.enqueuePathFrame(remote.index, address, acknowledgment)
+	}
+	r.prober.offerEvent(pathEvent{remote, received})
+	return true
 }
 
 func (r *receiver) handleFrames(remote *peer, frames []byte) (isValid bool) {

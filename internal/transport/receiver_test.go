@@ -20,7 +20,7 @@ func createOfflineTransport(self protocol.ValidatorIndex, peerCount int) *Transp
 	for index := range 2 {
 		offline.config.Peers[index].PublicKey = derivePublicKey([32]byte{1: byte(index)})
 	}
-	offline.sender, offline.handshaker = newSender(offline), newHandshaker(offline)
+	offline.sender, offline.handshaker, offline.prober = newSender(offline), newHandshaker(offline), newProber(offline)
 	return offline
 }
 
@@ -96,7 +96,8 @@ func TestShuffledFragmentsAreReassembled(t *testing.T) {
 	}
 	var packets [][]byte
 	for source.messages.countItems() > 0 {
-		packets = append(packets, s.appendFrames(make([]byte, dataHeaderBytes), &source))
+		// The size of the path changes within messages.
+		packets = append(packets, s.appendFrames(make([]byte, dataHeaderBytes), &source, []int{baseDatagramBytes, DefaultDatagramBytes}[len(packets)%2]))
 	}
 	for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(len(packets)) {
 		if len(packets[index])+tagBytes > DefaultDatagramBytes || !r.handleFrames(&r.peers[0], packets[index][dataHeaderBytes:]) {
@@ -157,6 +158,7 @@ func FuzzHandlePacket(f *testing.F) {
 	second.peers[0].current.Store(accepted)
 	own, _ := first.createInitiation(&first.peers[1], packetInitiation)
 	f.Add(own.packet)
+	f.Add(appendPathFrame(make([]byte, dataHeaderBytes), pathFrame{frameType: frameProbe, sizeBytes: minDatagramBytes})[dataHeaderBytes:])
 	f.Add(appendFrame(nil, frame{data: []byte{1, 2, 3}}))
 	f.Add(appendFrame(nil, frame{data: []byte{1, 2}, kind: 4, isFragment: true, messageID: 9, messageBytes: 4, offset: 2}))
 	f.Fuzz(func(t *testing.T, input []byte) {

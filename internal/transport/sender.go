@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -24,10 +26,12 @@ type datagram struct {
 	data    []byte
 }
 
-// controlPacket is a handshake packet, or a request for a possibly empty data packet if data is nil.
+// controlPacket is a handshake packet, a pathFrame, or else a request for a possibly empty data packet.
 type controlPacket struct {
-	to   protocol.ValidatorIndex
-	data []byte
+	to      protocol.ValidatorIndex
+	data    []byte
+	frame   pathFrame
+	address *socketAddress // of frame
 }
 
 // submissions is the work that other goroutines pass to the sender goroutine.
@@ -86,9 +90,17 @@ func (s *sender) enqueueMessages(messages []protocol.Message) {
 }
 
 func (s *sender) enqueueControl(to protocol.ValidatorIndex, data []byte) {
+	s.submitControl(controlPacket{to: to, data: data})
+}
+
+func (s *sender) enqueuePathFrame(to protocol.ValidatorIndex, address *socketAddress, frame pathFrame) {
+	s.submitControl(controlPacket{to: to, frame: frame, address: address})
+}
+
+func (s *sender) submitControl(control controlPacket) {
 	s.mutex.Lock()
 	if len(s.submitted.control) < maxControlPackets {
-		s.submitted.control = append(s.submitted.control, controlPacket{to, data})
+		s.submitted.control = append(s.submitted.control, control)
 	}
 	s.mutex.Unlock()
 	signalChannel(s.wake)
@@ -147,17 +159,42 @@ func (s *sender) takeSubmissions(now time.Duration) {
 		}
 	}
 	for _, control := range s.taken.control {
-		if control.data != nil {
-			s.emitPacket(now, control.to, append(s.reservePacket(), control.data...))
-			continue
+		s.sendControl(now, control)
+	}
+	clear(s.taken.messages)
+	s.taken = submissions{messages: s.taken.messages[:0], control: s.taken.control[:0]}
+}
+
+func (s *sender) sendControl(now time.Duration, control controlPacket) {
+	remote := &s.peers[control.to]
+	switch {
+	case control.data != nil:
+		// Only probes, which need a session, show which address is reachable.
+		for _, address := range remote.listAddresses() {
+			s.emitPacket(now, control.to, address, append(s.reservePacket(), control.data...))
 		}
+	case control.frame.frameType != 0:
+		if current := s.findSendingSession(remote); current != nil {
+			s.emitPacket(now, control.to, control.address, current.sealPacket(appendPathFrame(s.reservePacket()[:dataHeaderBytes], control.frame), s.config.Self))
+		}
+	default:
 		for class := range classCount {
 			s.counters.sendDropCount.Add(s.outboxes[control.to][class].dropExcess(now, maxOutboxBytes))
 		}
 		s.sendDataPacket(now, control.to)
 	}
-	clear(s.taken.messages)
-	s.taken = submissions{messages: s.taken.messages[:0], control: s.taken.control[:0]}
+}
+
+// findSendingSession returns nil if remote has no usable session. It requests a handshake when one is needed.
+func (s *sender) findSendingSession(remote *peer) *session {
+	current := remote.current.Load()
+	if current == nil || current.nextNonce >= rekeyNonce {
+		s.handshaker.requestHandshake(remote)
+		if current == nil || current.nextNonce >= maxNonce {
+			return nil
+		}
+	}
+	return current
 }
 
 func (s *sender) scheduleOutbox(index protocol.ValidatorIndex, class trafficClass) {
@@ -192,19 +229,16 @@ func (s *sender) sendScheduled(now time.Duration) (hasMore bool) {
 // sendDataPacket sends one datagram with the queued statuses of a peer and then its other messages.
 func (s *sender) sendDataPacket(now time.Duration, index protocol.ValidatorIndex) {
 	remote := &s.peers[index]
-	current := remote.current.Load()
-	if current == nil || current.nextNonce >= rekeyNonce {
-		s.handshaker.requestHandshake(remote)
-		if current == nil || current.nextNonce >= maxNonce {
-			return
-		}
+	current := s.findSendingSession(remote)
+	if current == nil {
+		return
 	}
-	packet := s.reservePacket()[:dataHeaderBytes]
+	packet, datagramBytes := s.reservePacket()[:dataHeaderBytes], s.getDatagramBytes(remote)
 	for class := range classCount {
-		packet = s.appendFrames(packet, &s.outboxes[index][class])
+		packet = s.appendFrames(packet, &s.outboxes[index][class], datagramBytes)
 		s.scheduleOutbox(index, class)
 	}
-	s.emitPacket(now, index, current.sealPacket(packet, s.config.Self))
+	s.emitPacket(now, index, remote.address.Load(), current.sealPacket(packet, s.config.Self))
 }
 
 // reservePacket returns an empty slice with capacity for one datagram, for the next emitPacket.
@@ -215,8 +249,7 @@ func (s *sender) reservePacket() []byte {
 	return s.storage[len(s.storage):]
 }
 
-func (s *sender) emitPacket(now time.Duration, index protocol.ValidatorIndex, packet []byte) {
-	address := s.peers[index].address.Load()
+func (s *sender) emitPacket(now time.Duration, index protocol.ValidatorIndex, address *socketAddress, packet []byte) {
 	if address == nil {
 		return
 	}
@@ -252,7 +285,8 @@ func (s *sender) writeDatagrams(datagrams []datagram) {
 		sentCount, err := s.socket.writeBatch(datagrams[:min(len(datagrams), maxBatchDatagrams)])
 		if err != nil {
 			// The error belongs to one datagram, such as one for an unreachable network.
-			if s.counters.sendErrorCount.Add(1) == 1 {
+			// One that exceeds the MTU of the interface is lost like any other that a path cannot carry.
+			if !errors.Is(err, syscall.EMSGSIZE) && s.counters.sendErrorCount.Add(1) == 1 {
 				s.config.Logger.Warn("datagram send failed; further failures are only counted", "error", err)
 			}
 			sentCount++

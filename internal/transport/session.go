@@ -106,6 +106,13 @@ func (w *replayWindow) markReceived(nonce uint64) {
 type peer struct {
 	index   protocol.ValidatorIndex
 	address atomic.Pointer[socketAddress] // nil until the host name is resolved
+	// datagramBytes is 0 until the first probe; see getDatagramBytes.
+	datagramBytes atomic.Int32
+	// isUnanswered is set while the last check of the path got no acknowledgment.
+	isUnanswered atomic.Bool
+	// records holds the addresses of the host name. It is nil for a peer with an IP address.
+	records          atomic.Pointer[[]*socketAddress]
+	streamFailureEnd atomic.Int64 // an uptime
 
 	macKeyOnce sync.Once
 	macKey     []byte
@@ -122,6 +129,23 @@ type peer struct {
 	// it decrypts a packet, which a replayed initiation cannot achieve. Slot 0 is for initiations with a
 	// new highest timestamp. Slot 1 is for the others: replays, or a peer whose clock was set back.
 	unconfirmed [2]atomic.Pointer[session]
+}
+
+// listAddresses returns all addresses of the peer, the one in use first.
+func (p *peer) listAddresses() []*socketAddress {
+	used := p.address.Load()
+	if used == nil {
+		return nil
+	}
+	addresses := []*socketAddress{used}
+	if records := p.records.Load(); records != nil {
+		for _, record := range *records {
+			if *record != *used {
+				addresses = append(addresses, record)
+			}
+		}
+	}
+	return addresses
 }
 
 func (p *peer) findSession(id uint32) (found *session, isConfirmed bool) {
@@ -149,4 +173,5 @@ func (t *Transport) promoteSession(remote *peer, confirmed *session) {
 	remote.isHandshakeRequested.Store(false)
 	t.counters.handshakeCount.Add(1)
 	t.sender.enqueueControl(remote.index, nil)
+	t.prober.offerEvent(pathEvent{remote: remote})
 }

@@ -31,9 +31,10 @@ type multiMessageHeader struct {
 // Calls that cannot block are raw, because any other system call wakes the runtime's monitor
 // thread (journal/cpu.md). One goroutine reads and one writes.
 type datagramSocket struct {
-	descriptor int
-	isIPv6     bool
-	waiter     *readWaiter
+	descriptor         int
+	isIPv6             bool
+	waiter             *readWaiter
+	receiveBufferBytes int
 
 	readStorage []byte // an anonymous mapping: only the pages that datagrams touch become resident
 	readHeaders [readBatchSize]multiMessageHeader
@@ -61,9 +62,18 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 	}
 	// The FORCE options need CAP_NET_ADMIN. The plain ones are capped by net.core.rmem_max and wmem_max.
 	for _, options := range [][2]int{{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF}, {unix.SO_SNDBUFFORCE, unix.SO_SNDBUF}} {
-		if unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, options[0], socketBufferBytes) != nil {
-			_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, options[1], socketBufferBytes)
+		if unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, options[0], SocketBufferBytes) != nil {
+			_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, options[1], SocketBufferBytes)
 		}
+	}
+	// Linux reports twice the granted size.
+	doubledBytes, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	s.receiveBufferBytes = doubledBytes / 2
+	// The kernel neither fragments nor trusts ICMP, so probes measure the path. An IPv6 socket also carries IPv4.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	if s.isIPv6 {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
 	}
 	// The timeout bounds Close on a kernel where shutdown does not interrupt a blocked call.
 	_ = unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &unix.Timeval{Sec: 1})

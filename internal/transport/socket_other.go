@@ -18,6 +18,8 @@ type datagramSocket struct {
 	connection  *net.UDPConn
 	readStorage [readBufferBytes]byte
 	packets     [1][]byte
+
+	receiveBufferBytes int
 }
 
 func listenDatagrams(address string) (*datagramSocket, error) {
@@ -27,8 +29,9 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 	}
 	s := &datagramSocket{connection: connection.(*net.UDPConn)}
 	// BSD kernels refuse a size over their limit instead of capping it.
-	for size := socketBufferBytes; size >= readBufferBytes; size /= 2 {
+	for size := SocketBufferBytes; size >= readBufferBytes; size /= 2 {
 		if s.connection.SetReadBuffer(size) == nil && s.connection.SetWriteBuffer(size) == nil {
+			s.receiveBufferBytes = size
 			break
 		}
 	}

@@ -155,7 +155,8 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 		}
 		if err != nil && s.getUptime()-message.dueTime < streamTimeout {
 			writer.closeConnection()
-			if writer, err = s.dialStream(remote); err == nil {
+			writer, err = s.dialStream(remote)
+			if s.recordDial(remote, err); err == nil {
 				err = writer.writeMessage(message.payload, &s.counters)
 			}
 			if err != nil {

@@ -2,8 +2,9 @@
 //
 // Outbound: Send -> sender goroutine (per-peer queues, statuses first, coalescing, fragmentation,
 // AES-GCM, link emulation) -> sendmmsg. Inbound: recvmmsg -> receiver goroutine (AES-GCM, replay
-// window, rate limits, reassembly) -> Receive. A third goroutine runs the Noise handshakes. Bulk
-// messages use one TCP stream per peer and direction. docs/formats/transport.md has the byte formats.
+// window, rate limits, reassembly) -> Receive. A third goroutine runs the Noise handshakes, and a fourth
+// probes the paths. Bulk messages use one TCP stream per peer and direction.
+// docs/formats/transport.md has the byte formats.
 package transport
 
 import (
@@ -49,7 +50,7 @@ type Config struct {
 	// ListenAddress defaults to the address of Self in Peers.
 	ListenAddress string
 	// MaxDatagramBytes limits outbound UDP payloads. Zero selects DefaultDatagramBytes.
-	// Peers can use different values.
+	// Peers can use different values. Probes lower it for each path that needs it.
 	MaxDatagramBytes int
 	// Link is nil in production.
 	Link   Link
@@ -72,6 +73,7 @@ type Transport struct {
 	counters   counters
 	sender     *sender
 	handshaker *handshaker
+	prober     *prober
 	streams    *streams
 
 	receiveTimer, wheelTimer *slotTimer
@@ -109,9 +111,10 @@ func Listen(config Config) (*Transport, error) {
 	for index := range t.peers {
 		t.peers[index].index = protocol.ValidatorIndex(index)
 	}
-	t.sender, t.handshaker, t.streams = newSender(t), newHandshaker(t), newStreams(t, listener)
+	t.sender, t.handshaker, t.prober, t.streams = newSender(t), newHandshaker(t), newProber(t), newStreams(t, listener)
 	t.goroutines.Go(t.sender.run)
 	t.goroutines.Go(t.handshaker.run)
+	t.goroutines.Go(t.prober.run)
 	t.goroutines.Go(newReceiver(t).run)
 	t.goroutines.Go(t.streams.acceptConnections)
 	return t, nil

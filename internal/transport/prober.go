@@ -1,0 +1,196 @@
+package transport
+
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// The prober finds the largest datagram of each path (RFC 8899), and which of a peer's addresses is reachable.
+// A path is checked when its first session opens, then in round-robin order, and when the peer's probes suggest a fault.
+// A check of a sound path costs one probe and one acknowledgment. See journal/path-probing.md.
+const (
+	// probeTickInterval is the time between two round-robin checks, whatever the number of peers.
+	probeTickInterval = 200 * time.Millisecond
+	minCheckInterval  = 2 * time.Second
+	// minHintInterval limits the checks that one peer can cause.
+	minHintInterval = 30 * time.Second
+	// A path below the configured size is searched again after an interval that doubles between these bounds.
+	minRaiseInterval = 30 * time.Second
+	maxRaiseInterval = 10 * time.Minute
+	// The cause of a degraded path can be local, so each adds checks of others: in total, one per peer in maxRaiseInterval.
+	checksPerDegradation = 8
+	maxChecksPerTick     = 20
+)
+
+// pathEvent is a probe or an acknowledgment from remote, or a new session if frame is zero.
+type pathEvent struct {
+	remote *peer
+	frame  pathFrame
+}
+
+// pathState is the prober's state for one peer. Times are uptimes.
+type pathState struct {
+	search   pathSearch
+	searchID uint16
+	// addresses holds the peer's addresses at the start of the search, the one in use first.
+	addresses []*socketAddress
+
+	hasAnswered             bool
+	checkTime, nextHintTime time.Duration
+	raiseTime               time.Duration
+	raiseInterval           time.Duration
+}
+
+type prober struct {
+	*Transport
+	events chan pathEvent
+	paths  []pathState
+	active map[protocol.ValidatorIndex]*peer
+
+	cursor          int
+	extraCheckCount int
+	extraChecks     tokenBucket
+}
+
+func newProber(t *Transport) *prober {
+	return &prober{Transport: t, events: make(chan pathEvent, 64+2*len(t.peers)), paths: make([]pathState, len(t.peers)),
+		active: map[protocol.ValidatorIndex]*peer{}, cursor: int(t.config.Self)}
+}
+
+// offerEvent never blocks. A dropped event is like a lost packet.
+func (p *prober) offerEvent(event pathEvent) {
+	select {
+	case p.events <- event:
+	default:
+	}
+}
+
+func (p *prober) run() {
+	ticker := time.NewTicker(probeTickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.lifetime.Done():
+			return
+		case event := <-p.events:
+			p.handleEvent(p.getUptime(), event)
+		case <-ticker.C:
+			p.handleTick(p.getUptime())
+		}
+	}
+}
+
+func (p *prober) handleTick(now time.Duration) {
+	for _, remote := range p.active {
+		p.advanceSearch(now, remote)
+	}
+	extraCount := min(p.extraCheckCount, maxChecksPerTick-1)
+	p.extraCheckCount -= extraCount
+	for remainingCount, visitCount := 1+extraCount, 0; remainingCount > 0 && visitCount < len(p.peers); visitCount++ {
+		p.cursor = (p.cursor + 1) % len(p.peers)
+		if now-p.paths[p.cursor].checkTime >= minCheckInterval && p.startCheck(now, &p.peers[p.cursor]) {
+			remainingCount--
+		}
+	}
+}
+
+func (p *prober) handleEvent(now time.Duration, event pathEvent) {
+	remote, path, received := event.remote, &p.paths[event.remote.index], event.frame
+	if received.frameType != frameAcknowledgment {
+		// A smaller probe means that the peer has trouble on the reverse path, or gets no acknowledgments.
+		isSuspect := !path.hasAnswered || remote.isUnanswered.Load() || (received.frameType == frameProbe && received.sizeBytes < p.getDatagramBytes(remote))
+		if isSuspect && now >= path.nextHintTime && p.startCheck(now, remote) && received.frameType == frameProbe {
+			path.nextHintTime = now + minHintInterval
+		}
+		return
+	}
+	if p.active[remote.index] == nil || received.searchID != path.searchID || int(received.addressIndex) >= len(path.addresses) {
+		return
+	}
+	if received.addressIndex > 0 {
+		if path.search.passedBytes == 0 {
+			remote.address.Store(path.addresses[received.addressIndex])
+			p.startSearch(now, remote, p.config.MaxDatagramBytes)
+		}
+		return
+	}
+	path.search.recordAcknowledgment(received.sizeBytes)
+	p.applySearch(now, remote)
+}
+
+// startCheck reports false if remote has no session or is being checked.
+func (p *prober) startCheck(now time.Duration, remote *peer) bool {
+	if remote.current.Load() == nil || p.active[remote.index] != nil {
+		return false
+	}
+	if now >= p.paths[remote.index].raiseTime {
+		p.startSearch(now, remote, p.config.MaxDatagramBytes)
+	} else {
+		p.startSearch(now, remote, p.getDatagramBytes(remote))
+	}
+	return true
+}
+
+func (p *prober) startSearch(now time.Duration, remote *peer, targetBytes int) {
+	path := &p.paths[remote.index]
+	path.search, path.checkTime, path.addresses = newPathSearch(p.getDatagramBytes(remote), targetBytes), now, remote.listAddresses()
+	path.searchID++
+	p.active[remote.index] = remote
+	p.advanceSearch(now, remote)
+}
+
+func (p *prober) advanceSearch(now time.Duration, remote *peer) {
+	path := &p.paths[remote.index]
+	sizes := path.search.startAttempt(now)
+	for addressIndex, address := range path.addresses {
+		probe := pathFrame{frameType: frameProbe, searchID: path.searchID, addressIndex: uint8(addressIndex)}
+		if addressIndex == 0 {
+			for _, probe.sizeBytes = range sizes {
+				p.sender.enqueuePathFrame(remote.index, address, probe)
+			}
+		} else if len(sizes) > 0 && path.search.passedBytes == 0 && path.search.silentCount >= 2 {
+			probe.sizeBytes = minDatagramBytes
+			p.sender.enqueuePathFrame(remote.index, address, probe)
+		}
+	}
+	p.applySearch(now, remote)
+}
+
+// applySearch publishes what the search of remote has found so far, and ends it if it is complete.
+func (p *prober) applySearch(now time.Duration, remote *peer) {
+	path := &p.paths[remote.index]
+	search := path.search
+	remote.datagramBytes.Store(int32(search.getDatagramBytes()))
+	if !search.isComplete() {
+		return
+	}
+	delete(p.active, remote.index)
+	isUnanswered, isLowered := search.passedBytes == 0, search.getDatagramBytes() < search.usedBytes
+	if wasUnanswered := remote.isUnanswered.Swap(isUnanswered); isLowered || (isUnanswered && !wasUnanswered) {
+		peerCount := float64(len(p.peers) + checksPerDegradation)
+		if p.extraChecks.takeTokens(now, rateLimit{perSecond: peerCount / maxRaiseInterval.Seconds(), burst: peerCount}, checksPerDegradation) {
+			p.extraCheckCount += checksPerDegradation
+		}
+	}
+	if isUnanswered {
+		p.handshaker.requestLookup(remote)
+		return
+	}
+	path.hasAnswered = true
+	if search.missCount == maxMissCount {
+		path.raiseInterval = min(max(2*path.raiseInterval, minRaiseInterval), maxRaiseInterval)
+		path.raiseTime = now + path.raiseInterval
+		if search.getDatagramBytes() > search.passedBytes {
+			p.startSearch(now, remote, search.usedBytes) // Only a search for the size in use can lower it.
+		}
+	}
+}
+
+// getDatagramBytes returns the size of the largest datagram that may be sent to remote.
+func (t *Transport) getDatagramBytes(remote *peer) int {
+	if size := remote.datagramBytes.Load(); size != 0 {
+		return int(size)
+	}
+	return min(baseDatagramBytes, t.config.MaxDatagramBytes)
+}
