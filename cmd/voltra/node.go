@@ -14,6 +14,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Set up, run and inspect a validator"}
 	command.AddCommand(newNodeInitCommand())
+	command.AddCommand(newNodeFormatCommand())
 	command.AddCommand(newNodeRunCommand())
 	command.AddCommand(newNodeStatusCommand())
 	command.AddCommand(newNodeVouchCommand())
@@ -46,26 +47,62 @@ func newNodeRunCommand() *cobra.Command {
 	return command
 }
 
-func newNodeVouchCommand() *cobra.Command {
+func newNodeFormatCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "vouch",
-		Short: "Declare that a stopped validator's disk holds all its votes",
-		Long: `Declare that a stopped validator's disk holds all its votes.
+		Use:   "format",
+		Short: "Prepare an empty data directory for the start of a new network",
+		Long: `Prepare an empty data directory for the start of a new network.
 
-A validator that starts far behind the network marks its disk as stale, because a
-long downtime looks the same as a disk that was erased or restored from a backup.
-It then votes only after the others have formed new checkpoints. If too many
-validators are stale, no checkpoint can form until their operators run this command.
+'voltra node init' does this too. Use this command if that directory was removed or
+copied before the network started, or if the key is reused with a new genesis.
 
-Run it only if the data directory is exactly as this validator last wrote it.
-A validator that resumes from an older disk can vote twice, and so counts as faulty.`,
+Never run it to replace a lost disk: start the validator on an empty directory, which
+recovers from the others. Formatted directories can start the chain a second time.`,
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)
-	isConfirmed := command.Flags().Bool("disk-is-current", false, "confirm that the data directory was never erased, restored or copied")
+	isConfirmed := command.Flags().Bool("new-network", false, "confirm that this key has never voted in the network of the genesis")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !*isConfirmed {
-			return cli.NewUsageError("--disk-is-current is required, because vouching for an old disk is unsafe")
+			return cli.NewUsageError("--new-network is required, because formatting is unsafe for a validator that has voted")
+		}
+		configuration, err := config.Load(*configPath)
+		if err != nil {
+			return err
+		}
+		directory := configuration.Storage.DataDirectory
+		if err := storage.Format(nil, directory); err != nil {
+			return err
+		}
+		return cli.Print(command, map[string]any{"data_directory": directory, "formatted": true}, fmt.Sprintf("Formatted %s.", directory))
+	}
+	return command
+}
+
+func newNodeVouchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "vouch",
+		Short: "Let a stopped validator vote again in a network that has no quorum without it",
+		Long: `Let a stopped validator vote again in a network that has no quorum without it.
+
+A data directory that was erased, damaged, copied or restored is marked stale. Its
+validator votes only after the others have formed new checkpoints. If fewer than a
+quorum of disks are intact, no checkpoint can form until operators run this command.
+
+--disk-is-current: the directory holds all that this validator last wrote. That is
+true of a complete copy that was made after the validator's last stop.
+
+--accept-lost-votes: the directory can lack votes, so this validator counts as faulty
+for the next three checkpoints. First run every validator until all show the same
+checkpoint. Then use this flag on only as many validators as a quorum lacks.`,
+		Args: cobra.NoArgs,
+	}
+	configPath := addConfigFlag(command)
+	isCurrent := command.Flags().Bool("disk-is-current", false, "confirm that the data directory holds all of this validator's votes")
+	acceptsLostVotes := command.Flags().Bool("accept-lost-votes", false, "confirm that this validator may vote although it has lost votes")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *isCurrent == *acceptsLostVotes {
+			return cli.NewUsageError("either --disk-is-current or --accept-lost-votes is required, because vouching for an old disk is unsafe")
 		}
 		configuration, err := config.Load(*configPath)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/node"
+	"voltra.dev/voltra/internal/storage"
 )
 
 const descriptorFileName = "descriptor.json"
@@ -31,7 +32,7 @@ type nodeInitResult struct {
 func newNodeInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "init --address HOST:PORT",
-		Short:   "Create a validator's key, configuration and public descriptor",
+		Short:   "Create a validator's key, configuration, data directory and public descriptor",
 		Example: "  voltra node init --dir /etc/voltra --name shop-north --address validator.example.com:7401",
 		Args:    cobra.NoArgs,
 	}
@@ -83,6 +84,13 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
+	}
+	dataDirectory := configuration.Storage.DataDirectory
+	if !filepath.IsAbs(dataDirectory) {
+		dataDirectory = filepath.Join(directory, dataDirectory)
+	}
+	if err := storage.Format(nil, dataDirectory); err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
 	seed, err := keyfile.Create(result.KeyPath)
 	if err != nil {

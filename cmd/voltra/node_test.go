@@ -74,7 +74,7 @@ func TestNodeReportsOperatorErrors(t *testing.T) {
 
 	vouchArguments := []string{"node", "vouch", "--config", own.ConfigPath, "--disk-is-current"}
 	runNodeUntil(t, own.ConfigPath, "isolated", func() { expectFailure(t, runVoltra(t, vouchArguments...), 1, "in use") })
-	expectFailure(t, runVoltra(t, vouchArguments[:4]...), 2, "--disk-is-current is required")
+	expectFailure(t, runVoltra(t, vouchArguments[:4]...), 2, "--disk-is-current or --accept-lost-votes is required")
 	if result := runVoltra(t, vouchArguments...); result.exitCode != 0 {
 		t.Errorf("node vouch returned %+v", result)
 	}

@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/node"
+	"voltra.dev/voltra/internal/storage"
 )
 
 const (
@@ -117,6 +118,13 @@ func (d *Devnet) createValidatorFiles(index int, configuration *config.Config) (
 		return seed, err
 	}
 	if err := os.WriteFile(d.getValidatorPath(index, config.FileName), encoded, 0o644); err != nil {
+		return seed, err
+	}
+	loaded, err := config.Load(d.getValidatorPath(index, config.FileName))
+	if err != nil {
+		return seed, err
+	}
+	if err := storage.Format(nil, loaded.Storage.DataDirectory); err != nil {
 		return seed, err
 	}
 	keyPath := d.getValidatorPath(index, configuration.KeyPath)

@@ -58,7 +58,7 @@ func newFixture(t *testing.T) *fixture {
 	options := storagetest.Options{ValidatorCount: validatorCount, WalletCount: 5*ledger.AccountsPerChunk + 100, ImageInterval: oldImage, PaymentCount: 100}
 	f := &fixture{Chain: storagetest.NewChain(t, options, newImage+1), images: make(map[uint64]*image)}
 	synctest.Test(t, func(t *testing.T) {
-		store, recovery := storagetest.OpenStore(t, f.GetOptions(vfs.NewMem()))
+		store, recovery := storagetest.OpenStore(t, f.GetOptions(storagetest.NewFormattedFiles(t)))
 		f.StoreThrough(t, store, recovery.State, newImage+1)
 		for _, number := range store.ListImages() {
 			descriptor, _ := store.ReadImageDescriptor(number)
@@ -120,8 +120,8 @@ func (f *fixture) requireSynced(t *testing.T, store *storage.Store, files vfs.FS
 	require.NoError(t, store.Close())
 	store, recovery := storagetest.OpenStore(t, f.GetOptions(files))
 	f.RequireRoot(t, recovery.State, newImage)
-	if !recovery.IsStale || !slices.Equal(recovery.Certificate, f.Checkpoints[newImage].Certificate) {
-		t.Fatalf("IsStale is %v, expected true with certificate %d", recovery.IsStale, newImage)
+	if recovery.IsStale || !slices.Equal(recovery.Certificate, f.Checkpoints[newImage].Certificate) {
+		t.Fatalf("IsStale is %v, expected false with certificate %d", recovery.IsStale, newImage)
 	}
 	if _, isKnown := store.FindPayment(f.Checkpoints[newImage].Applied[0].ID); isKnown {
 		t.Fatal("a payment from before the synced snapshot is known")
@@ -157,7 +157,7 @@ func TestClient(t *testing.T) {
 	} {
 		t.Run("four of ten peers: "+name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				files, startTime := vfs.NewMem(), time.Now()
+				files, startTime := storagetest.NewFormattedFiles(t), time.Now()
 				store, _ := storagetest.OpenStore(t, f.GetOptions(files))
 				_, err := f.runClient(t.Context(), store, slices.Concat(slices.Repeat([]peer{faulty}, 4), slices.Repeat([]peer{honest}, 6)))
 				require.NoError(t, err)
@@ -171,7 +171,7 @@ func TestClient(t *testing.T) {
 
 	t.Run("no newer image", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			store, recovery := storagetest.OpenStore(t, f.GetOptions(vfs.NewMem()))
+			store, recovery := storagetest.OpenStore(t, f.GetOptions(storagetest.NewFormattedFiles(t)))
 			f.StoreThrough(t, store, recovery.State, newImage)
 			if _, err := f.runClient(t.Context(), store, []peer{honest, {source: f.images[oldImage]}}); !errors.Is(err, ErrNoImage) {
 				t.Fatalf("Run returned %v, expected ErrNoImage", err)
@@ -182,7 +182,7 @@ func TestClient(t *testing.T) {
 	t.Run("resumes after a power loss", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const keptCount = 4
-			memory := vfs.NewCrashableMem()
+			memory := storagetest.NewFormattedFiles(t)
 			store, recovery := storagetest.OpenStore(t, f.GetOptions(memory))
 			f.StoreThrough(t, store, recovery.State, oldImage) // leaves an image that waits for its certificate
 			ctx, cancel := context.WithTimeout(t.Context(), 2*stallTimeout)
@@ -204,7 +204,7 @@ func TestClient(t *testing.T) {
 
 	t.Run("crash at every write", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			memory, isSyncing := vfs.NewCrashableMem(), false
+			memory, isSyncing := storagetest.NewFormattedFiles(t), false
 			var crashes []*vfs.MemFS
 			store, _ := storagetest.OpenStore(t, f.GetOptions(storagetest.InterceptWrites(memory, func(errorfs.Op) error {
 				if isSyncing {
@@ -227,7 +227,7 @@ func TestClient(t *testing.T) {
 	})
 
 	t.Run("every mutated descriptor byte is rejected", func(t *testing.T) {
-		store, _ := storagetest.OpenStore(t, f.GetOptions(vfs.NewMem()))
+		store, _ := storagetest.OpenStore(t, f.GetOptions(storagetest.NewFormattedFiles(t)))
 		client := NewClient(ClientConfig{Store: store, Genesis: f.Genesis, Keyring: f.Keyrings[0]})
 		offer := message{kind: kindOffer, number: newImage, payload: honest.source.descriptor.Encode()}
 		_, err := client.verifyOffer(offer)

@@ -51,7 +51,7 @@ func TestCrashAtEveryWriteLosesNothing(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var crashes []crashedDisk
 				running := &workload{chain: chain}
-				options := getSmallOptions(chain, recordCrashes(vfs.NewCrashableMem(), unsyncedPercent, running.getProgress, &crashes))
+				options := getSmallOptions(chain, recordCrashes(storagetest.NewFormattedFiles(t), unsyncedPercent, running.getProgress, &crashes))
 				options.DiskCapBytes = 160 << 10 // rotates, reuses and prunes within a few checkpoints
 				store, recovery := storagetest.OpenStore(t, options)
 				require.NoError(t, running.runThrough(t, store, recovery.State, 13))
@@ -69,7 +69,7 @@ func TestCrashAtEveryWriteLosesNothing(t *testing.T) {
 func TestCrashDuringRecoveryLosesNothing(t *testing.T) {
 	chain := newSmallChain(t)
 	synctest.Test(t, func(t *testing.T) {
-		memory, running := vfs.NewCrashableMem(), &workload{chain: chain}
+		memory, running := storagetest.NewFormattedFiles(t), &workload{chain: chain}
 		isFailing := false
 		store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, storagetest.InterceptWrites(memory, func(operation errorfs.Op) error {
 			if isFailing && operation.Kind == errorfs.OpFileSyncData {
@@ -100,7 +100,7 @@ func TestFailedWriteIsFinalAndNextStartRecovers(t *testing.T) {
 	chain := newSmallChain(t)
 	synctest.Test(t, func(t *testing.T) {
 		for failingIndex, hasFailed := 0, true; hasFailed; failingIndex++ {
-			memory, running, writeCount := vfs.NewCrashableMem(), &workload{chain: chain}, 0
+			memory, running, writeCount := storagetest.NewFormattedFiles(t), &workload{chain: chain}, 0
 			cause := []error{syscall.ENOSPC, syscall.EIO}[failingIndex%2]
 			store, recovery, err := storage.Open(getSmallOptions(chain, storagetest.InterceptWrites(memory, func(operation errorfs.Op) error {
 				if operation.Kind == errorfs.OpLock {

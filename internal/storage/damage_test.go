@@ -21,7 +21,7 @@ var subdirectories = []string{storagetest.Directory + "/wal", storagetest.Direct
 
 // buildDisk returns the disk of a validator that was killed after checkpoint number.
 func buildDisk(t *testing.T, chain *storagetest.Chain, number uint64) (*vfs.MemFS, progress) {
-	memory, running := vfs.NewCrashableMem(), &workload{chain: chain}
+	memory, running := storagetest.NewFormattedFiles(t), &workload{chain: chain}
 	store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, memory))
 	require.NoError(t, running.runThrough(t, store, recovery.State, number))
 	require.NoError(t, store.Close())

@@ -46,15 +46,12 @@ func (s *Store) loadDownload() error {
 }
 
 // BeginDownload starts the download of image number, or resumes it. It discards the download of any
-// other image. It sets the stale mark before anything fetched is stored (R13).
+// other image. The result of the stale test must be durable (R13).
 func (s *Store) BeginDownload(number uint64, descriptor *imagefile.Descriptor) (*Download, error) {
 	if stored := s.storedNumber.Load(); number <= stored {
 		return nil, fmt.Errorf("download image %d: checkpoint %d is already stored", number, stored)
 	}
 	s.stopImageWriter()
-	if err := s.SetStale(true); err != nil {
-		return nil, err
-	}
 	download := &Download{store: s, number: number}
 	if err := s.runWrite(func() error { return download.openFile(descriptor) }); err != nil {
 		return nil, errors.Join(err, download.Close())

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +24,9 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 1
+	metadataVersion  = 2
+	walName          = "wal"
+	logName          = "log"
 	maxMetadataBytes = 4096
 )
 
@@ -37,6 +41,19 @@ type metadata struct {
 	network            payment.NetworkID
 	self               protocol.ValidatorIndex
 	isStale, isVouched bool
+	// recoveredNumber is Recovery.RecoveredNumber.
+	recoveredNumber uint64
+	// sealNumber is 0 in version 1, which has no seal.
+	sealNumber uint64
+	seal       fileIdentity
+}
+
+// isFormatted reports whether Format wrote m, and no Open has bound it to a network since.
+func (m metadata) isFormatted() bool { return m.network == payment.NetworkID{} }
+
+// listVersion2Fields returns the fields that follow those of version 1.
+func (m *metadata) listVersion2Fields() []*uint64 {
+	return append([]*uint64{&m.recoveredNumber, &m.sealNumber}, m.seal.listFields()...)
 }
 
 // computeOwner returns the value that binds each log file to this identity.
@@ -47,6 +64,9 @@ func (m metadata) computeOwner() [32]byte {
 func (m metadata) encode() []byte {
 	encoded := append(append([]byte(metadataMagic), metadataVersion), m.network[:]...)
 	encoded = wire.AppendBool(wire.AppendBool(wire.AppendUvarint(encoded, m.self), m.isStale), m.isVouched)
+	for _, field := range m.listVersion2Fields() {
+		encoded = wire.AppendUvarint(encoded, *field)
+	}
 	return binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
 }
 
@@ -57,13 +77,19 @@ func decodeMetadata(encoded []byte) (metadata, error) {
 		return metadata{}, fmt.Errorf("the metadata file has a checksum mismatch: %w", disk.ErrDamaged)
 	}
 	reader := wire.NewReader(encoded[len(metadataMagic):end])
-	if version := reader.ReadUint8(); version != metadataVersion {
-		return metadata{}, fmt.Errorf("data directory: %w %d, expected %d", disk.ErrVersion, version, metadataVersion)
+	version := reader.ReadUint8()
+	if version != 1 && version != metadataVersion {
+		return metadata{}, fmt.Errorf("data directory: %w %d, expected 1 to %d", disk.ErrVersion, version, metadataVersion)
 	}
 	var decoded metadata
 	reader.ReadInto(decoded.network[:])
 	decoded.self = protocol.ValidatorIndex(reader.ReadInt(1<<16 - 1))
 	decoded.isStale, decoded.isVouched = reader.ReadBool(), reader.ReadBool()
+	if version == metadataVersion {
+		for _, field := range decoded.listVersion2Fields() {
+			*field = reader.ReadUvarint()
+		}
+	}
 	if err := reader.Finish(); err != nil {
 		return metadata{}, fmt.Errorf("metadata file: %w: %w", err, disk.ErrDamaged)
 	}
@@ -101,17 +127,46 @@ func (s *Store) SetStale(isStale bool) error {
 		if s.metadata.isStale == isStale {
 			return nil
 		}
-		s.metadata.isStale = isStale
+		if s.metadata.isStale = isStale; !isStale {
+			s.metadata.recoveredNumber = s.storedNumber.Load()
+		}
 		return writeMetadata(s.options.FS, s.options.Directory, s.metadata)
 	})
 }
 
-// Vouch is the operator's command of R13, for a validator that is stopped. It clears the stale mark and
-// sets Recovery.IsVouched for the next Open, unless that Open finds damage.
-func Vouch(directory string) error { return vouchDirectory(vfs.Default, directory) }
+// Format prepares the data directory of a validator that has never voted. Any other directory without votes
+// can have lost them, so only a formatted one can start a chain (R13). A nil fileSystem selects the default.
+func Format(fileSystem vfs.FS, directory string) (err error) {
+	if fileSystem == nil {
+		fileSystem = getDefaultFileSystem()
+	}
+	if err := disk.CreateDirectory(fileSystem, directory); err != nil {
+		return describeFailure(directory, err)
+	}
+	lock, err := lockDirectory(fileSystem, directory)
+	if err != nil {
+		return describeFailure(directory, err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return describeFailure(directory, err)
+	}
+	if slices.Contains(names, walName) || slices.Contains(names, logName) {
+		slices.Sort(names)
+		return fmt.Errorf("data directory %s is not formatted, because a validator has used it: it holds %s", directory, strings.Join(names, ", "))
+	}
+	if err := writeSealedMetadata(fileSystem, directory, &metadata{}); err != nil {
+		return describeFailure(directory, err)
+	}
+	return nil
+}
 
-func vouchDirectory(fileSystem vfs.FS, directory string) (err error) {
-	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, metadataName)); err != nil {
+// Vouch is the operator's command of R13, for a validator that is stopped. It clears the stale mark, accepts
+// a copied directory, and sets Recovery.IsVouched for the next Open, unless that Open finds damage.
+func Vouch(directory string) (err error) {
+	fileSystem := getDefaultFileSystem()
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, walName)); err != nil {
 		return fmt.Errorf("%s is not the data directory of a validator that has run: %w", directory, err)
 	}
 	lock, err := lockDirectory(fileSystem, directory)
@@ -124,5 +179,5 @@ func vouchDirectory(fileSystem vfs.FS, directory string) (err error) {
 		return fmt.Errorf("vouch for %s: %w", directory, err)
 	}
 	vouched.isStale, vouched.isVouched = false, true
-	return writeMetadata(fileSystem, directory, vouched)
+	return writeSealedMetadata(fileSystem, directory, &vouched)
 }

@@ -18,6 +18,8 @@ import (
 	"voltra.dev/voltra/internal/storage/wal"
 )
 
+var errNotFormatted = errors.New("the data directory is empty, and 'voltra node init' has not formatted it")
+
 // Recovery is what Open recovered.
 type Recovery struct {
 	// State is at the newest stored checkpoint.
@@ -26,6 +28,9 @@ type Recovery struct {
 	Certificate []byte
 	// IsStale is the stale mark. IsVouched reports that the operator ran Vouch since the last Open (R13).
 	IsStale, IsVouched bool
+	// RecoveredNumber is the stored checkpoint when the write-ahead log last became complete: by the end of a
+	// stale mark, by Vouch, or by the migration from version 1. It can lack reservations from before then.
+	RecoveredNumber uint64
 	// Records are the records of the write-ahead log above that checkpoint. If IsStale is set, later ones can be missing.
 	Records []protocol.Record
 }
@@ -36,7 +41,8 @@ type opener struct {
 	*Store
 	recovery      Recovery
 	imageNumber   uint64
-	metadataError error            // non-nil if the metadata file is missing or damaged
+	metadataError error // non-nil if the metadata file is missing or damaged, or its seal does not match
+	isFormatted   bool
 	imageDamages  map[uint64]error // by checkpoint number
 	logDamages    []checkpointlog.Damage
 	walDamage     error
@@ -80,13 +86,22 @@ func (o *opener) checkIdentity() error {
 		o.metadata, o.metadataError = expected, err
 	case err != nil:
 		return err
+	case found.isFormatted():
+		o.metadata, o.isFormatted = found, true
+		o.metadata.network, o.metadata.self = expected.network, expected.self
 	case found.network != expected.network || found.self != expected.self:
 		return fmt.Errorf("%w: it was written by validator %d of network %x, and this is validator %d of network %x",
 			ErrWrongIdentity, found.self, found.network[:], expected.self, expected.network[:])
 	default:
 		o.metadata = found
 	}
-	return nil
+	if o.metadata.sealNumber == 0 {
+		return nil
+	}
+	if o.metadataError = checkSeal(o.options.FS, o.options.Directory, o.metadata); errors.Is(o.metadataError, ErrCopied) {
+		return nil
+	}
+	return o.metadataError
 }
 
 func (o *opener) getLogOptions(name string) checkpointlog.Options {
@@ -104,7 +119,7 @@ func (o *opener) readFiles() (err error) {
 	if err := o.loadDownload(); err != nil {
 		return err
 	}
-	if o.log, o.logDamages, err = checkpointlog.Open(o.getLogOptions("log")); err != nil {
+	if o.log, o.logDamages, err = checkpointlog.Open(o.getLogOptions(logName)); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -125,7 +140,7 @@ func (o *opener) readFiles() (err error) {
 	}
 	var contents wal.Contents
 	o.wal, contents, err = wal.Open(wal.Options{
-		FS: o.options.FS, Directory: o.options.FS.PathJoin(o.options.Directory, "wal"),
+		FS: o.options.FS, Directory: o.options.FS.PathJoin(o.options.Directory, walName),
 		Owner: o.metadata.computeOwner(), SegmentBytes: o.options.getWALSegmentBytes(),
 	}, o.recovery.State.GetHeader().Number)
 	o.recovery.Records, o.walDamage = contents.Records, contents.Damage
@@ -148,12 +163,16 @@ func (o *opener) restoreNewestImage() (err error) {
 func (o *opener) listStaleCauses() []error {
 	number := o.recovery.State.GetHeader().Number
 	nextLogNumber := o.log.GetNextNumber()
-	isNew := errors.Is(o.metadataError, fs.ErrNotExist) && number == 0 && nextLogNumber == 0 &&
-		len(o.recovery.Records)+len(o.logDamages)+len(o.imageDamages) == 0
-	if isNew {
-		return nil // or emptied, which the stale test of R13 detects
+	isEmpty := number == 0 && nextLogNumber == 0 && len(o.recovery.Records)+len(o.logDamages)+len(o.imageDamages) == 0
+	causes := []error{o.metadataError}
+	switch {
+	case isEmpty && errors.Is(o.metadataError, fs.ErrNotExist):
+		return []error{errNotFormatted}
+	case !isEmpty && o.isFormatted:
+		causes = append(causes, fmt.Errorf("%w: the metadata is that of an unused directory", ErrCopied))
+	case !o.isFormatted:
+		causes = append(causes, o.walDamage)
 	}
-	causes := []error{o.metadataError, o.walDamage}
 	if nextLogNumber > number+1 {
 		causes = append(causes, fmt.Errorf("the log reaches checkpoint %d, but checkpoint %d cannot be replayed", nextLogNumber-1, number+1))
 	}
@@ -175,13 +194,21 @@ func (o *opener) repairFiles() error {
 	number := o.recovery.State.GetHeader().Number
 	causes := o.listStaleCauses()
 	for _, cause := range causes {
-		o.options.Logger.Error("the data directory is damaged and is marked stale; the validator votes again after it has caught up",
+		condition := "damaged"
+		if errors.Is(cause, ErrCopied) || errors.Is(cause, errNotFormatted) {
+			condition = "not the original"
+		}
+		o.options.Logger.Error("the data directory is "+condition+" and is marked stale; the validator votes again after the others have formed new checkpoints",
 			"checkpoint", number, "cause", cause)
 	}
 	found := o.metadata
 	o.metadata.isStale, o.metadata.isVouched = found.isStale || len(causes) > 0, false
+	if found.isVouched || found.sealNumber == 0 {
+		o.metadata.recoveredNumber = number
+	}
 	o.recovery.IsStale, o.recovery.IsVouched = o.metadata.isStale, found.isVouched && !o.metadata.isStale
-	if o.metadata != found { // R13: the mark is durable before any repair
+	o.recovery.RecoveredNumber = o.metadata.recoveredNumber
+	if len(causes) > 0 { // R13: the mark is durable before any repair
 		if err := writeMetadata(o.options.FS, o.options.Directory, o.metadata); err != nil {
 			return err
 		}
@@ -194,10 +221,9 @@ func (o *opener) repairFiles() error {
 	if err := o.resumeLogs(number); err != nil {
 		return err
 	}
-	if o.metadataError != nil && len(causes) == 0 { // last, so that an interrupted first Open is not taken for damage
-		if err := writeMetadata(o.options.FS, o.options.Directory, o.metadata); err != nil {
-			return err
-		}
+	// This is last, so that an interrupted first Open is not taken for damage, nor a repair for a restore.
+	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata); err != nil {
+		return err
 	}
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()

@@ -71,7 +71,7 @@ func TestPruningHoldsCapAndKeepsRecovery(t *testing.T) {
 	for name, capBytes := range map[string]int64{"two images fit": 1100 << 10, "one image fits": 300 << 10, "nothing fits": 1 << 10} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				files, running := vfs.NewMem(), &workload{chain: chain}
+				files, running := storagetest.NewFormattedFiles(t), &workload{chain: chain}
 				options := chain.GetOptions(files)
 				options.DiskCapBytes = capBytes
 				store, recovery := storagetest.OpenStore(t, options)
@@ -126,7 +126,7 @@ func TestLoweredCapRecoversFromFullDisk(t *testing.T) {
 	const diskBytes = 300 << 10
 	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 200, ImageInterval: 4, PaymentCount: 30}, 80)
 	synctest.Test(t, func(t *testing.T) {
-		memory, running, hasFilled := vfs.NewMem(), &workload{chain: chain}, false
+		memory, running, hasFilled := storagetest.NewFormattedFiles(t), &workload{chain: chain}, false
 		options := getSmallOptions(chain, storagetest.InterceptWrites(memory, func(operation errorfs.Op) error {
 			// The disk fills between a bundle and its history, which the next replay must then write.
 			if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "/history/") && operation.Offset > 0 && measureFiles(t, memory) > diskBytes {

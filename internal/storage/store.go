@@ -2,6 +2,7 @@
 //
 //	lock       held by the one process that has the directory open
 //	metadata   the network ID, the validator index and the stale mark (R13)
+//	*.seal     a file whose identity shows that the directory is not a copy
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
 //	history/   headers, certificates and payment IDs, for lookups
@@ -75,7 +76,7 @@ func (o *Options) applyDefaults() {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	if o.FS == nil {
-		o.FS = vfs.Default
+		o.FS = getDefaultFileSystem()
 	}
 }
 

@@ -39,6 +39,7 @@ import (
 	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/node"
+	"voltra.dev/voltra/internal/storage"
 )
 
 const (
@@ -246,6 +247,12 @@ func (f *Fleet) writeValidatorFiles(index int) error {
 	}
 	if err := os.MkdirAll(f.getValidatorPath(index, ""), 0o755); err != nil {
 		return err
+	}
+	dataDirectory := f.getValidatorPath(index, configuration.Storage.DataDirectory)
+	if _, err := os.Stat(dataDirectory); err != nil {
+		if err := storage.Format(nil, dataDirectory); err != nil {
+			return err
+		}
 	}
 	keyPath := f.getValidatorPath(index, configuration.KeyPath)
 	if _, err := os.Stat(keyPath); err != nil {

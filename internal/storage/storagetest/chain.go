@@ -140,6 +140,14 @@ func (c *Chain) GetOptions(fileSystem vfs.FS) storage.Options {
 	return storage.Options{Directory: Directory, Genesis: c.Genesis, Accounts: c.Accounts, FS: fileSystem}
 }
 
+// NewFormattedFiles returns a file system in memory on which Directory is formatted.
+func NewFormattedFiles(t testing.TB) *vfs.MemFS {
+	t.Helper()
+	files := vfs.NewCrashableMem()
+	require.NoError(t, storage.Format(files, Directory))
+	return files
+}
+
 // OpenStore opens a store that is closed when the test ends.
 func OpenStore(t testing.TB, options storage.Options) (*storage.Store, *storage.Recovery) {
 	t.Helper()

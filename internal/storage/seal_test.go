@@ -1,0 +1,139 @@
+package storage_test
+
+import (
+	"encoding/binary"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/segment"
+	"voltra.dev/voltra/internal/storage/storagetest"
+)
+
+// realDirectory is a formatted data directory on the operating system's file system.
+type realDirectory struct {
+	t       *testing.T
+	chain   *storagetest.Chain
+	options storage.Options
+}
+
+func newRealDirectory(t *testing.T) *realDirectory {
+	d := &realDirectory{t: t, chain: newSmallChain(t)}
+	d.options = d.chain.GetOptions(nil)
+	d.options.Directory = filepath.Join(t.TempDir(), "data")
+	require.NoError(t, storage.Format(nil, d.options.Directory))
+	return d
+}
+
+// runShell runs script beside the directory, after the file system's coarse clock has advanced.
+func (d *realDirectory) runShell(script string) {
+	d.t.Helper()
+	time.Sleep(20 * time.Millisecond)
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = filepath.Dir(d.options.Directory)
+	output, err := command.CombinedOutput()
+	require.NoError(d.t, err, "%s", output)
+}
+
+// runSession stores checkpoint 1, runs script, and stores checkpoint 2.
+func (d *realDirectory) runSession(script string) {
+	store, recovery := storagetest.OpenStore(d.t, d.options)
+	require.False(d.t, recovery.IsStale)
+	running := &workload{chain: d.chain}
+	require.NoError(d.t, running.runThrough(d.t, store, recovery.State, 1))
+	d.runShell(script)
+	require.NoError(d.t, running.runThrough(d.t, store, recovery.State, 2))
+	require.NoError(d.t, store.Close())
+}
+
+func (d *realDirectory) requireStale(expected bool) *storage.Recovery {
+	d.t.Helper()
+	store, recovery := storagetest.OpenStore(d.t, d.options)
+	require.NoError(d.t, store.Close())
+	require.Equal(d.t, expected, recovery.IsStale)
+	return recovery
+}
+
+func TestRestoredDirectoryIsStale(t *testing.T) {
+	for name, script := range map[string]string{
+		"renamed copy":                    "rm -r data; mv backup data",
+		"new copy":                        "rm -r data; cp -R backup data",
+		"overwritten with old times":      "cp -Rp backup/. data",
+		"overwritten with new times":      "cp -R backup/. data",
+		"only changed files, as by rsync": "sleep 0.2; cp -Rp backup/wal backup/log backup/history data",
+		"erased":                          "rm -r data",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newRealDirectory(t)
+			d.runSession("cp -Rp data backup")
+			d.runShell(script)
+			d.requireStale(true)
+			d.requireStale(true)
+			require.NoError(t, storage.Vouch(d.options.Directory))
+			d.requireStale(false)
+		})
+	}
+}
+
+func TestRestoredCopyOfFormattedDirectoryIsStale(t *testing.T) {
+	for _, script := range []string{"rm -r data; mv backup data", "cp -Rp backup/. data", "rm -r data/wal data/log data/history; cp -p backup/metadata data"} {
+		d := newRealDirectory(t)
+		d.runShell("cp -Rp data backup")
+		d.runSession("")
+		d.runShell(script)
+		d.requireStale(true)
+	}
+}
+
+func TestIntactDirectoryIsNotStale(t *testing.T) {
+	d := newRealDirectory(t)
+	d.runShell("chmod -R g+w data")
+	d.runSession("cp -Rp data backup")
+	for _, script := range []string{"", "mv data moved; mv moved data", "sleep 0.2; chmod -R go-rwx data", ""} {
+		d.runShell(script)
+		d.requireStale(false)
+	}
+	require.ErrorContains(t, storage.Format(nil, d.options.Directory), "a validator has used it")
+}
+
+func TestVersion1DirectoryIsMigrated(t *testing.T) {
+	d := newRealDirectory(t)
+	d.runSession("")
+	encoded := append(append([]byte("VLTRDIR\x01"), d.chain.Genesis.NetworkID[:]...), 0, 0, 0)
+	encoded = binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
+	require.NoError(t, os.WriteFile(filepath.Join(d.options.Directory, "metadata"), encoded, 0o600))
+	d.runShell("rm data/*.seal")
+	recovery := d.requireStale(false)
+	d.chain.RequireRoot(t, recovery.State, 2)
+	require.NotEmpty(t, recovery.Records)
+	require.EqualValues(t, 2, recovery.RecoveredNumber)
+	require.EqualValues(t, 2, d.requireStale(false).RecoveredNumber)
+	d.runShell("cp -Rp data backup; rm -r data; mv backup data")
+	d.requireStale(true)
+}
+
+func TestRootLeavesFilesToTheDirectoryOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create files for another user")
+	}
+	const userID = 4321
+	d := newRealDirectory(t)
+	d.runShell("chown -R 4321 data")
+	d.runSession("")
+	require.NoError(t, storage.Vouch(d.options.Directory))
+	require.NoError(t, filepath.Walk(d.options.Directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil {
+			require.EqualValues(t, userID, info.Sys().(*syscall.Stat_t).Uid, path)
+		}
+		return err
+	}))
+	d.requireStale(false)
+}
