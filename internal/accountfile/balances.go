@@ -18,7 +18,7 @@ const (
 )
 
 // ReadBalances reads a CSV file of opening balances, with the columns "address" and either "balance"
-// or "amount", in which 3.50 is 350 minor units. The result is valid input for Encode.
+// or "amount", in which 3.50 is 350 minor units. It rejects a file with several currencies. The result is valid input for Encode.
 func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint64, err error) {
 	reader, err := openBalances(input)
 	if err != nil {
@@ -26,10 +26,14 @@ func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint6
 	}
 	var lines []int
 	var totalSupply uint64
+	currencies := newCurrencyChecker(reader)
 	for err = reader.ReadRow(); err == nil; err = reader.ReadRow() {
 		key, err := payment.ParseAddress(reader.GetText(addressColumn))
 		if err != nil {
 			return nil, nil, reader.WrapError(addressColumn, err)
+		}
+		if err := currencies.checkRow(); err != nil {
+			return nil, nil, err
 		}
 		balance, err := parseBalance(reader)
 		if err != nil {
@@ -58,16 +62,16 @@ func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint6
 }
 
 func openBalances(input io.ReadSeeker) (*csvfile.Reader, error) {
-	reader, err := csvfile.NewReader(input, []string{"address", "balance"})
-	if err == nil {
-		return reader, nil
+	reader, err := csvfile.NewMappedReader(input, mapTitle, []string{"address", "balance"})
+	if !errors.Is(err, csvfile.ErrNoHeader) {
+		return reader, err
 	}
 	if _, seekErr := input.Seek(0, io.SeekStart); seekErr == nil {
-		if reader, amountErr := csvfile.NewReader(input, []string{"address", "amount"}); amountErr == nil {
-			return reader, nil
+		if reader, amountErr := csvfile.NewMappedReader(input, mapTitle, []string{"address", "amount"}); !errors.Is(amountErr, csvfile.ErrNoHeader) {
+			return reader, amountErr
 		}
 	}
-	return nil, err
+	return nil, fmt.Errorf("%w; a title can add a currency or one of the words %s, and balances are in whole units such as 3.50", err, strings.Join(neutralWords, ", "))
 }
 
 // parseBalance accepts zero, unlike payment.ParseAmount, because a shop can open with an empty account.

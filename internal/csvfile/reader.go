@@ -24,13 +24,16 @@ const (
 	maxLineBytes  = 1 << 16
 )
 
+// ErrNoHeader reports a file in which no line names every required column.
+var ErrNoHeader = errors.New("no header")
+
 // Reader streams the data rows of one file. Its getters address a column by its position in the
 // columns passed to NewReader, required columns first.
 type Reader struct {
 	records    *csv.Reader
 	names      []string
 	fieldIndex []int // by column; -1 for an absent optional column
-	fieldCount int
+	header     []string
 	headerLine int
 	fields     []string
 }
@@ -38,6 +41,11 @@ type Reader struct {
 // NewReader finds the first line that names every required column. Names are matched without
 // regard to case, spaces and punctuation. Other columns are ignored.
 func NewReader(input io.Reader, required []string, optional ...string) (*Reader, error) {
+	return NewMappedReader(input, func(title string) string { return title }, required, optional...)
+}
+
+// NewMappedReader is NewReader for a header whose titles mapTitle converts to names.
+func NewMappedReader(input io.Reader, mapTitle func(title string) (name string), required []string, optional ...string) (*Reader, error) {
 	decoded := transform.NewReader(input, textunicode.BOMOverride(transform.Nop))
 	lines := bufio.NewReaderSize(&newlineReader{input: decoded}, maxLineBytes)
 	names := slices.Concat(required, optional)
@@ -51,23 +59,23 @@ func NewReader(input io.Reader, required []string, optional ...string) (*Reader,
 			if parseErr != nil {
 				continue
 			}
-			fieldIndex, duplicate := matchHeader(header, names)
+			fieldIndex, duplicate := matchHeader(header, mapTitle, names)
 			if slices.Contains(fieldIndex[:len(required)], -1) {
 				continue
 			}
 			if duplicate != "" {
-				return nil, fmt.Errorf("line %d: the header has two columns named %q", lineNumber, duplicate)
+				return nil, fmt.Errorf("line %d: the header has two columns for %s; keep one", lineNumber, duplicate)
 			}
 			return &Reader{
 				records: newRecordReader(lines, delimiter), names: names,
-				fieldIndex: fieldIndex, fieldCount: len(header), headerLine: lineNumber,
+				fieldIndex: fieldIndex, header: header, headerLine: lineNumber,
 			}, nil
 		}
 		if err != nil {
 			break
 		}
 	}
-	return nil, fmt.Errorf("no header with the columns %s in the first %d lines", strings.Join(required, ","), maxHeaderLine)
+	return nil, fmt.Errorf("%w with the columns %s in the first %d lines", ErrNoHeader, strings.Join(required, ","), maxHeaderLine)
 }
 
 // ReadRow advances to the next row that is not empty. It returns io.EOF after the last one.
@@ -83,9 +91,9 @@ func (r *Reader) ReadRow() error {
 			fields = fields[:len(fields)-1]
 		}
 		r.fields = fields
-		if len(fields) > r.fieldCount {
+		if len(fields) > len(r.header) {
 			return fmt.Errorf("line %d has %d fields and the header has %d; quote values that contain %q",
-				r.GetLine(), len(fields), r.fieldCount, r.records.Comma)
+				r.GetLine(), len(fields), len(r.header), r.records.Comma)
 		}
 		if len(fields) > 0 {
 			return nil
@@ -101,11 +109,22 @@ func (r *Reader) GetLine() int {
 
 // GetText returns a value of the current row without surrounding white space, or "" if it is absent.
 func (r *Reader) GetText(column int) string {
-	if index := r.fieldIndex[column]; index >= 0 && index < len(r.fields) {
+	return r.GetField(r.fieldIndex[column])
+}
+
+// GetField is GetText for the field at index in the file, whether or not it has a name.
+func (r *Reader) GetField(index int) string {
+	if index >= 0 && index < len(r.fields) {
 		return trimField(r.fields[index])
 	}
 	return ""
 }
+
+// GetHeader returns the titles of all fields, as the file has them. The result is read-only.
+func (r *Reader) GetHeader() []string { return r.header }
+
+// GetTitle returns the title of a required column.
+func (r *Reader) GetTitle(column int) string { return r.header[r.fieldIndex[column]] }
 
 // WrapError prefixes err with the line, the column name and the value.
 func (r *Reader) WrapError(column int, err error) error {
@@ -119,15 +138,16 @@ func newRecordReader(input io.Reader, delimiter rune) *csv.Reader {
 	return records
 }
 
-// matchHeader returns the field index of each name, and a name that occurs twice, if any.
-func matchHeader(header, names []string) (fieldIndex []int, duplicate string) {
-	for index, field := range header {
-		header[index] = normalizeName(field)
+// matchHeader returns the field index of each name, and describes a name that two titles have, if any.
+func matchHeader(header []string, mapTitle func(string) string, names []string) (fieldIndex []int, duplicate string) {
+	mapped := make([]string, len(header))
+	for index, title := range header {
+		mapped[index] = normalizeName(mapTitle(title))
 	}
 	for _, name := range names {
-		index := slices.Index(header, normalizeName(name))
-		if index >= 0 && slices.Contains(header[index+1:], header[index]) {
-			duplicate = name
+		index := slices.Index(mapped, normalizeName(name))
+		if offset := slices.Index(mapped[index+1:], normalizeName(name)); offset >= 0 {
+			duplicate = fmt.Sprintf("%s, %q and %q", name, header[index], header[index+1+offset])
 		}
 		fieldIndex = append(fieldIndex, index)
 	}
