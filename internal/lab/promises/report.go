@@ -20,6 +20,8 @@ const (
 	PromiseCutoff         Promise = "cutoff"
 	PromiseBalances       Promise = "balances"
 	PromiseFreshness      Promise = "freshness"
+	PromiseArchive        Promise = "archive"
+	PromisePrivacy        Promise = "privacy"
 )
 
 // Liveness promises. PromiseEvidence fails if the record is too incomplete to check the others.

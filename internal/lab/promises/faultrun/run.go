@@ -119,6 +119,9 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	}
 	r.expectations.MaxResidentBytes = maxResidentBytes
 	report = promises.Check(record, r.expectations)
+	for _, validator := range r.honest[:definition.archiveCount] {
+		r.recorder.CheckArchive(ctx, validator, report)
+	}
 	if stepError != nil {
 		report.AddViolation(promises.PromiseProgress, "%v", stepError)
 	}
@@ -154,9 +157,15 @@ func (r *run) startNetwork(definition Scenario) error {
 				created.MaxBatchPayments = max(1, definition.capacity/(10*created.LaneCount))
 			}
 		},
-		EditConfig: func(_ int, configuration *config.Config) {
+		EditConfig: func(validator int, configuration *config.Config) {
 			configuration.Storage.CacheDirectory = filepath.Join(r.options.Directory, "cache")
 			configuration.API.ClientSharePercent = 100
+			if definition.archiveCount > 0 {
+				configuration.Storage.DiskCapMiB = 1
+			}
+			if slices.Contains(r.honest[:definition.archiveCount], validator) {
+				configuration.Storage.ArchiveDirectory = "archive"
+			}
 		},
 		GetCommand: func(_ int, configPath string) []string { return r.buildCommand(configPath) },
 		Logger:     slog.New(slog.DiscardHandler),
