@@ -26,7 +26,8 @@ func newFleetCommand() *cobra.Command {
 		Long: "On every host: prepare, start, schedule. On the load hosts: load. Then copy the records to one machine and merge.\n" +
 			"The commands can reach the hosts by any means. The hosts need synchronized clocks and no shared file system.",
 	}
-	command.AddCommand(newFleetPrepareCommand(), newFleetStartCommand(), newFleetScheduleCommand(), newFleetLoadCommand(),
+	command.AddCommand(newFleetCheckCommand(), newFleetProbeCommand(), newFleetClockCommand(), newFleetBarrierCommand(),
+		newFleetPrepareCommand(), newFleetStartCommand(), newFleetScheduleCommand(), newFleetLoadCommand(),
 		newFleetStatusCommand(), newFleetStopCommand(), newFleetMergeCommand())
 	return command
 }
@@ -59,6 +60,56 @@ func readInput(command *cobra.Command, path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
+// addHostsFlag returns a function that reads the host list.
+func addHostsFlag(command *cobra.Command) func() ([]fleet.Host, error) {
+	path := command.Flags().String("hosts", "", "`FILE` (- for stdin) with one line per host: its name, its site, and validator or load")
+	return func() (hosts []fleet.Host, err error) {
+		content, err := readInput(command, *path)
+		if err == nil {
+			hosts, err = fleet.ParseHosts(string(content))
+		}
+		if err != nil {
+			return nil, cli.NewUsageError("--hosts %q: %w", *path, err)
+		}
+		return hosts, nil
+	}
+}
+
+func newFleetCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check --hosts FILE SCHEDULE...",
+		Short: "Check the host list, the flags of prepare and the schedules, without starting or writing anything",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	var settings fleet.Settings
+	settings.AddFlags(command.Flags())
+	readHosts := addHostsFlag(command)
+	command.RunE = func(_ *cobra.Command, paths []string) (err error) {
+		if settings.Hosts, err = readHosts(); err != nil {
+			return err
+		}
+		settings.HostIndex = max(settings.HostIndex, 0)
+		host, err := fleet.New(".", settings)
+		if err != nil {
+			return cli.ExitError{Code: cli.ExitUsage, Err: err}
+		}
+		var phaseCount int
+		var duration time.Duration
+		for _, path := range paths {
+			scheduled, err := planPhases(command, host, path, time.Now())
+			if err != nil {
+				return cli.NewUsageError("%s: %w", path, err)
+			}
+			for _, phase := range scheduled {
+				phaseCount, duration = phaseCount+1, duration+phase.GetEnd().Sub(phase.Begin)
+			}
+		}
+		return cli.Print(command, map[string]any{"host_count": len(host.Hosts), "phase_count": phaseCount, "seconds": duration.Seconds()},
+			fmt.Sprintf("%d hosts, and %d phases that take %.0f s", len(host.Hosts), phaseCount, duration.Seconds()))
+	}
+	return command
+}
+
 func newFleetPrepareCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prepare --hosts FILE --host-index I",
@@ -68,14 +119,10 @@ func newFleetPrepareCommand() *cobra.Command {
 	var settings fleet.Settings
 	settings.AddFlags(command.Flags())
 	directory := addDirectoryFlag(command)
-	hostsPath := command.Flags().String("hosts", "", "`FILE` (- for stdin) with one line per host: its name, its site, and validator or load")
-	command.RunE = func(*cobra.Command, []string) error {
-		content, err := readInput(command, *hostsPath)
-		if err == nil {
-			settings.Hosts, err = fleet.ParseHosts(string(content))
-		}
-		if err != nil {
-			return cli.NewUsageError("--hosts %q: %w", *hostsPath, err)
+	readHosts := addHostsFlag(command)
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		if settings.Hosts, err = readHosts(); err != nil {
+			return err
 		}
 		host, err := fleet.New(*directory, settings)
 		if err != nil {

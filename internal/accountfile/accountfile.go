@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
@@ -111,6 +112,10 @@ func buildTables(accounts genesis.Accounts, genesisPath string, progress io.Writ
 }
 
 func deriveTestWalletKeys(count int, progress io.Writer) []payment.Address {
+	if file, isFile := progress.(*os.File); !isFile || !term.IsTerminal(int(file.Fd())) {
+		_, _ = fmt.Fprintf(progress, "Deriving %d test wallet keys\n", count)
+		progress = io.Discard
+	}
 	bar := progressbar.NewOptions(count, progressbar.OptionSetWriter(progress), progressbar.OptionShowCount(),
 		progressbar.OptionSetDescription("Deriving test wallet keys"), progressbar.OptionThrottle(250*time.Millisecond),
 		progressbar.OptionOnCompletion(func() { _, _ = fmt.Fprintln(progress) }))

@@ -45,7 +45,7 @@ import (
 const (
 	// formatVersion is the version of fleet.json, schedule.json and the records.
 	formatVersion = 1
-	// genesisTimeMillis is fixed, so that hosts need not agree on a time: 2025-01-01T00:00:00Z.
+	// genesisTimeMillis is fixed, so that hosts need not agree on a time: 2025-01-01T00:00:00Z. The run ID is added to it.
 	genesisTimeMillis = 1_735_689_600_000
 	// pollInterval is the period of every check of a local file.
 	pollInterval = 200 * time.Millisecond
@@ -64,6 +64,7 @@ type Network struct {
 	ValidatorCount   int    `json:"validator_count"`
 	WalletCount      int    `json:"wallet_count"`
 	Seed             uint64 `json:"seed"`
+	RunID            uint32 `json:"run_id,omitempty"`
 	PeakRate         int    `json:"peak_rate"`
 	LaneCount        int    `json:"lane_count"`
 	MaxDatagramBytes int    `json:"datagram_bytes"`
@@ -100,6 +101,7 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&s.ValidatorCount, "validators", 2000, "number of validators on all hosts")
 	flags.IntVar(&s.WalletCount, "wallets", 40_000_000, "number of test wallets")
 	flags.Uint64Var(&s.Seed, "seed", 1, "seed of the validator keys, the faulty set and the workload")
+	flags.Uint32Var(&s.RunID, "run-id", 0, "a number that gives this run its own network ID, such as the output of fleet barrier")
 	flags.IntVar(&s.PeakRate, "peak-rate", 30_000, "highest rate of any phase, which sizes the caps of the genesis")
 	flags.IntVar(&s.LaneCount, "lanes", 0, "lanes per epoch (default: 8, or the validator count if lower)")
 	flags.IntVar(&s.MaxDatagramBytes, "datagram-bytes", 1472, "largest UDP payload")
@@ -199,7 +201,7 @@ func (f *Fleet) Prepare(progress io.Writer) error {
 	if err := errors.Join(os.MkdirAll(f.directory, 0o755), os.MkdirAll(f.OutputDirectory, 0o755)); err != nil {
 		return err
 	}
-	options := genesis.Options{TimeMillis: genesisTimeMillis, PeakRate: f.PeakRate, LaneCount: f.LaneCount}
+	options := genesis.Options{TimeMillis: genesisTimeMillis + uint64(f.RunID), PeakRate: f.PeakRate, LaneCount: f.LaneCount}
 	for index, location := range f.placements {
 		options.Validators = append(options.Validators,
 			node.NewDescriptor(fmt.Sprintf("validator-%d", index), joinHostPort(location.hostName, location.port), f.deriveValidatorSeed(index)))

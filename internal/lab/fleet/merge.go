@@ -29,18 +29,24 @@ type Summary struct {
 	ValidatorHostCount int  `json:"validator_host_count"`
 	LoadHostCount      int  `json:"load_host_count"`
 	IsLinkEmulated     bool `json:"link_emulation"`
+	// Echo is nil if no probe ran.
+	Echo *EchoSummary `json:"echo,omitempty"`
 	*bench.Summary
 }
 
 // FormatText returns the summary for a terminal.
 func (s *Summary) FormatText() string {
-	return fmt.Sprintf("phase       %s at %s on %d validator hosts and %d load hosts\n%s",
-		s.Phase, s.Start.Format(time.RFC3339), s.ValidatorHostCount, s.LoadHostCount, s.Summary.FormatText())
+	text := fmt.Sprintf("phase       %s at %s on %d validator hosts and %d load hosts\n", s.Phase, s.Start.Format(time.RFC3339), s.ValidatorHostCount, s.LoadHostCount)
+	if echo := s.Echo; echo != nil {
+		text += fmt.Sprintf("echo        p50 %d ms, p87 %d ms, p99 %d ms; slowest host p50 %d ms; clock offset p50 %.1f ms, p99 %.1f ms\n",
+			echo.P50Millis, echo.P87Millis, echo.P99Millis, echo.SlowestP50Millis, echo.OffsetP50Millis, echo.OffsetP99Millis)
+	}
+	return text + s.Summary.FormatText()
 }
 
 // Merge reads the records in paths and their subdirectories, and returns a checked summary of each phase, in time order.
 func Merge(paths []string) ([]Summary, error) {
-	phases, err := readPhases(paths)
+	phases, echoes, err := readPhases(paths)
 	if err != nil {
 		return nil, err
 	}
@@ -72,16 +78,23 @@ func Merge(paths []string) ([]Summary, error) {
 		if summaries[index], err = summarizePhase(records, all.Checkpoints[:count], lastNumber); err != nil {
 			return nil, fmt.Errorf("phase %s: %w", records[0].Phase.getKey(), err)
 		}
+		phase := &records[0].Phase
+		summaries[index].Echo = summarizeEchoes(echoes, phase.GetStart(), phase.GetStart().Add(faults.ConvertSeconds(phase.Seconds)))
 		all.Checkpoints = all.Checkpoints[count:]
 	}
 	return summaries, nil
 }
 
-// readPhases returns the records of each phase. A record that was copied twice counts once.
-func readPhases(paths []string) ([][]*record, error) {
+// readPhases returns the records of each phase, and those of the probes. A record that was copied twice counts once.
+func readPhases(paths []string) (_ [][]*record, echoes []*echoRecord, _ error) {
 	byPhase := map[string][]*record{}
 	var first *record
 	addRecord := func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, echoSuffix) {
+			echo := &echoRecord{}
+			echoes = append(echoes, echo)
+			return readVersionedJSON(path, echo, &echo.Version)
+		}
 		if err != nil || entry.IsDir() || !strings.HasSuffix(path, recordSuffix) {
 			return err
 		}
@@ -107,13 +120,13 @@ func readPhases(paths []string) ([][]*record, error) {
 	}
 	for _, path := range paths {
 		if err := filepath.WalkDir(path, addRecord); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if first == nil {
-		return nil, fmt.Errorf("no file named *%s in %s", recordSuffix, strings.Join(paths, ", "))
+		return nil, nil, fmt.Errorf("no file named *%s in %s", recordSuffix, strings.Join(paths, ", "))
 	}
-	return slices.SortedFunc(maps.Values(byPhase), func(a, b []*record) int { return a[0].Phase.Begin.Compare(b[0].Phase.Begin) }), nil
+	return slices.SortedFunc(maps.Values(byPhase), func(a, b []*record) int { return a[0].Phase.Begin.Compare(b[0].Phase.Begin) }), echoes, nil
 }
 
 // checkPayerRanges verifies that no two workloads share a payer. That makes each phase checkable by itself.
