@@ -71,3 +71,8 @@ groups:
         for: 5m
         labels: {severity: warning, fault: network}
         annotations: {summary: "{{ $labels.instance }} has {{ $value }} open conflicts."}
+      - alert: VoltraArchiveIncomplete
+        expr: voltra_archive_missing_checkpoints > 0 or voltra_archive_lag > 30 or voltra_archive_stopped == 1
+        for: 5m
+        labels: {severity: warning, fault: validator}
+        annotations: {summary: "The archive of {{ $labels.instance }} lacks checkpoints or has stopped."}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -79,7 +80,7 @@ time. A number or a date is included in the period. A time ends the period befor
 	flags.StringVar(&options.tokenPath, "token-file", "", "instead of --key: the file "+statement.TokenFileName+" of the archive's directory; needs a single --gateway")
 	flags.StringVar(&options.from, "from", "", "start of the period (default: the start of the archive)")
 	flags.StringVar(&options.to, "to", "", "end of the period (default: the latest certified checkpoint)")
-	flags.StringVarP(&options.outputPath, "output", "o", "", "path of the CSV file (default: stdout)")
+	flags.StringVarP(&options.outputPath, "output", "o", "", "path of the new CSV file (default: stdout)")
 	return command
 }
 
@@ -153,6 +154,9 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	to, toErr := statement.ParseBound(options.to, true)
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return nil, cli.NewUsageError("--from or --to: %w", err)
+	}
+	if _, err := os.Lstat(options.outputPath); err == nil {
+		return nil, fmt.Errorf("--output %s: %w", options.outputPath, fs.ErrExist)
 	}
 	network, err := options.loadGenesis()
 	if err != nil {

@@ -79,7 +79,7 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 	if content, err := os.ReadFile(path); err != nil || strings.Count(string(content), "\r\n") != 5 {
 		t.Errorf("the output file holds %q (%v), expected 5 rows", content, err)
 	}
-	for arguments, exitCode := range map[string]int{"--to 1000000": cli.ExitFailure, "--from yesterday": cli.ExitUsage, "--json": cli.ExitUsage} {
+	for arguments, exitCode := range map[string]int{"--to 1000000": cli.ExitFailure, "--from yesterday": cli.ExitUsage, "--json": cli.ExitUsage, "--output " + keyPath: cli.ExitFailure} {
 		if result := runExport(strings.Fields(arguments)...); result.exitCode != exitCode || result.stdout != "" {
 			t.Errorf("the export with %s gave %+v, expected exit code %d and no output", arguments, result, exitCode)
 		}
