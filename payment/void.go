@@ -132,8 +132,8 @@ func (v *Void) Validate() error {
 }
 
 // AppendSignatureItems appends the one or two signatures that authorize a void for which Validate returns nil.
-func (v *Void) AppendSignatureItems(items []edverify.Item, network NetworkID) []edverify.Item {
-	id := v.Target.ComputeID(network)
+// id is the ID of v.Target.
+func (v *Void) AppendSignatureItems(items []edverify.Item, id ID) []edverify.Item {
 	if v.Authority == AuthorityPayer {
 		return append(items, edverify.Item{PublicKey: v.Target.Payer, Message: ComputeVoidDigest(id), Signature: v.Proof})
 	}
@@ -149,7 +149,7 @@ func (v *Void) Verify(network NetworkID) error {
 	if err := v.Validate(); err != nil {
 		return err
 	}
-	if !edverify.VerifyAll(v.AppendSignatureItems(nil, network)) {
+	if !edverify.VerifyAll(v.AppendSignatureItems(nil, v.Target.ComputeID(network))) {
 		return ErrInvalidProof
 	}
 	return nil

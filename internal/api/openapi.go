@@ -21,6 +21,13 @@ type signedPayment struct {
 	PaymentID string `json:"payment_id,omitempty" pattern:"^[0-9a-fA-F]{64}$" doc:"Ignored: the validator computes the ID"`
 }
 
+// paymentVoid is the schema of payment.Void.
+type paymentVoid struct {
+	Payment   signedPayment `json:"payment" doc:"The payment to refuse. With the authority payer, its signature is all zeros"`
+	Authority string        `json:"authority" enum:"unpayable,payer,payee,secret"`
+	Proof     string        `json:"proof,omitempty" pattern:"^([0-9a-fA-F]{64}){1,2}$" doc:"Signature of the void digest by the payer or the payee, or the secret of the reference"`
+}
+
 // newHumaConfig returns a configuration that serves /openapi.json and adds nothing to responses.
 func newHumaConfig() huma.Config {
 	configuration := huma.DefaultConfig("Voltra validator API", "1")
@@ -30,7 +37,7 @@ func newHumaConfig() huma.Config {
 }
 
 // describePaymentRoutes adds what huma cannot derive from a handler's types: the second success status
-// of a lookup, and the submission, which has the same responses and the same parameter wait_ms.
+// of a lookup, and the two submissions, which have the same responses and the same parameter wait_ms.
 func (s *Server) describePaymentRoutes() {
 	document := s.routes.OpenAPI()
 	lookup := document.Paths["/v1/payments/{payment_id}"].Get
@@ -40,7 +47,7 @@ func (s *Server) describePaymentRoutes() {
 	bodySchema := document.Components.Schemas.Schema(reflect.TypeFor[signedPayment](), true, "")
 	document.Components.Schemas.Map()["SignedPayment"].AdditionalProperties = false
 	const attestorsText = "Validators to attest the outcome, in the client's order: unpadded base64url of 2-byte big-endian indexes"
-	document.AddOperation(&huma.Operation{
+	submission := huma.Operation{
 		OperationID: "submit-payment", Method: http.MethodPost, Path: submitPath,
 		Summary:     "Submit a signed payment",
 		Description: "Idempotent on any validator. Status 422 is a declined admission, which is not irrevocable.",
@@ -50,5 +57,14 @@ func (s *Server) describePaymentRoutes() {
 		}},
 		RequestBody: &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{jsonContentType: {Schema: bodySchema}}},
 		Responses:   lookup.Responses,
-	})
+	}
+	document.AddOperation(&submission)
+
+	voidSchema := document.Components.Schemas.Schema(reflect.TypeFor[paymentVoid](), true, "")
+	document.Components.Schemas.Map()["PaymentVoid"].AdditionalProperties = false
+	void := submission
+	void.OperationID, void.Path, void.Summary = "void-payment", voidPath, "Refuse an unpayable payment or cancel a payment"
+	void.Description = "Idempotent on any validator. The response is the outcome of the payment: refused, or final if it came first."
+	void.RequestBody = &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{jsonContentType: {Schema: voidSchema}}}
+	document.AddOperation(&void)
 }

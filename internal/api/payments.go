@@ -24,6 +24,7 @@ var errPaymentNotFound = newProblem(http.StatusNotFound, "payment_not_found", "t
 
 func (s *Server) registerPaymentRoutes() {
 	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.serveSubmission)
+	s.mux.HandleFunc(http.MethodPost+" "+voidPath, s.serveSubmission)
 	registerRoute(s, huma.Operation{
 		OperationID: "get-payment", Method: http.MethodGet, Path: "/v1/payments/{payment_id}",
 		Summary:     "Look up the outcome of a payment",

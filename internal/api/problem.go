@@ -41,6 +41,7 @@ var declineDetails = map[gateway.Decline]string{
 	gateway.DeclineExpired:           "expires_at has passed",
 	gateway.DeclineSequenceTooFar:    "the sequence number is too far ahead of the payer's next_sequence",
 	gateway.DeclineDepositTooSmall:   "the payee has no account, and the amount is below the network's minimum first deposit",
+	gateway.DeclineUnknownPayer:      "the payer has no account, so the payment has no sequence number that a void could spend",
 	gateway.DeclineAmountTooLarge:    "the amount exceeds the total supply",
 }
 

@@ -24,6 +24,7 @@ const (
 // openPayment is a payment with at least one submission that awaits its reply.
 type openPayment struct {
 	payment         *lane.Payment
+	void            *payment.Void // of the first submission, whose payment can lack a signature
 	startTime       time.Time
 	submissionCount int
 	isContested     bool
@@ -55,12 +56,12 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, client clientIndex) (requestID uint64, reply <-chan gateway.Reply) {
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, void *payment.Void, client clientIndex) (requestID uint64, reply <-chan gateway.Reply) {
 	submission := openSubmission{reply: make(chan gateway.Reply, 1), client: client}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if submission.payment = t.payments[submitted.ID]; submission.payment == nil {
-		submission.payment = &openPayment{payment: submitted, startTime: now}
+		submission.payment = &openPayment{payment: submitted, void: void, startTime: now}
 		t.payments[submitted.ID] = submission.payment
 	}
 	return t.addSubmission(submission), submission.reply
@@ -107,6 +108,7 @@ func (t *submissionTable) closeSubmission(now time.Time, reply *gateway.Reply, a
 		closed.followUp = gateway.Submission{
 			RequestID: t.addSubmission(openSubmission{payment: open}),
 			Payment:   open.payment,
+			Void:      open.void,
 			Deadline:  now.Add(min(max(age, minFollowUpWait), maxFollowUpWait)),
 		}
 	}

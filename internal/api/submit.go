@@ -33,6 +33,7 @@ var (
 
 type submitInput struct {
 	signed     payment.Signed
+	void       *payment.Void // nil unless the route is voidPath; its target is signed
 	attestors  []uint16
 	waitMillis int64
 }
@@ -53,6 +54,9 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		defer connection.submissionCount.Add(-1)
 	}
 	var input submitInput
+	if request.URL.Path == voidPath {
+		input.void = new(payment.Void)
+	}
 	var output *paymentOutput
 	failure := s.parseSubmission(request, &input)
 	if failure == nil {
@@ -69,7 +73,7 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) parseSubmission(request *http.Request, input *submitInput) *problem {
-	failure := readPayment(request.Body, &input.signed)
+	failure := readPayment(request.Body, input)
 	if failure != nil {
 		return failure
 	}
@@ -86,7 +90,7 @@ func (s *Server) parseSubmission(request *http.Request, input *submitInput) *pro
 	return nil
 }
 
-func readPayment(body io.Reader, signed *payment.Signed) *problem {
+func readPayment(body io.Reader, input *submitInput) *problem {
 	buffer := bodyPool.Get().(*bodyBuffer)
 	defer bodyPool.Put(buffer)
 	// io.ReadFull would not tell the end of the body from a truncated one.
@@ -107,7 +111,7 @@ func readPayment(body io.Reader, signed *payment.Signed) *problem {
 	case length == 0:
 		return newProblem(http.StatusBadRequest, codeMalformed, "request body is required")
 	}
-	if err := signed.UnmarshalJSON(buffer[:length]); err != nil {
+	if err := input.decodeBody(buffer[:length]); err != nil {
 		return newProblem(http.StatusBadRequest, "malformed_payment", "%v", err)
 	}
 	return nil
@@ -122,15 +126,15 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 		return nil, errTooManyWaiting
 	}
 	submitted := lane.NewPayment(s.config.NetworkID, &input.signed)
-	if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
+	if failure := s.verifySubmission(&submitted, input.void); failure != nil {
 		s.paymentQuota.waiting.releaseSlot(client)
-		return nil, errInvalidSignature
+		return nil, failure
 	}
 
 	// From here on, completeSubmission releases the slot, also if the client disconnects first.
 	now, wait := time.Now(), s.limitWait(input.waitMillis)
-	requestID, replies := s.submissions.addRequest(now, &submitted, client)
-	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Attestors: input.attestors, Deadline: now.Add(wait)}) {
+	requestID, replies := s.submissions.addRequest(now, &submitted, input.void, client)
+	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait)}) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
 		return nil, errOverloaded
 	}

@@ -88,6 +88,7 @@ type trackedPayment struct {
 	isContested   bool
 	// lowestRival is the known rival with the lowest ID, if that is below the payment's own.
 	lowestRival *lane.Payment
+	void        *trackedVoid // nil unless a terminal has asked for one
 	route       route
 	times       stageTimes
 
@@ -128,8 +129,14 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	g.controller.hasBacklog = submission.HasBacklog
 	tracked := g.byID[spend.ID]
 	isNew := tracked == nil
+	var decline Decline
 	if isNew && len(g.byID) >= maxTrackedPayments || !isNew && len(tracked.requests) >= maxRequestsPerPayment {
-		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: DeclineOverloaded})
+		decline = DeclineOverloaded
+	} else if submission.Void != nil {
+		decline = g.checkVoid(spend)
+	}
+	if decline != "" {
+		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline})
 		return
 	}
 	if isNew {
@@ -150,7 +157,14 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
 	}
 	tracked.requests = append(tracked.requests, waiting)
-	if isNew && !tracked.hasOutcome {
+	if submission.Void != nil {
+		g.addVoid(tracked, submission.Void)
+	}
+	switch {
+	case tracked.hasOutcome:
+	case g.isVoiding(tracked):
+		g.followVoid(now, tracked)
+	case isNew:
 		g.admitPayment(now, tracked, true)
 	}
 	g.answerRequests(now, tracked)
@@ -177,6 +191,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			return true
 		case tracked.hasOutcome:
 			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
+		case g.isVoiding(tracked):
+			g.followVoid(now, tracked)
 		case !tracked.admitBy.IsZero():
 			g.admitPayment(now, tracked, false)
 		default:

@@ -129,7 +129,7 @@ func (t *trackedPayment) recordRival(rival *lane.Payment) {
 	if lowest == nil {
 		lowest = t.watch.Payment
 	}
-	if bytes.Compare(rival.ID[:], lowest.ID[:]) < 0 {
+	if !rival.IsVoid() && bytes.Compare(rival.ID[:], lowest.ID[:]) < 0 { // The entry of a void lacks its proof.
 		copied := *rival // a pointer would retain the rival's whole batch
 		t.lowestRival = &copied
 	}

@@ -11,8 +11,10 @@ import (
 // Submission is a terminal's request. It gets exactly one Reply that is not interim.
 type Submission struct {
 	RequestID uint64
-	// Payment has a verified signature and an amount of at least 1.
+	// Payment has an amount of at least 1, and a verified signature unless Void has payment.AuthorityPayer.
 	Payment *lane.Payment
+	// Void is nil, or a verified void of Payment.
+	Void *payment.Void
 	// Attestors are distinct validators in the terminal's order. Without any, the reply has no attestations.
 	Attestors []protocol.ValidatorIndex
 	// Deadline is when the reply is due even without an outcome. An admission check that is
@@ -50,6 +52,7 @@ const (
 	DeclineSequenceTooFar    Decline = "sequence_too_far"
 	DeclineDepositTooSmall   Decline = "deposit_too_small"
 	DeclineAmountTooLarge    Decline = "amount_too_large"
+	DeclineUnknownPayer      Decline = "unknown_payer"
 	DeclineOverloaded        Decline = "overloaded"
 	DeclineNotReady          Decline = "not_ready"
 )

@@ -24,10 +24,12 @@ import (
 //	expires_at    varint: the difference from the first expiry, modulo 2^64
 //	reference     16 bytes
 //	signature     64 bytes
+//
+// An amount of 0 marks a void. The other fields are then those of its target, and appendVoidTail writes the rest.
 const (
 	minPaymentSize = 5 + 16 + 64
-	// MaxPaymentSize is the largest encoded size in bytes of one payment in a body.
-	MaxPaymentSize = 2*33 + 3*binary.MaxVarintLen64 + 16 + 64
+	// MaxPaymentSize is the largest encoded size in bytes of one payment or void in a body.
+	MaxPaymentSize = 2*33 + 3*binary.MaxVarintLen64 + 16 + 64 + maxVoidTailSize
 	// NoIndex marks an account that a batch names by key. The account can exist all the same.
 	NoIndex = math.MaxUint32
 )
@@ -74,7 +76,9 @@ func (p *Payment) GetSignatureItem() edverify.Item {
 // Batch is an immutable decoded batch.
 type Batch struct {
 	*Sealed
+	// Payments holds every entry. That of a void is the payment.Payment.GetVoidEntry of its target, without a signature.
 	Payments []Payment
+	Voids    []Void // by ascending Index
 }
 
 // KeySource resolves account indexes.
@@ -107,20 +111,27 @@ func Seal(network payment.NetworkID, keyring protocol.Keyring, header Header, pa
 	}
 	body := binary.AppendUvarint(make([]byte, 0, 16+100*len(payments)), firstExpiry)
 	for index := range payments {
-		packed := &payments[index]
-		body = appendAccount(body, packed.PayerIndex, &packed.Payer)
-		body = appendAccount(body, packed.PayeeIndex, &packed.Payee)
-		body = binary.AppendUvarint(body, packed.Sequence)
-		body = binary.AppendUvarint(body, packed.Amount)
-		body = binary.AppendVarint(body, int64(packed.ExpiresAt-firstExpiry))
-		body = append(append(body, packed.Reference[:]...), packed.Signature[:]...)
+		body = appendPayment(body, &payments[index], firstExpiry)
 	}
-	header.BodyHash, header.PaymentCount = sha256.Sum256(body), len(payments)
+	return &Batch{Sealed: sealBody(network, keyring, header, body, len(payments)), Payments: payments}
+}
+
+func appendPayment(body []byte, packed *Payment, firstExpiry uint64) []byte {
+	body = appendAccount(body, packed.PayerIndex, &packed.Payer)
+	body = appendAccount(body, packed.PayeeIndex, &packed.Payee)
+	body = binary.AppendUvarint(body, packed.Sequence)
+	body = binary.AppendUvarint(body, packed.Amount)
+	body = binary.AppendVarint(body, int64(packed.ExpiresAt-firstExpiry))
+	return append(append(body, packed.Reference[:]...), packed.Signature[:]...)
+}
+
+func sealBody(network payment.NetworkID, keyring protocol.Keyring, header Header, body []byte, paymentCount int) *Sealed {
+	header.BodyHash, header.PaymentCount = sha256.Sum256(body), paymentCount
 	sealed := &Sealed{Hash: header.ComputeHash(network)}
 	sealed.SignedHeader = SignedHeader{Header: header, Signature: keyring.Sign(sealed.Hash)}
 	sealed.Encoded = append(sealed.Append(make([]byte, 0, 160+len(body))), body...)
 	sealed.body = sealed.Encoded[len(sealed.Encoded)-len(body):]
-	return &Batch{Sealed: sealed, Payments: payments}
+	return sealed
 }
 
 func appendAccount(body []byte, index uint32, key *payment.Address) []byte {
@@ -138,6 +149,7 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 	reader := wire.NewReader(s.body)
 	firstExpiry := reader.ReadUvarint()
 	payments := make([]Payment, s.PaymentCount)
+	var voids []Void
 	for index := range payments {
 		decoded := &payments[index]
 		decoded.PayerIndex = readAccount(&reader, accountCount, &decoded.Payer)
@@ -147,8 +159,8 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 		decoded.ExpiresAt = firstExpiry + (zigzag>>1 ^ -(zigzag & 1))
 		reader.ReadInto(decoded.Reference[:])
 		reader.ReadInto(decoded.Signature[:])
-		if decoded.Amount == 0 {
-			reader.Fail()
+		if decoded.IsVoid() {
+			voids = append(voids, readVoidTail(&reader, index))
 		}
 	}
 	if err := reader.Finish(); err != nil {
@@ -164,12 +176,17 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 			decoded.Payee = keys.GetKey(decoded.PayeeIndex)
 		}
 	}
+	for index := range voids {
+		if err := voids[index].takeTarget(network, &payments[voids[index].Index]); err != nil {
+			return nil, wire.ErrMalformed
+		}
+	}
 	for index := range payments {
 		decoded := &payments[index]
 		decoded.PayerHash = HashAddress(&decoded.Payer)
 	}
 	computeIDs(network, payments)
-	return &Batch{Sealed: s, Payments: payments}, nil
+	return &Batch{Sealed: s, Payments: payments, Voids: voids}, nil
 }
 
 var idHasherPool = sync.Pool{New: func() any {

@@ -39,10 +39,15 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 	return batch, nil
 }
 
-// AppendSignatureItems appends the payers' signatures.
+// AppendSignatureItems appends the payers' signatures, and those that authorize the voids.
 func (b *Batch) AppendSignatureItems(items []edverify.Item) []edverify.Item {
 	for index := range b.Payments {
-		items = append(items, b.Payments[index].GetSignatureItem())
+		if packed := &b.Payments[index]; !packed.IsVoid() {
+			items = append(items, packed.GetSignatureItem())
+		}
+	}
+	for index := range b.Voids {
+		items = b.Voids[index].AppendSignatureItems(items, b.Voids[index].TargetID)
 	}
 	return items
 }

@@ -19,6 +19,8 @@ type Config struct {
 	GetSample func(epoch uint64) *Sample
 	// IsSpent reports whether an applied checkpoint has spent the payment's coin (R2).
 	IsSpent func(*lane.Payment) bool
+	// ListOpposed is called once for each batch. It returns the ascending indexes of the entries that get no new vote (R14). It can be nil.
+	ListOpposed func(*lane.Batch) []int
 	// OnDecided is called once for each entry that reaches beta.
 	OnDecided func(epoch uint64, decided *lane.Payment)
 	// PrefetchPayers and PrefetchDecided announce the calls of IsSpent and OnDecided for a batch. Either can be nil.
@@ -34,7 +36,7 @@ type Config struct {
 //
 // Almost all entries of a batch move together, so a batch has one confidence and one tally that stand
 // for all its ordinary entries. An entry gets its own copy of both at the moment that it can differ:
-// when it has a rival, its coin is spent, or a sample member lists it as an exception.
+// when it has a rival, its coin is spent, it is opposed, or a sample member lists it as an exception.
 type Voter struct {
 	config    Config
 	beta      Confidence
@@ -167,8 +169,16 @@ func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 	v.measureLocks(state)
 	v.withdrawSpent(state)
 	v.prefetchCoins(batch.Payments)
+	var opposed []int
+	if v.config.ListOpposed != nil {
+		opposed = v.config.ListOpposed(batch)
+	}
 	for index := range batch.Payments {
-		v.indexEntry(state, index)
+		if _, isOpposed := slices.BinarySearch(opposed, index); isOpposed && state.getConfidence(index) < Voted {
+			v.withdrawEntry(state, index) // It is no rival either, so it cannot hold up its target.
+		} else {
+			v.indexEntry(state, index)
+		}
 	}
 	v.countDeferred(&epoch.lanes[batch.Lane])
 	for _, entry := range state.entries {
@@ -195,11 +205,15 @@ func (v *Voter) withdrawSpent(batch *batchState) {
 	}
 	for index := range batch.Payments {
 		if batch.getConfidence(index) < Voted && v.config.IsSpent(&batch.Payments[index]) {
-			entry := v.separateEntry(batch, index)
-			v.setConfidence(batch, entry, None)
-			batch.closeEntry(entry)
+			v.withdrawEntry(batch, index)
 		}
 	}
+}
+
+func (v *Voter) withdrawEntry(batch *batchState, index int) {
+	entry := v.separateEntry(batch, index)
+	v.setConfidence(batch, entry, None)
+	batch.closeEntry(entry)
 }
 
 func (b *batchState) searchEntry(index int) (int, bool) {

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"net/http"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+const voidPath = "/v1/voids"
+
+var errInvalidProof = newProblem(http.StatusBadRequest, errInvalidSignature.Code, "%v", payment.ErrInvalidProof)
+
+// decodeBody decodes a void if the input has one, else a payment.
+func (i *submitInput) decodeBody(body []byte) error {
+	if i.void == nil {
+		return i.signed.UnmarshalJSON(body)
+	}
+	err := i.void.UnmarshalJSON(body)
+	i.signed = i.void.Target
+	return err
+}
+
+// verifySubmission checks the signatures of void, or that of submitted if void is nil.
+func (s *Server) verifySubmission(submitted *lane.Payment, void *payment.Void) *problem {
+	if void == nil {
+		if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
+			return errInvalidSignature
+		}
+		return nil
+	}
+	for _, item := range void.AppendSignatureItems(nil, submitted.ID) {
+		if !s.verifier.verifySignature(item) {
+			return errInvalidProof
+		}
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerbudget"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// maxBatchVoids bounds the exceptions that one batch can add to the statuses.
+	maxBatchVoids = 128
+	// The queue holds maxQueuedVoids, and guaranteedQueueLength for any gateway.
+	maxQueuedVoids = 2048
+)
+
+// VoidBatcher queues forwarded voids, and selects those of a batch in the closing epoch (R14).
+type VoidBatcher struct {
+	config    Config
+	queue     []*queuedVoid
+	quota     *peerbudget.Budget // counts queue
+	hasForged []bool             // by gateway: it has forwarded an invalid signature
+	chains    chainCache
+	// packed holds the last void of each coin in this validator's chain of packedEpoch. The voter does not list an opposed one.
+	packed      map[payment.Coin]*queuedVoid
+	packedEpoch uint64
+	isVerifying bool
+}
+
+type queuedVoid struct {
+	payment.Void
+	entry    lane.Payment
+	gateway  protocol.ValidatorIndex
+	queuedAt time.Time
+	priority Priority
+}
+
+// NewVoidBatcher returns a VoidBatcher.
+func NewVoidBatcher(config Config) *VoidBatcher {
+	return &VoidBatcher{
+		config: config, quota: peerbudget.New(peerbudget.Limits{Reserved: guaranteedQueueLength, Shared: maxQueuedVoids}),
+		hasForged: make([]bool, len(config.Genesis.Validators)), chains: newChainCache(config), packed: map[payment.Coin]*queuedVoid{},
+	}
+}
+
+// HandleForward queues a void from a gateway.
+func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	if b.hasForged[from] || b.quota.GetAvailable(from) == 0 {
+		return
+	}
+	if void, isValid := DecodeVoidForward(message); isValid {
+		entry := lane.NewVoidEntry(b.config.Genesis.NetworkID, &void.Target.Payment)
+		b.queue = append(b.queue, &queuedVoid{Void: void, entry: entry, gateway: from, queuedAt: now})
+		b.quota.Charge(from, 1)
+	}
+}
+
+// DropExpired removes the voids that have waited too long. Their gateways forward them again.
+func (b *VoidBatcher) DropExpired(now time.Time) {
+	b.queue = slices.DeleteFunc(b.queue, func(queued *queuedVoid) bool {
+		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > maxQueueTime
+		if isDropped {
+			b.quota.Release(queued.gateway, 1)
+		}
+		return isDropped
+	})
+}
+
+// HasWork reports whether voids are queued and no call of Pack is in progress.
+func (b *VoidBatcher) HasWork() bool { return len(b.queue) > 0 && !b.isVerifying }
+
+// Pack selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
+func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payment.Void)) {
+	if b.packedEpoch != target.Epoch {
+		b.packedEpoch = target.Epoch
+		clear(b.packed)
+	}
+	selected := b.selectVoids(target, b.queue)
+	if len(selected) == 0 {
+		return
+	}
+	b.isVerifying = true
+	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
+		var forgers []protocol.ValidatorIndex
+		for _, queued := range selected {
+			if !slices.Contains(forgers, queued.gateway) && queued.Verify(b.config.Genesis.NetworkID) != nil {
+				forgers = append(forgers, queued.gateway)
+			}
+		}
+		return func(now time.Time) {
+			for _, gateway := range forgers {
+				b.hasForged[gateway] = true
+			}
+			b.isVerifying = false
+			var voids []payment.Void
+			for _, queued := range b.selectVoids(target, selected) { // Rivals can have arrived during the job.
+				voids, b.packed[queued.entry.GetCoin()] = append(voids, queued.Void), queued
+			}
+			if len(voids) > 0 {
+				seal(now, voids)
+			}
+		}
+	})
+}
+
+// selectVoids returns, by Priority, those of candidates that can become final in the target's epoch.
+func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (selected []*queuedVoid) {
+	b.chains.resetChains()
+	byCoin := map[payment.Coin]*queuedVoid{}
+	for _, queued := range candidates {
+		// Of two voids of one coin, the one with a proof is kept, because no validator opposes it.
+		if coin := queued.entry.GetCoin(); (byCoin[coin] == nil || byCoin[coin].Authority == payment.AuthorityUnpayable) && b.needsEntry(target, queued) {
+			byCoin[coin], queued.priority = queued, b.chains.getChain(&queued.entry).getPriority(&queued.entry)
+		}
+	}
+	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
+		if len(selected) < min(maxBatchVoids, target.Rules.MaxBatchPayments) && b.chains.getChain(&queued.entry).addEntry(&queued.entry, target.Lane) {
+			selected = append(selected, queued)
+		}
+	}
+	return selected
+}
+
+// compareVoids is a total order of the voids of different coins, in which each payer's sequence numbers ascend.
+func compareVoids(first, second *queuedVoid) int {
+	return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(first.entry.Sequence, second.entry.Sequence),
+		slices.Compare(first.entry.ID[:], second.entry.ID[:]))
+}
+
+// needsEntry is false for a void that cannot become final in the target's epoch, or whose coin has a live entry.
+func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
+	entry, tracker := &queued.entry, b.config.Tracker
+	if earlier := b.packed[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
+		return false
+	}
+	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(&lane.Payment{Signed: queued.Target, PayerIndex: lane.NoIndex, PayeeIndex: lane.NoIndex}) {
+		return false
+	}
+	// The payee of the entry is the payer, so IsDepositAllowed tells whether that has an account.
+	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowed(entry) &&
+		!tracker.IsBehindEarlierSpend(entry, target.Epoch) && len(b.config.Voter.ListEntries(nil, entry)) == 0
+}

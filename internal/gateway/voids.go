@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// voidForwardInterval is under half of maxQueueTime, so that two batchers hold a void when their closing epoch takes it.
+	voidForwardInterval = 250 * time.Millisecond
+	// maxVoidGap is how many earlier coins of the payer can lack an entry while the gateway forwards a void.
+	maxVoidGap = 16
+
+	voidForwardSize = forwardSize + 1 + len(payment.Void{}.Proof)
+)
+
+// trackedVoid is a request to void a tracked payment. The outcome and the attestations are those of that payment.
+type trackedVoid struct {
+	*payment.Void
+	entry       lane.Payment
+	forwardedAt time.Time
+	triedLanes  uint64 // bit set
+}
+
+// checkVoid returns why a void of spend cannot get an entry. An expired payment needs none for its outcome.
+func (g *Gateway) checkVoid(spend *lane.Payment) Decline {
+	payer, exists := g.config.Tracker.GetAccount(&spend.Payer)
+	switch blockedCount := g.payers[spend.Payer].blockedCount; {
+	case lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis):
+		return ""
+	case !exists:
+		return DeclineUnknownPayer
+	case spend.Sequence > payer.NextSequence && spend.Sequence-payer.NextSequence > MaxSequenceGap:
+		return DeclineSequenceTooFar
+	case g.byID[spend.ID] == nil && blockedCount > 0 && (blockedCount > 2*maxVoidGap || !g.hasRoomForBlocked(spend)):
+		return DeclineOverloaded
+	}
+	return ""
+}
+
+// addVoid keeps the first void with a proof, and otherwise the first one.
+func (g *Gateway) addVoid(tracked *trackedPayment, void *payment.Void) {
+	if tracked.void == nil || (tracked.void.Authority == payment.AuthorityUnpayable && void.Authority != payment.AuthorityUnpayable) {
+		tracked.void = &trackedVoid{Void: void, entry: lane.NewVoidEntry(g.config.Genesis.NetworkID, &void.Target.Payment)}
+	}
+}
+
+// isVoiding reports whether the gateway forwards a void instead of the payment. A void without a proof
+// never stops a payment that the payer can make.
+func (g *Gateway) isVoiding(tracked *trackedPayment) bool {
+	if tracked.void == nil {
+		return false
+	}
+	spend := tracked.watch.Payment
+	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) ||
+		lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis)
+}
+
+// followVoid forwards the void to one lane after another while its coin has no live entry.
+func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
+	void := tracked.void
+	if tracked.admitBy = (time.Time{}); tracked.isReserved {
+		g.releasePayment(tracked)
+	}
+	g.setPriority(now, tracked, priorityBlocked)
+	if now.Sub(void.forwardedAt) < voidForwardInterval || lane.IsExpired(void.entry.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) {
+		return
+	}
+	void.forwardedAt = now
+	next := g.chains.getChain(&void.entry).nextSequence
+	if void.entry.Sequence < next || void.entry.Sequence-next > maxVoidGap || len(g.listEntries(&void.entry)) > 0 {
+		return
+	}
+	if void.triedLanes == 1<<len(g.router.lanes)-1 {
+		void.triedLanes = 0
+	}
+	laneIndex := g.router.chooseLane(now, &void.entry, void.triedLanes)
+	void.triedLanes |= 1 << laneIndex
+	g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+}
+
+// EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proof.
+func EncodeVoidForward(void *payment.Void) []byte {
+	return append(append(EncodeForward(&void.Target), byte(void.Authority)), void.Proof[:]...)
+}
+
+// IsVoidForward tells a result of EncodeVoidForward from one of EncodeForward.
+func IsVoidForward(message []byte) bool {
+	return len(message) == voidForwardSize && wire.Kind(message[0]) == wire.KindForward
+}
+
+// DecodeVoidForward is the inverse of EncodeVoidForward. It verifies no signature.
+func DecodeVoidForward(message []byte) (payment.Void, bool) {
+	if !IsVoidForward(message) {
+		return payment.Void{}, false
+	}
+	target, _ := DecodeForward(message[:forwardSize])
+	void := payment.Void{Target: target, Authority: payment.Authority(message[forwardSize])}
+	copy(void.Proof[:void.Authority.GetProofSize()], message[forwardSize+1:])
+	return void, void.Validate() == nil
+}

@@ -1,0 +1,63 @@
+package lane
+
+import (
+	"encoding/binary"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// maxVoidTailSize is what a void adds to the size of its target: the amount of 0, the authority and the proof.
+const maxVoidTailSize = 1 + 1 + len(payment.Void{}.Proof)
+
+// Void is the authorization of the entry Batch.Payments[Index].
+type Void struct {
+	payment.Void
+	TargetID payment.ID
+	Index    int
+}
+
+// NewVoidEntry returns the entry of every void of target, without account indexes.
+func NewVoidEntry(network payment.NetworkID, target *payment.Payment) Payment {
+	return NewPayment(network, &payment.Signed{Payment: target.GetVoidEntry()})
+}
+
+// SealVoids is Seal for one or more valid voids. It names their accounts by key.
+func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Header, voids []payment.Void) *Batch {
+	batch, firstExpiry := &Batch{}, voids[0].Target.ExpiresAt
+	body := binary.AppendUvarint(nil, firstExpiry)
+	for index := range voids {
+		void := &voids[index]
+		marked := Payment{Signed: void.Target, PayerIndex: NoIndex, PayeeIndex: NoIndex}
+		marked.Amount = 0
+		body = appendVoidTail(appendPayment(body, &marked, firstExpiry), void)
+		batch.Payments = append(batch.Payments, NewVoidEntry(network, &void.Target.Payment))
+		batch.Voids = append(batch.Voids, Void{Void: *void, TargetID: void.Target.ComputeID(network), Index: index})
+	}
+	batch.Sealed = sealBody(network, keyring, header, body, len(voids))
+	return batch
+}
+
+// appendVoidTail appends the target's amount as a uvarint, the authority as one byte, and the proof of that authority.
+func appendVoidTail(body []byte, void *payment.Void) []byte {
+	body = append(binary.AppendUvarint(body, void.Target.Amount), byte(void.Authority))
+	return append(body, void.Proof[:void.Authority.GetProofSize()]...)
+}
+
+func readVoidTail(reader *wire.Reader, index int) Void {
+	void := Void{Index: index}
+	void.Target.Amount, void.Authority = reader.ReadUvarint(), payment.Authority(reader.ReadUint8())
+	reader.ReadInto(void.Proof[:void.Authority.GetProofSize()])
+	return void
+}
+
+// takeTarget completes a result of readVoidTail with the fields of decoded, and turns decoded into the void's entry.
+func (v *Void) takeTarget(network payment.NetworkID, decoded *Payment) error {
+	amount := v.Target.Amount
+	v.Target = decoded.Signed
+	v.Target.Amount = amount
+	v.TargetID = v.Target.ComputeID(network)
+	decoded.Signed, decoded.PayeeIndex = payment.Signed{Payment: v.Target.GetVoidEntry()}, decoded.PayerIndex
+	return v.Validate()
+}
