@@ -128,6 +128,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		Certificate:     recovery.Certificate,
 		IsStale:         recovery.IsStale,
 		IsVouched:       recovery.IsVouched,
+		RecoveredNumber: recovery.RecoveredNumber,
 		HasNoImage:      n.hasNoImage || n.archive != nil, // an image would leave a gap in the archive
 		Records:         recovery.Records,
 	}

@@ -58,7 +58,7 @@ type Store interface {
 	// AppendCheckpoint stores the next checkpoint. It is durable on return.
 	AppendCheckpoint(bundle []byte, certificate []byte, transition *ledger.Transition) error
 	ReadCheckpoint(number uint64) (bundle []byte, isStored bool)
-	// SetStale stores the stale mark of R13. It is durable on return.
+	// SetStale stores the stale mark of R13, and Config.RecoveredNumber when it clears the mark. It is durable on return.
 	SetStale(isStale bool) error
 }
 
@@ -84,6 +84,8 @@ type Config struct {
 	IsStale     bool
 	// IsVouched means that the operator has declared the disk current (R13).
 	IsVouched bool
+	// RecoveredNumber is the checkpoint at which the disk was last vouched for, migrated or cleared of a stale mark.
+	RecoveredNumber uint64
 	// HasNoImage means that state sync has just found no image, so that only the peers' logs remain.
 	HasNoImage bool
 	// Records is the write-ahead log.

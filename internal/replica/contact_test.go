@@ -209,7 +209,8 @@ func TestOnlyAConfirmedSampleOrACoveringPollConfirms(t *testing.T) {
 
 // encodeProgress returns a reply to machine's progress request from a validator at checkpoint number.
 func encodeProgress(machine *Replica, number uint64, isVoting bool) []byte {
-	return wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, machine.restart.nonce, number, number), isVoting), diskNotStale)
+	message := wire.AppendBool(wire.NewMessage(wire.KindProgress, machine.restart.nonce, number, number), isVoting)
+	return wire.AppendUvarint(wire.AppendUvarint(message, diskNotStale), uint64(0))
 }
 
 func TestConfirmedSampleNeedsNoPoll(t *testing.T) {

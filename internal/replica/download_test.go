@@ -100,7 +100,7 @@ func TestLateAnswerIsAcceptedAfterManyOtherRequests(t *testing.T) {
 				firstAnswer = &next
 			}
 		}
-		return next.to == laggingIndex && kind >= wire.KindFirstCheckpoint && kind != wire.KindProgress && kind != wire.KindCertificate
+		return next.to == laggingIndex && kind >= wire.KindFirstCheckpoint && kind != wire.KindProgress && kind != wire.KindCertificate && kind != wire.KindReservationAck
 	}
 	n.waitUntil("answers from 20 peers", func() bool { return len(sources) >= 20 })
 	require.Less(t, lagging.header.Number, number)

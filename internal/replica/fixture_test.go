@@ -63,6 +63,7 @@ type testDisk struct {
 	isStale     bool
 	// staleMarkNumber is the number of stored checkpoints when the mark was last set.
 	staleMarkNumber int
+	recoveredNumber uint64
 }
 
 func (d *testDisk) AppendCheckpoint(bundle, certificate []byte, _ *ledger.Transition) error {
@@ -80,6 +81,8 @@ func (d *testDisk) ReadCheckpoint(number uint64) ([]byte, bool) {
 func (d *testDisk) SetStale(isStale bool) error {
 	if d.isStale = isStale; isStale {
 		d.staleMarkNumber = len(d.bundles)
+	} else {
+		d.recoveredNumber = uint64(len(d.bundles))
 	}
 	return nil
 }
@@ -156,7 +159,7 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 	restored, err := New(n.now, Config{
 		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: plainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
-		Certificate: disk.certificate, IsStale: disk.isStale, Records: disk.records,
+		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
 	})
 	require.NoError(n.t, err)
 	return restored
@@ -191,6 +194,9 @@ func (n *testNetwork) drainOutput(index int) {
 		for position, message := range slices.Concat(output.Messages, output.SyncedMessages) {
 			if isBinding(message.Payload) && (position < len(output.Messages) || !machine.restart.isVoting) {
 				n.t.Fatalf("validator %d sends kind %d ahead of the log (R4) or while it follows (R13)", index, message.Payload[0])
+			}
+			if kind := wire.Kind(message.Payload[0]); position < len(output.Messages) && (kind == wire.KindReservation || kind == wire.KindReservationAck) {
+				n.t.Fatalf("validator %d sends kind %d ahead of the log (R13)", index, kind)
 			}
 			for _, to := range message.To {
 				n.queue = append(n.queue, delivery{from: protocol.ValidatorIndex(index), to: to, payload: message.Payload})

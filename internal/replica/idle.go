@@ -29,7 +29,8 @@ type idleState struct {
 
 // recordActivity takes the kind of each message. The effects of the kinds that it ignores are visible to isIdle.
 func (s *idleState) recordActivity(now time.Time, kind wire.Kind) {
-	if kind != wire.KindStatus && kind != wire.KindShard && kind != wire.KindLease && kind != wire.KindLeaseAck && !kind.IsCheckpoint() {
+	if kind != wire.KindStatus && kind != wire.KindShard && kind != wire.KindLease && kind != wire.KindLeaseAck && !kind.IsCheckpoint() &&
+		kind != wire.KindReservation && kind != wire.KindReservationAck {
 		s.recordRequest(now)
 	}
 }

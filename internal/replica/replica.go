@@ -185,6 +185,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handleProgressRequest(from, message)
 	case wire.KindProgress:
 		r.handleProgress(now, from, message)
+	case wire.KindReservation:
+		r.handleReservation(from, message)
+	case wire.KindReservationAck:
+		r.handleReservationAck(from, message)
 	case wire.KindCertificateRequest:
 		r.handleCertificateRequest(now, from, message)
 	case wire.KindCertificate:

@@ -13,7 +13,7 @@ import (
 // R13. A validator cannot tell from its own disk whether that disk is current, so it asks the others.
 //
 //	progress request: nonce
-//	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState
+//	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState, the requester's reserved epoch
 const (
 	// maxCurrentLag is the most certificates that the log of a disk that is not stale is behind.
 	maxCurrentLag = 1
@@ -57,19 +57,23 @@ type restartState struct {
 	// resumeNumber is c+3 of the normal path, or 0 while it is unknown.
 	resumeNumber uint64
 	isVoting     bool
+
+	reservations reservationState
 }
 
 // progressReply is the latest answer of one validator to this start's nonce.
 type progressReply struct {
-	number             uint64
-	hasReply, isVoting bool
-	disk               diskState
+	number, reservedEpoch uint64
+	hasReply, isVoting    bool
+	disk                  diskState
 }
 
 // replyCounts summarizes the replies whose number a verified certificate backs.
 type replyCounts struct {
 	currentCount, informedCount, votingCount, followingCount int
 	highestCurrent, highestInformed, highestVoting           uint64
+	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
+	unreservedCount int
 }
 
 func (r *Replica) initializeRestart(now time.Time, hasRecords bool) {
@@ -77,6 +81,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) {
 		nonce: r.random.Uint64(), startedAt: now, startNumber: r.header.Number, replies: make([]progressReply, len(r.peers)), hasNewReply: true,
 		queriedAt: now.Add(-firstQueryInterval), queryInterval: firstQueryInterval,
 		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched,
+		reservations: reservationState{loggedEpochs: make([]uint64, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers))},
 	}
 	// A batch leaves before it is durable. So an earlier start can have sealed batches in the live epochs
 	// that the log lacks, and another batch at such a height would be a fork.
@@ -93,7 +98,8 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 		return
 	}
 	reply := wire.NewMessage(wire.KindProgress, nonce, r.catchUp.highestNumber, r.header.Number)
-	r.output.Send(wire.AppendUvarint(wire.AppendBool(reply, r.restart.isVoting), r.restart.getDiskState()), from)
+	reply = wire.AppendUvarint(wire.AppendBool(reply, r.restart.isVoting), r.restart.getDiskState())
+	r.output.Send(wire.AppendUvarint(reply, r.getReservedEpoch(from)), from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
 		peer.nonce = nonce
 		r.leases.Renew(from)
@@ -115,6 +121,7 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	reader := wire.NewReader(message[1:])
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
+	reply.reservedEpoch = reader.ReadUvarint()
 	if reader.Finish() != nil || nonce != r.restart.nonce {
 		return
 	}
@@ -135,25 +142,29 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 }
 
 func (r *Replica) tickRestart(now time.Time) {
-	state := &r.restart
-	if state.isVoting {
-		return
+	if !r.restart.isVoting {
+		r.tickFollower(now)
 	}
+	r.tickReservation(now)
+}
+
+func (r *Replica) tickFollower(now time.Time) {
+	state := &r.restart
 	r.queryProgress(now)
 	if state.hasNewReply || state.evaluatedNumber != r.catchUp.highestNumber {
 		state.hasNewReply, state.evaluatedNumber = false, r.catchUp.highestNumber
-		state.counts = countReplies(state.replies, r.catchUp.highestNumber)
+		state.counts = countReplies(state.replies, r.catchUp.highestNumber, state.reservations.startEpoch)
 	}
 	state.isInformed = state.isInformed || state.counts.currentCount >= r.countStaleTestReplies()
 	if state.isWritingMark {
 		return
 	}
 	if !state.canStore {
-		highestNumber, isComplete := r.evaluateStaleTest()
+		isStale, isComplete := r.evaluateStaleTest()
 		if !isComplete {
 			return
 		}
-		if highestNumber > state.startNumber+maxCurrentLag {
+		if isStale {
 			state.isStale = true
 			r.writeStaleMark(true)
 			return
@@ -168,16 +179,34 @@ func (r *Replica) tickRestart(now time.Time) {
 	switch {
 	case isNormalPathDone && state.isStale:
 		r.writeStaleMark(false)
-	case isNormalPathDone || (!state.isStale && r.isNetworkStalled(now)):
+	case !r.isReserved(r.catchUp.highestNumber):
+	case isNormalPathDone || r.header.Number == r.catchUp.highestNumber && (!state.isStale && r.isNetworkStalled(now)):
 		r.startVoting(now)
 	}
 }
 
-// evaluateStaleTest returns the highest number among the replies of the stale test, once there are enough.
+// evaluateStaleTest passes a disk that is at most maxCurrentLag behind, or whose validator has reserved nothing since.
+// Faulty validators can claim any reservation, so up to f such claims wait for the replies of the others.
+func (r *Replica) evaluateStaleTest() (isStale, isComplete bool) {
+	state, counts := &r.restart, &r.restart.counts
+	highestNumber, hasReplies := r.findHighestReply()
+	switch {
+	case hasReplies && highestNumber <= state.startNumber+maxCurrentLag:
+		return false, true
+	case !r.hasReservations():
+		return true, hasReplies
+	case counts.unreservedCount >= r.countStaleTestReplies():
+		return false, true
+	}
+	isRefuted := counts.currentCount-counts.unreservedCount > r.config.Genesis.Parameters.FaultyCount
+	return true, hasReplies && (isRefuted || r.now.Sub(state.startedAt) >= stalledNetworkTimeout)
+}
+
+// findHighestReply returns the highest number among the replies of the stale test, once there are enough.
 //
 // Where n+f is odd, a bare quorum of current disks gives each of them one reply too few. So after
 // stalledNetworkTimeout, informed validators fill the gap. They never inform one another.
-func (r *Replica) evaluateStaleTest() (highestNumber uint64, isComplete bool) {
+func (r *Replica) findHighestReply() (highestNumber uint64, isComplete bool) {
 	counts, requiredCount := &r.restart.counts, r.countStaleTestReplies()
 	if counts.currentCount >= requiredCount {
 		return counts.highestCurrent, true
@@ -217,7 +246,9 @@ func countCoveringReplies(parameters *params.Parameters) int {
 	return parameters.ValidatorCount - parameters.Quorum + parameters.FaultyCount + 1
 }
 
-func countReplies(replies []progressReply, backedNumber uint64) replyCounts {
+// countReplies takes the last epoch that this validator's own log has reserved. A later reservation does not matter
+// if it is below backedNumber, because the stalled path first applies that checkpoint.
+func countReplies(replies []progressReply, backedNumber, ownReservedEpoch uint64) replyCounts {
 	var counts replyCounts
 	for _, reply := range replies {
 		if !reply.hasReply || reply.number > backedNumber {
@@ -225,6 +256,9 @@ func countReplies(replies []progressReply, backedNumber uint64) replyCounts {
 		}
 		if reply.disk == diskNotStale {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
+			if reply.reservedEpoch <= ownReservedEpoch || reply.reservedEpoch < backedNumber {
+				counts.unreservedCount++
+			}
 		}
 		if reply.disk == diskInformed {
 			counts.informedCount, counts.highestInformed = counts.informedCount+1, max(counts.highestInformed, reply.number)
@@ -295,10 +329,12 @@ func (r *Replica) describeRestart() string {
 		return ""
 	case !state.canStore:
 		return fmt.Sprintf("the stale test has %d of %d replies from validators that are not stale", state.counts.currentCount, r.countStaleTestReplies())
+	case !state.isStale && !r.isReserved(r.catchUp.highestNumber):
+		return fmt.Sprintf("fewer than %d other validators have logged this validator's reservation", r.config.Genesis.Parameters.Quorum-1)
 	case state.resumeNumber != 0:
 		return fmt.Sprintf("voting resumes after checkpoint %d", state.resumeNumber)
 	case state.isStale:
-		return fmt.Sprintf("the disk is stale, and only %d of the %d voting validators that it needs have replied", state.counts.votingCount, r.countNormalPathReplies())
+		return fmt.Sprintf("the data directory was erased, damaged, copied or restored, and only %d of the %d voting validators that it needs have replied", state.counts.votingCount, r.countNormalPathReplies())
 	default:
 		return fmt.Sprintf("%d other validators are voting; without a quorum, voting resumes %s after the last certificate", state.counts.votingCount, stalledNetworkTimeout)
 	}

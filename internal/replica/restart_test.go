@@ -17,6 +17,10 @@ type restartScript struct {
 	machine *Replica
 	// source holds the checkpoints that the network has formed.
 	source *testDisk
+	// reservedEpoch is that of sendReplies. By default it shows that the validator has voted all the time.
+	reservedEpoch uint64
+	// Validators 1 to ackCount ack each reservation.
+	ackCount int
 }
 
 const scriptStartNumber = 2
@@ -27,7 +31,14 @@ func newRestartScript(t *testing.T, validatorCount int) *restartScript {
 	n.waitForCheckpoint(1, scriptStartNumber+5)
 	clear(n.replicas)
 	n.disks[0] = disk
-	return &restartScript{testNetwork: n, machine: n.startValidator(0), source: n.disks[1]}
+	s := &restartScript{testNetwork: n, machine: n.startValidator(0), source: n.disks[1], reservedEpoch: 1000, ackCount: validatorCount}
+	n.isLost = func(next delivery) bool {
+		if wire.Kind(next.payload[0]) == wire.KindReservation && int(next.to) <= s.ackCount {
+			n.queue = append(n.queue, delivery{from: next.to, payload: append([]byte{byte(wire.KindReservationAck)}, next.payload[1:]...)})
+		}
+		return false
+	}
+	return s
 }
 
 // deliverCheckpoints hands over the certified checkpoints up to number, as answers to pulls.
@@ -43,6 +54,7 @@ func (s *restartScript) deliverCheckpoints(number uint64) {
 // sendReplies answers the progress request as the validators first to last.
 func (s *restartScript) sendReplies(first, last int, number uint64, isVoting bool, disk diskState) {
 	message := wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, number, number), isVoting), disk)
+	message = wire.AppendUvarint(message, s.reservedEpoch)
 	for peer := first; peer <= last; peer++ {
 		s.machine.HandleMessage(s.now, protocol.ValidatorIndex(peer), message)
 	}
@@ -98,7 +110,7 @@ func TestStaleTestIgnoresInvalidReplies(t *testing.T) {
 	s.sendReplies(3, 3, scriptStartNumber, false, diskStale)
 	s.sendReplies(4, 4, scriptStartNumber+1, true, diskNotStale) // no certificate backs the number
 	s.expectOpenStaleTest(true)
-	s.machine.HandleMessage(s.now, 3, wire.NewMessage(wire.KindProgress, s.machine.restart.nonce+1, scriptStartNumber, scriptStartNumber, 1, 0))
+	s.machine.HandleMessage(s.now, 3, wire.NewMessage(wire.KindProgress, s.machine.restart.nonce+1, scriptStartNumber, scriptStartNumber, 1, 0, 0))
 	s.runFor(2 * stalledNetworkTimeout)
 	s.expectState(StateSyncing, false)
 }

@@ -9,8 +9,8 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// restoreRecords rebuilds the chains, votes, freeze, report, view and lock of the live epochs (R4).
-// Records of other epochs are obsolete, or belong to a stale disk, which never votes in their epochs.
+// restoreRecords rebuilds the chains, votes, freeze, report, view and lock of the live epochs (R4), and the reservations.
+// Other records are obsolete, or belong to a stale disk, which never votes in their epochs.
 func (r *Replica) restoreRecords(records []protocol.Record) error {
 	claims := map[snow.BatchKey]snow.Claim{}
 	for _, record := range records {
@@ -27,6 +27,8 @@ func (r *Replica) restoreRecords(records []protocol.Record) error {
 		switch {
 		case record.Kind == wire.RecordBatch && r.findEpoch(record.Epoch) != nil:
 			err = r.restoreBatch(record, claims)
+		case record.Kind == wire.RecordReservation:
+			err = r.restoreReservation(record)
 		case record.Kind == wire.RecordFreeze && isClosing:
 			isFrozen = true
 		case wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && isClosing:

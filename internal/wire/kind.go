@@ -37,6 +37,8 @@ const (
 	KindBundleRequest
 	KindBundle
 	KindBundleNotice
+	KindReservation
+	KindReservationAck
 )
 
 // Messages of state sync, which package statesync assigns and the replica never sees.
@@ -63,6 +65,7 @@ const (
 	RecordBatch
 	RecordConfidence
 	RecordFreeze
+	RecordReservation
 )
 
 // Records of one checkpoint, which package checkpoint assigns.

@@ -65,6 +65,8 @@ var kindSpecs = [256]KindSpec{
 
 	KindProgressRequest:    {"progress_request", maxControlBytes, CarrierDatagram, 0},
 	KindProgress:           {"progress", maxControlBytes, CarrierDatagram, 0},
+	KindReservation:        {"reservation", maxControlBytes, CarrierDatagram, 0},
+	KindReservationAck:     {"reservation_ack", maxControlBytes, CarrierDatagram, 0},
 	KindCertificateRequest: {"certificate_request", maxControlBytes, CarrierDatagram, 0},
 	KindCertificate:        {"certificate", maxCertificateBytes, CarrierAny, KindCertificateRequest},
 	KindBundleRequest:      {"bundle_request", maxControlBytes, CarrierDatagram, 0},

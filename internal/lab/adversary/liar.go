@@ -205,13 +205,14 @@ func (l *Liar) sendCorrupted(message protocol.Message) {
 	}
 }
 
-// forgeProgress tells a restarting validator that the network is at the genesis, or far ahead (R13).
-// The first start of a network gets an honest answer, so that a run can begin.
+// forgeProgress tells a restarting validator that the network is at the genesis, or far ahead,
+// and that it has reserved no epoch, or all (R13). The first start of a network gets an honest answer, so that a run can begin.
 func (l *Liar) forgeProgress(message protocol.Message) {
 	reader := wire.NewReader(message.Payload[1:])
 	nonce, number := reader.ReadUvarint(), reader.ReadUvarint()
 	number *= uint64(l.rank%2) << 20
-	l.pending.Send(wire.AppendBool(wire.AppendBool(wire.NewMessage(wire.KindProgress, nonce, number, number), l.rank%4 < 2), false), message.To...)
+	forged := wire.AppendBool(wire.AppendBool(wire.NewMessage(wire.KindProgress, nonce, number, number), l.rank%4 < 2), false)
+	l.pending.Send(wire.AppendUvarint(forged, (nonce%2)<<40), message.To...)
 }
 
 // partitionValidators returns the validators for which isFirst holds, and the others.

@@ -20,6 +20,7 @@ type disk struct {
 	// unsyncedCount is the number of trailing records that a power loss can drop.
 	unsyncedCount      int
 	isStale, isVouched bool
+	recoveredNumber    uint64
 }
 
 // copyDurable returns a copy of the disk without its unsynced records.
@@ -28,6 +29,12 @@ func (d *disk) copyDurable() disk {
 	copied.bundles = slices.Clone(d.bundles)
 	copied.records, copied.unsyncedCount = slices.Clone(d.records[:len(d.records)-d.unsyncedCount]), 0
 	return copied
+}
+
+func (d *disk) setStale(isStale bool) {
+	if d.isStale = isStale; !isStale {
+		d.recoveredNumber = uint64(len(d.bundles))
+	}
 }
 
 func (d *disk) dropRecordsThrough(epoch uint64) {
@@ -108,7 +115,7 @@ func (s memoryStore) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, 
 }
 
 func (s memoryStore) SetStale(isStale bool) error {
-	s.owner.disk.isStale = isStale
+	s.owner.disk.setStale(isStale)
 	s.owner.process.jobCost += s.owner.drawSyncDuration()
 	return nil
 }

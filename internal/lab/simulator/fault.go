@@ -16,8 +16,9 @@ const (
 	FaultKill      FaultKind = "kill"      // ends the process and keeps all writes; then restarts it
 	FaultCrash     FaultKind = "crash"     // a power loss, which drops unsynced records; then restarts
 	FaultErase     FaultKind = "erase"     // a crash that empties the disk; then restarts
-	FaultBackup    FaultKind = "backup"    // copies the disk for FaultRollback
-	FaultRollback  FaultKind = "rollback"  // a crash that restores the last backup, or an empty disk; then restarts
+	FaultBackup    FaultKind = "backup"    // copies the disk for FaultRestore and FaultRollback
+	FaultRestore   FaultKind = "restore"   // a crash that restores the files of the last backup, or of the formatted disk; then restarts
+	FaultRollback  FaultKind = "rollback"  // like FaultRestore, but from a disk image, which the validator cannot detect locally
 	FaultVouch     FaultKind = "vouch"     // ends the process and vouches for the disk (R13); restarts at once
 	FaultPause     FaultKind = "pause"     // stops the process; then continues it
 	FaultSkew      FaultKind = "skew"      // restarts with the clock moved by Delay; then restarts with it moved back
@@ -33,7 +34,7 @@ const (
 )
 
 // FaultKinds lists every kind.
-var FaultKinds = []FaultKind{FaultKill, FaultCrash, FaultErase, FaultBackup, FaultRollback, FaultVouch, FaultPause, FaultSkew,
+var FaultKinds = []FaultKind{FaultKill, FaultCrash, FaultErase, FaultBackup, FaultRestore, FaultRollback, FaultVouch, FaultPause, FaultSkew,
 	FaultSlowDisk, FaultPartition, FaultPartitionHonest, FaultCutOut, FaultCutIn, FaultLoss, FaultDuplicate, FaultReorder}
 
 const (

@@ -21,7 +21,7 @@ func GenerateFaults(config Config, count int) []Fault {
 		FaultCutOut, FaultCutIn, FaultLoss, FaultDuplicate, FaultReorder}
 	faultyFifth := scenario.ChooseFaultyValidators(config.Seed, config.ValidatorCount)
 	if config.Faulty == scenario.FaultyNone && len(faultyFifth) > 0 {
-		kinds = append(kinds, FaultErase, FaultRollback)
+		kinds = append(kinds, FaultErase, FaultRollback, FaultRestore)
 	}
 	var faults []Fault
 	for range count {
@@ -31,12 +31,12 @@ func GenerateFaults(config Config, count int) []Fault {
 			Targets:  []string{"1%", "20%", "30%", "50%", "all", "batchers", "leader"}[random.IntN(7)],
 		}
 		switch fault.Kind {
-		case FaultErase, FaultRollback:
+		case FaultErase, FaultRollback, FaultRestore:
 			var indexes []string
 			for _, position := range random.Perm(len(faultyFifth))[:1+random.IntN(len(faultyFifth))] {
 				indexes = append(indexes, strconv.Itoa(int(faultyFifth[position])))
 			}
-			if fault.Targets = strings.Join(indexes, "+"); fault.Kind == FaultRollback {
+			if fault.Targets = strings.Join(indexes, "+"); fault.Kind != FaultErase {
 				faults = append(faults, Fault{Kind: FaultBackup, Offset: drawDuration(fault.Offset), Targets: fault.Targets})
 			}
 		case FaultSkew:

@@ -120,20 +120,22 @@ func addCondition[T comparable](conditions *[]T, added T) (undo func() error) {
 
 func (v *validator) startFault(fault Fault) error {
 	switch fault.Kind {
-	case FaultKill, FaultCrash, FaultErase, FaultRollback:
+	case FaultKill, FaultCrash, FaultErase, FaultRestore, FaultRollback:
 		v.stopProcess(fault.Kind != FaultKill)
 		v.outageCount++
-		if fault.Kind == FaultRollback && v.backup != nil {
-			v.disk = v.backup.copyDurable()
-		} else if fault.Kind == FaultRollback || fault.Kind == FaultErase {
-			v.disk = disk{version: v.shard.genesisVersion}
+		if fault.Kind != FaultKill && fault.Kind != FaultCrash {
+			if v.disk = (disk{version: v.shard.genesisVersion}); fault.Kind != FaultErase && v.backup != nil {
+				v.disk = v.backup.copyDurable()
+			}
+			v.disk.isStale = v.disk.isStale || fault.Kind != FaultRollback
 		}
 	case FaultBackup:
 		backup := v.disk.copyDurable()
 		v.backup = &backup
 	case FaultVouch:
 		v.stopProcess(false)
-		v.disk.isStale, v.disk.isVouched = false, true
+		v.disk.setStale(false)
+		v.disk.isVouched = true
 		v.shard.vouchCount++
 		return v.startProcess()
 	case FaultPause:
@@ -149,7 +151,7 @@ func (v *validator) startFault(fault Fault) error {
 
 func (v *validator) endFault(fault Fault) error {
 	switch fault.Kind {
-	case FaultKill, FaultCrash, FaultErase, FaultRollback:
+	case FaultKill, FaultCrash, FaultErase, FaultRestore, FaultRollback:
 		v.outageCount--
 		return v.startProcess()
 	case FaultPause:

@@ -156,12 +156,11 @@ func (s *simulation) waitForConvergence(ctx context.Context) (obstacle string, e
 	})
 }
 
-// countCurrentDisks counts the honest validators that are not stale and would pass the stale test.
+// countCurrentDisks counts the honest validators that are not stale.
 // Without a quorum of them, the network waits for its operators by design (R13).
 func (s *simulation) countCurrentDisks() (count int) {
-	latestNumber := int(s.findLatestVersion().state.GetHeader().Number)
 	for _, next := range s.validators {
-		if !s.plan.IsFaulty(next.index) && !next.disk.isStale && len(next.disk.bundles)+1 >= latestNumber {
+		if !s.plan.IsFaulty(next.index) && !next.disk.isStale {
 			count++
 		}
 	}

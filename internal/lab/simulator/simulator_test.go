@@ -143,7 +143,7 @@ func TestStaleDisksBlockConvergenceUntilVouched(t *testing.T) {
 	t.Parallel()
 	config := GetSmallConfig(3, 5)
 	config.ConvergenceTimeout = 40 * time.Second
-	config.Faults = parseFaults(t, "kill,at=0s,for=12s,targets=0", "erase,at=11s,for=1s,targets=1")
+	config.Faults = parseFaults(t, "backup,at=0s,targets=0", "restore,at=11s,for=1s,targets=0", "erase,at=11s,for=1s,targets=1")
 	result, err := Run(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)

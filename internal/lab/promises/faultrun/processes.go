@@ -17,7 +17,6 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/payment"
 )
 
@@ -100,10 +99,7 @@ func (r *run) vouchIfStalled() {
 		return readyCount == r.options.ValidatorCount || len(stalled) > 0
 	})
 	for _, validator := range stalled {
-		r.killValidators(validator)
-		r.logStep("vouch for %d", validator)
-		r.requireSuccess(storage.Vouch(r.manifest.Validators[validator].DataDirectory))
-		r.startValidators(validator)
+		r.vouchForValidator(validator)
 	}
 	if len(stalled) > 0 {
 		r.vouchIfStalled()

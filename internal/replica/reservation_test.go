@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/wire"
+)
+
+// scriptReservedEpoch is the last epoch that the disk of a restartScript has reserved.
+const scriptReservedEpoch = scriptStartNumber + reservedEpochCount
+
+// newLaggingScript returns a script of 7 validators whose network has stalled lag checkpoints after the start.
+func newLaggingScript(t *testing.T, lag uint64) *restartScript {
+	s := newRestartScript(t, 7)
+	s.machine.logReservation(0, scriptReservedEpoch)
+	s.drainOutput(0)
+	s.disks[0].syncedCount = len(s.disks[0].records)
+	s.machine = s.startValidator(0)
+	s.deliverCheckpoints(scriptStartNumber + lag)
+	return s
+}
+
+func TestLaggingDiskIsStaleOnlyWithALaterLiveReservation(t *testing.T) {
+	for _, testCase := range []struct {
+		lag, reservedEpoch uint64
+		isStale            bool
+	}{
+		{2, scriptReservedEpoch, false}, {2, scriptReservedEpoch + 1, true},
+		{5, scriptStartNumber + 4, false}, {5, scriptStartNumber + 5, true},
+	} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			s := newLaggingScript(t, testCase.lag)
+			s.reservedEpoch = testCase.reservedEpoch
+			s.sendReplies(1, 4, scriptStartNumber+testCase.lag, true, diskNotStale)
+			s.expectOpenStaleTest(true)
+			s.sendReplies(5, 5, scriptStartNumber+testCase.lag, true, diskNotStale)
+			s.runFor(stalledNetworkTimeout)
+			s.expectState(map[bool]State{false: StateVoting, true: StateFollowing}[testCase.isStale], testCase.isStale)
+		})
+	}
+}
+
+// One of 7 validators can be faulty, so one claim of a later reservation proves nothing, and two do.
+func TestClaimOfALaterReservation(t *testing.T) {
+	startScript := func(claimCount int) *restartScript {
+		s := newLaggingScript(t, 2)
+		s.sendReplies(1, claimCount, scriptStartNumber+2, true, diskNotStale)
+		s.reservedEpoch = scriptReservedEpoch
+		s.sendReplies(claimCount+1, 5, scriptStartNumber+2, true, diskNotStale)
+		return s
+	}
+	startScript(2).expectState(StateFollowing, true)
+
+	s := startScript(1)
+	s.sendReplies(6, 6, scriptStartNumber+2, false, diskStale)
+	s.expectOpenStaleTest(true)
+	s.sendReplies(6, 6, scriptStartNumber+2, true, diskNotStale)
+	s.expectState(StateFollowing, false)
+
+	s = startScript(1)
+	s.sendReplies(4, 4, scriptStartNumber+2, false, diskStale)
+	s.runFor(stalledNetworkTimeout)
+	s.expectState(StateFollowing, true)
+}
+
+func TestStalledPathFirstAppliesTheHighestCertificate(t *testing.T) {
+	s := newLaggingScript(t, 0)
+	s.sendReplies(1, 6, scriptStartNumber, true, diskNotStale)
+	s.machine.catchUp.highestNumber++
+	s.runFor(stalledNetworkTimeout)
+	s.expectState(StateFollowing, false)
+}
+
+func TestVotingNeedsTheAcksOfAQuorum(t *testing.T) {
+	s := newLaggingScript(t, 0)
+	s.ackCount = 3
+	s.sendReplies(1, 6, scriptStartNumber, false, diskNotStale)
+	s.expectState(StateFollowing, false)
+	s.ackCount = 4
+	s.runFor(2 * reservationRetryInterval)
+	s.expectState(StateVoting, false)
+}
+
+func TestReservationOfAPeerIsBoundedAndSurvivesAPowerLoss(t *testing.T) {
+	s := newLaggingScript(t, 0)
+	sendReservation := func() uint64 {
+		s.machine.HandleMessage(s.now, 6, wire.NewMessage(wire.KindReservation, 1<<40))
+		s.drainOutput(0)
+		return s.machine.getReservedEpoch(6)
+	}
+	require.LessOrEqual(t, sendReservation(), uint64(scriptReservedEpoch), "the stale test is open")
+	s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
+	require.EqualValues(t, scriptReservedEpoch+1, sendReservation())
+	require.EqualValues(t, scriptReservedEpoch+1, s.startValidator(0).getReservedEpoch(6))
+
+	s.disks[0].recoveredNumber = 50
+	require.EqualValues(t, 52, s.startValidator(0).getReservedEpoch(6))
+}
+
+// Validator 0 returns with a disk that is downtime old, and the validators from quorum on stop 2 s later.
+func TestOldDiskCompletesAQuorumOnlyIfItIsIntact(t *testing.T) {
+	for _, validatorCount := range []int{5, 6, 10} {
+		for _, downtime := range []time.Duration{5 * time.Second, 10 * time.Second} {
+			for _, isRolledBack := range []bool{false, true} {
+				n := startTestNetwork(t, validatorCount, 3)
+				image := n.disks[0].copyAfterPowerLoss()
+				if !isRolledBack {
+					n.replicas[0] = nil
+				}
+				n.runFor(downtime)
+				n.disks[0] = image
+				machine := n.startValidator(0)
+				n.runFor(2 * time.Second)
+				clear(n.replicas[n.genesis.Parameters.Quorum:])
+				stalledNumber := n.replicas[1].header.Number
+				n.runFor(20 * time.Second)
+				description := fmt.Sprintf("%d validators, downtime %s, rolled back %t: %+v", validatorCount, downtime, isRolledBack, machine.GetStatus())
+				require.Equal(t, isRolledBack, machine.restart.isStale, description)
+				require.Equal(t, !isRolledBack, n.replicas[1].header.Number > stalledNumber+1, description)
+			}
+		}
+	}
+}
