@@ -133,7 +133,7 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	if isNew && len(g.byID) >= maxTrackedPayments || !isNew && len(tracked.requests) >= maxRequestsPerPayment {
 		decline = DeclineOverloaded
 	} else if submission.Void != nil {
-		decline = g.checkVoid(spend)
+		decline = g.checkVoid(now, spend)
 	}
 	if decline != "" {
 		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline})
@@ -162,7 +162,7 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	}
 	switch {
 	case tracked.hasOutcome:
-	case g.isVoiding(tracked):
+	case g.isVoiding(now, tracked):
 		g.followVoid(now, tracked)
 	case isNew:
 		g.admitPayment(now, tracked, true)
@@ -191,10 +191,13 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			return true
 		case tracked.hasOutcome:
 			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
-		case g.isVoiding(tracked):
+		case g.isVoiding(now, tracked):
 			g.followVoid(now, tracked)
 		case !tracked.admitBy.IsZero():
 			g.admitPayment(now, tracked, false)
+		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
+			g.releasePayment(tracked)
+			tracked.admitBy = tracked.times.startedAt.Add(AdmissionTimeout)
 		default:
 			g.followEntries(now, tracked, isStalled)
 			if tracked.priority != priorityBlocked && tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > overdueTime {

@@ -26,10 +26,10 @@ type trackedVoid struct {
 }
 
 // checkVoid returns why a void of spend cannot get an entry. An expired payment needs none for its outcome.
-func (g *Gateway) checkVoid(spend *lane.Payment) Decline {
+func (g *Gateway) checkVoid(now time.Time, spend *lane.Payment) Decline {
 	payer, exists := g.config.Tracker.GetAccount(&spend.Payer)
 	switch blockedCount := g.payers[spend.Payer].blockedCount; {
-	case lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis):
+	case g.isExpired(now, spend):
 		return ""
 	case !exists:
 		return DeclineUnknownPayer
@@ -41,6 +41,17 @@ func (g *Gateway) checkVoid(spend *lane.Payment) Decline {
 	return ""
 }
 
+// isExpired goes by the later of the local clock and the applied checkpoint.
+func (g *Gateway) isExpired(now time.Time, spend *lane.Payment) bool {
+	return lane.IsExpired(spend.ExpiresAt, max(g.config.Ledger.GetHeader().TimeMillis, uint64(now.UnixMilli())))
+}
+
+// hasLostFunds reports whether an admitted payment has no entry, and earlier payments have taken its funds since.
+func (g *Gateway) hasLostFunds(tracked *trackedPayment) bool {
+	spend := tracked.watch.Payment
+	return tracked.priority == priorityBlocked && len(tracked.requests) > 0 && g.config.Tracker.IsUnpayable(spend) && len(g.listEntries(spend)) == 0
+}
+
 // addVoid keeps the first void with a proof, and otherwise the first one.
 func (g *Gateway) addVoid(tracked *trackedPayment, void *payment.Void) {
 	if tracked.void == nil || (tracked.void.Authority == payment.AuthorityUnpayable && void.Authority != payment.AuthorityUnpayable) {
@@ -50,13 +61,12 @@ func (g *Gateway) addVoid(tracked *trackedPayment, void *payment.Void) {
 
 // isVoiding reports whether the gateway forwards a void instead of the payment. A void without a proof
 // never stops a payment that the payer can make.
-func (g *Gateway) isVoiding(tracked *trackedPayment) bool {
+func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {
 	if tracked.void == nil {
 		return false
 	}
 	spend := tracked.watch.Payment
-	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) ||
-		lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis)
+	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) || g.isExpired(now, spend)
 }
 
 // followVoid forwards the void to one lane after another while its coin has no live entry.

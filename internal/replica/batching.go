@@ -23,6 +23,7 @@ const (
 func (r *Replica) tickBatcher(now time.Time) {
 	tick := r.config.Timing.Tick
 	groupedAt := now.Add(min(tick-groupedBroadcastTime%tick, tick-minSealLead))
+	r.sealVoidBatch(now)
 	r.broadcaster.ExpectGroups(r.getTickNumber(now), groupedAt)
 	if r.lanes.batchDueAt = now; r.lanes.isGrouped {
 		r.lanes.batchDueAt = groupedAt
@@ -80,29 +81,40 @@ func (r *Replica) sealBatch(now time.Time) {
 	timing, tickCount := r.config.Timing, r.tickCount
 	epoch := r.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, r.config.Self)
-	if laneIndex < 0 || epoch.number < r.lanes.firstOwnEpoch || r.voter.IsFrozen(epoch.number) || r.batcher.IsBusy() ||
+	if laneIndex < 0 || !r.canExtendChain(epoch, laneIndex) || r.batcher.IsBusy() ||
 		time.Duration(tickCount-r.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
 		return
 	}
-	chain, limit := &epoch.lanes[laneIndex].chain, epoch.ownBudget.CountPayments(now)
-	if limit <= 0 || len(chain.GetBatches()) >= epoch.rules.MaxEpochBatches {
+	limit := epoch.ownBudget.CountPayments(now)
+	if limit <= 0 {
 		return
 	}
+	r.voids.paymentEpoch = epoch.number
 	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	r.batcher.Pack(now, target, limit, func(_ time.Time, payments []lane.Payment) {
-		height := len(chain.GetBatches())
+		header := getNextHeader(epoch, laneIndex)
 		// An empty batch shows the checkpoint and the gateways that the batcher is running.
-		isNeeded := len(payments) > 0 || height == 0 || r.gateway.IsLaneIdle(laneIndex)
-		if !isNeeded || r.findEpoch(epoch.number) == nil || r.voter.IsFrozen(epoch.number) || height >= epoch.rules.MaxEpochBatches {
+		isNeeded := len(payments) > 0 || header.Height == 0 || r.gateway.IsLaneIdle(laneIndex)
+		if !isNeeded || !r.canExtendChain(epoch, laneIndex) {
 			return
 		}
-		header := lane.Header{Epoch: epoch.number, Lane: laneIndex, Height: height, PreviousHash: chain.GetHash()}
 		batch := lane.Seal(epoch.rules.NetworkID, r.config.Keyring, header, payments)
 		epoch.ownBudget.Charge(len(batch.Encoded))
 		r.lanes.packedTick = tickCount
 		r.output.Messages = append(r.output.Messages, r.EncodeBatch(now, batch)...)
 		r.addBatch(batch)
 	})
+}
+
+// canExtendChain reports whether this validator may add a batch to its lane of epoch.
+func (r *Replica) canExtendChain(epoch *liveEpoch, laneIndex int) bool {
+	return r.findEpoch(epoch.number) != nil && epoch.number >= r.lanes.firstOwnEpoch && !r.voter.IsFrozen(epoch.number) &&
+		len(epoch.lanes[laneIndex].chain.GetBatches()) < epoch.rules.MaxEpochBatches
+}
+
+func getNextHeader(epoch *liveEpoch, laneIndex int) lane.Header {
+	chain := &epoch.lanes[laneIndex].chain
+	return lane.Header{Epoch: epoch.number, Lane: laneIndex, Height: len(chain.GetBatches()), PreviousHash: chain.GetHash()}
 }
 
 // EncodeBatch returns the broadcast of a batch of the current tick. Where the sample is distant, the shards of

@@ -60,6 +60,7 @@ type Replica struct {
 	peers     []peerState
 	rounds    roundState
 	lanes     laneState
+	voids     voidState
 	catchUp   catchUpState
 	providers providerState
 	serving   servingQueues
@@ -121,6 +122,7 @@ func (r *Replica) composePackages(now time.Time) {
 		NetworkID: network.NetworkID, Parameters: &network.Parameters, Self: config.Self,
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
+	guard := finality.NewVoidGuard(r.tracker)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &network.Parameters, LaneCount: network.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
@@ -128,6 +130,7 @@ func (r *Replica) composePackages(now time.Time) {
 			r.tracker.PrefetchDecided(epoch, payments)
 			r.watcher.PrefetchFinal(payments)
 		},
+		ListOpposed:     func(batch *lane.Batch) []int { return guard.AddBatch(batch, r.restart.isVoting) },
 		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{
@@ -136,6 +139,7 @@ func (r *Replica) composePackages(now time.Time) {
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
+	r.voids.batcher = gateway.NewVoidBatcher(shared)
 	r.broadcaster = broadcast.New(broadcast.Config{
 		NetworkID: network.NetworkID, Self: config.Self, ValidatorCount: len(network.Validators), LaneCount: network.LaneCount,
 		MaxMessageBytes: config.MaxMessageBytes, Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
@@ -174,7 +178,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindBatch:
 		r.handlePulledBatch(from, message)
 	case wire.KindForward:
-		r.batcher.HandleForward(now, from, message)
+		if gateway.IsVoidForward(message) {
+			r.voids.batcher.HandleForward(now, from, message)
+		} else {
+			r.batcher.HandleForward(now, from, message)
+		}
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
 		if r.restart.isVoting && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
@@ -223,6 +231,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.followSampleView(now)
 	}
 	r.batcher.DropExpired(now)
+	r.voids.batcher.DropExpired(now)
 	r.leases.Tick(now)
 	r.pullMissingBatches()
 	r.tickCheckpoint(now)

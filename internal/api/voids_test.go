@@ -1,0 +1,56 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/payment"
+)
+
+// signVoid returns the void of a payment by the key of seed, which is 1 for its payer and 2 for its payee.
+func signVoid(t *testing.T, seed byte) (payment.Void, payment.ID) {
+	body, id := signPayment(0)
+	var target payment.Signed
+	require.NoError(t, target.UnmarshalJSON(body))
+	void, err := payment.NewKey([32]byte{seed}).SignVoid(testNetwork, &target)
+	require.NoError(t, err)
+	return void, id
+}
+
+func encodeVoid(t *testing.T, void payment.Void) []byte {
+	body, err := json.Marshal(void)
+	require.NoError(t, err)
+	return body
+}
+
+// A follow-up without the void would submit the cancelled payment.
+func TestVoidIsFollowedUpAsAVoid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		void, id := signVoid(t, 1)
+		result := f.startRequest("POST", voidPath, encodeVoid(t, void))
+		require.Equal(t, &void, f.answerSubmission(gateway.Reply{}).Void)
+		require.Equal(t, id, decodeBody[payment.Response](t, <-result, http.StatusAccepted).PaymentID)
+		require.Equal(t, &void, f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusRefused}}).Void)
+		require.Equal(t, payment.StatusRefused, decodeBody[payment.Response](t, f.sendRequest("GET", "/v1/payments/"+id.String(), nil), http.StatusOK).Status)
+	})
+}
+
+func TestVoidNeedsEachOfItsSignatures(t *testing.T) {
+	f := newFixture(nil)
+	byPayee, _ := signVoid(t, 2)
+	forgedProof, forgedTarget := byPayee, byPayee
+	forgedProof.Proof[0] ^= 1
+	forgedTarget.Target.Signature[0] ^= 1
+	for _, void := range []payment.Void{forgedProof, forgedTarget, payment.NewUnpayableVoid(&forgedTarget.Target)} {
+		expectProblem(t, f.sendRequest("POST", voidPath, encodeVoid(t, void)), http.StatusBadRequest, "invalid_signature")
+	}
+	expectProblem(t, f.sendRequest("POST", voidPath, byPayee.Target.AppendJSON(nil)), http.StatusBadRequest, "malformed_payment")
+	require.Empty(t, f.submissions)
+	require.Zero(t, f.paymentQuota.waiting.totalCount.Load())
+}

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+func (f *fixture) signPayerVoid(wallet uint64, spend *lane.Payment) payment.Void {
+	void, err := payment.NewKey(genesis.DeriveTestWalletSeed(wallet)).SignVoid(f.config.Genesis.NetworkID, &spend.Signed)
+	require.NoError(f.t, err)
+	return void
+}
+
+func (f *fixture) submitVoid(void payment.Void) {
+	target := lane.NewPayment(f.config.Genesis.NetworkID, &void.Target)
+	f.Submit(f.now, Submission{Payment: &target, Void: &void, Deadline: f.now.Add(10 * time.Second)})
+}
+
+// takeForwardCounts returns the forwards since the last call, and drops all messages.
+func (f *fixture) takeForwardCounts() (paymentCount, voidCount int) {
+	for _, message := range f.actions.Messages {
+		if IsVoidForward(message.Payload) {
+			voidCount++
+		}
+	}
+	return len(f.takeRecipients(wire.KindForward)) - voidCount, voidCount
+}
+
+func TestCancelledPaymentIsNoLongerForwarded(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(1)
+	f.submitPayment(spend)
+	f.takeForwardCounts()
+	f.submitVoid(payment.NewUnpayableVoid(&spend.Signed))
+	f.runFor(time.Second)
+	paymentCount, voidCount := f.takeForwardCounts()
+	require.True(t, paymentCount > 0 && voidCount == 0, "a void without a proof stopped a funded payment")
+
+	f.submitVoid(f.signPayerVoid(1, spend))
+	f.submitPayment(spend)
+	f.runFor(time.Second)
+	paymentCount, voidCount = f.takeForwardCounts()
+	require.Equal(t, []int{0, 5}, []int{paymentCount, voidCount})
+}
+
+func TestAdmittedPaymentIsDeclinedOnceItsFundsAreSpent(t *testing.T) {
+	f := newFixture(t)
+	f.submitPayment(f.createPayment(1, setSequence(1), setAmount(genesis.TestWalletBalance)))
+	f.decidePayment(0, f.createPayment(1))
+	f.runFor(AdmissionTimeout + 2*testTick)
+	require.Equal(t, DeclineInsufficientFunds, f.takeOnlyReply().Decline)
+	require.Empty(t, f.payers)
+}
+
+func TestVoidOfAnExpiredPaymentWaitsForTheRefusal(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(testWalletCount, func(fields *payment.Payment) { fields.ExpiresAt = uint64(f.now.Unix() + 1) })
+	f.runFor(time.Second)
+	f.submitVoid(payment.NewUnpayableVoid(&spend.Signed))
+	f.applyCheckpoint()
+	f.applyCheckpoint()
+	f.runFor(testTick)
+	require.Equal(t, payment.ReasonExpired, f.takeOnlyReply().Outcome.Reason)
+}
+
+func TestVoidBatcherPacksOnlyVoidsThatCanApply(t *testing.T) {
+	f := newFixture(t)
+	batcher, target := NewVoidBatcher(f.config), Target{Epoch: 1, Rules: lane.Rules{MaxBatchPayments: 100}}
+	pack := func(voids ...payment.Void) (packed []payment.Void) {
+		for index := range voids {
+			batcher.HandleForward(f.now, 1, EncodeVoidForward(&voids[index]))
+		}
+		batcher.Pack(target, func(_ time.Time, selected []payment.Void) { packed = selected })
+		f.runJobs()
+		f.now = f.now.Add(2 * maxQueueTime)
+		batcher.DropExpired(f.now)
+		return packed
+	}
+	unfunded, live := f.createPayment(1, setAmount(genesis.TestWalletBalance+1)), f.createPayment(3)
+	first, second := payment.NewUnpayableVoid(&unfunded.Signed), f.signPayerVoid(1, f.createPayment(1, setSequence(1)))
+	f.addEntry(0, live, snow.Preferred)
+	require.Equal(t, []payment.Void{first, second}, pack(second, first, first,
+		payment.NewUnpayableVoid(&f.createPayment(2).Signed), f.signPayerVoid(3, live),
+		f.signPayerVoid(4, f.createPayment(4, setSequence(1))), f.signPayerVoid(testWalletCount, f.createPayment(testWalletCount))))
+
+	// The voter has not listed the first void, as if it opposed it. Another expiry would be a rival in the same chain.
+	require.Empty(t, pack(first, f.signPayerVoid(1, f.createPayment(1))))
+	require.Len(t, pack(first, f.signPayerVoid(1, unfunded)), 1)
+}

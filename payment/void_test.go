@@ -1,0 +1,48 @@
+package payment
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVoidJSONIsStrict(t *testing.T) {
+	network, payer, secret := NetworkID{1}, NewKey([32]byte{2}), Secret{3}
+	target, _ := payer.Sign(network, Payment{Payee: Address{4}, Amount: 5, Reference: DeriveReference(secret)})
+	bySecret, err := NewSecretVoid(&target, secret)
+	require.NoError(t, err)
+	byPayer, err := payer.SignVoid(network, &target)
+	require.NoError(t, err)
+	var valid string
+	for _, void := range []Void{NewUnpayableVoid(&target), byPayer, bySecret} {
+		encoded, err := json.Marshal(void)
+		require.NoError(t, err)
+		var decoded Void
+		require.NoError(t, decoded.UnmarshalJSON(encoded))
+		require.Equal(t, void, decoded)
+		require.NoError(t, decoded.Verify(network))
+		require.ErrorIs(t, decoded.Verify(NetworkID{2}), ErrInvalidProof)
+		valid = string(encoded)
+	}
+	for _, edit := range []struct{ original, replacement, expected string }{
+		{`"secret"`, `"shop"`, "authority is"},
+		{`"secret"`, `"unpayable"`, "expected 0 hex digits"},
+		{`"secret"`, `"payee"`, "expected 128 hex digits"},
+		{`"authority":"secret",`, ``, `"authority": is missing`},
+		{`"secret"`, `3`, "not a JSON string"},
+		{`"proof":"03`, `"proof":"04`, "not the secret"},
+		{`"proof"`, `"authority"`, "duplicate"},
+		{`"proof"`, `"Proof"`, "unknown field"},
+		{`"amount":"5"`, `"amount":"0"`, "amount"},
+		{valid, `{}`, `"payment": is missing`},
+		{valid, valid + `{}`, "one JSON object"},
+	} {
+		require.ErrorContains(t, new(Void).UnmarshalJSON([]byte(strings.Replace(valid, edit.original, edit.replacement, 1))), edit.expected)
+	}
+	_, err = NewSecretVoid(&target, Secret{})
+	require.ErrorContains(t, err, "not derived")
+	_, err = NewKey([32]byte{9}).SignVoid(network, &target)
+	require.ErrorContains(t, err, "neither the payer nor the payee")
+}
