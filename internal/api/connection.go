@@ -24,6 +24,8 @@ const (
 	readInterval        = 5 * time.Millisecond
 	// With over maxQueuedResponses, a connection is not read. The HTTP/2 server would read far ahead of its writes.
 	maxQueuedResponses = 64
+	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
+	maxInputBacklogTime = 100 * time.Millisecond
 )
 
 type connectionKey struct{}
@@ -38,13 +40,14 @@ type bufferedConnection struct {
 	reader *bufio.Reader // reads input
 	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response.
 	isHTTP2 atomic.Bool
-	// stallCount counts the completed waits of Write for the socket.
-	stallCount atomic.Uint64
-	// submissionCount counts the admitted HTTP/2 submissions that have no response yet.
+	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
-	// queuedCount counts the responses that wait in timedWriter. dequeued signals that it is maxQueuedResponses.
+	// queuedCount counts the responses that wait in queuedWriter. dequeued signals that it is maxQueuedResponses.
 	queuedCount atomic.Int64
 	dequeued    chan struct{}
+	throttle    connectionThrottle
+	// isFiltered tells that the HTTP/2 filter has answered a request, so the handler leaves rejectSubmission to it.
+	isFiltered atomic.Bool
 
 	mutex      sync.Mutex
 	flushed    sync.Cond // signals a change of the following fields
@@ -70,13 +73,16 @@ func findBufferedConnection(connection net.Conn) *bufferedConnection {
 	return nil
 }
 
-// getHTTP2Connection returns nil unless request has come over HTTP/2 from LimitConnections.
-func getHTTP2Connection(request *http.Request) *bufferedConnection {
-	if request.ProtoMajor != 2 {
-		return nil
-	}
+// getConnection returns nil unless request has come from LimitConnections.
+func getConnection(request *http.Request) *bufferedConnection {
 	connection, _ := request.Context().Value(connectionKey{}).(*bufferedConnection)
 	return connection
+}
+
+// rejectSubmission counts one submission, and reports whether it must be rejected unread. One goroutine reads the
+// requests of a connection in order, so only quick rejections shorten the wait of those in its socket.
+func (c *bufferedConnection) rejectSubmission(hasBacklog bool) bool {
+	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime || c.throttle.rejectSubmission(time.Now(), hasBacklog)
 }
 
 // Read implements net.Conn.
@@ -119,7 +125,6 @@ func (c *bufferedConnection) Write(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	for c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
 		c.flushed.Wait()
-		c.stallCount.Add(1)
 	}
 	if c.writeError != nil {
 		return 0, c.writeError

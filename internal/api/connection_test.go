@@ -57,7 +57,6 @@ func TestClientThatDoesNotReadBlocksWritesUntilTheTimeout(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Equal(t, readTimeout, time.Since(start))
 		require.LessOrEqual(t, acceptedBytes, 2*maxPendingBytes)
-		require.Positive(t, connection.stallCount.Load())
 
 		connection, _ = newCoalescingPipe()
 		_, err = connection.Write([]byte{1})

@@ -45,23 +45,18 @@ func (p *runQueueProbe) takeDelay() time.Duration {
 	}
 }
 
-// timedWriter waits until the HTTP/2 server has written the headers of a response, and measures that time.
-// Headers are exempt from flow control, so a client can delay them only by not reading its socket.
-type timedWriter struct {
+// queuedWriter waits until the HTTP/2 server has written the headers of a response, and counts it as queued until then.
+type queuedWriter struct {
 	http.ResponseWriter
 	connection *bufferedConnection
-	delay      *atomic.Int64 // receives the result, a time.Duration
 }
 
 // WriteHeader implements http.ResponseWriter.
-func (w *timedWriter) WriteHeader(status int) {
-	startedAt, stallCount := time.Now(), w.connection.stallCount.Load()
+func (w *queuedWriter) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 	w.connection.addQueuedResponses(1)
 	defer w.connection.addQueuedResponses(-1)
-	if http.NewResponseController(w.ResponseWriter).Flush() == nil && w.connection.stallCount.Load() == stallCount {
-		w.delay.Store(int64(time.Since(startedAt)))
-	}
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // If it fails, so does the write of the body.
 }
 
 // backlogReader measures for how long the input of a socket has arrived faster than it is processed: the time since

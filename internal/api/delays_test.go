@@ -28,7 +28,7 @@ func TestProbeReportsItsAgeWhileItWaits(t *testing.T) {
 	})
 }
 
-func TestTimedResponseKeepsItsContentLength(t *testing.T) {
+func TestQueuedResponseKeepsItsContentLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response, err := newFixture(nil).startPipeServer(t, true).Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
 		require.NoError(t, err)
@@ -47,39 +47,16 @@ type slowWriter struct {
 
 func (w slowWriter) Flush() { w.flush() }
 
-func (f *fixture) writeSlowly(connection *bufferedConnection, flush func()) {
-	writer := timedWriter{ResponseWriter: slowWriter{httptest.NewRecorder(), flush}, connection: connection, delay: &f.responseDelay}
+func writeSlowly(connection *bufferedConnection, flush func()) {
+	writer := queuedWriter{ResponseWriter: slowWriter{httptest.NewRecorder(), flush}, connection: connection}
 	writer.WriteHeader(http.StatusOK)
-}
-
-func TestSlowResponsesStartALimitUnlessTheClientStallsThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(nil)
-		connection, _ := newCoalescingPipe()
-		runTicks := func(delay time.Duration, stallCount uint64) {
-			for range 2 * overloadBacklogTime / testTick {
-				f.RecordTick(time.Now(), time.Now().Add(testTick), false)
-				f.writeSlowly(connection, func() {
-					time.Sleep(delay)
-					connection.stallCount.Add(stallCount)
-				})
-				time.Sleep(testTick - delay)
-			}
-		}
-		runTicks(maxResponseDelay, 0)
-		runTicks(maxResponseDelay+1, 1)
-		require.Zero(t, f.shedder.getLimit())
-		runTicks(maxResponseDelay+1, 0)
-		require.Positive(t, f.shedder.getLimit())
-	})
 }
 
 func TestQueuedResponsesStopTheInputOfTheirConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(nil)
 		connection, remote := newCoalescingPipe()
 		for index := range time.Duration(maxQueuedResponses + 3) {
-			go f.writeSlowly(connection, func() { time.Sleep((index + 1) * time.Second) })
+			go writeSlowly(connection, func() { time.Sleep((index + 1) * time.Second) })
 		}
 		go func() { _, _ = remote.Write([]byte{1}) }()
 		synctest.Wait()
@@ -131,6 +108,7 @@ func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
 		time.Sleep(time.Nanosecond)
 		readBuffer(connection.reader.Size())
 		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
+		connection.isHTTP2.Store(false)
 		expectProblem(t, f.submitOver(connection, 1, []byte("{")), http.StatusBadRequest, "malformed_payment")
 		other, _ := newCoalescingPipe()
 		expectProblem(t, f.submitOver(other, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")

@@ -31,15 +31,16 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 	return h2filter.NewConnection(plaintext, h2filter.Config{
 		MaxHeaderBytes: maxHeaderBytes,
 		IsExcess: func(request *http2.MetaHeadersFrame) bool {
-			return isPlainSubmission(request) && s.shedder.rejectsSubmission(hasInputBacklog(buffered))
+			return isPlainSubmission(request) && buffered.rejectSubmission(s.saturation.hasBacklog.Load())
 		},
 		ChooseResponse: func() *h2filter.Response {
 			buffered.isHTTP2.Store(true) // If no handler has run, the answer would otherwise have no write timeout.
+			buffered.isFiltered.Store(true)
 
-			// As in ServeHTTP, the quota comes first. A flood would otherwise spend its whole quota on the shedder's tokens.
+			// As in ServeHTTP, the quota comes first.
 			rejection := errRateLimited
 			if s.paymentQuota.admitRequest(client) {
-				s.recordReadiness()
+				s.recordSubmission()
 				rejection = s.chooseRejection()
 			}
 			s.metrics.countProblem(rejection)

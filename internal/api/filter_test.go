@@ -55,13 +55,15 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 	for name, usesTLS := range map[string]bool{"cleartext": false, "TLS": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(nil)
-			f.shedder.limit = minLimit // No tick adds a token.
+			var isBlocked atomic.Bool
+			isBlocked.Store(true)
 			var handledCount atomic.Int64
 			server := f.startHTTP2Server(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				handledCount.Add(1)
-				if (request.TLS != nil) != usesTLS || getHTTP2Connection(request) == nil {
+				if (request.TLS != nil) != usesTLS || getConnection(request) == nil {
 					t.Errorf("request over %s has the TLS state %v, or no connection", request.Proto, request.TLS)
 				}
+				setBlocked(getConnection(request), isBlocked.Load())
 				f.ServeHTTP(writer, request)
 			}), usesTLS)
 			isFiltered := !usesTLS || usesTLSNextProto(f.NewHTTPServer(f))
@@ -87,7 +89,8 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 			require.Equal(t, http.StatusMethodNotAllowed, sendRequest("POST", "/v1/status", http.Header{}).status)
 			f.isReady.Store(false)
 			require.Equal(t, http.StatusServiceUnavailable, sendRequest("POST", "/v1/payments", http.Header{}).status)
-			f.AbandonSubmissions()
+			isBlocked.Store(false)
+			sendRequest("GET", "/v1/status", http.Header{})
 			require.Equal(t, http.StatusBadRequest, sendRequest("POST", "/v1/payments", http.Header{}).status)
 		})
 	}
@@ -95,10 +98,12 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 
 func TestFilterChargesThePaymentQuota(t *testing.T) {
 	f := newFixture(nil)
-	f.shedder.limit = minLimit
 	const quotaSize = 10
 	f.paymentQuota.totalRate = rate.NewLimiter(0, quotaSize)
-	server := f.startHTTP2Server(t, f, false)
+	server := f.startHTTP2Server(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		setBlocked(getConnection(request), true)
+		f.ServeHTTP(writer, request)
+	}), false)
 	for index := range 2 * quotaSize {
 		body := fetchAnswer(t, server, http.MethodPost, submitPath, http.Header{}, nil).body
 		require.Equal(t, string([]*problem{errSaturated, errRateLimited}[index/quotaSize].body), body)

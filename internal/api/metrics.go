@@ -20,7 +20,7 @@ type serverMetrics struct {
 	problems        *prometheus.CounterVec
 }
 
-func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *quota, shedder *loadShedder) *serverMetrics {
+func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *quota, observed *saturation) *serverMetrics {
 	factory := promauto.With(registry)
 	for class, limit := range map[string]*quota{"payment": paymentQuota, "query": queryQuota} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -29,7 +29,7 @@ func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "voltra_api_submission_limit", Help: "Submissions per second that the validator admits while its processors are saturated, or 0 without a limit.",
-	}, shedder.getLimit)
+	}, func() float64 { return float64(observed.admittedRate.Load()) })
 	return &serverMetrics{
 		finalitySeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "voltra_finality_seconds",

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -83,10 +82,7 @@ type Server struct {
 	submissions    *submissionTable
 	batches        batchTable
 	verifier       signatureVerifier
-	shedder        *loadShedder
-	runQueue       runQueueProbe
-	responseDelay  atomic.Int64              // the last result of timedWriter since the last tick
-	unreadyAt      atomic.Pointer[time.Time] // when a submission last found the validator not ready
+	saturation     saturation
 	paymentQuota   *quota
 	queryQuota     *quota
 	scrapeQuota    *quota
@@ -103,13 +99,12 @@ func NewServer(configuration Config) *Server {
 		mux:            http.NewServeMux(),
 		outcomes:       newOutcomeTable(),
 		submissions:    newSubmissionTable(limits.MaxWaitingPayments),
-		shedder:        &loadShedder{},
 		paymentQuota:   newQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 		scrapeQuota:    newQuota(scrapesPerSecond, 0, limits.ClientSharePercent),
 		rejectionQuota: newQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 	}
-	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, s.shedder)
+	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
 	s.routes = humago.New(s.mux, newHumaConfig())
 	s.registerPaymentRoutes()
 	s.registerLedgerRoutes()
@@ -151,7 +146,7 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 
 // ServeHTTP implements http.Handler. It applies the rate limits before any parsing.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if connection := getHTTP2Connection(request); connection != nil {
+	if connection := getConnection(request); connection != nil && request.ProtoMajor == 2 {
 		connection.isHTTP2.Store(true)
 	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {

@@ -189,7 +189,6 @@ func (s *Server) PublishApplied(transition *ledger.Transition) {
 // AbandonSubmissions completes all submissions when their replica has stopped. They end as pending
 // and not as declined, because their payments may have left this validator.
 func (s *Server) AbandonSubmissions() {
-	s.shedder.removeLimit()
 	now := time.Now()
 	for _, requestID := range s.submissions.listRequestIDs() {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
@@ -204,7 +203,7 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 	if closed.finalityTime > 0 {
 		s.metrics.finalitySeconds.Observe(closed.finalityTime.Seconds())
 	}
-	if closed.followUp.Payment != nil && !s.config.Backend.Submit(closed.followUp) {
+	if closed.followUp.Payment != nil && !s.queueSubmission(closed.followUp) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
 	}
 	if closed.reply != nil {

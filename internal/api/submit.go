@@ -41,11 +41,11 @@ type submitInput struct {
 // serveSubmission is the only handler that huma does not call. Its deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
-	connection := getHTTP2Connection(request)
-	if connection != nil {
-		writer = &timedWriter{ResponseWriter: writer, connection: connection, delay: &s.responseDelay}
+	connection := getConnection(request)
+	if connection != nil && request.ProtoMajor == 2 {
+		writer = &queuedWriter{ResponseWriter: writer, connection: connection}
 	}
-	if s.recordReadiness(); !s.shedder.admitSubmission(hasInputBacklog(connection)) {
+	if s.recordSubmission(); connection != nil && !connection.isFiltered.Load() && connection.rejectSubmission(s.saturation.hasBacklog.Load()) {
 		s.writeProblem(writer, s.chooseRejection())
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if failure == nil {
 		output, failure = s.submitPayment(request.Context(), &input)
 	}
-	if failure != nil {
+	if s.recordResult(connection, failure); failure != nil {
 		s.writeProblem(writer, failure)
 		return
 	}
@@ -134,13 +134,13 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	// From here on, completeSubmission releases the slot, also if the client disconnects first.
 	now, wait := time.Now(), s.limitWait(input.waitMillis)
 	requestID, replies := s.submissions.addRequest(now, &submitted, input.void, client)
-	if !s.config.Backend.Submit(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait)}) {
+	if !s.queueSubmission(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait)}) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
 		return nil, errOverloaded
 	}
 	reply, _ := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
 	if reply.Decline != "" {
-		return nil, newDeclineProblem(reply.Decline)
+		return nil, s.chooseDecline(&reply)
 	}
 	if reply.IsForgotten { // An archive knows the payment beyond the retention. Its receipt is the proof.
 		if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {

@@ -10,6 +10,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+const submissionQueueLength = 8192
+
 // IsReady implements api.Backend.
 func (n *node) IsReady() bool { return n.health.isReady(time.Now()) }
 
@@ -18,7 +20,7 @@ func (n *node) GetStatus() api.Status { return n.health.getStatus(time.Now()) }
 
 // Submit implements api.Backend.
 func (n *node) Submit(submission gateway.Submission) bool {
-	return n.submissions.offerSubmission(time.Now(), submission)
+	return offerValue(n.submissions, submission)
 }
 
 // QueryAccount implements api.Backend.

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/replica"
 )
 
 const (
-	codeHealthy  = "healthy"
-	codeIsolated = "isolated"
+	codeHealthy    = "healthy"
+	codeIsolated   = "isolated"
+	codeOverloaded = "overloaded"
 
 	// maxClockOffset is well above the time from a checkpoint's reports to its application, which the offset includes.
 	maxClockOffset   = 15 * time.Second
@@ -59,10 +61,20 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	return report(api.FaultNone, codeHealthy, "this validator votes, and checkpoints advance")
 }
 
+// overloadDiagnoses replace that of a healthy validator which has recently declined a payment, by gateway.Overload.
+var overloadDiagnoses = [...]api.Diagnosis{
+	gateway.OverloadLanes: {
+		Fault: api.FaultNetwork, Code: codeOverloaded, Message: "this validator declines payments with status 429, because the lanes do not take those that it has forwarded",
+	},
+	gateway.OverloadProcessors: {
+		Fault: api.FaultValidator, Code: "saturated", Message: "this validator declines payments with status 429, because its processors do not keep up",
+	},
+}
+
 // CompareWithPeers corrects a validator's own diagnosis with the statuses of other validators,
 // which reach the caller by another path than the validator's transport.
 func CompareWithPeers(own *api.Status, peers []*api.Status) api.Diagnosis {
-	if own.Diagnosis.Fault == api.FaultNone || len(peers) == 0 {
+	if own.Diagnosis.Fault == api.FaultNone || own.Diagnosis.Code == codeOverloaded || len(peers) == 0 {
 		return own.Diagnosis
 	}
 	healthyCount, stalledCount, otherVersion := 0, 0, 0

@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
@@ -21,6 +22,8 @@ const (
 	startDuration = 3 * time.Second
 	// diagnosisInterval is the least time between two log lines about the diagnosis.
 	diagnosisInterval = 5 * time.Second
+	// overloadWindow is how long a decline by the admission limit shows in the status.
+	overloadWindow = 5 * time.Second
 )
 
 // health collects what the validator observes about itself and the network, and logs the changes.
@@ -39,6 +42,8 @@ type health struct {
 	checkpointOffset atomic.Int64
 	statusOffset     atomic.Int64
 	heardOffsets     []atomic.Int64
+	// overloadOffsets are those of the last decline, by gateway.Overload.
+	overloadOffsets [len(overloadDiagnoses)]atomic.Int64
 
 	nextDiagnosis time.Time
 	loggedCode    string
@@ -57,6 +62,14 @@ func newHealth(now time.Time, identity *Identity, logger *slog.Logger) *health {
 
 func (h *health) recordMessage(now time.Time, from protocol.ValidatorIndex) {
 	h.heardOffsets[from].Store(int64(now.Sub(h.startTime)))
+}
+
+func (h *health) recordReplies(now time.Time, replies []gateway.Reply) {
+	for index := range replies {
+		if overload := replies[index].Overload; overload != gateway.OverloadNone {
+			h.overloadOffsets[overload].Store(int64(now.Sub(h.startTime)))
+		}
+	}
 }
 
 func (h *health) recordCheckpoint(now time.Time) {
@@ -144,6 +157,12 @@ func (h *health) getStatus(now time.Time) api.Status {
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
 	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
+	for overload, diagnosis := range overloadDiagnoses {
+		offset := time.Duration(h.overloadOffsets[overload].Load())
+		if status.Diagnosis.Fault == api.FaultNone && offset != 0 && uptime-offset < overloadWindow {
+			status.Diagnosis = diagnosis
+		}
+	}
 	if opened := h.archive.Load(); opened != nil && status.Diagnosis.Fault == api.FaultNone {
 		if diagnosis, hasFault := diagnoseArchive(opened.GetHealth(), current.Checkpoint); hasFault {
 			status.Diagnosis = diagnosis

@@ -22,6 +22,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/replica"
@@ -62,7 +63,7 @@ type node struct {
 	// checkpoints fills the gaps of archive, and is nil if that is.
 	checkpoints *statesync.CheckpointFetcher
 
-	submissions *submissionQueue
+	submissions chan gateway.Submission
 	queries     chan api.AccountQuery
 	// hasNoImage is set while the last state sync found no image.
 	hasNoImage bool
@@ -125,7 +126,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		options:     options,
 		logger:      logger.With("validator", identity.Self),
 		keyring:     keyring.New(identity.Seed, identity.Genesis.GetPublicKeys()),
-		submissions: newSubmissionQueue(),
+		submissions: make(chan gateway.Submission, submissionQueueLength),
 		queries:     make(chan api.AccountQuery, queryQueueLength),
 	}
 	n.health = newHealth(time.Now(), identity, n.logger)

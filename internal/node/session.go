@@ -96,7 +96,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	}
 	s.publisher = startWorker()
 	loop := &eventLoop{
-		loopInput: loopInput{received: n.transport.Receive(), submissions: n.submissions.channel, queries: n.queries},
+		loopInput: loopInput{received: n.transport.Receive(), submissions: n.submissions, queries: n.queries},
 		host:      s,
 		machine:   machine,
 		self:      n.Self,
@@ -202,6 +202,7 @@ func (s *session) handleApplied(now time.Time, applied []*ledger.Transition) {
 }
 
 func (s *session) publishOutcomes(replies []gateway.Reply, finalized []finality.Finalized) {
+	s.node.health.recordReplies(time.Now(), replies)
 	s.publisher.addTask(func() {
 		s.node.server.PublishReplies(replies)
 		s.node.server.PublishFinalized(finalized)
@@ -216,8 +217,8 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.threads.sampleUsage(now)
 }
 
-func (s *session) publishBacklog(now, nextTick time.Time, hasBacklog bool) {
-	s.node.server.RecordTick(now, nextTick, hasBacklog)
+func (s *session) publishBacklog(now, _ time.Time, hasBacklog bool) {
+	s.node.server.RecordTick(now, hasBacklog)
 	if hasBacklog && s.node.threads.recordBacklog() {
 		go s.node.threads.applyCount()
 	}
