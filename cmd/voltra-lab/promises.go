@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,7 @@ func newPromisesCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&flags.names, "scenario", nil, "run the scenarios with these `NAMES`")
 	command.Flags().IntVar(&flags.ValidatorCount, "validators", longValidatorCount, "validator count; 5 for the short form")
 	command.Flags().IntVar(&flags.Rate, "rate", longRate, "payments per second; 100 for the short form")
+	command.Flags().DurationVar(&flags.SpamTime, "spam-time", 30*time.Second, "duration of the excess load in the scenarios spam-* and sustained-*")
 	command.Flags().Uint64Var(&flags.Seed, "seed", 1, "seeds the workload and the faults")
 	command.Flags().IntVar(&flags.parallelCount, "parallel", 1, "scenarios at a time, each with its own network")
 	command.Flags().StringVar(&flags.Directory, "dir", "", "keep the logs, disks and records in this new `DIR`; by default only those of failures are kept")

@@ -49,8 +49,10 @@ type Options struct {
 	Directory      string
 	ValidatorCount int
 	Rate           int
-	Seed           uint64
-	Logger         *slog.Logger
+	// SpamTime is the duration of the excess load in the scenarios spam-* and sustained-*.
+	SpamTime time.Duration
+	Seed     uint64
+	Logger   *slog.Logger
 }
 
 // run is the state of one scenario. A failed step cancels ctx, which makes the remaining steps return at once.
@@ -101,7 +103,7 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	}
 	r.recorder, err = promises.Start(ctx, promises.Config{
 		Genesis: r.network.Genesis, APIURLs: r.network.GetAPIURLs(), Faulty: r.faulty, Rate: float64(options.Rate), Seed: options.Seed,
-		WalletCount: r.network.Genesis.Accounts.Count, PresignedCount: definition.presignedCount, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
+		WalletCount: r.network.Genesis.Accounts.Count - definition.spamWalletCount, PresignedCount: definition.presignedCount, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
 	})
 	if err != nil {
 		return nil, err
@@ -143,6 +145,10 @@ func (r *run) startNetwork(definition Scenario) error {
 	if err := errors.Join(os.MkdirAll(r.options.Directory, 0o755), r.conditions.Save(r.getConditionsPath())); err != nil {
 		return err
 	}
+	walletCount := promises.MinWalletCount + walletsPerRate*r.options.Rate + definition.extraWalletCount
+	if definition.spamWalletCount > 0 {
+		walletCount += definition.spamWalletCount + r.options.Rate*int(r.options.SpamTime/time.Second)
+	}
 	laneCount := 0
 	if definition.hasFewLanes {
 		laneCount = countMinority(validatorCount)
@@ -150,7 +156,7 @@ func (r *run) startNetwork(definition Scenario) error {
 	ctx, cancel := context.WithTimeout(r.ctx, startTimeout)
 	defer cancel()
 	r.network, err = devnet.Start(ctx, devnet.Options{
-		Directory: r.options.Directory, ValidatorCount: validatorCount, WalletCount: promises.MinWalletCount + walletsPerRate*r.options.Rate + definition.extraWalletCount,
+		Directory: r.options.Directory, ValidatorCount: validatorCount, WalletCount: walletCount,
 		Genesis: genesis.Options{LaneCount: laneCount, ImageInterval: imageInterval, TermEpochs: termEpochs},
 		EditGenesis: func(created *genesis.Genesis) {
 			if definition.capacity > 0 {

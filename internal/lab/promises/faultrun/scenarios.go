@@ -36,6 +36,8 @@ type Scenario struct {
 	capacity, rate, validatorCount int
 	// extraWalletCount wallets are for a surge, and presignedCount of its payments are signed before the load.
 	extraWalletCount, presignedCount int
+	// The last spamWalletCount test wallets are not the recorder's.
+	spamWalletCount int
 	// Unless coreCount is 0, the validators share that many cores, and the recorder has the others.
 	coreCount int
 	// hasFewLanes leaves a quorum when all batchers are down. The others have the product's lane count.
@@ -87,7 +89,7 @@ func ListScenarios() []Scenario {
 	} {
 		scenarios = append(scenarios, Scenario{Name: fault.name, inject: func(r *run) { r.holdFault(faultTime, fault.interrupt(r, fault.listTargets(r)...)) }})
 	}
-	return append(scenarios,
+	return append(append(scenarios, listSpamScenarios()...),
 		Scenario{Name: "kill-batchers", hasFewLanes: true, inject: func(r *run) { r.interruptBatchers(interruptByKill) }},
 		Scenario{Name: "pause-batchers", hasFewLanes: true, inject: func(r *run) { r.interruptBatchers(interruptByPause) }},
 		Scenario{Name: "kill-leaders", inject: func(r *run) { r.interruptLeaders(interruptByKill) }},
