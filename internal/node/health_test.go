@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/replica"
 )
@@ -17,4 +18,18 @@ func TestReadinessEndsWithTheContactWhileNoTickRuns(t *testing.T) {
 	h.setStatus(now, replica.Status{IsReady: true, ContactDuration: time.Second})
 	require.True(t, h.isReady(now.Add(999*time.Millisecond)))
 	require.False(t, h.isReady(now.Add(time.Second)))
+}
+
+func TestValidatorThatDeclinesPaymentsIsNotHealthy(t *testing.T) {
+	for overload, expectedCode := range map[gateway.Overload]string{
+		gateway.OverloadNone: codeHealthy, gateway.OverloadLanes: codeOverloaded, gateway.OverloadProcessors: "saturated",
+	} {
+		now := time.Now()
+		h := newHealth(now, &Identity{Genesis: &genesis.Genesis{}}, slog.New(slog.DiscardHandler))
+		now = now.Add(time.Second)
+		h.setStatus(now, replica.Status{State: replica.StateVoting, IsReady: true, ContactDuration: time.Minute})
+		h.recordReplies(now, []gateway.Reply{{Decline: gateway.DeclineOverloaded, Overload: overload}})
+		require.Equal(t, expectedCode, h.getStatus(now.Add(overloadWindow-1)).Diagnosis.Code)
+		require.Equal(t, codeHealthy, h.getStatus(now.Add(overloadWindow)).Diagnosis.Code)
+	}
 }

@@ -37,7 +37,7 @@ type loopHost interface {
 	publishOutcomes([]gateway.Reply, []finality.Finalized)
 	publishBatches([]*lane.Batch)
 	publishStatus(now time.Time, status replica.Status)
-	publishBacklog(now, nextTick time.Time, hasBacklog bool)
+	publishBacklog(now time.Time, hasBacklog bool)
 	// runLongJob is called on the worker of protocol.JobCheckpoint, and it alone can block.
 	runLongJob(run func())
 }
@@ -152,7 +152,7 @@ func (l *eventLoop) drainInput() {
 	if !now.Before(l.nextTick) {
 		hasBacklog := l.backlog.hasBacklog(now, &l.loopInput)
 		l.scheduleTick(l.machine.Tick(now))
-		l.host.publishBacklog(now, l.nextTick, hasBacklog)
+		l.host.publishBacklog(now, hasBacklog)
 		status := l.machine.GetStatus()
 		l.isReady = status.IsReady
 		l.host.publishStatus(now, status)

@@ -129,7 +129,7 @@ func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)         { f
 func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f.addEvent("outcomes") }
 func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
 func (f *loopFixture) runLongJob(run func())                                 { run() }
-func (f *loopFixture) publishBacklog(time.Time, time.Time, bool)             {}
+func (f *loopFixture) publishBacklog(time.Time, bool)                        {}
 func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
 func (f *loopFixture) AppendRecords([]protocol.Record) error                 { return nil }
 func (f *loopFixture) SyncRecords() error                                    { return <-f.syncResults }

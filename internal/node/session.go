@@ -217,7 +217,7 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.threads.sampleUsage(now)
 }
 
-func (s *session) publishBacklog(now, _ time.Time, hasBacklog bool) {
+func (s *session) publishBacklog(now time.Time, hasBacklog bool) {
 	s.node.server.RecordTick(now, hasBacklog)
 	if hasBacklog && s.node.threads.recordBacklog() {
 		go s.node.threads.applyCount()

@@ -20,7 +20,7 @@ const (
 	// Each of crowdWalletCount test wallets pays rarely enough to have one payment in flight.
 	crowdWalletCount = 100_000
 
-	// spamCapacity is in payments per second, and spamBaseRate is the recorder's rate.
+	// spamCapacity sizes the genesis caps, and spamBaseRate is the recorder's rate.
 	spamCapacity, spamBaseRate = 1500, 100
 	overloadFactor             = 3
 	minGoodputPercent          = 80
@@ -33,23 +33,15 @@ const (
 // listSpamScenarios returns the scenarios whose excess load lasts for Options.SpamTime.
 // In spam-* the recorder's payments keep the latency promise throughout.
 func listSpamScenarios() []Scenario {
-	limitLanes := func(name string, inject func(*run, int)) Scenario {
-		return Scenario{
-			Name: name + "-lanes", validatorCount: 5, capacity: spamCapacity, rate: spamBaseRate, spamWalletCount: 1 + crowdWalletCount,
-			inject: func(r *run) { inject(r, spamCapacity) },
-		}
+	scenarios := []Scenario{{Name: "spam-gap", validatorCount: 5, spamWalletCount: gapWalletCount, inject: injectGapSpam}}
+	for _, load := range []Scenario{{Name: "spam", inject: injectSplitSpam}, {Name: "sustained", inject: injectSustainedOverload}} {
+		load.validatorCount, load.rate, load.spamWalletCount = 5, spamBaseRate, 1+crowdWalletCount
+		lanes, processors := load, load
+		lanes.Name, lanes.capacity = load.Name+"-lanes", spamCapacity
+		processors.Name, processors.coreCount = load.Name+"-processors", 2
+		scenarios = append(scenarios, lanes, processors)
 	}
-	limitProcessors := func(name string, inject func(*run, int)) Scenario {
-		return Scenario{
-			Name: name + "-processors", validatorCount: 5, coreCount: 2, rate: spamBaseRate, spamWalletCount: 1 + crowdWalletCount,
-			inject: func(r *run) { inject(r, 0) },
-		}
-	}
-	return []Scenario{
-		{Name: "spam-gap", validatorCount: 5, spamWalletCount: gapWalletCount, inject: injectGapSpam},
-		limitLanes("spam", injectSplitSpam), limitProcessors("spam", injectSplitSpam),
-		limitLanes("sustained", injectSustainedOverload), limitProcessors("sustained", injectSustainedOverload),
-	}
+	return scenarios
 }
 
 // getSpamSeed returns the seed of a test wallet that the recorder does not use.
@@ -68,16 +60,14 @@ func injectGapSpam(r *run) {
 	r.sleepFor(settleTime)
 }
 
-// newCrowd returns a spammer with test wallets, and the capacity, which it measures if that is 0.
-func (r *run) newCrowd(capacity int) (*spammer, int) {
-	crowd := r.newSpammer(crowdWalletCount, func(index int) [32]byte { return r.getSpamSeed(1 + index) })
-	if capacity == 0 {
-		r.exemptFromLatency(settleTime, func() { capacity = r.measureCapacity(crowd) })
-	}
+// newCrowd returns a spammer with test wallets, and the capacity that it has measured.
+func (r *run) newCrowd() (crowd *spammer, capacity int) {
+	crowd = r.newSpammer(crowdWalletCount, func(index int) [32]byte { return r.getSpamSeed(1 + index) })
+	r.exemptFromLatency(settleTime, func() { capacity = r.measureCapacity(crowd) })
 	return crowd, capacity
 }
 
-// measureCapacity returns the highest rate of a ramp of which 95% were final, with the recorder's rate.
+// measureCapacity returns the highest rate of a ramp of which 95% were final. The recorder's payments are not in it.
 func (r *run) measureCapacity(crowd *spammer) (capacity int) {
 	for rate, failedCount := firstRampRate, 0; r.ctx.Err() == nil && failedCount < 2; rate += rate / 5 {
 		crowd.sendLoad(r.ctx, rate, rampStepTime/2, true)
@@ -87,12 +77,12 @@ func (r *run) measureCapacity(crowd *spammer) (capacity int) {
 			capacity, failedCount = rate, 0
 		}
 	}
-	r.logStep("the capacity is %d payments/s", capacity+r.options.Rate)
-	return capacity + r.options.Rate
+	r.logStep("the capacity is %d payments/s", capacity)
+	return capacity
 }
 
-func injectSplitSpam(r *run, capacity int) {
-	_, capacity = r.newCrowd(capacity)
+func injectSplitSpam(r *run) {
+	_, capacity := r.newCrowd()
 	source := r.newSpammer(splitWalletCount, func(index int) [32]byte { return sha256.Sum256(fmt.Appendf(nil, "split wallet %d", index)) })
 	funder := payment.NewKey(r.getSpamSeed(0))
 	for first := 0; first < splitWalletCount; first += splitWalletCount / 10 {
@@ -109,8 +99,8 @@ func injectSplitSpam(r *run, capacity int) {
 	r.sleepFor(settleTime)
 }
 
-func injectSustainedOverload(r *run, capacity int) {
-	crowd, capacity := r.newCrowd(capacity)
+func injectSustainedOverload(r *run) {
+	crowd, capacity := r.newCrowd()
 	var finalRates []int
 	r.exemptFromLatency(settleTime, func() { finalRates = r.sendOverload(crowd, capacity) })
 	r.sleepFor(coolDown)
