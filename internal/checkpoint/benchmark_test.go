@@ -72,7 +72,7 @@ func BenchmarkProposal(b *testing.B) {
 		})
 		b.Run(fmt.Sprintf("contested=%d/verify", contestedCount), func(b *testing.B) {
 			for b.Loop() {
-				_, err := VerifyProposal(f.genesis, keyrings[0], nil, f.previous, encoded)
+				_, err := VerifyProposal(f.genesis, keyrings[0], nil, f.previous, nil, encoded)
 				require.NoError(b, err)
 			}
 		})

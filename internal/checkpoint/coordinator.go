@@ -25,6 +25,8 @@ type Lanes interface {
 	GetChain(lane int) []*lane.Batch
 	// GetForkProofs returns known fork proofs. Those of this epoch and the next are used.
 	GetForkProofs() [][2]lane.SignedHeader
+	// GetInvalidBatches returns invalid batches of this epoch and the next whose batchers' signatures are verified.
+	GetInvalidBatches() []*lane.Sealed
 }
 
 // Config configures a Coordinator.
@@ -35,6 +37,7 @@ type Config struct {
 	Cache    protocol.Cache
 	Actions  *protocol.Actions
 	Previous *ledger.Header // the last applied snapshot
+	Keys     lane.KeySource // of the accounts of Previous; called inside jobs
 	// PreviousBundle formed Previous, and is nil after a start. Peers that lack a part of it can still request that.
 	PreviousBundle *Bundle
 	Lanes          Lanes
@@ -66,6 +69,8 @@ type Coordinator struct {
 	// announcedRank is 1 + the last timer view whose leader was sent the report; prepareRank
 	// and commitRank are 1 + the last view of such a vote. All are 0 for none since the start.
 	announcedRank, prepareRank, commitRank uint32
+	// offeredRank is 1 + the last timer view for which offerInvalidBatch has decided.
+	offeredRank uint32
 
 	viewProposal     *heldProposal // the valid proposal of view viewProposalView, or nil
 	viewProposalView uint32
@@ -209,6 +214,9 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 		c.handleChain(from, reader.ReadRemaining())
 	case KindEligible:
 		c.handleEligibleBatch(now, reader.ReadRemaining())
+	case KindInvalidBatch:
+		view := readView(&reader)
+		c.handleInvalidBatch(from, view, reader.ReadRemaining())
 	default:
 		c.handleRequest(now, from, kind, epoch, &reader)
 	}
@@ -218,11 +226,11 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 func (c *Coordinator) Authorize(origin protocol.ValidatorIndex, topic broadcast.Topic, payloadSize int) broadcast.Verdict {
 	maxSize := agreement.GetMaxCertificateSize(len(c.config.Genesis.Validators))
 	if topic.Kind == TopicEnvelope {
-		maxSize = getMaxEnvelopeOverhead(c.config.Genesis) + getMaxProposalSize(c.config.Genesis)
+		maxSize = c.getMaxBroadcastEnvelopeSize(topic.Index)
 	}
 	switch {
 	case topic.Kind < TopicEnvelope || topic.Kind > TopicCertificate || topic.Epoch != c.epoch || topic.Index > agreement.MaxView,
-		payloadSize > maxSize || origin != c.leaders.GetLeader(topic.Index):
+		payloadSize > maxSize || origin != c.leaders.GetLeader(topic.Index) || c.isFaulty[origin]:
 		return broadcast.Reject
 	case !c.isInWindow(topic.Index):
 		return broadcast.Defer
@@ -230,9 +238,24 @@ func (c *Coordinator) Authorize(origin protocol.ValidatorIndex, topic broadcast.
 	return broadcast.Accept
 }
 
+// getMaxBroadcastEnvelopeSize limits what a leader can make this validator relay before any validator can verify it.
+// Honest reports resemble this validator's own, which gives an estimate. Each view that has timed out
+// multiplies that by 4, so every valid proposal can be broadcast in some view.
+func (c *Coordinator) getMaxBroadcastEnvelopeSize(view uint32) int {
+	const baseBytes, baseReportBytes, maxGrowthViews = 128 << 10, 256, 4
+	g, reportBytes := c.config.Genesis, baseReportBytes
+	if c.report != nil {
+		for _, section := range c.report.Sections {
+			reportBytes += 2 * len(section.groups)
+		}
+	}
+	estimatedBytes := int64(baseBytes + getMaxBatchSize(g) + len(g.Validators)*reportBytes)
+	return getMaxEnvelopeOverhead(g) + int(min(estimatedBytes<<(2*min(view, c.voter.GetTimerView(), maxGrowthViews)), int64(getMaxProposalSize(g))))
+}
+
 // HandleBroadcast processes a delivered payload of a checkpoint topic. It can retain payload.
 func (c *Coordinator) HandleBroadcast(_ time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) {
-	if c.isFaulty[origin] || c.Authorize(origin, topic, len(payload)) != broadcast.Accept {
+	if c.Authorize(origin, topic, len(payload)) != broadcast.Accept {
 		return
 	}
 	switch topic.Kind {
@@ -266,6 +289,7 @@ func (c *Coordinator) advanceState(now time.Time) {
 	case c.certificate != nil:
 		c.deliverBundle(now)
 	case c.isVoting:
+		c.offerInvalidBatch()
 		c.announceView(now)
 		c.castVotes(now)
 		c.advanceLeaderships(now)

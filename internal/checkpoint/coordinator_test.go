@@ -169,7 +169,7 @@ func FuzzHandleMessage(fuzz *testing.F) {
 	fuzz.Add(report.Encode(), encodeEnvelopeMessage(envelope))
 	fuzz.Add(encodeLockMessage(f.signQuorum(agreement.PhasePrepare, 1, protocol.Hash{1}, 4)), append(wire.NewMessage(KindProposal, testEpoch), draft.Encode()...))
 	fuzz.Add(EncodeVoteMessage(testEpoch, agreement.Vote{}, 0), append(wire.NewMessage(KindEligible, testEpoch), chain[1].Encoded...))
-	for kind := KindReport; kind <= KindEligible; kind++ {
+	for kind := KindReport; kind <= KindInvalidBatch; kind++ {
 		fuzz.Add(wire.NewMessage(kind, testEpoch, 1, 1), wire.NewMessage(kind, testEpoch, 0, 1))
 	}
 	fuzz.Fuzz(func(t *testing.T, first, second []byte) {

@@ -16,7 +16,10 @@ import (
 )
 
 const (
-	proposalVersion  = 1
+	// A proposal has accusingProposalVersion if it ends with an invalid batch, and otherwise proposalVersion.
+	proposalVersion         = 1
+	accusingProposalVersion = 2
+
 	maxHeaderCount   = 1 << 20
 	maxHeaderSize    = 1 + 3 + 32 + 3 // lane, parent distance, body hash, payment count
 	maxForkProofSize = 2 * (10 + 1 + 3 + 64 + 3 + 64)
@@ -32,6 +35,7 @@ type Draft struct {
 	Reports      []*SignedReport // ascending by signer
 	Headers      []ChainHeader   // of every reported chain, each once, after its parent
 	ForkProofs   []ForkProof
+	InvalidBatch *lane.Sealed // or nil
 }
 
 // The constructors fail only on invalid options. EncodeAll and DecodeAll start no goroutine.
@@ -50,7 +54,7 @@ var (
 // Its envelope fits one broadcast, because every later leader must publish a locked proposal again.
 func getMaxProposalSize(g *genesis.Genesis) int {
 	perValidator := getMaxReportSize(g) + g.LaneCount*(3+g.MaxEpochBatches*maxHeaderSize)
-	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(g), 1024+getMaxForkProofCount(g)*maxForkProofSize+len(g.Validators)*perValidator)
+	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(g), 1024+getMaxForkProofCount(g)*maxForkProofSize+getMaxBatchSize(g)+len(g.Validators)*perValidator)
 }
 
 // getMaxEnvelopeOverhead returns the most bytes that an Envelope adds to its proposal.
@@ -63,6 +67,17 @@ func getMaxForkProofCount(g *genesis.Genesis) int { return 2 * g.LaneCount }
 
 // Encode returns the proposal. Identical sections are stored once, and zstd stores the others as differences.
 func (d *Draft) Encode() []byte { return d.encodeWithTable(d.encodeTable()) }
+
+// encodeWithBatchIfItFits sets InvalidBatch, which can be nil, unless the reports need its space.
+func (d *Draft) encodeWithBatchIfItFits(g *genesis.Genesis, invalidBatch *lane.Sealed) []byte {
+	table := d.encodeTable()
+	d.InvalidBatch = invalidBatch
+	if encoded := d.encodeWithTable(table); len(encoded) <= getMaxProposalSize(g) {
+		return encoded
+	}
+	d.InvalidBatch = nil
+	return d.encodeWithTable(table)
+}
 
 // encodeTable returns the compressible part: headers, signers, clocks and sections.
 func (d *Draft) encodeTable() []byte {
@@ -109,6 +124,10 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 	for _, report := range d.Reports {
 		encoded = append(encoded, report.Signature[:]...)
 	}
+	if d.InvalidBatch != nil {
+		encoded[0] = accusingProposalVersion
+		encoded = append(encoded, d.InvalidBatch.Encoded...)
+	}
 	return encoded
 }
 
@@ -116,8 +135,10 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	maxSize := getMaxProposalSize(g)
 	reader := wire.NewReader(encoded)
-	if version := reader.ReadUint8(); version != proposalVersion || len(encoded) > maxSize {
-		return nil, fmt.Errorf("proposal has version %d and %d bytes, expected version %d and at most %d bytes", version, len(encoded), proposalVersion, maxSize)
+	version := reader.ReadUint8()
+	if (version != proposalVersion && version != accusingProposalVersion) || len(encoded) > maxSize {
+		return nil, fmt.Errorf("proposal has version %d and %d bytes, expected version %d or %d and at most %d bytes",
+			version, len(encoded), proposalVersion, accusingProposalVersion, maxSize)
 	}
 	draft := &Draft{Epoch: reader.ReadUvarint()}
 	reader.ReadInto(draft.PreviousRoot[:])
@@ -132,6 +153,11 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(g))
 	for _, report := range draft.Reports {
 		reader.ReadInto(report.Signature[:])
+	}
+	if version == accusingProposalVersion {
+		if draft.InvalidBatch, err = lane.ParseSealed(g.NetworkID, reader.ReadRemaining()); err != nil || len(draft.InvalidBatch.Encoded) > getMaxBatchSize(g) {
+			reader.Fail()
+		}
 	}
 	if tableReader.Finish() != nil || reader.Finish() != nil {
 		return nil, fmt.Errorf("decode proposal: %w", wire.ErrMalformed)

@@ -133,7 +133,7 @@ func (f fixture) buildDraft(reports []Report, chains ...[]*lane.Batch) *Draft {
 }
 
 func (f fixture) verifyDraft(draft *Draft) (*Proposal, error) {
-	return VerifyProposal(f.genesis, getKeyring(0), nil, f.previous, draft.Encode())
+	return VerifyProposal(f.genesis, getKeyring(0), nil, f.previous, getTestAccounts(), draft.Encode())
 }
 
 // signQuorum returns the votes of the first signerCount validators.
@@ -149,9 +149,11 @@ func (f fixture) signQuorum(phase agreement.Phase, view uint32, proposalHash pro
 
 // testLanes implements Lanes.
 type testLanes struct {
-	chains     [][]*lane.Batch
-	forkProofs []ForkProof
+	chains         [][]*lane.Batch
+	forkProofs     []ForkProof
+	invalidBatches []*lane.Sealed
 }
 
 func (l *testLanes) GetChain(laneIndex int) []*lane.Batch { return l.chains[laneIndex] }
 func (l *testLanes) GetForkProofs() []ForkProof           { return l.forkProofs }
+func (l *testLanes) GetInvalidBatches() []*lane.Sealed    { return l.invalidBatches }

@@ -144,7 +144,7 @@ func (c *Coordinator) verifyEnvelope(encoded []byte) (*Envelope, *Proposal) {
 	if lock := envelope.Lock; lock != nil && (lock.View >= envelope.View || !c.verifyQuorum(agreement.PhasePrepare, lock)) {
 		return nil, nil
 	}
-	proposal, err := VerifyProposal(c.config.Genesis, c.config.Keyring, c.config.Cache, c.config.Previous, envelope.Proposal)
+	proposal, err := VerifyProposal(c.config.Genesis, c.config.Keyring, c.config.Cache, c.config.Previous, c.config.Keys, envelope.Proposal)
 	if err != nil {
 		return nil, nil
 	}

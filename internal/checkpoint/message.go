@@ -37,6 +37,8 @@ const (
 	KindEligibleRequest
 	// KindEligible carries one eligible batch.
 	KindEligible
+	// KindInvalidBatch carries a signed invalid batch to the leader of a view.
+	KindInvalidBatch
 )
 
 // Broadcast topic kinds. Topic.Index is the view, and the origin is its leader.

@@ -113,7 +113,7 @@ func (n *testNetwork) requireBundles(timeout time.Duration) time.Duration {
 func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator {
 	n := node.network
 	coordinator := NewCoordinator(Config{
-		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous,
+		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
 		Requests: NewRequestQueue(len(n.genesis.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.genesis.Validators)), int(node.self), int(node.self)+1)

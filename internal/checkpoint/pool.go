@@ -1,11 +1,13 @@
 package checkpoint
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -27,6 +29,9 @@ type reportPool struct {
 	isVerifying bool
 	reports     []*SignedReport // verified; append-only, so jobs can share a prefix
 	forkProofs  []ForkProof     // verified; one per batcher
+
+	invalidBatch     *lane.Sealed // verified
+	isVerifyingBatch bool
 
 	chains       map[chainKey][]ChainHeader // fetched
 	chainFetches map[chainKey]*fetchState
@@ -89,9 +94,9 @@ func (c *Coordinator) verifyReports() {
 func (c *Coordinator) mergeForkProofs(proofs, candidates []ForkProof) []ForkProof {
 	previous := c.config.Previous
 	for _, candidate := range candidates {
-		batcher, _ := findForkedBatcher(previous, candidate)
+		batcher, _ := findBatcher(previous, &candidate[0].Header)
 		isAccused := slices.ContainsFunc(proofs, func(proof ForkProof) bool {
-			accused, _ := findForkedBatcher(previous, proof)
+			accused, _ := findBatcher(previous, &proof[0].Header)
 			return accused == batcher
 		})
 		if !isAccused && verifyForkProof(c.config.Keyring, previous, candidate) {
@@ -128,6 +133,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		selection.ownChains = append(selection.ownChains, headers)
 	}
 	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
+	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
 	lead.isBuilding = true
 	c.startJob(func() protocol.Completion {
 		draft, missingChains := selection.selectReports()
@@ -135,7 +141,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		if err == nil {
 			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
 			// Decoding gives the leader exactly the Proposal that every other validator computes.
-			proposal, err = DecodeProposal(g, c.config.Cache, draft.Encode())
+			proposal, err = DecodeProposal(g, c.config.Cache, draft.encodeWithBatchIfItFits(g, invalidBatch))
 		}
 		return func(now time.Time) {
 			lead.isBuilding, lead.nextBuildTime = false, now.Add(lingerDuration)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -22,6 +23,7 @@ type Proposal struct {
 	Reporters         []protocol.ValidatorIndex // ascending
 	MedianClockMillis uint64
 	ForkProofs        []ForkProof
+	InvalidBatch      *lane.Sealed
 	Tally
 }
 
@@ -43,7 +45,7 @@ func DecodeProposal(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*
 }
 
 // VerifyProposal checks every condition for a vote on a proposal that follows the snapshot previous.
-func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, encoded []byte) (*Proposal, error) {
+func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, keys lane.KeySource, encoded []byte) (*Proposal, error) {
 	root := previous.ComputeRoot()
 	return checkProposal(g, cache, "checkpoint/verify/"+string(root[:]), encoded, func(draft *Draft) error {
 		// R12: a proposal gets no vote from a validator with another root.
@@ -54,6 +56,9 @@ func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol
 			if !verifyForkProof(keyring, previous, proof) {
 				return fmt.Errorf("fork proof %d of the proposal is invalid", index)
 			}
+		}
+		if sealed := draft.InvalidBatch; sealed != nil && !isSignedInvalidBatch(g, keyring, keys, previous, sealed) {
+			return fmt.Errorf("accused batch of epoch %d, lane %d, height %d is valid or not signed by its batcher", sealed.Epoch, sealed.Lane, sealed.Height)
 		}
 		signatures := make([]protocol.SignedDigest, len(draft.Reports))
 		for index, report := range draft.Reports {
@@ -95,7 +100,7 @@ func recountDraft(g *genesis.Genesis, draft *Draft) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	proposal := &Proposal{Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, Tally: tally}
+	proposal := &Proposal{Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch, Tally: tally}
 	clocks := make([]uint64, len(draft.Reports))
 	for index, report := range draft.Reports {
 		proposal.Reporters, clocks[index] = append(proposal.Reporters, report.Signer), report.ClockMillis
@@ -104,25 +109,4 @@ func recountDraft(g *genesis.Genesis, draft *Draft) (*Proposal, error) {
 	slices.Sort(clocks)
 	proposal.MedianClockMillis = clocks[(len(clocks)-1)/2]
 	return proposal, nil
-}
-
-// findForkedBatcher returns the batcher that proof accuses, if its epoch is one of the two after previous.
-func findForkedBatcher(previous *ledger.Header, proof ForkProof) (protocol.ValidatorIndex, bool) {
-	epochOffset := proof[0].Epoch - previous.Number - 1
-	if epochOffset > 1 || proof[0].Lane >= len(previous.Schedule.Batchers[epochOffset]) {
-		return 0, false
-	}
-	return previous.Schedule.Batchers[epochOffset][proof[0].Lane], true
-}
-
-func verifyForkProof(keyring protocol.Keyring, previous *ledger.Header, proof ForkProof) bool {
-	first, second := &proof[0], &proof[1]
-	batcher, isKnown := findForkedBatcher(previous, proof)
-	if !isKnown || first.Epoch != second.Epoch || first.Lane != second.Lane || first.Height != second.Height || first.Header == second.Header {
-		return false
-	}
-	return keyring.Verify(
-		protocol.SignedDigest{Signer: batcher, Digest: first.ComputeHash(previous.NetworkID), Signature: first.Signature},
-		protocol.SignedDigest{Signer: batcher, Digest: second.ComputeHash(previous.NetworkID), Signature: second.Signature},
-	)
 }

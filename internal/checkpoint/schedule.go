@@ -69,9 +69,9 @@ func chooseCandidate(candidates, reporters []protocol.ValidatorIndex) (chosen pr
 // computeSchedule returns the schedule of the snapshot that proposal produces from previous (R12).
 func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Proposal) ledger.Schedule {
 	schedule := ledger.Schedule{Banned: slices.Clone(previous.Schedule.Banned)}
-	for _, proof := range proposal.ForkProofs {
+	for _, header := range proposal.listAccusedHeaders() {
 		// Every lane needs its own unbanned batcher.
-		batcher, isKnown := findForkedBatcher(previous, proof)
+		batcher, isKnown := findBatcher(previous, header)
 		if isKnown && !slices.Contains(schedule.Banned, batcher) && len(g.Validators)-len(schedule.Banned) > g.LaneCount {
 			schedule.Banned = append(schedule.Banned, batcher)
 		}

@@ -19,7 +19,7 @@ func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	r.voter.MarkCertified(r.catchUp.highestNumber)
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
-		Previous: r.header, PreviousBundle: applied, Requests: r.serving.checkpointParts, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
+		Previous: r.header, Keys: config.Ledger, PreviousBundle: applied, Requests: r.serving.checkpointParts, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
 		EncodeBroadcast: r.broadcaster.Encode, ViewTimeout: config.Timing.ViewTimeout,
 		OnCertificate: r.recordCertificate,
 		OnBundle:      r.queueBundle,

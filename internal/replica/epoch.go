@@ -41,7 +41,9 @@ type liveLane struct {
 	chain     lane.Chain
 	budget    lane.Budget
 	verifying []protocol.Hash
-	isEnded   bool // its batcher has signed an invalid batch, or two rivals in this chain
+	isEnded   bool // its batcher has signed two rivals in this chain
+	// invalidBatch is the evidence for a ban of its batcher, or nil.
+	invalidBatch *lane.Sealed
 }
 
 // newEpoch returns the closing epoch (offset 0) or the open one (offset 1) of the applied checkpoint.
@@ -50,12 +52,7 @@ func (r *Replica) newEpoch(now time.Time, offset int) *liveEpoch {
 	epoch := &liveEpoch{
 		number: r.header.Number + 1 + uint64(offset), batchers: r.header.Schedule.Batchers[offset], openedAt: now,
 		lanes: make([]liveLane, network.LaneCount),
-		// R11: checkpoint e-2 gives the time for epoch e.
-		rules: lane.Rules{
-			NetworkID: network.NetworkID, MaxBatchPayments: network.MaxBatchPayments, MaxEpochBatches: network.MaxEpochBatches,
-			AccountCount: [2]uint32{r.header.PreviousAccountCount, r.header.AccountCount}[offset],
-			TimeMillis:   [2]uint64{r.header.PreviousTimeMillis, r.header.TimeMillis}[offset],
-		},
+		rules: checkpoint.GetLaneRules(network, r.header, offset),
 	}
 	epoch.ownBudget = epoch.rules.NewBudget(now)
 	for index := range epoch.lanes {

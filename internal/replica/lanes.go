@@ -112,7 +112,10 @@ func (r *Replica) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Seale
 			}
 			// An honest validator neither signs nor serves an invalid batch.
 			r.peers[source].isFaulty = true
-			live.isEnded = live.isEnded || verdict.isSigned
+			// The lane goes on, because a batcher that could end it would end it at a minority only.
+			if verdict.isSigned {
+				live.invalidBatch = sealed
+			}
 		},
 	})
 	r.output.StartJob(protocol.JobVoting, func() protocol.Completion { return queue.verifyNextGroup(config) })
@@ -163,6 +166,17 @@ type closingLanes struct {
 func (c closingLanes) GetChain(laneIndex int) []*lane.Batch {
 	c.replica.logBatches()
 	return c.epoch.lanes[laneIndex].chain.GetBatches()
+}
+
+func (c closingLanes) GetInvalidBatches() (batches []*lane.Sealed) {
+	for _, epoch := range c.replica.epochs {
+		for index := range epoch.lanes {
+			if sealed := epoch.lanes[index].invalidBatch; sealed != nil {
+				batches = append(batches, sealed)
+			}
+		}
+	}
+	return batches
 }
 
 func (c closingLanes) GetForkProofs() [][2]lane.SignedHeader {

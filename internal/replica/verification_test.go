@@ -95,7 +95,7 @@ func TestGroupsAreBoundedAndSeparateSuspectBatches(t *testing.T) {
 	}
 }
 
-func TestInvalidBatchEndsOnlyItsLaneAndMakesItsSourceSuspect(t *testing.T) {
+func TestInvalidBatchIsKeptAsEvidenceAndMakesItsSourceSuspect(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	machine, valid, forged := n.replicas[0], n.createPayment(1, 1), n.createPayment(2, 1)
 	forged.Signature[40] ^= 1
@@ -103,7 +103,8 @@ func TestInvalidBatchEndsOnlyItsLaneAndMakesItsSourceSuspect(t *testing.T) {
 	machine.verifyBatch(2, n.sealBatch(machine, 3, 1, *valid).Sealed)
 	n.drainOutput(0)
 	lanes := machine.findEpoch(3).lanes
-	require.Equal(t, []bool{true, false}, []bool{lanes[0].isEnded, lanes[1].isEnded}, "isEnded by lane")
+	require.Equal(t, []bool{true, false}, []bool{lanes[0].invalidBatch != nil, lanes[1].invalidBatch != nil}, "evidence by lane")
+	require.True(t, lanes[0].acceptsHeight(0), "the lane has ended")
 	require.Empty(t, listConfidences(machine, forged))
 	require.Len(t, listConfidences(machine, valid), 1)
 

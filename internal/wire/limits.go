@@ -62,6 +62,7 @@ var kindSpecs = [256]KindSpec{
 	KindFirstCheckpoint + 10: {"", 4 << 20, CarrierAny, KindFirstCheckpoint + 9},             // chain
 	KindFirstCheckpoint + 11: {"", 32 << 10, CarrierDatagram, 0},                             // eligible request
 	KindFirstCheckpoint + 12: {"", maxBroadcastBytes, CarrierAny, KindFirstCheckpoint + 11},  // eligible batch
+	KindFirstCheckpoint + 13: {"", maxBroadcastBytes, CarrierAny, 0},                         // invalid batch
 
 	KindProgressRequest:    {"progress_request", maxControlBytes, CarrierDatagram, 0},
 	KindProgress:           {"progress", maxControlBytes, CarrierDatagram, 0},

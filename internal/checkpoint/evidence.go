@@ -1,0 +1,129 @@
+package checkpoint
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// A batcher is banned on either of two proofs: two signed headers of one height, or one signed batch that
+// is invalid. Fork proofs are small and travel in reports. An invalid batch has a message of its own.
+
+// invalidBatchSenderCount is the expected number of copies that a leader gets of a batch that every validator holds.
+const invalidBatchSenderCount = 32
+
+// GetLaneRules returns the rules of the closing epoch (epochOffset 0) or the open one (1) of the applied snapshot.
+// R11: checkpoint e-2 gives the time for epoch e.
+func GetLaneRules(g *genesis.Genesis, applied *ledger.Header, epochOffset int) lane.Rules {
+	return lane.Rules{
+		NetworkID: g.NetworkID, MaxBatchPayments: g.MaxBatchPayments, MaxEpochBatches: g.MaxEpochBatches,
+		AccountCount: [2]uint32{applied.PreviousAccountCount, applied.AccountCount}[epochOffset],
+		TimeMillis:   [2]uint64{applied.PreviousTimeMillis, applied.TimeMillis}[epochOffset],
+	}
+}
+
+func getMaxBatchSize(g *genesis.Genesis) int {
+	return lane.Rules{MaxBatchPayments: g.MaxBatchPayments}.GetMaxBatchSize()
+}
+
+// findBatcher returns the batcher of header, if its epoch is one of the two after previous.
+func findBatcher(previous *ledger.Header, header *lane.Header) (protocol.ValidatorIndex, bool) {
+	epochOffset := header.Epoch - previous.Number - 1
+	if epochOffset > 1 || header.Lane >= len(previous.Schedule.Batchers[epochOffset]) {
+		return 0, false
+	}
+	return previous.Schedule.Batchers[epochOffset][header.Lane], true
+}
+
+// listAccusedHeaders returns one header of each proof.
+func (p *Proposal) listAccusedHeaders() (headers []*lane.Header) {
+	for index := range p.ForkProofs {
+		headers = append(headers, &p.ForkProofs[index][0].Header)
+	}
+	if p.InvalidBatch != nil {
+		headers = append(headers, &p.InvalidBatch.Header)
+	}
+	return headers
+}
+
+func verifyForkProof(keyring protocol.Keyring, previous *ledger.Header, proof ForkProof) bool {
+	first, second := &proof[0], &proof[1]
+	batcher, isKnown := findBatcher(previous, &first.Header)
+	if !isKnown || first.Epoch != second.Epoch || first.Lane != second.Lane || first.Height != second.Height || first.Header == second.Header {
+		return false
+	}
+	return keyring.Verify(
+		protocol.SignedDigest{Signer: batcher, Digest: first.ComputeHash(previous.NetworkID), Signature: first.Signature},
+		protocol.SignedDigest{Signer: batcher, Digest: second.ComputeHash(previous.NetworkID), Signature: second.Signature},
+	)
+}
+
+// isSignedInvalidBatch runs in a job. It reports whether the batcher has signed sealed and sealed breaks the rules of its epoch.
+func isSignedInvalidBatch(g *genesis.Genesis, keyring protocol.Keyring, keys lane.KeySource, previous *ledger.Header, sealed *lane.Sealed) bool {
+	batcher, isKnown := findBatcher(previous, &sealed.Header)
+	if !isKnown || !keyring.Verify(protocol.SignedDigest{Signer: batcher, Digest: sealed.Hash, Signature: sealed.Signature}) {
+		return false
+	}
+	batch, err := GetLaneRules(g, previous, int(sealed.Epoch-previous.Number-1)).DecodeBatch(sealed, keys)
+	return err != nil || !edverify.VerifyAll(batch.AppendSignatureItems(nil))
+}
+
+// isUnbannedBatcher reports whether a proof about header would add a ban.
+func (c *Coordinator) isUnbannedBatcher(header *lane.Header) bool {
+	batcher, isKnown := findBatcher(c.config.Previous, header)
+	return isKnown && !slices.Contains(c.config.Previous.Schedule.Banned, batcher)
+}
+
+// findInvalidBatch returns an invalid batch that this validator holds of a batcher without a ban, or nil.
+func (c *Coordinator) findInvalidBatch() *lane.Sealed {
+	for _, sealed := range c.config.Lanes.GetInvalidBatches() {
+		if c.isUnbannedBatcher(&sealed.Header) && len(sealed.Encoded) <= getMaxBatchSize(c.config.Genesis) {
+			return sealed
+		}
+	}
+	return nil
+}
+
+// offerInvalidBatch decides once in each view whether this validator sends the leader an invalid batch.
+func (c *Coordinator) offerInvalidBatch() {
+	view := c.voter.GetTimerView()
+	if c.offeredRank > view {
+		return
+	}
+	if sealed := c.findInvalidBatch(); sealed != nil {
+		c.offeredRank = view + 1
+		if leader := c.leaders.GetLeader(view); leader != c.config.Self && c.random.IntN(len(c.config.Genesis.Validators)) < invalidBatchSenderCount {
+			c.config.Actions.Send(append(wire.NewMessage(KindInvalidBatch, c.epoch, uint64(view)), sealed.Encoded...), leader)
+		}
+	}
+}
+
+// handleInvalidBatch keeps the first proven batch. A false accusation silences its sender for the epoch.
+func (c *Coordinator) handleInvalidBatch(from protocol.ValidatorIndex, view uint32, encoded []byte) {
+	g, pool := c.config.Genesis, &c.pool
+	if !c.canLead(view) || pool.invalidBatch != nil || pool.isVerifyingBatch || len(encoded) > getMaxBatchSize(g) {
+		return
+	}
+	sealed, err := lane.ParseSealed(g.NetworkID, encoded)
+	if err != nil || !c.isUnbannedBatcher(&sealed.Header) {
+		c.isFaulty[from] = true
+		return
+	}
+	pool.isVerifyingBatch = true
+	c.startJob(func() protocol.Completion {
+		isProven := isSignedInvalidBatch(g, c.config.Keyring, c.config.Keys, c.config.Previous, sealed)
+		return func(time.Time) {
+			if pool.isVerifyingBatch = false; isProven {
+				pool.invalidBatch = sealed
+			} else {
+				c.isFaulty[from] = true
+			}
+		}
+	})
+}
