@@ -85,6 +85,10 @@ func (a *answers) moveMember(position, next uint16, confidence Confidence) {
 // findPattern returns the value of patternOf for the claim's exceptions, or 0 if they are malformed.
 // A new pattern separates its entries, so that the batch's tally never counts for them.
 func (v *Voter) findPattern(batch *batchState, claim *run) uint16 {
+	// The pattern keeps a copy, so padding would cost memory for each member and open batch.
+	if len(claim.exceptions) > claim.getMaxExceptionBytes(len(batch.Payments)) {
+		return 0
+	}
 	state := &batch.answers
 	unused := len(state.patterns)
 	for index := range state.patterns {
@@ -125,6 +129,15 @@ func (v *Voter) findPattern(batch *batchState, claim *run) uint16 {
 		}
 	}
 	return uint16(unused + 1)
+}
+
+// getMaxExceptionBytes returns the largest size of the run's exceptions without padding. An exception
+// of a list takes one byte, and more only after a gap of as many entries.
+func (r *run) getMaxExceptionBytes(paymentCount int) int {
+	if r.isBitmap {
+		return (paymentCount + 7) / 8
+	}
+	return paymentCount
 }
 
 // recountEntries brings the tallies of a batch's separate entries up to date.

@@ -127,9 +127,11 @@ var mutations = []mutation{
 	{"R11 the time can decrease", "checkpoint/bundle.go", "", "max(proposal.MedianClockMillis, previous.TimeMillis)", "proposal.MedianClockMillis"},
 	{"R11 a batch can hold an expired payment", "lane/verify.go", "", "if IsExpired(packed.ExpiresAt, r.TimeMillis) {", "if false {"},
 	{"R11 expiry is one second later", "lane/verify.go", "", "expiresAt <= timeMillis/1000", "expiresAt < timeMillis/1000"},
-	{"R11 a restart judges expiry by checkpoint e-1", "replica/epoch.go", "", "{r.header.PreviousTimeMillis, r.header.TimeMillis}", "{r.header.TimeMillis, r.header.TimeMillis}"},
+	{"R11 a restart judges expiry by checkpoint e-1", "checkpoint/evidence.go", "replica", "{applied.PreviousTimeMillis, applied.TimeMillis}", "{applied.TimeMillis, applied.TimeMillis}"},
 
 	{"R12 a proposal with another root gets a vote", "checkpoint/proposal.go", "", " || draft.PreviousRoot != root", ""},
+	{"R12 a valid batch is evidence for a ban", "checkpoint/evidence.go", "", "return err != nil || !edverify", "return true || err != nil || !edverify"},
+	{"R12 an unsigned batch is evidence for a ban", "checkpoint/evidence.go", "", "!isKnown || !keyring.Verify(", "!isKnown || false && !keyring.Verify("},
 	{"R12 a bundle applies on another root", "checkpoint/bundle.go", "", " || proposal.PreviousRoot != root", ""},
 	{"R12 a certificate does not cover the root", "agreement/certificate.go", "", "fields, c.PreviousRoot[:], ", "fields, "},
 	{"R12 the root omits the schedule", "ledger/header.go", "", "h.Encode()...))", "h.Encode()[:headerFixedSize]...))"},
