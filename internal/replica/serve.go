@@ -24,6 +24,8 @@ const (
 	minServedBytes = 32 << 10
 	// requestLifetime is how long a request stays queued.
 	requestLifetime = 11 * time.Second
+	// repeatedBundleDelay is the least time between two copies of a bundle to one peer. An honest one waits for repeatInterval.
+	repeatedBundleDelay = 500 * time.Millisecond
 	// maxServedBytes is the largest message that a host delivers.
 	maxServedBytes = 64 << 20
 )
@@ -34,10 +36,17 @@ type servingQueues struct {
 	certificates, unleasedCertificates *servingQueue
 	// providedBundles serves peers within their quota. backupBundles serves them beyond it, and as a backup.
 	providedBundles, backupBundles *servingQueue
+	// lastBundles holds the latest bundle of each peer that this validator is a provider of.
+	lastBundles map[protocol.ValidatorIndex]servedBundle
 	// checkpointParts is served by the coordinator.
 	checkpointParts *checkpoint.RequestQueue
 	// pulledBytes counts the batches that lessees pull.
 	pulledBytes *peerbudget.Budget
+}
+
+type servedBundle struct {
+	number   uint64
+	servedAt time.Time
 }
 
 // servingQueue holds the checkpoint numbers that peers ask for while they catch up. See journal/safety-review.md.
@@ -60,6 +69,7 @@ func (r *Replica) initializeServing() {
 		unleasedCertificates: newQueue(r.getUploadShare(networkUnleasedBytesPerSecond)),
 		providedBundles:      newQueue(maxServedBytesPerSecond),
 		backupBundles:        newQueue(r.getUploadShare(networkBackupBytesPerSecond)),
+		lastBundles:          map[protocol.ValidatorIndex]servedBundle{},
 		checkpointParts:      checkpoint.NewRequestQueue(len(r.peers)),
 		pulledBytes:          peerbudget.New(r.getPullLimits()),
 	}
@@ -83,7 +93,7 @@ func (r *Replica) handleCertificateRequest(now time.Time, from protocol.Validato
 func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	number := reader.ReadUvarint()
-	if reader.Finish() != nil {
+	if last := r.serving.lastBundles[from]; reader.Finish() != nil || (number == last.number && now.Sub(last.servedAt).Abs() < repeatedBundleDelay) {
 		return
 	}
 	switch isProvider := r.isProviderOf(from); {
@@ -134,6 +144,7 @@ func (r *Replica) serveBundle(now time.Time, queue *servingQueue) {
 				r.output.Send(message, peer)
 				if chargedBytes := queue.ChargeAnswer(now, len(message)); queue == r.serving.providedBundles {
 					r.providers.usedBytes[peer] += chargedBytes
+					r.serving.lastBundles[peer] = servedBundle{number, now}
 				}
 				r.serveBundle(now, queue)
 			}

@@ -24,13 +24,14 @@ const (
 
 // laneDriver is the batcher of a liar.
 type laneDriver struct {
-	firstEpoch uint64 // the replica can have sealed batches in earlier epochs
+	firstEpoch uint64 // earlier epochs can hold batches of the replica, or private forks
 	openEpoch  uint64
 	openedAt   time.Time
 	sealedAt   time.Time
 
 	tip, forkTip lane.Header // of the next batch
 	isForked     bool
+	isAttacked   bool // attackLane has run in this epoch
 	accountCount uint32
 	queue        []lane.Payment
 	isPacked     map[payment.Coin]bool // in this epoch
@@ -81,7 +82,7 @@ func (l *Liar) driveLane(now time.Time) {
 	}
 	if now.Sub(driver.openedAt) >= switchDelay && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
-		driver.isForked, driver.accountCount = false, applied.AccountCount
+		driver.isForked, driver.isAttacked, driver.accountCount = false, false, applied.AccountCount
 		clear(driver.isPacked)
 	}
 	if driver.tip.Lane < 0 || driver.tip.Epoch < driver.firstEpoch || driver.tip.Height+2 >= l.config.Genesis.MaxEpochBatches {
@@ -93,6 +94,12 @@ func (l *Liar) driveLane(now time.Time) {
 		return
 	}
 	driver.sealedAt = now
+	if !driver.isAttacked && driver.tip.Height >= forkHeight {
+		if driver.isAttacked = true; l.attackLane() {
+			driver.firstEpoch = driver.tip.Epoch + 1
+			return
+		}
+	}
 	var payments []lane.Payment
 	for ; len(driver.queue) > 0 && len(payments) < l.config.Genesis.MaxBatchPayments; driver.queue = driver.queue[1:] {
 		if driver.reserveCoin(&driver.queue[0]) {

@@ -28,19 +28,23 @@ type Plot struct {
 	FindLosingSide func(coin payment.Coin) (payment.ID, bool)
 }
 
-// mixedModes are dealt to the liars in turn in mode mixed.
+// mixedModes are dealt to the liars in turn in the modes mixed and mixed-basic.
 var mixedModes = []scenario.FaultyMode{
 	scenario.FaultyLosingSide, scenario.FaultyEcho, scenario.FaultyEquivocate, scenario.FaultyCensor, scenario.FaultyFlood,
 }
 
 // IsLyingMode reports whether a Liar implements mode.
 func IsLyingMode(mode scenario.FaultyMode) bool {
-	return mode == scenario.FaultyMixed || slices.Contains(mixedModes, mode)
+	return isMixedMode(mode) || slices.Contains(mixedModes, mode) || slices.Contains(attackModes, mode)
+}
+
+func isMixedMode(mode scenario.FaultyMode) bool {
+	return mode == scenario.FaultyMixed || mode == scenario.FaultyMixedBasic
 }
 
 // SplitsRivals reports whether the payers of mode hand their double spends to the liars.
 func SplitsRivals(mode scenario.FaultyMode) bool {
-	return mode == scenario.FaultyLosingSide || mode == scenario.FaultyEcho || mode == scenario.FaultyMixed
+	return mode == scenario.FaultyLosingSide || mode == scenario.FaultyEcho || isMixedMode(mode)
 }
 
 // getRole returns the mode of one validator, and its rank among the liars, which selects its variant of each lie.
@@ -49,8 +53,10 @@ func (p *Plot) getRole(validator protocol.ValidatorIndex) (mode scenario.FaultyM
 	switch {
 	case !isFaulty || !IsLyingMode(p.Mode):
 		return scenario.FaultyNone, 0
-	case p.Mode == scenario.FaultyMixed:
+	case isMixedMode(p.Mode):
 		return mixedModes[rank%len(mixedModes)], rank
+	case slices.Contains(attackModes, p.Mode):
+		return scenario.FaultyLosingSide, rank
 	default:
 		return p.Mode, rank
 	}
@@ -76,6 +82,7 @@ type Liar struct {
 	// pending is what the liar sends of its own accord.
 	pending   replica.Output
 	lane      laneDriver
+	attack    attackState
 	stalled   []stalledRequest
 	contested map[entryKey]snow.Entry
 	entries   []snow.Entry // scratch space
@@ -103,6 +110,7 @@ func (l *Liar) SetPlot(plot *Plot, timing replica.Timing) {
 	wasLying := l.isLying()
 	l.plot, l.config.Timing = plot, timing
 	l.mode, l.rank = plot.getRole(l.config.Self)
+	l.attack.mode = plot.getAttack(l.rank)
 	if l.isLying() {
 		timing.BatchInterval = 1000 * time.Hour // laneDriver replaces the replica's batcher
 		if !wasLying {
@@ -141,6 +149,7 @@ func (l *Liar) Tick(now time.Time) time.Time {
 		if l.mode == scenario.FaultyFlood {
 			l.floodPeers()
 		}
+		l.runAttack()
 	}
 	return next
 }
@@ -150,6 +159,7 @@ func (l *Liar) TakeOutput() *replica.Output {
 	output := l.Replica.TakeOutput()
 	if l.isLying() {
 		output.NextTick = time.Time{} // laneDriver needs every tick
+		l.attack.recordBatches(output.Batches)
 		output.Messages, output.SyncedMessages = l.rewriteMessages(output.Messages), l.rewriteMessages(output.SyncedMessages)
 	}
 	output.Messages, l.pending.Messages = append(output.Messages, l.pending.Messages...), l.pending.Messages[:0]

@@ -129,10 +129,15 @@ func (l *Liar) sealRivals(now time.Time) {
 	}
 	messages := l.encodeSeparately(l.sealBatch(&l.lane.tip, payments))
 	l.lane.delayed = append(l.lane.delayed, delayedBroadcast{dueAt: now.Add(l.plot.Split.Lag - l.config.Timing.Tick/2), messages: messages})
-	remaining, _ := partitionValidators(l.listOthers(), func(validator protocol.ValidatorIndex) bool {
+	receivers, _ := partitionValidators(l.listOthers(), func(validator protocol.ValidatorIndex) bool {
 		return l.plot.isFaulty(validator) || l.plot.Split.receivesHighFirst(validator) == isHigh
 	})
-	// A relay would pass its shard on, so each validator gets a shard of which it is not a relay, if there is one.
+	l.sendWithoutRelays(messages, receivers)
+}
+
+// sendWithoutRelays takes the messages of a payload that fits one shard. A relay would pass its shard on,
+// so each of remaining gets a shard of which it is not a relay, if there is one.
+func (l *Liar) sendWithoutRelays(messages []protocol.Message, remaining []protocol.ValidatorIndex) {
 	for position, message := range messages {
 		var receivers []protocol.ValidatorIndex
 		receivers, remaining = partitionValidators(remaining, func(validator protocol.ValidatorIndex) bool {

@@ -28,6 +28,9 @@ func (l *Liar) forgeStatus(message protocol.Message) {
 		return
 	}
 	beta := snow.Confidence(l.config.Genesis.Parameters.Beta)
+	if l.attack.mode == scenario.FaultyPaddedStatuses {
+		l.sendPaddedStatus(status, message.To)
+	}
 	highFirst, lowFirst := partitionValidators(message.To, l.plot.Split.receivesHighFirst)
 	switch l.mode {
 	case scenario.FaultyLosingSide:

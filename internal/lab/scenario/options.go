@@ -27,11 +27,22 @@ const (
 	FaultyEquivocate FaultyMode = "equivocate"
 	FaultyCensor     FaultyMode = "censor"
 	FaultyFlood      FaultyMode = "flood"
-	FaultyMixed      FaultyMode = "mixed"
+	FaultyMixedBasic FaultyMode = "mixed-basic"
+
+	FaultyPrivateForks     FaultyMode = "private-forks"
+	FaultyInvalidBatch     FaultyMode = "invalid-batch"
+	FaultyLargeEnvelopes   FaultyMode = "large-envelopes"
+	FaultyRepeatedRequests FaultyMode = "repeated-requests"
+	FaultyPaddedStatuses   FaultyMode = "padded-statuses"
+	FaultyGapForwards      FaultyMode = "gap-forwards"
+	FaultyMixed            FaultyMode = "mixed"
 )
 
 // FaultyModes lists every mode.
-var FaultyModes = []FaultyMode{FaultyNone, FaultySilent, FaultyCrash, FaultyLosingSide, FaultyEcho, FaultyEquivocate, FaultyCensor, FaultyFlood, FaultyMixed}
+var FaultyModes = []FaultyMode{
+	FaultyNone, FaultySilent, FaultyCrash, FaultyLosingSide, FaultyEcho, FaultyEquivocate, FaultyCensor, FaultyFlood, FaultyMixedBasic,
+	FaultyPrivateForks, FaultyInvalidBatch, FaultyLargeEnvelopes, FaultyRepeatedRequests, FaultyPaddedStatuses, FaultyGapForwards, FaultyMixed,
+}
 
 // Validate checks that the mode is one of FaultyModes.
 func (m FaultyMode) Validate() error {
