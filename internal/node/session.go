@@ -68,7 +68,7 @@ func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts)
 	if err != nil {
 		return err
 	}
-	s := &session{node: n, store: store, syncServer: statesync.NewServer(store, n.transport.Send)}
+	s := &session{node: n, store: store, syncServer: statesync.NewServer(syncSource{Store: store, archive: n.archive}, n.transport.Send)}
 	n.setStore(store)
 	defer func() {
 		s.syncServer.Close()
@@ -183,6 +183,9 @@ func (s *session) routeMessage(now time.Time, received transport.Received) bool 
 	if len(received.Payload) > 0 {
 		if kind := wire.Kind(received.Payload[0]); kind.IsStateSync() {
 			s.syncServer.HandleMessage(received.From, received.Payload)
+			if s.node.checkpoints != nil {
+				s.node.checkpoints.HandleMessage(received.From, received.Payload)
+			}
 			return false
 		}
 	}

@@ -167,7 +167,7 @@ func (r *run) startNetwork(definition Scenario) error {
 			configuration.Storage.CacheDirectory = filepath.Join(r.options.Directory, "cache")
 			configuration.API.ClientSharePercent = 100
 			if definition.archiveCount > 0 {
-				configuration.Storage.DiskCapMiB = 1
+				configuration.Storage.DiskCapMiB = archiveDiskCapMiB
 			}
 			if slices.Contains(r.honest[:definition.archiveCount], validator) {
 				configuration.Storage.ArchiveDirectory = "archive"

@@ -42,7 +42,7 @@ type Scenario struct {
 	coreCount int
 	// hasFewLanes leaves a quorum when all batchers are down. The others have the product's lane count.
 	hasFewLanes bool
-	// Unless archiveCount is 0, that many honest validators run an archive, and all keep as little history as they can.
+	// Unless archiveCount is 0, that many honest validators run an archive, and all have archiveDiskCapMiB.
 	archiveCount int
 }
 
@@ -50,7 +50,7 @@ type Scenario struct {
 func ListScenarios() []Scenario {
 	scenarios := []Scenario{
 		{Name: "random", inject: injectRandomFaults, countFaulty: countFifth},
-		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, validatorCount: 10},
+		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, validatorCount: 10, rate: 300},
 		{Name: "state-sync", inject: injectStateSync},
 		{Name: "liars", inject: injectLiars, countFaulty: countFifth},
 		{Name: "rolling-restart", inject: injectRollingRestart},
