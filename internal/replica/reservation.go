@@ -1,22 +1,25 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // R13. A long downtime and a rollback leave the same disk. So a validator votes only in epochs that it has
 // *reserved* in the logs of quorum-1 others, and after a start their replies show up to which epoch it can have voted.
 //
-//	reservation:     last epoch
+//	reservation:     last epoch, signature
 //	reservation ack: the last epoch that the sender has logged for the receiver
-//	record:          validator index; the record's epoch is one above the last epoch
+//	record:          validator index, signature; the record's epoch is one above the last epoch
 //
 // That is two messages per peer and checkpoint, so only a network whose sample is all validators has reservations.
 const (
+	reservationDomain = "voltra/reservation/1"
 	// reservedEpochCount epochs above the highest certificate are reserved: one more than are live, so that no checkpoint waits for acks.
 	reservedEpochCount = liveEpochCount + 1
 	liveEpochCount     = 2
@@ -25,10 +28,26 @@ const (
 	reservationRetryInterval = 200 * time.Millisecond
 )
 
+// reservation has a signature that only its own validator verifies, when a peer shows it after a start.
+type reservation struct {
+	lastEpoch uint64
+	signature payment.Signature
+}
+
+func (v *reservation) appendTo(message []byte) []byte {
+	return append(wire.AppendUvarint(message, v.lastEpoch), v.signature[:]...)
+}
+
+func readReservation(reader *wire.Reader) (read reservation) {
+	read.lastEpoch = reader.ReadUvarint()
+	reader.ReadInto(read.signature[:])
+	return read
+}
+
 type reservationState struct {
-	// loggedEpochs holds the last epoch that each validator, including this one, has reserved in this log.
-	loggedEpochs []uint64
-	// startEpoch is this validator's entry at the start.
+	// logged holds the latest reservation of each validator, including this one, in this log.
+	logged []reservation
+	// startEpoch is this validator's last epoch at the start.
 	startEpoch uint64
 	// ackedEpochs holds each validator's ack, and confirmedEpoch is the highest epoch that a quorum has acked.
 	ackedEpochs    []uint64
@@ -48,26 +67,45 @@ func (r *Replica) isReserved(number uint64) bool {
 
 // getReservedEpoch returns the last epoch that validator can have reserved here, unless that is below the applied checkpoint.
 func (r *Replica) getReservedEpoch(validator protocol.ValidatorIndex) uint64 {
-	return max(r.restart.reservations.loggedEpochs[validator], r.config.RecoveredNumber+lostEpochCount)
+	return max(r.restart.reservations.logged[validator].lastEpoch, r.config.RecoveredNumber+lostEpochCount)
 }
 
-func (r *Replica) logReservation(validator protocol.ValidatorIndex, lastEpoch uint64) (isNew bool) {
-	logged := &r.restart.reservations.loggedEpochs[validator]
-	if isNew = lastEpoch > *logged; isNew {
-		*logged = lastEpoch
-		r.output.AppendRecord(lastEpoch+1, wire.RecordReservation, wire.AppendUvarint(nil, validator))
+func (r *Replica) getOwnReservedEpoch() uint64 {
+	return r.restart.reservations.logged[r.config.Self].lastEpoch
+}
+
+func (r *Replica) computeReservationDigest(lastEpoch uint64) protocol.Hash {
+	return protocol.ComputeDigest(reservationDomain, r.config.Genesis.NetworkID, binary.BigEndian.AppendUint64(nil, lastEpoch))
+}
+
+func (r *Replica) signReservation(lastEpoch uint64) reservation {
+	return reservation{lastEpoch, r.config.Keyring.Sign(r.computeReservationDigest(lastEpoch))}
+}
+
+// provesRollback reports whether a peer holds a reservation of this validator that the disk lacks.
+func (r *Replica) provesRollback(from protocol.ValidatorIndex, shown reservation) bool {
+	if shown.lastEpoch <= max(r.getOwnReservedEpoch(), r.restart.startNumber) || r.peers[from].isFaulty {
+		return false
 	}
-	return isNew
+	signed := protocol.SignedDigest{Signer: r.config.Self, Digest: r.computeReservationDigest(shown.lastEpoch), Signature: shown.signature}
+	r.peers[from].isFaulty = !r.config.Keyring.Verify(signed)
+	return !r.peers[from].isFaulty
+}
+
+func (r *Replica) logReservation(validator protocol.ValidatorIndex, logged reservation) {
+	r.restart.reservations.logged[validator] = logged
+	r.output.AppendRecord(logged.lastEpoch+1, wire.RecordReservation, append(wire.AppendUvarint(nil, validator), logged.signature[:]...))
 }
 
 func (r *Replica) restoreReservation(record protocol.Record) error {
 	state, reader := &r.restart.reservations, wire.NewReader(record.Payload)
-	validator := reader.ReadInt(len(r.peers) - 1)
+	validator, restored := reader.ReadInt(len(r.peers)-1), reservation{lastEpoch: record.Epoch - 1}
+	reader.ReadInto(restored.signature[:])
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	state.loggedEpochs[validator] = max(state.loggedEpochs[validator], record.Epoch-1)
-	state.startEpoch = state.loggedEpochs[r.config.Self]
+	state.logged[validator] = restored // The epochs of one validator rise along the log.
+	state.startEpoch = r.getOwnReservedEpoch()
 	return nil
 }
 
@@ -78,8 +116,11 @@ func (r *Replica) tickReservation(now time.Time) {
 		return
 	}
 	state, self := &r.restart.reservations, r.config.Self
-	isNew := r.logReservation(self, r.catchUp.highestNumber+reservedEpochCount)
-	lastEpoch := state.loggedEpochs[self]
+	lastEpoch := max(r.catchUp.highestNumber+reservedEpochCount, r.getOwnReservedEpoch())
+	isNew := lastEpoch > r.getOwnReservedEpoch()
+	if isNew {
+		r.logReservation(self, r.signReservation(lastEpoch))
+	}
 	r.recordReservationAck(self, lastEpoch)
 	if !isNew && (state.confirmedEpoch >= lastEpoch || now.Sub(state.requestedAt) < reservationRetryInterval) {
 		return
@@ -91,18 +132,20 @@ func (r *Replica) tickReservation(now time.Time) {
 		}
 	}
 	state.requestedAt = now
-	r.output.SendAfterSync(wire.NewMessage(wire.KindReservation, lastEpoch), targets...)
+	r.output.SendAfterSync(state.logged[self].appendTo(wire.NewMessage(wire.KindReservation)), targets...)
 }
 
-// handleReservation logs at most one epoch beyond this validator's own, so a peer can add one record per checkpoint.
+// handleReservation logs at most one epoch beyond this validator's own, so a peer cannot keep the log from being reused.
 func (r *Replica) handleReservation(from protocol.ValidatorIndex, message []byte) {
 	state, reader := &r.restart.reservations, wire.NewReader(message[1:])
-	lastEpoch := reader.ReadUvarint()
+	received := readReservation(&reader)
 	if reader.Finish() != nil || !r.hasReservations() || !r.restart.canStore || from == r.config.Self {
 		return
 	}
-	r.logReservation(from, min(lastEpoch, state.loggedEpochs[r.config.Self]+1))
-	r.output.SendAfterSync(wire.NewMessage(wire.KindReservationAck, state.loggedEpochs[from]), from)
+	if received.lastEpoch > state.logged[from].lastEpoch && received.lastEpoch <= r.getOwnReservedEpoch()+1 {
+		r.logReservation(from, received)
+	}
+	r.output.SendAfterSync(wire.NewMessage(wire.KindReservationAck, state.logged[from].lastEpoch), from)
 }
 
 func (r *Replica) handleReservationAck(from protocol.ValidatorIndex, message []byte) {
@@ -114,7 +157,7 @@ func (r *Replica) handleReservationAck(from protocol.ValidatorIndex, message []b
 
 func (r *Replica) recordReservationAck(from protocol.ValidatorIndex, lastEpoch uint64) {
 	state := &r.restart.reservations
-	if lastEpoch = min(lastEpoch, state.loggedEpochs[r.config.Self]); lastEpoch <= state.ackedEpochs[from] {
+	if lastEpoch = min(lastEpoch, r.getOwnReservedEpoch()); lastEpoch <= state.ackedEpochs[from] {
 		return
 	}
 	if state.ackedEpochs[from] = lastEpoch; lastEpoch > state.confirmedEpoch {

@@ -16,7 +16,7 @@ const scriptReservedEpoch = scriptStartNumber + reservedEpochCount
 // newLaggingScript returns a script of 7 validators whose network has stalled lag checkpoints after the start.
 func newLaggingScript(t *testing.T, lag uint64) *restartScript {
 	s := newRestartScript(t, 7)
-	s.machine.logReservation(0, scriptReservedEpoch)
+	s.machine.logReservation(0, s.machine.signReservation(scriptReservedEpoch))
 	s.drainOutput(0)
 	s.disks[0].syncedCount = len(s.disks[0].records)
 	s.machine = s.startValidator(0)
@@ -67,6 +67,39 @@ func TestClaimOfALaterReservation(t *testing.T) {
 	s.expectState(StateFollowing, true)
 }
 
+func TestOneSignedLaterReservationMakesADiskStale(t *testing.T) {
+	for _, testCase := range []struct {
+		lastEpoch         uint64
+		isForged, isStale bool
+	}{{scriptReservedEpoch, false, false}, {scriptReservedEpoch + 1, true, false}, {scriptReservedEpoch + 1, false, true}} {
+		s := newLaggingScript(t, 0)
+		shown := s.machine.signReservation(testCase.lastEpoch)
+		if testCase.isForged {
+			shown.signature[0] ^= 1
+		}
+		s.machine.HandleMessage(s.now, 6, shown.appendTo(wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, 0, 0, 0, 0, 0)))
+		s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
+		s.expectState(StateFollowing, testCase.isStale)
+	}
+}
+
+// The lag alone does not show these rollbacks, because all validators stop at once.
+func TestRollbackByOneCheckpointIsDetected(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	n.runFor(refreshInterval)
+	images := []*testDisk{n.disks[0].copyAfterPowerLoss(), n.disks[1].copyAfterPowerLoss()}
+	n.waitForCheckpoint(0, 4)
+	n.runFor(refreshInterval)
+	copy(n.disks, images)
+	for index := range n.replicas {
+		n.startValidator(index)
+	}
+	n.runFor(2 * stalledNetworkTimeout)
+	for index, disk := range n.disks {
+		require.Equal(t, index < len(images), disk.isStale, "validator %d", index)
+	}
+}
+
 func TestStalledPathFirstAppliesTheHighestCertificate(t *testing.T) {
 	s := newLaggingScript(t, 0)
 	s.sendReplies(1, 6, scriptStartNumber, true, diskNotStale)
@@ -87,14 +120,16 @@ func TestVotingNeedsTheAcksOfAQuorum(t *testing.T) {
 
 func TestReservationOfAPeerIsBoundedAndSurvivesAPowerLoss(t *testing.T) {
 	s := newLaggingScript(t, 0)
-	sendReservation := func() uint64 {
-		s.machine.HandleMessage(s.now, 6, wire.NewMessage(wire.KindReservation, 1<<40))
+	sendReservation := func(lastEpoch uint64) uint64 {
+		s.machine.HandleMessage(s.now, 6, (&reservation{lastEpoch: lastEpoch}).appendTo(wire.NewMessage(wire.KindReservation)))
 		s.drainOutput(0)
 		return s.machine.getReservedEpoch(6)
 	}
-	require.LessOrEqual(t, sendReservation(), uint64(scriptReservedEpoch), "the stale test is open")
+	require.LessOrEqual(t, sendReservation(scriptReservedEpoch+1), uint64(scriptReservedEpoch), "the stale test is open")
 	s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
-	require.EqualValues(t, scriptReservedEpoch+1, sendReservation())
+	for _, lastEpoch := range []uint64{scriptReservedEpoch + 1, scriptReservedEpoch + 2, scriptReservedEpoch} {
+		require.EqualValues(t, scriptReservedEpoch+1, sendReservation(lastEpoch))
+	}
 	require.EqualValues(t, scriptReservedEpoch+1, s.startValidator(0).getReservedEpoch(6))
 
 	s.disks[0].recoveredNumber = 50

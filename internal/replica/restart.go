@@ -13,7 +13,8 @@ import (
 // R13. A validator cannot tell from its own disk whether that disk is current, so it asks the others.
 //
 //	progress request: nonce
-//	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState, the requester's reserved epoch
+//	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState, the requester's
+//	                  reserved epoch, and its latest reservation if the log has one
 const (
 	// maxCurrentLag is the most certificates that the log of a disk that is not stale is behind.
 	maxCurrentLag = 1
@@ -81,7 +82,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) {
 		nonce: r.random.Uint64(), startedAt: now, startNumber: r.header.Number, replies: make([]progressReply, len(r.peers)), hasNewReply: true,
 		queriedAt: now.Add(-firstQueryInterval), queryInterval: firstQueryInterval,
 		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched,
-		reservations: reservationState{loggedEpochs: make([]uint64, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers))},
+		reservations: reservationState{logged: make([]reservation, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers))},
 	}
 	// A batch leaves before it is durable. So an earlier start can have sealed batches in the live epochs
 	// that the log lacks, and another batch at such a height would be a fork.
@@ -99,7 +100,11 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	}
 	reply := wire.NewMessage(wire.KindProgress, nonce, r.catchUp.highestNumber, r.header.Number)
 	reply = wire.AppendUvarint(wire.AppendBool(reply, r.restart.isVoting), r.restart.getDiskState())
-	r.output.Send(wire.AppendUvarint(reply, r.getReservedEpoch(from)), from)
+	reply = wire.AppendUvarint(reply, r.getReservedEpoch(from))
+	if logged := &r.restart.reservations.logged[from]; logged.lastEpoch > 0 {
+		reply = logged.appendTo(reply)
+	}
+	r.output.Send(reply, from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
 		peer.nonce = nonce
 		r.leases.Renew(from)
@@ -122,6 +127,10 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
 	reply.reservedEpoch = reader.ReadUvarint()
+	var shown reservation
+	if reader.CountRemaining() > 0 {
+		shown = readReservation(&reader)
+	}
 	if reader.Finish() != nil || nonce != r.restart.nonce {
 		return
 	}
@@ -133,6 +142,9 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	}
 	if !r.restart.isVoting {
 		r.restart.replies[from], r.restart.hasNewReply = reply, true
+		if !r.restart.isStale && !r.config.IsVouched && r.provesRollback(from, shown) {
+			r.writeStaleMark(true)
+		}
 	}
 	if sender := r.findOwnProvider(from); sender != nil {
 		sender.heardAt = now
@@ -165,7 +177,6 @@ func (r *Replica) tickFollower(now time.Time) {
 			return
 		}
 		if isStale {
-			state.isStale = true
 			r.writeStaleMark(true)
 			return
 		}
@@ -186,7 +197,7 @@ func (r *Replica) tickFollower(now time.Time) {
 }
 
 // evaluateStaleTest passes a disk that is at most maxCurrentLag behind, or whose validator has reserved nothing since.
-// Faulty validators can claim any reservation, so up to f such claims wait for the replies of the others.
+// Faulty validators can claim any reservation without a signature, so up to f such claims wait for the other replies.
 func (r *Replica) evaluateStaleTest() (isStale, isComplete bool) {
 	state, counts := &r.restart, &r.restart.counts
 	highestNumber, hasReplies := r.findHighestReply()
@@ -301,7 +312,7 @@ func (r *Replica) queryProgress(now time.Time) {
 }
 
 func (r *Replica) writeStaleMark(isStale bool) {
-	r.restart.isWritingMark = true
+	r.restart.isWritingMark, r.restart.isStale = true, true // until the write has ended
 	store := r.config.Store
 	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		err := store.SetStale(isStale)

@@ -34,7 +34,8 @@ func newRestartScript(t *testing.T, validatorCount int) *restartScript {
 	s := &restartScript{testNetwork: n, machine: n.startValidator(0), source: n.disks[1], reservedEpoch: 1000, ackCount: validatorCount}
 	n.isLost = func(next delivery) bool {
 		if wire.Kind(next.payload[0]) == wire.KindReservation && int(next.to) <= s.ackCount {
-			n.queue = append(n.queue, delivery{from: next.to, payload: append([]byte{byte(wire.KindReservationAck)}, next.payload[1:]...)})
+			reader := wire.NewReader(next.payload[1:])
+			n.queue = append(n.queue, delivery{from: next.to, payload: wire.NewMessage(wire.KindReservationAck, reader.ReadUvarint())})
 		}
 		return false
 	}
