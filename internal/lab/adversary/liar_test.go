@@ -110,7 +110,7 @@ func TestEachModeSendsItsLies(t *testing.T) {
 // Only faulty batchers pack the rivals, which follow a sequence gap, so there are enough lanes for two of them.
 func TestMixedModeCombinesLiesAndRelaysNothingIntact(t *testing.T) {
 	t.Parallel()
-	honest, mixed := recordBehaviors(t, scenario.FaultyNone, 50, 10, 2), recordBehaviors(t, scenario.FaultyMixed, 50, 10, 2)
+	honest, mixed := recordBehaviors(t, scenario.FaultyNone, 50, 16, 2), recordBehaviors(t, scenario.FaultyMixed, 50, 16, 2)
 	require.Contains(t, honest, relaysShard)
 	require.NotContains(t, honest, corruptsShard)
 	require.Subset(t, mixed, []behavior{corruptsShard, decidesOneRival, sendsTwoStatuses, claimsLaterView, floodsExceptions, forwardsUnfunded})
