@@ -1,24 +1,31 @@
-import type { Key } from "../src/index.js";
+import { waitMillis } from "../src/http.js";
 import { Chart } from "./chart.js";
-import { type Devnet, createRequest } from "./devnet.js";
+import { type Devnet, importKey } from "./devnet.js";
 import { getElement } from "./dom.js";
+import type { Faucet } from "./faucet.js";
 
 // A browser opens six connections to one host, and the sale needs some of them.
 const CUSTOMER_COUNT = 2;
 const SAMPLE_INTERVAL_MILLIS = 1000;
+const CUSTOMER_BALANCE = 1000n;
 
-function waitMillis(millis: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, millis));
+async function waitUntilChecked(checkbox: HTMLInputElement): Promise<void> {
+  while (!checkbox.checked) await waitMillis(100);
 }
 
-/** Makes one payment after another while the checkbox is set. */
-async function runCustomer(devnet: Devnet, shop: Key, checkbox: HTMLInputElement): Promise<never> {
+/** Makes one payment of 0.01 after another while the checkbox is set. A new customer replaces one that is empty or has failed. */
+async function runCustomers(devnet: Devnet, faucet: Faucet, payee: string, checkbox: HTMLInputElement): Promise<never> {
   for (;;) {
-    while (!checkbox.checked) await waitMillis(100);
+    await waitUntilChecked(checkbox);
     try {
-      const request = createRequest(shop, 1n);
-      const [signed] = await devnet.signRequests(request);
-      await devnet.submitPayment(signed!, request);
+      const customer = await faucet.createCustomer(CUSTOMER_BALANCE);
+      for (let sequence = 0n; sequence < CUSTOMER_BALANCE; sequence++) {
+        await waitUntilChecked(checkbox);
+        const signed = await devnet.signRequest(customer, sequence, devnet.createRequest(payee, 1n));
+        const startMillis = performance.now();
+        await devnet.client.submitPayment(signed, signed);
+        devnet.latenciesMillis.push(performance.now() - startMillis);
+      }
     } catch {
       await waitMillis(SAMPLE_INTERVAL_MILLIS); // The charts show the gap.
     }
@@ -35,10 +42,11 @@ async function fetchFinalCount(gateway: string): Promise<number> {
 }
 
 /** Charts the whole network's throughput from one validator's metrics, and this page's verified latency. */
-export async function runActivity(devnet: Devnet, shop: Key): Promise<never> {
+export async function runActivity(devnet: Devnet, faucet: Faucet): Promise<never> {
+  const payee = await importKey();
   const throughputChart = new Chart(getElement("throughput-chart"), getElement("throughput"), "payments/s");
   const latencyChart = new Chart(getElement("latency-chart"), getElement("latency"), "ms");
-  for (let index = 0; index < CUSTOMER_COUNT; index++) void runCustomer(devnet, shop, getElement("background-payments"));
+  for (let index = 0; index < CUSTOMER_COUNT; index++) void runCustomers(devnet, faucet, payee.address, getElement("background-payments"));
 
   for (let gatewayIndex = 0, previous = { count: NaN, millis: 0 }; ; await waitMillis(SAMPLE_INTERVAL_MILLIS)) {
     const current = { count: await fetchFinalCount(devnet.gateways[gatewayIndex]!), millis: performance.now() };

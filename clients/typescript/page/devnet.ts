@@ -1,44 +1,66 @@
-import { Client, type Genesis, Key, Network, type PaymentRequest, type Sale, type SignedPayment, createReference } from "../src/index.js";
+import { decodeHex } from "../src/bytes.js";
+import { Client, type Genesis, Key, Network, type PaymentRequest, type SignedPayment, createReference, createSecret } from "../src/index.js";
 
 const REQUEST_LIFETIME_SECONDS = 300;
+/** The Date header has whole seconds, and arrives with a delay. */
+const CLOCK_TOLERANCE_MILLIS = 3000;
 
-export function createRequest(payee: Key, amount: bigint): PaymentRequest {
-  return { payee: payee.address, amount, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + REQUEST_LIFETIME_SECONDS };
+type DevnetGenesis = Genesis & { accounts: { count: number } };
+
+/** Returns the key of a seed in hex, or a new key. */
+export function importKey(seed = createSecret()): Promise<Key> {
+  return Key.importSeed(decodeHex(seed, 32, "seed"));
 }
 
-/** The network behind the page, and its test wallets. */
+/** The network behind the page. */
 export class Devnet {
   readonly network: Network;
   readonly gateways: string[];
   readonly client: Client;
+  readonly walletCount: number;
   /** The verified latencies since the chart last took them. */
   readonly latenciesMillis: number[] = [];
-  readonly #walletCount: number;
-  #usedWalletCount = 0;
+  /** How far this device's clock is behind the devnet's, or 0 if they agree. */
+  clockLagMillis = 0;
 
-  constructor(genesis: Genesis & { accounts: { count: number } }) {
+  private constructor(genesis: DevnetGenesis) {
     this.network = new Network(genesis);
     this.gateways = genesis.validators.map((_, index) => new URL(`validators/${index}`, location.href).href);
-    this.client = new Client({ network: this.network, gateways: this.gateways });
-    this.#walletCount = genesis.accounts.count;
+    this.client = this.createClient();
+    this.walletCount = genesis.accounts.count;
   }
 
-  /** Cycles through the upper half of the test wallets, which leaves the low indexes to the user. */
-  takeWallet(): Promise<Key> {
-    return Key.deriveTestWallet(this.#walletCount - 1 - (this.#usedWalletCount++ % Math.ceil(this.#walletCount / 2)));
+  static async loadDevnet(): Promise<Devnet> {
+    const response = await fetch("genesis.json", { cache: "no-store" });
+    const devnet = new Devnet(await response.json());
+    devnet.#recordClock(response);
+    return devnet;
   }
 
-  /** Signs every request with the next coin of one test wallet, so several requests make rivals. */
-  async signRequests(...requests: PaymentRequest[]): Promise<SignedPayment[]> {
-    const payer = await this.takeWallet();
-    const { nextSequence } = await this.client.getAccount(payer.address);
-    return Promise.all(requests.map((request) => payer.signPayment(this.network.id, { ...request, sequence: nextSequence })));
+  /** Measures clockLagMillis again, because the user can set the clock. */
+  async synchronizeClock(signal: AbortSignal): Promise<void> {
+    this.#recordClock(await fetch("genesis.json", { method: "HEAD", cache: "no-store", signal }));
   }
 
-  async submitPayment(signed: SignedPayment, sale: Sale, wasSent = false) {
-    const startMillis = performance.now();
-    const result = await this.client.submitPayment(signed, sale, { wasSent });
-    this.latenciesMillis.push(performance.now() - startMillis);
-    return result;
+  #recordClock(response: Response): void {
+    const lagMillis = Date.parse(response.headers.get("date") ?? "") - Date.now();
+    this.clockLagMillis = Math.abs(lagMillis) > CLOCK_TOLERANCE_MILLIS ? lagMillis : 0;
+  }
+
+  /** Returns the time of the devnet in Unix milliseconds. */
+  getTimeMillis(): number {
+    return Date.now() + this.clockLagMillis;
+  }
+
+  createClient(gateways = this.gateways): Client {
+    return new Client({ network: this.network, gateways });
+  }
+
+  createRequest(payee: string, amount: bigint, reference = createReference()): PaymentRequest {
+    return { payee, amount, reference, expiresAt: Math.floor(this.getTimeMillis() / 1000) + REQUEST_LIFETIME_SECONDS };
+  }
+
+  signRequest(payer: Key, sequence: bigint, request: PaymentRequest): Promise<SignedPayment> {
+    return payer.signPayment(this.network.id, { ...request, sequence });
   }
 }

@@ -1,4 +1,14 @@
-import { DeclinedError, OutcomeUnknownError, RefusedError } from "../src/index.js";
+import { OutcomeUnknownError, RefusedError } from "../src/index.js";
+
+/** What a status box shows. The texts are for a cashier, so they hold no ID, URL or code. */
+export interface Status {
+  state: "idle" | "pending" | "unknown" | "final" | "refused" | "closed" | "error";
+  headline: string;
+  detail: string;
+}
+
+/** An error whose message is for the cashier. */
+export class MessageError extends Error {}
 
 export function getElement<T extends Element = HTMLElement>(id: string): T {
   const element = document.querySelector<T>(`#${id}`);
@@ -6,46 +16,22 @@ export function getElement<T extends Element = HTMLElement>(id: string): T {
   return element;
 }
 
-/** Sets the state of a status box. All text goes through textContent, so none is parsed as HTML. */
-export function showStatus(box: HTMLElement, state: string, headline: string, detail = ""): void {
+/** Never parses text as HTML. An unchanged text stays, so that a selection survives and a screen reader is silent. */
+export function setText(element: Element, text: string): void {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+export function showStatus(box: HTMLElement, { state, headline, detail }: Status): void {
   box.dataset.state = state;
-  box.querySelector(".headline")!.textContent = headline;
-  box.querySelector(".detail")!.textContent = detail;
+  setText(box.querySelector(".headline")!, headline);
+  setText(box.querySelector(".detail")!, detail);
 }
 
-/** Shows the outcome of a submission and the time until it was verified. */
-export async function showOutcome(box: HTMLElement, submit: () => Promise<{ paymentId: string; epoch: number }>): Promise<void> {
-  showStatus(box, "pending", "Pending");
-  const startMillis = performance.now();
-  const formatElapsed = () => `${Math.round(performance.now() - startMillis)} ms`;
-  try {
-    const { paymentId, epoch } = await submit();
-    showStatus(box, "final", `Final in ${formatElapsed()}`, `Verified. Epoch ${epoch}, payment ${paymentId.slice(0, 12)}…`);
-  } catch (error) {
-    if (error instanceof RefusedError) {
-      showStatus(box, "refused", `Refused in ${formatElapsed()}`, `Verified. Reason: ${error.reason}, payment ${error.paymentId.slice(0, 12)}…`);
-    } else if (error instanceof DeclinedError) {
-      showStatus(box, "refused", "Declined", error.code);
-    } else if (error instanceof OutcomeUnknownError) {
-      showStatus(box, "unknown", "Outcome unknown", error.message);
-    } else {
-      showError(box, error);
-    }
-  }
-}
-
-export function showError(box: HTMLElement, error: unknown): void {
-  showStatus(box, "error", "Error", (error as Error).message);
-}
-
-/** Disables button while action runs, and shows its error in box. */
-export async function runAction(button: HTMLButtonElement, box: HTMLElement, action: () => Promise<void>): Promise<void> {
-  button.disabled = true;
-  try {
-    await action();
-  } catch (error) {
-    showError(box, error);
-  } finally {
-    button.disabled = false;
-  }
+/** Describes an action that failed before it sent a payment to the shop. */
+export function describeError(error: unknown): string {
+  if (error instanceof MessageError) return error.message;
+  console.error(error);
+  if (error instanceof DOMException) return "The browser cannot save sales. Free some storage, or allow this site to store data, and try again.";
+  const isNetworkError = error instanceof OutcomeUnknownError || error instanceof RefusedError || error instanceof AggregateError;
+  return isNetworkError ? "The network does not answer, and no payment was sent. Try again, or take another form of payment." : "The terminal failed. Reload the page.";
 }

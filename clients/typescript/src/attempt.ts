@@ -1,16 +1,15 @@
 import type { Ranking } from "./ranking.js";
 
-/** The result of one request. After "pending" and "failed", the gateway may hold the payment. */
+/** The result of one request. */
 export type Answer<T> =
   | { kind: "verified"; value: T }
-  | { kind: "pending" | "failed" | "declined" | "unavailable"; detail: string; retryAfterMillis?: number };
+  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number };
 
-export type Verdict<T> = { kind: "verified"; value: T } | { kind: "declined" | "unknown"; detail: string };
+export type Verdict<T> = { kind: "verified"; value: T } | { kind: "unknown"; detail: string };
 
 export interface AttemptOptions<T> {
   ranking: Ranking;
   timeoutMillis: number;
-  wasSent: boolean;
   signal: AbortSignal | undefined;
   /** Never rejects, and settles soon after signal aborts. */
   sendRequest(gateway: string, waitMillis: number, signal: AbortSignal): Promise<Answer<T>>;
@@ -23,7 +22,6 @@ const TIMEOUT_MARGIN_MILLIS = 1500;
 const MAX_REQUEST_GAP_MILLIS = 1000;
 const MAX_OVERLOAD_GAP_MILLIS = 4000;
 const RETRY_DELAY_MILLIS = 250;
-const REQUIRED_DECLINE_COUNT = 2;
 
 /** The submission of one payment. It follows the Go package internal/failover, without its probes of random gateways. */
 export class Attempt<T> {
@@ -32,8 +30,6 @@ export class Attempt<T> {
   readonly #inFlight = new Map<string, { sendMillis: number; controller: AbortController; timer: ReturnType<typeof setTimeout> }>();
   /** When each tried gateway can get its next request. */
   readonly #retryMillis = new Map<string, number>();
-  readonly #declines = new Map<string, string>();
-  #mayBeAdmitted: boolean;
   #fanout: number;
   #requestCount = 0;
   #lastSendMillis = 0;
@@ -47,7 +43,6 @@ export class Attempt<T> {
 
   constructor(options: AttemptOptions<T>) {
     this.#options = options;
-    this.#mayBeAdmitted = options.wasSent;
     this.#fanout = options.ranking.chooseFanout();
   }
 
@@ -61,7 +56,7 @@ export class Attempt<T> {
     for (let now = performance.now(); !this.#verdict && now < deadline && !signal?.aborted; now = performance.now()) {
       if (now >= hedgeTime) {
         for (const gateway of this.#inFlight.keys()) ranking.markOverdue(gateway);
-        if (this.#declines.size < REQUIRED_DECLINE_COUNT) this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
+        this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
         this.#lastHedgeMillis = now;
         hedgeTime = now + hedgeInterval;
         hedgeInterval *= 2;
@@ -74,15 +69,10 @@ export class Attempt<T> {
     }
     signal?.removeEventListener("abort", onAbort);
     if (!this.#verdict) {
-      this.#verdict = this.#getDecline() ?? { kind: "unknown", detail: signal?.aborted ? "the call was aborted" : this.#detail };
+      this.#verdict = { kind: "unknown", detail: signal?.aborted ? "the call was aborted" : this.#detail };
       for (const { controller } of this.#inFlight.values()) controller.abort();
     }
     return this.#verdict;
-  }
-
-  /** After this, only the requests in flight can change the verdict. */
-  #hasEnoughDeclines(): boolean {
-    return this.#declines.size >= REQUIRED_DECLINE_COUNT && !this.#mayBeAdmitted;
   }
 
   /** Sends a payment that is overdue, and waits only for unproven gateways, to a proven one. Returns when to check again. */
@@ -91,7 +81,7 @@ export class Attempt<T> {
     const requests = [...this.#inFlight];
     const isOverdue = requests.some(([, request]) => request.sendMillis < this.#lastHedgeMillis);
     const isStranded = isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway));
-    if (!isStranded || this.#hasEnoughDeclines() || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
+    if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
     const best = ranking.gateways[0]!;
     if (!ranking.isProven(best) || this.#retryMillis.has(best)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
@@ -101,7 +91,6 @@ export class Attempt<T> {
 
   /** Returns when another request becomes possible. */
   #startRequests(now: number, deadline: number): number {
-    if (this.#hasEnoughDeclines()) return Infinity;
     while (this.#inFlight.size < this.#fanout) {
       const getReadyTime = (gateway: string) => this.#retryMillis.get(gateway) ?? (this.#retryMillis.size < MAX_TRIED_COUNT ? 0 : Infinity);
       const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
@@ -143,37 +132,22 @@ export class Attempt<T> {
       if (!this.#verdict) this.#finishAttempt(answer, now, now - sendMillis);
     } else {
       const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
-      if (answer.kind === "failed" || answer.kind === "unavailable" || isEarlyPending) ranking.demoteGateway(gateway);
+      if (answer.kind !== "pending" || isEarlyPending) ranking.demoteGateway(gateway);
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
       if (answer.kind === "unavailable") this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
-      this.#mayBeAdmitted ||= answer.kind === "pending" || answer.kind === "failed";
-      if (answer.kind === "declined") {
-        ranking.recordDecline(gateway, this.#declines.size > 0 && !this.#declines.has(gateway));
-        this.#declines.set(gateway, answer.detail);
-        this.#fanout = Math.max(this.#fanout - 1, 1);
-      }
-      // One gateway can forge a decline, so another must confirm it.
-      if (this.#declines.size >= REQUIRED_DECLINE_COUNT || this.#retryMillis.size === ranking.gateways.length) this.#verdict ??= this.#getDecline();
     }
     this.#wake();
   }
 
-  /** Demotes the gateways that declined, and shortens the timeouts of the others so that a slow one fails. */
+  /** Shortens the timeouts of the other requests, so that a slow gateway fails. */
   #finishAttempt(verdict: Verdict<T>, now: number, latencyMillis: number): void {
     this.#verdict = verdict;
     this.#options.ranking.recordLatency(now - this.#startMillis);
-    for (const gateway of this.#declines.keys()) this.#options.ranking.demoteGateway(gateway);
     const lagMillis = Math.min(Math.max(latencyMillis / 3, 100), 300);
     for (const request of this.#inFlight.values()) {
       clearTimeout(request.timer);
       request.timer = setTimeout(() => request.controller.abort(), Math.max(request.sendMillis + latencyMillis - now, 0) + lagMillis);
     }
-  }
-
-  /** A decline counts only if no other gateway can hold the payment. */
-  #getDecline(): Verdict<T> | undefined {
-    const [detail] = this.#declines.values();
-    return detail !== undefined && this.#inFlight.size === 0 && !this.#mayBeAdmitted ? { kind: "declined", detail } : undefined;
   }
 }

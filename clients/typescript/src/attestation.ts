@@ -36,13 +36,13 @@ export function decodeAttestations(bytes: Bytes): Attestation[] {
   return attestations;
 }
 
-/** Returns the Merkle root that an attestation implies for leaf, or undefined if its path has the wrong length. */
-export async function computeRoot(leaf: Bytes, { leafIndex, leafCount, path }: Attestation): Promise<Bytes | undefined> {
+/** Returns the Merkle root that a path implies for leaf, or undefined if the path has the wrong length. */
+export async function computeRoot(leaf: Bytes, { leafIndex, leafCount, path }: Pick<Attestation, "leafIndex" | "leafCount" | "path">): Promise<Bytes | undefined> {
   if (leafIndex >= leafCount) return undefined;
   let node = leaf;
   let level = 0;
-  for (let index = leafIndex, width = leafCount; width > 1; index >>= 1, width = (width + 1) >> 1) {
-    if ((index ^ 1) >= width) continue;
+  for (let index = leafIndex, width = leafCount; width > 1; index >>>= 1, width = Math.ceil(width / 2)) {
+    if ((index ^ 1) >>> 0 >= width) continue;
     const sibling = path[level++];
     if (!sibling) return undefined;
     node = await (index & 1 ? computeHash([1], sibling, node) : computeHash([1], node, sibling));

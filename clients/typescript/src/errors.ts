@@ -3,29 +3,37 @@ export class SaleMismatchError extends Error {
   override readonly name = "SaleMismatchError";
 }
 
-/** A verified refusal: the payment will never be final. The reason is the gateway's claim. */
+/** Not paid, verified and irrevocable: the payment will never be final. The reason is the gateway's claim. */
 export class RefusedError extends Error {
-  override readonly name = "RefusedError";
+  override readonly name: string = "RefusedError";
 
-  constructor(readonly paymentId: string, readonly reason: string) {
-    super(`payment ${paymentId} is refused: ${reason}`);
+  constructor(readonly paymentId: string, readonly reason: string, detail = reason) {
+    super(`payment ${paymentId} is refused: ${detail}`);
   }
 }
 
-/** Every gateway that received the payment declined to admit it. That is not irrevocable. */
-export class DeclinedError extends Error {
+/** A RefusedError whose cause a gateway has named in code, such as "insufficient_funds". The code has no proof. */
+export class DeclinedError extends RefusedError {
   override readonly name = "DeclinedError";
 
-  constructor(readonly paymentId: string, readonly code: string) {
-    super(`payment ${paymentId} is declined: ${code}`);
+  constructor(paymentId: string, readonly code: string, reason = code, detail = code) {
+    super(paymentId, reason, detail);
   }
 }
 
-/** No verified outcome arrived in time. The payment can still be final: submit it again, and do not sign another. */
+/**
+ * No verified outcome arrived in time. The payment can still be final: submit it again or cancel it, and do not
+ * sign another. code is a gateway's unproven reason not to admit the payment, or empty.
+ */
 export class OutcomeUnknownError extends Error {
   override readonly name = "OutcomeUnknownError";
 
-  constructor(readonly paymentId: string, detail: string) {
+  constructor(readonly paymentId: string, detail: string, readonly code = "") {
     super(`outcome of payment ${paymentId} is unknown: ${detail}`);
   }
+}
+
+/** A receipt does not prove its payment. */
+export class InvalidReceiptError extends Error {
+  override readonly name = "InvalidReceiptError";
 }

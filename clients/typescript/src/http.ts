@@ -4,6 +4,8 @@ export interface JsonResponse {
   status: number;
   body: Record<string, unknown>;
   retryAfterMillis: number;
+  /** The clock of the gateway in Unix milliseconds, or NaN. */
+  dateMillis: number;
 }
 
 /** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
@@ -22,12 +24,34 @@ export async function fetchJson(url: string, signal: AbortSignal, body?: string)
     }
     text += decoder.decode(value, { stream: true });
   }
-  return { status: response.status, body: JSON.parse(text) ?? {}, retryAfterMillis: 1000 * Number(response.headers.get("retry-after")) || 0 };
+  const { status, headers } = response;
+  const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
+  return { status, body: JSON.parse(text) ?? {}, retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
 }
 
-/** Reports whether Node.js made no connection. A browser does not tell. */
-export function isConnectionRefused(error: unknown): boolean {
-  return (error as { cause?: { code?: string } } | undefined)?.cause?.code === "ECONNREFUSED";
+/** Resolves after millis, or as soon as signal aborts. */
+export function waitMillis(millis: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const endWait = () => (clearTimeout(timer), signal?.removeEventListener("abort", endWait), resolve());
+    const timer = setTimeout(endWait, signal?.aborted ? 0 : millis);
+    signal?.addEventListener("abort", endWait);
+  });
+}
+
+/** Gives action a signal that aborts with signal, after timeoutMillis, or when action has settled. */
+export async function runWithTimeout<T>(timeoutMillis: number, signal: AbortSignal | undefined, action: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const request = new AbortController();
+  const abortRequest = () => request.abort();
+  const timer = setTimeout(abortRequest, timeoutMillis);
+  if (signal?.aborted) abortRequest();
+  signal?.addEventListener("abort", abortRequest);
+  try {
+    return await action(request.signal);
+  } finally {
+    signal?.removeEventListener("abort", abortRequest);
+    clearTimeout(timer);
+    abortRequest();
+  }
 }
 
 /** Returns value if it is a short identifier, so that a gateway cannot inject text into messages. */

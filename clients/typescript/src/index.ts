@@ -1,9 +1,13 @@
 export { decodeAddress, encodeAddress } from "./address.js";
-export { type Account, Client, type ClientOptions, type Result, type SubmitOptions } from "./client.js";
-export { DeclinedError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
+export { Client, type ClientOptions, type WaitOptions } from "./client.js";
+export { DeclinedError, InvalidReceiptError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
 export { type Genesis, Network } from "./network.js";
 export {
   Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
 } from "./payment.js";
+export type { Account } from "./query.js";
+export { type Receipt, verifyReceipt } from "./receipt.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
+export type { Notice, Result, SubmitOptions } from "./submission.js";
 export { formatAmount, parseAmount } from "./values.js";
+export { type CancelAuthority, createSecret, deriveReference } from "./void.js";

@@ -1,9 +1,12 @@
 import { type Attestation, computeRoot } from "./attestation.js";
 import { type Bytes, computeHash, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { verifyByZip215 } from "./zip215.js";
 
 /** The fields of the genesis file that a client needs. */
 export interface Genesis {
   network_id: string;
+  /** Only receipts need it. */
+  parameters?: { quorum: number };
   attestation_thresholds: { prefix_length: number; required_count: number }[];
   validators: { public_key: string }[];
 }
@@ -25,6 +28,7 @@ export class Network {
   readonly validatorCount: number;
   readonly #idBytes: Bytes;
   readonly #thresholds: Genesis["attestation_thresholds"];
+  readonly #quorum: number | undefined;
   readonly #publicKeys: Bytes[];
   readonly #importedKeys: Promise<CryptoKey>[] = [];
   /** Recent and running signature checks. One root covers many outcomes, which arrive together. */
@@ -40,6 +44,7 @@ export class Network {
     this.id = encodeHex(this.#idBytes);
     this.validatorCount = genesis.validators.length;
     this.#thresholds = genesis.attestation_thresholds;
+    this.#quorum = genesis.parameters?.quorum;
     this.#publicKeys = genesis.validators.map((validator) => decodeHex(validator.public_key, 32, "public_key"));
   }
 
@@ -78,21 +83,32 @@ export class Network {
     }
   }
 
+  /** Reports whether signatures, by validator index, are a quorum and all valid by ZIP-215, as in a certificate. */
+  async verifyQuorum(digest: Bytes, signatures: ReadonlyMap<number, Bytes>): Promise<boolean> {
+    if (!this.#quorum) throw new RangeError("genesis has no parameters.quorum");
+    const votes = [...signatures];
+    if (votes.length < this.#quorum || votes.some(([validator]) => !this.#publicKeys[validator])) return false;
+    const results = await Promise.all(votes.map(([validator, signature]) => this.#verifyDigest(validator, digest, signature)));
+    for (const [index, [validator, signature]] of votes.entries()) {
+      if (!results[index] && !(await verifyByZip215(this.#publicKeys[validator]!, digest, signature))) return false;
+    }
+    return true;
+  }
+
   async #verifyAttestation(leaf: Bytes, attestation: Attestation): Promise<boolean> {
     const { validator, signature } = attestation;
-    const publicKey = this.#publicKeys[validator];
     const root = await computeRoot(leaf, attestation);
-    if (!publicKey || !root) return false;
+    if (!this.#publicKeys[validator] || !root) return false;
     const cacheKey = `${validator}:${String.fromCharCode(...root, ...signature)}`;
     if (!this.#signatureChecks.has(cacheKey)) {
       if (this.#signatureChecks.size >= MAX_CACHED_ROOT_COUNT) this.#signatureChecks.clear();
-      this.#signatureChecks.set(cacheKey, this.#verifyRoot(validator, publicKey, root, signature));
+      this.#signatureChecks.set(cacheKey, computeHash(DOMAIN, this.#idBytes, root).then((digest) => this.#verifyDigest(validator, digest, signature)));
     }
     return this.#signatureChecks.get(cacheKey)!;
   }
 
-  async #verifyRoot(validator: number, publicKey: Bytes, root: Bytes, signature: Bytes): Promise<boolean> {
-    const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]));
-    return crypto.subtle.verify("Ed25519", key, signature, await computeHash(DOMAIN, this.#idBytes, root));
+  async #verifyDigest(validator: number, digest: Bytes, signature: Bytes): Promise<boolean> {
+    const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.#publicKeys[validator]!, "Ed25519", false, ["verify"]));
+    return crypto.subtle.verify("Ed25519", key, signature, digest);
   }
 }

@@ -1,5 +1,6 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { type Bytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { SaleMismatchError } from "./errors.js";
 import { MAX_EXPIRES_AT, MAX_UINT64, formatTime, parseTime, parseUint64 } from "./values.js";
 
 /** What a shop expects a payment to be. */
@@ -25,6 +26,7 @@ export interface SignedPayment extends Payment {
 }
 
 const DOMAIN = encodeText("voltra/payment/1");
+const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"] as const;
 
@@ -85,6 +87,15 @@ export function parsePayment(json: string): SignedPayment {
   return signed;
 }
 
+/** Throws a SaleMismatchError unless payment has the payee, amount and reference of sale. */
+export function checkSale(payment: Payment, sale: Sale): void {
+  for (const field of ["payee", "amount", "reference"] as const) {
+    if (`${payment[field]}`.toLowerCase() !== `${sale[field]}`.toLowerCase()) {
+      throw new SaleMismatchError(`payment has the ${field} ${payment[field]}, expected ${sale[field]}`);
+    }
+  }
+}
+
 /** Returns a random reference. */
 export function createReference(): string {
   return encodeHex(crypto.getRandomValues(new Uint8Array(16)));
@@ -115,7 +126,15 @@ export class Key {
   async signPayment(networkId: string, fields: Omit<Payment, "payer">): Promise<SignedPayment> {
     const { sequence, payee, amount, expiresAt, reference } = fields;
     const payment = { payer: this.address, sequence, payee, amount, expiresAt, reference };
-    const id = await computeHash(encodePayment(networkId, payment));
-    return { ...payment, signature: encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, id))) };
+    return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)) };
+  }
+
+  /** Returns the proof that this key cancels a payment. Client.cancelPayment calls it. */
+  async signVoid(paymentId: string): Promise<string> {
+    return this.#signHash(VOID_DOMAIN, decodeHex(paymentId, 32, "paymentId"));
+  }
+
+  async #signHash(...parts: Bytes[]): Promise<string> {
+    return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, await computeHash(...parts))));
   }
 }

@@ -20,8 +20,6 @@ export class Ranking {
   /** The gateways that have delivered a verified outcome since their last demotion. */
   readonly #proven = new Set<string>();
   readonly #overdue = new Set<string>();
-  /** The gateways that have confirmed another's decline since their last demotion. */
-  readonly #confirming = new Set<string>();
   readonly #latencies: number[] = [];
   #lastVerifiedMillis = 0;
   #paymentCount = 0;
@@ -83,13 +81,6 @@ export class Ranking {
     this.#moveGateway(gateway, this.gateways.length);
     this.#proven.delete(gateway);
     this.#overdue.delete(gateway);
-    this.#confirming.delete(gateway);
-  }
-
-  /** Demotes a gateway that is not proven, and one that confirms a decline for the second time. Otherwise two forgers could confirm each other forever. */
-  recordDecline(gateway: string, isConfirmation: boolean): void {
-    if (!this.#proven.has(gateway) || (isConfirmation && this.#confirming.has(gateway))) this.demoteGateway(gateway);
-    else if (isConfirmation) this.#confirming.add(gateway);
   }
 
   #addCredit(credit: number): void {

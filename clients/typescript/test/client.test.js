@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, Key, Network, computePaymentId, parsePayment } from "../dist/index.js";
+import { Client, Key, Network, RefusedError, computePaymentId, createSecret, deriveReference, parsePayment } from "../dist/index.js";
 
 const keyPairs = Array.from({ length: 10 }, () => generateKeyPairSync("ed25519"));
 const network = new Network({
@@ -35,6 +35,13 @@ const behaviors = {
   forge: (id) => attestOutcome(id, "final", [0, 1, 1, 0]),
   stall: () => new Promise(() => {}),
   decline: () => [422, { code: "insufficient_funds" }],
+  unfunded: (id, attestors, { route }) => (route === "voids" ? attestOutcome(id, "refused", attestors) : behaviors.decline()),
+  toppedUp: (id, attestors, { route }) => (route === "voids" ? attestOutcome(id, "final", attestors) : behaviors.decline()),
+  forgeRefusal: (id) => attestOutcome(id, "refused", [0, 1]),
+  contested: (id, attestors, { method }) => (method === "GET" ? [202, { status: "pending", contested: true }] : behaviors.stall()),
+  expired: () => [422, { code: "expired" }, { date: new Date(Date.now() + 600_000).toUTCString() }],
+  invalidSignature: () => [400, { code: "invalid_signature" }],
+  otherNetwork: (id) => (id ? behaviors.invalidSignature() : behaviors.account()),
   busy: () => [429, { code: "overloaded" }],
   proxyError: () => [503, {}],
   garbage: () => [200, null],
@@ -44,23 +51,26 @@ const behaviors = {
 
 /** Starts one loopback server whose paths are the named gateways. */
 async function startClient(context, names, options = {}) {
-  const requests = [];
+  const [requests, voids] = [[], []];
   const server = createServer(async (request, response) => {
     const url = new URL(request.url, "http://localhost");
-    const [name, body] = [url.pathname.split("/")[2], await text(request)];
+    const [[, , name, , route], body] = [url.pathname.split("/"), await text(request)];
+    if (route === "status") return void response.end(JSON.stringify({ network_id: name === "otherNetwork" ? "22".repeat(32) : network.id }));
+    if (route === "voids") voids.push(JSON.parse(body));
+    const payment = body && parsePayment(route === "voids" ? JSON.stringify(voids.at(-1).payment) : body);
     requests.push(name);
     const attestors = [...Buffer.from(url.searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
-    const [status, value] = await behaviors[name](body && (await computePaymentId(network.id, parsePayment(body))), attestors);
-    response.writeHead(status).end(JSON.stringify(value));
+    const [status, value, headers] = await behaviors[name](body && (await computePaymentId(network.id, payment)), attestors, { route, method: request.method });
+    response.writeHead(status, headers).end(JSON.stringify(value));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   context.after(() => (server.closeAllConnections(), server.close()));
   const gateways = names.split(" ").map((name, index) => `http://127.0.0.1:${server.address().port}/${index}/${name}`);
-  return { client: new Client({ network, gateways, ...options }), requests };
+  return { client: new Client({ network, gateways, ...options }), requests, voids };
 }
 
 describe("submitPayment", { concurrency: true }, () => {
-  for (const names of ["honest", "stall stall stall honest", "forge decline garbage busy proxyError honest"]) {
+  for (const names of ["honest", "stall stall stall honest", "decline decline decline invalidSignature otherNetwork honest", "forge decline garbage busy proxyError honest"]) {
     test(`is final through: ${names}`, async (context) => {
       const { client } = await startClient(context, names);
       const { gateway, ...result } = await client.submitPayment(signed, sale);
@@ -70,9 +80,12 @@ describe("submitPayment", { concurrency: true }, () => {
   }
   for (const [names, name, options] of [
     ["forge refuse", "RefusedError"],
-    ["decline", "DeclinedError"],
-    ["busy decline", "DeclinedError"],
-    ["decline decline", "OutcomeUnknownError", { wasSent: true, timeoutMillis: 1000 }],
+    ["unfunded", "DeclinedError"],
+    ["busy decline unfunded", "DeclinedError"],
+    ["decline", "OutcomeUnknownError", { timeoutMillis: 1000 }],
+    ["busy decline", "OutcomeUnknownError", { timeoutMillis: 1000 }],
+    ["decline decline", "OutcomeUnknownError", { timeoutMillis: 1000 }],
+    ["forgeRefusal invalidSignature", "OutcomeUnknownError", { timeoutMillis: 1000 }],
     ["stall decline decline", "OutcomeUnknownError", { timeoutMillis: 1000 }],
     ["proxyError decline decline", "OutcomeUnknownError", { timeoutMillis: 1000 }],
     ["forge", "OutcomeUnknownError", { timeoutMillis: 1000 }],
@@ -81,6 +94,41 @@ describe("submitPayment", { concurrency: true }, () => {
     test(`throws ${name} through: ${names}`, async (context) => {
       const { client } = await startClient(context, names);
       await assert.rejects(client.submitPayment(signed, sale, options), { name, paymentId });
+    });
+  }
+
+  test("reports a decline as a notice, and as not paid only after its void", async (context) => {
+    const { client, voids } = await startClient(context, "unfunded unfunded");
+    const notices = [];
+    const error = await client.submitPayment(signed, sale, { onNotice: (notice) => notices.push(notice) }).catch((thrown) => thrown);
+    assert.ok(error instanceof RefusedError);
+    assert.equal(error.code, "insufficient_funds");
+    assert.deepEqual(notices, [{ paymentId, kind: "declined", code: "insufficient_funds" }]);
+    assert.equal(voids[0].authority, "unpayable");
+  });
+
+  test("is final if a top-up precedes the void", async (context) => {
+    const { client } = await startClient(context, "toppedUp");
+    assert.equal((await client.submitPayment(signed, sale)).status, "final");
+  });
+
+  test("reports a rival while the submission waits", async (context) => {
+    const { client } = await startClient(context, "contested");
+    const [controller, notices] = [new AbortController(), []];
+    const onNotice = (notice) => (notices.push(notice), controller.abort());
+    await assert.rejects(client.submitPayment(signed, sale, { onNotice, signal: controller.signal }), { name: "OutcomeUnknownError" });
+    assert.deepEqual(notices, [{ paymentId, kind: "contested" }]);
+  });
+
+  test("refuses a signature that is invalid here too", async (context) => {
+    const { client } = await startClient(context, "invalidSignature");
+    await assert.rejects(client.submitPayment({ ...signed, sequence: 1n }, sale), { name: "DeclinedError", code: "invalid_signature" });
+  });
+
+  for (const [names, message] of [["expired", /clock of this device is (59|60)\d s behind/], ["otherNetwork", /serves the network 2222/]]) {
+    test(`names the cause through: ${names}`, async (context) => {
+      const { client } = await startClient(context, names);
+      await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 2000 }), { name: "OutcomeUnknownError", message });
     });
   }
 
@@ -110,6 +158,30 @@ describe("submitPayment", { concurrency: true }, () => {
     const { client } = await startClient(context, "forge", { trustGateways: true });
     assert.equal((await client.submitPayment(signed, sale)).isVerified, false);
   });
+});
+
+describe("cancelPayment", { concurrency: true }, () => {
+  test("ends with the verified outcome, and the payer's void has no signature of the payment", async (context) => {
+    const refusing = await startClient(context, "forge refuse");
+    await assert.rejects(refusing.client.cancelPayment(signed, payer), { name: "RefusedError" });
+    assert.match(refusing.voids[0].payment.signature, /^0{128}$/);
+    const { client } = await startClient(context, "forgeRefusal honest");
+    assert.equal((await client.cancelPayment(signed, await Key.deriveTestWallet(1))).status, "final");
+  });
+
+  test("sends nothing without authority", async (context) => {
+    const { client, requests } = await startClient(context, "refuse");
+    for (const authority of [await Key.deriveTestWallet(2), { secret: createSecret() }]) await assert.rejects(client.cancelPayment(signed, authority), RangeError);
+    assert.deepEqual(requests, []);
+    const secret = createSecret();
+    const cancellable = await payer.signPayment(network.id, { ...signed, reference: await deriveReference(secret) });
+    await assert.rejects(client.cancelPayment(cancellable, { secret }), { name: "RefusedError" });
+  });
+});
+
+test("getAccount ignores the gateways of another network", async (context) => {
+  const { client } = await startClient(context, "otherNetwork otherNetwork");
+  await assert.rejects(client.getAccount(payer.address), /serves the network 2222/);
 });
 
 test("getAccount tolerates a faulty gateway", async (context) => {

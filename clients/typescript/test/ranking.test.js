@@ -23,14 +23,3 @@ test("the hedge delay falls soon after an outage", () => {
     assert.equal(ranking.getHedgeDelayMillis(), expectedMillis);
   }
 });
-
-test("a gateway that confirms a second decline loses its rank", () => {
-  const ranking = new Ranking(["first", "second", "third"]);
-  for (const gateway of ["first", "second"]) ranking.promoteGateway(gateway, false);
-  for (const expected of [["first", "second", "third"], ["first", "third", "second"]]) {
-    ranking.recordDecline("first", false);
-    ranking.promoteGateway("second", false);
-    ranking.recordDecline("second", true);
-    assert.deepEqual(ranking.gateways, expected);
-  }
-});

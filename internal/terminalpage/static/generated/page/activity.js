@@ -1,19 +1,26 @@
+import { waitMillis } from "../src/http.js";
 import { Chart } from "./chart.js";
-import { createRequest } from "./devnet.js";
+import { importKey } from "./devnet.js";
 import { getElement } from "./dom.js";
 const CUSTOMER_COUNT = 2;
 const SAMPLE_INTERVAL_MILLIS = 1000;
-function waitMillis(millis) {
-    return new Promise((resolve) => setTimeout(resolve, millis));
+const CUSTOMER_BALANCE = 1000n;
+async function waitUntilChecked(checkbox) {
+    while (!checkbox.checked)
+        await waitMillis(100);
 }
-async function runCustomer(devnet, shop, checkbox) {
+async function runCustomers(devnet, faucet, payee, checkbox) {
     for (;;) {
-        while (!checkbox.checked)
-            await waitMillis(100);
+        await waitUntilChecked(checkbox);
         try {
-            const request = createRequest(shop, 1n);
-            const [signed] = await devnet.signRequests(request);
-            await devnet.submitPayment(signed, request);
+            const customer = await faucet.createCustomer(CUSTOMER_BALANCE);
+            for (let sequence = 0n; sequence < CUSTOMER_BALANCE; sequence++) {
+                await waitUntilChecked(checkbox);
+                const signed = await devnet.signRequest(customer, sequence, devnet.createRequest(payee, 1n));
+                const startMillis = performance.now();
+                await devnet.client.submitPayment(signed, signed);
+                devnet.latenciesMillis.push(performance.now() - startMillis);
+            }
         }
         catch {
             await waitMillis(SAMPLE_INTERVAL_MILLIS);
@@ -29,11 +36,12 @@ async function fetchFinalCount(gateway) {
         return NaN;
     }
 }
-export async function runActivity(devnet, shop) {
+export async function runActivity(devnet, faucet) {
+    const payee = await importKey();
     const throughputChart = new Chart(getElement("throughput-chart"), getElement("throughput"), "payments/s");
     const latencyChart = new Chart(getElement("latency-chart"), getElement("latency"), "ms");
     for (let index = 0; index < CUSTOMER_COUNT; index++)
-        void runCustomer(devnet, shop, getElement("background-payments"));
+        void runCustomers(devnet, faucet, payee.address, getElement("background-payments"));
     for (let gatewayIndex = 0, previous = { count: NaN, millis: 0 };; await waitMillis(SAMPLE_INTERVAL_MILLIS)) {
         const current = { count: await fetchFinalCount(devnet.gateways[gatewayIndex]), millis: performance.now() };
         const rate = (1000 * (current.count - previous.count)) / (current.millis - previous.millis);

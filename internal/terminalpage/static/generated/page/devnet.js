@@ -1,33 +1,46 @@
-import { Client, Key, Network, createReference } from "../src/index.js";
+import { decodeHex } from "../src/bytes.js";
+import { Client, Key, Network, createReference, createSecret } from "../src/index.js";
 const REQUEST_LIFETIME_SECONDS = 300;
-export function createRequest(payee, amount) {
-    return { payee: payee.address, amount, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + REQUEST_LIFETIME_SECONDS };
+const CLOCK_TOLERANCE_MILLIS = 3000;
+export function importKey(seed = createSecret()) {
+    return Key.importSeed(decodeHex(seed, 32, "seed"));
 }
 export class Devnet {
     network;
     gateways;
     client;
+    walletCount;
     latenciesMillis = [];
-    #walletCount;
-    #usedWalletCount = 0;
+    clockLagMillis = 0;
     constructor(genesis) {
         this.network = new Network(genesis);
         this.gateways = genesis.validators.map((_, index) => new URL(`validators/${index}`, location.href).href);
-        this.client = new Client({ network: this.network, gateways: this.gateways });
-        this.#walletCount = genesis.accounts.count;
+        this.client = this.createClient();
+        this.walletCount = genesis.accounts.count;
     }
-    takeWallet() {
-        return Key.deriveTestWallet(this.#walletCount - 1 - (this.#usedWalletCount++ % Math.ceil(this.#walletCount / 2)));
+    static async loadDevnet() {
+        const response = await fetch("genesis.json", { cache: "no-store" });
+        const devnet = new Devnet(await response.json());
+        devnet.#recordClock(response);
+        return devnet;
     }
-    async signRequests(...requests) {
-        const payer = await this.takeWallet();
-        const { nextSequence } = await this.client.getAccount(payer.address);
-        return Promise.all(requests.map((request) => payer.signPayment(this.network.id, { ...request, sequence: nextSequence })));
+    async synchronizeClock(signal) {
+        this.#recordClock(await fetch("genesis.json", { method: "HEAD", cache: "no-store", signal }));
     }
-    async submitPayment(signed, sale, wasSent = false) {
-        const startMillis = performance.now();
-        const result = await this.client.submitPayment(signed, sale, { wasSent });
-        this.latenciesMillis.push(performance.now() - startMillis);
-        return result;
+    #recordClock(response) {
+        const lagMillis = Date.parse(response.headers.get("date") ?? "") - Date.now();
+        this.clockLagMillis = Math.abs(lagMillis) > CLOCK_TOLERANCE_MILLIS ? lagMillis : 0;
+    }
+    getTimeMillis() {
+        return Date.now() + this.clockLagMillis;
+    }
+    createClient(gateways = this.gateways) {
+        return new Client({ network: this.network, gateways });
+    }
+    createRequest(payee, amount, reference = createReference()) {
+        return { payee, amount, reference, expiresAt: Math.floor(this.getTimeMillis() / 1000) + REQUEST_LIFETIME_SECONDS };
+    }
+    signRequest(payer, sequence, request) {
+        return payer.signPayment(this.network.id, { ...request, sequence });
     }
 }

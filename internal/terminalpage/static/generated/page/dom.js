@@ -1,50 +1,27 @@
-import { DeclinedError, OutcomeUnknownError, RefusedError } from "../src/index.js";
+import { OutcomeUnknownError, RefusedError } from "../src/index.js";
+export class MessageError extends Error {
+}
 export function getElement(id) {
     const element = document.querySelector(`#${id}`);
     if (!element)
         throw new Error(`the page has no element with id ${id}`);
     return element;
 }
-export function showStatus(box, state, headline, detail = "") {
+export function setText(element, text) {
+    if (element.textContent !== text)
+        element.textContent = text;
+}
+export function showStatus(box, { state, headline, detail }) {
     box.dataset.state = state;
-    box.querySelector(".headline").textContent = headline;
-    box.querySelector(".detail").textContent = detail;
+    setText(box.querySelector(".headline"), headline);
+    setText(box.querySelector(".detail"), detail);
 }
-export async function showOutcome(box, submit) {
-    showStatus(box, "pending", "Pending");
-    const startMillis = performance.now();
-    const formatElapsed = () => `${Math.round(performance.now() - startMillis)} ms`;
-    try {
-        const { paymentId, epoch } = await submit();
-        showStatus(box, "final", `Final in ${formatElapsed()}`, `Verified. Epoch ${epoch}, payment ${paymentId.slice(0, 12)}…`);
-    }
-    catch (error) {
-        if (error instanceof RefusedError) {
-            showStatus(box, "refused", `Refused in ${formatElapsed()}`, `Verified. Reason: ${error.reason}, payment ${error.paymentId.slice(0, 12)}…`);
-        }
-        else if (error instanceof DeclinedError) {
-            showStatus(box, "refused", "Declined", error.code);
-        }
-        else if (error instanceof OutcomeUnknownError) {
-            showStatus(box, "unknown", "Outcome unknown", error.message);
-        }
-        else {
-            showError(box, error);
-        }
-    }
-}
-export function showError(box, error) {
-    showStatus(box, "error", "Error", error.message);
-}
-export async function runAction(button, box, action) {
-    button.disabled = true;
-    try {
-        await action();
-    }
-    catch (error) {
-        showError(box, error);
-    }
-    finally {
-        button.disabled = false;
-    }
+export function describeError(error) {
+    if (error instanceof MessageError)
+        return error.message;
+    console.error(error);
+    if (error instanceof DOMException)
+        return "The browser cannot save sales. Free some storage, or allow this site to store data, and try again.";
+    const isNetworkError = error instanceof OutcomeUnknownError || error instanceof RefusedError || error instanceof AggregateError;
+    return isNetworkError ? "The network does not answer, and no payment was sent. Try again, or take another form of payment." : "The terminal failed. Reload the page.";
 }

@@ -1,73 +1,70 @@
-import { Client, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
+import { runWithTimeout, waitMillis } from "../src/http.js";
+import { RefusedError, formatAmount } from "../src/index.js";
 import { runActivity } from "./activity.js";
-import { Devnet, createRequest } from "./devnet.js";
-import { getElement, runAction, showError, showOutcome, showStatus } from "./dom.js";
-function setUpSale(devnet, shop) {
-    const box = getElement("sale-status");
-    const controls = getElement("sale-controls");
-    const payButton = getElement("pay");
-    const submitButton = getElement("submit-signed");
-    const signedInput = getElement("signed-payment");
-    let sale;
-    const createSale = () => {
-        const request = createRequest(shop, parseAmount(getElement("amount").value.trim()));
-        const uri = formatRequest(request);
-        sale = { request };
-        getElement("qr").src = `qr.png?uri=${encodeURIComponent(uri)}`;
-        getElement("uri").textContent = uri;
-        getElement("sale-summary").textContent = `${getElement("item").value} · ${formatAmount(request.amount)}`;
-        showStatus(box, "idle", "Waiting for the customer");
-    };
-    const submitSale = async (getPayment) => {
-        const current = sale;
-        controls.disabled = true;
-        try {
-            const wasSent = current.signed !== undefined;
-            const signed = (current.signed ??= await getPayment(current.request));
-            await showOutcome(box, () => devnet.submitPayment(signed, current.request, wasSent));
-            if (box.dataset.state === "refused" || box.dataset.state === "error")
-                delete current.signed;
-        }
-        catch (error) {
-            showError(box, error);
-        }
-        finally {
-            controls.disabled = false;
-        }
-    };
-    getElement("sale-form").addEventListener("submit", (event) => {
-        event.preventDefault();
-        try {
-            createSale();
-        }
-        catch (error) {
-            showError(box, error);
-        }
-    });
-    payButton.addEventListener("click", () => submitSale(async (request) => (await devnet.signRequests(request))[0]));
-    submitButton.addEventListener("click", () => submitSale(async () => parsePayment(signedInput.value)));
-    createSale();
-    controls.disabled = false;
+import { Devnet, importKey } from "./devnet.js";
+import { describeError, getElement, setText, showStatus } from "./dom.js";
+import { Faucet } from "./faucet.js";
+import { describeOutcome, describeProgress } from "./status.js";
+import { Store } from "./store.js";
+import { Till } from "./till.js";
+const BALANCE_INTERVAL_MILLIS = 1000;
+const BALANCE_TIMEOUT_MILLIS = 3000;
+const DOUBLE_SPEND_AMOUNT = 500n;
+async function watchNetwork(devnet, shopAddress) {
+    for (;; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
+        await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => { });
+        const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
+        setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
+        getElement("outage-warning").hidden = account !== undefined;
+        getElement("clock-warning").hidden = devnet.clockLagMillis === 0;
+    }
 }
-function setUpDoubleSpend(devnet, shops) {
+async function showSubmission(box, client, signed) {
+    showStatus(box, describeProgress({}));
+    const startMillis = performance.now();
+    try {
+        await client.submitPayment(signed, signed, { onNotice: (notice) => showStatus(box, describeProgress({ notice })) });
+        showStatus(box, describeOutcome({ outcome: "final", latencyMillis: performance.now() - startMillis }));
+    }
+    catch (error) {
+        if (error instanceof RefusedError)
+            showStatus(box, describeOutcome({ outcome: "refused", cause: error.reason }));
+        else
+            showStatus(box, { state: "unknown", headline: "Not confirmed", detail: "The network gave no verified answer in time." });
+    }
+}
+function setUpDoubleSpend(devnet, faucet) {
     const button = getElement("double-spend");
     const boxes = [getElement("shop-a-status"), getElement("shop-b-status")];
-    const clients = [devnet.gateways, [...devnet.gateways].reverse()].map((gateways) => new Client({ network: devnet.network, gateways }));
-    button.addEventListener("click", () => runAction(button, boxes[0], async () => {
-        const requests = shops.map((shop) => createRequest(shop, 500n));
-        const rivals = await devnet.signRequests(...requests);
-        await Promise.all(boxes.map((box, index) => showOutcome(box, () => clients[index].submitPayment(rivals[index], requests[index]))));
-    }));
+    const clients = [devnet.createClient(), devnet.createClient([...devnet.gateways].reverse())];
+    button.addEventListener("click", async () => {
+        button.disabled = true;
+        for (const box of boxes)
+            showStatus(box, { state: "idle", headline: "No payment", detail: "" });
+        try {
+            const customer = await faucet.createCustomer(DOUBLE_SPEND_AMOUNT);
+            const signRival = async () => devnet.signRequest(customer, 0n, devnet.createRequest((await importKey()).address, DOUBLE_SPEND_AMOUNT));
+            const rivals = await Promise.all(boxes.map(signRival));
+            await Promise.all(boxes.map((box, index) => showSubmission(box, clients[index], rivals[index])));
+        }
+        catch (error) {
+            showStatus(boxes[0], { state: "error", headline: "Error", detail: describeError(error) });
+        }
+        button.disabled = false;
+    });
     button.disabled = false;
 }
 try {
-    const devnet = new Devnet(await (await fetch("genesis.json")).json());
-    const shops = [await devnet.takeWallet(), await devnet.takeWallet()];
-    getElement("network").textContent = `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`;
-    setUpSale(devnet, shops[0]);
-    setUpDoubleSpend(devnet, shops);
-    void runActivity(devnet, shops[1]);
+    const devnet = await Devnet.loadDevnet();
+    const store = await Store.openStore(devnet.network.id);
+    const shop = await importKey(await store.getSeed("shop"));
+    const faucet = new Faucet(devnet, await importKey(await store.getSeed("faucet")));
+    setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
+    await new Till(devnet, store, faucet, shop.address).startTill();
+    setUpDoubleSpend(devnet, faucet);
+    void watchNetwork(devnet, shop.address);
+    void runActivity(devnet, faucet);
 }
 catch (error) {
-    showError(getElement("sale-status"), error);
+    showStatus(getElement("sale-status"), { state: "error", headline: "The terminal cannot start", detail: describeError(error) });
 }

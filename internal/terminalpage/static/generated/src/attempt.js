@@ -5,14 +5,11 @@ const TIMEOUT_MARGIN_MILLIS = 1500;
 const MAX_REQUEST_GAP_MILLIS = 1000;
 const MAX_OVERLOAD_GAP_MILLIS = 4000;
 const RETRY_DELAY_MILLIS = 250;
-const REQUIRED_DECLINE_COUNT = 2;
 export class Attempt {
     #options;
     #startMillis = performance.now();
     #inFlight = new Map();
     #retryMillis = new Map();
-    #declines = new Map();
-    #mayBeAdmitted;
     #fanout;
     #requestCount = 0;
     #lastSendMillis = 0;
@@ -24,7 +21,6 @@ export class Attempt {
     #wake = () => { };
     constructor(options) {
         this.#options = options;
-        this.#mayBeAdmitted = options.wasSent;
         this.#fanout = options.ranking.chooseFanout();
     }
     async awaitVerdict() {
@@ -38,8 +34,7 @@ export class Attempt {
             if (now >= hedgeTime) {
                 for (const gateway of this.#inFlight.keys())
                     ranking.markOverdue(gateway);
-                if (this.#declines.size < REQUIRED_DECLINE_COUNT)
-                    this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
+                this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
                 this.#lastHedgeMillis = now;
                 hedgeTime = now + hedgeInterval;
                 hedgeInterval *= 2;
@@ -52,21 +47,18 @@ export class Attempt {
         }
         signal?.removeEventListener("abort", onAbort);
         if (!this.#verdict) {
-            this.#verdict = this.#getDecline() ?? { kind: "unknown", detail: signal?.aborted ? "the call was aborted" : this.#detail };
+            this.#verdict = { kind: "unknown", detail: signal?.aborted ? "the call was aborted" : this.#detail };
             for (const { controller } of this.#inFlight.values())
                 controller.abort();
         }
         return this.#verdict;
-    }
-    #hasEnoughDeclines() {
-        return this.#declines.size >= REQUIRED_DECLINE_COUNT && !this.#mayBeAdmitted;
     }
     #moveIfStranded(now, deadline) {
         const { ranking } = this.#options;
         const requests = [...this.#inFlight];
         const isOverdue = requests.some(([, request]) => request.sendMillis < this.#lastHedgeMillis);
         const isStranded = isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway));
-        if (!isStranded || this.#hasEnoughDeclines() || this.#retryMillis.size >= MAX_TRIED_COUNT)
+        if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT)
             return Infinity;
         const best = ranking.gateways[0];
         if (!ranking.isProven(best) || this.#retryMillis.has(best))
@@ -75,8 +67,6 @@ export class Attempt {
         return Infinity;
     }
     #startRequests(now, deadline) {
-        if (this.#hasEnoughDeclines())
-            return Infinity;
         while (this.#inFlight.size < this.#fanout) {
             const getReadyTime = (gateway) => this.#retryMillis.get(gateway) ?? (this.#retryMillis.size < MAX_TRIED_COUNT ? 0 : Infinity);
             const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
@@ -121,36 +111,22 @@ export class Attempt {
         }
         else {
             const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
-            if (answer.kind === "failed" || answer.kind === "unavailable" || isEarlyPending)
+            if (answer.kind !== "pending" || isEarlyPending)
                 ranking.demoteGateway(gateway);
             this.#detail = `gateway ${gateway}: ${answer.detail}`;
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
             if (answer.kind === "unavailable")
                 this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
-            this.#mayBeAdmitted ||= answer.kind === "pending" || answer.kind === "failed";
-            if (answer.kind === "declined") {
-                ranking.recordDecline(gateway, this.#declines.size > 0 && !this.#declines.has(gateway));
-                this.#declines.set(gateway, answer.detail);
-                this.#fanout = Math.max(this.#fanout - 1, 1);
-            }
-            if (this.#declines.size >= REQUIRED_DECLINE_COUNT || this.#retryMillis.size === ranking.gateways.length)
-                this.#verdict ??= this.#getDecline();
         }
         this.#wake();
     }
     #finishAttempt(verdict, now, latencyMillis) {
         this.#verdict = verdict;
         this.#options.ranking.recordLatency(now - this.#startMillis);
-        for (const gateway of this.#declines.keys())
-            this.#options.ranking.demoteGateway(gateway);
         const lagMillis = Math.min(Math.max(latencyMillis / 3, 100), 300);
         for (const request of this.#inFlight.values()) {
             clearTimeout(request.timer);
             request.timer = setTimeout(() => request.controller.abort(), Math.max(request.sendMillis + latencyMillis - now, 0) + lagMillis);
         }
-    }
-    #getDecline() {
-        const [detail] = this.#declines.values();
-        return detail !== undefined && this.#inFlight.size === 0 && !this.#mayBeAdmitted ? { kind: "declined", detail } : undefined;
     }
 }

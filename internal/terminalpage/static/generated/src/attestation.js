@@ -28,8 +28,8 @@ export async function computeRoot(leaf, { leafIndex, leafCount, path }) {
         return undefined;
     let node = leaf;
     let level = 0;
-    for (let index = leafIndex, width = leafCount; width > 1; index >>= 1, width = (width + 1) >> 1) {
-        if ((index ^ 1) >= width)
+    for (let index = leafIndex, width = leafCount; width > 1; index >>>= 1, width = Math.ceil(width / 2)) {
+        if ((index ^ 1) >>> 0 >= width)
             continue;
         const sibling = path[level++];
         if (!sibling)

@@ -5,27 +5,30 @@ export class RefusedError extends Error {
     paymentId;
     reason;
     name = "RefusedError";
-    constructor(paymentId, reason) {
-        super(`payment ${paymentId} is refused: ${reason}`);
+    constructor(paymentId, reason, detail = reason) {
+        super(`payment ${paymentId} is refused: ${detail}`);
         this.paymentId = paymentId;
         this.reason = reason;
     }
 }
-export class DeclinedError extends Error {
-    paymentId;
+export class DeclinedError extends RefusedError {
     code;
     name = "DeclinedError";
-    constructor(paymentId, code) {
-        super(`payment ${paymentId} is declined: ${code}`);
-        this.paymentId = paymentId;
+    constructor(paymentId, code, reason = code, detail = code) {
+        super(paymentId, reason, detail);
         this.code = code;
     }
 }
 export class OutcomeUnknownError extends Error {
     paymentId;
+    code;
     name = "OutcomeUnknownError";
-    constructor(paymentId, detail) {
+    constructor(paymentId, detail, code = "") {
         super(`outcome of payment ${paymentId} is unknown: ${detail}`);
         this.paymentId = paymentId;
+        this.code = code;
     }
+}
+export class InvalidReceiptError extends Error {
+    name = "InvalidReceiptError";
 }

@@ -15,10 +15,32 @@ export async function fetchJson(url, signal, body) {
         }
         text += decoder.decode(value, { stream: true });
     }
-    return { status: response.status, body: JSON.parse(text) ?? {}, retryAfterMillis: 1000 * Number(response.headers.get("retry-after")) || 0 };
+    const { status, headers } = response;
+    const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
+    return { status, body: JSON.parse(text) ?? {}, retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
 }
-export function isConnectionRefused(error) {
-    return error?.cause?.code === "ECONNREFUSED";
+export function waitMillis(millis, signal) {
+    return new Promise((resolve) => {
+        const endWait = () => (clearTimeout(timer), signal?.removeEventListener("abort", endWait), resolve());
+        const timer = setTimeout(endWait, signal?.aborted ? 0 : millis);
+        signal?.addEventListener("abort", endWait);
+    });
+}
+export async function runWithTimeout(timeoutMillis, signal, action) {
+    const request = new AbortController();
+    const abortRequest = () => request.abort();
+    const timer = setTimeout(abortRequest, timeoutMillis);
+    if (signal?.aborted)
+        abortRequest();
+    signal?.addEventListener("abort", abortRequest);
+    try {
+        return await action(request.signal);
+    }
+    finally {
+        signal?.removeEventListener("abort", abortRequest);
+        clearTimeout(timer);
+        abortRequest();
+    }
 }
 export function sanitizeCode(value) {
     return typeof value === "string" && /^\w{1,64}$/.test(value) ? value : "";

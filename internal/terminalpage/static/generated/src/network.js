@@ -1,5 +1,6 @@
 import { computeRoot } from "./attestation.js";
 import { computeHash, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2 };
 const MAX_CACHED_ROOT_COUNT = 8192;
@@ -8,6 +9,7 @@ export class Network {
     validatorCount;
     #idBytes;
     #thresholds;
+    #quorum;
     #publicKeys;
     #importedKeys = [];
     #signatureChecks = new Map();
@@ -20,6 +22,7 @@ export class Network {
         this.id = encodeHex(this.#idBytes);
         this.validatorCount = genesis.validators.length;
         this.#thresholds = genesis.attestation_thresholds;
+        this.#quorum = genesis.parameters?.quorum;
         this.#publicKeys = genesis.validators.map((validator) => decodeHex(validator.public_key, 32, "public_key"));
     }
     async verifyAttestations(order, claim, attestations) {
@@ -56,22 +59,34 @@ export class Network {
             candidates = candidates.filter(({ isValid }) => isValid !== false);
         }
     }
+    async verifyQuorum(digest, signatures) {
+        if (!this.#quorum)
+            throw new RangeError("genesis has no parameters.quorum");
+        const votes = [...signatures];
+        if (votes.length < this.#quorum || votes.some(([validator]) => !this.#publicKeys[validator]))
+            return false;
+        const results = await Promise.all(votes.map(([validator, signature]) => this.#verifyDigest(validator, digest, signature)));
+        for (const [index, [validator, signature]] of votes.entries()) {
+            if (!results[index] && !(await verifyByZip215(this.#publicKeys[validator], digest, signature)))
+                return false;
+        }
+        return true;
+    }
     async #verifyAttestation(leaf, attestation) {
         const { validator, signature } = attestation;
-        const publicKey = this.#publicKeys[validator];
         const root = await computeRoot(leaf, attestation);
-        if (!publicKey || !root)
+        if (!this.#publicKeys[validator] || !root)
             return false;
         const cacheKey = `${validator}:${String.fromCharCode(...root, ...signature)}`;
         if (!this.#signatureChecks.has(cacheKey)) {
             if (this.#signatureChecks.size >= MAX_CACHED_ROOT_COUNT)
                 this.#signatureChecks.clear();
-            this.#signatureChecks.set(cacheKey, this.#verifyRoot(validator, publicKey, root, signature));
+            this.#signatureChecks.set(cacheKey, computeHash(DOMAIN, this.#idBytes, root).then((digest) => this.#verifyDigest(validator, digest, signature)));
         }
         return this.#signatureChecks.get(cacheKey);
     }
-    async #verifyRoot(validator, publicKey, root, signature) {
-        const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]));
-        return crypto.subtle.verify("Ed25519", key, signature, await computeHash(DOMAIN, this.#idBytes, root));
+    async #verifyDigest(validator, digest, signature) {
+        const key = await (this.#importedKeys[validator] ??= crypto.subtle.importKey("raw", this.#publicKeys[validator], "Ed25519", false, ["verify"]));
+        return crypto.subtle.verify("Ed25519", key, signature, digest);
     }
 }

@@ -1,7 +1,9 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { SaleMismatchError } from "./errors.js";
 import { MAX_EXPIRES_AT, MAX_UINT64, formatTime, parseTime, parseUint64 } from "./values.js";
 const DOMAIN = encodeText("voltra/payment/1");
+const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"];
 function encodeInteger(value, minimum, field) {
@@ -46,6 +48,13 @@ export function parsePayment(json) {
     encodeFields(signed);
     return signed;
 }
+export function checkSale(payment, sale) {
+    for (const field of ["payee", "amount", "reference"]) {
+        if (`${payment[field]}`.toLowerCase() !== `${sale[field]}`.toLowerCase()) {
+            throw new SaleMismatchError(`payment has the ${field} ${payment[field]}, expected ${sale[field]}`);
+        }
+    }
+}
 export function createReference() {
     return encodeHex(crypto.getRandomValues(new Uint8Array(16)));
 }
@@ -69,7 +78,12 @@ export class Key {
     async signPayment(networkId, fields) {
         const { sequence, payee, amount, expiresAt, reference } = fields;
         const payment = { payer: this.address, sequence, payee, amount, expiresAt, reference };
-        const id = await computeHash(encodePayment(networkId, payment));
-        return { ...payment, signature: encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, id))) };
+        return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)) };
+    }
+    async signVoid(paymentId) {
+        return this.#signHash(VOID_DOMAIN, decodeHex(paymentId, 32, "paymentId"));
+    }
+    async #signHash(...parts) {
+        return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", this.#privateKey, await computeHash(...parts))));
     }
 }

@@ -13,7 +13,6 @@ export class Ranking {
     gateways;
     #proven = new Set();
     #overdue = new Set();
-    #confirming = new Set();
     #latencies = [];
     #lastVerifiedMillis = 0;
     #paymentCount = 0;
@@ -70,13 +69,6 @@ export class Ranking {
         this.#moveGateway(gateway, this.gateways.length);
         this.#proven.delete(gateway);
         this.#overdue.delete(gateway);
-        this.#confirming.delete(gateway);
-    }
-    recordDecline(gateway, isConfirmation) {
-        if (!this.#proven.has(gateway) || (isConfirmation && this.#confirming.has(gateway)))
-            this.demoteGateway(gateway);
-        else if (isConfirmation)
-            this.#confirming.add(gateway);
     }
     #addCredit(credit) {
         this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);

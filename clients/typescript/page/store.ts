@@ -1,0 +1,84 @@
+// The page's durable state, in one IndexedDB database per network. All tabs of a browser share it.
+import { type PaymentRequest, type SignedPayment, createSecret } from "../src/index.js";
+
+/** A sale has at most one payment, which is stored before it is sent. */
+export interface StoredSale {
+  item: string;
+  request: PaymentRequest;
+  /** Derives the reference, and cancels the payment. */
+  secret: string;
+  createdAtMillis: number;
+  payment?: SignedPayment;
+  isCancelled?: boolean;
+  /** The code of a decline or the reason of a refusal. It has no proof. */
+  cause?: string;
+  /** Verified and irrevocable. */
+  outcome?: "final" | "refused";
+  /** The time to the outcome, if the first submission got it. */
+  latencyMillis?: number;
+}
+
+const DATABASE_VERSION = 1;
+
+function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+export class Store {
+  /** Called after this tab or another has changed a sale. */
+  onChange = () => {};
+
+  private constructor(private readonly database: IDBDatabase, private readonly channel: BroadcastChannel) {
+    channel.onmessage = () => this.onChange();
+  }
+
+  static async openStore(networkId: string): Promise<Store> {
+    const name = `voltra-terminal-${networkId}`;
+    const request = indexedDB.open(name, DATABASE_VERSION);
+    request.onupgradeneeded = () => ["sales", "seeds"].forEach((table) => request.result.createObjectStore(table));
+    return new Store(await awaitRequest(request), new BroadcastChannel(name));
+  }
+
+  /** Returns the newest sale first. */
+  async listSales(): Promise<StoredSale[]> {
+    const sales: StoredSale[] = await awaitRequest(this.database.transaction("sales").objectStore("sales").getAll());
+    return sales.sort((left, right) => right.createdAtMillis - left.createdAtMillis);
+  }
+
+  async addSale(sale: StoredSale): Promise<void> {
+    await this.#updateRecord("sales", sale.request.reference, () => sale);
+    this.#announceChange();
+  }
+
+  /** Applies getChange to the stored sale atomically, unless the sale has its outcome. */
+  async updateSale(reference: string, getChange: (sale: StoredSale) => Partial<StoredSale>): Promise<StoredSale> {
+    const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => (sale!.outcome ? sale! : { ...sale!, ...getChange(sale!) }));
+    this.#announceChange();
+    return updated;
+  }
+
+  /** Returns the seed of a key in hex, which it draws at the first use of name. */
+  getSeed(name: string): Promise<string> {
+    return this.#updateRecord<string>("seeds", name, (seed) => seed ?? createSecret());
+  }
+
+  #announceChange(): void {
+    this.channel.postMessage(null);
+    this.onChange();
+  }
+
+  /** Resolves once the record is on disk. */
+  async #updateRecord<T>(tableName: string, key: string, getRecord: (record: T | undefined) => T): Promise<T> {
+    const transaction = this.database.transaction(tableName, "readwrite", { durability: "strict" });
+    const table = transaction.objectStore(tableName);
+    const record = getRecord(await awaitRequest(table.get(key)));
+    table.put(record, key);
+    return new Promise((resolve, reject) => {
+      transaction.oncomplete = () => resolve(record);
+      transaction.onabort = () => reject(transaction.error);
+    });
+  }
+}

@@ -1,0 +1,172 @@
+import { SaleMismatchError, type SignedPayment, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
+import { checkSale } from "../src/payment.js";
+import type { Devnet } from "./devnet.js";
+import { MessageError, type Status, describeError, getElement, setText, showStatus } from "./dom.js";
+import type { Faucet } from "./faucet.js";
+import { SaleList, formatSummary } from "./list.js";
+import { Resolver } from "./resolver.js";
+import { describeSale, isPayable, isUnresolved } from "./status.js";
+import type { Store, StoredSale } from "./store.js";
+
+const RENDER_INTERVAL_MILLIS = 500;
+const DRAFT_STATUS: Status = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
+const PREPARING_STATUS: Status = { state: "pending", headline: "Preparing a test customer", detail: "" };
+
+/** Accepts a decimal comma, and no digits on one side of the separator. "1,000" is an error in either reading. */
+function parseTypedAmount(text: string): bigint {
+  try {
+    return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
+  } catch {
+    throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
+  }
+}
+
+function parsePastedPayment(text: string, sale: StoredSale): SignedPayment {
+  try {
+    const payment = parsePayment(text);
+    checkSale(payment, sale.request);
+    return payment;
+  } catch (error) {
+    const problem = error instanceof SaleMismatchError ? "is for another sale: its payee, amount or reference differs" : "is not a signed payment";
+    throw new MessageError(`The pasted text ${problem}. Nothing was sent.`);
+  }
+}
+
+/** The sale form and the list of sales. All that it shows follows from the store and from the selected reference. */
+export class Till {
+  readonly #itemInput = getElement<HTMLInputElement>("item");
+  readonly #amountInput = getElement<HTMLInputElement>("amount");
+  readonly #resolver: Resolver;
+  readonly #list: SaleList;
+  #sales: StoredSale[] = [];
+  /** The sale that the form shows. It is undefined after an edit, until the form is stored as a new sale. */
+  #selectedReference: string | undefined;
+  /** Counts the edits and selections, so that an action can tell that the form has changed under it. */
+  #formVersion = 0;
+  #lastPaidReference: string | undefined;
+  #preparedReference: string | undefined;
+  #isBusy = false;
+  #errorText = "";
+
+  constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly faucet: Faucet, private readonly payee: string) {
+    this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
+    this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
+  }
+
+  /** Shows the newest sale if it is open, and otherwise a new one. */
+  async startTill(): Promise<void> {
+    this.store.onChange = () => void this.#loadSales();
+    await this.#loadSales();
+    const [newest] = this.#sales;
+    if (newest && (isUnresolved(newest) || isPayable(newest, this.devnet.getTimeMillis()))) this.#showSale(newest);
+    else await this.#runAction(() => this.#createSale());
+
+    getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
+    getElement("sale-form").addEventListener("submit", (event) => {
+      event.preventDefault();
+      void this.#runAction(() => this.#createSale());
+    });
+    getElement("pay").addEventListener("click", () => this.#runAction(() => this.#payWithTestCustomer()));
+    getElement("submit-signed").addEventListener("click", () => this.#runAction(() => this.#payWithPastedText()));
+    getElement("cancel").addEventListener("click", () => this.#runAction(() => this.#cancelSale()));
+    getElement<HTMLFieldSetElement>("sale-controls").disabled = false;
+    setInterval(() => this.#renderTill(), RENDER_INTERVAL_MILLIS);
+  }
+
+  async #loadSales(): Promise<void> {
+    this.#sales = await this.store.listSales();
+    this.#resolver.updateRuns(this.#sales, this.#lastPaidReference);
+    this.#renderTill();
+  }
+
+  #getSelectedSale(): StoredSale | undefined {
+    return this.#sales.find((sale) => sale.request.reference === this.#selectedReference);
+  }
+
+  #selectSale(reference: string | undefined): void {
+    this.#selectedReference = reference;
+    this.#formVersion++;
+    this.#errorText = "";
+    this.#renderTill();
+  }
+
+  #showSale(sale: StoredSale): void {
+    [this.#itemInput.value, this.#amountInput.value] = [sale.item, formatAmount(sale.request.amount)];
+    this.#selectSale(sale.request.reference);
+  }
+
+  async #runAction(action: () => Promise<unknown>): Promise<void> {
+    if (this.#isBusy) return;
+    [this.#isBusy, this.#errorText] = [true, ""];
+    this.#renderTill();
+    try {
+      await action();
+      await this.#loadSales();
+    } catch (error) {
+      this.#errorText = describeError(error);
+    }
+    [this.#isBusy, this.#preparedReference] = [false, undefined];
+    this.#renderTill();
+    getElement(this.#errorText ? "sale-error" : "sale-status").scrollIntoView({ block: "nearest" });
+  }
+
+  async #createSale(): Promise<StoredSale> {
+    this.#selectSale(undefined);
+    const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
+    const request = this.devnet.createRequest(this.payee, amount, await deriveReference(secret));
+    const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
+    await this.store.addSale(sale);
+    await this.#loadSales();
+    if (formVersion === this.#formVersion) this.#selectSale(request.reference);
+    return sale;
+  }
+
+  async #payWithTestCustomer(): Promise<void> {
+    const { request } = this.#getSelectedSale() ?? (await this.#createSale());
+    this.#preparedReference = request.reference;
+    this.#renderTill();
+    const customer = await this.faucet.createCustomer(request.amount);
+    // After an edit of the form, the sale is no longer the one that the cashier sees.
+    if (this.#selectedReference === request.reference) await this.#attachPayment(await this.devnet.signRequest(customer, 0n, request));
+  }
+
+  async #payWithPastedText(): Promise<void> {
+    await this.#attachPayment(parsePastedPayment(getElement<HTMLTextAreaElement>("signed-payment").value, this.#getSelectedSale()!));
+  }
+
+  /** The resolver sends the payment once it is stored. */
+  async #attachPayment(payment: SignedPayment): Promise<void> {
+    this.#lastPaidReference = payment.reference;
+    const stored = await this.store.updateSale(payment.reference, (sale) => (isPayable(sale, this.devnet.getTimeMillis()) ? { payment } : {}));
+    if (stored.payment?.signature !== payment.signature) throw new MessageError("This sale takes no further payment. Nothing was sent.");
+  }
+
+  async #cancelSale(): Promise<void> {
+    await this.store.updateSale(this.#selectedReference!, () => ({ isCancelled: true }));
+  }
+
+  #renderTill(): void {
+    const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];
+    const isOpen = sale !== undefined && isPayable(sale, nowMillis);
+    const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), nowMillis);
+    const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
+    showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);
+    setText(getElement("sale-summary"), sale ? formatSummary(sale) : "");
+    setText(getElement("sale-error"), this.#errorText);
+
+    const [uri, image] = [isOpen ? formatRequest(sale.request) : "", getElement<HTMLImageElement>("qr")];
+    if (getElement("uri").textContent !== uri) {
+      // Without this, the browser shows the previous code until the next has loaded.
+      image.removeAttribute("src");
+      if (isOpen) image.src = `qr.png?uri=${encodeURIComponent(uri)}`;
+    }
+    image.hidden = !isOpen;
+    setText(getElement("uri"), uri);
+
+    const isCancellable = sale !== undefined && !sale.isCancelled && (isOpen || isUnresolved(sale));
+    for (const [id, isEnabled] of [["new-sale", true], ["pay", !sale || isOpen], ["submit-signed", isOpen], ["cancel", isCancellable]] as const) {
+      getElement<HTMLButtonElement>(id).disabled = this.#isBusy || !isEnabled;
+    }
+    this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
+  }
+}

@@ -1,0 +1,197 @@
+import { decodeAddress } from "./address.js";
+import { type Answer, Attempt } from "./attempt.js";
+import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
+import { decodeBase64, decodeHex } from "./bytes.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
+import { type JsonResponse, fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import type { Claim, Network } from "./network.js";
+import { type SignedPayment, formatPayment } from "./payment.js";
+import type { NetworkCheck } from "./query.js";
+import type { Ranking } from "./ranking.js";
+import { formatUnpayableVoid } from "./void.js";
+import { verifyByZip215 } from "./zip215.js";
+
+/** A gateway's unproven report about a pending payment. The payment can still become final. */
+export type Notice = { paymentId: string } & ({ kind: "declined"; code: string } | { kind: "contested" });
+
+export interface SubmitOptions {
+  /** Default 10,000. */
+  timeoutMillis?: number;
+  signal?: AbortSignal;
+  /** Called at most once for each kind. "contested" means that the payer has signed a rival. */
+  onNotice?(notice: Notice): void;
+  /** @deprecated It has no effect, because no result depends on earlier submissions. */
+  wasSent?: boolean;
+}
+
+/** A final payment. */
+export interface Result {
+  paymentId: string;
+  status: "final";
+  epoch: number;
+  /** The gateway that delivered the outcome. */
+  gateway: string;
+  /** False only with trustGateways. */
+  isVerified: boolean;
+}
+
+/** What a submission takes from its client. */
+export interface SubmissionContext {
+  network: Network;
+  networkCheck: NetworkCheck;
+  ranking: Ranking;
+  trustGateways: boolean;
+  order: readonly number[];
+}
+
+type Outcome = Claim & { reason: string; gateway: string };
+
+export const DEFAULT_TIMEOUT_MILLIS = 10_000;
+/** After these declines a void turns the decline into a refusal. */
+const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
+const MIN_LOOKUP_INTERVAL_MILLIS = 100;
+const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
+/** The Date header has whole seconds, and arrives with a delay. */
+const CLOCK_TOLERANCE_SECONDS = 3;
+
+/** Drives one payment to a verified outcome. */
+export class Submission {
+  readonly #decliners = new Set<string>();
+  /** The gateways that get an unpayable void instead of the payment. */
+  readonly #voidRecipients = new Set<string>();
+  #declineCode = "";
+  #clockRemark = "";
+  #isContested = false;
+  #hasEnded = false;
+  #lastGateway = "";
+  #signatureCheck: Promise<boolean> | undefined;
+
+  constructor(
+    private readonly context: SubmissionContext,
+    private readonly signed: SignedPayment,
+    private readonly paymentId: string,
+    private readonly options: SubmitOptions,
+    private readonly cancellationBody?: string,
+  ) {}
+
+  /** Throws a RefusedError or an OutcomeUnknownError unless the payment is final. */
+  async awaitResult(): Promise<Result> {
+    const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
+    const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
+    if (watch) void this.#watchForRival(watch.signal);
+    const verdict = await new Attempt({ ranking, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
+    this.#hasEnded = true;
+    watch?.abort();
+    const code = this.#declineCode;
+    if (verdict.kind === "unknown") {
+      throw new OutcomeUnknownError(paymentId, `${verdict.detail}${code && `; a gateway declined it with ${code}`}${this.#clockRemark}`, code);
+    }
+    const { status, reason, epoch, gateway } = verdict.value;
+    if (status === "final") {
+      for (const decliner of this.#decliners) ranking.demoteGateway(decliner);
+      return { paymentId, status, epoch, gateway, isVerified: !trustGateways };
+    }
+    const clockRemark = reason === "expired" ? this.#clockRemark : "";
+    throw code ? new DeclinedError(paymentId, code, reason, code + clockRemark) : new RefusedError(paymentId, reason, reason + clockRemark);
+  }
+
+  #sendNotice(notice: Notice): void {
+    // An exception of the callback must not count as a failure of the gateway.
+    if (!this.#hasEnded) queueMicrotask(() => this.options.onNotice?.(notice));
+  }
+
+  /** A void of this submission is a rival too, but not one that the payer has signed. */
+  #isWatching(): boolean {
+    return !this.#isContested && !this.cancellationBody && this.#voidRecipients.size === 0;
+  }
+
+  #recordRival(body: JsonResponse["body"]): void {
+    if (body.contested !== true || !this.#isWatching()) return;
+    this.#isContested = true;
+    this.#sendNotice({ paymentId: this.paymentId, kind: "contested" });
+  }
+
+  /** A gateway holds a submission until its outcome, but a lookup shows a rival at once. */
+  async #watchForRival(signal: AbortSignal): Promise<void> {
+    for (let interval = MIN_LOOKUP_INTERVAL_MILLIS; ; interval = Math.min(1.25 * interval, MAX_LOOKUP_INTERVAL_MILLIS)) {
+      await waitMillis(interval, signal);
+      if (signal.aborted || !this.#isWatching()) return;
+      // A failed lookup changes nothing, and one that stalls must not delay the next.
+      fetchJson(`${this.#lastGateway}/v1/payments/${this.paymentId}`, signal).then(({ body }) => this.#recordRival(body), () => {});
+    }
+  }
+
+  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal): Promise<Answer<Outcome>> {
+    const { order, trustGateways } = this.context;
+    const attestors = trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+    const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
+    this.#lastGateway = gateway;
+    try {
+      const url = `${gateway}/v1/${voidBody ? "voids" : "payments"}?wait_ms=${maxWaitMillis}${attestors}`;
+      const response = await fetchJson(url, signal, voidBody ?? formatPayment(this.signed));
+      const { status, body, retryAfterMillis } = response;
+      const code = sanitizeCode(body.code);
+      if (status === 200 || status === 202) return await this.#verifyClaim(response, gateway);
+      if (code === "invalid_signature") return await this.#explainInvalidSignature(gateway, signal);
+      if (!code || (status !== 422 && status !== 400)) {
+        return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis };
+      }
+      this.#recordDecline(response, gateway, code);
+      if (voidBody || !UNPAYABLE_CODES.includes(code)) return { kind: "failed", detail: `HTTP ${status} ${code}` };
+      // If the payment is funded after all, an honest gateway treats this void as its submission.
+      this.#voidRecipients.add(gateway);
+      return await this.#sendRequest(gateway, maxWaitMillis, signal);
+    } catch (error) {
+      return { kind: "failed", detail: `the request failed with ${(error as Error).name}` };
+    }
+  }
+
+  #recordDecline(response: JsonResponse, gateway: string, code: string): void {
+    this.#decliners.add(gateway);
+    if (code === "expired") this.#recordClock(response);
+    if (this.#declineCode) return;
+    this.#declineCode = code;
+    this.#sendNotice({ paymentId: this.paymentId, kind: "declined", code });
+  }
+
+  /** A signer whose clock lags makes payments that have already expired. */
+  #recordClock({ dateMillis }: JsonResponse): void {
+    const lagSeconds = Math.round((dateMillis - Date.now()) / 1000);
+    if (Math.abs(lagSeconds) > CLOCK_TOLERANCE_SECONDS) {
+      this.#clockRemark = `; the clock of this device is ${Math.abs(lagSeconds)} s ${lagSeconds > 0 ? "behind" : "ahead of"} the gateway's`;
+    }
+  }
+
+  /** A signature that is invalid here too is proof that these bytes can never be final. */
+  async #explainInvalidSignature(gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
+    const { paymentId, signed } = this;
+    this.#decliners.add(gateway);
+    // A wrong genesis makes every signature invalid, so it is the first cause to name.
+    const mismatch = await this.context.networkCheck.findMismatch(gateway, signal);
+    if (mismatch) return { kind: "failed", detail: mismatch };
+    this.#signatureCheck ??= verifyByZip215(decodeAddress(signed.payer), decodeHex(paymentId, 32, "paymentId"), decodeHex(signed.signature, 64, "signature"));
+    // A payer can cancel without the payment's signature, so only attestations end a cancellation.
+    if ((await this.#signatureCheck) || this.cancellationBody) return { kind: "failed", detail: "HTTP 400 invalid_signature" };
+    this.#declineCode = "invalid_signature";
+    return { kind: "verified", value: { paymentId, status: "refused", epoch: 0, reason: this.#declineCode, gateway } };
+  }
+
+  async #verifyClaim(response: JsonResponse, gateway: string): Promise<Answer<Outcome>> {
+    const { paymentId, context: { network, order, trustGateways } } = this;
+    const { body } = response;
+    const { status, epoch = 0, attestations = "" } = body;
+    if (status === "pending") {
+      this.#recordRival(body);
+      return { kind: "pending", detail: "the payment is pending" };
+    }
+    if (body.payment_id !== paymentId || (status !== "final" && status !== "refused") || typeof epoch !== "number" || typeof attestations !== "string") {
+      return { kind: "failed", detail: "the response is malformed" };
+    }
+    const value: Outcome = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
+    if (value.reason === "expired") this.#recordClock(response);
+    if (trustGateways || (await network.verifyAttestations(order, value, decodeAttestations(decodeBase64(attestations))))) {
+      return { kind: "verified", value };
+    }
+    return { kind: "failed", detail: `the claim of status ${status} failed verification` };
+  }
+}

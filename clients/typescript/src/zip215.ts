@@ -1,0 +1,68 @@
+// The network accepts signatures by ZIP-215, and WebCrypto rejects some of those. This verifier takes
+// milliseconds, so it runs only after another verifier has rejected a signature.
+import { type Bytes, concatenateBytes, encodeHex } from "./bytes.js";
+
+/** Projective coordinates. */
+type Point = readonly [x: bigint, y: bigint, z: bigint];
+
+const PRIME = 2n ** 255n - 19n;
+const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
+const CURVE_D = 37095705934669439343138083508754565189542113879843219016388785533085940283555n;
+const SQRT_MINUS_ONE = 19681161376707505956807079304988542015446066515923890162744021073123829784752n;
+const BASE_POINT: Point = [
+  15112221349535400772501151409588531511454012693041857206046113283949847762202n,
+  46316835694926478169428394003475163141307993866256225615783033603165251855960n,
+  1n,
+];
+
+function decodeInteger(littleEndian: Uint8Array): bigint {
+  return BigInt(`0x${encodeHex(Uint8Array.from(littleEndian).reverse())}`);
+}
+
+function computePower(base: bigint, exponent: bigint): bigint {
+  let power = 1n;
+  for (const bit of exponent.toString(2)) power = (power * power * (bit === "1" ? base : 1n)) % PRIME;
+  return power;
+}
+
+/** y can exceed PRIME, and x = 0 can have either sign. */
+function decodePoint(encoded: Uint8Array): Point | undefined {
+  const value = decodeInteger(encoded);
+  const y = BigInt.asUintN(255, value);
+  const [u, v] = [(y * y + PRIME - 1n) % PRIME, (CURVE_D * y * y + 1n) % PRIME];
+  const candidate = (u * computePower((u * v) % PRIME, (PRIME - 5n) / 8n)) % PRIME;
+  const x = [candidate, (candidate * SQRT_MINUS_ONE) % PRIME].find((root) => (v * root * root) % PRIME === u);
+  return x === undefined ? undefined : [(x & 1n) === value >> 255n ? x : -x, y, 1n];
+}
+
+/** Uses the complete formulas. Coordinates can be negative. */
+function addPoints([x1, y1, z1]: Point, [x2, y2, z2]: Point): Point {
+  const [xx, yy, zz] = [(x1 * x2) % PRIME, (y1 * y2) % PRIME, (z1 * z2) % PRIME];
+  const twist = (CURVE_D * xx * yy) % PRIME;
+  const [f, g] = [(zz * zz - twist) % PRIME, (zz * zz + twist) % PRIME];
+  return [(zz * f * (x1 * y2 + y1 * x2)) % PRIME, (zz * g * (yy + xx)) % PRIME, (f * g) % PRIME];
+}
+
+function multiplyPoint(point: Point, multiple: bigint): Point {
+  let product: Point = [0n, 1n, 1n];
+  for (const bit of multiple.toString(2)) {
+    product = addPoints(product, product);
+    if (bit === "1") product = addPoints(product, point);
+  }
+  return product;
+}
+
+function hasSmallOrder(point: Point): boolean {
+  const [x, y, z] = multiplyPoint(point, 8n);
+  return x === 0n && (y - z) % PRIME === 0n;
+}
+
+/** Checks 8(R + hA - SB) = 0, S < l, and that the key has no small order, as a validator does. */
+export async function verifyByZip215(publicKey: Bytes, message: Bytes, signature: Bytes): Promise<boolean> {
+  const encodedCommitment = signature.subarray(0, 32);
+  const [key, commitment, response] = [decodePoint(publicKey), decodePoint(encodedCommitment), decodeInteger(signature.subarray(32))];
+  if (!key || !commitment || response >= GROUP_ORDER || hasSmallOrder(key)) return false;
+  const digest = await crypto.subtle.digest("SHA-512", concatenateBytes(encodedCommitment, publicKey, message));
+  const keyTerm = multiplyPoint(key, decodeInteger(new Uint8Array(digest)) % GROUP_ORDER);
+  return hasSmallOrder(addPoints(addPoints(commitment, keyTerm), multiplyPoint(BASE_POINT, GROUP_ORDER - response)));
+}

@@ -1,0 +1,43 @@
+import { formatAmount } from "../src/index.js";
+import { getElement, setText } from "./dom.js";
+import { isUnresolved } from "./status.js";
+const PAGE_LENGTH = 20;
+export class SaleList {
+    onSelect;
+    #rows = new Map();
+    #maxRowCount = PAGE_LENGTH;
+    constructor(onSelect, onGrow) {
+        this.onSelect = onSelect;
+        getElement("more-sales").addEventListener("click", () => {
+            this.#maxRowCount += PAGE_LENGTH;
+            onGrow();
+        });
+    }
+    showSales(sales, selectedReference, getStatus) {
+        const list = getElement("sales");
+        const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || this.#rows.has(sale.request.reference));
+        shown.forEach((sale, index) => {
+            const row = this.#rows.get(sale.request.reference) ?? this.#createRow(sale);
+            const { state, headline } = getStatus(sale);
+            row.dataset.state = state;
+            row.ariaCurrent = `${sale.request.reference === selectedReference}`;
+            setText(row.querySelector(".headline"), headline);
+            if (list.children[index] !== row)
+                list.insertBefore(row, list.children[index] ?? null);
+        });
+        getElement("more-sales").hidden = shown.length === sales.length;
+        const unresolvedCount = sales.filter(isUnresolved).length;
+        setText(getElement("unresolved-count"), unresolvedCount > 0 ? `${unresolvedCount} not confirmed yet` : "");
+    }
+    #createRow(sale) {
+        const row = getElement("sale-row").content.firstElementChild.cloneNode(true);
+        setText(row.querySelector("time"), new Date(sale.createdAtMillis).toLocaleString([], { dateStyle: "short", timeStyle: "medium" }));
+        setText(row.querySelector(".summary"), formatSummary(sale));
+        row.addEventListener("click", () => this.onSelect(sale));
+        this.#rows.set(sale.request.reference, row);
+        return row;
+    }
+}
+export function formatSummary({ item, request }) {
+    return `${item}${item && " · "}${formatAmount(request.amount)}`;
+}

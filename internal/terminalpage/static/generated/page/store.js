@@ -1,0 +1,54 @@
+import { createSecret } from "../src/index.js";
+const DATABASE_VERSION = 1;
+function awaitRequest(request) {
+    return new Promise((resolve, reject) => {
+        request.onsuccess = () => resolve(request.result);
+        request.onerror = () => reject(request.error);
+    });
+}
+export class Store {
+    database;
+    channel;
+    onChange = () => { };
+    constructor(database, channel) {
+        this.database = database;
+        this.channel = channel;
+        channel.onmessage = () => this.onChange();
+    }
+    static async openStore(networkId) {
+        const name = `voltra-terminal-${networkId}`;
+        const request = indexedDB.open(name, DATABASE_VERSION);
+        request.onupgradeneeded = () => ["sales", "seeds"].forEach((table) => request.result.createObjectStore(table));
+        return new Store(await awaitRequest(request), new BroadcastChannel(name));
+    }
+    async listSales() {
+        const sales = await awaitRequest(this.database.transaction("sales").objectStore("sales").getAll());
+        return sales.sort((left, right) => right.createdAtMillis - left.createdAtMillis);
+    }
+    async addSale(sale) {
+        await this.#updateRecord("sales", sale.request.reference, () => sale);
+        this.#announceChange();
+    }
+    async updateSale(reference, getChange) {
+        const updated = await this.#updateRecord("sales", reference, (sale) => (sale.outcome ? sale : { ...sale, ...getChange(sale) }));
+        this.#announceChange();
+        return updated;
+    }
+    getSeed(name) {
+        return this.#updateRecord("seeds", name, (seed) => seed ?? createSecret());
+    }
+    #announceChange() {
+        this.channel.postMessage(null);
+        this.onChange();
+    }
+    async #updateRecord(tableName, key, getRecord) {
+        const transaction = this.database.transaction(tableName, "readwrite", { durability: "strict" });
+        const table = transaction.objectStore(tableName);
+        const record = getRecord(await awaitRequest(table.get(key)));
+        table.put(record, key);
+        return new Promise((resolve, reject) => {
+            transaction.oncomplete = () => resolve(record);
+            transaction.onabort = () => reject(transaction.error);
+        });
+    }
+}

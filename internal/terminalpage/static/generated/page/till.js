@@ -1,0 +1,159 @@
+import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
+import { checkSale } from "../src/payment.js";
+import { MessageError, describeError, getElement, setText, showStatus } from "./dom.js";
+import { SaleList, formatSummary } from "./list.js";
+import { Resolver } from "./resolver.js";
+import { describeSale, isPayable, isUnresolved } from "./status.js";
+const RENDER_INTERVAL_MILLIS = 500;
+const DRAFT_STATUS = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
+const PREPARING_STATUS = { state: "pending", headline: "Preparing a test customer", detail: "" };
+function parseTypedAmount(text) {
+    try {
+        return parseAmount(text.trim().replace(",", ".").replace(/^\./, "0.").replace(/^(\d+)\.$/, "$1"));
+    }
+    catch {
+        throw new MessageError("Enter an amount above zero with at most two decimals, such as 3.50.");
+    }
+}
+function parsePastedPayment(text, sale) {
+    try {
+        const payment = parsePayment(text);
+        checkSale(payment, sale.request);
+        return payment;
+    }
+    catch (error) {
+        const problem = error instanceof SaleMismatchError ? "is for another sale: its payee, amount or reference differs" : "is not a signed payment";
+        throw new MessageError(`The pasted text ${problem}. Nothing was sent.`);
+    }
+}
+export class Till {
+    devnet;
+    store;
+    faucet;
+    payee;
+    #itemInput = getElement("item");
+    #amountInput = getElement("amount");
+    #resolver;
+    #list;
+    #sales = [];
+    #selectedReference;
+    #formVersion = 0;
+    #lastPaidReference;
+    #preparedReference;
+    #isBusy = false;
+    #errorText = "";
+    constructor(devnet, store, faucet, payee) {
+        this.devnet = devnet;
+        this.store = store;
+        this.faucet = faucet;
+        this.payee = payee;
+        this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
+        this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
+    }
+    async startTill() {
+        this.store.onChange = () => void this.#loadSales();
+        await this.#loadSales();
+        const [newest] = this.#sales;
+        if (newest && (isUnresolved(newest) || isPayable(newest, this.devnet.getTimeMillis())))
+            this.#showSale(newest);
+        else
+            await this.#runAction(() => this.#createSale());
+        getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
+        getElement("sale-form").addEventListener("submit", (event) => {
+            event.preventDefault();
+            void this.#runAction(() => this.#createSale());
+        });
+        getElement("pay").addEventListener("click", () => this.#runAction(() => this.#payWithTestCustomer()));
+        getElement("submit-signed").addEventListener("click", () => this.#runAction(() => this.#payWithPastedText()));
+        getElement("cancel").addEventListener("click", () => this.#runAction(() => this.#cancelSale()));
+        getElement("sale-controls").disabled = false;
+        setInterval(() => this.#renderTill(), RENDER_INTERVAL_MILLIS);
+    }
+    async #loadSales() {
+        this.#sales = await this.store.listSales();
+        this.#resolver.updateRuns(this.#sales, this.#lastPaidReference);
+        this.#renderTill();
+    }
+    #getSelectedSale() {
+        return this.#sales.find((sale) => sale.request.reference === this.#selectedReference);
+    }
+    #selectSale(reference) {
+        this.#selectedReference = reference;
+        this.#formVersion++;
+        this.#errorText = "";
+        this.#renderTill();
+    }
+    #showSale(sale) {
+        [this.#itemInput.value, this.#amountInput.value] = [sale.item, formatAmount(sale.request.amount)];
+        this.#selectSale(sale.request.reference);
+    }
+    async #runAction(action) {
+        if (this.#isBusy)
+            return;
+        [this.#isBusy, this.#errorText] = [true, ""];
+        this.#renderTill();
+        try {
+            await action();
+            await this.#loadSales();
+        }
+        catch (error) {
+            this.#errorText = describeError(error);
+        }
+        [this.#isBusy, this.#preparedReference] = [false, undefined];
+        this.#renderTill();
+        getElement(this.#errorText ? "sale-error" : "sale-status").scrollIntoView({ block: "nearest" });
+    }
+    async #createSale() {
+        this.#selectSale(undefined);
+        const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
+        const request = this.devnet.createRequest(this.payee, amount, await deriveReference(secret));
+        const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
+        await this.store.addSale(sale);
+        await this.#loadSales();
+        if (formVersion === this.#formVersion)
+            this.#selectSale(request.reference);
+        return sale;
+    }
+    async #payWithTestCustomer() {
+        const { request } = this.#getSelectedSale() ?? (await this.#createSale());
+        this.#preparedReference = request.reference;
+        this.#renderTill();
+        const customer = await this.faucet.createCustomer(request.amount);
+        if (this.#selectedReference === request.reference)
+            await this.#attachPayment(await this.devnet.signRequest(customer, 0n, request));
+    }
+    async #payWithPastedText() {
+        await this.#attachPayment(parsePastedPayment(getElement("signed-payment").value, this.#getSelectedSale()));
+    }
+    async #attachPayment(payment) {
+        this.#lastPaidReference = payment.reference;
+        const stored = await this.store.updateSale(payment.reference, (sale) => (isPayable(sale, this.devnet.getTimeMillis()) ? { payment } : {}));
+        if (stored.payment?.signature !== payment.signature)
+            throw new MessageError("This sale takes no further payment. Nothing was sent.");
+    }
+    async #cancelSale() {
+        await this.store.updateSale(this.#selectedReference, () => ({ isCancelled: true }));
+    }
+    #renderTill() {
+        const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];
+        const isOpen = sale !== undefined && isPayable(sale, nowMillis);
+        const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), nowMillis);
+        const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
+        showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);
+        setText(getElement("sale-summary"), sale ? formatSummary(sale) : "");
+        setText(getElement("sale-error"), this.#errorText);
+        const [uri, image] = [isOpen ? formatRequest(sale.request) : "", getElement("qr")];
+        if (getElement("uri").textContent !== uri) {
+            image.removeAttribute("src");
+            if (isOpen)
+                image.src = `qr.png?uri=${encodeURIComponent(uri)}`;
+        }
+        image.hidden = !isOpen;
+        setText(getElement("uri"), uri);
+        const isCancellable = sale !== undefined && !sale.isCancelled && (isOpen || isUnresolved(sale));
+        for (const [id, isEnabled] of [["new-sale", true], ["pay", !sale || isOpen], ["submit-signed", isOpen], ["cancel", isCancellable]]) {
+            getElement(id).disabled = this.#isBusy || !isEnabled;
+        }
+        this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
+    }
+}

@@ -1,0 +1,151 @@
+import { decodeAddress } from "./address.js";
+import { Attempt } from "./attempt.js";
+import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
+import { decodeBase64, decodeHex } from "./bytes.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
+import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { formatPayment } from "./payment.js";
+import { formatUnpayableVoid } from "./void.js";
+import { verifyByZip215 } from "./zip215.js";
+export const DEFAULT_TIMEOUT_MILLIS = 10_000;
+const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
+const MIN_LOOKUP_INTERVAL_MILLIS = 100;
+const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
+const CLOCK_TOLERANCE_SECONDS = 3;
+export class Submission {
+    context;
+    signed;
+    paymentId;
+    options;
+    cancellationBody;
+    #decliners = new Set();
+    #voidRecipients = new Set();
+    #declineCode = "";
+    #clockRemark = "";
+    #isContested = false;
+    #hasEnded = false;
+    #lastGateway = "";
+    #signatureCheck;
+    constructor(context, signed, paymentId, options, cancellationBody) {
+        this.context = context;
+        this.signed = signed;
+        this.paymentId = paymentId;
+        this.options = options;
+        this.cancellationBody = cancellationBody;
+    }
+    async awaitResult() {
+        const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
+        const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
+        if (watch)
+            void this.#watchForRival(watch.signal);
+        const verdict = await new Attempt({ ranking, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
+        this.#hasEnded = true;
+        watch?.abort();
+        const code = this.#declineCode;
+        if (verdict.kind === "unknown") {
+            throw new OutcomeUnknownError(paymentId, `${verdict.detail}${code && `; a gateway declined it with ${code}`}${this.#clockRemark}`, code);
+        }
+        const { status, reason, epoch, gateway } = verdict.value;
+        if (status === "final") {
+            for (const decliner of this.#decliners)
+                ranking.demoteGateway(decliner);
+            return { paymentId, status, epoch, gateway, isVerified: !trustGateways };
+        }
+        const clockRemark = reason === "expired" ? this.#clockRemark : "";
+        throw code ? new DeclinedError(paymentId, code, reason, code + clockRemark) : new RefusedError(paymentId, reason, reason + clockRemark);
+    }
+    #sendNotice(notice) {
+        if (!this.#hasEnded)
+            queueMicrotask(() => this.options.onNotice?.(notice));
+    }
+    #isWatching() {
+        return !this.#isContested && !this.cancellationBody && this.#voidRecipients.size === 0;
+    }
+    #recordRival(body) {
+        if (body.contested !== true || !this.#isWatching())
+            return;
+        this.#isContested = true;
+        this.#sendNotice({ paymentId: this.paymentId, kind: "contested" });
+    }
+    async #watchForRival(signal) {
+        for (let interval = MIN_LOOKUP_INTERVAL_MILLIS;; interval = Math.min(1.25 * interval, MAX_LOOKUP_INTERVAL_MILLIS)) {
+            await waitMillis(interval, signal);
+            if (signal.aborted || !this.#isWatching())
+                return;
+            fetchJson(`${this.#lastGateway}/v1/payments/${this.paymentId}`, signal).then(({ body }) => this.#recordRival(body), () => { });
+        }
+    }
+    async #sendRequest(gateway, maxWaitMillis, signal) {
+        const { order, trustGateways } = this.context;
+        const attestors = trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+        const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
+        this.#lastGateway = gateway;
+        try {
+            const url = `${gateway}/v1/${voidBody ? "voids" : "payments"}?wait_ms=${maxWaitMillis}${attestors}`;
+            const response = await fetchJson(url, signal, voidBody ?? formatPayment(this.signed));
+            const { status, body, retryAfterMillis } = response;
+            const code = sanitizeCode(body.code);
+            if (status === 200 || status === 202)
+                return await this.#verifyClaim(response, gateway);
+            if (code === "invalid_signature")
+                return await this.#explainInvalidSignature(gateway, signal);
+            if (!code || (status !== 422 && status !== 400)) {
+                return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis };
+            }
+            this.#recordDecline(response, gateway, code);
+            if (voidBody || !UNPAYABLE_CODES.includes(code))
+                return { kind: "failed", detail: `HTTP ${status} ${code}` };
+            this.#voidRecipients.add(gateway);
+            return await this.#sendRequest(gateway, maxWaitMillis, signal);
+        }
+        catch (error) {
+            return { kind: "failed", detail: `the request failed with ${error.name}` };
+        }
+    }
+    #recordDecline(response, gateway, code) {
+        this.#decliners.add(gateway);
+        if (code === "expired")
+            this.#recordClock(response);
+        if (this.#declineCode)
+            return;
+        this.#declineCode = code;
+        this.#sendNotice({ paymentId: this.paymentId, kind: "declined", code });
+    }
+    #recordClock({ dateMillis }) {
+        const lagSeconds = Math.round((dateMillis - Date.now()) / 1000);
+        if (Math.abs(lagSeconds) > CLOCK_TOLERANCE_SECONDS) {
+            this.#clockRemark = `; the clock of this device is ${Math.abs(lagSeconds)} s ${lagSeconds > 0 ? "behind" : "ahead of"} the gateway's`;
+        }
+    }
+    async #explainInvalidSignature(gateway, signal) {
+        const { paymentId, signed } = this;
+        this.#decliners.add(gateway);
+        const mismatch = await this.context.networkCheck.findMismatch(gateway, signal);
+        if (mismatch)
+            return { kind: "failed", detail: mismatch };
+        this.#signatureCheck ??= verifyByZip215(decodeAddress(signed.payer), decodeHex(paymentId, 32, "paymentId"), decodeHex(signed.signature, 64, "signature"));
+        if ((await this.#signatureCheck) || this.cancellationBody)
+            return { kind: "failed", detail: "HTTP 400 invalid_signature" };
+        this.#declineCode = "invalid_signature";
+        return { kind: "verified", value: { paymentId, status: "refused", epoch: 0, reason: this.#declineCode, gateway } };
+    }
+    async #verifyClaim(response, gateway) {
+        const { paymentId, context: { network, order, trustGateways } } = this;
+        const { body } = response;
+        const { status, epoch = 0, attestations = "" } = body;
+        if (status === "pending") {
+            this.#recordRival(body);
+            return { kind: "pending", detail: "the payment is pending" };
+        }
+        if (body.payment_id !== paymentId || (status !== "final" && status !== "refused") || typeof epoch !== "number" || typeof attestations !== "string") {
+            return { kind: "failed", detail: "the response is malformed" };
+        }
+        const value = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
+        if (value.reason === "expired")
+            this.#recordClock(response);
+        if (trustGateways || (await network.verifyAttestations(order, value, decodeAttestations(decodeBase64(attestations))))) {
+            return { kind: "verified", value };
+        }
+        return { kind: "failed", detail: `the claim of status ${status} failed verification` };
+    }
+}
