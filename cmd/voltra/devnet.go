@@ -33,7 +33,7 @@ An existing DIR is resumed. A validator that exits is not restarted.`,
 	validatorCount := flags.Int("validators", devnet.DefaultValidatorCount, "validator `count` of a new devnet")
 	walletCount := flags.Int("wallets", devnet.DefaultWalletCount, "test wallet `count` of a new devnet")
 	hasArchive := flags.Bool("archive", false, "run validator 0 of a new devnet in archive mode, for statements")
-	pagePort := flags.Uint16("page-port", 0, "loopback `port` of the shop terminal page (default: a free port)")
+	pagePort := flags.Uint16("page-port", 0, "loopback `port` of the shop terminal page (default: a free port, which DIR keeps)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *validatorCount < 1 || *validatorCount > maxDevnetValidators {
 			return cli.NewUsageError("--validators is %d, expected 1 to %d", *validatorCount, maxDevnetValidators)
@@ -64,11 +64,13 @@ func enableDevnetArchive(index int, configuration *config.Config) {
 
 func runDevnet(command *cobra.Command, options devnet.Options, pagePort uint16) (err error) {
 	ctx := command.Context()
-	pageListener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", pagePort))
-	if err != nil {
-		return fmt.Errorf("--page-port: %w", err)
+	var pageListener net.Listener
+	if pagePort != 0 { // A busy port fails before the validators start.
+		if pageListener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", pagePort)); err != nil {
+			return fmt.Errorf("--page-port: %w", err)
+		}
+		defer func() { _ = pageListener.Close() }() // The page server can have closed it already.
 	}
-	defer func() { _ = pageListener.Close() }() // The page server can have closed it already.
 	network, err := devnet.Start(ctx, options)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -77,6 +79,11 @@ func runDevnet(command *cobra.Command, options devnet.Options, pagePort uint16) 
 		return err
 	}
 	defer func() { err = errors.Join(err, network.Stop()) }()
+	if pageListener == nil {
+		if pageListener, err = network.ListenForPage(); err != nil {
+			return err
+		}
+	}
 	pageServer, err := serveTerminalPage(pageListener, network)
 	if err != nil {
 		return err

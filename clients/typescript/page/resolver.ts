@@ -45,22 +45,23 @@ export class Resolver {
   async #resolveSale(sale: StoredSale, run: Run, isMeasured: boolean): Promise<void> {
     const { signal } = run.controller;
     const startMillis = performance.now();
-    let change = await this.#sendPayment(this.devnet.client, sale, run, FIRST_TIMEOUT_MILLIS);
-    if (change?.outcome && isMeasured) this.devnet.latenciesMillis.push((change.latencyMillis = performance.now() - startMillis));
+    let outcome = await this.#sendPayment(this.devnet.client, sale, run, FIRST_TIMEOUT_MILLIS);
+    if (outcome && isMeasured) this.devnet.latenciesMillis.push((outcome.latencyMillis = performance.now() - startMillis));
     while (!signal.aborted) {
-      // A stored change aborts the run. After a failed write, the next retry gets the same change.
-      if (change) await this.store.updateSale(sale.request.reference, (stored) => ({ ...change, cause: stored.cause ?? change!.cause })).catch(console.error);
-      if (!change?.outcome) {
+      // A stored outcome aborts the run. After a failed write, the next retry gets the outcome again.
+      if (outcome) {
+        await this.store.updateSale(sale.request.reference, () => outcome!).catch(console.error);
+      } else {
         run.isOverdue = true;
         this.onProgress();
       }
       await waitMillis(RETRY_INTERVAL_MILLIS, signal);
       // A browser opens six connections to one host, so retries take turns and leave some to a new sale.
-      change = await navigator.locks.request("retry", () => this.#sendPayment(this.#retryClient, sale, run, RETRY_TIMEOUT_MILLIS));
+      outcome = await navigator.locks.request("retry", () => this.#sendPayment(this.#retryClient, sale, run, RETRY_TIMEOUT_MILLIS));
     }
   }
 
-  /** Returns what to store, if anything. */
+  /** Returns the fields of the outcome, or undefined if it is unknown. */
   async #sendPayment(client: Client, sale: StoredSale, run: Run, timeoutMillis: number): Promise<Partial<StoredSale> | undefined> {
     const { signal } = run.controller;
     const onNotice = (notice: Notice) => {
@@ -74,8 +75,7 @@ export class Resolver {
     } catch (error) {
       if (error instanceof RefusedError) return { outcome: "refused", cause: error instanceof DeclinedError ? error.code : error.reason };
       if (!(error instanceof OutcomeUnknownError)) console.error(error);
-      // The cashier has seen the decline, so a later top-up must not complete the sale.
-      return error instanceof OutcomeUnknownError && error.code && !run.isCancellation ? { isCancelled: true, cause: error.code } : undefined;
+      return undefined;
     }
   }
 }

@@ -15,7 +15,6 @@ const CAUSE_TEXTS: Record<string, string> = {
   unknown_payer: "The customer has insufficient funds.",
   deposit_too_small: "The amount is below the minimum of the shop's first payment.",
   sequence_too_far: "The customer's wallet is out of step with the network.",
-  invalid_signature: "The payment has an invalid signature.",
   conflict: "The customer's wallet spent the same coin elsewhere.",
   expired: "The payment has expired.",
 };
@@ -34,6 +33,10 @@ function describeCause(cause = ""): string {
   return Object.hasOwn(CAUSE_TEXTS, cause) ? `${CAUSE_TEXTS[cause]} ` : "";
 }
 
+function describeNotice(notice: Notice | undefined): string {
+  return notice?.kind === "contested" ? "The customer's wallet offered the same coin elsewhere. " : describeCause(notice?.code);
+}
+
 export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }: Partial<StoredSale>): Status {
   if (outcome === "final") {
     const headline = latencyMillis === undefined ? "Final" : `Final in ${Math.round(latencyMillis)} ms`;
@@ -43,23 +46,23 @@ export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }: 
   return { state: "refused", headline: "Not paid", detail: `${causeText}Verified: this payment can never be charged.` };
 }
 
-export function describeProgress({ notice, isOverdue }: Progress, { isCancelled, cause }: Partial<StoredSale> = {}): Status {
+export function describeProgress({ notice, isOverdue }: Progress, isCancelled = false): Status {
   if (isOverdue) {
     const advice = isCancelled ? "The terminal keeps trying to cancel it" : "Wait, or press Cancel";
-    const detail = `${describeCause(cause)}${KEEP_GOODS} The customer may still be charged, so take no second payment. ${advice}. The result appears under Sales by itself.`;
+    const detail = `${describeNotice(notice)}${KEEP_GOODS} The customer may still be charged, so take no second payment. ${advice}. The result appears under Sales by itself.`;
     return { state: "unknown", headline: "Not confirmed yet", detail };
   }
   if (isCancelled) return { state: "pending", headline: "Cancelling", detail: `${KEEP_GOODS} Wait for the result.` };
-  if (notice?.kind === "contested") {
-    return { state: "pending", headline: "Contested", detail: `The customer's wallet offered the same coin elsewhere. ${KEEP_GOODS} Wait for the result.` };
+  if (notice) {
+    const headline = notice.kind === "contested" ? "Contested" : "Probably declined";
+    return { state: "pending", headline, detail: `${describeNotice(notice)}${KEEP_GOODS} Wait for the result.` };
   }
-  if (notice) return { state: "pending", headline: "Probably declined", detail: `${describeCause(notice.code)}${KEEP_GOODS} Wait for the result.` };
   return { state: "pending", headline: "Pending", detail: "Wait for the result." };
 }
 
 export function describeSale(sale: StoredSale, progress: Progress, nowMillis: number): Status {
   if (sale.outcome) return describeOutcome(sale);
-  if (sale.payment) return describeProgress(progress, sale);
+  if (sale.payment) return describeProgress(progress, sale.isCancelled);
   if (isPayable(sale, nowMillis)) return { state: "idle", headline: "Waiting for the customer", detail: "" };
   return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: "This terminal received no payment for it. Press New sale." };
 }

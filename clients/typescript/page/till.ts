@@ -1,5 +1,5 @@
 import { SaleMismatchError, type SignedPayment, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
-import { checkSale } from "../src/payment.js";
+import { checkSale, hasValidSignature } from "../src/payment.js";
 import type { Devnet } from "./devnet.js";
 import { MessageError, type Status, describeError, getElement, setText, showStatus } from "./dom.js";
 import type { Faucet } from "./faucet.js";
@@ -131,7 +131,9 @@ export class Till {
   }
 
   async #payWithPastedText(): Promise<void> {
-    await this.#attachPayment(parsePastedPayment(getElement<HTMLTextAreaElement>("signed-payment").value, this.#getSelectedSale()!));
+    const payment = parsePastedPayment(getElement<HTMLTextAreaElement>("signed-payment").value, this.#getSelectedSale()!);
+    if (!(await hasValidSignature(this.devnet.network.id, payment))) throw new MessageError("The pasted payment has an invalid signature. Nothing was sent.");
+    await this.#attachPayment(payment);
   }
 
   /** The resolver sends the payment once it is stored. */

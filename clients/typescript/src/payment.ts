@@ -2,6 +2,7 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import { type Bytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { SaleMismatchError } from "./errors.js";
 import { MAX_EXPIRES_AT, MAX_UINT64, formatTime, parseTime, parseUint64 } from "./values.js";
+import { verifyByZip215 } from "./zip215.js";
 
 /** What a shop expects a payment to be. */
 export interface Sale {
@@ -59,6 +60,11 @@ export function encodePayment(networkId: string, payment: Payment): Bytes {
 /** Returns the payment ID in hex. */
 export async function computePaymentId(networkId: string, payment: Payment): Promise<string> {
   return encodeHex(await computeHash(encodePayment(networkId, payment)));
+}
+
+/** Checks the payer's signature as a validator does. It takes milliseconds. */
+export async function hasValidSignature(networkId: string, signed: SignedPayment): Promise<boolean> {
+  return verifyByZip215(decodeAddress(signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 
 /** Returns the JSON that the HTTP API accepts. */

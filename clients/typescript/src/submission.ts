@@ -1,15 +1,13 @@
-import { decodeAddress } from "./address.js";
 import { type Answer, Attempt } from "./attempt.js";
 import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
-import { decodeBase64, decodeHex } from "./bytes.js";
+import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
 import { type JsonResponse, fetchJson, sanitizeCode, waitMillis } from "./http.js";
 import type { Claim, Network } from "./network.js";
-import { type SignedPayment, formatPayment } from "./payment.js";
+import { type SignedPayment, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { formatUnpayableVoid } from "./void.js";
-import { verifyByZip215 } from "./zip215.js";
 
 /** A gateway's unproven report about a pending payment. The payment can still become final. */
 export type Notice = { paymentId: string } & ({ kind: "declined"; code: string } | { kind: "contested" });
@@ -169,7 +167,7 @@ export class Submission {
     // A wrong genesis makes every signature invalid, so it is the first cause to name.
     const mismatch = await this.context.networkCheck.findMismatch(gateway, signal);
     if (mismatch) return { kind: "failed", detail: mismatch };
-    this.#signatureCheck ??= verifyByZip215(decodeAddress(signed.payer), decodeHex(paymentId, 32, "paymentId"), decodeHex(signed.signature, 64, "signature"));
+    this.#signatureCheck ??= hasValidSignature(this.context.network.id, signed);
     // A payer can cancel without the payment's signature, so only attestations end a cancellation.
     if ((await this.#signatureCheck) || this.cancellationBody) return { kind: "failed", detail: "HTTP 400 invalid_signature" };
     this.#declineCode = "invalid_signature";

@@ -6,17 +6,18 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import decodeQrCode from "jsqr";
 import { chromium } from "playwright-core";
-import { Client, Key, Network, createReference, parseRequest } from "../../dist/index.js";
+import { Client, Key, Network, createReference, createSecret, deriveReference, formatPayment, parseRequest, verifyReceipt } from "../../dist/index.js";
 
 const directory = mkdtempSync(join(tmpdir(), "voltra-browser-"));
 const executable = join(directory, "voltra");
 const devnetDirectory = join(directory, "devnet");
 const pageErrors = [];
-let devnet, manifest, browser, page;
+let devnet, manifest, network, client, browser, page;
+let nextWalletIndex = 10;
 
 function findChromium() {
   const path = process.env.CHROMIUM ?? process.env.PATH.split(delimiter).map((entry) => join(entry, "chromium")).find(existsSync);
@@ -31,49 +32,117 @@ async function readManifest(stream) {
 }
 
 const runVoltra = (...parameters) => execFileSync(executable, parameters, { cwd: directory, encoding: "utf8", env: { ...process.env, VOLTRA_DEVNET: devnetDirectory } });
-const waitForState = (id, state) => page.waitForSelector(`#${id}[data-state="${state}"]`);
+const waitForState = (id, state, target = page) => target.waitForSelector(`#${id}[data-state="${state}"]`);
+const waitForText = (selector, text, target = page) => target.locator(selector, { hasText: text }).waitFor();
+const getRowSelector = (item) => `#sales li:has-text("${item}")`;
+const waitForRow = (item, state, target = page) => target.waitForSelector(`${getRowSelector(item)}[data-state="${state}"]`);
+const isSubmission = (url) => url.pathname.endsWith("/v1/payments");
+const isValidatorRequest = (url) => url.pathname.startsWith("/validators/");
 
-async function createSale(item, amount) {
-  await page.fill("#item", item);
-  await page.fill("#amount", amount);
-  await page.click("#new-sale");
+async function startDevnet() {
+  devnet = spawn(executable, ["devnet", "--json", "--dir", devnetDirectory], { stdio: ["ignore", "pipe", "inherit"] });
+  manifest = await readManifest(devnet.stdout);
+}
+
+async function stopDevnet() {
+  if (devnet?.kill("SIGTERM")) await once(devnet, "exit");
+}
+
+/** Opens the page in a new tab of context, or of a new browser profile. */
+async function openPage(context, preparePage) {
+  const opened = await (context ?? (await browser.newContext({ viewport: { width: 1120, height: 740 } }))).newPage();
+  opened.on("pageerror", (error) => pageErrors.push(error));
+  await preparePage?.(opened);
+  await opened.goto(manifest.page_url);
+  await opened.waitForSelector("#new-sale:enabled");
+  return opened;
+}
+
+async function createSale(item, amount, target = page) {
+  await target.fill("#item", item);
+  await target.fill("#amount", amount);
+  await target.click("#new-sale");
+  await target.waitForSelector("#new-sale:enabled");
+}
+
+/** Signs the request that the page shows with the first coin of an unused test wallet. */
+async function signShownRequest() {
+  const payer = await Key.deriveTestWallet(nextWalletIndex++);
+  return payer.signPayment(network.id, { ...parseRequest(await page.textContent("#uri")), sequence: 0n });
+}
+
+async function pastePayment(text, target = page) {
+  await target.click("summary");
+  await target.fill("#signed-payment", text);
+  await target.click("#submit-signed");
+  await target.click("summary");
+}
+
+async function assertTextSuitsCashier() {
+  const texts = await page.locator("#sale-status, #sale-error, #outage-warning, #sales").allTextContents();
+  assert.doesNotMatch(texts.join(" "), /http|[0-9a-f]{12}|\b50\d\b(?! ms)|gateway|\w_\w/i);
 }
 
 before(async () => {
   execFileSync("go", ["build", "-o", executable, "./cmd/voltra"], { cwd: fileURLToPath(new URL("../../../..", import.meta.url)) });
-  devnet = spawn(executable, ["devnet", "--json", "--dir", devnetDirectory], { stdio: ["ignore", "pipe", "inherit"] });
-  manifest = await readManifest(devnet.stdout);
+  await startDevnet();
+  network = new Network(JSON.parse(readFileSync(manifest.genesis_path, "utf8")));
+  client = new Client({ network, gateways: manifest.validators.map((validator) => validator.api_url) });
   browser = await chromium.launch({ executablePath: findChromium(), args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"] });
-  page = await browser.newPage({ viewport: { width: 1120, height: 740 } });
-  page.on("pageerror", (error) => pageErrors.push(error));
-  await page.goto(manifest.page_url);
-  await waitForState("sale-status", "idle");
+  page = await openPage();
 });
+
+afterEach(() => page.unrouteAll({ behavior: "ignoreErrors" }));
 
 after(async () => {
   await browser?.close();
-  if (devnet?.kill("SIGTERM")) await once(devnet, "exit");
+  await stopDevnet();
   rmSync(directory, { recursive: true });
 });
 
-test("the Node.js client pays through the devnet", async () => {
-  const network = new Network(JSON.parse(readFileSync(manifest.genesis_path, "utf8")));
-  const client = new Client({ network, gateways: manifest.validators.map((validator) => validator.api_url) });
+test("the Node.js client pays through the devnet, and verifies the receipt", async () => {
   const [payer, shop] = await Promise.all([Key.deriveTestWallet(1), Key.deriveTestWallet(2)]);
   const sale = { payee: shop.address, amount: 350n, reference: createReference() };
   const fields = { ...sale, sequence: (await client.getAccount(payer.address)).nextSequence, expiresAt: Math.floor(Date.now() / 1000) + 60 };
-  assert.equal((await client.submitPayment(await payer.signPayment(network.id, fields), sale)).isVerified, true);
+  const signed = await payer.signPayment(network.id, fields);
+  const { paymentId, isVerified } = await client.submitPayment(signed, sale);
+  assert.equal(isVerified, true);
   const rival = await payer.signPayment(network.id, { ...fields, amount: 1n });
   await assert.rejects(client.submitPayment(rival, rival), { name: "RefusedError", reason: "conflict" });
+  await verifyReceipt(network, signed, await client.fetchReceipt(paymentId, { timeoutMillis: 30_000 }), sale);
+  assert.equal((await client.cancelPayment(signed, shop)).status, "final");
 });
 
-test("user text stays text, and an invalid amount is reported", async () => {
+test("a declined or cancelled payment stays refused after a top-up", async () => {
+  const [payer, shop, sponsor] = await Promise.all([3, 4, 5].map(Key.deriveTestWallet));
+  const secret = createSecret();
+  const fields = { payee: shop.address, amount: 1n, reference: await deriveReference(secret), expiresAt: Math.floor(Date.now() / 1000) + 300 };
+  const payments = await Promise.all([150_000n, 1n, 1n, 1n, 1n].map((amount, index) => payer.signPayment(network.id, { ...fields, amount, sequence: BigInt(index) })));
+  const notices = [];
+  await assert.rejects(client.submitPayment(payments[0], payments[0], { onNotice: ({ code }) => notices.push(code) }), { name: "DeclinedError", code: "insufficient_funds" });
+  assert.deepEqual(notices, ["insufficient_funds"]);
+  for (const [index, authority] of [payer, shop, { secret }].entries()) await assert.rejects(client.cancelPayment(payments[index + 1], authority), { name: "RefusedError" });
+
+  const topUp = await sponsor.signPayment(network.id, { ...fields, payee: payer.address, amount: 100_000n, sequence: 0n });
+  await client.submitPayment(topUp, topUp);
+  for (const signed of payments.slice(0, 4)) await assert.rejects(client.submitPayment(signed, signed), { name: "RefusedError" });
+  await client.submitPayment(payments[4], payments[4]);
+});
+
+test("user text stays text, and amounts are read as cashiers type them", async () => {
   const markup = '<img src="x" id="injected"><b>tea</b>';
   await createSale(markup, "2");
   assert.equal(await page.textContent("#sale-summary"), `${markup} · 2.00`);
   assert.equal(await page.locator("#injected").count(), 0);
-  await createSale("Tea", "2,50");
-  await waitForState("sale-status", "error");
+  for (const [text, expected] of [["3,50", "3.50"], [".50", "0.50"], [" ,5 ", "0.50"], ["4.", "4.00"]]) {
+    await createSale("Tea", text);
+    assert.equal(await page.textContent("#sale-summary"), `Tea · ${expected}`);
+  }
+  for (const text of ["1,000", "1.000,50", "", ".", "0", "-1"]) {
+    await createSale("Tea", text);
+    assert.match(await page.textContent("#sale-error"), /Enter an amount/, text);
+    assert.ok(await page.isHidden("#qr"), text);
+  }
 });
 
 test("the QR code holds the request, which the command line can pay", async () => {
@@ -90,23 +159,150 @@ test("the QR code holds the request, which the command line can pay", async () =
   assert.equal(parseRequest(uri).amount, 275n);
 
   runVoltra("key", "create", "customer.key", "--test-wallet", "0");
-  await page.click("summary");
-  await page.fill("#signed-payment", runVoltra("payment", "sign", "--key", "customer.key", uri));
-  await page.click("#submit-signed");
+  const paymentText = runVoltra("payment", "sign", "--key", "customer.key", uri);
+  await pastePayment(JSON.stringify({ ...JSON.parse(paymentText), sequence: "9" }));
+  await waitForText("#sale-error", "invalid signature");
+  await pastePayment(paymentText);
   await waitForState("sale-status", "final");
+  await waitForText("#balance", /^2.75$/);
 
   await createSale("Tea", "2.75");
-  await page.click("#submit-signed");
-  await waitForState("sale-status", "error");
-  assert.match(await page.textContent("#sale-status"), /reference/);
-  await page.click("summary");
+  await pastePayment(paymentText);
+  await waitForText("#sale-error", "reference");
+  await waitForState("sale-status", "idle");
 });
 
-test("a sale becomes final and shows its time", async () => {
+test("a sale becomes final once, and Pay after an edit charges the edited amount", async () => {
   await createSale("Flat white", "3.50");
   await page.click("#pay");
   await waitForState("sale-status", "final");
   assert.match(await page.textContent("#sale-status"), /^Final in \d+ msVerified/);
+  assert.ok(await page.isDisabled("#pay"));
+
+  await page.fill("#amount", "1,25");
+  assert.equal(await page.getAttribute("#sale-status", "data-state"), "idle");
+  await page.click("#new-sale");
+  await page.waitForSelector("#qr");
+  await page.fill("#amount", "10");
+  assert.ok(await page.isHidden("#qr"));
+  await page.click("#pay");
+  await waitForState("sale-status", "final");
+  assert.equal(await page.textContent("#sale-summary"), "Flat white · 10.00");
+  await waitForText("#balance", /^16.25$/);
+});
+
+test("two tabs that pay one sale charge it once, and each sale has a new customer", async () => {
+  const payers = new Map();
+  const recordPayer = (request) => {
+    const body = isSubmission(new URL(request.url())) && request.postDataJSON();
+    if (body?.payee === shopAddress) payers.set(body.reference, new Set(payers.get(body.reference)).add(body.payer));
+  };
+  await createSale("Shared", "1");
+  const shopAddress = parseRequest(await page.textContent("#uri")).payee;
+  page.context().on("request", recordPayer);
+  const otherTab = await openPage(page.context());
+  await Promise.all([page, otherTab].map((tab) => tab.dispatchEvent("#pay", "click")));
+  for (const tab of [page, otherTab]) await waitForRow("Shared", "final", tab);
+  await createSale("Second tab", "1", otherTab);
+  await otherTab.click("#pay");
+  await waitForRow("Second tab", "final");
+  await waitForText("#balance", /^18.25$/);
+  page.context().off("request", recordPayer);
+  await otherTab.close();
+  const addresses = [...payers.values()].flatMap((salePayers) => [...salePayers]);
+  assert.equal(addresses.length, 2);
+  assert.equal(new Set([...addresses, shopAddress]).size, 3);
+});
+
+test("insufficient funds end in a verified refusal", async () => {
+  await createSale("Bicycle", "1500");
+  await page.click("#pay");
+  await waitForState("sale-status", "refused");
+  assert.match(await page.textContent("#sale-status"), /^Not paidThe customer has insufficient funds. Verified/);
+});
+
+test("a sale whose answer was lost survives New sale and a reload, and resolves by itself", async () => {
+  await createSale("Lost answer", "2");
+  await page.route(isSubmission, (route) => route.fetch().then(() => route.abort()));
+  await pastePayment(formatPayment(await signShownRequest()));
+  await waitForState("sale-status", "unknown");
+  await assertTextSuitsCashier();
+  await createSale("Next customer", "1");
+  await waitForRow("Lost answer", "unknown");
+  await page.reload();
+  await waitForText("#unresolved-count", "1 not confirmed");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForRow("Lost answer", "final");
+  await waitForText("#balance", /^20.25$/);
+});
+
+test("in an outage the page advises the cashier, and a cancelled sale is never charged", async () => {
+  await createSale("Outage", "2");
+  const signed = await signShownRequest();
+  await page.route(isValidatorRequest, (route) => route.fulfill({ status: 502 }));
+  await page.click("#pay");
+  await waitForText("#sale-error", "another form of payment");
+  await page.waitForSelector("#outage-warning");
+  await pastePayment(formatPayment(signed));
+  await waitForState("sale-status", "unknown");
+  await assertTextSuitsCashier();
+  await page.click("#cancel");
+  await waitForText("#sale-status", /cancel(ling| it)/i);
+  await page.reload();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText("#sale-status", "Not paidThe sale is cancelled");
+  await assert.rejects(client.submitPayment(signed, signed), { name: "RefusedError" });
+});
+
+test("a contested payment is shown as such before its outcome", async () => {
+  await createSale("Contested", "2");
+  const isLookup = (url) => /\/v1\/payments\/\w+$/.test(url.pathname);
+  const heldSubmissions = [];
+  await page.route(isSubmission, (route) => void heldSubmissions.push(route));
+  await page.route(isLookup, (route) => route.fulfill({ status: 202, json: { status: "pending", contested: true } }));
+  await pastePayment(formatPayment(await signShownRequest()));
+  await waitForText("#sale-status", "offered the same coin elsewhere");
+  await Promise.allSettled(heldSubmissions.map((route) => route.continue()));
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForState("sale-status", "final");
+});
+
+test("an expired request has no code and takes no payment", async () => {
+  // Without the server's time, the page follows the browser's clock, which the test advances.
+  const other = await openPage(undefined, async (opened) => {
+    await opened.route("**/genesis.json", (route) => (route.request().method() === "HEAD" ? route.abort() : route.continue()));
+    await opened.clock.install();
+  });
+  await other.waitForSelector("#qr");
+  await other.clock.fastForward(301_000);
+  await waitForText("#sale-status", "Request expired", other);
+  assert.ok((await other.isHidden("#qr")) && (await other.isDisabled("#pay")) && (await other.isDisabled("#submit-signed")));
+  await other.context().close();
+});
+
+test("a device whose clock is an hour behind names the clock and still sells, at 320 px", async () => {
+  const other = await openPage(await browser.newContext({ viewport: { width: 320, height: 568 } }), (opened) => opened.clock.install({ time: Date.now() - 3_600_000 }));
+  await waitForText("#clock-warning:visible", "clock", other);
+  await createSale("A very long name of an item ".repeat(2), "999,99", other);
+  assert.ok((await other.locator("#amount").boundingBox()).width >= 120);
+  await other.click("#pay");
+  await waitForState("sale-status", "final", other);
+  const { x, y, width, height } = await other.locator("#sale-status .headline").boundingBox();
+  assert.ok(x >= 0 && x + width <= 320 && y >= 0 && y + height <= 568 && height < 40, `the headline is at ${[x, y, width, height]}`);
+  assert.equal(await other.evaluate(() => document.documentElement.scrollWidth), 320);
+  await other.context().close();
+});
+
+test("the sales and the shop survive a restart of the devnet", async () => {
+  await createSale("Restart", "3");
+  const [signed, pageUrl] = [await signShownRequest(), manifest.page_url];
+  await stopDevnet();
+  await pastePayment(formatPayment(signed));
+  await startDevnet();
+  assert.equal(manifest.page_url, pageUrl);
+  await page.reload();
+  await waitForRow("Restart", "final");
+  await waitForText("#balance", /^25.25$/);
 });
 
 test("one coin spent at two shops is final at one and refused at the other", async () => {
@@ -121,7 +317,12 @@ test("the charts follow background payments", async () => {
   await page.locator("#throughput", { hasText: /^[1-9]\d* payments\/s/ }).waitFor();
   await page.locator("#latency", { hasText: /^\d+ ms/ }).waitFor();
   if (process.env.SCREENSHOT) {
-    await page.waitForTimeout(24_000);
+    await page.waitForTimeout(28_000);
+    await createSale("Flat white", "3.50");
+    await page.click("#pay");
+    await waitForState("sale-status", "final");
+    await createSale("Croissant", "2,20");
+    await page.waitForTimeout(2000);
     await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
   }
   assert.match(await page.getAttribute("#latency-chart .series", "d"), /^M\d/);

@@ -37,18 +37,19 @@ export class Resolver {
     async #resolveSale(sale, run, isMeasured) {
         const { signal } = run.controller;
         const startMillis = performance.now();
-        let change = await this.#sendPayment(this.devnet.client, sale, run, FIRST_TIMEOUT_MILLIS);
-        if (change?.outcome && isMeasured)
-            this.devnet.latenciesMillis.push((change.latencyMillis = performance.now() - startMillis));
+        let outcome = await this.#sendPayment(this.devnet.client, sale, run, FIRST_TIMEOUT_MILLIS);
+        if (outcome && isMeasured)
+            this.devnet.latenciesMillis.push((outcome.latencyMillis = performance.now() - startMillis));
         while (!signal.aborted) {
-            if (change)
-                await this.store.updateSale(sale.request.reference, (stored) => ({ ...change, cause: stored.cause ?? change.cause })).catch(console.error);
-            if (!change?.outcome) {
+            if (outcome) {
+                await this.store.updateSale(sale.request.reference, () => outcome).catch(console.error);
+            }
+            else {
                 run.isOverdue = true;
                 this.onProgress();
             }
             await waitMillis(RETRY_INTERVAL_MILLIS, signal);
-            change = await navigator.locks.request("retry", () => this.#sendPayment(this.#retryClient, sale, run, RETRY_TIMEOUT_MILLIS));
+            outcome = await navigator.locks.request("retry", () => this.#sendPayment(this.#retryClient, sale, run, RETRY_TIMEOUT_MILLIS));
         }
     }
     async #sendPayment(client, sale, run, timeoutMillis) {
@@ -69,7 +70,7 @@ export class Resolver {
                 return { outcome: "refused", cause: error instanceof DeclinedError ? error.code : error.reason };
             if (!(error instanceof OutcomeUnknownError))
                 console.error(error);
-            return error instanceof OutcomeUnknownError && error.code && !run.isCancellation ? { isCancelled: true, cause: error.code } : undefined;
+            return undefined;
         }
     }
 }

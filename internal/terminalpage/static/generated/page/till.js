@@ -1,5 +1,5 @@
 import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
-import { checkSale } from "../src/payment.js";
+import { checkSale, hasValidSignature } from "../src/payment.js";
 import { MessageError, describeError, getElement, setText, showStatus } from "./dom.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Resolver } from "./resolver.js";
@@ -123,7 +123,10 @@ export class Till {
             await this.#attachPayment(await this.devnet.signRequest(customer, 0n, request));
     }
     async #payWithPastedText() {
-        await this.#attachPayment(parsePastedPayment(getElement("signed-payment").value, this.#getSelectedSale()));
+        const payment = parsePastedPayment(getElement("signed-payment").value, this.#getSelectedSale());
+        if (!(await hasValidSignature(this.devnet.network.id, payment)))
+            throw new MessageError("The pasted payment has an invalid signature. Nothing was sent.");
+        await this.#attachPayment(payment);
     }
     async #attachPayment(payment) {
         this.#lastPaidReference = payment.reference;

@@ -2,6 +2,7 @@ import { decodeAddress, encodeAddress } from "./address.js";
 import { computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { SaleMismatchError } from "./errors.js";
 import { MAX_EXPIRES_AT, MAX_UINT64, formatTime, parseTime, parseUint64 } from "./values.js";
+import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/payment/1");
 const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
@@ -23,6 +24,9 @@ export function encodePayment(networkId, payment) {
 }
 export async function computePaymentId(networkId, payment) {
     return encodeHex(await computeHash(encodePayment(networkId, payment)));
+}
+export async function hasValidSignature(networkId, signed) {
+    return verifyByZip215(decodeAddress(signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 export function formatPayment(signed) {
     const { payer, sequence, payee, amount, expiresAt, reference, signature } = signed;

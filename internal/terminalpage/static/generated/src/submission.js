@@ -1,12 +1,10 @@
-import { decodeAddress } from "./address.js";
 import { Attempt } from "./attempt.js";
 import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
-import { decodeBase64, decodeHex } from "./bytes.js";
+import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
 import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
-import { formatPayment } from "./payment.js";
+import { formatPayment, hasValidSignature } from "./payment.js";
 import { formatUnpayableVoid } from "./void.js";
-import { verifyByZip215 } from "./zip215.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
 const MIN_LOOKUP_INTERVAL_MILLIS = 100;
@@ -123,7 +121,7 @@ export class Submission {
         const mismatch = await this.context.networkCheck.findMismatch(gateway, signal);
         if (mismatch)
             return { kind: "failed", detail: mismatch };
-        this.#signatureCheck ??= verifyByZip215(decodeAddress(signed.payer), decodeHex(paymentId, 32, "paymentId"), decodeHex(signed.signature, 64, "signature"));
+        this.#signatureCheck ??= hasValidSignature(this.context.network.id, signed);
         if ((await this.#signatureCheck) || this.cancellationBody)
             return { kind: "failed", detail: "HTTP 400 invalid_signature" };
         this.#declineCode = "invalid_signature";
