@@ -61,6 +61,9 @@ func (r *Replica) applyNextBundle() {
 	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore {
 		return
 	}
+	if r.restart.isVoting && !r.isReserved(r.header.Number+1) { // R13: the checkpoint opens an epoch
+		return
+	}
 	r.catchUp.isApplying = true
 	decoded := map[protocol.Hash]*lane.Batch{}
 	for index := range r.epochs[0].lanes {

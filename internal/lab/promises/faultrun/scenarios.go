@@ -77,6 +77,7 @@ func ListScenarios() []Scenario {
 		{Name: "sync-flood", inject: func(r *run) { r.holdFault(faultTime, r.floodSyncRequests()) }, countFaulty: countFifth},
 		newOverloadScenario(2), newOverloadScenario(10),
 	}
+	scenarios = append(scenarios, listMaintenanceScenarios()...)
 	for _, fault := range []struct {
 		name        string
 		interrupt   interruption

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVoterOpensOnlyReservedEpochs(t *testing.T) {
+	s := newLaggingScript(t, 0)
+	s.sendReplies(1, 6, scriptStartNumber, false, diskNotStale)
+	s.expectState(StateVoting, false)
+	s.ackCount = 3
+	s.deliverCheckpoints(scriptStartNumber + 2)
+	require.EqualValues(t, scriptReservedEpoch, s.machine.epochs[1].number)
+	s.ackCount = 4
+	s.runFor(2 * reservationRetryInterval)
+	require.EqualValues(t, scriptStartNumber+2, s.machine.header.Number)
+}
