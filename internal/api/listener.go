@@ -1,20 +1,16 @@
 package api
 
-import (
-	"net"
-	"sync"
-)
+import "net"
 
-// LimitConnections returns a listener that closes each connection beyond maxConnections in total,
-// or beyond the client's share of that number.
+// LimitConnections returns a listener that keeps at most maxConnections open, by the rules of connectionTable.
 func (s *Server) LimitConnections(listener net.Listener, maxConnections int) net.Listener {
-	return &limitedListener{Listener: listener, server: s, limit: newConcurrencyLimit(maxConnections, s.config.Limits.ClientSharePercent)}
+	return &limitedListener{Listener: listener, server: s, table: newConnectionTable(maxConnections, s.config.Limits.ClientSharePercent)}
 }
 
 type limitedListener struct {
 	net.Listener
 	server *Server
-	limit  *concurrencyLimit
+	table  *connectionTable
 }
 
 // Accept implements net.Listener.
@@ -24,9 +20,14 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if client := hashClient(connection.RemoteAddr()); l.limit.acquireSlot(client) {
-			buffered, release := newBufferedConnection(connection), sync.OnceFunc(func() { l.limit.releaseSlot(client) })
-			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, release: release}, nil
+		address := getIPAddress(connection.RemoteAddr())
+		entry, evicted := l.table.addConnection(connection, getClientPrefix(address), l.server.isTrustedProxy(address))
+		if evicted != nil {
+			_ = evicted.Close() // The server's next read fails, and ends its requests.
+		}
+		if entry != nil {
+			buffered := newBufferedConnection(connection)
+			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}, nil
 		}
 		_ = connection.Close() // Nothing was written to it.
 	}
@@ -35,12 +36,20 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 type limitedConnection struct {
 	net.Conn
 	buffered *bufferedConnection
-	release  func()
+	table    *connectionTable
+	entry    *connectionEntry
+}
+
+// Read implements net.Conn.
+func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.entry.hasInput.Store(true)
+	return count, err
 }
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
-	defer c.release()
+	defer c.table.removeConnection(c.entry)
 	return c.Conn.Close()
 }
 

@@ -1,57 +1,34 @@
 package api
 
 import (
-	"context"
-	"hash/maphash"
-	"net"
+	"math"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/time/rate"
+	"time"
 )
 
-// clientTableSize is the size of the per-client tables. Clients whose addresses hash alike share their limits.
-const clientTableSize = 1024
-
-// clientIndex is an index into the per-client tables.
-type clientIndex int
-
-type clientIndexKey struct{}
-
-var clientSeed = maphash.MakeSeed()
-
-// hashClient returns the index of an IPv4 address or an IPv6 /64.
-func hashClient(address net.Addr) clientIndex {
-	tcpAddress, isTCP := address.(*net.TCPAddr)
-	if !isTCP {
-		return 0
-	}
-	prefix := tcpAddress.AddrPort().Addr().Unmap().AsSlice()
-	return clientIndex(maphash.Bytes(clientSeed, prefix[:min(len(prefix), 8)]) % clientTableSize)
+// computeShare returns the limit of one client: percent of what the other clients leave of total.
+// At 50%, any k clients together leave 1/(k+1) of total for the next one.
+func computeShare(total, usedByOthers float64, percent int) float64 {
+	return max((total-usedByOthers)*float64(percent)/100, 1)
 }
 
-// getClient returns the client of the connection that ctx belongs to.
-func getClient(ctx context.Context) clientIndex {
-	client, _ := ctx.Value(clientIndexKey{}).(clientIndex)
-	return client
-}
-
-func computeShare(total, percent int) int { return max(total*percent/100, 1) }
-
-// concurrencyLimit limits a count of waiting requests or of connections, in total and for each client.
+// concurrencyLimit limits a count of waiting requests, in total and for each client.
 type concurrencyLimit struct {
-	maxTotal, maxPerClient int64
-	totalCount             atomic.Int64
-	clientCounts           [clientTableSize]atomic.Int64
+	maxTotal           int64
+	clientSharePercent int
+	totalCount         atomic.Int64
+	clientCounts       [clientTableSize]atomic.Int64
 }
 
 func newConcurrencyLimit(maxTotal, clientSharePercent int) *concurrencyLimit {
-	return &concurrencyLimit{maxTotal: int64(maxTotal), maxPerClient: int64(computeShare(maxTotal, clientSharePercent))}
+	return &concurrencyLimit{maxTotal: int64(maxTotal), clientSharePercent: clientSharePercent}
 }
 
 // acquireSlot reports whether there is room for one more. If so, the caller must call releaseSlot.
 func (l *concurrencyLimit) acquireSlot(client clientIndex) bool {
 	clientCount, totalCount := l.clientCounts[client].Add(1), l.totalCount.Add(1)
-	if clientCount > l.maxPerClient || totalCount > l.maxTotal {
+	if totalCount > l.maxTotal || float64(clientCount) > computeShare(float64(l.maxTotal), float64(totalCount-clientCount), l.clientSharePercent) {
 		l.releaseSlot(client)
 		return false
 	}
@@ -63,24 +40,49 @@ func (l *concurrencyLimit) releaseSlot(client clientIndex) {
 	l.totalCount.Add(-1)
 }
 
+// rateMeter is a count that decays with a time constant of one second. Under steady traffic it equals the rate.
+type rateMeter struct {
+	perSecond  float64
+	updateTime time.Duration
+}
+
+func (m *rateMeter) decayRate(now time.Duration) {
+	if now > m.updateTime {
+		m.perSecond *= math.Exp((m.updateTime - now).Seconds())
+		m.updateTime = now
+	}
+}
+
 // quota limits one class of requests: their rate, with a burst of one second, and how many wait.
 // Payments and queries have separate quotas, so a flood of queries cannot use up the room for payments.
 type quota struct {
-	waiting     *concurrencyLimit
-	totalRate   *rate.Limiter
-	clientRates [clientTableSize]*rate.Limiter
+	waiting      *concurrencyLimit
+	maxPerSecond float64
+	startTime    time.Time
+
+	mutex       sync.Mutex
+	totalRate   rateMeter
+	clientRates [clientTableSize]rateMeter
 }
 
 func newQuota(perSecond, maxWaiting, clientSharePercent int) *quota {
-	q := &quota{waiting: newConcurrencyLimit(maxWaiting, clientSharePercent), totalRate: rate.NewLimiter(rate.Limit(perSecond), perSecond)}
-	clientPerSecond := computeShare(perSecond, clientSharePercent)
-	for client := range q.clientRates {
-		q.clientRates[client] = rate.NewLimiter(rate.Limit(clientPerSecond), clientPerSecond)
-	}
-	return q
+	return &quota{waiting: newConcurrencyLimit(maxWaiting, clientSharePercent), maxPerSecond: float64(perSecond), startTime: time.Now()}
 }
 
-// admitRequest checks the client first, so that its excess does not count against the total.
+// admitRequest counts only the requests that it admits.
 func (q *quota) admitRequest(client clientIndex) bool {
-	return q.clientRates[client].Allow() && q.totalRate.Allow()
+	// A meter swings by one request, so half of one centers the admitted rate on the limit.
+	const rounding = 0.5
+	now, total, own := time.Since(q.startTime), &q.totalRate, &q.clientRates[client]
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	total.decayRate(now)
+	own.decayRate(now)
+	if total.perSecond+rounding > q.maxPerSecond ||
+		own.perSecond+rounding > computeShare(q.maxPerSecond, total.perSecond-own.perSecond, q.waiting.clientSharePercent) {
+		return false
+	}
+	total.perSecond++
+	own.perSecond++
+	return true
 }

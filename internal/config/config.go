@@ -45,7 +45,7 @@ type Storage struct {
 // Transport configures the sockets between validators.
 type Transport struct {
 	ListenAddress    string `toml:"listen_address" comment:"The UDP and TCP address for other validators. Empty selects this validator's address in the genesis."`
-	MaxDatagramBytes int    `toml:"max_datagram_bytes" comment:"The largest UDP payload. 1472 fits an MTU of 1,500 bytes."`
+	MaxDatagramBytes int    `toml:"max_datagram_bytes" comment:"The largest UDP payload. 1472 fits an MTU of 1,500 bytes. Probes lower it for each path that needs it."`
 }
 
 // Timing trades latency for traffic. It never affects safety.
@@ -60,13 +60,15 @@ type API struct {
 	TLSCertificatePath string   `toml:"tls_certificate_path" comment:"PEM files. Set both to serve HTTPS instead of HTTP."`
 	TLSKeyPath         string   `toml:"tls_key_path"`
 	AllowedOrigins     []string `toml:"allowed_origins" comment:"Origins of browser terminals (CORS). '*' allows all, and [] none."`
-	MaxConnections     int      `toml:"max_connections" comment:"Further connections are closed at once."`
+	MaxConnections     int      `toml:"max_connections" comment:"Beyond it, a new connection displaces an idle one of the client that has the most."`
 	MaxWaitMillis      int      `toml:"max_wait_ms" comment:"A larger wait_ms is reduced to this value."`
 	MaxWaitingPayments int      `toml:"max_waiting_payments" comment:"Requests over any of the following limits get status 429.\nSubmissions that wait for an outcome."`
 	MaxWaitingQueries  int      `toml:"max_waiting_queries" comment:"Payment lookups that wait for an outcome."`
 	PaymentsPerSecond  int      `toml:"payments_per_second" comment:"Submissions from all clients."`
 	QueriesPerSecond   int      `toml:"queries_per_second" comment:"GET requests under /v1 from all clients."`
-	ClientSharePercent int      `toml:"client_share_percent" comment:"The share of max_connections and of these four limits that one IPv4 address or IPv6 /64 can use.\nSet it to 100 behind a reverse proxy."`
+	ClientSharePercent int      `toml:"client_share_percent" comment:"One IPv4 address or IPv6 /64 can use this share of max_connections, and of what other clients leave of these four limits."`
+
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Reverse proxies, such as ['127.0.0.1/32']. Their requests count for the client in X-Forwarded-For."`
 }
 
 // Log configures the log, which goes to stderr.
@@ -98,6 +100,7 @@ func GetDefault() *Config {
 			PaymentsPerSecond:  20000,
 			QueriesPerSecond:   10000,
 			ClientSharePercent: 50,
+			TrustedProxies:     []netip.Prefix{},
 		},
 		Log: Log{Level: "info", Format: "text"},
 	}
@@ -175,7 +178,7 @@ func (c *Config) Validate() error {
 	requireRange("storage.disk_cap_mib", int(c.Storage.DiskCapMiB), 1, 1<<30)
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")
-	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 65507)
+	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 60000)
 	requireInterval("timing.tick_ms", c.Timing.TickMillis)
 	requireInterval("timing.batch_interval_ms", c.Timing.BatchIntervalMillis)
 	require(isHostPort(c.API.ListenAddress), "api.listen_address", c.API.ListenAddress, "host:port")
@@ -188,6 +191,9 @@ func (c *Config) Validate() error {
 	requireRange("api.payments_per_second", c.API.PaymentsPerSecond, 1, maxLimit)
 	requireRange("api.queries_per_second", c.API.QueriesPerSecond, 1, maxLimit)
 	requireRange("api.client_share_percent", c.API.ClientSharePercent, 1, 100)
+	for _, prefix := range c.API.TrustedProxies {
+		require(prefix.IsValid(), "api.trusted_proxies", prefix.String(), "a prefix such as 127.0.0.1/32")
+	}
 	require(new(slog.Level).UnmarshalText([]byte(c.Log.Level)) == nil, "log.level", c.Log.Level, "debug, info, warn or error")
 	require(c.Log.Format == "text" || c.Log.Format == "json", "log.format", c.Log.Format, "text or json")
 	requireRange("runtime.max_procs", c.Runtime.MaxProcs, 0, 1024)

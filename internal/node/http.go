@@ -10,12 +10,14 @@ import (
 	"net/http/pprof"
 	"syscall"
 	"time"
+
+	"voltra.dev/voltra/internal/transport"
 )
 
 const (
 	// shutdownTimeout is how long a stopping validator lets HTTP responses drain.
 	shutdownTimeout = 250 * time.Millisecond
-	// reservedFileCount descriptors, and two for each peer, are kept from terminals.
+	// reservedFileCount descriptors, and those of the transport, are kept from terminals.
 	reservedFileCount  = 512
 	minConnectionLimit = 64
 	pprofHeaderTimeout = 10 * time.Second
@@ -29,11 +31,14 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	if n.options.WrapHandler != nil {
 		handler = n.options.WrapHandler(handler)
 	}
-	listener, err := n.listenForTerminals()
+	certificates := &certificateStore{settings: &n.options.Config.API, logger: n.logger}
+	listener, err := n.listenForTerminals(certificates)
 	if err != nil {
 		return nil, err
 	}
-	stopAPI := serveHTTP(n.server.NewHTTPServer(handler), listener, fail)
+	stopReloading := certificates.reloadOnHangup()
+	stopServing := serveHTTP(n.server.NewHTTPServer(handler), listener, fail)
+	stopAPI := func() { stopServing(); stopReloading() }
 	address := n.options.Config.Runtime.PprofAddress
 	if address == "" {
 		return stopAPI, nil
@@ -50,15 +55,14 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	return func() { stopAPI(); stopPprof() }, nil
 }
 
-func (n *node) listenForTerminals() (net.Listener, error) {
+func (n *node) listenForTerminals(certificates *certificateStore) (net.Listener, error) {
 	settings := &n.options.Config.API
 	var tlsConfig *tls.Config
 	if settings.TLSCertificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificatePath, settings.TLSKeyPath)
-		if err != nil {
-			return nil, fmt.Errorf("api.tls_certificate_path and api.tls_key_path: %w", err)
+		if err := certificates.loadCertificate(); err != nil {
+			return nil, err
 		}
-		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+		tlsConfig = &tls.Config{GetCertificate: certificates.getCertificate, NextProtos: []string{"h2", "http/1.1"}}
 	}
 	listener, err := net.Listen("tcp", settings.ListenAddress)
 	if err != nil {
@@ -79,7 +83,7 @@ func (n *node) computeConnectionLimit() int {
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return limit
 	}
-	available := max(int(min(files.Cur, 1<<30))-reservedFileCount-2*len(n.Genesis.Validators), minConnectionLimit)
+	available := max(int(min(files.Cur, 1<<30))-reservedFileCount-transport.CountMaxStreams(len(n.Genesis.Validators)), minConnectionLimit)
 	if available < limit {
 		n.logger.Info("the open file limit reduces api.max_connections", "open_file_limit", files.Cur, "max_connections", available)
 	}

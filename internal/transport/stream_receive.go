@@ -13,12 +13,16 @@ import (
 )
 
 const (
-	// maxUnconfirmedStreams bounds the connections that have not yet delivered a valid record. The oldest is evicted.
-	maxUnconfirmedStreams = 1024
 	// minStreamBytesPerSecond sets the deadline of a message, so that a slow sender releases the storage.
 	minStreamBytesPerSecond = 1 << 20
 	inboxPollInterval       = 5 * time.Millisecond
 )
+
+// countMaxUnconfirmedStreams bounds the connections that have not yet delivered a valid record. The oldest is evicted.
+func countMaxUnconfirmedStreams(peerCount int) int { return min(256+peerCount, 1024) }
+
+// CountMaxStreams returns the most TCP connections, and so file descriptors, that a transport holds.
+func CountMaxStreams(peerCount int) int { return 2*peerCount + countMaxUnconfirmedStreams(peerCount) }
 
 // inboundStream is the receive state of one peer, guarded by streams.mutex. It outlives connections.
 type inboundStream struct {
@@ -68,7 +72,7 @@ func (s *streams) acceptConnections() {
 			continue
 		}
 		s.mutex.Lock()
-		if len(s.unconfirmed) == maxUnconfirmedStreams {
+		if len(s.unconfirmed) == countMaxUnconfirmedStreams(len(s.peers)) {
 			_ = s.unconfirmed[0].Close()
 			s.unconfirmed = slices.Delete(s.unconfirmed, 0, 1)
 		}
