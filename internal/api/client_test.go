@@ -109,3 +109,13 @@ func TestIdleConnectionsDoNotLockTheAPI(t *testing.T) {
 	_, err = connections[0].Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 }
+
+func TestOpenScrapesOfOneClientLeaveRoomForAnother(t *testing.T) {
+	f := newFixture(nil)
+	for f.scrapeQuota.waiting.acquireSlot(1) {
+	}
+	require.Equal(t, http.StatusOK, f.sendRequest("GET", "/metrics", nil).Code)
+	for f.scrapeQuota.waiting.acquireSlot(0) {
+	}
+	expectProblem(t, f.sendRequest("GET", "/metrics", nil), 429, "too_many_waiting")
+}

@@ -7,9 +7,9 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 )
 
 // startHTTP2Server returns a server on loopback, whose client speaks only HTTP/2.
@@ -99,7 +99,8 @@ func TestFilterRejectsExcessSubmissionsAsTheHandlerDoes(t *testing.T) {
 func TestFilterChargesThePaymentQuota(t *testing.T) {
 	f := newFixture(nil)
 	const quotaSize = 10
-	f.paymentQuota.totalRate = rate.NewLimiter(0, quotaSize)
+	f.paymentQuota = newQuota(quotaSize, quotaSize, 100)
+	f.paymentQuota.startTime = time.Now().Add(time.Hour) // The rate does not decay during the test.
 	server := f.startHTTP2Server(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		setBlocked(getConnection(request), true)
 		f.ServeHTTP(writer, request)

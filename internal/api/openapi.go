@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"reflect"
+	"slices"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 )
@@ -33,7 +35,30 @@ func newHumaConfig() huma.Config {
 	configuration := huma.DefaultConfig("Voltra validator API", "1")
 	configuration.CreateHooks, configuration.DocsPath, configuration.SchemasPath = nil, "", ""
 	configuration.AllowAdditionalPropertiesByDefault = true // Later versions can add fields to responses.
+	configuration.OnAddOperation = append(configuration.OnAddOperation, describeQuotedIntegers)
 	return configuration
+}
+
+// describeQuotedIntegers applies the option "string" of encoding/json, which huma ignores, to all schemas.
+func describeQuotedIntegers(document *huma.OpenAPI, _ *huma.Operation) {
+	for name, schema := range document.Components.Schemas.Map() {
+		for _, field := range reflect.VisibleFields(findSchemaType(document, name)) {
+			if key, options, _ := strings.Cut(field.Tag.Get("json"), ","); slices.Contains(strings.Split(options, ","), "string") {
+				quoted := &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: schema.Properties[key].Description}
+				quoted.PrecomputeMessages()
+				schema.Properties[key] = quoted
+			}
+		}
+	}
+}
+
+// findSchemaType returns the struct from which a named schema is derived.
+func findSchemaType(document *huma.OpenAPI, name string) reflect.Type {
+	found := document.Components.Schemas.TypeFromRef("#/components/schemas/" + name)
+	for found.Kind() == reflect.Pointer {
+		found = found.Elem()
+	}
+	return found
 }
 
 // describePaymentRoutes adds what huma cannot derive from a handler's types: the second success status

@@ -39,6 +39,7 @@ const (
 
 	// A scrape of /metrics costs as much as several queries.
 	scrapesPerSecond = 200
+	maxOpenScrapes   = 32
 	// Beyond immediateRejectionsPerSecond, a query over its rate limit is answered after rejectionDelay.
 	immediateRejectionsPerSecond = 500
 	rejectionDelay               = 100 * time.Millisecond
@@ -101,7 +102,7 @@ func NewServer(configuration Config) *Server {
 		submissions:    newSubmissionTable(limits.MaxWaitingPayments),
 		paymentQuota:   newQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
-		scrapeQuota:    newQuota(scrapesPerSecond, 0, limits.ClientSharePercent),
+		scrapeQuota:    newQuota(scrapesPerSecond, maxOpenScrapes, limits.ClientSharePercent),
 		rejectionQuota: newQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 	}
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
@@ -110,7 +111,7 @@ func NewServer(configuration Config) *Server {
 	s.registerLedgerRoutes()
 	s.registerStatusRoutes()
 	s.registerArchiveRoutes()
-	s.mux.Handle("GET /metrics", promhttp.HandlerFor(configuration.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	s.mux.Handle("GET /metrics", s.limitScrapes(promhttp.HandlerFor(configuration.Registry, promhttp.HandlerOpts{})))
 	s.mux.HandleFunc("/", s.rejectRoute)
 	return s
 }
@@ -153,6 +154,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.WriteHeader(http.StatusNoContent)
 		return
 	}
+	request = s.applyForwardedClient(request)
 	if limit := s.findQuota(request); limit != nil && !limit.admitRequest(getClient(request.Context())) {
 		if limit != s.paymentQuota {
 			s.paceRejection(request.Context())
@@ -161,6 +163,19 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	s.mux.ServeHTTP(writer, request)
+}
+
+// limitScrapes bounds the open scrapes of each client, because one that does not read its answer holds it.
+func (s *Server) limitScrapes(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		client := getClient(request.Context())
+		if !s.scrapeQuota.waiting.acquireSlot(client) {
+			s.writeProblem(writer, errTooManyWaiting)
+			return
+		}
+		defer s.scrapeQuota.waiting.releaseSlot(client)
+		handler.ServeHTTP(writer, request)
+	}
 }
 
 // findQuota returns the quota of a request, or nil if it has none.

@@ -16,23 +16,24 @@ import (
 // Status is the body of GET /v1/status.
 type Status struct {
 	payment.ValidatorStatus
-	ValidatorIndex         int       `json:"validator_index"`
-	ValidatorCount         int       `json:"validator_count"`
-	WireVersion            int       `json:"wire_version" doc:"Version of the messages between validators; different versions cannot connect"`
-	IsReady                bool      `json:"ready" doc:"The validator answers terminals"`
-	IsStale                bool      `json:"stale" doc:"The disk was behind the network at start, so it cannot be trusted to hold all earlier votes"`
-	Detail                 string    `json:"detail,omitempty" doc:"Why the validator is not voting"`
-	HighestCertificate     uint64    `json:"highest_certificate" doc:"The highest checkpoint that is known to be agreed"`
-	CheckpointAgeMillis    int64     `json:"checkpoint_age_ms" doc:"Time since this process applied a checkpoint, or else since it started"`
-	View                   uint32    `json:"view" doc:"Count of leader changes in the checkpoint that is being formed"`
-	HeardPeerCount         int       `json:"heard_peer_count" doc:"Other validators from which a message arrived in the last 10 s"`
-	SampleResponseRate     float64   `json:"sample_response_rate" doc:"Fraction of the sample that answers"`
-	PendingEntryCount      int       `json:"pending_entry_count"`
-	OldestPendingAgeMillis int64     `json:"oldest_pending_age_ms"`
-	OpenConflictCount      int       `json:"open_conflict_count"`
-	ClockOffsetMillis      int64     `json:"clock_offset_ms" doc:"The clock in the last own report minus the time of that checkpoint"`
-	FsyncMillis            float64   `json:"fsync_ms" doc:"Duration of the last fsync of the write-ahead log"`
-	Diagnosis              Diagnosis `json:"diagnosis"`
+	ValidatorIndex         int          `json:"validator_index"`
+	ValidatorCount         int          `json:"validator_count"`
+	WireVersion            int          `json:"wire_version" doc:"Version of the messages between validators; different versions cannot connect"`
+	IsReady                bool         `json:"ready" doc:"The validator answers terminals"`
+	IsStale                bool         `json:"stale" doc:"The disk was behind the network at start, so it cannot be trusted to hold all earlier votes"`
+	Detail                 string       `json:"detail,omitempty" doc:"Why the validator is not voting"`
+	HighestCertificate     uint64       `json:"highest_certificate" doc:"The highest checkpoint that is known to be agreed"`
+	CheckpointAgeMillis    int64        `json:"checkpoint_age_ms" doc:"Time since this process applied a checkpoint, or else since it started"`
+	View                   uint32       `json:"view" doc:"Count of leader changes in the checkpoint that is being formed"`
+	HeardPeerCount         int          `json:"heard_peer_count" doc:"Other validators from which a message arrived in the last 10 s"`
+	SampleResponseRate     float64      `json:"sample_response_rate" doc:"Fraction of the sample that answers"`
+	PendingEntryCount      int          `json:"pending_entry_count"`
+	OldestPendingAgeMillis int64        `json:"oldest_pending_age_ms"`
+	OpenConflictCount      int          `json:"open_conflict_count"`
+	ClockOffsetMillis      int64        `json:"clock_offset_ms" doc:"The clock in the last own report minus the time of that checkpoint"`
+	FsyncMillis            float64      `json:"fsync_ms" doc:"Duration of the last fsync of the write-ahead log"`
+	Connectivity           Connectivity `json:"connectivity"`
+	Diagnosis              Diagnosis    `json:"diagnosis"`
 }
 
 // Fault says where the cause of a problem lies.

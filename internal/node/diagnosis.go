@@ -33,6 +33,7 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	clockOffset := time.Duration(status.ClockOffsetMillis) * time.Millisecond
 	isStalled := checkpointAge > maxCheckpointAge
 	requiredResponseRate := float64(parameters.Alpha) / float64(parameters.SampleSize)
+	partialDiagnosis, isTrafficPartial := diagnoseConnectivity(status, parameters.Quorum)
 	switch {
 	case isStarting && !status.IsReady:
 		return report(api.FaultValidator, "starting", "this validator is starting: %s", status.Detail)
@@ -40,6 +41,8 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 		return report(api.FaultValidator, codeIsolated,
 			"no other validator is heard; check that the UDP and TCP port is open, that the genesis has this machine's address, and that the others run network %s with wire version %d",
 			status.NetworkID, status.WireVersion)
+	case isTrafficPartial:
+		return partialDiagnosis
 	case status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
 		return report(api.FaultValidator, "catching_up", "this validator is at checkpoint %d, and the network is at %d", status.Checkpoint, status.HighestCertificate)
 	case isStalled && status.IsStale:
@@ -55,6 +58,9 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	case status.SampleResponseRate < requiredResponseRate && !isStarting:
 		return report(api.FaultNetwork, "low_response", "%.0f%% of the sample answers, and rounds need %.0f%%; only checkpoints can finalize payments",
 			100*status.SampleResponseRate, 100*requiredResponseRate)
+	case status.Connectivity.FaultMargin < 0 && !isStarting:
+		return report(api.FaultNetwork, "no_quorum", "%d of %d validators are reachable, and a checkpoint needs %d",
+			parameters.Quorum+status.Connectivity.FaultMargin, status.ValidatorCount, parameters.Quorum)
 	case clockOffset.Abs() > maxClockOffset:
 		return report(api.FaultValidator, "clock_skew", "this machine's clock differs from the network's by %s; synchronize it with NTP", clockOffset.Round(time.Second))
 	}

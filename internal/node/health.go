@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
+	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type health struct {
 	identity  *Identity
 	logger    *slog.Logger
 	startTime time.Time
+	// getReport is set before the first call of getStatus.
+	getReport func() transport.Report
 
 	status   atomic.Pointer[replica.Status]
 	archive  atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
@@ -129,6 +132,11 @@ func (h *health) isReady(now time.Time) bool {
 	return status.IsReady && age < status.ContactDuration
 }
 
+func (h *health) isHeard(index int, uptime, window time.Duration) bool {
+	offset := time.Duration(h.heardOffsets[index].Load())
+	return offset != 0 && uptime-offset < window
+}
+
 func (h *health) getStatus(now time.Time) api.Status {
 	current, uptime := h.status.Load(), now.Sub(h.startTime)
 	status := api.Status{
@@ -150,10 +158,12 @@ func (h *health) getStatus(now time.Time) api.Status {
 	}
 	status.NetworkID, status.State, status.Checkpoint = h.identity.Genesis.NetworkID, current.State.String(), current.Checkpoint
 	for index := range h.heardOffsets {
-		if offset := time.Duration(h.heardOffsets[index].Load()); offset != 0 && uptime-offset < heardWindow {
+		if h.isHeard(index, uptime, heardWindow) {
 			status.HeardPeerCount++
 		}
 	}
+	status.Connectivity = assessConnectivity(h.getReport(), status.ValidatorIndex, h.identity.Genesis.Parameters.Quorum,
+		func(index int) bool { return h.isHeard(index, uptime, recentWindow) })
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
 	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
@@ -168,5 +178,6 @@ func (h *health) getStatus(now time.Time) api.Status {
 			status.Diagnosis = diagnosis
 		}
 	}
+	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)
 	return status
 }

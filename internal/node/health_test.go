@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/replica"
+	"voltra.dev/voltra/internal/transport"
 )
 
 func TestReadinessEndsWithTheContactWhileNoTickRuns(t *testing.T) {
@@ -26,6 +27,7 @@ func TestValidatorThatDeclinesPaymentsIsNotHealthy(t *testing.T) {
 	} {
 		now := time.Now()
 		h := newHealth(now, &Identity{Genesis: &genesis.Genesis{}}, slog.New(slog.DiscardHandler))
+		h.getReport = func() transport.Report { return transport.Report{Paths: make([]transport.PathReport, 1)} }
 		now = now.Add(time.Second)
 		h.setStatus(now, replica.Status{State: replica.StateVoting, IsReady: true, ContactDuration: time.Minute})
 		h.recordReplies(now, []gateway.Reply{{Decline: gateway.DeclineOverloaded, Overload: overload}})

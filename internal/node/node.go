@@ -91,6 +91,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.transport.Close()) }()
+	n.health.getReport = n.transport.GetReport
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

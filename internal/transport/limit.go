@@ -15,6 +15,8 @@ var (
 	handshakeLimit = rateLimit{perSecond: 1, burst: 8}
 	// probeLimit applies to each peer's probes and acknowledgments. Its burst holds two searches in each direction.
 	probeLimit = rateLimit{perSecond: 8, burst: 12 * maxMissCount}
+	// hintLimit applies to the packets of a peer with an unanswered path, which suggest that the path is back.
+	hintLimit = rateLimit{perSecond: 1, burst: 1}
 	// recoveryLimit applies to each peer's packets with an unknown session ID.
 	recoveryLimit = rateLimit{perSecond: 10, burst: 1}
 )

@@ -10,6 +10,8 @@ const (
 	// maxMissCount attempts must lose the target and pass a smaller probe before the target counts as too large.
 	// Loss that ignores the size does that with a probability below 2^-maxMissCount at any loss rate.
 	maxMissCount = 10
+	// suspectMissCount is MAX_PROBES of RFC 8899. It affects only the report.
+	suspectMissCount = 3
 	// maxSilentCount attempts without any acknowledgment end a search.
 	maxSilentCount = 6
 )
@@ -89,6 +91,11 @@ func (s *pathSearch) chooseFirstControl() int {
 		return baseDatagramBytes
 	}
 	return minDatagramBytes
+}
+
+// isLosingUsedSize reports a black hole that is likely, but not yet certain enough to lower the size.
+func (s *pathSearch) isLosingUsedSize() bool {
+	return s.targetBytes == s.usedBytes && s.missCount >= suspectMissCount && !s.isComplete()
 }
 
 // getDatagramBytes returns the size to use now. It rises with each acknowledgment, and falls only after

@@ -23,7 +23,7 @@ const (
 	maxChecksPerTick     = 20
 )
 
-// pathEvent is a probe or an acknowledgment from remote, or a new session if frame is zero.
+// pathEvent is a probe or an acknowledgment from remote, or, if frame is zero, a new session or another sign of life.
 type pathEvent struct {
 	remote *peer
 	frame  pathFrame
@@ -100,7 +100,7 @@ func (p *prober) handleEvent(now time.Duration, event pathEvent) {
 	if received.frameType != frameAcknowledgment {
 		// A smaller probe means that the peer has trouble on the reverse path, or gets no acknowledgments.
 		isSuspect := !path.hasAnswered || remote.isUnanswered.Load() || (received.frameType == frameProbe && received.sizeBytes < p.getDatagramBytes(remote))
-		if isSuspect && now >= path.nextHintTime && p.startCheck(now, remote) && received.frameType == frameProbe {
+		if isSuspect && now >= path.nextHintTime && p.startCheck(now, remote) {
 			path.nextHintTime = now + minHintInterval
 		}
 		return
@@ -162,6 +162,7 @@ func (p *prober) applySearch(now time.Duration, remote *peer) {
 	path := &p.paths[remote.index]
 	search := path.search
 	remote.datagramBytes.Store(int32(search.getDatagramBytes()))
+	remote.isLosingLargeDatagrams.Store(search.isLosingUsedSize())
 	if !search.isComplete() {
 		return
 	}

@@ -88,7 +88,11 @@ func TestSizeFollowsThePath(t *testing.T) {
 func TestLocalBlackHoleIsFoundOnAllPaths(t *testing.T) {
 	f := newProbeFixture(2000, limitProbes(DefaultDatagramBytes))
 	f.isPassed = limitProbes(1392)
-	f.runFor(30 * time.Second)
+	f.runFor(minCheckInterval + 1600*time.Millisecond)
+	if !f.peers[1].isLosingLargeDatagrams.Load() {
+		t.Error("the first checked path is not reported as losing large datagrams")
+	}
+	f.runFor(26 * time.Second)
 	f.expectDatagramBytes(t, 1392, 1392)
 }
 

@@ -26,7 +26,7 @@ type inboundState struct {
 	isRecovering     bool // a packet with an unknown session ID requested a handshake
 	// Replays are charged to repeatedHandshakes, so they cannot block a peer that restarts.
 	freshHandshakes, repeatedHandshakes, recoveries tokenBucket
-	probes                                          tokenBucket
+	probes, hints                                   tokenBucket
 }
 
 // receiver turns datagrams into batches of messages.
@@ -175,6 +175,9 @@ func (r *receiver) handleDataPacket(packet []byte) (isValid bool) {
 		// The current session works, so the packets with an unknown session ID were late or forged.
 		state.isRecovering = false
 		remote.isHandshakeRequested.Store(false)
+	}
+	if state := &r.states[remote.index]; remote.isUnanswered.Load() && state.hints.takeTokens(r.now, hintLimit, 1) {
+		r.prober.offerEvent(pathEvent{remote: remote})
 	}
 	if len(frames) > 0 && frames[0] == pathFrameMarker {
 		return r.handlePathFrame(remote, frames)

@@ -106,10 +106,6 @@ func (w *replayWindow) markReceived(nonce uint64) {
 type peer struct {
 	index   protocol.ValidatorIndex
 	address atomic.Pointer[socketAddress] // nil until the host name is resolved
-	// datagramBytes is 0 until the first probe; see getDatagramBytes.
-	datagramBytes atomic.Int32
-	// isUnanswered is set while the last check of the path got no acknowledgment.
-	isUnanswered atomic.Bool
 	// records holds the addresses of the host name. It is nil for a peer with an IP address.
 	records          atomic.Pointer[[]*socketAddress]
 	streamFailureEnd atomic.Int64 // an uptime
@@ -121,6 +117,12 @@ type peer struct {
 	isHandshakeRequested atomic.Bool
 	// initiationID is the session ID of the last own initiation, or 0 once it is answered.
 	initiationID atomic.Uint32
+
+	// datagramBytes is 0 until the first probe; see getDatagramBytes.
+	datagramBytes atomic.Int32
+	// isUnanswered is set while the last check of the path got no acknowledgment.
+	isUnanswered           atomic.Bool
+	isLosingLargeDatagrams atomic.Bool
 
 	promotionMutex sync.Mutex
 	// current encrypts outbound packets. previous still decrypts, which resolves a simultaneous open.

@@ -18,7 +18,10 @@ const canBatchReads = true
 type socketAddress struct {
 	storage [unix.SizeofSockaddrInet6]byte
 	size    uint32
+	source  netip.AddrPort
 }
+
+func (a *socketAddress) String() string { return a.source.String() }
 
 // multiMessageHeader is struct mmsghdr.
 type multiMessageHeader struct {
@@ -102,7 +105,8 @@ func bindDetachedSocket(address string) (descriptor int, err error) {
 }
 
 func (s *datagramSocket) encodeAddress(address netip.AddrPort) *socketAddress {
-	encoded, ip := &socketAddress{}, address.Addr().Unmap()
+	ip := address.Addr().Unmap()
+	encoded := &socketAddress{source: netip.AddrPortFrom(ip, address.Port())}
 	binary.BigEndian.PutUint16(encoded.storage[2:], address.Port())
 	if ip.Is4() && !s.isIPv6 {
 		binary.NativeEndian.PutUint16(encoded.storage[:], unix.AF_INET)

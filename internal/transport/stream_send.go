@@ -179,9 +179,19 @@ type streamWriter struct {
 	record     []byte
 }
 
+// chooseDialAddress prefers the record that answers probes. After a failure, the dialer tries all records in turn.
+func (s *streams) chooseDialAddress(remote *peer) string {
+	if remote.records.Load() != nil && remote.streamFailureEnd.Load() == 0 {
+		if used := remote.address.Load(); used != nil {
+			return used.String()
+		}
+	}
+	return s.config.Peers[remote.index].Address
+}
+
 func (s *streams) dialStream(remote *peer) (*streamWriter, error) {
 	dialer := net.Dialer{Timeout: streamTimeout, Control: configureStream}
-	connection, err := dialer.DialContext(s.lifetime, "tcp", s.config.Peers[remote.index].Address)
+	connection, err := dialer.DialContext(s.lifetime, "tcp", s.chooseDialAddress(remote))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,30 @@
+package api
+
+// Connectivity describes the paths from a validator to the others.
+type Connectivity struct {
+	FaultMargin        int     `json:"fault_margin" doc:"How many more validators can fail before checkpoints stop; negative without a quorum"`
+	Missing            PeerSet `json:"missing" doc:"Peers that are not heard and do not answer probes"`
+	InboundOnly        PeerSet `json:"inbound_only" doc:"Peers that are heard but do not answer probes, so UDP to them is lost"`
+	WithoutTCP         PeerSet `json:"without_tcp" doc:"Peers that answer over UDP, and to which the last TCP connection failed"`
+	BlackHoles         PeerSet `json:"black_holes" doc:"Peers to which large datagrams are lost and small ones pass, until the size is lowered"`
+	SmallPaths         PeerSet `json:"small_paths" doc:"Peers whose path needs datagrams below transport.max_datagram_bytes"`
+	MinDatagramBytes   int     `json:"min_datagram_bytes" doc:"The datagram size of the smallest path"`
+	LacksInboundTCP    bool    `json:"lacks_inbound_tcp" doc:"Peers have announced checkpoints for catch-up, and no TCP data has ever arrived"`
+	ReceiveBufferBytes int     `json:"receive_buffer_bytes" doc:"The UDP receive buffer that the system has granted"`
+}
+
+// maxListedPeers bounds the size of a Status.
+const maxListedPeers = 16
+
+// PeerSet is a set of validators.
+type PeerSet struct {
+	Count   int   `json:"count"`
+	Indexes []int `json:"indexes,omitempty" doc:"The first 16"`
+}
+
+// AddPeer adds the validator with index.
+func (s *PeerSet) AddPeer(index int) {
+	if s.Count++; s.Count <= maxListedPeers {
+		s.Indexes = append(s.Indexes, index)
+	}
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/transport"
+)
+
+// recentWindow is shorter than an unanswered check, so a peer that has stopped is not taken for one that is heard.
+const recentWindow = 3 * time.Second
+
+// assessConnectivity combines the transport's probes with isHeard, which reports a message within recentWindow.
+func assessConnectivity(report transport.Report, self, quorum int, isHeard func(index int) bool) api.Connectivity {
+	result := api.Connectivity{MinDatagramBytes: report.MaxDatagramBytes, LacksInboundTCP: report.IsInboundStreamMissing, ReceiveBufferBytes: report.ReceiveBufferBytes}
+	for index, path := range report.Paths {
+		switch {
+		case index == self:
+		case !path.IsAnswering && isHeard(index):
+			result.InboundOnly.AddPeer(index)
+		case !path.IsAnswering:
+			result.Missing.AddPeer(index)
+		default:
+			if path.HasStreamFailure {
+				result.WithoutTCP.AddPeer(index)
+			}
+			if path.IsLosingLargeDatagrams {
+				result.BlackHoles.AddPeer(index)
+			}
+			if path.DatagramBytes < report.MaxDatagramBytes {
+				result.SmallPaths.AddPeer(index)
+				result.MinDatagramBytes = min(result.MinDatagramBytes, path.DatagramBytes)
+			}
+		}
+	}
+	result.FaultMargin = len(report.Paths) - result.Missing.Count - result.InboundOnly.Count - quorum
+	return result
+}
+
+// diagnoseConnectivity finds traffic that passes only in part. The peers concerned must outnumber those that
+// the network tolerates, so that faulty peers cannot make a validator blame itself.
+func diagnoseConnectivity(status *api.Status, quorum int) (diagnosis api.Diagnosis, hasFault bool) {
+	paths, toleratedCount := &status.Connectivity, status.ValidatorCount-quorum
+	switch {
+	case paths.InboundOnly.Count > toleratedCount:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "outbound_udp_blocked",
+			Message: "UDP arrives here, but UDP from this validator does not reach its peers; check the outbound firewall and the routes"}, true
+	case paths.BlackHoles.Count > toleratedCount:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "large_datagrams_lost",
+			Message: "small datagrams reach the peers and large ones do not; this validator is lowering their size"}, true
+	case paths.LacksInboundTCP && status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "inbound_tcp_blocked",
+			Message: "UDP passes, but no TCP data arrives, so this validator cannot catch up; open its port for TCP too"}, true
+	case paths.WithoutTCP.Count > toleratedCount:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "outbound_tcp_blocked",
+			Message: "UDP passes, but TCP connections to peers fail, so nobody can catch up from this validator; check the outbound firewall"}, true
+	}
+	return api.Diagnosis{}, false
+}
+
+// describeConnectivity returns the fault margin and everything that is degraded, as a suffix for a diagnosis.
+func describeConnectivity(paths *api.Connectivity) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "; the fault margin is %d", paths.FaultMargin)
+	addPeers := func(description string, peers api.PeerSet) {
+		if peers.Count == 0 {
+			return
+		}
+		fmt.Fprintf(&text, "; %s: %s", description, strings.ReplaceAll(strings.Trim(fmt.Sprint(peers.Indexes), "[]"), " ", ", "))
+		if peers.Count > len(peers.Indexes) {
+			fmt.Fprintf(&text, " and %d more", peers.Count-len(peers.Indexes))
+		}
+	}
+	addPeers("missing peers", paths.Missing)
+	addPeers("outbound UDP is lost to peers", paths.InboundOnly)
+	addPeers("large datagrams are lost to peers", paths.BlackHoles)
+	addPeers("outbound TCP fails to peers", paths.WithoutTCP)
+	addPeers(fmt.Sprintf("datagrams are reduced to as little as %d bytes for peers", paths.MinDatagramBytes), paths.SmallPaths)
+	if paths.ReceiveBufferBytes < transport.SocketBufferBytes {
+		fmt.Fprintf(&text, "; the system caps the UDP receive buffer at %d bytes, so bursts can be lost; set net.core.rmem_max and wmem_max to %d",
+			paths.ReceiveBufferBytes, transport.SocketBufferBytes)
+	}
+	return text.String()
+}

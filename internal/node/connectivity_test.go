@@ -1,0 +1,43 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/transport"
+)
+
+func TestDiagnosisNamesTheTrafficThatDoesNotPass(t *testing.T) {
+	sound := transport.PathReport{DatagramBytes: 1472, IsAnswering: true}
+	withoutTCP := transport.PathReport{DatagramBytes: 1472, IsAnswering: true, HasStreamFailure: true}
+	for _, test := range []struct {
+		code, text string
+		// The peers from 1 to peerCount have path.
+		peerCount int
+		path      transport.PathReport
+		isHeard   bool
+	}{
+		{code: "healthy", text: "; the fault margin is 3; the system caps the UDP receive buffer at 212992 bytes"},
+		{code: "healthy", text: "margin is 0; missing peers: 1, 2, 3;", peerCount: 3},
+		{code: "no_quorum", text: "margin is -1; missing peers: 1, 2, 3, 4;", peerCount: 4},
+		{code: "healthy", text: "outbound UDP is lost to peers: 1, 2, 3;", peerCount: 3, isHeard: true},
+		{code: "outbound_udp_blocked", text: "margin is -6", peerCount: 9, isHeard: true},
+		{code: "healthy", text: "outbound TCP fails to peers: 1;", peerCount: 1, path: withoutTCP},
+		{code: "large_datagrams_lost", text: "large datagrams are lost to peers: 1, 2, 3, 4;", peerCount: 4, path: transport.PathReport{DatagramBytes: 1472, IsAnswering: true, IsLosingLargeDatagrams: true}},
+		{code: "outbound_tcp_blocked", text: "margin is 3", peerCount: 4, path: withoutTCP},
+		{code: "healthy", text: "1392 bytes for peers: 1, 2;", peerCount: 2, path: transport.PathReport{DatagramBytes: 1392, IsAnswering: true}},
+	} {
+		report := transport.Report{Paths: slices.Repeat([]transport.PathReport{sound}, 10), MaxDatagramBytes: 1472, ReceiveBufferBytes: 212992}
+		copy(report.Paths[1:], slices.Repeat([]transport.PathReport{test.path}, test.peerCount))
+		status := newDiagnosedStatus(func(status *api.Status) {
+			status.Connectivity = assessConnectivity(report, 0, 7, func(int) bool { return test.isHeard })
+		})
+		require.Equal(t, test.code, status.Diagnosis.Code, test.text)
+		require.Contains(t, describeConnectivity(&status.Connectivity), test.text)
+	}
+	lagging := newDiagnosedStatus(func(status *api.Status) { status.HighestCertificate, status.Connectivity.LacksInboundTCP = 90, true })
+	require.Equal(t, "inbound_tcp_blocked", lagging.Diagnosis.Code)
+}
