@@ -17,7 +17,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/payment"
 )
 
 // DefaultTimeout is the default of Config.Timeout.
@@ -30,7 +33,7 @@ const maxIdleConnections = 4096
 type Config struct {
 	Network *Network
 	// Gateways holds base URLs of validators, in order of preference. With three or more, no single
-	// gateway can delay or decline a payment.
+	// gateway can delay a payment.
 	Gateways []string
 	// HTTPClient is optional, and Clients can share it. Redirects are never followed.
 	HTTPClient *http.Client
@@ -40,15 +43,24 @@ type Config struct {
 	// the signature checks, and is off because any listed gateway could then forge an outcome.
 	// Set it only if you operate every one of them. See journal/gateway-failover.md.
 	TrustGateways bool
+
+	// OnDeclined and OnContested, if not nil, are called at most once per submission, on its goroutine
+	// and before its outcome. Both report unverified claims: show them, and wait for the outcome.
+	// OnDeclined gets a decline, after which the client asks the network to refuse the payment.
+	OnDeclined func(Decline)
+	// OnContested gets a payment that has a rival. Setting it costs up to 20 lookups per second.
+	OnContested func(payment.ID)
 }
 
 // Client talks to the gateways of one network. It is safe for concurrent use. Keep one for the life
 // of the process, because it learns which gateways are fast and honest.
 type Client struct {
-	config         Config
-	httpClient     http.Client
-	lifetime       context.Context // bounds requests that outlive the call that started them
-	cancelRequests context.CancelFunc
+	config           Config
+	httpClient       http.Client
+	lifetime         context.Context // bounds requests that outlive the call that started them
+	cancelRequests   context.CancelFunc
+	checks           gatewayChecks
+	contestedLimiter *rate.Limiter
 
 	mutex    sync.Mutex // guards terminal and its attempts
 	terminal *failover.Terminal
@@ -75,6 +87,8 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, terminal: failover.NewTerminal(failover.Config{
 		GatewayCount: len(gateways), ValidatorCount: config.Network.validatorCount, Random: rand.New(rand.NewChaCha8(seed)),
 	})}
+	c.checks.dates, c.checks.networkCheckTimes = map[string]dateSample{}, map[string]time.Time{}
+	c.contestedLimiter = rate.NewLimiter(maxContestedPollRate, maxContestedPollRate)
 	if config.HTTPClient != nil {
 		c.httpClient = *config.HTTPClient
 	} else {
@@ -88,7 +102,7 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// normalizeGateways drops duplicates, which would let one gateway confirm its own decline.
+// normalizeGateways drops duplicates, which would let one gateway confirm its own answer to an account query.
 func normalizeGateways(gateways []string) ([]string, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("at least one gateway URL is required")

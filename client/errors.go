@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,28 +14,35 @@ var ErrSaleMismatch = errors.New("payment does not match the sale")
 // ErrUnproven means that a claimed outcome came without valid attestations or a valid receipt.
 var ErrUnproven = errors.New("verification failed")
 
+// ErrWrongNetwork means that a gateway serves another network than Config.Network.
+var ErrWrongNetwork = errors.New("the gateway serves another network")
+
 // RefusedError is a verified refusal: the payment will never be final. It is safe to pay again.
 type RefusedError struct {
 	PaymentID payment.ID
 	Reason    payment.Reason // the gateway's claim; attestations do not cover it
+	// Code is that of the Decline that preceded the refusal, such as insufficient_funds, or empty.
+	Code string
+
+	clockSuffix string
 }
 
 // Error implements error.
 func (e *RefusedError) Error() string {
-	return fmt.Sprintf("payment %s is refused: %s", e.PaymentID, e.Reason)
+	return fmt.Sprintf("payment %s is refused: %s%s", e.PaymentID, cmp.Or(e.Code, e.Reason.String()), e.clockSuffix)
 }
 
-// DeclinedError means that every gateway that received the payment declined to admit it. That is not
-// irrevocable: the same bytes can become final if anyone submits them again before they expire.
+// DeclinedError means that a Wallet signed no payment, because it could not have become final.
+// Nothing can be charged. A gateway's decline of a signed payment is never returned as an error.
 type DeclinedError struct {
-	PaymentID payment.ID
-	Code      string // such as insufficient_funds
+	PaymentID payment.ID // always zero
+	Code      string     // insufficient_funds or earlier_payment_pending
 	Detail    string
 }
 
 // Error implements error.
 func (e *DeclinedError) Error() string {
-	return fmt.Sprintf("payment %s is declined: %s", e.PaymentID, &payment.Problem{Code: e.Code, Detail: e.Detail})
+	return fmt.Sprintf("no payment was signed: %s", &payment.Problem{Code: e.Code, Detail: e.Detail})
 }
 
 // OutcomeUnknownError means that no verified outcome arrived in time. The payment can be final

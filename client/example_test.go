@@ -26,7 +26,7 @@ func ExampleClient_Submit() {
 
 	_, err = terminal.Submit(context.Background(), &signed, client.ExpectRequest(request))
 	if unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown {
-		fmt.Println("call Resubmit; the customer may have paid with", unknown.PaymentID)
+		fmt.Println("submit again, or cancel; the customer may have paid with", unknown.PaymentID)
 	} else if err != nil {
 		fmt.Println("not paid:", err)
 	} else {

@@ -38,7 +38,7 @@ type fakeNetwork struct {
 	mutex   sync.Mutex
 	balance uint64
 	applied []payment.Signed // by sequence number
-	bodies  map[string]int   // how often each request body arrived
+	bodies  map[string]int   // how often each payment arrived
 }
 
 func newFakeNetwork(t testing.TB, validatorCount int) *fakeNetwork {
@@ -97,12 +97,33 @@ func (f *fakeNetwork) buildReceipt(id payment.ID, signerCount int) payment.Recei
 	return receipt.Build(id, header, certificate.Encode(), 1, tree.GetPath(1))
 }
 
+// applyVoid spends the coin of the target if the void is authorized and next in sequence. It reports whether
+// the void waits for an earlier coin.
+func (f *fakeNetwork) applyVoid(void *payment.Void) (isWaiting bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	target := &void.Target
+	if void.Authority == payment.AuthorityUnpayable && target.Amount <= f.balance {
+		return false
+	}
+	if target.Sequence == uint64(len(f.applied)) && !isExpired(target.ExpiresAt) {
+		f.applied = append(f.applied, payment.Signed{Payment: target.GetVoidEntry()})
+	}
+	return target.Sequence >= uint64(len(f.applied)) && !isExpired(target.ExpiresAt)
+}
+
+func (f *fakeNetwork) addFunds(amount uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.balance += amount
+}
+
 // applyPayment returns the outcome so far, or false for a decline.
 func (f *fakeNetwork) applyPayment(signed *payment.Signed) (payment.Status, payment.Reason, bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch next := uint64(len(f.applied)); {
-	case signed.Sequence < next && f.applied[signed.Sequence] == *signed:
+	case signed.Sequence < next && f.applied[signed.Sequence].Payment == signed.Payment:
 	case signed.Sequence < next:
 		return payment.StatusRefused, payment.ReasonConflict, true
 	case signed.ExpiresAt <= uint64(time.Now().Unix()):
@@ -141,10 +162,16 @@ func writeJSON(writer http.ResponseWriter, status int, value any) {
 	_ = json.NewEncoder(writer).Encode(value)
 }
 
-func readPayment(request *http.Request) (payment.Signed, string) {
-	var signed payment.Signed
+// readPayment returns the payment of a submission or the target of a void, and the void or nil.
+func readPayment(request *http.Request) (payment.Signed, *payment.Void) {
+	var void payment.Void
 	body := requireValue(io.ReadAll(request.Body))
-	return requireValue(signed, signed.UnmarshalJSON(body)), string(body)
+	if request.URL.Path == "/v1/voids" {
+		requireValue(0, json.Unmarshal(body, &void))
+		return void.Target, &void
+	}
+	requireValue(0, void.Target.UnmarshalJSON(body))
+	return void.Target, nil
 }
 
 // serveHonestly is a correct gateway.
@@ -153,18 +180,24 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 		f.serveQuery(writer, request)
 		return
 	}
-	signed, body := readPayment(request)
+	signed, void := readPayment(request)
 	f.mutex.Lock()
-	f.bodies[body]++
+	f.bodies[string(signed.AppendJSON(nil))]++
 	f.mutex.Unlock()
 	id, err := signed.Verify(f.GetID())
+	if void != nil {
+		err = void.Verify(f.GetID())
+	}
 	if err != nil {
 		writeJSON(writer, http.StatusBadRequest, payment.Problem{Code: "invalid_signature"})
 		return
 	}
 	for deadline := time.Now().Add(requireValue(time.ParseDuration(request.URL.Query().Get("wait_ms") + "ms"))); ; {
 		time.Sleep(10 * time.Millisecond)
-		status, reason, isAdmitted := f.applyPayment(&signed)
+		status, reason, isAdmitted := payment.StatusPending, payment.ReasonNone, true
+		if void == nil || !f.applyVoid(void) {
+			status, reason, isAdmitted = f.applyPayment(&signed)
+		}
 		response := payment.Response{PaymentID: id, Status: status, Reason: reason}
 		switch {
 		case !isAdmitted:
@@ -184,6 +217,10 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 
 func (f *fakeNetwork) serveQuery(writer http.ResponseWriter, request *http.Request) {
 	segments := strings.Split(request.URL.Path, "/")
+	if segments[2] == "status" {
+		writeJSON(writer, http.StatusOK, payment.ValidatorStatus{NetworkID: f.GetID()})
+		return
+	}
 	if segments[2] == "accounts" {
 		writeJSON(writer, http.StatusOK, f.getAccount())
 		return
@@ -241,7 +278,11 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err := request.Context().Err(); err != nil {
 		return nil, err
 	}
-	return recorder.Result(), nil
+	response := recorder.Result()
+	if response.Header.Get("Date") == "" {
+		response.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	}
+	return response, nil
 }
 
 func (f *fakeNetwork) newClient(t testing.TB, handlers ...http.HandlerFunc) *Client {

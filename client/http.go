@@ -32,11 +32,7 @@ type statusError struct {
 }
 
 func (e *statusError) Error() string {
-	message := strings.TrimSpace(fmt.Sprintf("HTTP %d %s", e.Status, e.Problem.Error()))
-	if e.Code == "invalid_signature" {
-		message += " (compare network_id in the genesis file with that in the gateway's /v1/status)"
-	}
-	return message
+	return strings.TrimSpace(fmt.Sprintf("HTTP %d %s", e.Status, e.Problem.Error()))
 }
 
 // sendRequest returns the body of a response with status 200 or 202. A nil body selects GET.
@@ -59,6 +55,7 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }() // The body is read-only.
+	c.checks.recordDate(request.URL.Host, response.Header)
 	var content bytes.Buffer
 	content.Grow(int(min(max(response.ContentLength, 0), maxResponseBytes)) + bytes.MinRead)
 	if _, err := content.ReadFrom(io.LimitReader(response.Body, maxResponseBytes+1)); err != nil {

@@ -81,12 +81,13 @@ func awaitFirstValue[T any](answers <-chan queryAnswer[T]) (value T, err error) 
 }
 
 // GetAccount returns the balance and the next sequence number of an account. The answer has no
-// proof: it is one on which two gateways agree, or else the lower median of up to three.
+// proof: it is one on which two gateways agree, or else the lower median of up to three. Gateways of
+// another network are ignored.
 func (c *Client) GetAccount(ctx context.Context, address payment.Address) (payment.Account, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
 	answers := queryGateways(ctx, c, func(gateway string) (payment.Account, error) {
-		return fetchJSON[payment.Account](ctx, c, gateway+"/v1/accounts/"+address.String())
+		return c.fetchAccount(ctx, gateway, address)
 	})
 	first, err := awaitFirstValue(answers)
 	if err != nil || c.config.TrustGateways {
@@ -109,6 +110,16 @@ func (c *Client) GetAccount(ctx context.Context, address payment.Address) (payme
 		return cmp.Or(cmp.Compare(left.NextSequence, right.NextSequence), cmp.Compare(left.Balance, right.Balance))
 	})
 	return accounts[(len(accounts)-1)/2], nil
+}
+
+func (c *Client) fetchAccount(ctx context.Context, gateway string, address payment.Address) (payment.Account, error) {
+	networkError := make(chan error, 1)
+	go func() { networkError <- c.checkNetwork(ctx, gateway) }()
+	account, err := fetchJSON[payment.Account](ctx, c, gateway+"/v1/accounts/"+address.String())
+	if err = cmp.Or(<-networkError, err); err != nil {
+		return payment.Account{}, err
+	}
+	return account, nil
 }
 
 var errUnverifiableRefusal = errors.New("the gateway reports the payment as refused, which only a submission of the signed payment can verify")
@@ -144,5 +155,8 @@ func (c *Client) LookUp(ctx context.Context, id payment.ID) (Result, error) {
 	if err != nil {
 		return Result{PaymentID: id}, &OutcomeUnknownError{PaymentID: id, Cause: err}
 	}
-	return result, result.getError()
+	if result.Status == payment.StatusRefused {
+		return result, &RefusedError{PaymentID: id, Reason: result.Reason}
+	}
+	return result, nil
 }

@@ -93,11 +93,15 @@ func TestSubmitThroughFaultyGateways(t *testing.T) {
 		{"busy", funded, "unknown"},
 		{"redirect", funded, "unknown"},
 		{"drop decline decline", funded, "unknown"},
-		{"honest", unfunded, "declined"},
-		{"honest honest honest honest", unfunded, "declined"},
-		{"busy honest", unfunded, "declined"},
-		{"stall honest honest", unfunded, "unknown"},
-		{"forge-final honest honest", unfunded, "unproven"},
+		{"decline", funded, "unknown"},
+		{"decline decline honest", funded, "final"},
+		{"decline decline decline decline honest", funded, "final"},
+		{"decline decline", unfunded, "unknown"},
+		{"honest", unfunded, "refused"},
+		{"honest honest honest honest", unfunded, "refused"},
+		{"busy honest", unfunded, "refused"},
+		{"stall honest honest", unfunded, "refused"},
+		{"forge-final decline honest", unfunded, "refused"},
 	} {
 		t.Run(test.gateways+"/"+test.expected, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
@@ -146,13 +150,6 @@ func TestSubmitRejectsInvalidPayments(t *testing.T) {
 	})
 }
 
-func TestResubmitNeverDeclines(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		_, err := f.newClient(t, serveDecline, serveDecline).Resubmit(t.Context(), f.signPayment(0, 1), ExpectAnySale())
-		requireOutcome(t, err, "unknown")
-	})
-}
-
 func TestCancellationIsUnknown(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -174,28 +171,17 @@ func TestTrustedGatewayNeedsNoEvidence(t *testing.T) {
 	})
 }
 
-func TestRefusedConnectionDoesNotHideDecline(t *testing.T) {
-	f := newFakeNetwork(t, 5)
-	open, closed := httptest.NewServer(http.HandlerFunc(serveDecline)), httptest.NewServer(nil)
-	defer open.Close()
-	closed.Close()
-	c := requireValue(New(Config{Network: f.Network, Gateways: []string{closed.URL, open.URL + "/"}}))
-	defer c.Close()
-	_, err := c.Submit(t.Context(), f.signPayment(0, 1), ExpectAnySale())
-	requireOutcome(t, err, "declined")
-}
-
 func TestAttestorOrderIsStableForAnHour(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		var attestors atomic.Value
 		c := f.newClient(t, func(writer http.ResponseWriter, request *http.Request) {
 			attestors.Store(request.URL.Query().Get("attestors"))
-			serveDecline(writer, request)
+			f.serveHonestly(writer, request)
 		})
 		submitAfter := func(delay time.Duration) any {
 			time.Sleep(delay)
 			_, err := c.Submit(t.Context(), f.signPayment(0, 1), ExpectAnySale())
-			requireOutcome(t, err, "declined")
+			requireOutcome(t, err, "final")
 			return attestors.Load()
 		}
 		first := submitAfter(0)
@@ -226,7 +212,11 @@ func TestQueriesTolerateOneFaultyGateway(t *testing.T) {
 		_, err = f.newClient(t, f.forgeOutcome(payment.StatusRefused)).LookUp(t.Context(), id)
 		requireOutcome(t, err, "unknown")
 
-		inflateAccount := func(writer http.ResponseWriter, _ *http.Request) {
+		inflateAccount := func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/status" {
+				f.serveQuery(writer, request)
+				return
+			}
 			writeJSON(writer, http.StatusOK, payment.Account{Balance: 1e9, NextSequence: 99})
 		}
 		for _, faulty := range []http.HandlerFunc{inflateAccount, serveNothing} {

@@ -42,7 +42,10 @@ type WalletConfig struct {
 	Path string
 	// Retention is how long after a payment's expiry Send still recognizes its request, at least DefaultRetention.
 	Retention time.Duration
-	// OnSettle, if not nil, receives the outcomes of payments that the wallet resubmitted on its own.
+	// KeepSigned keeps the wallet from cancelling a payment from Sign before its expiry. Set it if shops
+	// hold such payments for a while. Until they submit them, later payments cannot become final.
+	KeepSigned bool
+	// OnSettle, if not nil, receives the outcomes of payments that the wallet resubmitted or cancelled on its own.
 	// Calls can be concurrent, and must not call Close.
 	OnSettle func(Settlement)
 }
@@ -66,7 +69,8 @@ type Wallet struct {
 	mutex                          sync.Mutex // guards the following fields and all entries
 	log                            *walletlog.Log
 	state                          *walletState
-	idle                           map[*walletEntry]struct{} // pending entries that may have no running submission
+	idle                           map[*walletEntry]struct{}        // pending entries that may have no running submission
+	cancellations                  map[*walletEntry]<-chan struct{} // that a purchase has started; each channel closes at the end
 	recordCount, rewriteThreshold  int
 	isSequenceKnown, isSequenceOld bool
 	isClosed                       bool
@@ -84,7 +88,7 @@ func OpenWallet(config WalletConfig) (*Wallet, error) {
 	}
 	w := &Wallet{
 		config: config, refreshSlot: make(chan struct{}, 1), log: log, state: newWalletState(content), idle: map[*walletEntry]struct{}{},
-		recordCount: len(content.Records), isSequenceKnown: content.SpentCount > 0 || len(content.Records) > 0, isSequenceOld: true,
+		cancellations: map[*walletEntry]<-chan struct{}{}, recordCount: len(content.Records), isSequenceKnown: content.SpentCount > 0 || len(content.Records) > 0, isSequenceOld: true,
 	}
 	w.rewriteThreshold = computeRewriteThreshold(len(w.state.pending))
 	for _, entry := range w.state.pending {
@@ -116,48 +120,50 @@ func (w *Wallet) Close() error {
 // reference, call Resume instead. The ledger does not compare references, so a second device with the
 // same key and its own file can pay the request again.
 //
-// Earlier payments with an unknown outcome must be final first, so Send resubmits them too.
+// Earlier payments must be settled first. Send resubmits those that it sent with an unknown outcome, and
+// cancels those that were declined or that no shop has submitted. If that fails, it returns a *DeclinedError.
 func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Signed, Result, error) {
 	ctx, cancel := w.config.Client.limitContext(ctx)
 	defer cancel()
 	for isRetry := false; ; isRetry = true {
-		started, err := w.startPayment(ctx, request)
+		started, err := w.startPayment(ctx, &purchase{request: request})
 		if err != nil {
 			return payment.Signed{}, Result{}, err
 		}
-		w.resubmitIdle()
 		settlement := w.runSubmission(ctx, started)
 		// The refusal of an earlier payment for the request makes it safe to sign a new one.
 		_, isRefused := errors.AsType[*RefusedError](settlement.Err)
-		if !isRefused || started.isNew || isRetry || isRequestExpired(request) {
+		if !isRefused || started.isNew || isRetry || isExpired(request.ExpiresAt) {
 			return settlement.Payment, settlement.Result, settlement.Err
 		}
 	}
 }
 
 // Sign records and returns the payment for a request without submitting it, so that the shop's
-// terminal can. The payment is pending until a later Send or Resume submits it and learns its outcome.
+// terminal can. The wallet never submits it unless Send gets the same request or Resume is called.
 //
-// An earlier payment that expired with its coin unspent would block the new one, so Sign first tries
-// to verify its refusal. Sign submits no earlier payment that has not expired.
+// Calls less than 5 s apart sign a series of payments, which become final in that order. Any other
+// purchase first cancels the payments that no shop has submitted, unless WalletConfig.KeepSigned is set.
 func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Signed, error) {
-	if err := w.refreshSequence(ctx); err != nil {
-		return payment.Signed{}, err
-	}
-	w.settleExpired(ctx)
-	started, err := w.startPayment(ctx, request)
+	ctx, cancel := w.config.Client.limitContext(ctx)
+	defer cancel()
+	started, err := w.startPayment(ctx, &purchase{request: request, isHandOver: true})
 	if err != nil {
 		return payment.Signed{}, err
 	}
 	defer w.submissions.Done()
-	err = w.log.Sync()
+	entry := started.entry
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.endSubmission(started.entry)
-	if err != nil {
+	if !started.isNew && entry.State == walletlog.StatePending {
+		entry.HandedOverAtMillis = time.Now().UnixMilli()
+		err = w.recordState(entry, walletlog.StatePending)
+	}
+	w.endSubmission(entry)
+	w.mutex.Unlock()
+	if err = cmp.Or(err, w.log.Sync()); err != nil {
 		return payment.Signed{}, err
 	}
-	return started.entry.Signed, nil
+	return entry.Signed, nil
 }
 
 // ListPending returns the payments whose outcome the wallet does not know, by sequence number.
@@ -171,22 +177,49 @@ func (w *Wallet) ListPending() []payment.Signed {
 	return payments
 }
 
-// Resume submits every pending payment again and returns the outcomes by sequence number.
+// Resume submits every pending payment again, including those from Sign, and returns the outcomes by
+// sequence number. It cancels instead a payment that was declined or whose cancellation is unfinished.
 func (w *Wallet) Resume(ctx context.Context) ([]Settlement, error) {
+	return w.settlePending(ctx, func(entry *walletEntry) (isSelected, isCancelled bool) { return true, entry.IsAbandoned })
+}
+
+// Cancel cancels the pending payments with these IDs, and returns their outcomes by sequence number,
+// each as from Client.CancelWithKey. A payment behind an earlier pending one has no outcome until that one has.
+func (w *Wallet) Cancel(ctx context.Context, ids ...payment.ID) ([]Settlement, error) {
+	isPending := map[payment.ID]bool{}
+	for _, signed := range w.ListPending() {
+		isPending[signed.ComputeID(w.config.Client.config.Network.GetID())] = true
+	}
+	isRequested := map[payment.ID]bool{}
+	for _, id := range ids {
+		if isRequested[id] = true; !isPending[id] {
+			return nil, fmt.Errorf("payment %s is not pending in this wallet", id)
+		}
+	}
+	return w.settlePending(ctx, func(entry *walletEntry) (isSelected, isCancelled bool) { return isRequested[w.computeID(entry)], true })
+}
+
+func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntry) (isSelected, isCancelled bool)) ([]Settlement, error) {
 	w.mutex.Lock()
 	if w.isClosed {
 		w.mutex.Unlock()
 		return nil, ErrWalletClosed
 	}
-	entries := w.state.listPending()
-	settlements := make([]Settlement, len(entries))
-	var group sync.WaitGroup
-	for index, entry := range entries {
-		started := w.beginSubmission(entry)
-		group.Go(func() { settlements[index] = w.runSubmission(ctx, started) })
+	var submissions []startedSubmission
+	for _, entry := range w.state.listPending() {
+		if isSelected, isCancelled := selectEntry(entry); isSelected && isCancelled {
+			submissions = append(submissions, w.beginCancellation(entry))
+		} else if isSelected {
+			submissions = append(submissions, w.beginSubmission(entry))
+		}
 	}
 	w.fillGaps()
 	w.mutex.Unlock()
+	settlements := make([]Settlement, len(submissions))
+	var group sync.WaitGroup
+	for index, started := range submissions {
+		group.Go(func() { settlements[index] = w.runSubmission(ctx, started) })
+	}
 	group.Wait()
 	return settlements, nil
 }
@@ -194,13 +227,13 @@ func (w *Wallet) Resume(ctx context.Context) ([]Settlement, error) {
 // Discard stops resubmitting a pending payment whose outcome no gateway can tell any more. Its coin must be
 // spent, so that the wallet cannot sign a rival of it. It may be final, so Send does not pay its request again.
 func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
-	if err := w.refreshSequence(ctx); err != nil {
+	if _, _, err := w.refreshSequence(ctx); err != nil {
 		return err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for sequence, entry := range w.state.pending {
-		if entry.Signed.ComputeID(w.config.Client.config.Network.GetID()) != id {
+		if w.computeID(entry) != id {
 			continue
 		}
 		if sequence >= w.state.getFirstUnspent() {
@@ -211,86 +244,40 @@ func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
 	return fmt.Errorf("payment %s is not pending in this wallet", id)
 }
 
-func isRequestExpired(request payment.Request) bool {
-	return request.ExpiresAt != 0 && request.ExpiresAt <= uint64(time.Now().Unix())
-}
-
-// startPayment finds or signs the payment for a request, and begins a submission of it.
-func (w *Wallet) startPayment(ctx context.Context, request payment.Request) (startedSubmission, error) {
-	fields := payment.Payment{Payee: request.Payee, Amount: request.Amount, Reference: request.Reference, ExpiresAt: request.ExpiresAt}
-	if err := fields.Validate(); err != nil {
-		return startedSubmission{}, err
-	}
-	if err := w.refreshSequence(ctx); err != nil {
-		return startedSubmission{}, err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for !w.isClosed {
-		entry, err := w.findSale(walletlog.GetSaleKey(&fields))
-		if err != nil {
-			return startedSubmission{}, err
-		}
-		if entry == nil {
-			if isRequestExpired(request) {
-				return startedSubmission{}, fmt.Errorf("the request expired at %s", payment.FormatTime(request.ExpiresAt))
-			}
-			return w.signPayment(fields)
-		}
-		if entry.State != walletlog.StateDeclined {
-			return w.beginSubmission(entry), nil
-		}
-		// A gateway can still hold the declined payment, so another coin could pay the request twice.
-		rival := w.state.pending[entry.Signed.Sequence]
-		if rival == nil {
-			if err := w.recordState(entry, walletlog.StatePending); err != nil {
-				return startedSubmission{}, err
-			}
-			defer w.fillGaps()
-			return w.beginSubmission(entry), nil
-		}
-		if err := w.awaitSettlement(ctx, rival); err != nil {
-			return startedSubmission{}, &OutcomeUnknownError{PaymentID: entry.Signed.ComputeID(w.config.Client.config.Network.GetID()), Cause: err}
-		}
-	}
-	return startedSubmission{}, ErrWalletClosed
+func (w *Wallet) computeID(entry *walletEntry) payment.ID {
+	return entry.Signed.ComputeID(w.config.Client.config.Network.GetID())
 }
 
 // findSale returns the payment of a request that is not refused, or nil. The caller holds the mutex.
 func (w *Wallet) findSale(key walletlog.SaleKey) (*walletEntry, error) {
-	if entry := w.state.sales[key]; entry != nil || key.Reference == (payment.Reference{}) {
-		return entry, nil
+	if w.isClosed {
+		return nil, ErrWalletClosed
 	}
-	record, isFound, err := w.log.FindSale(key)
-	if !isFound {
-		return nil, err
+	entry := w.state.sales[key]
+	if entry == nil && key.Reference != (payment.Reference{}) {
+		record, isFound, err := w.log.FindSale(key)
+		if !isFound {
+			return nil, err
+		}
+		entry = &walletEntry{Record: record}
 	}
-	return &walletEntry{Record: record, submissionCount: 1}, nil
-}
-
-// awaitSettlement releases the mutex while it waits.
-func (w *Wallet) awaitSettlement(ctx context.Context, entry *walletEntry) error {
-	settled := entry.settled
-	w.mutex.Unlock()
-	defer w.mutex.Lock()
-	w.resubmitIdle()
-	select {
-	case <-settled:
-	case <-w.lifetime.Done():
-	case <-ctx.Done():
-		return fmt.Errorf("a rival with the same sequence number is pending: %w", ctx.Err())
+	if entry == nil || entry.State == walletlog.StateRefused {
+		return nil, nil
 	}
-	return nil
+	return entry, nil
 }
 
 // signPayment spends the first free coin. The caller holds the mutex.
-func (w *Wallet) signPayment(fields payment.Payment) (startedSubmission, error) {
+func (w *Wallet) signPayment(fields payment.Payment, isHandOver bool) (startedSubmission, error) {
 	if len(w.state.pending) >= maxPendingCount {
 		return startedSubmission{}, fmt.Errorf("%w: %d payments are pending", ErrWalletFull, len(w.state.pending))
 	}
 	fields.Sequence = w.state.findFreeSequence()
 	fields.ExpiresAt = cmp.Or(fields.ExpiresAt, uint64(time.Now().Add(DefaultLifetime).Unix()))
 	entry := &walletEntry{}
+	if isHandOver {
+		entry.HandedOverAtMillis = time.Now().UnixMilli()
+	}
 	entry.Signed, _ = w.config.Key.Sign(w.config.Client.config.Network.GetID(), fields)
 	if err := w.recordState(entry, walletlog.StatePending); err != nil {
 		return startedSubmission{}, err
@@ -300,38 +287,11 @@ func (w *Wallet) signPayment(fields payment.Payment) (startedSubmission, error) 
 	return started, nil
 }
 
-// refreshSequence asks the gateways for the next sequence number after the wallet opens and after
-// any outcome other than final. It fails only if the wallet has never known that number.
-func (w *Wallet) refreshSequence(ctx context.Context) error {
-	select {
-	case w.refreshSlot <- struct{}{}:
-		defer func() { <-w.refreshSlot }()
-	case <-ctx.Done():
-		return fmt.Errorf("no payment was signed: %w", ctx.Err())
-	}
-	w.mutex.Lock()
-	isOld := w.isSequenceOld && !w.isClosed
-	w.mutex.Unlock()
-	if !isOld {
-		return nil
-	}
-	account, err := w.config.Client.GetAccount(ctx, w.config.Key.GetAddress())
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if err == nil {
-		w.state.reportedCount, w.state.cursor, w.isSequenceKnown = account.NextSequence, 0, true
-	} else if !w.isSequenceKnown || ctx.Err() != nil {
-		return fmt.Errorf("no payment was signed, because the sequence number is unavailable: %w", err)
-	}
-	w.isSequenceOld = false
-	return nil
-}
-
 // recordState appends a change to the log and applies it. The caller holds the mutex.
 func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 	if w.recordCount >= w.rewriteThreshold {
 		content, settled := w.state.extractSettled()
-		if err := w.log.Rewrite(content, settled, uint64(max(time.Now().Add(-w.config.Retention).Unix(), 0))); err != nil {
+		if err := w.log.Rewrite(content, settled, w.computeRetentionCutoff()); err != nil {
 			return err
 		}
 		w.recordCount, w.rewriteThreshold = len(content.Records), computeRewriteThreshold(len(content.Records))
@@ -345,6 +305,16 @@ func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 	w.state.setState(entry, state)
 	delete(w.idle, entry)
 	return nil
+}
+
+// computeRetentionCutoff returns the Unix time before which a sale can be forgotten. The clocks of both
+// the device and the gateways must have passed it, so that one wrong clock erases nothing.
+func (w *Wallet) computeRetentionCutoff() uint64 {
+	gatewayTime, isKnown := w.config.Client.checks.getGatewayTime()
+	if !isKnown {
+		return 0
+	}
+	return uint64(max(min(time.Now().Unix(), gatewayTime.Unix())-int64(w.config.Retention.Seconds()), 0))
 }
 
 func computeRewriteThreshold(retainedCount int) int { return 3*retainedCount + minRewriteRecordCount }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"voltra.dev/voltra/internal/walletlog"
@@ -16,32 +17,31 @@ type walletEntry struct {
 	// activeCount counts the submissions that are running.
 	submissionCount, activeCount int
 	isFiller                     bool
+	isCancelled                  bool          // its latest submission is a cancellation
+	lastFailure                  error         // of its latest submission
 	settled                      chan struct{} // closed when the entry stops being pending
 }
 
 func (e *walletEntry) getSaleKey() walletlog.SaleKey { return walletlog.GetSaleKey(&e.Signed.Payment) }
 
 // walletState assigns sequence numbers. Its invariant is that a coin has at most one pending payment,
-// so the wallet signs a rival only of a payment that is refused or that every gateway declined.
+// so the wallet signs a rival only of a payment that is refused, or that a file of version 1 lists as declined.
 type walletState struct {
 	pending map[uint64]*walletEntry // by sequence number
-	// sales holds the payments with a reference that are not refused, until they move to the index on disk.
+	// sales holds the latest payment of each request with a reference, until it is settled and moves to the index on disk.
 	sales map[walletlog.SaleKey]*walletEntry
-	// declined lists the declined members of sales by sequence number.
-	declined map[uint64][]*walletEntry
 
 	// Coins below spentCount are spent, by a verified outcome. Gateways claim the same of the coins
 	// below reportedCount and conflictCount, so those two are not stored and can decrease.
 	spentCount, reportedCount, conflictCount uint64
+	// reportedBalance is the claim that came with reportedCount, or math.MaxUint64.
+	reportedBalance uint64
 	// cursor is a sequence number below which every unspent coin has a pending payment.
 	cursor uint64
 }
 
 func newWalletState(content walletlog.Content) *walletState {
-	s := &walletState{
-		pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, declined: map[uint64][]*walletEntry{},
-		spentCount: content.SpentCount,
-	}
+	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedBalance: math.MaxUint64}
 	for _, record := range content.Records {
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
@@ -49,56 +49,31 @@ func newWalletState(content walletlog.Content) *walletState {
 		}
 		entry.Record = record
 		s.setState(entry, record.State)
-		entry.submissionCount = 1 // The previous process may have sent it.
+		// An account query can miss a recent refusal. A later payment ends the claim, in case it is false.
+		if record.State == walletlog.StatePending {
+			s.conflictCount = 0
+		} else if record.Reason == payment.ReasonConflict {
+			s.conflictCount = max(s.conflictCount, record.Signed.Sequence+1)
+		}
 	}
 	return s
 }
 
 func (s *walletState) setState(entry *walletEntry, state walletlog.State) {
 	sequence, key := entry.Signed.Sequence, entry.getSaleKey()
-	if s.pending[sequence] == entry {
+	switch isPending := s.pending[sequence] == entry; {
+	case isPending && state != walletlog.StatePending:
 		delete(s.pending, sequence)
 		close(entry.settled)
 		s.cursor = min(s.cursor, sequence)
+	case !isPending && state == walletlog.StatePending:
+		s.pending[sequence], entry.settled = entry, make(chan struct{})
 	}
-	s.removeDeclined(sequence, func(other *walletEntry) bool { return other.Signed == entry.Signed })
-	entry.State = state
-	hasReference := key.Reference != payment.Reference{}
-	if state == walletlog.StateRefused {
-		if other := s.sales[key]; other != nil && other.Signed == entry.Signed {
-			delete(s.sales, key)
-		}
-	} else if hasReference {
+	if entry.State = state; key.Reference != (payment.Reference{}) {
 		s.sales[key] = entry
 	}
-	switch {
-	case state == walletlog.StatePending:
-		entry.submissionCount, entry.settled = 0, make(chan struct{})
-		s.pending[sequence] = entry
-	case state == walletlog.StateDeclined && hasReference:
-		s.declined[sequence] = append(s.declined[sequence], entry)
-	case state == walletlog.StateFinal:
-		// R5: a payment is final only after all earlier ones. Its declined rivals can never be.
+	if state == walletlog.StateFinal { // R5: a payment is final only after all earlier ones.
 		s.spentCount = max(s.spentCount, sequence+1)
-		s.removeDeclined(sequence, func(*walletEntry) bool { return true })
-	}
-}
-
-// removeDeclined forgets the declined payments of one coin that match.
-func (s *walletState) removeDeclined(sequence uint64, isMatch func(*walletEntry) bool) {
-	kept := slices.DeleteFunc(s.declined[sequence], func(entry *walletEntry) bool {
-		if !isMatch(entry) {
-			return false
-		}
-		if key := entry.getSaleKey(); s.sales[key] == entry {
-			delete(s.sales, key)
-		}
-		return true
-	})
-	if len(kept) == 0 {
-		delete(s.declined, sequence)
-	} else {
-		s.declined[sequence] = kept
 	}
 }
 
@@ -126,11 +101,7 @@ func (s *walletState) listPending() []*walletEntry {
 func (s *walletState) extractSettled() (content walletlog.Content, settled []walletlog.Record) {
 	content.SpentCount = s.spentCount
 	for key, entry := range s.sales {
-		switch entry.State {
-		case walletlog.StatePending:
-		case walletlog.StateDeclined:
-			content.Records = append(content.Records, entry.Record)
-		default:
+		if entry.State != walletlog.StatePending {
 			settled = append(settled, entry.Record)
 			delete(s.sales, key)
 		}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"voltra.dev/voltra/internal/walletlog"
@@ -13,14 +12,14 @@ import (
 // maxFillerCount is the widest gap that the wallet fills. The payments behind a wider one expire.
 const maxFillerCount = 1024
 
-// settleExpiredTimeout limits the delay of Sign when no gateway answers.
-const settleExpiredTimeout = 2 * time.Second
+// maxSpentSubmissionCount limits the automatic submissions that only learn the outcome of a spent coin.
+const maxSpentSubmissionCount = 2
 
 // startedSubmission is a submission that the wallet has counted and must end.
 type startedSubmission struct {
-	entry          *walletEntry
-	record         walletlog.Record // a copy, to be read without the mutex
-	isNew, wasSent bool
+	entry                 *walletEntry
+	record                walletlog.Record // a copy, to be read without the mutex
+	isNew, isCancellation bool
 }
 
 // beginSubmission requires the mutex, and a wallet that is not closed.
@@ -29,7 +28,24 @@ func (w *Wallet) beginSubmission(entry *walletEntry) startedSubmission {
 	entry.submissionCount++
 	entry.activeCount++
 	delete(w.idle, entry)
-	return startedSubmission{entry: entry, record: entry.Record, wasSent: entry.submissionCount > 1 || entry.State == walletlog.StateFinal}
+	entry.isCancelled = false
+	return startedSubmission{entry: entry, record: entry.Record}
+}
+
+// beginCancellation is beginSubmission for the void of a pending payment.
+func (w *Wallet) beginCancellation(entry *walletEntry) startedSubmission {
+	w.recordAbandoned(entry)
+	started := w.beginSubmission(entry)
+	entry.isCancelled, entry.lastFailure, started.isCancellation = true, errNoAnswer, true
+	return started
+}
+
+// recordAbandoned keeps later purchases and Resume from submitting a payment. It requires the mutex.
+func (w *Wallet) recordAbandoned(entry *walletEntry) {
+	if entry.State == walletlog.StatePending && !entry.IsAbandoned {
+		entry.IsAbandoned = true
+		_ = w.recordState(entry, walletlog.StatePending) // The next Sync reports the failure.
+	}
 }
 
 // endSubmission requires the mutex.
@@ -45,67 +61,78 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 	defer cancel()
 	defer context.AfterFunc(w.lifetime, cancel)()
 
-	entry := started.entry
-	settlement := Settlement{Payment: entry.Signed}
+	entry, c := started.entry, w.config.Client
+	settlement := Settlement{Payment: entry.Signed, Result: Result{PaymentID: w.computeID(entry)}}
 	if record := &started.record; record.State == walletlog.StateFinal && record.IsVerified {
 		// Validators forget a payment long before the wallet does.
-		id := entry.Signed.ComputeID(w.config.Client.config.Network.GetID())
-		settlement.Result = Result{PaymentID: id, Status: payment.StatusFinal, Epoch: record.Epoch, Evidence: EvidenceWallet}
+		settlement.Result.Status, settlement.Result.Epoch, settlement.Result.Evidence = payment.StatusFinal, record.Epoch, EvidenceWallet
 	} else if err := w.log.Sync(); err != nil { // The payment is durable before it leaves the process.
 		// The record can still have reached the disk, and the next process would then submit it.
-		settlement.Result.PaymentID = entry.Signed.ComputeID(w.config.Client.config.Network.GetID())
 		settlement.Err = &OutcomeUnknownError{PaymentID: settlement.Result.PaymentID, Cause: err}
+	} else if started.isCancellation {
+		settlement.Result, settlement.Err = c.CancelWithKey(ctx, &entry.Signed, w.config.Key)
 	} else {
-		settlement.Result, settlement.Err = w.config.Client.submitPayment(ctx, &entry.Signed, ExpectAnySale(), started.wasSent)
+		s := c.newSubmission(&entry.Signed)
+		s.onDeclined = func() {
+			w.mutex.Lock()
+			w.recordAbandoned(entry)
+			w.mutex.Unlock()
+			_ = w.log.Sync() // The next Send reports the failure.
+		}
+		settlement.Result, settlement.Err = s.runUntilOutcome(ctx, ExpectAnySale())
 	}
 	w.mutex.Lock()
-	settlement.Err = w.settleEntry(entry, settlement.Result, settlement.Err)
-	w.endSubmission(entry)
-	w.mutex.Unlock()
-	if _, isDeclined := errors.AsType[*DeclinedError](settlement.Err); isDeclined {
-		// Unless the decline is durable, the next process submits a payment that the caller saw fail.
-		if err := w.log.Sync(); err != nil {
-			settlement.Err = &OutcomeUnknownError{PaymentID: settlement.Result.PaymentID, Cause: err}
-		}
+	defer w.mutex.Unlock()
+	if entry.State == walletlog.StatePending {
+		w.settleEntry(entry, settlement.Result, settlement.Err)
+	} else if settlement.Result.Status != payment.StatusPending && !started.record.IsVerified {
+		w.settleSale(entry, settlement.Result)
 	}
+	w.endSubmission(entry)
 	return settlement
 }
 
-// settleEntry records the result of a submission and returns the error for the caller. A verified
-// outcome stands even if the log fails: the next process verifies it again, and the next Send
-// reports the failure. The caller holds the mutex.
-func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) error {
-	_, isDeclined := errors.AsType[*DeclinedError](err)
-	if isDeclined && entry.submissionCount > 1 { // A concurrent submission may have been admitted.
-		err, isDeclined = &OutcomeUnknownError{PaymentID: result.PaymentID, Cause: errors.New(err.Error())}, false
-	}
-	if entry.State != walletlog.StatePending {
-		return err
-	}
-	entry.Epoch, entry.Reason, entry.IsVerified = result.Epoch, result.Reason, result.Evidence != "" && result.Evidence != EvidenceTrust
+// recordOutcome ignores a failure of the log: the next process verifies the outcome again, and the
+// next Send reports the failure. The caller holds the mutex.
+func (w *Wallet) recordOutcome(entry *walletEntry, result Result) {
+	entry.Epoch, entry.Reason, entry.IsVerified = result.Epoch, result.Reason, result.Evidence != EvidenceTrust
 	if result.Status == payment.StatusFinal {
 		_ = w.recordState(entry, walletlog.StateFinal)
-		return nil
+	} else {
+		_ = w.recordState(entry, walletlog.StateRefused)
 	}
-	w.isSequenceOld = true
+}
+
+// settleSale records the outcome of a payment that is not pending, if it is still the unverified payment of its request.
+func (w *Wallet) settleSale(entry *walletEntry, result Result) {
+	if current, _ := w.findSale(entry.getSaleKey()); current != nil && current.Signed == entry.Signed && !current.IsVerified {
+		w.recordOutcome(current, result)
+		w.isSequenceOld = true
+	}
+}
+
+// settleEntry records the result of a submission of a pending payment. The caller holds the mutex.
+func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
+	if result.Status == payment.StatusFinal {
+		w.recordOutcome(entry, result)
+		return
+	}
+	w.isSequenceOld, entry.lastFailure = true, errors.Unwrap(err)
+	if errors.Is(err, errForgotten) && entry.HandedOverAtMillis != 0 && isExpired(entry.Signed.ExpiresAt) && entry.Signed.Sequence < w.state.getFirstUnspent() {
+		_ = w.recordState(entry, walletlog.StateDiscarded) // Otherwise a wallet that only signs would fill up.
+		return
+	}
 	// The reason has no evidence. If it is false, the next payment fails and resets conflictCount.
 	if result.Reason == payment.ReasonConflict {
 		w.state.conflictCount = max(w.state.conflictCount, entry.Signed.Sequence+1)
 	} else {
 		w.state.conflictCount, w.state.cursor = 0, 0
 	}
-	switch {
-	case result.Status == payment.StatusRefused:
-		_ = w.recordState(entry, walletlog.StateRefused)
-	case isDeclined:
-		_ = w.recordState(entry, walletlog.StateDeclined)
-	default:
-		return err
+	if result.Status == payment.StatusRefused {
+		if w.recordOutcome(entry, result); !entry.isFiller {
+			w.fillGaps()
+		}
 	}
-	if !entry.isFiller {
-		w.fillGaps()
-	}
-	return err
 }
 
 // fillGaps spends each free coin below an unexpired pending payment on a filler: a payment of one
@@ -122,7 +149,7 @@ func (w *Wallet) fillGaps() {
 		return
 	}
 	for w.state.findFreeSequence() < last {
-		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1})
+		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1}, false)
 		if err != nil {
 			return // The next Send reports the same error.
 		}
@@ -131,76 +158,37 @@ func (w *Wallet) fillGaps() {
 	}
 }
 
-// resubmitIdle starts a background submission of each pending payment that has none.
-func (w *Wallet) resubmitIdle() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isClosed {
-		return
-	}
-	for entry := range w.idle {
-		// A payment of a spent coin blocks nothing. It gets one more submission to learn its outcome.
-		if entry.Signed.Sequence < w.state.getFirstUnspent() && entry.submissionCount > 2 {
-			delete(w.idle, entry)
-			continue
-		}
-		started := w.beginSubmission(entry)
-		w.submissions.Go(func() { w.runReportedSubmission(w.lifetime, started) })
-	}
-}
-
-// settleExpired submits each expired pending payment whose coin is unspent, because only a verified
-// refusal frees that coin. It waits for the outcomes, and for the fillers that they cause, for at most
-// settleExpiredTimeout and half of the time until the deadline of ctx.
-func (w *Wallet) settleExpired(ctx context.Context) {
-	timeout := settleExpiredTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-
-	var group sync.WaitGroup
-	now, hasExpired := uint64(time.Now().Unix()), false
-	w.mutex.Lock()
-	for entry := range w.idle {
-		if w.isClosed || entry.Signed.ExpiresAt > now || entry.Signed.Sequence < w.state.getFirstUnspent() {
-			continue
-		}
-		started := w.beginSubmission(entry)
-		hasExpired = true
-		group.Add(1)
-		w.submissions.Go(func() {
-			defer group.Done()
-			w.runReportedSubmission(ctx, started)
-		})
-	}
-	w.mutex.Unlock()
-	if !hasExpired {
-		return
-	}
-	group.Wait()
-
-	var fillerSettlements []<-chan struct{}
-	w.mutex.Lock()
+// listFillers returns a channel for each running filler, which closes at its outcome. It requires the mutex.
+func (w *Wallet) listFillers() (settlements []<-chan struct{}) {
 	for _, entry := range w.state.pending {
 		if entry.isFiller && entry.activeCount > 0 {
-			fillerSettlements = append(fillerSettlements, entry.settled)
+			settlements = append(settlements, entry.settled)
 		}
 	}
-	w.mutex.Unlock()
-	for _, settled := range fillerSettlements {
-		select {
-		case <-settled:
-		case <-ctx.Done():
-		}
-	}
+	return settlements
 }
 
-// runReportedSubmission passes an irrevocable outcome to OnSettle, unless the payment is a filler.
-func (w *Wallet) runReportedSubmission(ctx context.Context, started startedSubmission) {
-	settlement := w.runSubmission(ctx, started)
-	if w.config.OnSettle != nil && !started.entry.isFiller && settlement.Result.Status != payment.StatusPending {
-		w.config.OnSettle(settlement)
-	}
+// startBackgroundSubmission runs a submission after delay and for at most timeout, and passes its outcome
+// to OnSettle. The result is closed at the end. It requires the mutex, and a wallet that is not closed.
+func (w *Wallet) startBackgroundSubmission(started startedSubmission, delay, timeout time.Duration) <-chan struct{} {
+	done := make(chan struct{})
+	w.submissions.Go(func() {
+		ctx, cancel := context.WithTimeout(w.lifetime, delay+timeout)
+		defer cancel()
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+		settlement := w.runSubmission(ctx, started)
+		w.mutex.Lock()
+		if w.cancellations[started.entry] == done {
+			delete(w.cancellations, started.entry)
+		}
+		w.mutex.Unlock()
+		close(done)
+		if w.config.OnSettle != nil && !started.entry.isFiller && settlement.Result.Status != payment.StatusPending {
+			w.config.OnSettle(settlement)
+		}
+	})
+	return done
 }

@@ -143,6 +143,7 @@ func TestSignReusesTheCoinOfAnExpiredPaymentThatNoShopSubmitted(t *testing.T) {
 func TestSignFillsTheCoinOfAnExpiredPaymentBelowAPendingOne(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		wallet.config.KeepSigned = true
 		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
 		time.Sleep(DefaultLifetime / 2)
 		requireValue(wallet.Sign(t.Context(), newRequest(100, 2)))
@@ -155,43 +156,31 @@ func TestSignFillsTheCoinOfAnExpiredPaymentBelowAPendingOne(t *testing.T) {
 	})
 }
 
-func TestSignKeepsTheCoinOfAnExpiredPaymentWithoutAVerifiedRefusal(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(func(http.ResponseWriter, *http.Request) {}))
-		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
-		time.Sleep(2 * DefaultLifetime)
-		start := time.Now()
-		if signed := requireValue(wallet.Sign(t.Context(), newRequest(100, 2))); signed.Sequence != 1 || time.Since(start) > 2*settleExpiredTimeout {
-			t.Fatalf("sequence number is %d after %v, expected 1 within %v", signed.Sequence, time.Since(start), 2*settleExpiredTimeout)
-		}
-	})
-}
-
 func TestWalletRecoversSequenceNumbers(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly)
-		requireSend(t, wallet, newRequest(unfundedAmount, 1), "declined", 0)
-		requireSend(t, wallet, newRequest(1, 2), "final", 0)
+		requireSend(t, wallet, newRequest(unfundedAmount, 1), "refused", 0)
+		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 
 		requireValue(wallet.Sign(t.Context(), newRequest(50, 3)))
 		time.Sleep(2 * DefaultLifetime)
 		settlements := requireValue(wallet.Resume(t.Context()))
 		requireOutcome(t, settlements[0].Err, "refused")
-		requireSend(t, wallet, newRequest(1, 4), "final", 1)
+		requireSend(t, wallet, newRequest(1, 4), "final", 2)
 
-		f.applyPayment(f.signPayment(2, 1)) // Another device spends the next coins.
-		f.applyPayment(f.signPayment(3, 1))
-		requireSend(t, wallet, newRequest(1, 5), "refused", 2)
-		requireSend(t, wallet, newRequest(1, 5), "final", 4)
+		f.applyPayment(f.signPayment(3, 1)) // Another device spends the next coins.
+		f.applyPayment(f.signPayment(4, 1))
+		requireSend(t, wallet, newRequest(1, 5), "refused", 3)
+		requireSend(t, wallet, newRequest(1, 5), "final", 5)
 		f.requireDebit(t, 5)
 	})
 }
 
-func TestWalletFillsGapBelowPendingPayment(t *testing.T) {
+func TestUnfundedPaymentDoesNotBlockAConcurrentOne(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 		var group sync.WaitGroup
-		group.Go(func() { requireSend(t, wallet, newRequest(unfundedAmount, 1), "declined", 0) })
+		group.Go(func() { requireSend(t, wallet, newRequest(unfundedAmount, 1), "refused", 0) })
 		time.Sleep(time.Millisecond)
 		requireSend(t, wallet, newRequest(350, 2), "final", 1)
 		group.Wait()
@@ -201,7 +190,7 @@ func TestWalletFillsGapBelowPendingPayment(t *testing.T) {
 
 func TestWalletKeepsCoinOfUnknownPayment(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveNothing), f.serveQueriesOnly(serveDecline))
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveNothing))
 		first := requireSend(t, wallet, newRequest(1, 1), "unknown", 0)
 		requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
 		if err := wallet.Discard(t.Context(), first.ComputeID(f.GetID())); err == nil {
@@ -210,7 +199,7 @@ func TestWalletKeepsCoinOfUnknownPayment(t *testing.T) {
 	})
 }
 
-// A gateway declines a payment and keeps it. Once the wallet has reused the coin, the gateway submits it.
+// A gateway declines a payment and keeps it. Before the wallet cancels it, the gateway submits it.
 func TestWalletPaysOnceAfterForgedDecline(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		var isHonest atomic.Bool
@@ -221,14 +210,12 @@ func TestWalletPaysOnceAfterForgedDecline(t *testing.T) {
 				serveDecline(writer, request)
 			}
 		}))
-		declined := requireSend(t, wallet, newRequest(350, 1), "declined", 0)
+		declined := requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
 		isHonest.Store(true)
-		if rival := requireValue(wallet.Sign(t.Context(), newRequest(100, 2))); rival.Sequence != 0 {
-			t.Fatalf("sequence number is %d, expected 0", rival.Sequence)
-		}
 		f.applyPayment(&declined)
+		requireSend(t, wallet, newRequest(100, 2), "final", 1)
 		requireSend(t, wallet, newRequest(350, 1), "final", 0)
-		f.requireDebit(t, 350)
+		f.requireDebit(t, 450)
 	})
 }
 

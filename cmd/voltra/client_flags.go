@@ -98,7 +98,11 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 	if len(f.gateways) == 0 {
 		return cli.NewUsageError("--gateway or --devnet is required")
 	}
-	sdk, err := client.New(client.Config{Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways})
+	sdk, err := client.New(client.Config{
+		Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways,
+		OnDeclined:  func(decline client.Decline) { printNotice(command, decline.PaymentID, decline.Code) },
+		OnContested: func(id payment.ID) { printNotice(command, id, "contested") },
+	})
 	if err != nil {
 		return cli.ExitError{Code: cli.ExitUsage, Err: err}
 	}
@@ -106,6 +110,15 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 	defer cancel()
 	return run(clientSession{Client: sdk, ctx: ctx, network: network})
+}
+
+// readPayment returns the payment in the file at path, if it is validly signed for the network.
+func (s clientSession) readPayment(command *cobra.Command, path string) (signed payment.Signed, err error) {
+	if err := readJSONFile(command.InOrStdin(), path, &signed); err != nil {
+		return signed, err
+	}
+	_, err = signed.Verify(s.network.GetID())
+	return signed, addExitCode(err)
 }
 
 // saleFlags describes a sale, as a request URI or field by field.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +20,8 @@ import (
 // outcomeReport is the result of a command that submits or looks up a payment.
 type outcomeReport struct {
 	client.Result
-	Status        string          `json:"status"` // final, refused, declined or unknown
+	PaymentID     payment.ID      `json:"payment_id,omitzero"`
+	Status        string          `json:"status"` // final, refused, unknown, or declined if no payment was signed
 	Code          string          `json:"code,omitempty"`
 	IsVerified    bool            `json:"verified"`
 	LatencyMillis int64           `json:"latency_ms"`
@@ -29,32 +31,45 @@ type outcomeReport struct {
 // newOutcomeReport returns false if err is not about the outcome of a payment.
 func newOutcomeReport(signed *payment.Signed, result client.Result, err error, start time.Time) (outcomeReport, bool) {
 	report := outcomeReport{
-		Result: result, Status: result.Status.String(), Payment: signed, LatencyMillis: time.Since(start).Milliseconds(),
+		Result: result, PaymentID: result.PaymentID, Status: result.Status.String(), Payment: signed, LatencyMillis: time.Since(start).Milliseconds(),
 		IsVerified: result.Evidence != "" && result.Evidence != client.EvidenceTrust,
 	}
 	if unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown {
 		report.Status, report.PaymentID = "unknown", unknown.PaymentID
 	} else if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined {
 		report.Status, report.Code = "declined", declined.Code
+	} else if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+		report.Code = refused.Code
 	}
 	return report, report.Status != payment.StatusPending.String()
 }
 
 func (r *outcomeReport) formatText() string {
 	text := r.Status
-	if cause := r.Reason.String() + r.Code; cause != "" {
+	if cause := cmp.Or(r.Code, r.Reason.String()); cause != "" {
 		text += " (" + cause + ")"
 	}
 	if r.Payment != nil {
 		text += ": " + describePayment(&r.Payment.Payment)
 	}
-	text += "\n  payment ID  " + r.PaymentID.String()
+	if r.PaymentID != (payment.ID{}) {
+		text += "\n  payment ID  " + r.PaymentID.String()
+	}
 	if r.IsVerified {
 		text += fmt.Sprintf("\n  verified    by %s in %d ms, epoch %d", r.Evidence, r.LatencyMillis, r.Epoch)
 	} else if r.Evidence != "" {
 		text += fmt.Sprintf("\n  unverified  reported by %s in %d ms, epoch %d", r.Gateway, r.LatencyMillis, r.Epoch)
 	}
 	return text
+}
+
+// printNotice writes a gateway's unverified claim to stderr, so that stdout holds only the outcome.
+func printNotice(command *cobra.Command, id payment.ID, claim string) {
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+		command.PrintErrf(`{"payment_id":"%s","provisional":"%s"}`+"\n", id, claim)
+	} else {
+		command.PrintErrf("provisional (%s): waiting for the verified outcome of payment %s\n", claim, id)
+	}
 }
 
 func describePayment(fields *payment.Payment) string {

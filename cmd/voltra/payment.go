@@ -1,24 +1,26 @@
 package main
 
 import (
-	"crypto/rand"
+	"fmt"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/qr"
 	"voltra.dev/voltra/payment"
 )
 
-const exitCodeHelp = "\n\nExit codes: 0 final, 3 refused or declined, 4 outcome unknown, 5 verification failed.\n" +
+const exitCodeHelp = "\n\nExit codes: 0 final, 3 not paid and never will be, 4 outcome unknown, 5 verification failed.\n" +
 	"After 4 or 5 the payment can still be final: repeat it, and do not sign another."
 
 func newPaymentCommand() *cobra.Command {
-	command := &cobra.Command{Use: "payment", Short: "Request, send, submit and look up payments"}
-	command.AddCommand(newPaymentRequestCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentLookupCommand())
+	command := &cobra.Command{Use: "payment", Short: "Request, send, submit, cancel and look up payments"}
+	command.AddCommand(newPaymentRequestCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentCancelCommand(), newPaymentLookupCommand())
 	return command
 }
 
@@ -33,7 +35,7 @@ func computeExpiry(lifetime time.Duration) (uint64, error) {
 func newPaymentRequestCommand() *cobra.Command {
 	var sale saleFlags
 	var lifetime time.Duration
-	var imagePath string
+	var imagePath, secretPath string
 	command := &cobra.Command{
 		Use:   "request --payee ADDRESS --amount AMOUNT",
 		Short: "Print a payment request as a URI and a QR code",
@@ -49,8 +51,15 @@ func newPaymentRequestCommand() *cobra.Command {
 			if request.ExpiresAt, err = computeExpiry(lifetime); err != nil {
 				return err
 			}
+			if sale.reference != "" && secretPath != "" {
+				return cli.NewUsageError("--secret excludes --reference, because the reference is derived from the secret")
+			}
+			var secret payment.Secret
 			if sale.reference == "" {
-				if _, err := rand.Read(request.Reference[:]); err != nil {
+				request.Reference, secret = client.NewReference()
+			}
+			if secretPath != "" {
+				if err := atomicfile.Create(secretPath, 0o600, fmt.Appendf(nil, "%x\n", secret[:])); err != nil {
 					return err
 				}
 			}
@@ -60,6 +69,7 @@ func newPaymentRequestCommand() *cobra.Command {
 	sale.addFieldFlags(command)
 	command.Flags().DurationVar(&lifetime, "expires-in", 5*time.Minute, "time until the request expires")
 	command.Flags().StringVar(&imagePath, "png", "", "also write the QR code to this new file")
+	command.Flags().StringVar(&secretPath, "secret", "", "write to this new file the secret with which 'payment cancel' needs no key")
 	return command
 }
 
@@ -98,7 +108,8 @@ func newPaymentSubmitCommand() *cobra.Command {
 		Use:   "submit FILE",
 		Short: "Submit a signed payment and verify its outcome",
 		Long: "Submit the signed payment in FILE (- for stdin) and verify its outcome. Repeating the command\n" +
-			"debits the payer once. With --request or --payee, the payment must also match that sale." + exitCodeHelp,
+			"debits the payer once. With --request or --payee, the payment must also match that sale.\n" +
+			"A rival or a gateway's decline is reported on stderr at once; an unfunded payment is then refused." + exitCodeHelp,
 		Example: "  voltra payment submit payment.json --genesis genesis.json --gateway URL --gateway URL --request URI",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -107,12 +118,9 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runSession(command, func(session clientSession) error {
-				var signed payment.Signed
-				if err := readJSONFile(command.InOrStdin(), arguments[0], &signed); err != nil {
+				signed, err := session.readPayment(command, arguments[0])
+				if err != nil {
 					return err
-				}
-				if _, err := signed.Verify(session.network.GetID()); err != nil {
-					return addExitCode(err)
 				}
 				start := time.Now()
 				result, err := session.Submit(session.ctx, &signed, expected)

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
@@ -101,6 +102,9 @@ func TestPaymentCommands(t *testing.T) {
 	}{
 		{"request to receipt", checkRequestToReceipt},
 		{"decline and conflict", checkDeclineAndConflict},
+		{"decline, top-up and next purchase", checkDeclineIsIrrevocable},
+		{"cancellation", checkCancellation},
+		{"series for shops", checkSeries},
 		{"expiry", checkExpiry},
 		{"killed payer", checkKilledPayer},
 		{"forging gateway", checkForgingGateway},
@@ -133,13 +137,73 @@ func checkRequestToReceipt(f *payerFixture) {
 func checkDeclineAndConflict(f *payerFixture) {
 	f.requireOutput(cli.ExitRefused, "insufficient_funds", "payment", "send", f.createRequest("5000"), "--key", f.key)
 	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", f.createRequest("7"), "--key", f.key, "--wallet", f.getPath("other.wallet"), "-o", f.getPath("rival.json"))
-	f.requireOutput(cli.ExitSuccess, `"sequence": "0"`, "payment", "send", f.createRequest("1"), "--key", f.key)
+	f.requireOutput(cli.ExitSuccess, `"sequence": "1"`, "payment", "send", f.createRequest("1"), "--key", f.key)
 	f.requireOutput(cli.ExitRefused, `"conflict"`, "payment", "submit", f.getPath("rival.json"))
 	f.requireShopBalance(100)
 }
 
+// signPayment returns the path of a new signed payment.
+func (f *payerFixture) signPayment(name, request string, flags ...string) string {
+	f.requireOutput(cli.ExitSuccess, "", append([]string{"payment", "sign", request, "--key", f.key, "-o", f.getPath(name)}, flags...)...)
+	return f.getPath(name)
+}
+
+func checkDeclineIsIrrevocable(f *payerFixture) {
+	declined := f.signPayment("declined.json", f.createRequest("1200"))
+	result := runVoltra(f.T, f.addNetworkFlags([]string{"payment", "submit", declined})...)
+	if result.exitCode != cli.ExitRefused || !strings.Contains(result.stdout, `"verified": true`) || !strings.Contains(result.stderr, `"provisional":"insufficient_funds"`) {
+		f.Fatalf("result is %+v, expected a provisional decline and a verified refusal", result)
+	}
+	funder, payer := f.getPath("funder.key"), strings.TrimSpace(f.requireExit(cli.ExitSuccess, "key", "show", f.key))
+	f.requireExit(cli.ExitSuccess, "key", "create", funder, "--test-wallet", "14")
+	f.requireOutput(cli.ExitSuccess, "", "payment", "send", "--key", funder, "--payee", payer, "--amount", "500")
+	f.requireOutput(cli.ExitSuccess, "", "payment", "send", f.createRequest("3.50"), "--key", f.key)
+	f.requireOutput(cli.ExitRefused, `"refused"`, "payment", "submit", declined)
+	f.requireShopBalance(350)
+
+	f.requireExit(cli.ExitSuccess, "key", "create", f.getPath("empty.key"))
+	f.requireOutput(cli.ExitRefused, `"declined"`, "payment", "send", f.createRequest("1"), "--key", f.getPath("empty.key"))
+}
+
+func checkCancellation(f *payerFixture) {
+	secret, shopKey := f.getPath("secret"), f.getPath("shop.key")
+	request := strings.TrimSpace(f.requireExit(cli.ExitSuccess, "payment", "request", "--payee", f.shop, "--amount", "1", "--secret", secret))
+	bySecret := f.signPayment("secret.json", request)
+	f.requireOutput(cli.ExitRefused, `"verified": true`, "payment", "cancel", bySecret, "--secret", secret)
+	byPayee := f.signPayment("payee.json", f.createRequest("2"))
+	f.requireOutput(cli.ExitFailure, "", "payment", "cancel", byPayee, "--secret", secret)
+	f.requireOutput(cli.ExitRefused, `"verified": true`, "payment", "cancel", byPayee, "--key", shopKey)
+	byPayer := f.signPayment("payer.json", f.createRequest("4"))
+	f.requireOutput(cli.ExitRefused, `"verified": true`, "wallet", "cancel", "--key", f.key)
+	byNextPurchase, final := f.signPayment("abandoned.json", f.createRequest("8")), f.getPath("final.json")
+	f.requireOutput(cli.ExitSuccess, "", "payment", "send", f.createRequest("16"), "--key", f.key, "-o", final)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "cancel", final, "--key", shopKey)
+	for _, path := range []string{bySecret, byPayee, byPayer, byNextPurchase} {
+		f.requireOutput(cli.ExitRefused, `"refused"`, "payment", "submit", path)
+	}
+	f.requireShopBalance(1600)
+}
+
+func checkSeries(f *payerFixture) {
+	var paths []string
+	for index := range 3 {
+		paths = append(paths, f.signPayment(strconv.Itoa(index), f.createRequest("1"), "--keep-signed"))
+	}
+	f.requireOutput(cli.ExitRefused, "earlier_payment_pending", "payment", "send", f.createRequest("8"), "--key", f.key, "--keep-signed")
+	for _, path := range paths {
+		f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", path)
+	}
+	f.requireShopBalance(300)
+}
+
 func checkExpiry(f *payerFixture) {
-	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", "--payee", f.shop, "--amount", "5000", "--expires-in", "1s", "--key", f.key)
+	path := f.getPath("payment.json")
+	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", "--payee", f.shop, "--amount", "5000", "--expires-in", "1s", "--key", f.key, "-o", path)
+	var signed payment.Signed
+	if err := readJSONFile(nil, path, &signed); err != nil {
+		f.Fatal(err)
+	}
+	waitUntil(f.T, "the payment has expired", func() bool { return uint64(time.Now().Unix()) > signed.ExpiresAt })
 	f.requireOutput(cli.ExitRefused, `"reason": "expired"`, "wallet", "resume", "--key", f.key)
 	f.requireOutput(cli.ExitSuccess, `"sequence": "0"`, "payment", "send", f.createRequest("1"), "--key", f.key)
 }
@@ -189,7 +253,8 @@ func checkWrongGenesis(f *payerFixture) {
 	genesisPath := f.getPath("genesis.json")
 	saveTestGenesis(f.T, genesisPath, 1, initializeNode(f.T).Descriptor)
 	result := runVoltra(f.T, "payment", "send", f.createRequest("1"), "--key", f.key, "--genesis", genesisPath, "--gateway", f.url)
-	expectFailure(f.T, result, cli.ExitUnknown, "compare network_id in the genesis file")
+	expectFailure(f.T, result, cli.ExitFailure, "serves another network")
+	expectFailure(f.T, runVoltra(f.T, "account", "balance", f.shop, "--genesis", genesisPath, "--gateway", f.url), cli.ExitFailure, "serves another network")
 }
 
 func checkInvalidInput(f *payerFixture) {

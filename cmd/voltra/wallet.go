@@ -19,6 +19,7 @@ import (
 type walletFlags struct {
 	clientFlags
 	keyPath, walletPath string
+	keepSigned          bool
 }
 
 func (f *walletFlags) addFlags(command *cobra.Command) {
@@ -42,7 +43,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 			return err
 		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
-			Client: session.Client, Key: payment.NewKey(seed),
+			Client: session.Client, Key: payment.NewKey(seed), KeepSigned: f.keepSigned,
 			Path: cmp.Or(f.walletPath, fmt.Sprintf("%s.%.8s.wallet", keyPath, session.network.GetID())),
 			OnSettle: func(settlement client.Settlement) {
 				command.PrintErrf("earlier payment %s (%s) is %s\n", settlement.Result.PaymentID, describePayment(&settlement.Payment.Payment), settlement.Result.Status)
@@ -72,6 +73,7 @@ type payerFlags struct {
 func (f *payerFlags) addFlags(command *cobra.Command) {
 	f.walletFlags.addFlags(command)
 	f.sale.addFlags(command)
+	command.Flags().BoolVar(&f.keepSigned, "keep-signed", false, "do not cancel earlier payments from 'payment sign' that no shop has submitted yet")
 	command.Flags().DurationVar(&f.lifetime, "expires-in", client.DefaultLifetime, "time until the payment expires, unless a request URI sets it")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "write the signed payment to this new file")
 }
@@ -102,7 +104,8 @@ func newPaymentSendCommand() *cobra.Command {
 		Long: "Sign, record and submit a payment, and verify its outcome. A request URI, or a payment with\n" +
 			"--reference, is paid once by this wallet file, which remembers it for 31 days after its expiry.\n" +
 			"The ledger does not compare references: a second device with the same key and its own wallet\n" +
-			"file can pay the same request again, and can get this device's pending payments refused." + exitCodeHelp,
+			"file can pay the same request again, and can get this device's pending payments refused.\n\n" +
+			"Earlier payments from 'payment sign' that no shop has submitted are cancelled first." + exitCodeHelp,
 		Example: "  voltra payment send --devnet DIR --key customer.key --payee ADDRESS --amount 3.50\n" +
 			"  voltra payment send --devnet DIR --key customer.key 'voltra:vlt1...?amount=3.50&...'",
 		Args: cobra.MaximumNArgs(1),
@@ -149,14 +152,18 @@ func newPaymentSignCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sign [REQUEST_URI] --key FILE",
 		Short: "Sign and record a payment, and print it for the shop to submit",
-		Long: "Sign and record a payment, and print it for the shop to submit. It precedes every later payment\n" +
-			"of the key, so 'payment send' and 'wallet resume' also submit it.",
+		Long: "Sign and record a payment, and print it for the shop to submit. Commands less than 5 s apart sign\n" +
+			"a series of payments, which become final in that order. Any other purchase first cancels the\n" +
+			"payments that no shop has submitted, unless it has --keep-signed.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runPayer(command, arguments, func(session clientSession, wallet *client.Wallet, request payment.Request) error {
 				signed, err := wallet.Sign(session.ctx, request)
 				if err != nil {
 					return addExitCode(err)
+				}
+				if pending := wallet.ListPending(); len(pending) > 0 && pending[0].Sequence < signed.Sequence {
+					command.PrintErrln("this payment becomes final only after the earlier ones in 'voltra wallet list'; 'voltra wallet cancel' cancels them")
 				}
 				return writeDocument(command, flags.outputPath, signed)
 			})
@@ -169,17 +176,18 @@ func newPaymentSignCommand() *cobra.Command {
 func newWalletCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wallet", Short: "Manage the payments of a key whose outcome is unknown"}
 	command.AddCommand(
-		newWalletSubcommand("list", "List the payments whose outcome is unknown", 0, listPendingPayments),
-		newWalletSubcommand("resume", "Submit them again and verify their outcomes; exits with the highest exit code of these", 0, resumePayments),
-		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one whose coin is spent and whose outcome no gateway knows", 1, discardPayment),
+		newWalletSubcommand("list", "List the payments whose outcome is unknown", cobra.NoArgs, listPendingPayments),
+		newWalletSubcommand("resume", "Submit them again and verify their outcomes; exits with the highest exit code of these", cobra.NoArgs, resumePayments),
+		newWalletCancelCommand(),
+		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one whose coin is spent and whose outcome no gateway knows", cobra.ExactArgs(1), discardPayment),
 	)
 	return command
 }
 
-func newWalletSubcommand(use, short string, argumentCount int, run func(*cobra.Command, clientSession, *client.Wallet) error) *cobra.Command {
+func newWalletSubcommand(use, short string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, clientSession, *client.Wallet) error) *cobra.Command {
 	var flags walletFlags
 	command := &cobra.Command{
-		Use: use + " --key FILE", Short: short, Args: cobra.ExactArgs(argumentCount),
+		Use: use + " --key FILE", Short: short, Args: checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runWallet(command, func(session clientSession, wallet *client.Wallet) error { return run(command, session, wallet) })
 		},
@@ -204,6 +212,11 @@ func resumePayments(command *cobra.Command, session clientSession, wallet *clien
 	if err != nil {
 		return err
 	}
+	return printSettlements(command, settlements, start)
+}
+
+// printSettlements returns the error with the highest exit code.
+func printSettlements(command *cobra.Command, settlements []client.Settlement, start time.Time) error {
 	reports, lines, worst := []outcomeReport{}, []string{}, cli.ExitError{}
 	for _, settlement := range settlements {
 		report, _ := newOutcomeReport(&settlement.Payment, settlement.Result, settlement.Err, start)
@@ -212,7 +225,7 @@ func resumePayments(command *cobra.Command, session clientSession, wallet *clien
 			worst = coded
 		}
 	}
-	err = cli.Print(command, reports, cmp.Or(strings.Join(lines, "\n"), "no pending payments"))
+	err := cli.Print(command, reports, cmp.Or(strings.Join(lines, "\n"), "no pending payments"))
 	if worst.Code != cli.ExitSuccess {
 		return worst
 	}

@@ -25,9 +25,6 @@ const (
 	maxRetryAfter = 2 * time.Second
 	// maxOverloadGap limits a Retry-After that delays requests to all gateways. A gateway can stall a request for longer.
 	maxOverloadGap = 4 * time.Second
-
-	// requiredDeclineCount gateways must agree on a decline, because one can forge it.
-	requiredDeclineCount = 2
 )
 
 // AnswerKind classifies the result of one request.
@@ -39,7 +36,7 @@ const (
 	AnswerVerified                      // final or refused, with valid evidence
 	AnswerUnproven                      // final or refused, without valid evidence
 	AnswerPending                       // the gateway has the payment and no outcome
-	AnswerDeclined                      // declined at admission (HTTP 422)
+	AnswerDeclined                      // HTTP 422, which has no evidence and so never ends the Attempt
 	AnswerUnavailable                   // not admitted: no connection, overloaded or not ready
 )
 
@@ -56,7 +53,6 @@ type Verdict uint8
 const (
 	VerdictOpen     Verdict = iota
 	VerdictVerified         // the first AnswerVerified holds the outcome
-	VerdictDeclined         // no gateway admitted the payment; not irrevocable
 	VerdictUnknown          // the deadline passed, and the payment can still become final
 )
 
@@ -72,13 +68,12 @@ type Request struct {
 
 // triedGateway is the state of one gateway in one Attempt.
 type triedGateway struct {
-	request     Request // the latest
-	sendTime    time.Time
-	retryTime   time.Time
-	isInFlight  bool
-	isOverdue   bool // the request was in flight at a hedge
-	hasDeclined bool
-	endedEarly  bool // it declined, or answered pending before the wait was over
+	request    Request // the latest
+	sendTime   time.Time
+	retryTime  time.Time
+	isInFlight bool
+	isOverdue  bool // the request was in flight at a hedge
+	endedEarly bool // it declined, or answered pending before the wait was over
 }
 
 // Attempt is the submission of one payment.
@@ -88,9 +83,8 @@ type Attempt struct {
 	startTime, deadline time.Time
 	verdict             Verdict
 
-	tried                                     []triedGateway
-	requestCount, inFlightCount, declineCount int
-	mayBeAdmitted                             bool
+	tried                       []triedGateway
+	requestCount, inFlightCount int
 
 	fanout                     int
 	probeRank                  int // the rank of the second gateway, or 0 for the best untried one
@@ -99,10 +93,6 @@ type Attempt struct {
 	lastSendTime, nextSendTime time.Time
 	overloadGap                time.Duration // the Retry-After of an AnswerUnavailable since the last request
 }
-
-// MarkSentBefore records that an earlier Attempt may have delivered the payment. A decline then
-// means only that the outcome is unknown.
-func (a *Attempt) MarkSentBefore() { a.mayBeAdmitted = true }
 
 // GetOrder returns the order against which to verify the answers. It is fixed for the Attempt.
 func (a *Attempt) GetOrder() *Order { return a.order }
@@ -122,15 +112,10 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 	}
 	if !now.Before(a.deadline) {
 		a.verdict = VerdictUnknown
-		if a.isDeclinedEverywhere() {
-			a.verdict = VerdictDeclined
-		}
 		return nil, time.Time{}
 	}
 	next = a.deadline
-	if a.declineCount >= requiredDeclineCount && !a.mayBeAdmitted {
-		a.fanout = 0 // only the requests in flight can change the verdict
-	} else if a.fanout = max(a.fanout, 1); a.fanout < maxFanout && a.declineCount < requiredDeclineCount {
+	if a.fanout < maxFanout {
 		if !now.Before(a.hedgeTime) {
 			a.hedgeRequest(now)
 		}
@@ -182,7 +167,7 @@ func (a *Attempt) awaitsOnlyUnproven() bool {
 		}
 		isOverdue = isOverdue || (tried.isInFlight && tried.isOverdue)
 	}
-	return isOverdue && a.fanout > 0 && len(a.tried) < maxTriedCount
+	return isOverdue && len(a.tried) < maxTriedCount
 }
 
 func (a *Attempt) hedgeRequest(now time.Time) {
@@ -275,30 +260,15 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	tried.retryTime = now.Add(min(max(answer.RetryAfter, retryDelay), maxRetryAfter))
 	switch answer.Kind {
 	case AnswerDeclined:
-		if !tried.hasDeclined {
-			a.declineCount++
-		}
-		tried.hasDeclined, tried.endedEarly = true, true
-		a.fanout = max(a.fanout-1, 1)
+		tried.endedEarly = true
 	case AnswerPending:
-		a.mayBeAdmitted = true
 		if tried.endedEarly = now.Sub(tried.sendTime) < request.Wait/2; !tried.endedEarly && request.Wait >= retryDelay {
 			tried.retryTime = now
 		}
-	case AnswerFailed, AnswerUnproven:
-		a.mayBeAdmitted = true
 	case AnswerUnavailable:
 		a.overloadGap = min(answer.RetryAfter, maxOverloadGap)
-	case AnswerVerified:
+	case AnswerVerified, AnswerFailed, AnswerUnproven:
 	}
-	if a.isDeclinedEverywhere() && (a.declineCount >= requiredDeclineCount || len(a.tried) == len(a.terminal.ranking)) {
-		a.verdict = VerdictDeclined
-	}
-}
-
-// isDeclinedEverywhere reports whether a gateway declined and no other can hold the payment.
-func (a *Attempt) isDeclinedEverywhere() bool {
-	return a.declineCount > 0 && a.inFlightCount == 0 && !a.mayBeAdmitted
 }
 
 func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKind) {
@@ -315,10 +285,8 @@ func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKin
 		}
 	case kind == AnswerVerified:
 		terminal.promoteGateway(gateway, tried.isOverdue)
-	case kind == AnswerFailed, kind == AnswerUnproven, kind == AnswerUnavailable:
+	case kind == AnswerFailed, kind == AnswerUnproven, kind == AnswerUnavailable, kind == AnswerDeclined && !terminal.gateways[gateway].isProven:
 		terminal.demoteGateway(gateway)
-	case kind == AnswerDeclined:
-		terminal.recordDecline(gateway, a.declineCount > 0 && !tried.hasDeclined)
 	}
 }
 

@@ -162,7 +162,7 @@ func TestTailLatencyWithAFifthFaulty(t *testing.T) {
 }
 
 func TestRequestsAreBoundedWhenEveryGatewayFails(t *testing.T) {
-	for _, kind := range []AnswerKind{AnswerFailed, AnswerUnproven, AnswerPending, AnswerUnavailable} {
+	for _, kind := range []AnswerKind{AnswerFailed, AnswerUnproven, AnswerPending, AnswerUnavailable, AnswerDeclined} {
 		m := newModel(1, slices.Repeat([]behavior{answerAtOnce(kind)}, 100))
 		m.runPayments(1, 0)
 		if m.requestCount > 20 || m.latencies[0] != never || m.now.Sub(startTime) < 10*time.Second {
@@ -171,20 +171,11 @@ func TestRequestsAreBoundedWhenEveryGatewayFails(t *testing.T) {
 	}
 }
 
-func TestDeclineNeedsConfirmation(t *testing.T) {
-	m := newModel(1, slices.Repeat([]behavior{answerHonestly}, 5))
-	m.runPayments(5, time.Second)
-	for secondKind, expected := range map[AnswerKind]Verdict{AnswerDeclined: VerdictDeclined, AnswerVerified: VerdictVerified, AnswerPending: VerdictOpen} {
-		attempt := m.terminal.Begin(m.now, m.now.Add(time.Second))
-		for _, kind := range []AnswerKind{AnswerDeclined, secondKind} {
-			requests, _ := attempt.Poll(m.now)
-			if len(requests) != 1 {
-				t.Fatalf("requests are %+v, expected one", requests)
-			}
-			attempt.HandleAnswer(m.now, requests[0], Answer{Kind: kind})
-		}
-		if attempt.GetVerdict() != expected {
-			t.Errorf("kind %d: verdict is %d, expected %d", secondKind, attempt.GetVerdict(), expected)
+func TestDeclinesDoNotEndAnAttempt(t *testing.T) {
+	for liarCount := range 6 {
+		m := newModel(1, append(slices.Repeat([]behavior{answerAtOnce(AnswerDeclined)}, liarCount), answerHonestly))
+		if m.runPayments(1, 0); m.latencies[0] > 2*time.Second {
+			t.Errorf("the latency is %v after %d forged declines", m.latencies[0], liarCount)
 		}
 	}
 }
@@ -267,7 +258,7 @@ func TestRetryAfterPacesAPaymentWithoutBudget(t *testing.T) {
 }
 
 // The gateways at the first two ranks deliver outcomes until the terminal relies on them.
-func TestProvenGatewaysCannotKeepConfirmingEachOthersDeclines(t *testing.T) {
+func TestProvenGatewaysCannotEndAPaymentWithDeclines(t *testing.T) {
 	forgeLater := func(_ *rand.Rand, elapsed, honestDelay time.Duration) (AnswerKind, time.Duration) {
 		if elapsed >= 2*time.Second {
 			return AnswerDeclined, 40 * time.Millisecond
@@ -277,8 +268,8 @@ func TestProvenGatewaysCannotKeepConfirmingEachOthersDeclines(t *testing.T) {
 	for seed := range uint64(10) {
 		m := newModel(seed, slices.Concat([]behavior{forgeLater, forgeLater, stallAfter(0, 1, never)}, slices.Repeat([]behavior{answerHonestly}, 13)))
 		m.runPayments(100, time.Second)
-		if declinedCount := len(slices.DeleteFunc(m.latencies, func(latency time.Duration) bool { return latency != never })); declinedCount > 2 {
-			t.Errorf("seed %d: %d payments have no outcome, expected at most 2", seed, declinedCount)
+		if declinedCount := len(slices.DeleteFunc(m.latencies, func(latency time.Duration) bool { return latency != never })); declinedCount > 0 {
+			t.Errorf("seed %d: %d payments have no outcome, expected 0", seed, declinedCount)
 		}
 	}
 }

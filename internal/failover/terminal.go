@@ -67,8 +67,6 @@ type Config struct {
 type gatewayState struct {
 	isProven  bool // it has delivered a verified outcome since its last demotion
 	isOverdue bool // a request to it has needed a hedge since it last answered before one
-	// hasConfirmed means that it has confirmed another gateway's decline since its last demotion.
-	hasConfirmed bool
 }
 
 // lateRequest is a request that was in flight when another gateway delivered the outcome.
@@ -171,16 +169,6 @@ func (t *Terminal) promoteGateway(gateway int, isOverdue bool) {
 		t.ranking[target] = int32(gateway)
 	}
 	t.gateways[gateway].isProven, t.gateways[gateway].isOverdue = true, isOverdue
-}
-
-// recordDecline demotes a gateway that is not proven, and one that confirms a decline for the second time.
-// Otherwise the same forgers could confirm each other's declines forever.
-func (t *Terminal) recordDecline(gateway int, isConfirmation bool) {
-	if state := &t.gateways[gateway]; !state.isProven || (isConfirmation && state.hasConfirmed) {
-		t.demoteGateway(gateway)
-	} else if isConfirmation {
-		state.hasConfirmed = true
-	}
 }
 
 func (t *Terminal) addLateRequest(request lateRequest) {

@@ -65,7 +65,7 @@ type Report struct {
 	CPUMicrosPerPayment int64   `json:"cpu_us_per_payment"`
 	// RequestsPerPayment counts hedges and retries.
 	RequestsPerPayment float64 `json:"requests_per_payment"`
-	// ErrorCounts counts the funded payments without an outcome, by decline code or "unknown".
+	// ErrorCounts counts the funded payments without an outcome, under "unknown".
 	ErrorCounts map[string]int `json:"error_counts,omitempty"`
 	FirstError  string         `json:"first_error,omitempty"`
 }
@@ -269,6 +269,12 @@ func (g *generator) submitPayment(current *submission) *completion {
 	if item.Class == workload.ClassRival {
 		probe = g.terminals[item.Terminal].armProbe(ctx, current.id)
 	}
+	if item.Class == workload.ClassUnfunded {
+		var endEarly context.CancelCauseFunc
+		ctx, endEarly = context.WithCancelCause(ctx)
+		g.terminals[item.Terminal].unfunded.Store(current.id, endEarly)
+		defer g.terminals[item.Terminal].unfunded.Delete(current.id)
+	}
 	outcome, err := g.terminals[item.Terminal].Submit(ctx, &current.signed, client.ExpectAnySale())
 	scheduledTime := g.Start.Add(item.Offset)
 	return &completion{id: current.id, lag: lag, err: err, record: history.Payment{
@@ -319,8 +325,8 @@ func classifyError(err error) (result workload.Result, errorCode string) {
 	if _, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 		return workload.ResultRefused, ""
 	}
-	if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined {
-		return workload.ResultDeclined, declined.Code
+	if errors.Is(err, errDeclined) {
+		return workload.ResultDeclined, ""
 	}
 	return workload.ResultUnknown, "unknown"
 }

@@ -2,8 +2,10 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,12 +61,23 @@ type terminal struct {
 	link *terminalLink
 	// nextProbe starts with the next request, at the gateway of that request.
 	nextProbe atomic.Pointer[contestedProbe]
+	// unfunded maps the ID of each unfunded row in flight to the context.CancelCauseFunc of its submission.
+	unfunded sync.Map
 }
 
 func newTerminal(network *client.Network, gatewayURLs []string, link *terminalLink) (_ *terminal, err error) {
 	t := &terminal{link: link}
-	t.Client, err = client.New(client.Config{Network: network, Gateways: gatewayURLs, HTTPClient: &http.Client{Transport: t}})
+	t.Client, err = client.New(client.Config{Network: network, Gateways: gatewayURLs, HTTPClient: &http.Client{Transport: t}, OnDeclined: t.endUnfunded})
 	return t, err
+}
+
+var errDeclined = errors.New("the unfunded payment is declined")
+
+// endUnfunded ends an unfunded row of a trace before the SDK voids it, because workload.Replay reuses its coin.
+func (t *terminal) endUnfunded(decline client.Decline) {
+	if cancel, isUnfunded := t.unfunded.Load(decline.PaymentID); isUnfunded {
+		cancel.(context.CancelCauseFunc)(errDeclined)
+	}
 }
 
 // RoundTrip implements http.RoundTripper.

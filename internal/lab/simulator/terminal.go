@@ -27,6 +27,8 @@ type terminal struct {
 
 // sale is one payment at one terminal.
 type sale struct {
+	// isDeclined ends an unfunded row of a trace without a void, because workload.Replay reuses its coin.
+	isDeclined bool
 	terminal   *terminal
 	payment    *lane.Payment
 	record     history.Payment
@@ -75,6 +77,10 @@ func (s *sale) recordContested() {
 func (s *sale) pollAttempt() {
 	owner, home := s.terminal, s.terminal.shard
 	now := home.getTime()
+	if s.isDeclined {
+		s.reportResult(s.attempt.GetVerdict())
+		return
+	}
 	requests, next := s.attempt.Poll(now)
 	for _, request := range requests {
 		target, sent := home.validators[owner.gateways[request.Gateway]], &terminalRequest{Request: request, sale: s}
@@ -98,7 +104,7 @@ func (s *sale) reportResult(verdict failover.Verdict) {
 	s.isReported, s.record.Latency, s.record.Epoch = true, s.measureLatency(), uint32(s.outcome.Epoch)
 	name := "unknown"
 	switch {
-	case verdict == failover.VerdictDeclined:
+	case s.isDeclined && verdict != failover.VerdictVerified:
 		s.record.Result, name = workload.ResultDeclined, "declined"
 	case verdict == failover.VerdictVerified && s.outcome.Status == payment.StatusFinal:
 		s.record.Result, name = workload.ResultFinal, "final"
@@ -128,7 +134,7 @@ func (r *terminalRequest) handleReply(reply gateway.Reply) {
 	case reply.Decline == gateway.DeclineOverloaded || reply.Decline == gateway.DeclineNotReady:
 		answer = failover.Answer{Kind: failover.AnswerUnavailable, RetryAfter: retryAfter}
 	case reply.Decline != "":
-		answer.Kind = failover.AnswerDeclined
+		answer.Kind, current.isDeclined = failover.AnswerDeclined, current.record.Class == workload.ClassUnfunded
 	case reply.Outcome.Status == payment.StatusPending:
 		answer.Kind = failover.AnswerPending
 	case failover.VerifyAttestations(&home.verifier, current.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil:

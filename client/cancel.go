@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+
+	"voltra.dev/voltra/payment"
+)
+
+// NewReference returns a reference for a request, and the secret with which CancelWithSecret cancels
+// a payment of that request. Keep the secret out of the request.
+func NewReference() (payment.Reference, payment.Secret) {
+	var secret payment.Secret
+	_, _ = rand.Read(secret[:]) // It never returns an error.
+	return payment.DeriveReference(secret), secret
+}
+
+// CancelWithKey asks the network to refuse a payment whose payee or payer is the address of key, and
+// returns like Submit: a *RefusedError means that the payment is cancelled for ever, and nil means
+// that it became final first. After an *OutcomeUnknownError, repeat the call.
+//
+// The outcome stays unknown while an earlier sequence number of the payer is unspent. A payer that
+// has a Wallet calls Wallet.Cancel instead.
+func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key *payment.Key) (Result, error) {
+	void, err := key.SignVoid(c.config.Network.GetID(), signed)
+	if err != nil {
+		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
+	}
+	return c.submitVoid(ctx, signed, &void)
+}
+
+// CancelWithSecret is CancelWithKey for a terminal without a key. secret is from NewReference.
+func (c *Client) CancelWithSecret(ctx context.Context, signed *payment.Signed, secret payment.Secret) (Result, error) {
+	void, err := payment.NewSecretVoid(signed, secret)
+	if err != nil {
+		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
+	}
+	return c.submitVoid(ctx, signed, &void)
+}
+
+func (c *Client) submitVoid(ctx context.Context, signed *payment.Signed, void *payment.Void) (Result, error) {
+	s := c.newSubmission(signed)
+	s.void = void
+	return s.runUntilOutcome(ctx, ExpectAnySale())
+}

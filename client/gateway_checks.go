@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// networkCheckLifetime is how long a gateway's network ID counts as checked.
+	networkCheckLifetime = time.Minute
+	// maxClockOffset exceeds the resolution of the Date header plus the delay of a response.
+	maxClockOffset = 3 * time.Second
+)
+
+// dateSample is the Date header of a response, and the time of its arrival.
+type dateSample struct {
+	date        string
+	arrivalTime time.Time
+}
+
+// gatewayChecks holds what the gateways claim about their network and the time. It detects
+// misconfiguration, not lies.
+type gatewayChecks struct {
+	mutex             sync.Mutex
+	dates             map[string]dateSample // by host
+	networkCheckTimes map[string]time.Time  // by base URL
+}
+
+func (g *gatewayChecks) recordDate(host string, header http.Header) {
+	if dates := header["Date"]; len(dates) > 0 {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.dates[host] = dateSample{dates[0], time.Now()}
+	}
+}
+
+// getGatewayTime returns the lower median of the gateways' clocks, or false if none has answered.
+func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var times []time.Time
+	for _, sample := range g.dates {
+		if date, err := http.ParseTime(sample.date); err == nil {
+			times = append(times, date.Add(time.Since(sample.arrivalTime)))
+		}
+	}
+	if len(times) == 0 {
+		return time.Time{}, false
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[(len(times)-1)/2], true
+}
+
+// describeClock returns a suffix for an error about an expiry, which is empty unless the device's clock is wrong.
+func (g *gatewayChecks) describeClock() string {
+	gatewayTime, isKnown := g.getGatewayTime()
+	offset, direction := time.Since(gatewayTime), "ahead of"
+	if offset < 0 {
+		direction = "behind"
+	}
+	if !isKnown || offset.Abs() <= maxClockOffset {
+		return ""
+	}
+	return fmt.Sprintf("; the clock of this device is %v %s the gateways' clocks", offset.Abs().Round(time.Second), direction)
+}
+
+// checkNetwork returns nil if gateway has recently claimed to serve Config.Network. An outcome needs
+// no such check, because a payment ID covers the network ID.
+func (c *Client) checkNetwork(ctx context.Context, gateway string) error {
+	c.checks.mutex.Lock()
+	checkTime := c.checks.networkCheckTimes[gateway]
+	c.checks.mutex.Unlock()
+	if time.Since(checkTime) < networkCheckLifetime {
+		return nil
+	}
+	status, err := fetchJSON[payment.ValidatorStatus](ctx, c, gateway+"/v1/status")
+	if err != nil {
+		return err
+	}
+	if expected := c.config.Network.GetID(); status.NetworkID != expected {
+		return fmt.Errorf("%w: its network_id is %s, and the genesis file has %s", ErrWrongNetwork, status.NetworkID, expected)
+	}
+	c.checks.mutex.Lock()
+	defer c.checks.mutex.Unlock()
+	c.checks.networkCheckTimes[gateway] = time.Now()
+	return nil
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// A submission waits for the outcome, so only a lookup can show a rival earlier.
+	contestedPollInterval = 100 * time.Millisecond
+	// maxContestedPollRate limits the lookups per second of one Client.
+	maxContestedPollRate = 20
+)
+
+// Decline is a gateway's unverified claim that a payment cannot be paid now. It is not an outcome.
+type Decline struct {
+	PaymentID payment.ID
+	Code      string // insufficient_funds, deposit_too_small or amount_too_large
+	Detail    string
+}
+
+// isVoidable reports whether code is a decline that a void with payment.AuthorityUnpayable makes irrevocable.
+func isVoidable(code string) bool {
+	return code == "insufficient_funds" || code == "deposit_too_small" || code == "amount_too_large"
+}
+
+// pollContested looks the payment up at the gateway of the latest request until it has a rival or ctx ends.
+func (s *submission) pollContested(ctx context.Context) {
+	c := s.client
+	ticker := time.NewTicker(contestedPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		c.mutex.Lock()
+		gateway, isNeeded := c.config.Gateways[s.latestGateway], s.result.ContestedAt.IsZero() && s.decline == nil
+		c.mutex.Unlock()
+		if !isNeeded {
+			return
+		}
+		if c.contestedLimiter.Allow() {
+			go s.lookUpContested(ctx, gateway) // A gateway that stalls must not delay the lookups at the next one.
+		}
+	}
+}
+
+func (s *submission) lookUpContested(ctx context.Context, gateway string) {
+	if response, err := fetchJSON[payment.Response](ctx, s.client, gateway+"/v1/payments/"+s.id.String()); err == nil && response.IsContested {
+		s.client.mutex.Lock()
+		defer s.client.mutex.Unlock()
+		s.recordContested()
+		s.wakeCaller()
+	}
+}
+
+// recordContested ignores a rival that can be the void of this submission. It requires the mutex.
+func (s *submission) recordContested() {
+	if s.result.ContestedAt.IsZero() && s.void == nil && s.decline == nil {
+		s.result.ContestedAt = time.Now()
+	}
+}
+
+// deliverNotices runs the due callbacks on the caller's goroutine, so none runs after the call has
+// returned. It requires the mutex, and releases it during a callback.
+func (s *submission) deliverNotices(ctx context.Context) {
+	c := s.client
+	if !s.result.ContestedAt.IsZero() && !s.isContestedDelivered && c.config.OnContested != nil {
+		s.isContestedDelivered = true
+		c.runUnlocked(func() { c.config.OnContested(s.id) })
+	}
+	if decline := s.decline; decline != nil && !s.isDeclineDelivered {
+		s.isDeclineDelivered = true
+		c.runUnlocked(func() {
+			if s.onDeclined != nil {
+				s.onDeclined()
+			}
+			if c.config.OnDeclined != nil {
+				c.config.OnDeclined(*decline)
+			}
+		})
+		if ctx.Err() == nil {
+			close(s.voidAllowed)
+		}
+	}
+}
+
+func (c *Client) runUnlocked(callback func()) {
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	callback()
+}

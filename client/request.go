@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/payment"
+)
+
+// reply is one classified response.
+type reply struct {
+	answer   failover.Answer
+	response payment.Response
+	evidence Evidence
+	err      error // set unless the answer is verified
+}
+
+// runRequest sends the payment to one gateway, or its void if the caller cancels or the gateway has declined it.
+//
+// The void that follows a decline has payment.AuthorityUnpayable even if the caller has a key. A gateway
+// that forges a decline therefore gets nothing with which it could cancel a funded payment.
+func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
+	c := s.client
+	ctx, cancel := context.WithDeadline(c.lifetime, request.Timeout)
+	defer cancel()
+	gateway, waitEnd := c.config.Gateways[request.Gateway], time.Now().Add(request.Wait)
+	var result reply
+	if s.void == nil && !hasDeclined {
+		result = s.postBody(ctx, request, "/v1/payments", s.signed.AppendJSON(nil))
+		hasDeclined = s.recordDecline(ctx, request.Gateway, result.err)
+		request.Wait = max(time.Until(waitEnd), 0)
+	}
+	if void := s.void; void != nil || hasDeclined {
+		if void == nil {
+			void = new(payment.NewUnpayableVoid(&s.signed))
+		}
+		body, _ := json.Marshal(void) // No field of a void can fail to encode.
+		result = s.postBody(ctx, request, "/v1/voids", body)
+	}
+	isOpen := s.recordReply(request, &result)
+
+	// The receipt is the fallback when too few attestors answer.
+	if isOpen && result.answer.Kind == failover.AnswerUnproven && result.response.Status == payment.StatusFinal {
+		if proof, err := c.fetchReceipt(ctx, gateway, s.id); err == nil {
+			s.recordReply(request, &reply{
+				answer: failover.Answer{Kind: failover.AnswerVerified}, evidence: EvidenceReceipt,
+				response: payment.Response{Status: payment.StatusFinal, Epoch: proof.Epoch},
+			})
+		}
+	}
+}
+
+func (s *submission) postBody(ctx context.Context, request failover.Request, path string, body []byte) reply {
+	c := s.client
+	gateway := c.config.Gateways[request.Gateway]
+	target := gateway + path + "?wait_ms=" + strconv.FormatInt(request.Wait.Milliseconds(), 10)
+	if !c.config.TrustGateways {
+		target += "&attestors=" + payment.EncodeAttestors(request.Attestors)
+	}
+	content, err := c.sendRequest(ctx, target, body)
+	if err != nil {
+		return s.classifyFailure(ctx, gateway, err)
+	}
+	return s.classifyResponse(s.id, content)
+}
+
+// recordDecline reports whether err is a decline that a void is to follow. It first waits for Config.OnDeclined.
+func (s *submission) recordDecline(ctx context.Context, gateway int, err error) bool {
+	failure, hasStatus := errors.AsType[*statusError](err)
+	if !hasStatus || failure.Status != http.StatusUnprocessableEntity || !isVoidable(failure.Code) {
+		return false
+	}
+	s.client.mutex.Lock()
+	if s.decline == nil {
+		s.decline, s.voidAllowed = &Decline{PaymentID: s.id, Code: failure.Code, Detail: failure.Detail}, make(chan struct{})
+	}
+	if !slices.Contains(s.decliningGateways, gateway) {
+		s.decliningGateways = append(s.decliningGateways, gateway)
+	}
+	s.wakeCaller()
+	s.client.mutex.Unlock()
+	select {
+	case <-s.voidAllowed:
+		return true
+	case <-s.returned:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (s *submission) classifyFailure(ctx context.Context, gateway string, err error) reply {
+	result := reply{answer: failover.Answer{Kind: failover.AnswerFailed}, err: err}
+	failure, hasStatus := errors.AsType[*statusError](err)
+	if hasStatus {
+		result.answer.RetryAfter = failure.retryAfter
+	}
+	switch {
+	case isDialError(err):
+		result.answer.Kind = failover.AnswerUnavailable
+	case !hasStatus || failure.Code == "": // A proxy can fail after it has forwarded the payment.
+	case failure.Status == http.StatusUnprocessableEntity:
+		result.answer.Kind = failover.AnswerDeclined
+	case failure.Status == http.StatusTooManyRequests, failure.Status == http.StatusServiceUnavailable:
+		result.answer.Kind = failover.AnswerUnavailable
+	case failure.Status == http.StatusBadRequest:
+		// Validators attest only validly signed payments, so the signature needs no check until now.
+		if _, err := s.signed.Verify(s.client.config.Network.GetID()); err != nil {
+			result.err = err
+		} else if err := s.client.checkNetwork(ctx, gateway); errors.Is(err, ErrWrongNetwork) {
+			result.err = err
+		}
+	}
+	return result
+}
+
+func (s *submission) classifyResponse(id payment.ID, content []byte) reply {
+	response, err := decodeResponse(content)
+	if err == nil && response.PaymentID != id {
+		err = fmt.Errorf("response is about payment %s", response.PaymentID)
+	}
+	if err != nil {
+		return reply{answer: failover.Answer{Kind: failover.AnswerFailed}, err: err}
+	}
+	result := reply{answer: failover.Answer{Kind: failover.AnswerVerified}, response: response}
+	switch {
+	case response.Status == payment.StatusPending:
+		result.answer.Kind, result.err = failover.AnswerPending, describePending(&response)
+	case s.client.config.TrustGateways:
+		result.evidence = EvidenceTrust
+	default:
+		attestations, err := payment.DecodeAttestations(response.Attestations)
+		if err == nil {
+			outcome := payment.Outcome{ID: id, Status: response.Status, Epoch: response.Epoch}
+			err = failover.VerifyAttestations(&s.client.config.Network.verifier, s.attempt.GetOrder(), outcome, attestations)
+		}
+		if result.evidence = EvidenceAttestations; err != nil {
+			result.answer.Kind, result.err = failover.AnswerUnproven, fmt.Errorf("%w: %w", ErrUnproven, err)
+		}
+	}
+	return result
+}
+
+func describePending(response *payment.Response) error {
+	switch {
+	case response.IsForgotten:
+		return errForgotten
+	case response.IsContested:
+		return errContested
+	default:
+		return errPending
+	}
+}
+
+// recordReply passes a reply to the attempt, and reports whether the verdict is still open.
+func (s *submission) recordReply(request failover.Request, result *reply) bool {
+	c := s.client
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, gateway := time.Now(), c.config.Gateways[request.Gateway]
+	if s.attempt.GetVerdict() == failover.VerdictOpen {
+		if result.response.IsContested {
+			s.recordContested()
+		}
+		switch {
+		case result.answer.Kind == failover.AnswerVerified:
+			s.result.setOutcome(&result.response, result.evidence, gateway)
+		case errors.Is(result.err, payment.ErrInvalidSignature):
+			s.cause = result.err
+		case rankCause(result.err) >= rankCause(s.cause):
+			s.cause = fmt.Errorf("gateway %s: %w", gateway, result.err)
+		}
+	}
+	s.attempt.HandleAnswer(now, request, result.answer)
+	s.wakeCaller()
+	return s.attempt.GetVerdict() == failover.VerdictOpen
+}
+
+func (r *Result) setOutcome(response *payment.Response, evidence Evidence, gateway string) {
+	r.Status, r.Epoch, r.Evidence, r.Gateway = response.Status, response.Epoch, evidence, gateway
+	if response.Status == payment.StatusRefused {
+		r.Reason = response.Reason
+	}
+}
+
+// rankCause orders failures by how much they say about the payment.
+func rankCause(err error) int {
+	_, hasStatus := errors.AsType[*statusError](err)
+	switch {
+	case errors.Is(err, payment.ErrInvalidSignature):
+		return 4
+	case errors.Is(err, ErrUnproven):
+		return 3
+	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
+		return 2
+	case hasStatus, errors.Is(err, ErrWrongNetwork):
+		return 1
+	default:
+		return 0
+	}
+}

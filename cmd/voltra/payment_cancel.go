@@ -1,0 +1,96 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/payment"
+)
+
+const cancelExitCodeHelp = "\n\nExit codes: 3 cancelled for ever, 0 final before the cancellation (the payee has the money),\n" +
+	"4 or 5 outcome unknown: repeat the command."
+
+func newPaymentCancelCommand() *cobra.Command {
+	var flags clientFlags
+	var keyPath, secretPath string
+	command := &cobra.Command{
+		Use:   "cancel FILE (--key FILE | --secret FILE)",
+		Short: "Cancel a signed payment, and verify whether it is refused or final",
+		Long: "Cancel the signed payment in FILE (- for stdin), with the key of its payee or payer, or with the\n" +
+			"secret from 'payment request --secret'. A payer can also use 'wallet cancel'." + cancelExitCodeHelp,
+		Example: "  voltra payment cancel payment.json --devnet DIR --key shop.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if (keyPath == "") == (secretPath == "") {
+				return cli.NewUsageError("exactly one of --key and --secret is required")
+			}
+			return flags.runSession(command, func(session clientSession) error {
+				signed, err := session.readPayment(command, arguments[0])
+				if err != nil {
+					return err
+				}
+				start := time.Now()
+				result, err := session.cancelPayment(&signed, keyPath, secretPath)
+				return printOutcome(command, &signed, result, err, start)
+			})
+		},
+	}
+	flags.addFlags(command, client.DefaultTimeout)
+	command.Flags().StringVar(&keyPath, "key", "", "key file of the payee or the payer")
+	command.Flags().StringVar(&secretPath, "secret", "", "file that 'payment request --secret' wrote")
+	return command
+}
+
+func (s clientSession) cancelPayment(signed *payment.Signed, keyPath, secretPath string) (client.Result, error) {
+	if keyPath != "" {
+		seed, err := client.LoadKeyFile(keyPath)
+		if err != nil {
+			return client.Result{}, err
+		}
+		return s.CancelWithKey(s.ctx, signed, payment.NewKey(seed))
+	}
+	content, err := os.ReadFile(secretPath)
+	if err != nil {
+		return client.Result{}, err
+	}
+	var secret payment.Secret
+	if secret.UnmarshalText(bytes.TrimSpace(content)) != nil { // That error could quote a key.
+		return client.Result{}, fmt.Errorf("%s does not hold a secret of 64 hex digits", secretPath)
+	}
+	return s.CancelWithSecret(s.ctx, signed, secret)
+}
+
+func newWalletCancelCommand() *cobra.Command {
+	command := newWalletSubcommand("cancel [PAYMENT_ID...]", "Cancel these, or all of them; exits with the highest exit code of these", cobra.ArbitraryArgs, cancelPayments)
+	command.Long = "Cancel the pending payments with these IDs, or all pending payments. The exit code is the highest of theirs,\n" +
+		"and 0 without any." + cancelExitCodeHelp
+	return command
+}
+
+func cancelPayments(command *cobra.Command, session clientSession, wallet *client.Wallet) error {
+	var ids []payment.ID
+	for _, argument := range command.Flags().Args() {
+		id, err := payment.ParseID(argument)
+		if err != nil {
+			return cli.ExitError{Code: cli.ExitUsage, Err: err}
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		for _, signed := range wallet.ListPending() {
+			ids = append(ids, signed.ComputeID(session.network.GetID()))
+		}
+	}
+	start := time.Now()
+	settlements, err := wallet.Cancel(session.ctx, ids...)
+	if err != nil {
+		return err
+	}
+	return printSettlements(command, settlements, start)
+}
