@@ -26,7 +26,7 @@ type Schedule struct {
 	Batchers [2][]protocol.ValidatorIndex
 	// Leaders holds the leaders of the first views of checkpoint Number+1. It can be empty.
 	Leaders []protocol.ValidatorIndex
-	// Banned holds the validators that are proven to have forked a lane.
+	// Banned holds the validators that are proven to have forked a lane or signed an invalid batch.
 	Banned []protocol.ValidatorIndex
 }
 

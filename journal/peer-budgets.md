@@ -1,0 +1,66 @@
+# Budgets of peers
+
+Code: `internal/peerbudget`, `internal/checkpoint/serve.go`, `internal/checkpoint/evidence.go`, `internal/lab/adversary/attack.go`.
+
+## Problem
+
+A review wrote faulty validators whose behavior no `--faulty` mode had. Five results shared two causes: limits that were first come, first served,
+and work that a peer could order cheaply. The figures are from the simulator, continental, 4,400-byte datagrams, a faulty fifth, one run each,
+except for the two rows that are unit tests. "Before" is e5cc682. Figures with * are the review's, and were not measured again.
+
+| Behavior | Run | Before | After |
+|---|---|---|---|
+| A batcher gives each validator a private fork, and the other liars request batches | 200 validators, 38,400 wallets, 300 payments/s for 60 s | No checkpoint for 72 s; 9,795 of 18,166 payments never final | Longest interval 2.1 s; p99 363 ms |
+| A batcher sends an invalid batch to 23% | 2,000 validators, 20,000 wallets, 1,000 payments/s for 6 s, seed 3 | p99 2,725 ms* | p99 545 ms |
+| Leaders broadcast two envelopes of 16 MiB | 100 validators, 64,000 wallets, 2,000 payments/s for 12 s | 24.5 MB/s sent by each honest validator | 1.4 MB/s |
+| 400 of 2,000 gateways repeat attestation requests | Unit test | 22 MB/s* of answers | 2.2 MB/s |
+| Padded bitmaps | Unit test | 2 GiB* retained | Not retained |
+
+Each row depends on one change only.
+
+## One package
+
+There were six implementations: a cell rate limiter for checkpoint requests, a fair queue for catch-up, window counters for pulls, a token bucket and a byte
+quota in the broadcast, and a quota in the attestor. Now there are two types. `Budget` is a reserve for each peer and a shared limit, and `Queue` is the queue of catch-up.
+The options below were reasoned about, and only the last was built.
+
+| Option for checkpoint requests | Result |
+|---|---|
+| Only a rate for each peer | A proposal of 200 KB is far above a share of 2 KB/s, so one answer must be allowed on credit. 400 liars then order 80 MB at one moment |
+| A peer may use a multiple of what is free (dynamic thresholds, as in switch buffers) | Fair for small items. With large ones the free amount is negative most of the time, and whoever asks first after that wins |
+| The catch-up queue unchanged | 400 liars that each send one request for a proposal tie with the leader, whose repeated requests then rank behind them: 20 s at 4 MiB/s |
+| **That queue, ordered by the charge after the answer, and a share for each peer** | A chain of 1 KB passes every large answer. Liars get a fifth of the rate and one answer each per minute |
+
+The old limiter also belonged to one epoch's coordinator, so each checkpoint renewed it. The queue now passes from one coordinator to the next.
+
+`Budget` renews in fixed periods, which allows twice the amount around a boundary. A token bucket for each of three limits would avoid that, at three times the state.
+
+The cost: while liars use up the shared part, an honest gateway of 2,000 can name only 40 entries per 500 ms at one attestor, where it had 64 per tick.
+A busier one falls back to its retry, which sends the payment itself. Without an attack it can name 16,000.
+Removing duplicates from a request would have passed the review's test, and not stopped liars that name distinct entries.
+
+## Invalid batches
+
+The first idea was the ban alone. It takes effect one or two epochs later, and each of 400 liars could stall a quarter of the validators once.
+The delay had another cause: an invalid batch ended the lane at its receivers, which then could not attest the lane's payments. Ending the lane saved only verification
+that the lane's pacing already bounds. So the batch is now dropped and the lane goes on.
+
+The evidence is the whole batch, up to 86 KB, because a body has one hash and no Merkle tree. In every report of 23% of 2,000 validators it would be 40 MB for the leader.
+So each holder sends it with probability 32 / n, and a proposal carries at most one. A proposal without it keeps version 1, so stored bundles need no migration.
+
+## Envelopes
+
+Relays forward shards before anyone can verify the payload. A fixed lower limit would halt the network when honest reports are large ([proposal-size.md](proposal-size.md)).
+The limit therefore follows the validator's own report, and grows fourfold with the lower of the envelope's view and the validator's timer view.
+By the envelope's view alone, the leader of view 2 could send 16 times as much during view 0.
+
+## A marginal test
+
+`TestFloodAndDuplicatesKeepTrafficBounded` permits a ratio of 1.2. It was 1.19 at the start and 1.21 after these and other changes. 86% of the traffic was one bundle that
+the liars requested again and again, and duplicated requests added copies. A provider now sends no peer the same bundle twice within 500 ms.
+
+## Open
+
+- A leader verifies one accusation at a time, so liars with false ones can crowd out a true one for an epoch. Its own copy still counts.
+- A fork that reaches a minority keeps that minority from attesting the lane until the epoch's checkpoint. Each liar can do that once before its ban.
+- `statesync.Server` keeps its own round-robin pacing, because it runs on goroutines and timers.
