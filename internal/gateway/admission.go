@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
 )
 
@@ -13,8 +15,10 @@ const (
 	AdmissionTimeout = time.Second
 	// MaxSequenceGap is the most payments that one payer can have in flight.
 	MaxSequenceGap = 1 << 14
-	// maxBlockedPayments bounds the tracked payments of priorityBlocked. A payer gets as many as remain free.
-	maxBlockedPayments = 1 << 13
+	// The room for payments of priorityBlocked is baseBlockedRoom, and blockedRoomPerPriority more for each level
+	// of the payer's priority, which poorer payers cannot fill. One payer gets as many as remain free.
+	baseBlockedRoom        = 4096
+	blockedRoomPerPriority = 256
 )
 
 // pendingPayer sums up one payer's tracked payments without an outcome.
@@ -60,29 +64,34 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	if g.config.Tracker.IsSpent(spend) {
 		return // the history has the outcome, and such a payment is never declined (R6)
 	}
-	isLive := len(g.listEntries(spend)) > 0
+	entries := g.listEntries(spend)
+	isLive, hasEntry := len(entries) > 0, slices.ContainsFunc(entries, func(entry snow.Entry) bool { return entry.Payment.ID == spend.ID })
 	decline := checkPayable(g.config.Tracker, spend, g.payers[spend.Payer].reservedAmount)
 	priority, overload := priorityBlocked, OverloadNone
-	if decline == "" || isLive {
-		priority = g.choosePriority(spend)
+	if hasEntry || decline == "" && !isLive {
+		priority = g.choosePriority(spend, hasEntry)
 	}
 	if isFirstAttempt && !isLive {
 		overload = g.controller.checkLimit(priority)
 	}
+	lacksRoom := isFirstAttempt && !hasEntry && priority == priorityBlocked && !g.hasRoomForBlocked(spend)
 	switch {
-	case isLive:
+	case isLive && !lacksRoom:
 		decline = "" // the coin is being voted on, so the answer is an outcome
+	case isLive:
+		decline = DeclineOverloaded
 	case spend.Amount > g.config.Ledger.GetHeader().TotalSupply:
-		decline = DeclineAmountTooLarge
-	case lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) || lane.IsExpired(spend.ExpiresAt, uint64(now.UnixMilli())):
-		decline = DeclineExpired
-	case overload != OverloadNone || isFirstAttempt && priority == priorityBlocked && !g.hasRoomForBlocked(spend):
+		decline, overload = DeclineAmountTooLarge, OverloadNone
+	case g.isExpired(now, spend):
+		decline, overload = DeclineExpired, OverloadNone
+	case overload != OverloadNone || lacksRoom:
 		decline = DeclineOverloaded
 	case decline != "" && decline != DeclineSequenceTooFar && now.Before(tracked.admitBy):
 		g.setPriority(now, tracked, priorityBlocked)
 		return
 	}
 	if decline != "" {
+		decline = g.confirmDecline(tracked.submittedAt, spend, decline)
 		for _, waiting := range tracked.requests {
 			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline, Overload: overload})
 		}
@@ -107,14 +116,27 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	g.followEntries(now, tracked, false)
 }
 
+// confirmDecline returns DeclineNotReady instead of a decline that can rest on an outdated account (R13).
+func (g *Gateway) confirmDecline(requestedAt time.Time, spend *lane.Payment, decline Decline) Decline {
+	isCurrent := g.config.IsAccountCurrent
+	if decline == DeclineOverloaded || isCurrent(requestedAt, spend.Payer) && (decline != DeclineDepositTooSmall || isCurrent(requestedAt, spend.Payee)) {
+		return decline
+	}
+	return DeclineNotReady
+}
+
 // getNextSequence returns the payer's first coin that has no entry and that this gateway has not forwarded.
 func (g *Gateway) getNextSequence(spend *lane.Payment) uint64 {
 	return max(g.chains.getChain(spend).nextSequence, g.payers[spend.Payer].nextSequence)
 }
 
 // choosePriority returns priorityBlocked for a new payment behind a gap, although another gateway may have its predecessor.
-func (g *Gateway) choosePriority(spend *lane.Payment) Priority {
+// It does the same for a rival of a payment that this gateway has forwarded, because rivals would all have one priority.
+func (g *Gateway) choosePriority(spend *lane.Payment, hasEntry bool) Priority {
 	nextSequence := g.getNextSequence(spend)
+	if spend.Sequence < nextSequence && !hasEntry {
+		return priorityBlocked
+	}
 	if chain := g.chains.getChain(spend); spend.Sequence <= nextSequence || chain.isInWindow(spend) {
 		return chain.getPriority(spend)
 	}
@@ -122,7 +144,8 @@ func (g *Gateway) choosePriority(spend *lane.Payment) Priority {
 }
 
 func (g *Gateway) hasRoomForBlocked(spend *lane.Payment) bool {
-	return g.payers[spend.Payer].blockedCount < maxBlockedPayments-g.controller.pendingCounts[priorityBlocked]
+	room := baseBlockedRoom + blockedRoomPerPriority*int(g.chains.getChain(spend).getPriority(spend))
+	return g.payers[spend.Payer].blockedCount < room-g.controller.pendingCounts[priorityBlocked]
 }
 
 // setPriority counts the payment as pending with priority.

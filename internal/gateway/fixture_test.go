@@ -38,6 +38,8 @@ type fixture struct {
 	replies  []Reply
 	// interims holds the interim replies, which are not in replies.
 	interims []Reply
+	// outdatedAddress is the one account that is not current.
+	outdatedAddress payment.Address
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -57,6 +59,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f.state = ledger.NewState(network, ledger.NewTestWalletAccounts(testWalletCount))
 	config := Config{Genesis: network, Keyring: f.keyrings[0], Actions: &f.actions, Ledger: f.state, MaxMessageBytes: 1400}
+	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
 	config.Tracker = finality.NewTracker(f.state, testFirstDeposit, func(final finality.Finalized) { config.Watcher.HandleFinal(final) })
 	config.Watcher = finality.NewWatcher(config.Tracker, f, &f.actions)
 	config.Voter = snow.NewVoter(snow.Config{

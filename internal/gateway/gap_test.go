@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 func TestPaymentsBehindAGapCauseNoRetryAndNoCongestion(t *testing.T) {
@@ -61,19 +65,50 @@ func TestSubmissionDoesNotRestartTheBlockedTime(t *testing.T) {
 	}
 }
 
-func TestBlockedPaymentsOfOnePayerLeaveRoomForOthers(t *testing.T) {
-	f := newFixture(t)
-	template := f.createPayment(1)
-	for sequence := range uint64(maxBlockedPayments) {
-		spend := *template // The gateway does not verify signatures.
-		spend.Sequence, spend.ID[0], spend.ID[1] = 1+sequence, byte(sequence), byte(sequence>>8)
+// submitCopies submits variants of template until one is declined. The gateway does not verify signatures.
+func (f *fixture) submitCopies(template *lane.Payment, edit func(spend *lane.Payment, index int)) {
+	f.t.Helper()
+	for index := 0; len(f.replies) == 0; index++ {
+		spend := *template
+		binary.BigEndian.PutUint32(spend.ID[:], uint32(index))
+		edit(&spend, index)
 		f.submitPayment(&spend)
 	}
-	if f.CountTracked() != maxBlockedPayments/2 || f.replies[0].Decline != DeclineOverloaded || f.replies[0].Overload != OverloadNone {
-		t.Fatalf("%d payments are tracked and the first reply is %+v, expected %d and a decline without an overload", f.CountTracked(), f.replies[0], maxBlockedPayments/2)
+	if reply := f.takeOnlyReply(); reply.Decline != DeclineOverloaded || reply.Overload != OverloadNone || f.CountTracked() > 2*baseBlockedRoom {
+		f.t.Fatalf("%d payments are tracked at the reply %+v, expected at most %d and a decline without an overload", f.CountTracked(), reply, 2*baseBlockedRoom)
 	}
-	f.replies = nil
-	f.submitPayment(f.createPayment(2, setSequence(1)))
-	f.submitPayment(f.createPayment(1))
-	f.expectNoReply()
+}
+
+func TestPaymentsThatCannotApplyLeaveRoomForOthers(t *testing.T) {
+	for name, edit := range map[string]func(*lane.Payment, int){
+		"gap":            func(spend *lane.Payment, index int) { spend.Sequence = 1 + uint64(index) },
+		"rivals":         func(*lane.Payment, int) {},
+		"unknown payers": func(spend *lane.Payment, index int) { binary.BigEndian.PutUint32(spend.Payer[:], uint32(index)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.submitCopies(f.createPayment(1), edit)
+			if count := f.controller.countPending(priorityBlocked); count > 1 {
+				t.Errorf("%d payments count against the admission limit, expected at most 1", count)
+			}
+			f.submitPayment(f.createPayment(2, setSequence(1)))
+			f.submitPayment(f.createPayment(3))
+			f.expectNoReply()
+		})
+	}
+}
+
+func TestOutdatedAccountCausesNoDecline(t *testing.T) {
+	unknownPayee := payment.Address{1}
+	f := newFixture(t)
+	unfunded := f.createPayment(1, setAmount(genesis.TestWalletBalance+1))
+	tooSmall := f.createPayment(1, func(fields *payment.Payment) { fields.Payee = unknownPayee })
+	for spend, outdated := range map[*lane.Payment]payment.Address{unfunded: unfunded.Payer, tooSmall: unknownPayee} {
+		f.outdatedAddress = outdated
+		f.submitPayment(spend)
+		f.runFor(AdmissionTimeout)
+		if reply := f.takeOnlyReply(); reply.Decline != DeclineNotReady {
+			t.Errorf("the decline is %q while %s is outdated, expected %q", reply.Decline, f.outdatedAddress, DeclineNotReady)
+		}
+	}
 }

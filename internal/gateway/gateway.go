@@ -40,6 +40,8 @@ type Config struct {
 	Tracker         *finality.Tracker
 	Watcher         *finality.Watcher
 	MaxMessageBytes int
+	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
+	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
 }
 
 // Gateway tracks the payments that terminals have submitted to this validator.
@@ -136,7 +138,7 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 		decline = g.checkVoid(now, spend)
 	}
 	if decline != "" {
-		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline})
+		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: g.confirmDecline(now, spend, decline)})
 		return
 	}
 	if isNew {

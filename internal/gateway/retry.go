@@ -84,7 +84,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	if current.seenAt.IsZero() {
 		g.recordFirstEntry(now, current, best.Lane)
 	}
-	if tracked.priority == priorityBlocked && g.canApply(spend) {
+	if tracked.priority == priorityBlocked && !hasRival && g.canApply(spend) {
 		g.setPriority(now, tracked, g.chains.getChain(spend).getPriority(spend))
 	}
 	if best.Epoch > current.epoch { // The age and the confidence of an entry that was left out say nothing about this one.

@@ -35,7 +35,8 @@ func (g *Gateway) checkVoid(now time.Time, spend *lane.Payment) Decline {
 		return DeclineUnknownPayer
 	case spend.Sequence > payer.NextSequence && spend.Sequence-payer.NextSequence > MaxSequenceGap:
 		return DeclineSequenceTooFar
-	case g.byID[spend.ID] == nil && blockedCount > 0 && (blockedCount > 2*maxVoidGap || !g.hasRoomForBlocked(spend)):
+	case g.byID[spend.ID] == nil && (blockedCount > 2*maxVoidGap || !g.hasRoomForBlocked(spend) ||
+		g.controller.checkLimit(g.chains.getChain(spend).getPriority(spend)) != OverloadNone):
 		return DeclineOverloaded
 	}
 	return ""
