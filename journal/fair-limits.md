@@ -21,7 +21,8 @@ The simulator found it because it applies the same table. It does so at the rece
 
 Each address could hold half of the connections, so two held all. A smaller share only raises the number of addresses
 needed, and hurts shops behind one NAT. A shorter idle timeout is defeated by one request per timeout. Now a full table
-evicts an idle connection of the client with the most, so a newcomer always gets in.
+evicts an idle connection of the client with the most, so a newcomer always gets in. With one real validator,
+`max_connections = 4000` and two addresses that each open 2,500 connections, a third address got 0 of 5 answers before, and 5 of 5 after.
 
 ## API rates and waiting requests
 

@@ -55,12 +55,12 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 		return report(api.FaultValidator, "joining", "this validator does not vote yet: %s", status.Detail)
 	case status.FsyncMillis > float64(maxSyncDuration.Milliseconds()):
 		return report(api.FaultValidator, "slow_disk", "the last fsync took %.0f ms, expected at most %s; every vote waits for it", status.FsyncMillis, maxSyncDuration)
-	case status.SampleResponseRate < requiredResponseRate && !isStarting:
-		return report(api.FaultNetwork, "low_response", "%.0f%% of the sample answers, and rounds need %.0f%%; only checkpoints can finalize payments",
-			100*status.SampleResponseRate, 100*requiredResponseRate)
 	case status.Connectivity.FaultMargin < 0 && !isStarting:
 		return report(api.FaultNetwork, "no_quorum", "%d of %d validators are reachable, and a checkpoint needs %d",
 			parameters.Quorum+status.Connectivity.FaultMargin, status.ValidatorCount, parameters.Quorum)
+	case status.SampleResponseRate < requiredResponseRate && !isStarting:
+		return report(api.FaultNetwork, "low_response", "%.0f%% of the sample answers, and rounds need %.0f%%; only checkpoints can finalize payments",
+			100*status.SampleResponseRate, 100*requiredResponseRate)
 	case clockOffset.Abs() > maxClockOffset:
 		return report(api.FaultValidator, "clock_skew", "this machine's clock differs from the network's by %s; synchronize it with NTP", clockOffset.Round(time.Second))
 	}
