@@ -213,7 +213,7 @@ func (s *Server) applyCORS(writer http.ResponseWriter, request *http.Request) (i
 		return false
 	}
 	header.Set("Access-Control-Allow-Origin", origin)
-	header.Set("Access-Control-Expose-Headers", "Retry-After")
+	header.Set("Access-Control-Expose-Headers", "Retry-After, Date")
 	if request.Method != http.MethodOptions {
 		return false
 	}

@@ -5,21 +5,30 @@ import { Devnet, importKey } from "./devnet.js";
 import { describeError, getElement, setText, showStatus } from "./dom.js";
 import { Faucet } from "./faucet.js";
 import { describeOutcome, describeProgress } from "./status.js";
-import { Store } from "./store.js";
+import { Store, type StoredSale } from "./store.js";
 import { Till } from "./till.js";
 
 const BALANCE_INTERVAL_MILLIS = 1000;
 const BALANCE_TIMEOUT_MILLIS = 3000;
 const DOUBLE_SPEND_AMOUNT = 500n;
 
-/** Shows the shop's balance, and warns of an outage and of a wrong clock. */
-async function watchNetwork(devnet: Devnet, shopAddress: string): Promise<never> {
+/** Returns the part of balance that no payment of a stored sale can account for. Read balance before sales. */
+function computeUnmatchedAmount(balance: bigint, sales: StoredSale[]): bigint {
+  return sales.reduce((rest, sale) => (sale.payment && sale.outcome !== "refused" ? rest - sale.request.amount : rest), balance);
+}
+
+/** Shows the shop's balance, and warns of an outage, a wrong clock and payments that wallets have submitted themselves. */
+async function watchNetwork(devnet: Devnet, store: Store, shopAddress: string): Promise<never> {
   for (; ; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
     await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => {}); // The last measurement stays.
     const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
     setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
     getElement("outage-warning").hidden = account !== undefined;
     getElement("clock-warning").hidden = devnet.clockLagMillis === 0;
+    if (!account) continue;
+    const unmatchedAmount = await store.listSales().then((sales) => computeUnmatchedAmount(account.balance, sales), () => 0n);
+    getElement("unmatched-warning").hidden = unmatchedAmount <= 0n;
+    if (unmatchedAmount > 0n) setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
   }
 }
 
@@ -64,7 +73,7 @@ try {
   setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
   await new Till(devnet, store, faucet, shop.address).startTill();
   setUpDoubleSpend(devnet, faucet);
-  void watchNetwork(devnet, shop.address);
+  void watchNetwork(devnet, store, shop.address);
   void runActivity(devnet, faucet);
 } catch (error) {
   showStatus(getElement("sale-status"), { state: "error", headline: "The terminal cannot start", detail: describeError(error) });

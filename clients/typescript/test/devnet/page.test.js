@@ -305,6 +305,15 @@ test("the sales and the shop survive a restart of the devnet", async () => {
   await waitForText("#balance", /^25.25$/);
 });
 
+test("a payment that a wallet submits itself is reported as unmatched", async () => {
+  const other = await openPage();
+  await waitForText("#balance", /^0.00$/, other);
+  assert.ok((await other.isHidden("#unmatched-warning")) && (await page.isHidden("#unmatched-warning")));
+  runVoltra("payment", "send", "--key", "customer.key", await other.textContent("#uri"));
+  await waitForText("#unmatched-warning:visible", /^3.50 of it/, other);
+  await other.context().close();
+});
+
 test("one coin spent at two shops is final at one and refused at the other", async () => {
   await page.click("#double-spend");
   await page.waitForSelector("#double-spend:enabled");

@@ -10,13 +10,22 @@ import { Till } from "./till.js";
 const BALANCE_INTERVAL_MILLIS = 1000;
 const BALANCE_TIMEOUT_MILLIS = 3000;
 const DOUBLE_SPEND_AMOUNT = 500n;
-async function watchNetwork(devnet, shopAddress) {
+function computeUnmatchedAmount(balance, sales) {
+    return sales.reduce((rest, sale) => (sale.payment && sale.outcome !== "refused" ? rest - sale.request.amount : rest), balance);
+}
+async function watchNetwork(devnet, store, shopAddress) {
     for (;; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
         await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => { });
         const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
         setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
         getElement("outage-warning").hidden = account !== undefined;
         getElement("clock-warning").hidden = devnet.clockLagMillis === 0;
+        if (!account)
+            continue;
+        const unmatchedAmount = await store.listSales().then((sales) => computeUnmatchedAmount(account.balance, sales), () => 0n);
+        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n;
+        if (unmatchedAmount > 0n)
+            setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
     }
 }
 async function showSubmission(box, client, signed) {
@@ -62,7 +71,7 @@ try {
     setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
     await new Till(devnet, store, faucet, shop.address).startTill();
     setUpDoubleSpend(devnet, faucet);
-    void watchNetwork(devnet, shop.address);
+    void watchNetwork(devnet, store, shop.address);
     void runActivity(devnet, faucet);
 }
 catch (error) {
