@@ -22,15 +22,18 @@ const (
 	PromiseFreshness      Promise = "freshness"
 	PromiseArchive        Promise = "archive"
 	PromisePrivacy        Promise = "privacy"
+	PromiseNotPaid        Promise = "not-paid"
+	PromisePayOnce        Promise = "pay-once"
 )
 
 // Liveness promises. PromiseEvidence fails if the record is too incomplete to check the others.
 const (
-	PromiseLatency  Promise = "latency"
-	PromiseProgress Promise = "progress"
-	PromiseRecovery Promise = "recovery"
-	PromiseOverload Promise = "overload"
-	PromiseEvidence Promise = "evidence"
+	PromiseLatency      Promise = "latency"
+	PromiseProgress     Promise = "progress"
+	PromiseRecovery     Promise = "recovery"
+	PromiseOverload     Promise = "overload"
+	PromiseNextPurchase Promise = "next-purchase"
+	PromiseEvidence     Promise = "evidence"
 )
 
 // maxExampleCount limits the examples of each promise.
@@ -38,7 +41,7 @@ const maxExampleCount = 3
 
 // IsSafety reports whether a violation is a wrong answer, rather than a late one.
 func (p Promise) IsSafety() bool {
-	return !slices.Contains([]Promise{PromiseLatency, PromiseProgress, PromiseRecovery, PromiseOverload, PromiseEvidence}, p)
+	return !slices.Contains([]Promise{PromiseLatency, PromiseProgress, PromiseRecovery, PromiseOverload, PromiseNextPurchase, PromiseEvidence}, p)
 }
 
 // Violation summarizes the failures of one promise.

@@ -70,6 +70,7 @@ type run struct {
 	faulty, honest []int
 	conditions     labnode.Conditions
 	expectations   promises.Expectations
+	violations     []violation
 	splitsRivals   atomic.Bool
 	// background holds the goroutines of floods, and the waits for extra processes.
 	background sync.WaitGroup
@@ -103,7 +104,7 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	}
 	r.recorder, err = promises.Start(ctx, promises.Config{
 		Genesis: r.network.Genesis, APIURLs: r.network.GetAPIURLs(), Faulty: r.faulty, Rate: float64(options.Rate), Seed: options.Seed,
-		WalletCount: r.network.Genesis.Accounts.Count - definition.spamWalletCount, PresignedCount: definition.presignedCount, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
+		WalletCount: r.network.Genesis.Accounts.Count - definition.reservedWalletCount, PresignedCount: definition.presignedCount, DrainTimeout: recoveryTimeout, OnRivals: r.handOverRivals,
 	})
 	if err != nil {
 		return nil, err
@@ -123,6 +124,9 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	report = promises.Check(record, r.expectations)
 	for _, validator := range r.honest[:definition.archiveCount] {
 		r.recorder.CheckArchive(ctx, validator, report)
+	}
+	for _, found := range r.violations {
+		report.AddViolation(found.promise, "%s", found.message)
 	}
 	if stepError != nil {
 		report.AddViolation(promises.PromiseProgress, "%v", stepError)
@@ -146,8 +150,8 @@ func (r *run) startNetwork(definition Scenario) error {
 		return err
 	}
 	walletCount := promises.MinWalletCount + walletsPerRate*r.options.Rate + definition.extraWalletCount
-	if definition.spamWalletCount > 0 {
-		walletCount += definition.spamWalletCount + r.options.Rate*int(r.options.SpamTime/time.Second)
+	if definition.reservedWalletCount > 0 {
+		walletCount += definition.reservedWalletCount + r.options.Rate*int(r.options.SpamTime/time.Second)
 	}
 	laneCount := 0
 	if definition.hasFewLanes {

@@ -36,8 +36,8 @@ type Scenario struct {
 	capacity, rate, validatorCount int
 	// extraWalletCount wallets are for a surge, and presignedCount of its payments are signed before the load.
 	extraWalletCount, presignedCount int
-	// The last spamWalletCount test wallets are not the recorder's.
-	spamWalletCount int
+	// The last reservedWalletCount test wallets are not the recorder's.
+	reservedWalletCount int
 	// Unless coreCount is 0, the validators share that many cores, and the recorder has the others.
 	coreCount int
 	// hasFewLanes leaves a quorum when all batchers are down. The others have the product's lane count.
@@ -51,6 +51,7 @@ func ListScenarios() []Scenario {
 	scenarios := []Scenario{
 		{Name: "random", inject: injectRandomFaults, countFaulty: countFifth},
 		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, validatorCount: 10, rate: 300},
+		{Name: "sales", inject: injectSales, countFaulty: countFifth, reservedWalletCount: customerCount * walletsPerCustomer},
 		{Name: "state-sync", inject: injectStateSync},
 		{Name: "liars", inject: injectLiars, countFaulty: countFifth},
 		{Name: "rolling-restart", inject: injectRollingRestart},

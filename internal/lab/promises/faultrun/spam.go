@@ -33,9 +33,9 @@ const (
 // listSpamScenarios returns the scenarios whose excess load lasts for Options.SpamTime.
 // In spam-* the recorder's payments keep the latency promise throughout.
 func listSpamScenarios() []Scenario {
-	scenarios := []Scenario{{Name: "spam-gap", validatorCount: 5, spamWalletCount: gapWalletCount, inject: injectGapSpam}}
+	scenarios := []Scenario{{Name: "spam-gap", validatorCount: 5, reservedWalletCount: gapWalletCount, inject: injectGapSpam}}
 	for _, load := range []Scenario{{Name: "spam", inject: injectSplitSpam}, {Name: "sustained", inject: injectSustainedOverload}} {
-		load.validatorCount, load.rate, load.spamWalletCount = 5, spamBaseRate, 1+crowdWalletCount
+		load.validatorCount, load.rate, load.reservedWalletCount = 5, spamBaseRate, 1+crowdWalletCount
 		lanes, processors := load, load
 		lanes.Name, lanes.capacity = load.Name+"-lanes", spamCapacity
 		processors.Name, processors.coreCount = load.Name+"-processors", 2
