@@ -134,6 +134,9 @@ var mutations = []mutation{
 	{"R12 an unsigned batch is evidence for a ban", "checkpoint/evidence.go", "", "!isKnown || !keyring.Verify(", "!isKnown || false && !keyring.Verify("},
 	{"R12 a bundle applies on another root", "checkpoint/bundle.go", "", " || proposal.PreviousRoot != root", ""},
 	{"R12 a certificate does not cover the root", "agreement/certificate.go", "", "fields, c.PreviousRoot[:], ", "fields, "},
+	{"R12 an archive takes a bundle without a valid certificate", "archive/repair.go", "", "return apply, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)", "return apply, nil"},
+	{"R12 an archive takes an extract with an uncertified header", "archive/repair.go", "", "receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, nextCertificate),", "func() error { _, _ = receipt.Verify, nextCertificate; return nil }(),"},
+	{"R12 an archive takes an extract with other payments", "archive/repair.go", "", ".GetRoot() != header.PaymentsRoot {", ".GetRoot() != header.PaymentsRoot && false {"},
 	{"R12 the root omits the schedule", "ledger/header.go", "", "h.Encode()...))", "h.Encode()[:headerFixedSize]...))"},
 	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
 
