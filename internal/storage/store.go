@@ -58,8 +58,10 @@ type Options struct {
 	// ImageWriteDuration is the longest time over which the writing of an image is spread.
 	// The default is 200 ms per checkpoint of the image interval, a tenth of the time between images.
 	ImageWriteDuration time.Duration
-	Logger             *slog.Logger
-	FS                 vfs.FS
+	// OnWriteTimeout gets an ErrWriteTimeout, on another goroutine than the one that is blocked.
+	OnWriteTimeout func(error)
+	Logger         *slog.Logger
+	FS             vfs.FS
 }
 
 func (o *Options) applyDefaults() {
@@ -71,6 +73,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.ImageWriteDuration <= 0 {
 		o.ImageWriteDuration = time.Duration(o.Genesis.ImageInterval) * 200 * time.Millisecond
+	}
+	if o.OnWriteTimeout == nil {
+		o.OnWriteTimeout = func(error) {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -112,6 +117,7 @@ func (s *Store) runWrite(write func() error) error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
 	}
+	defer s.startWatchdog()()
 	if err := write(); err != nil {
 		return s.recordFailure(err)
 	}

@@ -1,0 +1,41 @@
+package storage_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/storagetest"
+)
+
+func TestFsyncThatDoesNotReturnIsReported(t *testing.T) {
+	chain := newSmallChain(t)
+	for syncDuration, expectedCount := range map[time.Duration]int32{59 * time.Second: 0, time.Hour: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var timeoutCount atomic.Int32
+			isSlow := false
+			options := getSmallOptions(chain, storagetest.InterceptWrites(storagetest.NewFormattedFiles(t), func(operation errorfs.Op) error {
+				if isSlow && operation.Kind == errorfs.OpFileSyncData {
+					time.Sleep(syncDuration)
+				}
+				return nil
+			}))
+			options.OnWriteTimeout = func(err error) {
+				require.ErrorIs(t, err, storage.ErrWriteTimeout)
+				timeoutCount.Add(1)
+			}
+			store, _ := storagetest.OpenStore(t, options)
+			require.NoError(t, store.AppendRecords([]protocol.Record{{Epoch: 1, Kind: 1}}))
+			isSlow = true
+			require.NoError(t, store.SyncRecords())
+			time.Sleep(time.Hour)
+			require.Equal(t, expectedCount, timeoutCount.Load())
+		})
+	}
+}
