@@ -12,6 +12,7 @@ const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 /** A payment is on time within ON_TIME_FACTOR hedge delays, which include a successful hedge, and within MAX_HEDGE_DELAY_MILLIS. */
 const ON_TIME_FACTOR = 2;
+const MAX_LOOKUPS_PER_SECOND = 20;
 
 /** What a client has learned about its gateways. */
 export class Ranking {
@@ -23,6 +24,7 @@ export class Ranking {
   readonly #latencies: number[] = [];
   #lastVerifiedMillis = 0;
   #paymentCount = 0;
+  #lookupWindow = { second: 0, count: 0 };
   #requestBalance = MAX_REQUEST_BALANCE;
 
   constructor(gateways: string[]) {
@@ -43,6 +45,13 @@ export class Ranking {
     if (this.#requestBalance < 1) return false;
     this.#requestBalance--;
     return true;
+  }
+
+  /** Reports whether a payment may be looked up for a rival. The limit is shared by all payments. */
+  takeLookup(): boolean {
+    const second = Math.floor(performance.now() / 1000);
+    if (second !== this.#lookupWindow.second) this.#lookupWindow = { second, count: 0 };
+    return ++this.#lookupWindow.count <= MAX_LOOKUPS_PER_SECOND;
   }
 
   /** Returns the p95 of recent latencies. */

@@ -2,7 +2,7 @@ import { type Answer, Attempt } from "./attempt.js";
 import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
 import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
-import { type JsonResponse, fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { type JsonResponse, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Claim, Network } from "./network.js";
 import { type SignedPayment, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
@@ -49,6 +49,7 @@ export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
 const MIN_LOOKUP_INTERVAL_MILLIS = 100;
 const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
+const LOOKUP_TIMEOUT_MILLIS = 1000;
 /** The Date header has whole seconds, and arrives with a delay. */
 const CLOCK_TOLERANCE_SECONDS = 3;
 
@@ -114,8 +115,11 @@ export class Submission {
     for (let interval = MIN_LOOKUP_INTERVAL_MILLIS; ; interval = Math.min(1.25 * interval, MAX_LOOKUP_INTERVAL_MILLIS)) {
       await waitMillis(interval, signal);
       if (signal.aborted || !this.#isWatching()) return;
-      // A failed lookup changes nothing, and one that stalls must not delay the next.
-      fetchJson(`${this.#lastGateway}/v1/payments/${this.paymentId}`, signal).then(({ body }) => this.#recordRival(body), () => {});
+      if (!this.context.ranking.takeLookup()) continue;
+      // One lookup at a time: stalled ones would take the connections that a browser needs for hedges.
+      const url = `${this.#lastGateway}/v1/payments/${this.paymentId}`;
+      const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(url, lookupSignal)).catch(() => undefined);
+      if (response) this.#recordRival(response.body);
     }
   }
 

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { chooseAttestorCounts, decodeAttestations, drawOrder, encodeAttestors } from "../dist/attestation.js";
 import * as voltra from "../dist/index.js";
+import { formatAuthorizedVoid, formatUnpayableVoid } from "../dist/void.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
 const networkId = vectors.genesis.network_id;
@@ -18,6 +19,17 @@ test("payments have the published bytes, ID, signature and request URI", async (
     const { payee, amount, reference, expiresAt } = parsed;
     assert.equal(voltra.formatRequest(parsed), vector.request_uri);
     assert.deepEqual(voltra.parseRequest(vector.request_uri), { payee, amount, reference, expiresAt });
+  }
+});
+
+test("voids have the published bodies", async () => {
+  assert.equal(vectors.voids.length, 4);
+  for (const vector of vectors.voids) {
+    const target = voltra.parsePayment(JSON.stringify(vector.payment));
+    const walletIndex = vector[`${vector.authority}_test_wallet`];
+    const authority = walletIndex === undefined ? { secret: vector.secret } : await voltra.Key.deriveTestWallet(walletIndex);
+    const body = vector.authority === "unpayable" ? formatUnpayableVoid(target) : await formatAuthorizedVoid(target, vector.payment_id, authority);
+    assert.deepEqual(JSON.parse(body), vector.body);
   }
 });
 

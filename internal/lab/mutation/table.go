@@ -75,6 +75,8 @@ var mutations = []mutation{
 	{"R6 an unknown spender is a conflict", "finality/watcher.go", "", "GetCoin()); isKnown {", "GetCoin()); isKnown || true {"},
 	{"R6 a rival is final", "finality/watcher.go", "", "if watched.ID == spender {", "if true {"},
 	{"R6 a spent coin is declined", "gateway/admission.go", "", "if g.config.Tracker.IsSpent(spend) {", "if false {"},
+	{"R6 an attestation with torsion is passed on", "gateway/collection.go", "", "keyring.VerifyStrictly(signatures...)", "keyring != nil && g.config.Keyring.Verify(signatures...)"},
+	{"R6 an attestor's key can have torsion", "keyring/keyring.go", "gateway", "!k.hasPrimeOrder[signed.Signer].Load()", "false"},
 	{"R6 a pending payment is attested", "gateway/attestor.go", "", "if outcome.Status != payment.StatusPending {", "if true {"},
 
 	{"R7 the freeze stops no batch", "snow/round.go", "", "v.config.Parameters, !batch.epoch.isFrozen", "v.config.Parameters, true"},

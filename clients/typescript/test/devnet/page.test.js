@@ -314,6 +314,27 @@ test("a payment that a wallet submits itself is reported as unmatched", async ()
   await other.context().close();
 });
 
+test("a sale is final while any one validator is paused, and resolves after all were paused", async () => {
+  const runWhilePaused = async (validators, action) => {
+    for (const { pid } of validators) process.kill(pid, "SIGSTOP");
+    await action().finally(() => validators.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
+  };
+  for (const validator of manifest.validators.slice(0, 3)) {
+    await createSale("Paused", "1");
+    const paymentText = formatPayment(await signShownRequest());
+    await runWhilePaused([validator], () => pastePayment(paymentText).then(() => waitForState("sale-status", "final")));
+  }
+  await createSale("All paused", "1");
+  await runWhilePaused(manifest.validators, async () => {
+    await pastePayment(formatPayment(await signShownRequest()));
+    await waitForState("sale-status", "unknown");
+    await page.waitForSelector("#outage-warning");
+    await assertTextSuitsCashier();
+  });
+  await waitForState("sale-status", "final");
+  await waitForText("#balance", /^29.25$/);
+});
+
 test("one coin spent at two shops is final at one and refused at the other", async () => {
   await page.click("#double-spend");
   await page.waitForSelector("#double-spend:enabled");

@@ -9,6 +9,7 @@ const MAX_REQUEST_BALANCE = 32;
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 const ON_TIME_FACTOR = 2;
+const MAX_LOOKUPS_PER_SECOND = 20;
 export class Ranking {
     gateways;
     #proven = new Set();
@@ -16,6 +17,7 @@ export class Ranking {
     #latencies = [];
     #lastVerifiedMillis = 0;
     #paymentCount = 0;
+    #lookupWindow = { second: 0, count: 0 };
     #requestBalance = MAX_REQUEST_BALANCE;
     constructor(gateways) {
         this.gateways = gateways;
@@ -33,6 +35,12 @@ export class Ranking {
             return false;
         this.#requestBalance--;
         return true;
+    }
+    takeLookup() {
+        const second = Math.floor(performance.now() / 1000);
+        if (second !== this.#lookupWindow.second)
+            this.#lookupWindow = { second, count: 0 };
+        return ++this.#lookupWindow.count <= MAX_LOOKUPS_PER_SECOND;
     }
     getHedgeDelayMillis() {
         if (this.#latencies.length < MIN_LATENCY_COUNT)

@@ -2,13 +2,14 @@ import { Attempt } from "./attempt.js";
 import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
 import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
-import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { formatPayment, hasValidSignature } from "./payment.js";
 import { formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
 const MIN_LOOKUP_INTERVAL_MILLIS = 100;
 const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
+const LOOKUP_TIMEOUT_MILLIS = 1000;
 const CLOCK_TOLERANCE_SECONDS = 3;
 export class Submission {
     context;
@@ -70,7 +71,12 @@ export class Submission {
             await waitMillis(interval, signal);
             if (signal.aborted || !this.#isWatching())
                 return;
-            fetchJson(`${this.#lastGateway}/v1/payments/${this.paymentId}`, signal).then(({ body }) => this.#recordRival(body), () => { });
+            if (!this.context.ranking.takeLookup())
+                continue;
+            const url = `${this.#lastGateway}/v1/payments/${this.paymentId}`;
+            const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(url, lookupSignal)).catch(() => undefined);
+            if (response)
+                this.#recordRival(response.body);
         }
     }
     async #sendRequest(gateway, maxWaitMillis, signal) {
