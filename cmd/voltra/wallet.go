@@ -141,7 +141,7 @@ func checkRepeatedPayment(network *client.Network, wallet *client.Wallet, reques
 	for _, pending := range wallet.ListPending() {
 		if request.Reference == (payment.Reference{}) && pending.Reference == request.Reference && pending.Payee == request.Payee && pending.Amount == request.Amount {
 			return cli.ExitError{Code: cli.ExitUnknown, Err: fmt.Errorf(
-				"no payment was signed, because the identical payment %s has an unknown outcome; run 'voltra wallet resume' first", pending.ComputeID(network.GetID()))}
+				"no payment was signed, because the identical payment %s has an unknown outcome; run 'voltra wallet resume' or 'voltra wallet cancel' first", pending.ComputeID(network.GetID()))}
 		}
 	}
 	return nil
