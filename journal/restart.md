@@ -106,5 +106,4 @@ lose their confirmations and must poll. In that setup with 150 validators, they 
 
 ## Open
 
-A downtime of two checkpoints, about 3 s, makes a sound disk stale. At n = 5, two such validators at once stop the network
-until an operator vouches. With 16 faults in 30 s that happened in 14 of 200 seeds. Restart one validator at a time.
+Above 128 validators, a downtime of two checkpoints still makes a sound disk stale. [disk-identity.md](disk-identity.md) has the solution for smaller networks.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -45,6 +46,9 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 		return partialDiagnosis
 	case status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
 		return report(api.FaultValidator, "catching_up", "this validator is at checkpoint %d, and the network is at %d", status.Checkpoint, status.HighestCertificate)
+	case isStalled && status.IsStale && status.HighestCertificate == 0:
+		return report(api.FaultNetwork, "stalled_stale",
+			"no checkpoint is known, and this validator cannot start a network because its data directory is not a formatted one; see 'voltra node format --help'")
 	case isStalled && status.IsStale:
 		return report(api.FaultNetwork, "stalled_stale",
 			"no checkpoint for %s, and this validator cannot help because its disk is marked stale; see 'voltra node vouch --help'", checkpointAge.Round(time.Second))
@@ -61,6 +65,8 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	case status.SampleResponseRate < requiredResponseRate && !isStarting:
 		return report(api.FaultNetwork, "low_response", "%.0f%% of the sample answers, and rounds need %.0f%%; only checkpoints can finalize payments",
 			100*status.SampleResponseRate, 100*requiredResponseRate)
+	case !status.IsReady:
+		return report(api.FaultValidator, "not_ready", "this validator votes, but answers terminals with 503: %s", cmp.Or(status.Detail, "its event loop is late"))
 	case clockOffset.Abs() > maxClockOffset:
 		return report(api.FaultValidator, "clock_skew", "this machine's clock differs from the network's by %s; synchronize it with NTP", clockOffset.Round(time.Second))
 	}

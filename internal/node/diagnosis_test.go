@@ -30,6 +30,7 @@ func TestDiagnosisSeparatesValidatorFromNetwork(t *testing.T) {
 		{api.FaultValidator, "isolated", isolateValidator},
 		{api.FaultValidator, "catching_up", func(s *api.Status) { s.State, s.IsReady, s.HighestCertificate = "syncing", false, 90 }},
 		{api.FaultValidator, "joining", func(s *api.Status) { s.State, s.IsReady = "following", false }},
+		{api.FaultValidator, "not_ready", func(s *api.Status) { s.IsReady = false }},
 		{api.FaultValidator, "slow_disk", func(s *api.Status) { s.FsyncMillis = 450 }},
 		{api.FaultValidator, "clock_skew", func(s *api.Status) { s.ClockOffsetMillis = -60_000 }},
 		{api.FaultNetwork, "stalled", stallNetwork},

@@ -68,6 +68,9 @@ type node struct {
 	// hasNoImage is set while the last state sync found no image.
 	hasNoImage bool
 
+	// result receives the first of the sessions' result and a write timeout.
+	result chan error
+
 	storeMutex sync.RWMutex
 	store      *storage.Store // nil between sessions
 }
@@ -103,7 +106,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	n.logger.Info("validator started", "network_id", n.Genesis.NetworkID, "validator_count", len(n.Genesis.Validators),
 		"address", n.Genesis.Validators[n.Self].Address, "api_url", options.Config.API.GetLocalURL(), "pid", os.Getpid())
 
-	if err := n.runSessions(ctx); err != nil {
+	// A session that is blocked on its disk never returns, so the process must end without it.
+	go func() { n.reportResult(n.runSessions(ctx)) }()
+	if err := <-n.result; err != nil {
 		return err
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, errServerFailed) {
@@ -111,6 +116,13 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.logger.Info("validator stopped")
 	return nil
+}
+
+func (n *node) reportResult(err error) {
+	select {
+	case n.result <- err:
+	default:
+	}
 }
 
 func newNode(options Options, identity *Identity) (*node, error) {
@@ -123,6 +135,7 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		logger = options.Config.Log.NewLogger(os.Stderr)
 	}
 	n := &node{
+		result:      make(chan error, 1),
 		Identity:    identity,
 		options:     options,
 		logger:      logger.With("validator", identity.Self),

@@ -58,12 +58,13 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts) (err error) {
 	n.health.recordLoading()
 	store, recovery, err := storage.Open(storage.Options{
-		Directory:    n.options.Config.Storage.DataDirectory,
-		Genesis:      n.Genesis,
-		Accounts:     accounts,
-		Self:         n.Self,
-		DiskCapBytes: n.options.Config.Storage.DiskCapMiB << 20,
-		Logger:       n.logger,
+		Directory:      n.options.Config.Storage.DataDirectory,
+		Genesis:        n.Genesis,
+		Accounts:       accounts,
+		Self:           n.Self,
+		DiskCapBytes:   n.options.Config.Storage.DiskCapMiB << 20,
+		OnWriteTimeout: n.reportResult,
+		Logger:         n.logger,
 	})
 	if err != nil {
 		return err
