@@ -2,20 +2,30 @@ package finality
 
 import (
 	"maps"
+	"slices"
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
-// horizonLifetime is how many checkpoints after its horizon a target is remembered. Forgetting one only delays its void.
-const horizonLifetime = 8
+// targetLifetime is for how many checkpoints the target of a void is remembered. Forgetting one only delays its void.
+const targetLifetime = 8
 
 // VoidGuard enforces R14: it selects the voids with payment.AuthorityUnpayable that get no vote of this validator.
+// It also opposes the new entries of an unpayable target, with which a faulty batcher could keep its void from ever getting a vote.
 type VoidGuard struct {
 	tracker *Tracker
 	credits [2]creditSet // by the parity of the epoch
 	// horizons holds, by target, the last epoch with a live credit when this validator first saw a void of the target.
 	horizons map[payment.ID]uint64
+	// targets holds the targets that were unpayable when a void arrived. targetPayers covers their payers.
+	targets      map[payment.ID]voidTarget
+	targetPayers addressFilter
+}
+
+type voidTarget struct {
+	payer payment.Address
+	epoch uint64 // of its latest void
 }
 
 // creditSet holds the payees of one epoch's entries, decided or not. It reads a batch only once a void needs it.
@@ -28,7 +38,7 @@ type creditSet struct {
 
 // NewVoidGuard returns a VoidGuard that must see every batch of the voter, in the same order.
 func NewVoidGuard(tracker *Tracker) *VoidGuard {
-	return &VoidGuard{tracker: tracker, horizons: map[payment.ID]uint64{}}
+	return &VoidGuard{tracker: tracker, horizons: map[payment.ID]uint64{}, targets: map[payment.ID]voidTarget{}}
 }
 
 // AddBatch records the credits of a batch of a live epoch, and returns the ascending indexes of the entries
@@ -38,40 +48,54 @@ func (g *VoidGuard) AddBatch(batch *lane.Batch, isVoting bool) (opposed []int) {
 	credits := &g.credits[batch.Epoch%2]
 	if credits.epoch != batch.Epoch {
 		*credits = creditSet{epoch: batch.Epoch}
-		maps.DeleteFunc(g.horizons, func(_ payment.ID, horizon uint64) bool { return horizon+horizonLifetime < applied })
+		g.forgetTargets(applied)
 	}
 	credits.unread = append(credits.unread, batch)
+	for index := 0; len(g.targets) > 0 && index < len(batch.Payments); index++ {
+		if entry := &batch.Payments[index]; g.targetPayers.mayHaveAddress(&entry.Payer) && g.targets[entry.ID].epoch > 0 && g.tracker.IsUnpayable(entry) {
+			opposed = append(opposed, index)
+		}
+	}
 	for index := range batch.Voids {
 		void := &batch.Voids[index]
-		if void.Authority != payment.AuthorityUnpayable {
-			continue
+		target := lane.NewVoidTarget(&void.Void)
+		isUnpayable := g.tracker.IsUnpayable(target)
+		if isUnpayable {
+			g.targets[void.TargetID] = voidTarget{payer: target.Payer, epoch: batch.Epoch}
+			g.targetPayers.addAddress(&target.Payer)
 		}
 		// In the open epoch, a checkpoint that this validator has not applied can hold a credit that it never saw.
-		if !isVoting || !g.isUnpayable(void, applied) || batch.Epoch != applied+1 {
+		if void.Authority == payment.AuthorityUnpayable &&
+			(!isVoting || !isUnpayable || g.getHorizon(void.TargetID, target, applied) > applied || batch.Epoch != applied+1) {
 			opposed = append(opposed, void.Index)
 		}
 	}
+	slices.Sort(opposed)
 	return opposed
 }
 
-// isUnpayable reports whether the final payments leave the target unpayable, and include every credit
-// that was live at the first sight of the target.
-func (g *VoidGuard) isUnpayable(void *lane.Void, applied uint64) bool {
-	target := &lane.Payment{Signed: void.Target, PayerIndex: lane.NoIndex, PayeeIndex: lane.NoIndex}
-	if !g.tracker.IsUnpayable(target) {
-		return false
+func (g *VoidGuard) forgetTargets(applied uint64) {
+	maps.DeleteFunc(g.horizons, func(_ payment.ID, horizon uint64) bool { return horizon+targetLifetime < applied })
+	maps.DeleteFunc(g.targets, func(_ payment.ID, target voidTarget) bool { return target.epoch+targetLifetime < applied })
+	g.targetPayers = addressFilter{}
+	for _, target := range g.targets {
+		g.targetPayers.addAddress(&target.payer)
 	}
-	horizon, isKnown := g.horizons[void.TargetID]
+}
+
+// getHorizon returns the last epoch with a credit that was live at the first sight of a void of the target, or 0.
+func (g *VoidGuard) getHorizon(id payment.ID, target *lane.Payment, applied uint64) uint64 {
+	horizon, isKnown := g.horizons[id]
 	if !isKnown {
 		horizon = g.findLastCredit(g.tracker.resolvePayer(target), applied)
 		if payee := g.tracker.resolvePayee(target); payee.index == lane.NoIndex && target.Amount < g.tracker.minFirstDeposit {
 			horizon = max(horizon, g.findLastCredit(payee, applied))
 		}
 		if horizon > applied {
-			g.horizons[void.TargetID] = horizon
+			g.horizons[id] = horizon
 		}
 	}
-	return horizon <= applied
+	return horizon
 }
 
 // findLastCredit returns the last live epoch with an entry that pays account, or 0.

@@ -54,6 +54,17 @@ func TestGuardWaitsForTheCheckpointOfEveryLiveCredit(t *testing.T) {
 	}
 }
 
+func TestGuardOpposesATargetOnlyWhileItIsUnpayable(t *testing.T) {
+	f := newFixture(t)
+	guard, target := NewVoidGuard(f.Tracker), f.createPayment(0, 0, 1, balance+1)
+	batch := createBatch(2, *f.createPayment(0, 0, 1, balance+2), *target)
+	require.Empty(t, guard.AddBatch(batch, true))
+	guard.AddBatch(createVoidBatch(1, target, payment.AuthorityPayer), true)
+	require.Equal(t, []int{1}, guard.AddBatch(batch, true))
+	f.AddDecided(1, f.createPayment(1, 0, 0, 1))
+	require.Empty(t, guard.AddBatch(batch, true))
+}
+
 func TestGuardWaitsForACreditThatCanCreateThePayee(t *testing.T) {
 	f := newFixture(t)
 	guard := NewVoidGuard(f.Tracker)

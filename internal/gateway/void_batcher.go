@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
 )
 
@@ -132,16 +133,22 @@ func compareVoids(first, second *queuedVoid) int {
 		slices.Compare(first.entry.ID[:], second.entry.ID[:]))
 }
 
-// needsEntry is false for a void that cannot become final in the target's epoch, or whose coin has a live entry.
+// needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
 func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	entry, tracker := &queued.entry, b.config.Tracker
 	if earlier := b.packed[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
 		return false
 	}
-	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(&lane.Payment{Signed: queued.Target, PayerIndex: lane.NoIndex, PayeeIndex: lane.NoIndex}) {
+	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
+		return false
+	}
+	// Validators end a lane that holds two rivals.
+	entries := b.config.Voter.ListEntries(nil, entry)
+	isInChain := func(live snow.Entry) bool { return live.Epoch == target.Epoch && live.Lane == target.Lane }
+	if mustWaitForEntries(tracker, &queued.Void, entries) || slices.ContainsFunc(entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) {
 		return false
 	}
 	// The payee of the entry is the payer, so IsDepositAllowed tells whether that has an account.
 	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowed(entry) &&
-		!tracker.IsBehindEarlierSpend(entry, target.Epoch) && len(b.config.Voter.ListEntries(nil, entry)) == 0
+		!tracker.IsBehindEarlierSpend(entry, target.Epoch)
 }

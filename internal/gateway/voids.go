@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -70,7 +73,7 @@ func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {
 	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) || g.isExpired(now, spend)
 }
 
-// followVoid forwards the void to one lane after another while its coin has no live entry.
+// followVoid forwards the void to one lane after another until it has an entry.
 func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 	void := tracked.void
 	if tracked.admitBy = (time.Time{}); tracked.isReserved {
@@ -82,7 +85,7 @@ func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 	}
 	void.forwardedAt = now
 	next := g.chains.getChain(&void.entry).nextSequence
-	if void.entry.Sequence < next || void.entry.Sequence-next > maxVoidGap || len(g.listEntries(&void.entry)) > 0 {
+	if void.entry.Sequence < next || void.entry.Sequence-next > maxVoidGap || mustWaitForEntries(g.config.Tracker, void.Void, g.listEntries(&void.entry)) {
 		return
 	}
 	if void.triedLanes == 1<<len(g.router.lanes)-1 {
@@ -91,6 +94,14 @@ func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 	laneIndex := g.router.chooseLane(now, &void.entry, void.triedLanes)
 	void.triedLanes |= 1 << laneIndex
 	g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+}
+
+// mustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
+// target cannot, and the entry of the void makes the validators oppose further ones.
+func mustWaitForEntries(tracker *finality.Tracker, void *payment.Void, entries []snow.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
+		return entry.Payment.Payment != void.Target.Payment || !tracker.IsUnpayable(entry.Payment)
+	})
 }
 
 // EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proof.

@@ -23,15 +23,20 @@ func NewVoidEntry(network payment.NetworkID, target *payment.Payment) Payment {
 	return NewPayment(network, &payment.Signed{Payment: target.GetVoidEntry()})
 }
 
+// NewVoidTarget returns the target of void for the lookup of its accounts. It has no ID and no PayerHash.
+func NewVoidTarget(void *payment.Void) *Payment {
+	return &Payment{Signed: void.Target, PayerIndex: NoIndex, PayeeIndex: NoIndex}
+}
+
 // SealVoids is Seal for one or more valid voids. It names their accounts by key.
 func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Header, voids []payment.Void) *Batch {
 	batch, firstExpiry := &Batch{}, voids[0].Target.ExpiresAt
 	body := binary.AppendUvarint(nil, firstExpiry)
 	for index := range voids {
 		void := &voids[index]
-		marked := Payment{Signed: void.Target, PayerIndex: NoIndex, PayeeIndex: NoIndex}
+		marked := NewVoidTarget(void)
 		marked.Amount = 0
-		body = appendVoidTail(appendPayment(body, &marked, firstExpiry), void)
+		body = appendVoidTail(appendPayment(body, marked, firstExpiry), void)
 		batch.Payments = append(batch.Payments, NewVoidEntry(network, &void.Target.Payment))
 		batch.Voids = append(batch.Voids, Void{Void: *void, TargetID: void.Target.ComputeID(network), Index: index})
 	}

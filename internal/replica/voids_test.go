@@ -153,6 +153,19 @@ func TestFaultyBatcherCannotVoidAFundedPayment(t *testing.T) {
 	}
 }
 
+// The votes on each entry of the payment last until its checkpoint, and the epochs overlap.
+func TestFaultyBatcherCannotKeepAnUnfundedPaymentAlive(t *testing.T) {
+	n := startTestNetwork(t, 5, 2)
+	unfunded := n.signTransfer(1, 0, 0, testBalance+1)
+	n.submitVoid(0, payment.NewUnpayableVoid(&unfunded.Signed))
+	for last := n.replicas[0].header.Number + 4; len(n.replies) == 0; {
+		require.Less(t, n.replicas[0].header.Number, last)
+		n.deliverToAll(n.replicas[0].epochs[1].number, 0, *unfunded)
+		n.waitForCheckpoint(0, n.replicas[0].header.Number+1)
+	}
+	n.expectOutcome(unfunded, payment.StatusRefused, 0)
+}
+
 func TestVoidWithAForgedProofIsInvalid(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	n.runFor(300 * time.Millisecond)

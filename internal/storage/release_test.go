@@ -1,0 +1,77 @@
+package storage_test
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/storagetest"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// extractFiles returns a temporary directory with the content of a tar.gz file.
+func extractFiles(t *testing.T, path string) string {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	decompressed, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	for directory, reader := t.TempDir(), tar.NewReader(decompressed); ; {
+		header, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return directory
+		}
+		require.NoError(t, err)
+		content, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		if target := filepath.Join(directory, header.Name); header.Typeflag == tar.TypeDir {
+			require.NoError(t, os.MkdirAll(target, 0o700))
+		} else {
+			require.NoError(t, os.WriteFile(target, content, 0o600))
+		}
+	}
+}
+
+// A release without voids wrote the directory, and was killed just after it had reported a payment final in epoch 9.
+// Its image is of checkpoint 4. The expected root is the answer of another validator of that release.
+func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
+	directory := extractFiles(t, "../../testdata/data-directory-version-1.tar.gz")
+	encoded, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
+	require.NoError(t, err)
+	network, err := genesis.Decode(encoded)
+	require.NoError(t, err)
+	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
+	header := recovery.State.GetHeader()
+	require.False(t, recovery.IsStale)
+	require.Equal(t, "a6e3af26befbbd10630212697022010a557763e22467d91e93bd82609a6dd662", payment.Hash(header.ComputeRoot()).String())
+	_, _, isKnown := store.FindSpend(payment.Coin{Payer: recovery.State.GetKey(2)})
+	require.True(t, isKnown)
+
+	var loggedIDs []string
+	for _, record := range recovery.Records {
+		if record.Kind != wire.RecordBatch {
+			continue
+		}
+		sealed, err := lane.ParseSealed(network.NetworkID, record.Payload)
+		require.NoError(t, err)
+		batch, err := sealed.Decode(network.NetworkID, recovery.State, header.AccountCount)
+		require.NoError(t, err)
+		require.True(t, edverify.VerifyAll(batch.AppendSignatureItems(nil)))
+		for _, logged := range batch.Payments {
+			loggedIDs = append(loggedIDs, logged.ID.String())
+		}
+	}
+	require.Contains(t, loggedIDs, "915f7fe73bd5b5e91f0c7f061f147bd169f91f92df42bc43ba4c3d65294953d7")
+}
