@@ -68,6 +68,16 @@ func TestSmallAnswerPassesAFloodOfLargeOnes(t *testing.T) {
 	require.LessOrEqual(t, servedBytes, seconds*limits.BytesPerSecond+limits.BurstBytes+2*largeBytes)
 }
 
+func TestQueueServesAfterTheClockStepsBack(t *testing.T) {
+	queue := NewQueue[int](QueueLimits{BytesPerSecond: 1000, BurstBytes: 1000, RequestBytes: 1, MaxPeerRequests: 1, Lifetime: time.Second})
+	for _, now := range []time.Time{startTime, startTime.Add(-time.Hour)} {
+		queue.AddRequest(now, 1, 0, 0)
+		_, _, isFound := queue.TakeRequest(now)
+		require.True(t, isFound, "at %v", now)
+		queue.ChargeAnswer(now, 10)
+	}
+}
+
 func TestQueueDropsRepeatedExcessAndExpiredRequests(t *testing.T) {
 	queue := NewQueue[int](QueueLimits{BytesPerSecond: 1000, BurstBytes: 1000, RequestBytes: 1, MaxPeerRequests: 2, Lifetime: time.Second})
 	queue.AddRequest(startTime, 1, 9, 0)

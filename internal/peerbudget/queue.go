@@ -26,7 +26,9 @@ type Queue[Request comparable] struct {
 	requesters map[protocol.ValidatorIndex]*requester[Request]
 	waiting    []*requester[Request] // in order of arrival
 	// paidAt is when the bytes served so far are paid off.
-	paidAt          time.Time
+	paidAt time.Time
+	// takenAt is the time of the last TakeRequest, which shows a clock that has stepped back.
+	takenAt         time.Time
 	ignoredAt       time.Time
 	lastAnswerBytes int
 	// answering is set from TakeRequest to ChargeAnswer.
@@ -88,6 +90,10 @@ func (q *Queue[Request]) AddRequest(now time.Time, from protocol.ValidatorIndex,
 // TakeRequest removes the next request, if one waits and the rate allows an answer.
 // The caller then calls ChargeAnswer, and no further request is returned until it has.
 func (q *Queue[Request]) TakeRequest(now time.Time) (peer protocol.ValidatorIndex, request Request, isFound bool) {
+	if now.Before(q.takenAt) {
+		q.paidAt = q.paidAt.Add(now.Sub(q.takenAt))
+	}
+	q.takenAt = now
 	next := q.findNextRequester(now)
 	if next == nil || q.answering != nil {
 		return peer, request, false
