@@ -39,7 +39,7 @@ With copies detected, the obvious step is to trust every sealed disk. That gives
 | Peers remember its last status | Nothing forces a status to arrive before a checkpoint vote counts, and a restart of all forgets it |
 | Reservations with the sample alone | Two sets of alpha share 78 of 196 members, which is far from 2^-64, and a stalled network has no alpha |
 | A reservation for many checkpoints | Cheap, but an image from inside the window passes, and a downtime shorter than it is not covered |
-| **A reservation per checkpoint with a quorum** | Chosen where the sample is the whole network. It adds 2(n-1) messages per checkpoint to at least 5n statuses. At 2,000 it would add 2,000 messages a second to 3,250 |
+| **A reservation per checkpoint with a quorum** | Chosen where the sample is the whole network. It adds 2(n-1) messages per checkpoint, and an idle validator sends 2.5n statuses a second. At 2,000 it would add 2,000 messages a second to 3,250 |
 
 The first version had no signatures. A liar could then claim any reservation, so up to f claims had to be outwaited, and after 10 s six old disks
 of ten could outvote two current ones that the test by lag would have believed. With a signature, one reply is a proof. It also
