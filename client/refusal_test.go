@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -253,5 +254,40 @@ func TestGatewaysOfAnotherNetworkAreIgnored(t *testing.T) {
 		if account, err := f.newClient(t, other.serveHonestly, other.serveHonestly, f.serveHonestly).GetAccount(t.Context(), shop); account != f.getAccount() {
 			t.Errorf("account is %+v with error %v", account, err)
 		}
+	})
+}
+
+// The refusal of the expired payment arrives after that of the cancelled one.
+func TestExpiryDoesNotFreeTheCoinOfACancelledPayment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
+			recorder := httptest.NewRecorder()
+			if f.serveHonestly(recorder, request); strings.Contains(recorder.Body.String(), `"expired"`) {
+				time.Sleep(100 * time.Millisecond)
+			}
+			writer.WriteHeader(recorder.Code)
+			_, _ = recorder.Body.WriteTo(writer)
+		})
+		lasting := newRequest(50, 1)
+		lasting.ExpiresAt = uint64(time.Now().Add(time.Hour).Unix())
+		requireValue(wallet.Sign(t.Context(), lasting))
+		requireValue(wallet.Sign(t.Context(), newRequest(60, 2)))
+		time.Sleep(2 * DefaultLifetime)
+		requireSend(t, wallet, newRequest(1, 3), "final", 1)
+	})
+}
+
+func TestWalletRecoversFromAFalseReason(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
+			recorder := httptest.NewRecorder()
+			f.serveHonestly(recorder, request)
+			writer.WriteHeader(recorder.Code)
+			_, _ = writer.Write([]byte(strings.Replace(recorder.Body.String(), `"expired"`, `"conflict"`, 1)))
+		})
+		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
+		time.Sleep(2 * DefaultLifetime)
+		requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
+		requireSend(t, wallet, newRequest(1, 3), "final", 0)
 	})
 }

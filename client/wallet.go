@@ -274,7 +274,7 @@ func (w *Wallet) signPayment(fields payment.Payment, isHandOver bool) (startedSu
 	}
 	fields.Sequence = w.state.findFreeSequence()
 	fields.ExpiresAt = cmp.Or(fields.ExpiresAt, uint64(time.Now().Add(DefaultLifetime).Unix()))
-	entry := &walletEntry{}
+	entry := &walletEntry{conflictCount: w.state.conflictCount}
 	if isHandOver {
 		entry.HandedOverAtMillis = time.Now().UnixMilli()
 	}

@@ -16,6 +16,7 @@ type walletEntry struct {
 	// submissionCount counts submissions and hand-overs since the entry became pending.
 	// activeCount counts the submissions that are running.
 	submissionCount, activeCount int
+	conflictCount                uint64 // that of the state when the payment was signed
 	isFiller                     bool
 	isCancelled                  bool          // its latest submission is a cancellation
 	lastFailure                  error         // of its latest submission

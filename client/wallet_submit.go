@@ -122,10 +122,10 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 		_ = w.recordState(entry, walletlog.StateDiscarded) // Otherwise a wallet that only signs would fill up.
 		return
 	}
-	// The reason has no evidence. If it is false, the next payment fails and resets conflictCount.
+	// The reason has no evidence. If it is false, the next payment that is signed fails and resets conflictCount.
 	if result.Reason == payment.ReasonConflict {
 		w.state.conflictCount = max(w.state.conflictCount, entry.Signed.Sequence+1)
-	} else {
+	} else if entry.conflictCount == w.state.conflictCount {
 		w.state.conflictCount, w.state.cursor = 0, 0
 	}
 	if result.Status == payment.StatusRefused {

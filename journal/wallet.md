@@ -54,6 +54,9 @@ The costs: a purchase signed within 5 s of an abandoned one is unknown until the
 
 A payment that the wallet itself sent with an unknown outcome is still resubmitted. Cancelling it would silently drop the payments of programs that follow the manual.
 
+A wrong first version reset the wallet's count of coins lost to conflicts at any other failure. An expiry that was verified after a cancellation then
+made the next purchase sign the cancelled coin. Only the failure of a payment that was signed on that count resets it now.
+
 ## Contested payments
 
 A submission is held until its outcome, so the client polls the lookup every 100 ms, at most 20 times a second, and only if the callback is set.
