@@ -216,7 +216,7 @@ var mutations = []mutation{
 	{"R14 a credit by index is ignored", "finality/guard.go", "", "|= 1 << (entry.PayeeIndex % 64)", "|= 0"},
 	{"R14 a credit that creates the payee is ignored", "finality/guard.go", "", "horizon = max(horizon, g.findLastCredit(payee, applied))", ""},
 	{"R14 later credits put off a void", "finality/guard.go", "", "g.horizons[id] = horizon", ""},
-	{"R14 an unpayable target keeps getting votes", "finality/guard.go", "replica", "g.targetPayers.addAddress(&target.Payer)", ""},
+	{"R14 an unpayable target keeps getting votes", "finality/guard.go", "replica", "opposed = append(opposed, index)", "_ = index"},
 	{"R14 an opposed void gets a vote", "snow/voter.go", "replica", "v.withdrawEntry(state, index) // It", "// It"},
 	{"R14 an opposed void is a rival", "snow/voter.go", "replica", "v.withdrawEntry(state, index) // It", "v.withdrawEntry(state, index)\nv.indexEntry(state, index) // It"},
 	{"R14 a restart drops the vote for a void", "snow/voter.go", "replica", "isOpposed && state.getConfidence(index) < Voted", "isOpposed"},
