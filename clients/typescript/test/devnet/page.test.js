@@ -344,6 +344,7 @@ test("one coin spent at two shops is final at one and refused at the other", asy
 
 test("the charts follow background payments", async () => {
   await page.check("#background-payments");
+  await page.waitForRequest((request) => /"sequence":"5",.*"amount":"1"/.test(request.postData()));
   await page.locator("#throughput", { hasText: /^[1-9]\d* payments\/s/ }).waitFor();
   await page.locator("#latency", { hasText: /^\d+ ms/ }).waitFor();
   if (process.env.SCREENSHOT) {
