@@ -13,11 +13,11 @@ import (
 // in each, so the split gains nothing. See journal/admission.md.
 type Priority uint8
 
-const (
-	// priorityBlocked belongs to a payment that lacks funds or an earlier sequence number.
-	priorityBlocked Priority = 0
-	priorityCount            = 66
-)
+// priorityBlocked belongs to a payment that lacks funds or an earlier sequence number, or is a rival.
+const priorityBlocked Priority = 0
+
+// priorityCount covers priorityBlocked and the bit lengths from 0 to 64.
+const priorityCount = 66
 
 // payerChain is a payer's account after its final payments and the unbroken run of funded live entries that follows them.
 // An entry at nextSequence or before it can become final. An entry after it is behind a gap.

@@ -145,6 +145,8 @@ var mutations = []mutation{
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
 	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "if state.coveredTime >= required && ", "if "},
 	{"R13 a read ignores open entries", "replica/freshness.go", "", "return isUncertain", "return isUncertain && false"},
+	{"R13 a decline rests on an outdated payer", "gateway/admission.go", "", "isCurrent(requestedAt, spend.Payer) && ", ""},
+	{"R13 a decline rests on an outdated payee", "gateway/admission.go", "", "decline != DeclineDepositTooSmall", "true"},
 	{"R13 a delayed status counts as new", "replica/freshness.go", "", "c.fastestArrival == 0 || arrival < expected", "true"},
 	{"R13 a read ignores missing batches", "snow/coverage.go", "replica", " && epoch.holdsLocksOf(position)", " && position >= 0"},
 	{"R13 a follower decides between ticks", "replica/rounds.go", "", " && rounds.mayDecide &&", " &&"},

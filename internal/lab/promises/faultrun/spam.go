@@ -67,14 +67,14 @@ func (r *run) newCrowd() (crowd *spammer, capacity int) {
 	return crowd, capacity
 }
 
-// measureCapacity returns the highest rate of a ramp of which 95% were final. The recorder's payments are not in it.
+// measureCapacity returns the highest rate of final payments in a ramp, which ends after two successive steps with under 95% final.
+// The recorder's payments are not in it.
 func (r *run) measureCapacity(crowd *spammer) (capacity int) {
 	for rate, failedCount := firstRampRate, 0; r.ctx.Err() == nil && failedCount < 2; rate += rate / 5 {
 		crowd.sendLoad(r.ctx, rate, rampStepTime/2, true)
-		if _, finalRate := crowd.sendLoad(r.ctx, rate, rampStepTime/2, true); 100*finalRate < 95*rate {
-			failedCount++
-		} else {
-			capacity, failedCount = rate, 0
+		_, finalRate := crowd.sendLoad(r.ctx, rate, rampStepTime/2, true)
+		if capacity, failedCount = max(capacity, finalRate), failedCount+1; 100*finalRate >= 95*rate {
+			failedCount = 0
 		}
 	}
 	r.logStep("the capacity is %d payments/s", capacity)

@@ -1,0 +1,61 @@
+# Admission
+
+This entry replaces the limits of [overload.md](overload.md), sections 1, 5 and 6. Unless a row says otherwise, figures are single runs of real processes on the continental
+geography with 1,472-byte datagrams, on a shared 32-core machine with a load average of 13 to 40. "Before" is e5cc682 with the new scenarios. Only large differences mean anything.
+
+## The problems
+
+- **Free entries.** A batcher packed a payment behind a sequence gap after 120 ms. The checkpoint left it out, its gateway submitted it again, and the signature served for ever.
+  The gateway took any other pending payment of the payer for the predecessor. Thirty wallets made 46% of the honest payments time out.
+- **Free payments.** Valid payments have no fee either, and every queue was first come, first served.
+- **Collapse.** 21,000 payments/s on five validators fell to under 4,400/s after 135 s. One declined payment puts its payer's later ones behind a gap, so shedding itself produced the free entries.
+- **Two limits.** The gateway limited its queue for full lanes, and the API its rate for saturated processors. The second acted before parsing, so it could not prefer any payer.
+
+## Which payments get entries
+
+| Option | Verdict |
+|---|---|
+| The gateway holds a payment until its predecessor has an entry | Rejected on paper. A payer that uses several gateways would advance by one payment per broadcast, and a faulty gateway ignores the rule |
+| The batcher requires an entry of the previous coin | Rejected on paper. One entry from a faulty batcher starts a free run of 16,000, and so does a first payment that takes the whole balance |
+| **The batcher walks the payer's funded entries from the last final payment** | Chosen. The walk is cached for one batch |
+| **Also one entry behind a gap for each recent final payment** | Chosen, not measured alone. Gateways that avoid different lanes would otherwise serialize a busy payer |
+
+| Case | Before | After |
+|---|---|---|
+| A faulty gateway forwards 1,000 coins/s behind a gap to every lane; simulator, 200 validators, 15,000/s | Three times the traffic and the p99, by the review that found it | 4.399 MB/s and 389 ms, against 4.403 and 388 without it |
+| `spam-gap` for 20 s: p99 of each 10 s | 503, 730, 1,065, 1,075 ms; 349 MiB | 263, 279, 270, 263 ms; 201 MiB |
+| One payer at 2,000/s of 2,500/s, 10 validators on 8 cores: p99 | 361 ms | 343 ms |
+| The same with a censoring fifth | 5,031 of 25,086 final | All final, 365 ms |
+
+A faulty gateway can still send applicable payments, or rivals of them, to every lane. At 1,000 coins/s, 50 simulated validators and 5,000/s, that raised the traffic from 1.9 to 3.3 MB/s and left the p99 at 334 ms.
+
+## Priority
+
+| Option | Verdict |
+|---|---|
+| Least recently paid first | Rejected on paper: a new wallet has never paid |
+| Balance times the time since the last payment | Splitting gains nothing, and a poor payer that waits wins in the end. Not built, because it needs a time for each account |
+| **Balance divided by the payments since the applied checkpoint** | Chosen. The sequence number and the tracker give it without new state, and it falls along a payer's payments |
+
+A spammer with balance B can put about B/b payments in 2 to 4 s ahead of a payer with balance b, and several times that by passing the balance on as soon as it is final.
+So a payer with a very small balance waits behind a rich spammer for as long as the overload lasts.
+
+In `spam-lanes` at 4,500/s against about 1,800/s, the honest p99 was 10 to 17 s before and 257 ms after.
+
+## One controller
+
+The limit is a count of pending payments and not a rate. A count stops admission at once when the rounds slow down, and counting only equal or higher priorities
+needs no threshold. It lives in the gateway, so the simulator runs it.
+
+| Removed | Replaced by |
+|---|---|
+| The gateway's queue limit from its entry rate, its factor for mild overloads, and declines that prolong congestion | The controller |
+| The API's token bucket with its start, release and unused-limit rules | The controller |
+| The response delay as a signal, and the 500 ms limit of the submission queue | Nothing |
+| `mustWaitForGap`, which held only in full lanes, and the round robin over a list for each gateway | The chain and the priority |
+
+One mechanism is new. A decline by priority costs a parse, a signature check and a turn of the event loop, so each connection passes only 15% more than is admitted of it.
+
+**Wrong guess: that this throttle could also replace the rule for a connection's input backlog, and the limit on its queued responses.** Without them `saturation-5` had a p99 of 1,177 ms for status 429.
+The first second of the surge passed unthrottled, and the share kept rising while a starved event loop returned no declines. A client that never reads also got 26,924 requests in.
+With both rules back, and no rise during a backlog, the p99 was 280 ms. The three changes were not measured apart.
