@@ -3,6 +3,7 @@
 // The origin encodes the payload into Reed-Solomon shards, signs their Merkle root, and sends each
 // shard to a few relays. Each relay forwards it to its share of the validators. An honest origin's payload
 // arrives unchanged or not at all, and the caller repairs by pull. A faulty one can give each validator other bytes.
+// A Broadcaster has relays of its own for each payload. In a large network a SampleRoute carries the batches instead.
 // docs/formats/shard.md has the message format.
 package broadcast
 
@@ -29,6 +30,11 @@ type Topic struct {
 	Index uint32
 }
 
+// GetLane returns the lane of a batch's topic.
+func (t Topic) GetLane() int { return int(t.Index >> 16) }
+
+func (t Topic) getHeight() int { return int(t.Index & 0xffff) }
+
 // Verdict is the result of Config.Authorize.
 type Verdict uint8
 
@@ -44,8 +50,8 @@ type Config struct {
 	NetworkID      payment.NetworkID
 	Self           protocol.ValidatorIndex
 	ValidatorCount int
-	// LaneCount is needed only for relay groups.
-	LaneCount int
+	// HasSampleRoute means that a SampleRoute carries the batches, so that nobody relays them here.
+	HasSampleRoute bool
 	// MaxMessageBytes is the size of the largest message that fits one datagram. It affects only
 	// Encode, so validators can have different values.
 	MaxMessageBytes int
@@ -60,7 +66,7 @@ type Config struct {
 	Deliver func(now time.Time, origin protocol.ValidatorIndex, topic Topic, payload []byte)
 }
 
-// Broadcaster is one validator's origin, relay and receiver. Only Encode and EncodeInGroup are safe for concurrent use.
+// Broadcaster is one validator's origin, relay and receiver. Only Encode is safe for concurrent use.
 type Broadcaster struct {
 	config Config
 
@@ -75,48 +81,30 @@ type Broadcaster struct {
 	// collectedBytes counts the shards of incomplete payloads, by origin.
 	collectedBytes *peerbudget.Budget
 
-	holdState
-	deferred []deferredShard
-	// deferredBytes counts deferred, by sender.
-	deferredBytes *peerbudget.Budget
+	deferredShards
 }
 
 // New returns a Broadcaster.
 func New(config Config) *Broadcaster {
 	return &Broadcaster{
 		config:         config,
-		holdState:      holdState{groupedAt: make([]time.Time, config.LaneCount)},
 		roots:          make(map[channel]*signedRoot),
 		rootCounts:     peerbudget.New(rootLimits),
 		relayedBytes:   peerbudget.New(relayedLimits),
 		ignoredUntil:   make(map[protocol.ValidatorIndex]time.Time),
 		collectedBytes: peerbudget.New(collectedLimits),
-		deferredBytes:  peerbudget.New(deferredLimits),
+		deferredShards: newDeferredShards(),
 	}
 }
 
 // Encode returns the messages that broadcast payload. The caller queues them. Nothing is delivered
 // to Self. There are no messages if Self is the only validator or payload exceeds MaxPayloadBytes.
 func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
-	return b.encodePayload(topic, payload, 0, b.config.MaxMessageBytes)
-}
-
-// EncodeInGroup is Encode for a batch that a lane seals in a tick. It shares datagrams with the
-// batches that others seal with the same tickNumber. It returns nil if no group saves anything.
-func (b *Broadcaster) EncodeInGroup(topic Topic, payload []byte, tickNumber uint64) []protocol.Message {
-	group, messageBytes := chooseGroup(tickNumber, int(topic.Index>>16), b.config.LaneCount, b.config.MaxMessageBytes)
-	if group == 0 || !usesRelays(b.config.ValidatorCount) || len(payload) < messageBytes || len(payload) > maxGroupedDatagrams*b.config.MaxMessageBytes {
-		return nil
-	}
-	return b.encodePayload(topic, payload, group, messageBytes)
-}
-
-func (b *Broadcaster) encodePayload(topic Topic, payload []byte, group relayGroup, maxMessageBytes int) []protocol.Message {
 	if b.config.ValidatorCount < 2 || len(payload) > MaxPayloadBytes {
 		return nil
 	}
-	header := shardHeader{channel: newChannel(b.config.Self, topic), group: group}
-	header.chooseLayout(len(payload), maxMessageBytes, getShardLossRate(b.config.ValidatorCount, topic.Kind))
+	header := shardHeader{channel: newChannel(b.config.Self, topic)}
+	header.chooseLayout(len(payload), b.config.MaxMessageBytes, getShardLossRate(b.usesRelays(topic.Kind), topic.Kind))
 	data := make([]byte, header.layout.countDataBytes())
 	copy(data, payload)
 	return b.buildMessages(header, encodeShards(header.layout, data))

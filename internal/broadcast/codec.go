@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 )
 
-// codecs maps (dataCount, parityCount) to a reedsolomon.Encoder. layout.isValid limits the key count.
+// codecs maps a layout without its sizes to a reedsolomon.Encoder. layout.isValid limits the key count.
 var codecs sync.Map
 
 // workPool is the reedsolomon.WorkAllocator of all codecs. A set of buffers has megabytes, and a sync.Pool
@@ -45,12 +45,16 @@ func (p workPool) Put(work [][]byte) {
 }
 
 func getCodec(l layout) reedsolomon.Encoder {
-	key := [2]uint8{l.dataCount, l.parityCount}
+	key := layout{dataCount: l.dataCount, parityCount: l.parityCount, isCauchy: l.isCauchy}
 	if codec, isKnown := codecs.Load(key); isKnown {
 		return codec.(reedsolomon.Encoder)
 	}
+	code := reedsolomon.WithLeopardGF(true)
+	if l.isCauchy {
+		code = reedsolomon.WithCauchyMatrix()
+	}
 	codec, err := reedsolomon.New(int(l.dataCount), int(l.parityCount),
-		reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false), reedsolomon.WithWorkAllocator(sharedWorkPool))
+		code, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false), reedsolomon.WithWorkAllocator(sharedWorkPool))
 	if err != nil {
 		panic(fmt.Sprintf("broadcast: no codec for the valid layout %+v: %v", l, err))
 	}
@@ -103,6 +107,9 @@ type indexedShard struct {
 
 // decodePayload returns the payload, given dataCount shards of each stripe.
 func decodePayload(l layout, received []indexedShard) []byte {
+	if l.isRepetition() {
+		return received[0].data
+	}
 	shardSize := l.getShardSize()
 	data := make([]byte, l.countDataBytes())
 	shards := splitShards(make([][]byte, 0, l.countShards()), data, shardSize)

@@ -40,17 +40,23 @@ type layout struct {
 	stripeCount uint16
 	dataCount   uint8
 	parityCount uint8
+	// isCauchy selects a Cauchy matrix instead of Leopard. It needs no alignment, and decodes few of many shards faster.
+	isCauchy bool
 }
 
 // getShardLossRate returns the probability that a shard does not reach a given validator.
-func getShardLossRate(validatorCount int, topicKind uint8) float64 {
-	if !usesRelays(validatorCount) {
+func getShardLossRate(usesRelays bool, topicKind uint8) float64 {
+	switch {
+	case !usesRelays:
 		return directLossRate
+	case topicKind == TopicBatch:
+		return getRelayedLossRate(faultyRelayShare)
+	default:
+		return getRelayedLossRate(checkpointFaultyRelayShare)
 	}
-	faultyShare := checkpointFaultyRelayShare
-	if topicKind == TopicBatch {
-		faultyShare = faultyRelayShare
-	}
+}
+
+func getRelayedLossRate(faultyShare float64) float64 {
 	return 1 - (1-faultyShare)*(1-hopLossRate)*(1-hopLossRate)
 }
 
@@ -73,7 +79,7 @@ func newLayout(payloadSize, minDataCount int, shardLossRate float64) layout {
 	parityCount := sort.Search(maxStripeParityCount, func(parityCount int) bool {
 		return params.LogBinomialTail(dataCount+parityCount, math.Log(shardLossRate), parityCount+1) <= logStripeLimit
 	})
-	return layout{uint32(payloadSize), uint16(stripeCount), uint8(dataCount), uint8(parityCount)}
+	return layout{uint32(payloadSize), uint16(stripeCount), uint8(dataCount), uint8(parityCount), false}
 }
 
 // isValid reports whether a layout from a peer can be decoded, with work that is proportional to
@@ -99,8 +105,8 @@ func (l layout) countDataShards() int { return int(l.stripeCount) * int(l.dataCo
 func (l layout) countDataBytes() int { return l.countDataShards() * l.getShardSize() }
 
 func (l layout) getShardSize() int {
-	if l.isRepetition() {
-		return int(l.payloadSize)
+	if l.isRepetition() || l.isCauchy {
+		return divideUp(int(l.payloadSize), l.countDataShards())
 	}
 	return divideUp(int(l.payloadSize), l.countDataShards()*shardAlignment) * shardAlignment
 }

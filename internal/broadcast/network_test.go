@@ -70,7 +70,7 @@ func newTestNetwork(validatorCount, maxMessageBytes int, cache protocol.Cache) *
 	for self := range protocol.ValidatorIndex(validatorCount) {
 		v := &testValidator{keyring: testKeyring{self: self}, verdict: Accept}
 		v.Broadcaster = New(Config{
-			NetworkID: payment.NetworkID{1}, Self: self, LaneCount: testLaneCount, ValidatorCount: validatorCount, MaxMessageBytes: maxMessageBytes,
+			NetworkID: payment.NetworkID{1}, Self: self, ValidatorCount: validatorCount, MaxMessageBytes: maxMessageBytes,
 			Keyring: &v.keyring, Cache: cache, Actions: &v.actions,
 			Authorize: func(protocol.ValidatorIndex, Topic, int) Verdict { return v.verdict },
 			Deliver: func(_ time.Time, _ protocol.ValidatorIndex, _ Topic, payload []byte) {

@@ -34,13 +34,6 @@ type collector struct {
 	chargedBytes int
 }
 
-type deferredShard struct {
-	arrivalTime time.Time
-	epoch       uint64
-	sender      protocol.ValidatorIndex
-	message     []byte
-}
-
 // HandleShard processes a message of kind wire.KindShard, which it can retain and forward.
 func (b *Broadcaster) HandleShard(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	b.processShard(now, now, from, message)
@@ -82,7 +75,7 @@ func (b *Broadcaster) processShard(now, arrivalTime time.Time, from protocol.Val
 		receivers := routes.listSecondHop(s.index, shareMask, b.config.Self)
 		b.relayedBytes.Renew(now)
 		if len(receivers) > 0 && b.relayedBytes.Acquire(origin, len(receivers)*countChargedBytes(message)) {
-			b.forwardShard(now, &s, receivers)
+			b.config.Actions.Send(message, receivers...)
 		}
 	}
 	if root.needsShard(s.index) {
@@ -112,8 +105,8 @@ func (r *signedRoot) needsShard(index int) bool {
 // authorizeShard reports whether Config.Authorize accepts s, and holds s if the verdict is Defer.
 func (b *Broadcaster) authorizeShard(arrivalTime time.Time, from protocol.ValidatorIndex, s *shard) bool {
 	verdict := b.config.Authorize(s.channel.origin, s.channel.getTopic(), int(s.layout.payloadSize))
-	if verdict == Defer && b.deferredBytes.Acquire(from, countChargedBytes(s.message)) {
-		b.deferred = append(b.deferred, deferredShard{arrivalTime: arrivalTime, epoch: s.channel.epoch, sender: from, message: s.message})
+	if verdict == Defer {
+		b.deferShard(deferredShard{arrivalTime: arrivalTime, epoch: s.channel.epoch, sender: from, message: s.message})
 	}
 	return verdict == Accept
 }
@@ -140,7 +133,6 @@ func (b *Broadcaster) addRoot(now time.Time, from protocol.ValidatorIndex, s *sh
 		first.second = root
 	}
 	b.rootCounts.Charge(s.channel.origin, 1)
-	b.recordGroupedBatch(now, s)
 	return root
 }
 
@@ -170,11 +162,8 @@ func (b *Broadcaster) releaseCollector(origin protocol.ValidatorIndex, root *sig
 // deliverPayload decodes shards and calls Config.Deliver.
 func (b *Broadcaster) deliverPayload(now time.Time, header shardHeader, root *signedRoot, shards []indexedShard) {
 	decode := func() protocol.Completion {
-		payload := shards[0].data
-		if !header.layout.isRepetition() {
-			// The root determines the payload if the shards are a codeword, as those of every simulated origin are.
-			payload = protocol.Memoize(b.config.Cache, "broadcast.payload", root.computeID, func() []byte { return decodePayload(header.layout, shards) })
-		}
+		// The root determines the payload if the shards are a codeword, as those of every simulated origin are.
+		payload := protocol.Memoize(b.config.Cache, "broadcast.payload", root.computeID, func() []byte { return decodePayload(header.layout, shards) })
 		return func(now time.Time) {
 			if payload != nil && header.channel.epoch >= b.minEpoch {
 				b.config.Deliver(now, header.channel.origin, header.channel.getTopic(), payload)
@@ -191,14 +180,7 @@ func (b *Broadcaster) deliverPayload(now time.Time, header shardHeader, root *si
 // RetryDeferred processes the deferred shards again, in arrival order, and drops those that are too
 // old. Call it when Config.Authorize can give a new verdict.
 func (b *Broadcaster) RetryDeferred(now time.Time) {
-	deferred := b.deferred
-	b.deferred = nil
-	for _, held := range deferred {
-		b.deferredBytes.Release(held.sender, countChargedBytes(held.message))
-		if now.Sub(held.arrivalTime) < deferredTimeout {
-			b.processShard(now, held.arrivalTime, held.sender, held.message)
-		}
-	}
+	b.retryShards(now, b.processShard)
 }
 
 // DropThrough releases all state of the epochs up to epoch, and ignores their shards from then on.
@@ -217,10 +199,5 @@ func (b *Broadcaster) DropThrough(epoch uint64) {
 			b.rootCounts.Release(key.origin, 1)
 		}
 	}
-	b.deferred = slices.DeleteFunc(b.deferred, func(held deferredShard) bool {
-		if held.epoch <= epoch {
-			b.deferredBytes.Release(held.sender, countChargedBytes(held.message))
-		}
-		return held.epoch <= epoch
-	})
+	b.dropDeferredThrough(epoch)
 }

@@ -22,8 +22,10 @@ const (
 	maxShardsPerRelay = 4
 )
 
-// usesRelays reports whether a broadcast takes two hops in a network of that size.
-func usesRelays(validatorCount int) bool { return validatorCount > maxDirectValidatorCount }
+// usesRelays reports whether a payload of that kind takes two hops.
+func (b *Broadcaster) usesRelays(topicKind uint8) bool {
+	return b.config.ValidatorCount > maxDirectValidatorCount && (topicKind != TopicBatch || !b.config.HasSampleRoute)
+}
 
 // routes assigns the relays of one payload. Each shard has its own pseudorandom partition of the
 // validators into shares, and each share has an independently drawn relay, so the number of
@@ -39,11 +41,8 @@ type routes struct {
 func (b *Broadcaster) getRoutes(header shardHeader) routes {
 	c, validatorCount := header.channel, b.config.ValidatorCount
 	r := routes{origin: c.origin, validatorCount: validatorCount}
-	if usesRelays(validatorCount) {
-		r.seed = mixBits(binary.LittleEndian.Uint64(b.config.NetworkID[:]), uint64(header.group))
-		if header.group == 0 {
-			r.seed = mixBits(mixBits(r.seed, c.epoch), uint64(c.index)<<32|uint64(c.origin)<<16|uint64(c.kind))
-		}
+	if b.usesRelays(uint8(c.kind)) {
+		r.seed = mixBits(mixBits(binary.LittleEndian.Uint64(b.config.NetworkID[:]), c.epoch), uint64(c.index)<<32|uint64(c.origin)<<16|uint64(c.kind))
 		r.shareCount = min(
 			max(divideUp(validatorCount, maxShareSize), min(defaultShareCount, validatorCount/minShareSize)),
 			max(2, divideUp(maxShardsPerRelay*validatorCount, header.layout.countShards())))

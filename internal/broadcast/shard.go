@@ -26,23 +26,19 @@ func newChannel(origin protocol.ValidatorIndex, topic Topic) channel {
 	return channel{epoch: topic.Epoch, index: topic.Index, origin: origin, kind: uint16(topic.Kind)}
 }
 
-// getLane has a meaning only for a batch.
-func (c channel) getLane() int { return int(c.index >> 16) }
-
 func (c channel) getTopic() Topic { return Topic{Kind: uint8(c.kind), Epoch: c.epoch, Index: c.index} }
 
 // shardHeader is what the origin signs together with the root of the shards.
 type shardHeader struct {
 	channel channel
 	layout  layout
-	group   relayGroup
 }
 
 // encode returns the fields without the kind, which precedes the signature.
 func (h shardHeader) encode() []byte {
 	return wire.NewMessage(wire.KindShard,
 		uint64(h.channel.origin), uint64(h.channel.kind), h.channel.epoch, uint64(h.channel.index), uint64(h.layout.payloadSize),
-		uint64(h.layout.stripeCount), uint64(h.layout.dataCount), uint64(h.layout.parityCount), uint64(h.group),
+		uint64(h.layout.stripeCount), uint64(h.layout.dataCount), uint64(h.layout.parityCount),
 	)[1:]
 }
 
@@ -81,7 +77,6 @@ func decodeShard(message []byte) (s shard, isValid bool) {
 	s.layout.stripeCount = uint16(reader.ReadInt(math.MaxUint16))
 	s.layout.dataCount = uint8(reader.ReadInt(math.MaxUint8))
 	s.layout.parityCount = uint8(reader.ReadInt(math.MaxUint8))
-	s.group = relayGroup(reader.ReadInt(maxRelayGroup))
 	if topicIndex > math.MaxUint32 || !s.layout.isValid() {
 		return shard{}, false
 	}

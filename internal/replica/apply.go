@@ -109,5 +109,8 @@ func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, tra
 	r.startCheckpoint(now, bundle)
 	r.broadcaster.DropThrough(r.header.Number)
 	r.broadcaster.RetryDeferred(now)
+	if r.sampleRoute != nil {
+		r.sampleRoute.Advance(now, r.header.Number)
+	}
 	r.applyNextBundle()
 }

@@ -12,27 +12,21 @@ import (
 const (
 	// firstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
 	firstBatchEpoch = 2
-	// groupedBroadcastTime is the time from sealing a batch in a relay group until nearly all validators have verified it.
-	groupedBroadcastTime = 75 * time.Millisecond
-	// minSealLead keeps the verification of a batch's payments within its tick, which selects the relay group.
+	// relayLead is the time from sealing a batch until nearly all its relays have their shard.
+	relayLead = 50 * time.Millisecond
+	// minSealLead keeps the verification of a batch's payments within its tick.
 	minSealLead = 10 * time.Millisecond
 )
 
-// tickBatcher schedules the batch of this tick. A batch in a relay group collects payments for as long as
-// it still reaches the same round; see journal/tick.md. The replica has no timer between ticks, so it waits for a message.
+// tickBatcher schedules the batch of this tick. One that travels inside statuses collects payments for as long as
+// it still reaches the relays before their next status. The replica has no timer between ticks, so it waits for a message.
 func (r *Replica) tickBatcher(now time.Time) {
-	tick := r.config.Timing.Tick
-	groupedAt := now.Add(min(tick-groupedBroadcastTime%tick, tick-minSealLead))
 	r.sealVoidBatch(now)
-	r.broadcaster.ExpectGroups(r.getTickNumber(now), groupedAt)
-	if r.lanes.batchDueAt = now; r.lanes.isGrouped {
-		r.lanes.batchDueAt = groupedAt
+	if r.lanes.batchDueAt = now; r.sampleRoute != nil {
+		tick := r.config.Timing.Tick
+		r.lanes.batchDueAt = now.Add(min((tick-relayLead%tick)%tick, tick-minSealLead))
 	}
 	r.sealDueBatch(now)
-}
-
-func (r *Replica) getTickNumber(now time.Time) uint64 {
-	return uint64(now.UnixNano() / int64(r.config.Timing.Tick))
 }
 
 func (r *Replica) sealDueBatch(now time.Time) {
@@ -43,7 +37,7 @@ func (r *Replica) sealDueBatch(now time.Time) {
 
 // sealOverdueBatch ends a tick. If that has had no batch, the queued payments do not wait for the next delay.
 func (r *Replica) sealOverdueBatch(now time.Time) {
-	if r.restart.isVoting && r.lanes.isGrouped {
+	if r.restart.isVoting && r.sampleRoute != nil {
 		r.sealBatch(now)
 	}
 }
@@ -101,7 +95,7 @@ func (r *Replica) sealBatch(now time.Time) {
 		batch := lane.Seal(epoch.rules.NetworkID, r.config.Keyring, header, payments)
 		epoch.ownBudget.Charge(len(batch.Encoded))
 		r.lanes.packedTick = tickCount
-		r.output.Messages = append(r.output.Messages, r.EncodeBatch(now, batch)...)
+		r.output.Messages = append(r.output.Messages, r.EncodeBatch(batch)...)
 		r.addBatch(batch)
 	})
 }
@@ -117,15 +111,10 @@ func getNextHeader(epoch *liveEpoch, laneIndex int) lane.Header {
 	return lane.Header{Epoch: epoch.number, Lane: laneIndex, Height: len(chain.GetBatches()), PreviousHash: chain.GetHash()}
 }
 
-// EncodeBatch returns the broadcast of a batch of the current tick. Where the sample is distant, the shards of
-// different lanes reach a relay too far apart to share a datagram, and waiting for them only costs time.
-func (r *Replica) EncodeBatch(now time.Time, batch *lane.Batch) (messages []protocol.Message) {
-	topic := GetBatchTopic(&batch.Header)
-	if r.leases.IsSampleNear(now) {
-		messages = r.broadcaster.EncodeInGroup(topic, batch.Encoded, r.getTickNumber(now))
+// EncodeBatch returns the first hop of a batch's broadcast.
+func (r *Replica) EncodeBatch(batch *lane.Batch) []protocol.Message {
+	if r.sampleRoute != nil {
+		return r.sampleRoute.Encode(GetBatchTopic(&batch.Header), batch.Encoded)
 	}
-	if r.lanes.isGrouped = messages != nil; r.lanes.isGrouped {
-		return messages
-	}
-	return r.broadcaster.Encode(topic, batch.Encoded)
+	return r.broadcaster.Encode(GetBatchTopic(&batch.Header), batch.Encoded)
 }

@@ -9,8 +9,8 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 )
 
-func TestGroupedBatchIsSealedAfterHalfATickOrAtTheNextTick(t *testing.T) {
-	tick := testTiming.Tick
+func TestRelayedBatchIsSealedAtItsLeadOrAtTheNextTick(t *testing.T) {
+	tick := 2 * relayLead
 	for name, test := range map[string]struct {
 		forwardDelay   time.Duration
 		isSealedAtOnce bool
@@ -21,12 +21,16 @@ func TestGroupedBatchIsSealedAfterHalfATickOrAtTheNextTick(t *testing.T) {
 			batcher, spend := n.replicas[index], n.createPayment(1, 5)
 			batcher.idle.recordRequest(n.now) // An idle replica would skip ticks.
 			n.runFor(switchDelay + 5*tick)
-			batcher.lanes.isGrouped = true
-			n.runTick()
+			batcher.config.Timing.Tick, batcher.config.Timing.BatchInterval = tick, tick
+			batcher.sampleRoute = batcher.buildSampleRoute()
+			n.now = n.now.Add(tick)
+			batcher.Tick(n.now)
+			n.drainOutput(index)
 			batcher.HandleMessage(n.now.Add(test.forwardDelay), 0, gateway.EncodeForward(&spend.Signed))
 			n.drainOutput(index)
 			require.Equal(t, test.isSealedAtOnce, len(listConfidences(batcher, spend)) == 1)
-			n.runTick()
+			batcher.Tick(n.now.Add(tick))
+			n.drainOutput(index)
 			require.Len(t, listConfidences(batcher, spend), 1)
 		})
 	}

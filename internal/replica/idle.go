@@ -29,10 +29,14 @@ type idleState struct {
 
 // recordActivity takes the kind of each message. The effects of the kinds that it ignores are visible to isIdle.
 func (s *idleState) recordActivity(now time.Time, kind wire.Kind) {
-	if kind != wire.KindStatus && kind != wire.KindShard && kind != wire.KindLease && kind != wire.KindLeaseAck && !kind.IsCheckpoint() &&
+	if kind != wire.KindStatus && !isShard(kind) && kind != wire.KindLease && kind != wire.KindLeaseAck && !kind.IsCheckpoint() &&
 		kind != wire.KindReservation && kind != wire.KindReservationAck {
 		s.recordRequest(now)
 	}
+}
+
+func isShard(kind wire.Kind) bool {
+	return kind == wire.KindShard || kind == wire.KindLaneShard || kind == wire.KindSampleShard
 }
 
 func (s *idleState) recordRequest(now time.Time) { s.activeUntil = now.Add(requestActivityDuration) }
@@ -76,7 +80,7 @@ func (r *Replica) findIdleEnd() time.Time {
 
 // isIdle reports whether the ticks before findIdleEnd have no work.
 func (r *Replica) isIdle() bool {
-	if r.now.Before(r.idle.activeUntil) || len(r.lanes.unlogged) > 0 || r.gateway.CountTracked() > 0 || r.broadcaster.HoldsShards() || !r.isReady() {
+	if r.now.Before(r.idle.activeUntil) || len(r.lanes.unlogged) > 0 || r.gateway.CountTracked() > 0 || r.holdsShards() || !r.isReady() {
 		return false
 	}
 	closing := r.epochs[0].number

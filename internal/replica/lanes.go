@@ -25,8 +25,6 @@ type laneState struct {
 	packedTick    int
 	// batchDueAt is when the batch of the current tick is due, or zero after that.
 	batchDueAt time.Time
-	// isGrouped means that the last own batch was in a relay group.
-	isGrouped bool
 	// expectedBatches counts, by peer, the batches that it may still send in answer to requests.
 	expectedBatches map[protocol.ValidatorIndex]int
 }
@@ -49,7 +47,7 @@ func (r *Replica) authorizeBroadcast(origin protocol.ValidatorIndex, topic broad
 	case topic.Kind != broadcast.TopicBatch:
 		return r.coordinator.Authorize(origin, topic, payloadSize)
 	}
-	epoch, laneIndex, height := r.findEpoch(topic.Epoch), int(topic.Index>>16), int(topic.Index&0xffff)
+	epoch, laneIndex, height := r.findEpoch(topic.Epoch), topic.GetLane(), int(topic.Index&0xffff)
 	if laneIndex >= len(epoch.lanes) || epoch.batchers[laneIndex] != origin || payloadSize > epoch.rules.GetMaxBatchSize() {
 		return broadcast.Reject
 	}
@@ -71,18 +69,31 @@ func (r *Replica) deliverBroadcast(now time.Time, origin protocol.ValidatorIndex
 		}
 		return
 	}
-	epoch := r.findEpoch(topic.Epoch)
-	if epoch == nil {
-		return
+	if sealed := r.parseBatch(topic, payload); sealed != nil {
+		r.admitBatch(now, origin, sealed)
 	}
-	budget := &epoch.lanes[topic.Index>>16].budget
-	if budget.IsOverdrawn(now) {
-		return
+}
+
+// parseBatch returns nil unless payload is a batch of topic in a live epoch. It verifies no signature.
+func (r *Replica) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed {
+	sealed, err := lane.ParseSealed(r.config.Genesis.NetworkID, payload)
+	if err != nil || GetBatchTopic(&sealed.Header) != topic || r.findEpoch(topic.Epoch) == nil {
+		return nil
 	}
-	budget.Charge(len(payload))
-	if sealed, err := lane.ParseSealed(epoch.rules.NetworkID, payload); err == nil && GetBatchTopic(&sealed.Header) == topic {
+	return sealed
+}
+
+// admitBatch verifies a broadcast batch if the budget of its lane allows it.
+func (r *Replica) admitBatch(now time.Time, origin protocol.ValidatorIndex, sealed *lane.Sealed) {
+	if budget := &r.findEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
+		budget.Charge(len(sealed.Encoded))
 		r.verifyBatch(origin, sealed)
 	}
+}
+
+// computeCheckKey covers the signature, so that a copy with a bad one cannot displace the genuine batch.
+func (r *Replica) computeCheckKey(sealed *lane.Sealed) protocol.Hash {
+	return protocol.ComputeDigest("voltra/verification/1", r.config.Genesis.NetworkID, sealed.Hash[:], sealed.Signature[:])
 }
 
 // verifyBatch checks a batch from source in a job, and then adds it to its chain.
@@ -92,8 +103,7 @@ func (r *Replica) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Seale
 		return
 	}
 	live := &epoch.lanes[sealed.Lane]
-	// The key covers the signature, so that a copy with a bad one cannot displace the genuine batch.
-	key := protocol.ComputeDigest("voltra/verification/1", epoch.rules.NetworkID, sealed.Hash[:], sealed.Signature[:])
+	key := r.computeCheckKey(sealed)
 	held := live.chain.Find(sealed.Height)
 	if !live.acceptsHeight(sealed.Height) || slices.Contains(live.verifying, key) ||
 		(held != nil && (held.Hash == sealed.Hash || live.chain.GetForkProof() != nil)) {

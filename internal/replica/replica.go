@@ -55,6 +55,7 @@ type Replica struct {
 	batcher     *gateway.Batcher
 	attestor    *gateway.Attestor
 	broadcaster *broadcast.Broadcaster
+	sampleRoute *broadcast.SampleRoute // nil in a small network
 	coordinator *checkpoint.Coordinator
 
 	peers     []peerState
@@ -140,8 +141,11 @@ func (r *Replica) composePackages(now time.Time) {
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
 	r.voids.batcher = gateway.NewVoidBatcher(shared)
+	if broadcast.UsesSamples(len(network.Validators), network.Parameters.SampleSize, network.LaneCount) {
+		r.sampleRoute = r.buildSampleRoute()
+	}
 	r.broadcaster = broadcast.New(broadcast.Config{
-		NetworkID: network.NetworkID, Self: config.Self, ValidatorCount: len(network.Validators), LaneCount: network.LaneCount,
+		NetworkID: network.NetworkID, Self: config.Self, ValidatorCount: len(network.Validators), HasSampleRoute: r.sampleRoute != nil,
 		MaxMessageBytes: config.MaxMessageBytes, Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 		Authorize: r.authorizeBroadcast, Deliver: r.deliverBroadcast,
 	})
@@ -161,7 +165,6 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		return
 	}
 	r.now = now
-	r.broadcaster.ForwardOverdue(now)
 	kind := wire.Kind(message[0])
 	r.idle.recordActivity(now, kind)
 	switch kind {
@@ -173,6 +176,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.recordCertificateClaim(now, from, r.leases.HandleAck(now, from, message, roundTimeoutTicks*r.config.Timing.Tick))
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
+	case wire.KindLaneShard, wire.KindSampleShard:
+		if r.sampleRoute != nil {
+			r.sampleRoute.HandleShard(now, from, message)
+		}
 	case wire.KindBatchRequest:
 		r.handleBatchRequest(from, message)
 	case wire.KindBatch:
@@ -219,7 +226,6 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 // Tick implements Machine.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
-	r.broadcaster.ForwardOverdue(now)
 	r.sealOverdueBatch(now)
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
@@ -229,6 +235,8 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.tickRound(now)
 		r.tickBatcher(now)
 		r.followSampleView(now)
+	} else {
+		r.sendShards()
 	}
 	r.batcher.DropExpired(now)
 	r.voids.batcher.DropExpired(now)

@@ -39,7 +39,7 @@ func (r *Replica) sealVoidBatch(now time.Time) {
 		if r.canExtendChain(closing, laneIndex) {
 			batch := lane.SealVoids(closing.rules.NetworkID, r.config.Keyring, getNextHeader(closing, laneIndex), voids)
 			closing.ownBudget.Charge(len(batch.Encoded))
-			r.output.Messages = append(r.output.Messages, r.broadcaster.Encode(GetBatchTopic(&batch.Header), batch.Encoded)...)
+			r.output.Messages = append(r.output.Messages, r.EncodeBatch(batch)...)
 			r.addBatch(batch)
 		}
 	})

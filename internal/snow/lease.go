@@ -65,8 +65,9 @@ type heldLease struct {
 
 // grant is the result of a validator's lease requests for two consecutive periods, by period parity.
 type grant struct {
-	periods  [2]uint64 // period plus 1
-	isMember [2]bool
+	periods [2]uint64 // period plus 1
+	// members is the validator's sample if this validator is in it, and otherwise nil.
+	members [2][]protocol.ValidatorIndex
 	// ignoredUntil is the checkpoint from which its requests are verified again after an invalid proof.
 	// A validator without leases cannot answer terminals, so that must end.
 	ignoredUntil uint64
@@ -211,15 +212,26 @@ func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, cer
 			state.ignoredUntil = l.applied + PeriodEpochs
 			return
 		}
-		state.periods[period%2] = period + 1
-		_, state.isMember[period%2] = l.drawSample(output).FindPosition(l.config.Self)
+		state.periods[period%2], state.members[period%2] = period+1, nil
+		sample := l.drawSample(output)
+		if _, isMember := sample.FindPosition(l.config.Self); isMember {
+			state.members[period%2] = sample.Members
+		}
 		clear(l.lessees)
 	}
 	l.config.Actions.Send(wire.AppendBool(wire.NewMessage(wire.KindLeaseAck, certificateNumber, period), state.coversPeriod(period)), from)
 }
 
 func (g *grant) coversPeriod(period uint64) bool {
-	return g.periods[period%2] == period+1 && g.isMember[period%2]
+	return g.periods[period%2] == period+1 && g.members[period%2] != nil
+}
+
+// GetMembers returns the sample in a live epoch of this validator or of one of that epoch's lessees.
+func (l *Leases) GetMembers(validator protocol.ValidatorIndex, epoch uint64) []protocol.ValidatorIndex {
+	if validator == l.config.Self {
+		return l.GetSample(epoch).Members
+	}
+	return l.grants[validator].members[GetPeriod(validator, epoch)%2]
 }
 
 // GetLessees returns the validators that hold a lease for firstEpoch or lastEpoch. The result is immutable.

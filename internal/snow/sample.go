@@ -3,6 +3,7 @@ package snow
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -46,7 +47,7 @@ func DrawSample(seed protocol.Hash, validatorCount, sampleSize int) *Sample {
 		other := position + int(value%bound)
 		order[position], order[other] = order[other], order[position]
 	}
-	sample := &Sample{Members: order[:sampleSize:sampleSize], positions: make([]uint16, validatorCount)}
+	sample := &Sample{Members: slices.Clone(order[:sampleSize]), positions: make([]uint16, validatorCount)}
 	for position, validator := range order {
 		sample.positions[validator] = uint16(position)
 	}

@@ -19,6 +19,8 @@ const (
 	KindAttestationRequest
 	KindAttestations
 	KindEntryAttestationRequest
+	KindLaneShard
+	KindSampleShard
 )
 
 // Messages that form one checkpoint. The epoch follows the kind, as a uvarint.

@@ -42,6 +42,8 @@ var kindSpecs = [256]KindSpec{
 	KindLease:                   {"lease", maxControlBytes, CarrierDatagram, 0},
 	KindLeaseAck:                {"lease_ack", maxControlBytes, CarrierDatagram, 0},
 	KindShard:                   {"shard", 68 << 10, CarrierAny, 0},
+	KindLaneShard:               {"lane_shard", 4 << 20, CarrierAny, 0},
+	KindSampleShard:             {"sample_shard", 4 << 20, CarrierAny, 0},
 	KindBatchRequest:            {"batch_request", maxControlBytes, CarrierDatagram, 0},
 	KindBatch:                   {"batch", maxBroadcastBytes, CarrierAny, KindBatchRequest},
 	KindForward:                 {"forward", maxControlBytes, CarrierDatagram, 0},

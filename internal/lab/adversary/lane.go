@@ -113,7 +113,7 @@ func (l *Liar) driveLane(now time.Time) {
 		l.sealFork(payments)
 		return
 	}
-	l.pending.Messages = append(l.pending.Messages, l.EncodeBatch(now, l.sealBatch(&driver.tip, payments))...)
+	l.pending.Messages = append(l.pending.Messages, l.EncodeBatch(l.sealBatch(&driver.tip, payments))...)
 }
 
 // sealFork extends two chains. With relays, each validator takes whichever arrives first.
@@ -122,7 +122,7 @@ func (l *Liar) sealFork(payments []lane.Payment) {
 	if !driver.isForked {
 		driver.isForked, driver.forkTip = true, driver.tip
 	}
-	chains := [2][]protocol.Message{l.encodeSeparately(l.sealBatch(&driver.tip, payments)), l.encodeSeparately(l.sealBatch(&driver.forkTip, payments[1:]))}
+	chains := [2][]protocol.Message{l.EncodeBatch(l.sealBatch(&driver.tip, payments)), l.EncodeBatch(l.sealBatch(&driver.forkTip, payments[1:]))}
 	for side, messages := range chains {
 		for _, message := range messages {
 			first, second := partitionValidators(message.To, isInHalf)
@@ -141,7 +141,7 @@ func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) *lane.Batch 
 	return batch
 }
 
-// encodeSeparately returns a broadcast in few large shards, so that part of its relays can deliver it.
+// encodeSeparately returns a broadcast whose shards any validator accepts from the batcher itself.
 func (l *Liar) encodeSeparately(batch *lane.Batch) []protocol.Message {
 	return l.encoder.Encode(replica.GetBatchTopic(&batch.Header), batch.Encoded)
 }

@@ -100,6 +100,7 @@ func New(inner *replica.Replica, config replica.Config) *Liar {
 		plot: &Plot{}, mode: scenario.FaultyNone, contested: map[entryKey]snow.Entry{},
 		encoder: broadcast.New(broadcast.Config{
 			NetworkID: config.Genesis.NetworkID, Self: config.Self, ValidatorCount: len(config.Genesis.Validators),
+			HasSampleRoute:  broadcast.UsesSamples(len(config.Genesis.Validators), config.Genesis.Parameters.SampleSize, config.Genesis.LaneCount),
 			MaxMessageBytes: min(config.MaxMessageBytes, replica.MaxShardBytes), Keyring: config.Keyring, Cache: config.Cache,
 		}),
 	}
@@ -179,6 +180,9 @@ func (l *Liar) rewriteMessages(messages []protocol.Message) []protocol.Message {
 			return true
 		case kind == wire.KindShard:
 			return l.tamperWithShard(message)
+		case kind == wire.KindSampleShard:
+			l.sendCorrupted(message)
+			return true
 		case kind == wire.KindBatch || kind == wire.KindBundle || kind == wire.KindCertificate:
 			l.sendCorrupted(message)
 			return true

@@ -127,12 +127,12 @@ func (l *Liar) sealRivals(now time.Time) {
 	if len(payments) == 0 {
 		return
 	}
-	messages := l.encodeSeparately(l.sealBatch(&l.lane.tip, payments))
-	l.lane.delayed = append(l.lane.delayed, delayedBroadcast{dueAt: now.Add(l.plot.Split.Lag - l.config.Timing.Tick/2), messages: messages})
+	batch := l.sealBatch(&l.lane.tip, payments)
+	l.lane.delayed = append(l.lane.delayed, delayedBroadcast{dueAt: now.Add(l.plot.Split.Lag - l.config.Timing.Tick/2), messages: l.EncodeBatch(batch)})
 	receivers, _ := partitionValidators(l.listOthers(), func(validator protocol.ValidatorIndex) bool {
 		return l.plot.isFaulty(validator) || l.plot.Split.receivesHighFirst(validator) == isHigh
 	})
-	l.sendWithoutRelays(messages, receivers)
+	l.sendWithoutRelays(l.encodeSeparately(batch), receivers)
 }
 
 // sendWithoutRelays takes the messages of a payload that fits one shard. A relay would pass its shard on,

@@ -7,7 +7,7 @@ var mutations = []mutation{
 	{"R1 the sample is not uniform", "snow/sample.go", "", "position + int(value%bound)", "position + int(value%bound)/2"},
 	{"R1 the sample is never redrawn", "snow/sample.go", "", "AppendUint64(nil, period)", "AppendUint64(nil, 0)"},
 	{"R1 a lease needs no proof", "snow/lease.go", "", "if !isValid {", "if !isValid && false {"},
-	{"R1 a lease needs no membership", "snow/lease.go", "", " && g.isMember[period%2]", ""},
+	{"R1 a lease needs no membership", "snow/lease.go", "", " && g.members[period%2] != nil", ""},
 
 	{"R2 rivals are not detected", "snow/coin.go", "", "case earlier.getPayment().ID != spend.ID:", "case false:"},
 	{"R2 rivals of another epoch are not detected", "snow/coin.go", "", "			earlier = first\n", "			if epoch == batch.epoch {\nearlier = first\n}\n"},

@@ -1,0 +1,221 @@
+package broadcast
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// SampleConfig configures a SampleRoute.
+type SampleConfig struct {
+	NetworkID                             payment.NetworkID
+	Self                                  protocol.ValidatorIndex
+	ValidatorCount, SampleSize, LaneCount int
+	// MaxRoundBytes limits the payload bytes of one lane whose shards leave together. One shard always does.
+	MaxRoundBytes int
+	Cache         protocol.Cache
+	Actions       *protocol.Actions
+	// ListSubscribers returns the validators that have this one in their sample of a live epoch.
+	ListSubscribers func(epoch uint64) []protocol.ValidatorIndex
+	// GetMembers returns that sample, of a subscriber or of Self. It returns the same slice for the same sample.
+	GetMembers func(validator protocol.ValidatorIndex, epoch uint64) []protocol.ValidatorIndex
+	// Authorize returns the batcher of topic, and whether a batch of that size can follow. It must not change any state.
+	Authorize func(topic Topic, payloadSize int) (origin protocol.ValidatorIndex, verdict Verdict)
+	// Deliver reports whether payload is the batch of topic with its batcher's signature. It may retain payload.
+	Deliver func(now time.Time, origin protocol.ValidatorIndex, topic Topic, payload []byte) (isGenuine bool)
+}
+
+// SampleRoute carries batches in the datagrams of statuses:
+//
+//  1. The batcher sends each relay of its lane one shard (wire.KindLaneShard).
+//  2. With its next status, the relay sends that shard to the subscribers that it serves with this lane (wire.KindSampleShard).
+//  3. A subscriber decodes the batch once enough members have sent shards of one root.
+//
+// The root has no signature. The transport authenticates both hops, and the batch has a signature of its own.
+type SampleRoute struct {
+	config                   SampleConfig
+	shardCount, maxDataCount int
+	tables                   [2]*relayTable // by parity of the rotation
+
+	// assignments holds the roles in the samples of Self and of the subscribers, by parity of the epoch.
+	assignments map[protocol.ValidatorIndex]*[2]assignment
+	lanes       map[laneKey]*sampleLane
+	queue       []sampleShard // the shards to relay
+	deferredShards
+}
+
+type assignment struct {
+	firstMember *protocol.ValidatorIndex // identifies the sample
+	rotation    uint64
+	roles       []relayRole // by position
+	// selfLane is the lane of Self, if that is a member.
+	selfLane int
+}
+
+type laneKey struct {
+	epoch uint64
+	lane  int
+}
+
+// sampleShard is a message: its kind, the header (epoch, topic index, payload size), the shard index, the data and the path.
+type sampleShard struct {
+	topic  Topic
+	layout layout
+	index  int
+	// The slices alias message.
+	message, header, data, path []byte
+}
+
+// NewSampleRoute returns a SampleRoute for sizes that UsesSamples accepts.
+func NewSampleRoute(config SampleConfig) *SampleRoute {
+	return &SampleRoute{
+		config: config, maxDataCount: chooseMaxDataCount(config.SampleSize / config.LaneCount),
+		shardCount:  min(maxSampleShardCount, min(2, config.LaneCount)*config.ValidatorCount/config.LaneCount),
+		assignments: map[protocol.ValidatorIndex]*[2]assignment{}, lanes: map[laneKey]*sampleLane{}, deferredShards: newDeferredShards(),
+	}
+}
+
+func (r *SampleRoute) getLayout(payloadSize int) layout {
+	dataCount := max(1, min(divideUp(payloadSize, minSampleShardBytes), r.maxDataCount))
+	return layout{payloadSize: uint32(payloadSize), stripeCount: 1, dataCount: uint8(dataCount), parityCount: uint8(r.shardCount - dataCount), isCauchy: true}
+}
+
+func (r *SampleRoute) getTable(epoch uint64) *relayTable {
+	rotation, config := epoch/rotationEpochs, &r.config
+	table := &r.tables[rotation%2]
+	if *table == nil || (*table).rotation != rotation {
+		getKey := func() (key protocol.Hash) { binary.BigEndian.PutUint64(key[:], rotation); return key }
+		*table = protocol.Memoize(config.Cache, "broadcast.relays", getKey, func() *relayTable {
+			return newRelayTable(config.NetworkID, rotation, config.ValidatorCount, config.LaneCount, r.shardCount)
+		})
+	}
+	return *table
+}
+
+// getAssignment returns the roles in the sample of Self or of a subscriber.
+func (r *SampleRoute) getAssignment(validator protocol.ValidatorIndex, epoch uint64) *assignment {
+	cached, members := r.assignments[validator], r.config.GetMembers(validator, epoch)
+	if cached == nil {
+		cached = &[2]assignment{}
+		r.assignments[validator] = cached
+	}
+	for index := range cached {
+		if known := &cached[index]; known.firstMember == &members[0] && known.rotation == epoch/rotationEpochs {
+			return known
+		}
+	}
+	created := assignment{firstMember: &members[0], rotation: epoch / rotationEpochs, roles: r.getTable(epoch).assignRoles(members), selfLane: -1}
+	if position := slices.Index(members, r.config.Self); position >= 0 {
+		created.selfLane = int(created.roles[position].lane)
+	}
+	cached[epoch%2] = created
+	return &cached[epoch%2]
+}
+
+// Encode returns the messages that give the relays their shards of a batch. The caller queues them.
+func (r *SampleRoute) Encode(topic Topic, payload []byte) []protocol.Message {
+	code := r.getLayout(len(payload))
+	data := make([]byte, code.countDataBytes())
+	copy(data, payload)
+	prefix := wire.NewMessage(wire.KindLaneShard, topic.Epoch, uint64(topic.Index), uint64(len(payload)))
+	size := len(prefix) + 1 + code.getShardSize() + getTreeDepth(r.shardCount)*nodeBytes
+	messages, leaves := make([]protocol.Message, r.shardCount), make([]treeNode, r.shardCount)
+	for index, shardData := range encodeShards(code, data) {
+		message := append(append(append(make([]byte, 0, size), prefix...), byte(index)), shardData...)
+		messages[index], leaves[index] = protocol.Message{To: r.getTable(topic.Epoch).relays[topic.GetLane()][index], Payload: message}, hashLeaf(message[1:])
+	}
+	nodes := buildTree(prefix[1:], leaves)
+	for index := range messages {
+		messages[index].Payload = appendPath(messages[index].Payload, nodes, index)
+	}
+	return messages
+}
+
+func (r *SampleRoute) decodeShard(message []byte) (s sampleShard, isValid bool) {
+	reader := wire.NewReader(message[1:])
+	s.topic = Topic{Kind: TopicBatch, Epoch: reader.ReadUvarint(), Index: uint32(reader.ReadInt(r.config.LaneCount<<16 - 1))}
+	s.layout = r.getLayout(reader.ReadInt(MaxPayloadBytes))
+	s.message, s.header = message, message[1:len(message)-reader.CountRemaining()]
+	s.index, s.data = int(reader.ReadUint8()), reader.ReadFixed(s.layout.getShardSize())
+	s.path = reader.ReadFixed(getTreeDepth(r.shardCount) * nodeBytes)
+	return s, reader.Finish() == nil
+}
+
+// HandleShard processes a message of either hop, which it can retain.
+func (r *SampleRoute) HandleShard(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	r.processShard(now, now, from, message)
+}
+
+func (r *SampleRoute) processShard(now, arrivalTime time.Time, from protocol.ValidatorIndex, message []byte) {
+	s, isValid := r.decodeShard(message)
+	if !isValid {
+		return
+	}
+	origin, verdict := r.config.Authorize(s.topic, int(s.layout.payloadSize))
+	if verdict == Defer {
+		r.deferShard(deferredShard{arrivalTime: arrivalTime, epoch: s.topic.Epoch, sender: from, message: message})
+	}
+	if verdict != Accept {
+		return
+	}
+	key, role := laneKey{s.topic.Epoch, s.topic.GetLane()}, relayRole{uint8(s.topic.GetLane()), uint8(s.index)}
+	state := r.lanes[key]
+	if state == nil {
+		state = &sampleLane{collectors: map[int]*sampleCollector{}}
+		r.lanes[key] = state
+	}
+	switch height := s.topic.getHeight(); {
+	case wire.Kind(message[0]) == wire.KindSampleShard:
+		if origin != r.config.Self && !state.delivered.hasIndex(height) {
+			r.collectShard(now, origin, from, state, &s)
+		}
+	case from == origin && slices.Contains(r.getTable(key.epoch).roles[r.config.Self][:], role) && !state.relayed.hasIndex(height):
+		state.relayed.addIndex(height)
+		r.queue = append(r.queue, s)
+	}
+}
+
+// HoldsShards reports whether SendShards has work.
+func (r *SampleRoute) HoldsShards() bool { return len(r.queue) > 0 }
+
+// SendShards relays the queued shards. The caller invokes it right after it has queued a status, so that they share its datagrams.
+func (r *SampleRoute) SendShards() {
+	sentBytes := make(map[int]int, 2)
+	r.queue = slices.DeleteFunc(r.queue, func(s sampleShard) bool {
+		laneIndex, size := s.topic.GetLane(), int(s.layout.payloadSize)
+		if sentBytes[laneIndex] += size; sentBytes[laneIndex] > max(size, r.config.MaxRoundBytes) {
+			return false
+		}
+		subscribers := r.config.ListSubscribers(s.topic.Epoch)
+		receivers := make([]protocol.ValidatorIndex, 0, len(subscribers)*5/8)
+		for _, subscriber := range subscribers {
+			if r.getAssignment(subscriber, s.topic.Epoch).selfLane == laneIndex {
+				receivers = append(receivers, subscriber)
+			}
+		}
+		r.config.Actions.SendAfterSync(append([]byte{byte(wire.KindSampleShard)}, s.message[1:]...), receivers...)
+		return true
+	})
+}
+
+// Advance follows the checkpoint of epoch. It drops the state up to that epoch, and processes the deferred shards again.
+func (r *SampleRoute) Advance(now time.Time, epoch uint64) {
+	for key := range r.lanes {
+		if key.epoch <= epoch {
+			delete(r.lanes, key)
+		}
+	}
+	subscribers := slices.Concat(r.config.ListSubscribers(epoch+1), r.config.ListSubscribers(epoch+2), []protocol.ValidatorIndex{r.config.Self})
+	slices.Sort(subscribers)
+	for validator := range r.assignments {
+		if _, isSubscriber := slices.BinarySearch(subscribers, validator); !isSubscriber {
+			delete(r.assignments, validator)
+		}
+	}
+	r.queue = slices.DeleteFunc(r.queue, func(s sampleShard) bool { return s.topic.Epoch <= epoch })
+	r.retryShards(now, r.processShard)
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// roundBatchCount full batches of a lane can leave with one status, because a round can take two ticks.
+const roundBatchCount = 2
+
+func (r *Replica) buildSampleRoute() *broadcast.SampleRoute {
+	network := r.config.Genesis
+	return broadcast.NewSampleRoute(broadcast.SampleConfig{
+		NetworkID: network.NetworkID, Self: r.config.Self, Cache: r.config.Cache, Actions: &r.output.Actions,
+		ValidatorCount: len(network.Validators), SampleSize: network.Parameters.SampleSize, LaneCount: network.LaneCount,
+		MaxRoundBytes:   roundBatchCount * network.MaxBatchPayments * typicalPaymentBytes,
+		ListSubscribers: func(epoch uint64) []protocol.ValidatorIndex { return r.leases.GetLessees(epoch, epoch) },
+		GetMembers:      r.leases.GetMembers, Authorize: r.authorizeRelayed, Deliver: r.deliverRelayed,
+	})
+}
+
+const typicalPaymentBytes = 96
+
+func (r *Replica) authorizeRelayed(topic broadcast.Topic, payloadSize int) (origin protocol.ValidatorIndex, verdict broadcast.Verdict) {
+	if epoch := r.findEpoch(topic.Epoch); epoch != nil {
+		origin = epoch.batchers[topic.GetLane()]
+	}
+	return origin, r.authorizeBroadcast(origin, topic, payloadSize)
+}
+
+// deliverRelayed checks the batcher's signature first, because faulty relays can forge a small payload.
+func (r *Replica) deliverRelayed(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) (isGenuine bool) {
+	sealed := r.parseBatch(topic, payload)
+	if sealed == nil {
+		return false
+	}
+	isSigned := protocol.Memoize(r.config.Cache, "batch signature", func() protocol.Hash { return r.computeCheckKey(sealed) }, func() bool {
+		return r.config.Keyring.Verify(protocol.SignedDigest{Signer: origin, Digest: sealed.Hash, Signature: sealed.Signature})
+	})
+	if isSigned {
+		r.admitBatch(now, origin, sealed)
+	}
+	return isSigned
+}
+
+func (r *Replica) sendShards() {
+	if r.sampleRoute != nil {
+		r.sampleRoute.SendShards()
+	}
+}
+
+func (r *Replica) holdsShards() bool { return r.sampleRoute != nil && r.sampleRoute.HoldsShards() }
