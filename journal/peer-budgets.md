@@ -11,12 +11,14 @@ except for the two rows that are unit tests. "Before" is e5cc682. Figures with *
 | Behavior | Run | Before | After |
 |---|---|---|---|
 | A batcher gives each validator a private fork, and the other liars request batches | 200 validators, 38,400 wallets, 300 payments/s for 60 s | No checkpoint for 72 s; 9,795 of 18,166 payments never final | Longest interval 2.1 s; p99 363 ms |
+| The same | 2,000 validators, 22,800 wallets, 300 payments/s for 34 s, seed 3 | Payments stop after 24 s* | Longest interval 3.5 s; p99 570 ms |
 | A batcher sends an invalid batch to 23% | 2,000 validators, 20,000 wallets, 1,000 payments/s for 6 s, seed 3 | p99 2,725 ms* | p99 545 ms |
 | Leaders broadcast two envelopes of 16 MiB | 100 validators, 64,000 wallets, 2,000 payments/s for 12 s | 24.5 MB/s sent by each honest validator | 1.4 MB/s |
 | 400 of 2,000 gateways repeat attestation requests | Unit test | 22 MB/s* of answers | 2.2 MB/s |
 | Padded bitmaps | Unit test | 2 GiB* retained | Not retained |
 
-Each row depends on one change only.
+Each behavior is fixed by one of the changes below. The run with invalid batches bans most of their batchers in its warm-up.
+With the attack starting in the measured period its p99 is 546 ms.
 
 ## One package
 
@@ -54,6 +56,25 @@ Relays forward shards before anyone can verify the payload. A fixed lower limit 
 The limit therefore follows the validator's own report, and grows fourfold with the lower of the envelope's view and the validator's timer view.
 By the envelope's view alone, the leader of view 2 could send 16 times as much during view 0.
 
+## The lab's modes
+
+Simulator, 200 validators, 100,000 wallets, 2,000 payments/s for 10 s, 1% double spends, continental, 1,472-byte datagrams, seed 1, one run each.
+All had no violation, and no unknown payment. The warm-up of 10 s includes the first bans.
+
+| `--faulty` | p99 | MB/s sent per honest validator |
+|---|---|---|
+| `none` | 363 ms | 1.59 |
+| `mixed-basic` | 400 ms | 1.78 |
+| `mixed` | 408 ms | 2.01 |
+| `private-forks` | 379 ms | 2.49 |
+| `invalid-batch` | 379 ms | 1.63 |
+| `large-envelopes` | 385 ms | 1.67 |
+| `repeated-requests` | 383 ms | 2.33 |
+| `padded-statuses` | 378 ms | 1.63 |
+| `gap-forwards` | 377 ms | 1.75 |
+
+`mixed` gives each liar an attack in addition to its lie. Dealing eleven modes in turn would have more than halved the liars that forge statuses.
+
 ## A marginal test
 
 `TestFloodAndDuplicatesKeepTrafficBounded` permits a ratio of 1.2. It was 1.19 at the start and 1.21 after these and other changes. 86% of the traffic was one bundle that
@@ -63,4 +84,5 @@ the liars requested again and again, and duplicated requests added copies. A pro
 
 - A leader verifies one accusation at a time, so liars with false ones can crowd out a true one for an epoch. Its own copy still counts.
 - A fork that reaches a minority keeps that minority from attesting the lane until the epoch's checkpoint. Each liar can do that once before its ban.
+  In the run of the invalid batch with a valid one instead, starting in the measured period, the p99 was 792 ms, and 13 of 6,025 payments took over 2 s.
 - `statesync.Server` keeps its own round-robin pacing, because it runs on goroutines and timers.
