@@ -55,7 +55,7 @@ func newNodeFormatCommand() *cobra.Command {
 
 'voltra node init' does this too. Use this command if that directory was removed or
 copied before the network started, or if the key is reused with a new genesis.
-If the validator has run on the directory since, stop it and remove the directory first.
+If the validator has run on the directory since, first set storage.data_directory to a new path.
 
 Never run it to replace a lost disk: start the validator on an empty directory, which
 recovers from the others. Formatted directories can start the chain a second time.`,

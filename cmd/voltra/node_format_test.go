@@ -27,3 +27,12 @@ func TestOnlyAFormattedDirectoryStartsANetwork(t *testing.T) {
 	require.Zero(t, runVoltra(t, formatArguments...).exitCode)
 	runNodeUntil(t, own.ConfigPath, "healthy", func() {})
 }
+
+func TestNodeInitKeepsTheKeyOutsideTheDataDirectory(t *testing.T) {
+	t.Parallel()
+	for _, dataDirectory := range []string{".", ".."} {
+		directory := filepath.Join(t.TempDir(), "node")
+		expectFailure(t, runVoltra(t, "node", "init", "--dir", directory, "--data-dir", dataDirectory, "--address", "127.0.0.1:7401"), 2, "would contain the key")
+		require.NoDirExists(t, directory)
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -70,6 +71,13 @@ Descriptor:     %s
 	return command
 }
 
+func isInsideDirectory(path, directory string) bool {
+	absolutePath, pathError := filepath.Abs(path)
+	absoluteDirectory, directoryError := filepath.Abs(directory)
+	relative, err := filepath.Rel(absoluteDirectory, absolutePath)
+	return errors.Join(pathError, directoryError, err) == nil && filepath.IsLocal(relative)
+}
+
 func createNodeFiles(directory, name, address string, configuration *config.Config) (*nodeInitResult, error) {
 	result := &nodeInitResult{
 		ConfigPath:     filepath.Join(directory, config.FileName),
@@ -82,12 +90,15 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 			return nil, fmt.Errorf("%s exists and is not overwritten; choose another --dir", path)
 		}
 	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return nil, err
-	}
 	dataDirectory := configuration.Storage.DataDirectory
 	if !filepath.IsAbs(dataDirectory) {
 		dataDirectory = filepath.Join(directory, dataDirectory)
+	}
+	if isInsideDirectory(result.KeyPath, dataDirectory) {
+		return nil, cli.NewUsageError("--data-dir %s would contain the key %s, which must survive the loss of that directory", dataDirectory, result.KeyPath)
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
 	}
 	if err := storage.Format(nil, dataDirectory); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
