@@ -6,6 +6,9 @@ import (
 	"sort"
 )
 
+// maxReadAge is the age from which an account read must reflect a final payment.
+const maxReadAge = Millis(1000)
+
 // runningSum is a list of amounts, which can be summed up to any key after a call of accumulate.
 type runningSum []keyedAmount
 
@@ -29,7 +32,9 @@ func (s runningSum) sumThrough(key int64) (sum int64, count int) {
 // walletHistory holds the final payments of one wallet.
 type walletHistory struct {
 	debitsBySequence, debitsByEpoch, creditsByEpoch, creditsByTime runningSum
-	isAudited                                                      bool
+	// The key of these two is the time of the payment's first final answer.
+	debitsByAnswerTime, creditsByAnswerTime runningSum
+	isAudited                               bool
 }
 
 func getOpeningBalance(wallet uint32) int64 {
@@ -54,10 +59,15 @@ func (c *checker) buildWalletHistories() map[uint32]*walletHistory {
 			payer.debitsByEpoch = append(payer.debitsByEpoch, keyedAmount{int64(current.claimedEpoch), amount})
 			payee.creditsByEpoch = append(payee.creditsByEpoch, keyedAmount{int64(current.claimedEpoch), amount})
 			payee.creditsByTime = append(payee.creditsByTime, keyedAmount{int64(current.ScheduledAt), amount})
+			answered := keyedAmount{int64(current.firstFinal.ReceivedAt), amount}
+			payer.debitsByAnswerTime = append(payer.debitsByAnswerTime, answered)
+			payee.creditsByAnswerTime = append(payee.creditsByAnswerTime, answered)
 		}
 	}
 	for _, history := range histories {
-		for _, sum := range []runningSum{history.debitsBySequence, history.debitsByEpoch, history.creditsByEpoch, history.creditsByTime} {
+		for _, sum := range []runningSum{
+			history.debitsBySequence, history.debitsByEpoch, history.creditsByEpoch, history.creditsByTime, history.debitsByAnswerTime, history.creditsByAnswerTime,
+		} {
 			sum.accumulateAmounts()
 		}
 	}
@@ -117,5 +127,11 @@ func (c *checker) checkAccountRead(read AccountRead, history *walletHistory, cer
 	requiredCredits, _ := history.creditsByEpoch.sumThrough(int64(number))
 	if _, requiredCount := history.debitsByEpoch.sumThrough(int64(number)); debitCount < requiredCount || credits < requiredCredits {
 		c.AddViolation(promise, "%+v: snapshot %d already has %d debits and credits of %d", read, number, requiredCount, requiredCredits)
+		return
+	}
+	finalBy := read.SentAt - maxReadAge
+	requiredCredits, _ = history.creditsByAnswerTime.sumThrough(int64(finalBy))
+	if _, requiredCount := history.debitsByAnswerTime.sumThrough(int64(finalBy)); debitCount < requiredCount || credits < requiredCredits {
+		c.AddViolation(PromiseFreshness, "%+v: %d debits and credits of %d were final by %s, expected them or status 503", read, requiredCount, requiredCredits, finalBy)
 	}
 }

@@ -67,6 +67,11 @@ func addSurge(record *Record, answer Answer) {
 	record.Payments = append(record.Payments, &Payment{Kind: KindSurge, Payer: 5000 + uint32(len(record.Payments)), Amount: 1, Answers: []Answer{answer}})
 }
 
+// addRead adds a read that takes 500 ms, of an account without a debit.
+func addRead(record *Record, sentAt Millis, wallet uint32, balance uint64) {
+	record.Accounts = append(record.Accounts, AccountRead{Validator: 1, SentAt: sentAt, ReceivedAt: sentAt + 500, Wallet: wallet, Balance: balance})
+}
+
 func delayAnswers(record *Record, firstIndex, count int, delay Millis) {
 	for _, spend := range record.Payments[firstIndex:][:count] {
 		spend.Answers[0].ReceivedAt += delay
@@ -118,6 +123,15 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 		{"stale account", func(r *Record, _ *Expectations) {
 			r.Accounts = append(r.Accounts, AccountRead{Validator: 1, SentAt: 30_000, ReceivedAt: 30_000, Wallet: 8, Balance: openingBalance})
 		}, []Promise{PromiseFreshness}},
+		// Payment 7, of wallet 8, is the eighth credit of the shop, and its final answer arrives at 1000.
+		{"account without a debit of 999 ms earlier", func(r *Record, _ *Expectations) { addRead(r, 1999, 8, openingBalance) }, nil},
+		{"account without a debit of 1 s earlier", func(r *Record, _ *Expectations) { addRead(r, 2000, 8, openingBalance) }, []Promise{PromiseFreshness}},
+		{"account without a credit of 999 ms earlier", func(r *Record, _ *Expectations) { addRead(r, 1999, shop, openingBalance+70) }, nil},
+		{"account without a credit of 1 s earlier", func(r *Record, _ *Expectations) { addRead(r, 2000, shop, openingBalance+70) }, []Promise{PromiseFreshness}},
+		{"account without a payment that only a liar called final 1 s earlier", func(r *Record, _ *Expectations) {
+			addAnswer(r, 7, Answer{Validator: liar, ReceivedAt: 700, HTTPStatus: http.StatusOK, Status: payment.StatusFinal})
+			addRead(r, 1999, 8, openingBalance)
+		}, nil},
 		{"account that goes back", func(r *Record, _ *Expectations) {
 			r.Accounts = append(r.Accounts,
 				AccountRead{Validator: 1, SentAt: 1000, ReceivedAt: 1000, Wallet: 8, Balance: openingBalance - 10, NextSequence: 1},
