@@ -2,9 +2,10 @@ package finality
 
 import "voltra.dev/voltra/payment"
 
-// AddDependents adds to accounts the payees of the decided entries that a change of one of them can make final, transitively.
-func (t *Tracker) AddDependents(accounts map[payment.Address]struct{}) {
-	if len(accounts) == 0 || len(t.blocked) == 0 {
+// AddBlockedAccounts adds to accounts those of each blocked entry that can be final at another validator. Such an entry
+// depends on one of accounts, transitively, or it is payable and blocked only by the order or the epochs of the decisions here.
+func (t *Tracker) AddBlockedAccounts(accounts map[payment.Address]struct{}) {
+	if len(t.blocked) == 0 {
 		return
 	}
 	// An entry waits for its payer, or for the creation of its payee.
@@ -12,6 +13,9 @@ func (t *Tracker) AddDependents(accounts map[payment.Address]struct{}) {
 	for _, entries := range t.blocked {
 		for _, entry := range entries {
 			spend := entry.Payment
+			if spend.Sequence == t.GetPayer(spend).NextSequence && !t.IsUnpayable(spend) {
+				accounts[spend.Payer], accounts[spend.Payee] = struct{}{}, struct{}{}
+			}
 			dependents[spend.Payer] = append(dependents[spend.Payer], &spend.Payee)
 			if !t.IsDepositAllowed(spend) {
 				dependents[spend.Payee] = append(dependents[spend.Payee], &spend.Payer)

@@ -202,13 +202,15 @@ func (t *Tracker) AddDecided(epoch uint64, decided *lane.Payment) {
 	}
 }
 
-// finalizeEntry applies R5 to one decided entry, and reports whether a later payment can still make it final.
+// finalizeEntry applies R5 to one decided entry, and reports whether it is blocked: not final, with an unspent coin.
 func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	spend := entry.Payment
 	payerRef := t.resolvePayer(spend)
 	payer, _, laterSpendCount := t.getAccount(payerRef, entry.Epoch)
 	if spend.Sequence < payer.NextSequence || laterSpendCount > 0 {
-		return false // the coin is final already, or the previous one is final only in a later epoch
+		// The coin is final already, or the previous one is final only in a later epoch. Another validator
+		// can have finalized that one in this epoch, so AddBlockedAccounts needs the entry of an unspent coin.
+		return spend.Sequence >= payer.NextSequence+laterSpendCount
 	}
 	if spend.Sequence > payer.NextSequence || spend.Amount > payer.Balance || !t.isDepositAllowed(spend, entry.Epoch) {
 		t.blockedPayers.addAddress(&spend.Payer)

@@ -97,9 +97,11 @@ func (r *Replica) isAccountUncertain(required time.Duration, address payment.Add
 		// A batch that arrives later counts as undecided until coveredTime, so the set stays complete.
 		state.uncertain, state.uncertainLimit = map[payment.Address]struct{}{}, min(required+r.config.Timing.Tick, state.coveredTime)
 		for spend := range r.voter.IterateOpenPayments(state.uncertainLimit) {
-			state.uncertain[spend.Payer], state.uncertain[spend.Payee] = struct{}{}, struct{}{}
+			if spend.Sequence >= r.tracker.GetPayer(spend).NextSequence { // No entry of a final coin changes an account.
+				state.uncertain[spend.Payer], state.uncertain[spend.Payee] = struct{}{}, struct{}{}
+			}
 		}
-		r.tracker.AddDependents(state.uncertain)
+		r.tracker.AddBlockedAccounts(state.uncertain)
 	}
 	_, isUncertain := state.uncertain[address]
 	return isUncertain

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -96,4 +97,97 @@ func TestAccountsStayCurrentWithAFifthDown(t *testing.T) {
 		n.runTick()
 		require.True(t, n.replicas[0].IsAccountCurrent(n.now, getTestAccounts().GetKey(1)))
 	}
+}
+
+// expectNoOldAccount waits until isFinal holds at validator 0. From MaxReadAge later, validator 4 must agree or not call
+// address current. It delays the checkpoint, which would remove the difference.
+func (n *testNetwork) expectNoOldAccount(address payment.Address, isFinal func(*Replica) bool) {
+	n.t.Helper()
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == checkpoint.KindReport }
+	n.waitUntil("a final payment", func() bool { return isFinal(n.replicas[0]) })
+	for finalAt := n.now; n.now.Sub(finalAt) < 2*MaxReadAge; n.runTick() {
+		if n.now.Sub(finalAt) >= MaxReadAge && n.replicas[4].IsAccountCurrent(n.now, address) {
+			require.True(n.t, isFinal(n.replicas[4]), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
+		}
+	}
+	n.isLost = nil
+	n.waitUntil("a current account", func() bool { return n.replicas[4].IsAccountCurrent(n.now, address) })
+	require.True(n.t, isFinal(n.replicas[4]))
+}
+
+// startQuietNetwork returns a network with a minimum first deposit, whose closing epoch gets no further batch.
+func startQuietNetwork(t *testing.T) *testNetwork {
+	n := newTestNetwork(t, 5)
+	n.genesis.MinFirstDeposit = 2
+	for index := range n.replicas {
+		n.startValidator(index)
+	}
+	n.waitForCheckpoint(0, 3)
+	n.runFor(300 * time.Millisecond)
+	return n
+}
+
+func (n *testNetwork) deliverToMajority(batch *lane.Batch) {
+	for index := range 4 {
+		n.deliverBatch(index, batch)
+	}
+}
+
+// R14: validator 4 gets a credit before the void and opposes it, while the others decide it.
+func TestOpposedVoidHoldsItsAccount(t *testing.T) {
+	n := startQuietNetwork(t)
+	unfunded, closing := n.signTransfer(1, 0, 0, 2*testBalance), n.replicas[0].epochs[0]
+	batch := lane.SealVoids(n.genesis.NetworkID, plainKeyring(closing.batchers[0]), getNextHeader(closing, 0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
+	n.deliverToMajority(batch)
+	n.deliverToAll(closing.number, 1, *n.signTransfer(2, 0, 1, 1))
+	n.deliverBatch(4, batch)
+	n.expectNoOldAccount(unfunded.Payer, func(machine *Replica) bool { return hasSpent(machine, unfunded.Payer) })
+}
+
+// R5: validator 4 decides two entries in the opposite order, which leaves a payment blocked there that is final elsewhere.
+func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
+	for name, sealBatches := range map[string]func(n *testNetwork, closing uint64) (first, second *lane.Batch, spend *lane.Payment){
+		"a deposit before the creation of its payee": func(n *testNetwork, closing uint64) (first, second *lane.Batch, spend *lane.Payment) {
+			creation, spend := n.signTransfer(2, 0, testWalletCount, testBalance), n.signTransfer(1, 0, testWalletCount, 1)
+			return n.sealBatch(n.replicas[0], closing, 0, *creation), n.sealBatch(n.replicas[0], closing, 1, *spend), spend
+		},
+		"a predecessor with an entry in each epoch": func(n *testNetwork, closing uint64) (first, second *lane.Batch, spend *lane.Payment) {
+			predecessor, spend := n.signTransfer(1, 0, 2, 1), n.signTransfer(1, 1, 3, 1)
+			return n.sealBatch(n.replicas[0], closing, 0, *predecessor, *spend), n.sealBatch(n.replicas[0], closing+1, 1, *predecessor), spend
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startQuietNetwork(t)
+			n.waitUntil("the empty batch that starts a lane", func() bool { return len(n.replicas[0].epochs[1].lanes[1].chain.GetBatches()) > 0 })
+			first, second, spend := sealBatches(n, n.replicas[0].epochs[0].number)
+			n.isLost = func(next delivery) bool {
+				kind := wire.Kind(next.payload[0])
+				return next.to == 4 && (kind == wire.KindShard || kind == wire.KindBatch)
+			}
+			n.deliverToMajority(first)
+			n.runFor(3 * testTiming.Tick)
+			n.deliverToMajority(second)
+			n.deliverBatch(4, second)
+			n.runFor(5 * testTiming.Tick)
+			require.Less(t, len(n.replicas[4].epochs[0].lanes[0].chain.GetBatches()), first.Height+1)
+			n.deliverBatch(4, first)
+			n.expectNoOldAccount(spend.Payer, func(machine *Replica) bool {
+				account, _ := machine.GetAccount(spend.Payer)
+				return account.NextSequence > spend.Sequence
+			})
+		})
+	}
+}
+
+// A faulty batcher can give one validator another entry of any recent payment.
+func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
+	n := startQuietNetwork(t)
+	reader, spend := n.replicas[4], n.createPayment(1, 100)
+	open := reader.epochs[1].number
+	n.deliverToAll(open, 0, *spend)
+	n.runFor(refreshInterval)
+	n.deliverBatch(4, n.sealBatch(reader, open, 1, *spend))
+	n.runFor(MaxReadAge + refreshInterval)
+	require.Less(t, reader.header.Number, open)
+	require.True(t, reader.IsAccountCurrent(n.now, spend.Payee))
 }

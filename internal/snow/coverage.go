@@ -62,12 +62,12 @@ func (v *Voter) UpdateCoverage(getKnownUntil func(protocol.ValidatorIndex) time.
 	return v.coveredTime
 }
 
-// IterateOpenPayments yields the payments of the open entries that another validator can have decided before limit.
+// IterateOpenPayments yields the payments of the open or opposed entries that another validator can have decided before limit.
 func (v *Voter) IterateOpenPayments(limit time.Duration) iter.Seq[*lane.Payment] {
 	return func(yield func(*lane.Payment) bool) {
 		for _, epoch := range v.epochs {
 			for _, batch := range epoch.batches {
-				if batch.undecidedUntil >= limit || v.isClosed(batch) {
+				if batch.undecidedUntil >= limit || v.isClosed(batch) && !batch.hasOpposed {
 					continue
 				}
 				for index := range batch.Payments {
@@ -82,7 +82,7 @@ func (v *Voter) IterateOpenPayments(limit time.Duration) iter.Seq[*lane.Payment]
 
 func (v *Voter) isEntryOpen(batch *batchState, index int) bool {
 	if position, isSeparate := batch.searchEntry(index); isSeparate {
-		return !batch.entries[position].isClosed
+		return !batch.entries[position].isClosed || batch.entries[position].isOpposed
 	}
 	return batch.confidence < v.beta
 }

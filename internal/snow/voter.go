@@ -104,6 +104,7 @@ type batchState struct {
 	raisedTick             int
 	// undecidedUntil is the covered time at the batch's arrival. No validator had decided an entry of it before.
 	undecidedUntil time.Duration
+	hasOpposed     bool // one of its entries has isOpposed
 	isUnlogged     bool
 	refreshCount   int // refreshes since the batch was last active
 	// lockBytes bounds the size in a report of the entries whose lock differs from the batch's.
@@ -117,7 +118,9 @@ type entryState struct {
 	confidence Confidence
 	// isClosed means that no answer can change the confidence any more.
 	isClosed bool
-	tally    tally
+	// isOpposed means that R14 has closed the entry here. Other validators can still decide it.
+	isOpposed bool
+	tally     tally
 }
 
 // NewVoter returns a Voter for the two epochs after checkpoint applied.
@@ -176,6 +179,7 @@ func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 	for index := range batch.Payments {
 		if _, isOpposed := slices.BinarySearch(opposed, index); isOpposed && state.getConfidence(index) < Voted {
 			v.withdrawEntry(state, index) // It is no rival either, so it cannot hold up its target.
+			v.separateEntry(state, index).isOpposed, state.hasOpposed = true, true
 		} else {
 			v.indexEntry(state, index)
 		}
