@@ -304,7 +304,7 @@ func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 		case tried == winner:
 		case tried.isInFlight:
 			deadline := getLater(now, tried.sendTime.Add(latency)).Add(lag)
-			a.terminal.addLateRequest(lateRequest{attempt: a, gateway: tried.request.Gateway, deadline: deadline})
+			a.terminal.addLateRequest(lateRequest{attempt: a, gateway: tried.request.Gateway, winner: winner.request.Gateway, deadline: deadline})
 		case tried.endedEarly:
 			a.terminal.demoteGateway(tried.request.Gateway)
 		}

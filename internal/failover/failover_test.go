@@ -232,7 +232,7 @@ func TestHedgeKeepsTheRankOfAProvenGateway(t *testing.T) {
 func TestHedgeDelayFallsSoonAfterAnOutage(t *testing.T) {
 	terminal := newModel(1, []behavior{answerHonestly}).terminal
 	for _, test := range []struct{ latency, expected time.Duration }{
-		{500 * time.Millisecond, 500 * time.Millisecond}, {5 * time.Second, maxHedgeDelay}, {500 * time.Millisecond, time.Second},
+		{400 * time.Millisecond, 450 * time.Millisecond}, {5 * time.Second, maxHedgeDelay}, {500 * time.Millisecond, time.Second},
 	} {
 		for range hedgeUpdateInterval {
 			terminal.recordLatency(startTime, test.latency)
@@ -240,6 +240,34 @@ func TestHedgeDelayFallsSoonAfterAnOutage(t *testing.T) {
 		if delay := terminal.hedgeDelay; delay != test.expected {
 			t.Errorf("the hedge delay is %v after latencies of %v, expected %v", delay, test.latency, test.expected)
 		}
+	}
+}
+
+func TestFirstLatencyCanOnlyRaiseTheHedgeDelay(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{200 * time.Millisecond: initialHedgeDelay, 1200 * time.Millisecond: 1800 * time.Millisecond} {
+		terminal := newModel(1, []behavior{answerHonestly}).terminal
+		if terminal.recordLatency(startTime, latency); terminal.hedgeDelay != expected {
+			t.Errorf("the hedge delay is %v after one latency of %v, expected %v", terminal.hedgeDelay, latency, expected)
+		}
+	}
+}
+
+func TestHealthyNetworkGetsFewExtraRequests(t *testing.T) {
+	const paymentCount = 3000
+	m := newModel(1, slices.Repeat([]behavior{answerHonestly}, 16))
+	m.runPayments(paymentCount, 100*time.Millisecond)
+	if requestRatio := float64(m.requestCount) / paymentCount; requestRatio > 1.06 {
+		t.Errorf("%.2f requests per payment, expected at most 1.06", requestRatio)
+	}
+}
+
+// The three gateways of the first payments become slow together, so only a probe can find a faster one.
+func TestOneProbeReplacesSeveralSlowGateways(t *testing.T) {
+	const delay = 450 * time.Millisecond
+	m := newModel(1, slices.Concat(slices.Repeat([]behavior{stallAfter(5*time.Second, 1, delay)}, 3), slices.Repeat([]behavior{answerHonestly}, 100)))
+	m.runPayments(probeInterval+2, 2*time.Second)
+	if best := m.terminal.GetBestGateways(1)[0]; best < 3 {
+		t.Errorf("the best gateway is %d after one probe, expected one without the delay", best)
 	}
 }
 

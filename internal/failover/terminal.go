@@ -25,12 +25,16 @@ import (
 const (
 	orderLifetime = time.Hour
 
+	// Until the first p95, the hedge delay is initialHedgeDelay, or 3/2 of the lowest latency if that is longer.
 	initialHedgeDelay = 700 * time.Millisecond
 	minHedgeDelay     = 50 * time.Millisecond
 	maxHedgeDelay     = maxWait
 	latencyWindowSize = 128
 	// hedgeUpdateInterval is the number of latencies between two computations of the p95.
 	hedgeUpdateInterval = 16
+	// The hedge delay exceeds the p95 by 1/hedgeMarginDivisor. A second gateway needs longer than that to answer,
+	// and collects all attestations again.
+	hedgeMarginDivisor = 8
 	// The hedge delay is at most maxMedianFactor times the median of the last hedgeUpdateInterval
 	// latencies, so that it falls soon after an outage.
 	maxMedianFactor = 2
@@ -71,9 +75,9 @@ type gatewayState struct {
 
 // lateRequest is a request that was in flight when another gateway delivered the outcome.
 type lateRequest struct {
-	attempt  *Attempt
-	gateway  int
-	deadline time.Time
+	attempt         *Attempt
+	gateway, winner int
+	deadline        time.Time
 }
 
 // Terminal holds what a client learns across payments.
@@ -155,18 +159,18 @@ func (t *Terminal) Begin(now, deadline time.Time) *Attempt {
 // demoteGateway moves a gateway to the last rank.
 func (t *Terminal) demoteGateway(gateway int) {
 	t.gateways[gateway] = gatewayState{}
+	t.moveGateway(gateway, len(t.ranking)-1)
+}
+
+func (t *Terminal) moveGateway(gateway, targetRank int) {
 	rank := slices.Index(t.ranking, int32(gateway))
-	copy(t.ranking[rank:], t.ranking[rank+1:])
-	t.ranking[len(t.ranking)-1] = int32(gateway)
+	t.ranking = slices.Insert(slices.Delete(t.ranking, rank, rank+1), targetRank, int32(gateway))
 }
 
 // promoteGateway ranks a gateway that delivered a verified outcome behind the other proven gateways.
 func (t *Terminal) promoteGateway(gateway int, isOverdue bool) {
 	if !t.gateways[gateway].isProven {
-		target := slices.IndexFunc(t.ranking, func(other int32) bool { return !t.gateways[other].isProven })
-		rank := slices.Index(t.ranking, int32(gateway))
-		copy(t.ranking[target+1:rank+1], t.ranking[target:rank])
-		t.ranking[target] = int32(gateway)
+		t.moveGateway(gateway, slices.IndexFunc(t.ranking, func(other int32) bool { return !t.gateways[other].isProven }))
 	}
 	t.gateways[gateway].isProven, t.gateways[gateway].isOverdue = true, isOverdue
 }
@@ -183,9 +187,13 @@ func (t *Terminal) removeLateRequest(attempt *Attempt, gateway int) {
 	})
 }
 
+// demoteLateGateways gives the first rank to a gateway that has beaten its holder, because the next ones can be as slow.
 func (t *Terminal) demoteLateGateways(now time.Time) {
 	t.lateRequests = slices.DeleteFunc(t.lateRequests, func(request lateRequest) bool {
 		if now.After(request.deadline) {
+			if int(t.ranking[0]) == request.gateway && t.gateways[request.winner].isProven {
+				t.moveGateway(request.winner, 0)
+			}
 			t.demoteGateway(request.gateway)
 			return true
 		}
@@ -197,12 +205,16 @@ func (t *Terminal) recordLatency(now time.Time, latency time.Duration) {
 	t.lastVerifiedTime = now
 	t.latencies[t.latencyCount%latencyWindowSize] = latency
 	t.latencyCount++
-	if t.latencyCount%hedgeUpdateInterval == 0 {
+	switch {
+	case t.latencyCount < hedgeUpdateInterval:
+		t.hedgeDelay = min(max(slices.Min(t.latencies[:t.latencyCount])*3/2, initialHedgeDelay), maxHedgeDelay)
+	case t.latencyCount%hedgeUpdateInterval == 0:
 		window := t.latencies
 		sorted := window[:min(t.latencyCount, latencyWindowSize)]
 		newest := slices.Sorted(slices.Values(sorted[(t.latencyCount-hedgeUpdateInterval)%latencyWindowSize:][:hedgeUpdateInterval]))
 		slices.Sort(sorted)
-		delay := min(sorted[len(sorted)*95/100], maxMedianFactor*newest[len(newest)/2])
+		p95 := sorted[len(sorted)*95/100]
+		delay := min(p95+p95/hedgeMarginDivisor, maxMedianFactor*newest[len(newest)/2])
 		t.hedgeDelay = min(max(delay, minHedgeDelay), maxHedgeDelay)
 	}
 }

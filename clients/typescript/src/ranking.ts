@@ -1,7 +1,10 @@
+/** Until the first p95, the hedge delay is this, or 3/2 of the lowest latency if that is longer. */
 const INITIAL_HEDGE_DELAY_MILLIS = 700;
 const MAX_HEDGE_DELAY_MILLIS = 3000;
 const LATENCY_WINDOW_SIZE = 128;
 const MIN_LATENCY_COUNT = 16;
+/** The hedge delay is this multiple of the p95. A second gateway needs longer than the difference to answer, and collects all attestations again. */
+const P95_FACTOR = 1.125;
 /** The hedge delay is at most this multiple of the median of the newest MIN_LATENCY_COUNT latencies, so that it falls soon after an outage. */
 const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
@@ -54,12 +57,12 @@ export class Ranking {
     return ++this.#lookupWindow.count <= MAX_LOOKUPS_PER_SECOND;
   }
 
-  /** Returns the p95 of recent latencies. */
+  /** Returns a little more than the p95 of recent latencies. */
   getHedgeDelayMillis(): number {
-    if (this.#latencies.length < MIN_LATENCY_COUNT) return INITIAL_HEDGE_DELAY_MILLIS;
     const sorted = Float64Array.from(this.#latencies).sort();
+    if (sorted.length < MIN_LATENCY_COUNT) return Math.min(Math.max(1.5 * (sorted[0] ?? 0), INITIAL_HEDGE_DELAY_MILLIS), MAX_HEDGE_DELAY_MILLIS);
     const newest = Float64Array.from(this.#latencies.slice(-MIN_LATENCY_COUNT)).sort();
-    const delayMillis = Math.min(sorted[Math.floor(sorted.length * 0.95)]!, MAX_MEDIAN_FACTOR * newest[MIN_LATENCY_COUNT / 2]!);
+    const delayMillis = Math.min(P95_FACTOR * sorted[Math.floor(sorted.length * 0.95)]!, MAX_MEDIAN_FACTOR * newest[MIN_LATENCY_COUNT / 2]!);
     return Math.min(Math.max(delayMillis, 50), MAX_HEDGE_DELAY_MILLIS);
   }
 

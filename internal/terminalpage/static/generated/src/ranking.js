@@ -2,6 +2,7 @@ const INITIAL_HEDGE_DELAY_MILLIS = 700;
 const MAX_HEDGE_DELAY_MILLIS = 3000;
 const LATENCY_WINDOW_SIZE = 128;
 const MIN_LATENCY_COUNT = 16;
+const P95_FACTOR = 1.125;
 const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
@@ -43,11 +44,11 @@ export class Ranking {
         return ++this.#lookupWindow.count <= MAX_LOOKUPS_PER_SECOND;
     }
     getHedgeDelayMillis() {
-        if (this.#latencies.length < MIN_LATENCY_COUNT)
-            return INITIAL_HEDGE_DELAY_MILLIS;
         const sorted = Float64Array.from(this.#latencies).sort();
+        if (sorted.length < MIN_LATENCY_COUNT)
+            return Math.min(Math.max(1.5 * (sorted[0] ?? 0), INITIAL_HEDGE_DELAY_MILLIS), MAX_HEDGE_DELAY_MILLIS);
         const newest = Float64Array.from(this.#latencies.slice(-MIN_LATENCY_COUNT)).sort();
-        const delayMillis = Math.min(sorted[Math.floor(sorted.length * 0.95)], MAX_MEDIAN_FACTOR * newest[MIN_LATENCY_COUNT / 2]);
+        const delayMillis = Math.min(P95_FACTOR * sorted[Math.floor(sorted.length * 0.95)], MAX_MEDIAN_FACTOR * newest[MIN_LATENCY_COUNT / 2]);
         return Math.min(Math.max(delayMillis, 50), MAX_HEDGE_DELAY_MILLIS);
     }
     recordLatency(latencyMillis) {
