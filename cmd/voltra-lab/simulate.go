@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"voltra.dev/voltra/internal/cli"
@@ -25,6 +26,7 @@ type simulateOptions struct {
 	randomFaultCount int
 	seedCount        int
 	logsEvents       bool
+	isReduced        bool
 	profile          labnode.Profile
 }
 
@@ -44,6 +46,7 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
   amount   the percentage of loss and duplicate, or the factor of slow-disk
   delay    the clock offset of skew, or the largest extra delay of reorder`,
 		Example: `  voltra-lab simulate --validators 2000 --wallets 1000000 --rate 15000 --seconds 30 --faulty silent
+  voltra-lab simulate --reduced --faulty mixed --double-spend-percent 1
   voltra-lab simulate --fault partition,at=2s,for=5s,targets=30% --fault loss,amount=5
   voltra-lab simulate --validators 7 --wallets 64 --rate 10 --random-faults 5 --seeds 1000`,
 		Args: cobra.NoArgs,
@@ -58,6 +61,17 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.BoolVar(&config.DefersStatuses, "defer-statuses", false, "deliver statuses just before the receiver's next tick: faster, slightly less exact")
 	flags.DurationVar(&config.SyncDuration, "fsync", config.SyncDuration, "mean duration of an fsync")
 	flags.Float64Var(&config.UplinkBytesPerSecond, "uplink-bytes", config.UplinkBytesPerSecond, "bytes per second that one validator can send")
+	flags.BoolVar(&options.isReduced, "reduced", false, "model 2,000 validators at 15,000 payments/s, 8 to a machine, with few validators; other flags override it")
+	flags.IntVar(&config.ModelledValidatorCount, "modelled-validators", 0, "give each validator the sample and the traffic of a network of this size")
+	flags.IntVar(&config.ValidatorsPerMachine, "validators-per-machine", 0, "validators that share one machine's queue (default: no such queue)")
+	flags.DurationVar(&config.Machine.DatagramCost, "datagram-cost", config.Machine.DatagramCost, "time in a machine's queue per sent or received datagram")
+	flags.DurationVar(&config.Machine.KilobyteCost, "kilobyte-cost", config.Machine.KilobyteCost, "time in a machine's queue per 1,000 bytes")
+	flags.Float64Var(&config.Machine.IdleCostFactor, "idle-cost-factor", config.Machine.IdleCostFactor, "factor of those costs in an empty queue, which cannot batch")
+	flags.DurationVar(&config.Machine.BatchingBacklog, "batching-backlog", config.Machine.BatchingBacklog, "queue delay at which half of that excess remains")
+	flags.Float64Var(&config.Machine.SpeedRatio, "speed-ratio", config.Machine.SpeedRatio, "costs of the slowest machine over those of the fastest")
+	flags.Float64Var(&config.Machine.StallPercent, "stall-percent", config.Machine.StallPercent, "share of the time in which a machine's queue stops")
+	flags.DurationVar(&config.Machine.StallDuration, "stall-duration", config.Machine.StallDuration, "mean length of such a stop")
+	flags.DurationVar(&config.Machine.ProcessDelay, "process-delay", config.Machine.ProcessDelay, "time from a machine's queue to the replica")
 	flags.DurationVar(&config.ConvergenceTimeout, "convergence-timeout", config.ConvergenceTimeout, "virtual time allowed for convergence after the faults end")
 	flags.DurationVar(&config.VouchAfter, "vouch-after", 0, "vouch for disks that are still stale this long after the faults end (default: never)")
 	flags.IntVar(&config.Division.HighPercent, "split-high-percent", 0, "share of the validators that get the rival with the higher ID first; replaces --split, with --split-lag")
@@ -73,6 +87,9 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 }
 
 func (o *simulateOptions) runCommand(command *cobra.Command) error {
+	if o.isReduced {
+		o.applyReducedDefaults(command.Flags())
+	}
 	for _, text := range o.faults {
 		fault, err := simulator.ParseFault(text)
 		if err != nil {
@@ -107,6 +124,24 @@ func (o *simulateOptions) runCommand(command *cobra.Command) error {
 		return err
 	}
 	return errors.Join(cli.Print(command, result, result.FormatText()), result.GetError())
+}
+
+// applyReducedDefaults takes the values of simulator.GetReducedConfig for the flags that were not given.
+func (o *simulateOptions) applyReducedDefaults(flags *pflag.FlagSet) {
+	config, reduced := &o.config, simulator.GetReducedConfig()
+	applyDefault(flags, "validators", &config.ValidatorCount, reduced.ValidatorCount)
+	applyDefault(flags, "modelled-validators", &config.ModelledValidatorCount, reduced.ModelledValidatorCount)
+	applyDefault(flags, "validators-per-machine", &config.ValidatorsPerMachine, reduced.ValidatorsPerMachine)
+	applyDefault(flags, "wallets", &config.WalletCount, reduced.WalletCount)
+	applyDefault(flags, "rate", &config.Rate, reduced.Rate)
+	applyDefault(flags, "seconds", &config.Seconds, reduced.Seconds)
+	applyDefault(flags, "warm-up", &config.WarmUp, reduced.WarmUp)
+}
+
+func applyDefault[T any](flags *pflag.FlagSet, name string, target *T, value T) {
+	if !flags.Changed(name) {
+		*target = value
+	}
 }
 
 func (o *simulateOptions) createConfig(seedOffset int) simulator.Config {

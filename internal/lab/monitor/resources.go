@@ -111,7 +111,7 @@ func (u *Usage) computeTraffic(direction string) Traffic {
 // FormatText returns the resources for a terminal.
 func (r *Resources) FormatText() string {
 	const mebibyte = 1 << 20
-	return scenario.FormatConflicts(r.Conflicts) + r.Stages.formatText() + fmt.Sprintf("validator   %.3f cores (max %.3f); first to last third: RSS %d to %d MiB, heap %d to %d MiB; fsync %.1f ms\n",
+	return scenario.FormatConflicts(r.Conflicts) + r.Stages.FormatText() + fmt.Sprintf("validator   %.3f cores (max %.3f); first to last third: RSS %d to %d MiB, heap %d to %d MiB; fsync %.1f ms\n",
 		r.CPUCores, r.MaxCPUCores, r.RSS.First/mebibyte, r.RSS.Last/mebibyte, r.Heap.First/mebibyte, r.Heap.Last/mebibyte, r.FsyncMillis) +
 		fmt.Sprintf("traffic     sent %.0f datagrams/s, %.2f MB/s; received %.0f datagrams/s, %.2f MB/s; transport drops %s\n",
 			r.Sent.Datagrams.CountPerSecond, (r.Sent.Datagrams.BytesPerSecond+r.Sent.StreamBytesPerSecond)/1e6,

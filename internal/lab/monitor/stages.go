@@ -67,7 +67,8 @@ func interpolateRank(cumulativeCounts map[float64]float64, rank float64) history
 	return history.Infinite
 }
 
-func (s *Stages) formatText() string {
+// FormatText returns one line, or nothing if no payment was measured.
+func (s *Stages) FormatText() string {
 	if s.Entry.Count == 0 {
 		return ""
 	}

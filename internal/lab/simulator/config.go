@@ -34,6 +34,13 @@ type Config struct {
 	SyncDuration time.Duration
 	// UplinkBytesPerSecond limits what one validator sends.
 	UplinkBytesPerSecond float64
+	// ValidatorsPerMachine, if positive, puts validator i on machine i modulo the machine count, with the queue of Machine.
+	// It predicts the latency of a loaded fleet (journal/simulator.md). It is off because it triples the events,
+	// and a small network does not load its machines. Turn it on to measure a change to the traffic.
+	ValidatorsPerMachine int
+	Machine              MachineModel
+	// ModelledValidatorCount, if positive, gives each validator the parameters and the traffic of a network of that size.
+	ModelledValidatorCount int
 	// ConvergenceTimeout bounds the start of the network, and its convergence after the faults end.
 	ConvergenceTimeout time.Duration
 	// VouchAfter, if positive, is how long after the end of the faults the operators vouch for disks that are still stale (R13).
@@ -76,7 +83,7 @@ type Adversary interface {
 func GetDefaultConfig() Config {
 	return Config{
 		Options: scenario.GetDefaultOptions(), SyncDuration: 2 * time.Millisecond,
-		UplinkBytesPerSecond: 125e6, ConvergenceTimeout: 90 * time.Second,
+		UplinkBytesPerSecond: 125e6, ConvergenceTimeout: 90 * time.Second, Machine: GetDefaultMachineModel(),
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -43,6 +44,9 @@ type event struct {
 	payload  []byte
 	due      step
 	from, to protocol.ValidatorIndex
+	// size and stage matter only with shared machines.
+	size  packetSize
+	stage packetStage
 }
 
 // shard is the unit of parallel work.
@@ -62,6 +66,7 @@ type shard struct {
 	traffic    honestTraffic
 	observer   observer
 	results    []terminalResult
+	stages     []gateway.Stages
 	logLines   []byte
 	eventCount uint64
 	eventHash  uint64
@@ -127,6 +132,10 @@ func (s *shard) runEvents(bucket *[]event) {
 		}
 		for end := len(*bucket); position < end; position++ {
 			due := (*bucket)[position]
+			if due.stage != stageArrived {
+				s.forwardPacket(due)
+				continue
+			}
 			s.eventHash = (s.eventHash ^ uint64(len(due.payload))<<32 ^ uint64(due.from)<<16 ^ uint64(due.to) + uint64(s.now)) * 0x100000001b3
 			if s.current = nil; due.call != nil {
 				due.call()

@@ -67,6 +67,7 @@ type openDatagram struct {
 	datagramFate
 	call      uint32
 	freeBytes int32
+	firstKind wire.Kind
 }
 
 // coalescer is scratch space of sendMessages.
@@ -106,27 +107,26 @@ func (v *validator) sendMessage(message protocol.Message) {
 		}
 		var fate datagramFate
 		if isStreamed {
-			fate = v.planStreamMessage(to, message.Payload)
+			fate, delivery.size = v.planStreamMessage(to, message.Payload), getStreamSize(len(message.Payload))
 		} else {
-			fate = v.planDatagramMessage(to, message.Payload)
+			fate, delivery.size = v.planDatagramMessage(to, message.Payload)
 		}
 		if fate.isLost || s.conditions.isBlocked(v.index, to) || !wire.IsWithinLimit(message.Payload) {
 			continue
 		}
-		destination := s.getShard(int(to))
-		s.sendEvent(destination, fate.delay, delivery)
+		v.sendPacket(fate.delay, delivery)
 		if fate.duplicateDelay > 0 {
-			s.sendEvent(destination, fate.delay+fate.duplicateDelay, delivery)
+			v.sendPacket(fate.delay+fate.duplicateDelay, delivery)
 		}
 	}
 }
 
 // planDatagramMessage coalesces and fragments as the transport does. A message needs all its fragments.
-func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []byte) datagramFate {
+func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []byte) (datagramFate, packetSize) {
 	s := v.shard
 	open := &s.coalescer.datagrams[to]
-	if open.call != s.coalescer.call {
-		open.call, open.freeBytes = s.coalescer.call, 0
+	if kind := wire.Kind(payload[0]); open.call != s.coalescer.call || (kind != open.firstKind && !v.canShareDatagram(int(to), kind)) {
+		open.call, open.freeBytes, open.firstKind = s.coalescer.call, 0, kind
 	}
 	capacity, framing := s.plan.MaxDatagramBytes-transport.DatagramOverheadBytes, transport.FrameOverheadBytes
 	isFragmented := len(payload)+framing > capacity
@@ -150,7 +150,7 @@ func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []by
 	if now := s.now.getDuration(); v.uplinkFreeAt < now+maxUplinkDelay {
 		v.uplinkFreeAt = max(v.uplinkFreeAt, now) + time.Duration(float64(sentBytes)*s.uplinkNanosPerByte)
 	}
-	return fate
+	return fate, packetSize{byteCount: uint32(sentBytes), datagramCount: uint16(datagramCount)}
 }
 
 // drawFate draws the fate of one datagram. Statuses do not wait for the uplink.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lab/history"
+	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/snow"
@@ -40,6 +41,11 @@ type Result struct {
 	// starts once the workload has ended and every honest validator votes.
 	ConvergenceTime history.Millis `json:"convergence_ms"`
 	VouchCount      int            `json:"vouch_count"`
+
+	// ModelledValidatorCount is set in a reduced run, whose latencies cover only the payments with attestations.
+	ModelledValidatorCount int             `json:"modelled_validator_count,omitempty"`
+	Stages                 monitor.Stages  `json:"stage_latency_ms"`
+	Machines               *MachineSummary `json:"machines,omitempty"`
 
 	// Traffic is what one honest validator sends, and Received what is sent to it, lost datagrams included.
 	Traffic        TrafficRate            `json:"traffic_per_validator"`
@@ -76,6 +82,10 @@ func (r *Result) GetError() error {
 func (r *Result) FormatText() string {
 	var text strings.Builder
 	text.WriteString(r.Summary.FormatText())
+	if r.ModelledValidatorCount > 0 {
+		fmt.Fprintf(&text, "reduced     each validator has the load of one in %d; %d payments were attested and timed\n", r.ModelledValidatorCount, r.Latency.Count)
+	}
+	text.WriteString(r.Stages.FormatText() + r.Machines.formatText())
 	fmt.Fprintf(&text, "batchers    %d faulty at the start\n", r.FaultyBatcherCount)
 	text.WriteString(scenario.FormatConflicts(r.Conflicts))
 	for _, fault := range r.Faults {
@@ -108,6 +118,7 @@ func formatKind(kind wire.Kind) string {
 type measurements struct {
 	traffic         honestTraffic
 	peaks           Peaks
+	machines        *MachineSummary
 	convergenceTime time.Duration
 }
 
@@ -116,6 +127,10 @@ func (s *simulation) scheduleMeasurements() {
 		for _, next := range s.shards {
 			next.traffic = honestTraffic{}
 		}
+		for _, next := range s.machines {
+			next.load = machineLoad{}
+			next.shard.scheduleCall(0, next.sendEchoes)
+		}
 		return nil
 	})
 	s.scheduleAction(s.plan.Duration, func() error {
@@ -123,6 +138,7 @@ func (s *simulation) scheduleMeasurements() {
 			s.measured.traffic.sent.addCounts(&next.traffic.sent)
 			s.measured.traffic.received.addCounts(&next.traffic.received)
 		}
+		s.measured.machines = s.summarizeMachines()
 		return nil
 	})
 }
@@ -178,7 +194,9 @@ func (s *simulation) buildResult(obstacle string) *Result {
 		Summary: s.plan.Summarize(scenario.RunnerSimulator, &record), ValidatorSignatures: "keyed-hash", DefersStatuses: s.config.DefersStatuses, Faults: s.config.Faults,
 		IsConverged: obstacle == "", ConvergenceDetail: obstacle, ConvergenceTime: history.ConvertToMillis(s.measured.convergenceTime), VouchCount: s.vouchCount,
 		Peaks: s.measured.peaks, VirtualSeconds: s.now.getDuration().Seconds(), History: &record,
+		ModelledValidatorCount: s.config.ModelledValidatorCount, Stages: s.summarizeStages(), Machines: s.measured.machines,
 	}
+	s.replaceLatencies(&result.Statistics)
 	for _, batcher := range s.genesisVersion.state.GetHeader().Schedule.Batchers[1] {
 		if s.plan.IsFaulty(batcher) {
 			result.FaultyBatcherCount++

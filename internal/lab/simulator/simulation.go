@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -38,6 +39,7 @@ const (
 	streamGenerator
 	streamValidators
 	streamTerminals
+	streamMachines
 )
 
 // View is what an Adversary can read between steps.
@@ -75,8 +77,9 @@ type simulation struct {
 	shards     []*shard
 	workers    *workerPool
 	validators []*validator
-	isFaulty   []bool      // by validator
-	terminals  []*terminal // created on first use
+	machines   []*sharedMachine // empty unless validators share machines
+	isFaulty   []bool           // by validator
+	terminals  []*terminal      // created on first use
 	conditions networkConditions
 	cache      *sharedCache
 	archive    archive
@@ -114,6 +117,8 @@ func newPlan(config Config) (*scenario.Plan, error) {
 		return nil, fmt.Errorf("--fsync is %v; expected 0 to 1m", config.SyncDuration)
 	case !(config.UplinkBytesPerSecond >= 1000):
 		return nil, fmt.Errorf("--uplink-bytes is %g; expected at least 1000", config.UplinkBytesPerSecond)
+	case config.ValidatorsPerMachine < 0:
+		return nil, fmt.Errorf("--validators-per-machine is %d; expected 0 or more", config.ValidatorsPerMachine)
 	case config.ConvergenceTimeout <= 0 || max(config.ConvergenceTimeout, plan.Timeout) > maxFaultDuration:
 		return nil, fmt.Errorf("--convergence-timeout is %v and --timeout is %v; expected more than 0 and at most %v", config.ConvergenceTimeout, plan.Timeout, maxFaultDuration)
 	}
@@ -122,7 +127,7 @@ func newPlan(config Config) (*scenario.Plan, error) {
 			return nil, err
 		}
 	}
-	return plan, nil
+	return plan, errors.Join(config.Machine.validate(), config.validateReduction())
 }
 
 func newSimulation(config Config) (*simulation, error) {
@@ -179,6 +184,11 @@ func (s *simulation) createGenesis() (err error) {
 	if s.genesis, err = genesis.NewWithTestWallets(options, s.plan.GenesisWalletCount+1); err != nil {
 		return err
 	}
+	if s.config.ModelledValidatorCount > 0 {
+		if err := applyModelledParameters(s.genesis, s.config.ModelledValidatorCount); err != nil {
+			return err
+		}
+	}
 	if s.config.EditGenesis != nil {
 		s.config.EditGenesis(s.genesis)
 		s.genesis.Seal()
@@ -194,7 +204,7 @@ func (s *simulation) createGenesis() (err error) {
 
 func (s *simulation) createValidators() {
 	count := s.plan.ValidatorCount
-	s.shards = make([]*shard, min(max(count/validatorsPerShard, 1), maxShardCount))
+	s.shards = make([]*shard, min(max(count/validatorsPerShard, s.config.countMachines(), 1), maxShardCount))
 	for index := range s.shards {
 		created := &shard{simulation: s, index: index, distant: map[step][]event{}}
 		created.outboxes = [2][][]event{make([][]event, len(s.shards)), make([][]event, len(s.shards))}
@@ -202,6 +212,7 @@ func (s *simulation) createValidators() {
 		created.observer.recent = make([]observedOutcome, 1<<min(bits.Len(uint(s.plan.PeakRate))+1, 16))
 		s.shards[index] = created
 	}
+	s.createMachines()
 	for index := range count {
 		self := protocol.ValidatorIndex(index)
 		created := &validator{index: self, shard: s.getShard(index), random: s.newRandom(streamValidators + uint64(index)), syncFactor: 1,
@@ -209,11 +220,15 @@ func (s *simulation) createValidators() {
 		if s.plan.IsFaulty(self) && s.plan.Faulty == scenario.FaultySilent {
 			created.outageCount++
 		}
+		if len(s.machines) > 0 {
+			created.machine = s.machines[index%len(s.machines)]
+			created.shard = created.machine.shard
+		}
 		s.validators = append(s.validators, created)
 	}
 }
 
-// getShard maps the index of a validator or terminal to its shard. A shard has consecutive indexes,
+// getShard maps the index of a terminal, or of a validator without a shared machine, to its shard. A shard has consecutive indexes,
 // and so validators of every site, which spreads each wave of arrivals over all workers.
 func (s *simulation) getShard(index int) *shard {
 	return s.shards[index/len(s.plan.Links.Sites)%len(s.shards)]

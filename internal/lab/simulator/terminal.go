@@ -36,6 +36,8 @@ type sale struct {
 	pollStep   step // of the earliest pending poll, or 0
 	outcome    payment.Outcome
 	isReported bool
+	// isAttested is false for the background load of a reduced run, which trusts honest gateways and no others.
+	isAttested bool
 }
 
 // terminalRequest is one request of a sale to a gateway.
@@ -63,6 +65,7 @@ func (s *shard) startSale(item workload.Item) {
 	spend := lane.NewPayment(s.genesis.NetworkID, &signed)
 	now := s.getTime()
 	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, attempt: owner.policy.Begin(now, now.Add(item.LimitTimeout(s.plan.Timeout)))}
+	started.isAttested = s.isAttested(&item)
 	started.pollAttempt()
 }
 
@@ -85,7 +88,13 @@ func (s *sale) pollAttempt() {
 	for _, request := range requests {
 		target, sent := home.validators[owner.gateways[request.Gateway]], &terminalRequest{Request: request, sale: s}
 		delay := roundToSteps(home.plan.Links.DrawTerminalDelay(owner.random))
-		home.sendEvent(target.shard, delay, event{call: func() { target.receiveRequest(sent) }})
+		packet := event{call: func() { target.receiveRequest(sent) }, to: target.index}
+		if !s.isAttested {
+			sent.Attestors = nil
+		} else if target.machine != nil {
+			packet.stage, packet.size = stageReceiverQueue, getStreamSize(terminalRequestBytes)
+		}
+		home.sendEvent(target.shard, delay, packet)
 	}
 	if verdict := s.attempt.GetVerdict(); verdict != failover.VerdictOpen {
 		s.reportResult(verdict)
@@ -137,11 +146,19 @@ func (r *terminalRequest) handleReply(reply gateway.Reply) {
 		answer.Kind, current.isDeclined = failover.AnswerDeclined, current.record.Class == workload.ClassUnfunded
 	case reply.Outcome.Status == payment.StatusPending:
 		answer.Kind = failover.AnswerPending
-	case failover.VerifyAttestations(&home.verifier, current.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil:
+	case r.isProven(&reply):
 		answer.Kind, current.outcome = failover.AnswerVerified, reply.Outcome
 		home.observeOutcome(current.terminal.gateways[r.Gateway], current.payment, reply.Outcome.Status, reply.Outcome.Epoch)
 	}
 	r.handleAnswer(answer)
+}
+
+func (r *terminalRequest) isProven(reply *gateway.Reply) bool {
+	owner := r.sale.terminal
+	if !r.sale.isAttested {
+		return !owner.shard.validators[owner.gateways[r.Gateway]].isByzantine
+	}
+	return failover.VerifyAttestations(&owner.shard.verifier, r.sale.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil
 }
 
 func (r *terminalRequest) handleAnswer(answer failover.Answer) {

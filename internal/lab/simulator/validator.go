@@ -19,11 +19,12 @@ import (
 // maxQueuedMessages models the socket buffer of a process that does not read.
 const maxQueuedMessages = 8192
 
-// validator is one machine: its disk, clock and uplink, and the process if one runs.
+// validator is one host: its disk, clock and uplink, and the process if one runs.
 type validator struct {
-	index  protocol.ValidatorIndex
-	shard  *shard
-	random *rand.Rand
+	index   protocol.ValidatorIndex
+	shard   *shard
+	random  *rand.Rand
+	machine *sharedMachine // nil unless validators share machines
 	// isByzantine exempts the validator from the safety checks.
 	isByzantine bool
 
@@ -232,22 +233,29 @@ func (v *validator) sendReply(reply gateway.Reply) {
 		return
 	}
 	if reply.IsInterim { // as if the terminal looked the payment up at this moment
-		v.sendToTerminal(request, request.sale.recordContested)
+		v.sendToTerminal(request, 0, request.sale.recordContested)
 		return
 	}
 	delete(v.process.requests, reply.RequestID)
 	if !v.isByzantine {
 		v.shard.observeOutcome(v.index, request.sale.payment, reply.Outcome.Status, reply.Outcome.Epoch)
 	}
-	v.sendToTerminal(request, func() { request.handleReply(reply) })
+	if reply.Stages != nil && len(reply.Attestations) > 0 && !v.isByzantine && request.sale.record.Offset >= 0 {
+		v.shard.stages = append(v.shard.stages, *reply.Stages)
+	}
+	v.sendToTerminal(request, len(reply.Attestations), func() { request.handleReply(reply) })
 }
 
 func (v *validator) failRequest(request *terminalRequest, kind failover.AnswerKind) {
-	v.sendToTerminal(request, func() { request.handleAnswer(failover.Answer{Kind: kind}) })
+	v.sendToTerminal(request, 0, func() { request.handleAnswer(failover.Answer{Kind: kind}) })
 }
 
-func (v *validator) sendToTerminal(request *terminalRequest, call func()) {
+func (v *validator) sendToTerminal(request *terminalRequest, attestationCount int, call func()) {
 	delay := roundToSteps(v.shard.plan.Links.DrawTerminalDelay(v.random))
+	if v.machine != nil && request.sale.isAttested {
+		queueDelay, _ := v.machine.enqueuePacket(getStreamSize(terminalReplyBytes + attestationCount*attestationBytes))
+		delay += queueDelay
+	}
 	v.shard.sendEvent(request.sale.terminal.shard, delay, event{call: call})
 }
 
