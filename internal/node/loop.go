@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -56,6 +57,7 @@ type heldOutput struct {
 	replies   []gateway.Reply
 	finalized []finality.Finalized
 	accounts  []accountAnswer
+	status    *statusTimes // nil unless messages hold a status
 }
 
 // eventLoop is the only goroutine that calls a Machine. Each iteration has these stages:
@@ -70,6 +72,7 @@ type eventLoop struct {
 	machine replica.Machine
 	self    protocol.ValidatorIndex
 	wal     *walWriter
+	delays  *delayMetrics
 
 	workers     [protocol.JobClassCount]*worker
 	completions chan protocol.Completion
@@ -77,6 +80,8 @@ type eventLoop struct {
 
 	timer    *time.Timer // expires at nextTick
 	nextTick time.Time
+	// trigger is the arrival of the latest datagrams or the scheduled time of the latest tick, whichever was handled last.
+	trigger  time.Time
 	backlog  backlogDetector
 	isReady  bool
 	loopback [][]byte // messages to self, for the next iteration
@@ -150,6 +155,7 @@ func (l *eventLoop) drainInput() {
 
 	now := time.Now()
 	if !now.Before(l.nextTick) {
+		l.trigger = cmp.Or(l.backlog.tickDueAt, now)
 		hasBacklog := l.backlog.hasBacklog(now, &l.loopInput)
 		l.scheduleTick(l.machine.Tick(now))
 		l.host.publishBacklog(now, hasBacklog)
@@ -186,6 +192,10 @@ func (l *eventLoop) handleBatch(batch []transport.Received) {
 			l.machine.HandleMessage(now, received.From, received.Payload)
 		}
 	}
+	if l.trigger = now; batch[0].ArrivalNanos != 0 {
+		l.trigger = time.Unix(0, batch[0].ArrivalNanos)
+		l.delays.receive.Observe(time.Since(l.trigger).Seconds())
+	}
 }
 
 // dispatchOutput makes no other call into the Machine, because that would invalidate the output.
@@ -210,6 +220,7 @@ func (l *eventLoop) dispatchOutput() error {
 			replies:   replies,
 			finalized: slices.Clone(output.Finalized),
 			accounts:  l.accounts,
+			status:    l.delays.recordOutput(l.trigger, output.SyncedMessages),
 		})
 		l.accounts = nil
 	}
@@ -227,6 +238,7 @@ func (l *eventLoop) dispatchOutput() error {
 		case protocol.JobCheckpoint:
 			l.workers[job.Class].addTask(func() { l.host.runLongJob(task) })
 		case protocol.JobVoting:
+			job = l.delays.trackVotingJob(job)
 			l.workers[job.Class].addTask(l.backlog.trackJob(time.Now(), task))
 		default:
 			l.workers[job.Class].addTask(task)
@@ -269,6 +281,9 @@ func (l *eventLoop) releaseDurableOutput() error {
 			break
 		}
 		releasedCount++
+		if held.status != nil {
+			l.delays.recordRelease(held.status)
+		}
 		l.sendMessages(held.messages)
 		if len(held.replies)+len(held.finalized) > 0 {
 			l.host.publishOutcomes(held.replies, held.finalized)

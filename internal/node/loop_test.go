@@ -46,7 +46,7 @@ func startLoopFixture(t *testing.T) *loopFixture {
 	}
 	loop := &eventLoop{
 		loopInput: loopInput{received: f.received, submissions: f.submissions, queries: f.queries},
-		host:      f, machine: f, self: selfIndex, wal: startWALWriter(f, func(time.Duration) {}),
+		host:      f, machine: f, self: selfIndex, wal: startWALWriter(f, func(time.Duration) {}), delays: newDelayMetrics(nil),
 	}
 	var ctx context.Context
 	ctx, f.stop = context.WithCancel(t.Context())

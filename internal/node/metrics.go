@@ -17,6 +17,7 @@ import (
 // nodeMetrics holds the metrics that are updated as events occur. All others are read on each scrape.
 type nodeMetrics struct {
 	registry          *prometheus.Registry
+	delays            *delayMetrics
 	syncSeconds       prometheus.Histogram
 	finalizedPayments prometheus.Counter
 	appliedPayments   prometheus.Counter
@@ -27,7 +28,7 @@ func newNodeMetrics(n *node) *nodeMetrics {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scrapeCollector{n})
 	factory := promauto.With(registry)
 	return &nodeMetrics{
-		registry: registry,
+		registry: registry, delays: newDelayMetrics(registry),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "voltra_fsync_seconds", Help: "Duration of an fsync of the write-ahead log.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),

@@ -171,6 +171,7 @@ func (n *node) listenForValidators() (*transport.Transport, error) {
 		ListenAddress:    n.options.Config.Transport.ListenAddress,
 		MaxDatagramBytes: n.options.Config.Transport.MaxDatagramBytes,
 		Link:             n.options.Link,
+		OnStatusesSent:   n.metrics.delays.recordStatusesSent,
 		Logger:           n.logger,
 	})
 	return listening, explainListenError("transport.listen_address", err)

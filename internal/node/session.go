@@ -102,6 +102,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		machine:   machine,
 		self:      n.Self,
 		wal:       startWALWriter(s.store, n.observeSync),
+		delays:    n.metrics.delays,
 	}
 	err = loop.run(ctx)
 	n.threads.restoreMaxCount()

@@ -32,12 +32,13 @@ type inboundState struct {
 // receiver turns datagrams into batches of messages.
 type receiver struct {
 	*Transport
-	limits     [classCount]rateLimit
-	states     []inboundState
-	now        time.Duration
-	occupancy  float64
-	batch      []Received
-	statusSlab []byte // statuses are never retained, so many share one allocation
+	limits       [classCount]rateLimit
+	states       []inboundState
+	now          time.Duration
+	occupancy    float64
+	arrivalNanos int64 // of the first datagram of batch
+	batch        []Received
+	statusSlab   []byte // statuses are never retained, so many share one allocation
 }
 
 func newReceiver(t *Transport) *receiver {
@@ -53,6 +54,9 @@ func (r *receiver) run() {
 			packets, err := r.socket.readBatch(readCount == 0)
 			if err != nil && sleepUnlessDone(r.lifetime, drainInterval) {
 				r.config.Logger.Debug("datagram receive failed", "error", err)
+			}
+			if readCount == 0 {
+				r.arrivalNanos = r.socket.getArrivalNanos()
 			}
 			r.now = r.getUptime()
 			r.occupancy, _ = r.inbox.measureOccupancy()
@@ -216,7 +220,7 @@ func (r *receiver) handleFrames(remote *peer, frames []byte) (isValid bool) {
 		}
 		if payload := r.acceptFrame(state, next); payload != nil {
 			r.counters.received[next.kind].addMessage(len(payload))
-			r.batch = append(r.batch, Received{From: remote.index, Payload: payload})
+			r.batch = append(r.batch, Received{From: remote.index, Payload: payload, ArrivalNanos: r.arrivalNanos})
 		}
 	}
 	return true

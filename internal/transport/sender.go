@@ -112,8 +112,12 @@ func (s *sender) run() {
 	for s.lifetime.Err() == nil {
 		now := s.getUptime()
 		s.takeSubmissions(now)
+		hadStatuses := s.scheduled[classStatus].countItems() > 0
 		hasMore := s.sendScheduled(now)
 		s.flushBatch()
+		if hadStatuses && s.scheduled[classStatus].countItems() == 0 && s.config.OnStatusesSent != nil {
+			s.config.OnStatusesSent()
+		}
 		if s.wheel != nil {
 			s.wheel.releaseDue(now, s.writeDatagrams)
 		}

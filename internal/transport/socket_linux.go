@@ -43,6 +43,11 @@ type datagramSocket struct {
 	readHeaders [readBatchSize]multiMessageHeader
 	readVectors [readBatchSize]unix.Iovec
 	packets     [readBatchSize][]byte
+	// arrival is the control message of the first packet of a read.
+	arrival struct {
+		header unix.Cmsghdr
+		time   unix.Timespec
+	}
 
 	writeHeaders [maxBatchDatagrams]multiMessageHeader
 	writeVectors [maxBatchDatagrams]unix.Iovec
@@ -80,6 +85,8 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 	}
 	// The timeout bounds Close on a kernel where shutdown does not interrupt a blocked call.
 	_ = unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &unix.Timeval{Sec: 1})
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	s.readHeaders[0].header.Control = (*byte)(unsafe.Pointer(&s.arrival))
 	for index := range s.readHeaders {
 		s.readVectors[index].Base = &s.readStorage[index*readBufferBytes]
 		s.readVectors[index].SetLen(readBufferBytes)
@@ -120,6 +127,8 @@ func (s *datagramSocket) encodeAddress(address netip.AddrPort) *socketAddress {
 
 // readBatch returns up to readBatchSize packets, which are valid until the next call. It can return none.
 func (s *datagramSocket) readBatch(shouldBlock bool) ([][]byte, error) {
+	s.arrival.time = unix.Timespec{}
+	s.readHeaders[0].header.SetControllen(int(unsafe.Sizeof(s.arrival)))
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.descriptor), uintptr(unsafe.Pointer(&s.readHeaders)), readBatchSize, unix.MSG_DONTWAIT, 0, 0)
 	if errno == unix.EAGAIN && shouldBlock {
 		if err := s.waiter.waitUntilReadable(); err != nil {
@@ -138,6 +147,9 @@ func (s *datagramSocket) readBatch(shouldBlock bool) ([][]byte, error) {
 	}
 	return s.packets[:count], nil
 }
+
+// getArrivalNanos returns the Unix time at which the kernel received the first packet of the last read, or 0.
+func (s *datagramSocket) getArrivalNanos() int64 { return s.arrival.time.Nano() }
 
 // writeBatch sends a prefix of at most maxBatchDatagrams datagrams. An error belongs to datagrams[sentCount].
 func (s *datagramSocket) writeBatch(datagrams []datagram) (sentCount int, err error) {

@@ -53,6 +53,9 @@ func (s *datagramSocket) readBatch(bool) ([][]byte, error) {
 	return s.packets[:], nil
 }
 
+// getArrivalNanos returns 0, because the time is unknown.
+func (s *datagramSocket) getArrivalNanos() int64 { return 0 }
+
 // writeBatch sends a prefix of datagrams. An error belongs to datagrams[sentCount].
 func (s *datagramSocket) writeBatch(datagrams []datagram) (sentCount int, err error) {
 	for index, outbound := range datagrams {

@@ -183,7 +183,7 @@ func (s *streams) receiveMessage(lifetime context.Context, connection net.Conn, 
 			return lifetime.Err()
 		}
 	}
-	return s.deliverMessage(lifetime, held, Received{remote.index, slices.Concat(records...)})
+	return s.deliverMessage(lifetime, held, Received{From: remote.index, Payload: slices.Concat(records...)})
 }
 
 // deliverMessage waits for room in the inbox, which delays the next read and so the sender.

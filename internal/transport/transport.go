@@ -53,14 +53,18 @@ type Config struct {
 	// Peers can use different values. Probes lower it for each path that needs it.
 	MaxDatagramBytes int
 	// Link is nil in production.
-	Link   Link
-	Logger *slog.Logger
+	Link Link
+	// OnStatusesSent is optional. The sender goroutine calls it when the last queued status has passed to the socket or to Link.
+	OnStatusesSent func()
+	Logger         *slog.Logger
 }
 
 // Received is one inbound message. The transport never reuses Payload.
 type Received struct {
 	From    protocol.ValidatorIndex
 	Payload []byte
+	// ArrivalNanos is the Unix time at which the oldest datagram of its batch reached this machine, or 0 if that is unknown.
+	ArrivalNanos int64
 }
 
 // Transport is one validator's endpoint. Its methods are safe for concurrent use.

@@ -43,6 +43,7 @@ type Resources struct {
 	Sent           Traffic `json:"sent_per_validator"`
 	Received       Traffic `json:"received_per_validator"`
 	Stages         Stages  `json:"stage_latency_ms"`
+	Delays         Delays  `json:"process_delay_ms"`
 	// Conflicts is the mean over the validators.
 	Conflicts snow.ConflictCounts `json:"conflicts_at_vote"`
 	// TransportDropCounts, by cause, and UDPDropCount are totals.
@@ -67,7 +68,7 @@ func (u *Usage) ComputeResources() Resources {
 		RSSBytes: int64(divideOrZero(rss[0]+rss[1]+rss[2], u.SampleCounts[0]+u.SampleCounts[1]+u.SampleCounts[2])), MaxRSSBytes: int64(u.MaxRSSBytes),
 		RSS: u.computeThirds(seriesRSS), Heap: u.computeThirds(seriesHeap), PendingEntries: u.computeThirds(seriesPending),
 		FsyncMillis: RoundFigure(1000 * divideOrZero(u.Counters[seriesFsyncSum], u.Counters[seriesFsyncCount])),
-		Sent:        u.computeTraffic("sent"), Received: u.computeTraffic("received"), Stages: u.computeStages(),
+		Sent:        u.computeTraffic("sent"), Received: u.computeTraffic("received"), Stages: u.computeStages(), Delays: u.computeDelays(),
 		TransportDropCounts: map[string]int64{}, UDPDropCount: int64(u.UDPDropCount), MaxHostCPUPercent: math.Round(u.MaxHostCPUPercent),
 	}
 	validatorCount := (u.SampleCounts[0] + u.SampleCounts[1] + u.SampleCounts[2]) / intervalCount
@@ -111,7 +112,7 @@ func (u *Usage) computeTraffic(direction string) Traffic {
 // FormatText returns the resources for a terminal.
 func (r *Resources) FormatText() string {
 	const mebibyte = 1 << 20
-	return scenario.FormatConflicts(r.Conflicts) + r.Stages.FormatText() + fmt.Sprintf("validator   %.3f cores (max %.3f); first to last third: RSS %d to %d MiB, heap %d to %d MiB; fsync %.1f ms\n",
+	return scenario.FormatConflicts(r.Conflicts) + r.Stages.FormatText() + r.Delays.FormatText() + fmt.Sprintf("validator   %.3f cores (max %.3f); first to last third: RSS %d to %d MiB, heap %d to %d MiB; fsync %.1f ms\n",
 		r.CPUCores, r.MaxCPUCores, r.RSS.First/mebibyte, r.RSS.Last/mebibyte, r.Heap.First/mebibyte, r.Heap.Last/mebibyte, r.FsyncMillis) +
 		fmt.Sprintf("traffic     sent %.0f datagrams/s, %.2f MB/s; received %.0f datagrams/s, %.2f MB/s; transport drops %s\n",
 			r.Sent.Datagrams.CountPerSecond, (r.Sent.Datagrams.BytesPerSecond+r.Sent.StreamBytesPerSecond)/1e6,

@@ -11,8 +11,15 @@ import (
 	"voltra.dev/voltra/internal/lab/history"
 )
 
-// stagePrefix starts the names of all series of the gateways' histograms.
-const stagePrefix = "voltra_stage_seconds_"
+// These start the names of all series of the histograms of the gateway and of the process.
+const (
+	stagePrefix = "voltra_stage_seconds_"
+	delayPrefix = "voltra_delay_seconds_"
+)
+
+func isHistogram(series string) bool {
+	return strings.HasPrefix(series, stagePrefix) || strings.HasPrefix(series, delayPrefix)
+}
 
 // StageLatency describes one stage. The mean is exact, and the quantiles are interpolated within a bucket.
 type StageLatency struct {
@@ -30,14 +37,14 @@ type Stages struct {
 }
 
 func (u *Usage) computeStages() Stages {
-	return Stages{Entry: u.computeStage("entry"), Outcome: u.computeStage("outcome"), Attestations: u.computeStage("attestations")}
+	return Stages{Entry: u.computeStage(stagePrefix, "entry"), Outcome: u.computeStage(stagePrefix, "outcome"), Attestations: u.computeStage(stagePrefix, "attestations")}
 }
 
-func (u *Usage) computeStage(stage string) StageLatency {
+func (u *Usage) computeStage(prefix, stage string) StageLatency {
 	labels := `{stage="` + stage + `"`
 	cumulativeCounts := map[float64]float64{}
 	for series, count := range u.Counters {
-		if suffix, isBucket := strings.CutPrefix(series, stagePrefix+"bucket"+labels+`,le="`); isBucket {
+		if suffix, isBucket := strings.CutPrefix(series, prefix+"bucket"+labels+`,le="`); isBucket {
 			if upperBound, err := strconv.ParseFloat(strings.TrimSuffix(suffix, `"}`), 64); err == nil {
 				cumulativeCounts[upperBound] = count
 			}
@@ -48,7 +55,7 @@ func (u *Usage) computeStage(stage string) StageLatency {
 		return StageLatency{}
 	}
 	return StageLatency{
-		Count: int(count), Mean: history.Millis(1000 * u.Counters[stagePrefix+"sum"+labels+"}"] / count),
+		Count: int(count), Mean: history.Millis(1000 * u.Counters[prefix+"sum"+labels+"}"] / count),
 		P50: interpolateRank(cumulativeCounts, 0.5*count), P99: interpolateRank(cumulativeCounts, 0.99*count),
 	}
 }
@@ -74,4 +81,29 @@ func (s *Stages) FormatText() string {
 	}
 	return fmt.Sprintf("stages      p50 / p99 at the gateway: to the entry %v / %v, to the outcome %v / %v, to the attestations %v / %v\n",
 		s.Entry.P50, s.Entry.P99, s.Outcome.P50, s.Outcome.P99, s.Attestations.P50, s.Attestations.P99)
+}
+
+// Delays holds the delays inside the honest validators' processes, by the stages of voltra_delay_seconds.
+type Delays map[string]StageLatency
+
+var delayStages = []string{"round", "status", "build", "sync", "send", "receive", "verify"}
+
+func (u *Usage) computeDelays() Delays {
+	delays := Delays{}
+	for _, stage := range delayStages {
+		delays[stage] = u.computeStage(delayPrefix, stage)
+	}
+	return delays
+}
+
+// FormatText returns one line, or nothing if no status was measured.
+func (d Delays) FormatText() string {
+	if d["status"].Count == 0 {
+		return ""
+	}
+	var parts []string
+	for _, stage := range delayStages {
+		parts = append(parts, fmt.Sprintf("%s %.1f / %.1f / %.1f", stage, d[stage].Mean, d[stage].P50, d[stage].P99))
+	}
+	return "process     mean / p50 / p99 ms: " + strings.Join(parts, ", ") + "\n"
 }

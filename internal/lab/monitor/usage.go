@@ -71,7 +71,7 @@ type scrape struct {
 
 func isCounter(series string) bool {
 	name, _, _ := strings.Cut(series, "{")
-	return name == seriesCPU || name == seriesFsyncSum || name == seriesFsyncCount || strings.HasPrefix(name, stagePrefix) ||
+	return name == seriesCPU || name == seriesFsyncSum || name == seriesFsyncCount || isHistogram(name) ||
 		strings.HasPrefix(name, "voltra_") && strings.HasSuffix(name, "_total")
 }
 
@@ -139,7 +139,7 @@ func (u *Usage) addInterval(previous, current scrape, third int) {
 			sums := u.Gauges[series]
 			sums[third] += value
 			u.Gauges[series] = sums
-		} else if increase := value - previous.values[series]; increase > 0 || strings.HasPrefix(series, stagePrefix) {
+		} else if increase := value - previous.values[series]; increase > 0 || isHistogram(series) {
 			u.Counters[series] += increase // An empty bucket stays, because it is the lower bound of the next one.
 		}
 	}
