@@ -2,10 +2,12 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/transport"
 )
 
@@ -37,6 +39,15 @@ func assessConnectivity(report transport.Report, self, quorum int, isHeard func(
 	}
 	result.FaultMargin = len(report.Paths) - result.Missing.Count - result.InboundOnly.Count - quorum
 	return result
+}
+
+// limitFaultMargin discounts the validators that are reachable but send no statuses, such as those with stale disks.
+// Only a sample of all validators shows their number.
+func limitFaultMargin(status *api.Status, parameters params.Parameters) {
+	if parameters.SampleSize == parameters.ValidatorCount {
+		votingCount := int(math.Round(status.SampleResponseRate * float64(parameters.SampleSize)))
+		status.Connectivity.FaultMargin = min(status.Connectivity.FaultMargin, votingCount-parameters.Quorum)
+	}
 }
 
 // diagnoseConnectivity finds traffic that passes only in part. The peers concerned must outnumber those that

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/transport"
 )
 
@@ -40,4 +41,16 @@ func TestDiagnosisNamesTheTrafficThatDoesNotPass(t *testing.T) {
 	}
 	lagging := newDiagnosedStatus(func(status *api.Status) { status.HighestCertificate, status.Connectivity.LacksInboundTCP = 90, true })
 	require.Equal(t, "inbound_tcp_blocked", lagging.Diagnosis.Code)
+}
+
+func TestFaultMarginDiscountsValidatorsThatDoNotVote(t *testing.T) {
+	for _, test := range []struct {
+		sampleSize   int
+		responseRate float64
+		expected     int
+	}{{5, 1, 1}, {5, 0.8, 0}, {5, 0.6, -1}, {4, 0.75, 1}} {
+		status := api.Status{SampleResponseRate: test.responseRate, Connectivity: api.Connectivity{FaultMargin: 1}}
+		limitFaultMargin(&status, params.Parameters{ValidatorCount: 5, SampleSize: test.sampleSize, Quorum: 4})
+		require.Equal(t, test.expected, status.Connectivity.FaultMargin, "%+v", test)
+	}
 }

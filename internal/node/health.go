@@ -178,6 +178,9 @@ func (h *health) getStatus(now time.Time) api.Status {
 			status.Diagnosis = diagnosis
 		}
 	}
+	if !isStarting {
+		limitFaultMargin(&status, h.identity.Genesis.Parameters)
+	}
 	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)
 	return status
 }
