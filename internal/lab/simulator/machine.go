@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"voltra.dev/voltra/internal/protocol"
 )
 
 // With Config.ValidatorsPerMachine, a packet takes three events: the link delay, the queue of the sender's
@@ -33,15 +35,15 @@ type MachineModel struct {
 	// The queue stops for StallPercent of the time, in stalls whose length is exponential with the mean StallDuration.
 	StallPercent  float64
 	StallDuration time.Duration
-	// ProcessDelay is the time from the end of the queue until the replica has a message or a request.
+	// ProcessDelay is the mean time from the end of the queue until the replica has a message or a request.
 	ProcessDelay time.Duration
 }
 
 // GetDefaultMachineModel returns the model that was fitted to virtual machines with 8 cores and 8 validators each.
 func GetDefaultMachineModel() MachineModel {
 	return MachineModel{
-		DatagramCost: 5 * time.Microsecond, KilobyteCost: 1250 * time.Nanosecond, IdleCostFactor: 9, BatchingBacklog: 3 * time.Millisecond,
-		SpeedRatio: 1.7, StallPercent: 8, StallDuration: 12 * time.Millisecond, ProcessDelay: 8 * time.Millisecond,
+		DatagramCost: 4600 * time.Nanosecond, KilobyteCost: 1150 * time.Nanosecond, IdleCostFactor: 10, BatchingBacklog: 3 * time.Millisecond,
+		SpeedRatio: 2, StallPercent: 8, StallDuration: 12 * time.Millisecond, ProcessDelay: 8 * time.Millisecond,
 	}
 }
 
@@ -156,7 +158,15 @@ func (s *shard) forwardPacket(packet event) {
 			s.sendEvent(receiver.shard, delay+1, packet)
 		}
 	} else if delay, isDropped := receiver.enqueuePacket(packet.size); !isDropped {
-		packet.stage, packet.due = stageArrived, s.now+delay+roundToSteps(s.config.Machine.ProcessDelay)
+		packet.stage, packet.due = stageArrived, s.getDeliveryStep(s.now+delay, packet.to)
 		s.insertEvent(packet)
 	}
+}
+
+// getDeliveryStep adds 0.5 to 1.5 times ProcessDelay to arrival. An event loop takes several messages at a time,
+// so the deliveries to one validator are ProcessDelay apart. That also keeps its state in the CPU cache.
+func (s *simulation) getDeliveryStep(arrival step, to protocol.ValidatorIndex) step {
+	interval := max(roundToSteps(s.config.Machine.ProcessDelay), 1)
+	latest := arrival + interval/2 + interval - 1
+	return latest - (latest+step(to))%interval
 }
