@@ -236,3 +236,48 @@ A second reading found that no test settled the watch of a payer that the same c
 
 The author of the changes later ran partial samples at ff85ab3, once each: `voltra-lab simulate --validators 300 --wallets 50000 --rate 500 --seconds 15 --double-spend-percent 10 --split worst --seed 21` with the six lying modes and `crash`.
 None had a violation or an unanswered payment. Ordinary payments had a p99 of 385 to 654 ms, and double spends of up to 5.2 s (`echo`). With 22% of 500 validators crashed instead, the rounds went on, at a p99 of 597 ms.
+
+# Review of voids, old disks, current reads and the archive's authorization
+
+A model that wrote none of the code read R13, R14 and their arguments; the void's path through `payment`, `lane`, `snow`, `finality`, `gateway` and `api`;
+the wallet and the submission code of both SDKs; `freshness.go` and `coverage.go`; and the archive's authorization and repair. It found no reversal, no double
+charge, and no way to void the only, funded payment of a coin. It did not read the terminal page or the wallet's index.
+
+## Findings
+
+Each defect of the reads had a failing test in `replica/freshness_test.go` before its fix. The first three need no liar, only one order of arrival.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A read omitted a void that had been final for 1 s | R14 closes an opposed entry, and a closed entry counted as settled. Validators that get a credit later than the void still decide it | An opposed entry holds its accounts |
+| A read omitted a small deposit | It was decided here before the payment that creates its payee, and nothing retries it | A decided entry that is payable but not final holds its accounts |
+| A read omitted a payment whose predecessor has an entry in each epoch | The predecessor was final here in the open epoch, and elsewhere in the closing one. The tracker dropped the successor | It stays blocked, so the same rule covers it |
+| A faulty batcher could turn one validator's reads of any shop into 503 | A second entry of a final payment, sent to that validator alone, stayed open | An entry of a final coin holds nothing |
+| With two of five disks stale, the status gave a fault margin of 1 | It counted reachable validators | Up to 128 validators it counts those that send statuses |
+
+Retrying a deposit when its payee is created would fix the second defect only, and would change when payments become final.
+The checker of `freshness` allowed a read to be 5 s and two checkpoints old. It now also requires every payment that was called final 1 s earlier.
+
+## Gaps in the argument, now stated and not closed
+
+- A void of an unfunded payment also refuses a funded rival. The released wallet signs such a rival after a decline, so a faulty batcher can get that one purchase refused. It is not charged.
+- A restore over the old files, followed by a change of owner or mode, passes the seal. So does any backup of format 1. Calling every `chmod` a restore would
+  instead stop a network whose operators all run one. A signed reservation at one honest peer still exposes both.
+- One liar's unsigned claim of a reservation makes an intact, lagging disk stale if one more of five validators is down for 10 s.
+- A payment that only a checkpoint makes final has no locks, so a reader that lacks its batch depends on hearing of the certificate.
+- A faulty batcher that holds an unspent payment can still hold the reads of its two accounts at one validator, for an epoch at a time.
+- Above 128 validators a downtime of two checkpoints still marks a disk stale.
+- A `Sign` within 5 s of an abandoned one still waits behind it. Its outcome is unknown, never wrong. See [the wallet](wallet.md).
+
+## The released data
+
+One run with five real processes. The released binary made a devnet with an archive, three payments and a declined one, and stopped. The new binary resumed it without
+a warning, and exported an identical statement. With the released wallet file, a repeated reference returned the earlier payment, and after a top-up the next purchase
+did not charge the declined one. The released CLI paid on that devnet and on a new one.
+
+## Other checks
+
+- `AllHavePrimeOrder` agreed with the multiplication by the order on 200,000 encodings, the test's generator run 50 times as long. Its derivation was not checked on paper.
+- **The scenario `archive`, whose cap went from 1 to 3 MiB.** The first version was wrong: it required a refusal beyond the retention, where the API documents `forgotten`.
+  The new one is as strict about the archive. It waits for the diagnosis `archive_gap`, so the logs must have been pruned. With the archive's lookups removed, it fails
+  with 404 violations of `archive` and 1,255 of `durability`, so the history is pruned too. An archive still cannot prove an old refusal.
