@@ -12,8 +12,8 @@ const (
 	// refreshInterval is the time between statuses that cover every lane. An idle validator sends only those.
 	// They are aligned to the wall clock, so that it sends and receives them in one wake-up.
 	refreshInterval = 400 * time.Millisecond
-	// statusBudgetBytes does not grow with the datagram size, because a status goes to about k validators a tick.
-	statusBudgetBytes = 900
+	// statusTargetBytes is the size up to which a status takes copies. It leaves most of a datagram to a shard.
+	statusTargetBytes = 380
 	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause.
 	roundTimeoutTicks = 2
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
@@ -107,7 +107,7 @@ func (r *Replica) sendStatus(now time.Time) {
 			Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
 			IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now),
 		},
-		Lanes: r.voter.BuildStatus(isRefresh, statusBudgetBytes),
+		Lanes: r.voter.BuildStatus(isRefresh, statusTargetBytes),
 	}
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
 	switch {

@@ -14,31 +14,35 @@ const (
 	undecidedActiveTicks = 20
 	// refreshBackoff spaces the refreshes that list the exceptions of a closed batch: the 1st, 3rd, 9th and so on.
 	refreshBackoff = 3
-	// minSavedBytes keeps a lane full of rivals from costing the other lanes their few exceptions.
-	minSavedBytes = 12
 	// The exceptions of a lane's active batches get medianLaneFactor times the bytes of the median lane, within these
 	// limits. The upper one holds an honest lane in which half of all payments are contested at peak load.
 	minLaneExceptionBytes = 96
-	maxLaneExceptionBytes = 280
+	maxLaneExceptionBytes = 400
 	medianLaneFactor      = 2
-	// Those limits count bitmaps. Lists, which keep the confidence of each exception, can take listFactor times as much.
-	listFactor = 3
 	// A lane that needs floodFactor times its share has a backlog that grows in spite of the share. For floodedTicks it gets
-	// floodedLaneBytes, and neither lists nor refreshes. Retries in other lanes and the checkpoint settle its entries.
+	// floodedLaneBytes, and no refreshes. Retries in other lanes and the checkpoint settle its entries.
 	floodFactor      = 3
 	floodedTicks     = 60
 	floodedLaneBytes = 24
-	// laneRefreshBytes is what a refresh spends on the exceptions of a lane's inactive batches.
-	laneRefreshBytes = 40
-	// exceptionOverheadBytes is the run byte and the size prefix of a claim with exceptions.
-	exceptionOverheadBytes = 2
-	sectionOverheadBytes   = ChainHashSize + 12
+	// minRefreshBytes is what a refresh spends on copies even if the rest of it exceeds the target size.
+	minRefreshBytes = 2 * ChainHashSize
+	// A claim with exceptions adds about runBits to the runs. The other two are the usual sizes of a header and a section's prefix.
+	runBits      = 8
+	headerBytes  = 10
+	sectionBytes = 3
 )
+
+// listedClaim is the claim of a batch with exceptions, and its position in a status.
+type listedClaim struct {
+	batch    *batchState
+	claim    *Claim // None until the status includes it
+	bitCount int    // of the exceptions
+}
 
 // laneExceptions holds the claims with exceptions of one lane, in both epochs, oldest first.
 type laneExceptions struct {
-	active, inactive []*Claim
-	activeBytes      int // the least that active can take
+	active, inactive []listedClaim
+	activeBits       int
 }
 
 func (v *Voter) isActive(batch *batchState) bool {
@@ -54,13 +58,13 @@ func (v *Voter) isActive(batch *batchState) bool {
 
 // BuildStatus returns the sections of this tick's status. The caller sends it, because later ones build on it.
 //
-// Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits
-// the inactive batches that have exceptions. A refresh covers every lane, and some of the omitted
-// batches, in rotation. Exceptions over budgetBytes shrink to a bitmap. They never lower the confidence
-// that the status claims for the other entries. A lane whose bitmaps are too large has its newest
-// batches omitted, which slows that lane alone.
-func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
+// Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits the inactive
+// batches that have exceptions. A lane with too many exceptions has its newest batches omitted, which slows that
+// lane alone. A refresh covers every lane. Copies, which only repair losses, fill a status up to targetBytes:
+// chain hashes that were sent before, and in a refresh the omitted inactive batches.
+func (v *Voter) BuildStatus(isRefresh bool, targetBytes int) []LaneStatus {
 	var sections []LaneStatus
+	var chains []*laneState // by section
 	lanes := make([]laneExceptions, v.config.LaneCount)
 	for _, epoch := range v.epochs {
 		for laneIndex := range epoch.lanes {
@@ -68,83 +72,124 @@ func (v *Voter) BuildStatus(isRefresh bool, budgetBytes int) []LaneStatus {
 			if epoch.isCertified || len(chain.batches) == 0 || (!isRefresh && !slices.ContainsFunc(chain.batches, v.isActive)) {
 				continue
 			}
-			budgetBytes -= sectionOverheadBytes
-			sections = append(sections, LaneStatus{Epoch: epoch.number, Lane: laneIndex, Claims: v.buildClaims(chain, isRefresh, &lanes[laneIndex])})
-			v.attachHash(chain, &sections[len(sections)-1], isRefresh)
+			claims := v.buildClaims(chain, isRefresh, &lanes[laneIndex])
+			sections, chains = append(sections, LaneStatus{Epoch: epoch.number, Lane: laneIndex, OmitsHash: true, Claims: claims}), append(chains, chain)
 		}
 	}
-	var active []*Claim
 	shareBytes := computeLaneShare(lanes)
 	v.throttledLanes = v.throttledLanes[:0]
 	for laneIndex := range lanes {
-		active = append(active, v.limitLane(laneIndex, &lanes[laneIndex], shareBytes)...)
+		v.includeActive(laneIndex, &lanes[laneIndex], shareBytes)
 	}
-	budgetBytes = shrinkExceptions(active, budgetBytes)
-	for offset := range lanes {
-		if inactive := lanes[(v.tick+offset)%len(lanes)].inactive; len(inactive) > 0 {
-			first := v.tick % len(inactive)
-			for _, claim := range omitExcess(slices.Concat(inactive[first:], inactive[:first]), min(laneRefreshBytes, budgetBytes), (*Claim).chooseEncoding) {
-				budgetBytes -= claim.getSize()
-			}
+	freeBytes := targetBytes - headerBytes
+	for index, chain := range chains {
+		section := &sections[index]
+		if isRefresh {
+			chain.sentHash.refreshCount++
 		}
+		if v.isHashRequired(chain, section.Lane) {
+			v.attachHash(chain, section)
+			freeBytes -= ChainHashSize
+		}
+		v.encoded = encodeClaims(v.encoded, section.Claims)
+		freeBytes -= sectionBytes + len(v.encoded)
 	}
+	if isRefresh {
+		freeBytes = max(freeBytes, minRefreshBytes)
+	}
+	v.includeCopies(sections, chains, lanes, freeBytes)
 	return sections
 }
 
-// limitLane withdraws and shrinks the claims of one lane until they fit its limits, and returns the active ones that remain.
-func (v *Voter) limitLane(laneIndex int, listed *laneExceptions, shareBytes int) []*Claim {
-	laneBytes := min(shareBytes, maxLaneExceptionBytes)
-	listBytes := listFactor * laneBytes
-	if listed.activeBytes > floodFactor*shareBytes {
+// includeActive includes the oldest active claims of one lane that start within its limit.
+func (v *Voter) includeActive(laneIndex int, listed *laneExceptions, shareBytes int) {
+	freeBits := 8 * min(shareBytes, maxLaneExceptionBytes)
+	if listed.activeBits > 8*floodFactor*shareBytes {
 		v.floodedUntil[laneIndex] = v.tick + floodedTicks
 	}
 	if v.tick < v.floodedUntil[laneIndex] {
-		withdrawClaims(listed.inactive)
-		laneBytes, listBytes, listed.inactive = floodedLaneBytes, 0, nil
+		freeBits, listed.inactive = 8*floodedLaneBytes, nil
 	}
-	kept := omitExcess(listed.active, laneBytes, (*Claim).getLeastSize)
-	if len(kept) < len(listed.active) {
-		v.throttledLanes = append(v.throttledLanes, laneIndex)
+	for _, next := range listed.active {
+		if freeBits <= 0 {
+			v.throttledLanes = append(v.throttledLanes, laneIndex)
+			return
+		}
+		*next.claim, freeBits = next.batch.getClaim(), freeBits-next.bitCount
 	}
-	for _, claim := range kept {
-		claim.chooseEncoding()
+}
+
+// includeCopies spends freeBytes on the copies that are due, those that have waited longest first. A copy that does not fit
+// stays due. Chain hashes leave half of the bytes if there are inactive claims, and the lanes take turns with those.
+func (v *Voter) includeCopies(sections []LaneStatus, chains []*laneState, lanes []laneExceptions, freeBytes int) {
+	turnCount := 0
+	for _, listed := range lanes {
+		slices.SortStableFunc(listed.inactive, func(a, b listedClaim) int { return cmp.Compare(a.batch.refreshedTick, b.batch.refreshedTick) })
+		turnCount = max(turnCount, len(listed.inactive))
 	}
-	shrinkExceptions(kept, listBytes)
-	return kept
+	var due []int
+	for index, chain := range chains {
+		if v.isHashCopyDue(chain) {
+			due = append(due, index)
+		}
+	}
+	slices.SortStableFunc(due, func(a, b int) int { return cmp.Compare(chains[a].sentHash.tick, chains[b].sentHash.tick) })
+	due = due[:min(len(due), max(freeBytes, 0)/ChainHashSize/min(1+turnCount, 2))]
+	for _, index := range due {
+		v.attachHash(chains[index], &sections[index])
+	}
+	freeBits := 8 * (freeBytes - len(due)*ChainHashSize)
+	for turn := 0; turn < turnCount*len(lanes) && freeBits > 0; turn++ {
+		if inactive := lanes[(v.tick+turn)%len(lanes)].inactive; turn/len(lanes) < len(inactive) {
+			next := inactive[turn/len(lanes)]
+			*next.claim, freeBits = next.batch.getClaim(), freeBits-next.bitCount-runBits
+			next.batch.refreshCount, next.batch.refreshedTick = next.batch.refreshCount+1, v.tick
+		}
+	}
 }
 
 // GetThrottledLanes returns the lanes whose newest batches the last status omitted. The next status overwrites the result.
 func (v *Voter) GetThrottledLanes() []int { return v.throttledLanes }
 
-// buildClaims returns a claim for each batch of chain, and adds those with exceptions to listed.
+// buildClaims returns a claim for each batch of chain. Those with exceptions are None, and added to listed if they are due.
 func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExceptions) []Claim {
 	claims := make([]Claim, len(chain.batches))
 	for height, batch := range chain.batches {
 		claim, isActive := &claims[height], v.isActive(batch)
-		claim.Confidence = batch.confidence
+		claim.Confidence = None
 		switch {
 		case !batch.hasExceptions():
 			// An inactive batch joins the run before it, which is free, or else starts one only in a refresh.
-			if !isActive && !isRefresh && height > 0 && claims[height-1].Confidence != batch.confidence {
-				claim.Confidence = None
+			if isActive || isRefresh || height == 0 || claims[height-1].Confidence == batch.confidence {
+				claim.Confidence = batch.confidence
 			}
 		case isActive:
-			claim.Exceptions, batch.refreshCount = batch.getExceptions(), 0
-			listed.active, listed.activeBytes = append(listed.active, claim), listed.activeBytes+claim.getLeastSize()
-		case isRefresh && v.countRefresh(batch):
-			claim.Exceptions = batch.getExceptions()
-			listed.inactive = append(listed.inactive, claim)
+			next := v.measureClaim(batch, claim)
+			listed.active, listed.activeBits, batch.refreshCount = append(listed.active, next), listed.activeBits+next.bitCount, 0
+		case !isRefresh:
+		case v.isRefreshDue(batch):
+			listed.inactive = append(listed.inactive, v.measureClaim(batch, claim))
 		default:
-			claim.Confidence = None
+			batch.refreshCount++
 		}
 	}
 	return claims
 }
 
-// countRefresh counts a refresh since the inactive batch changed, and reports whether it is due for the batch.
-func (v *Voter) countRefresh(batch *batchState) bool {
-	batch.refreshCount++
-	count := batch.refreshCount
+func (v *Voter) measureClaim(batch *batchState, position *Claim) listedClaim {
+	writer, claim := bitWriter{bytes: v.encoded[:0]}, batch.getClaim()
+	claim.writeExceptions(&writer)
+	v.encoded = writer.bytes
+	return listedClaim{batch: batch, claim: position, bitCount: writer.bitCount}
+}
+
+func (b *batchState) getClaim() Claim {
+	return Claim{Confidence: b.confidence, Exceptions: b.getExceptions()}
+}
+
+// isRefreshDue reports whether the next refresh should list the exceptions of an inactive batch.
+func (v *Voter) isRefreshDue(batch *batchState) bool {
+	count := batch.refreshCount + 1
 	for count%refreshBackoff == 0 {
 		count /= refreshBackoff
 	}
@@ -156,60 +201,8 @@ func (v *Voter) countRefresh(batch *batchState) bool {
 func computeLaneShare(lanes []laneExceptions) int {
 	sizes := make([]int, len(lanes))
 	for index := range lanes {
-		sizes[index] = lanes[index].activeBytes
+		sizes[index] = lanes[index].activeBits / 8
 	}
 	slices.Sort(sizes)
 	return max(medianLaneFactor*sizes[len(sizes)/2], minLaneExceptionBytes)
-}
-
-// omitExcess returns the claims that start within limitBytes, and withdraws the others.
-func omitExcess(claims []*Claim, limitBytes int, getSize func(*Claim) int) []*Claim {
-	count := 0
-	for ; count < len(claims) && limitBytes > 0; count++ {
-		limitBytes -= getSize(claims[count])
-	}
-	withdrawClaims(claims[count:])
-	return claims[:count]
-}
-
-func withdrawClaims(claims []*Claim) {
-	for _, claim := range claims {
-		*claim = Claim{Confidence: None}
-	}
-}
-
-// getLeastSize returns the encoded size of a claim with exceptions in the shorter form, even if that loses their confidences.
-func (c *Claim) getLeastSize() int {
-	return exceptionOverheadBytes + min(c.getListSize(), c.getBitmapSize())
-}
-
-// chooseEncoding selects the bitmap if it is smaller and loses nothing, and returns the encoded size.
-func (c *Claim) chooseEncoding() int {
-	c.IsBitmap = c.getBitmapSize() < c.getListSize() && !slices.ContainsFunc(c.Exceptions, func(exception Exception) bool { return exception.Confidence != None })
-	return c.getSize()
-}
-
-func (c *Claim) getSize() int {
-	if c.IsBitmap {
-		return exceptionOverheadBytes + c.getBitmapSize()
-	}
-	return exceptionOverheadBytes + c.getListSize()
-}
-
-// shrinkExceptions turns the longest lists into bitmaps until the claims fit, and returns the unused budget.
-func shrinkExceptions(claims []*Claim, budgetBytes int) int {
-	for _, claim := range claims {
-		budgetBytes -= claim.getSize()
-	}
-	if budgetBytes >= 0 {
-		return budgetBytes
-	}
-	slices.SortStableFunc(claims, func(a, b *Claim) int { return cmp.Compare(len(b.Exceptions), len(a.Exceptions)) })
-	for _, claim := range claims {
-		if savedBytes := claim.getListSize() - claim.getBitmapSize(); budgetBytes < 0 && !claim.IsBitmap && savedBytes >= minSavedBytes {
-			claim.IsBitmap = true
-			budgetBytes += savedBytes
-		}
-	}
-	return budgetBytes
 }

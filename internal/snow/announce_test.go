@@ -20,12 +20,12 @@ func countClaimedBatches(section LaneStatus) int {
 }
 
 func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
-	const paymentCount, claimBytes = 240, exceptionOverheadBytes + 240/8
+	const paymentCount, claimBits = 240, 261 // two bits for each exception, and 21 more
 	f := newFixture(t)
 	f.addLosingBatch(0, 2)
 	f.addLosingBatch(2, 2)
 	for _, step := range []struct{ laneIndex, batchCount, limitBytes int }{
-		{1, floodFactor * minLaneExceptionBytes / claimBytes, minLaneExceptionBytes}, {2, 20, maxLaneExceptionBytes},
+		{1, 8 * floodFactor * minLaneExceptionBytes / claimBits, minLaneExceptionBytes}, {2, 20, maxLaneExceptionBytes},
 	} {
 		for laneIndex := 1; laneIndex <= step.laneIndex; laneIndex++ {
 			for range step.batchCount {
@@ -33,7 +33,7 @@ func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
 			}
 		}
 		sections := f.BuildStatus(false, 900)
-		if count, expected := countClaimedBatches(sections[1]), (step.limitBytes+claimBytes-1)/claimBytes; count != expected {
+		if count, expected := countClaimedBatches(sections[1]), (8*step.limitBytes+claimBits-1)/claimBits; count != expected {
 			t.Errorf("with %d full lanes, lane 1 has claims on %d batches, expected %d", step.laneIndex, count, expected)
 		}
 		if throttled, expected := f.GetThrottledLanes(), []int{1, 2}[:step.laneIndex]; !slices.Equal(throttled, expected) {
@@ -46,9 +46,9 @@ func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
 }
 
 func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T) {
-	const paymentCount, claimBytes = 240, exceptionOverheadBytes + 240/8
+	const paymentCount, claimBits = 240, 261 // two bits for each exception, and 21 more
 	f := newFixture(t)
-	for range floodFactor*minLaneExceptionBytes/claimBytes + 1 {
+	for range 8*floodFactor*minLaneExceptionBytes/claimBits + 1 {
 		f.addLosingBatch(0, paymentCount)
 	}
 	if sections := f.BuildStatus(true, 900); countClaimedBatches(sections[0]) != 1 || sections[0].Claims[0].Confidence != Preferred {
@@ -63,8 +63,8 @@ func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T
 		t.Fatalf("a refresh in the last flooded tick has claims on %d batches and throttles lanes %v, expected 1 and lane 0", count, f.GetThrottledLanes())
 	}
 	f.Step()
-	if count := countClaimedBatches(f.BuildStatus(true, 900)[0]); count != 4 || len(f.GetThrottledLanes()) > 0 {
-		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected 2 active and 2 inactive ones, and no lane", count, f.GetThrottledLanes())
+	if count := countClaimedBatches(f.BuildStatus(true, 900)[0]); count != len(f.epochs[1].batches) || len(f.GetThrottledLanes()) > 0 {
+		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected every batch and no lane", count, f.GetThrottledLanes())
 	}
 }
 
@@ -99,5 +99,51 @@ func TestStatusListsAnEntryThatLostAfterThePreviousStatus(t *testing.T) {
 	f.deliverAnswers(10, high, Preferred, Exception{Index: 0, Confidence: None})
 	if claim := f.BuildStatus(false, 900)[0].Claims[0]; claim.Confidence != Voted || !slices.Equal(claim.Exceptions, []Exception{{Index: 0, Confidence: None}}) {
 		t.Fatalf("the claim is %+v, expected a vote on every entry but the first", claim)
+	}
+}
+
+func TestCopiesFillARefreshUpToTheTargetAndStayDue(t *testing.T) {
+	const batchCount, targetBytes = 30, 150
+	f := newFixture(t)
+	for index := range batchCount {
+		f.addLosingBatch(index%3, 60)
+		f.deliverAnswers(10, f.epochs[1].batches[index].Batch, testBeta)
+		f.BuildStatus(false, targetBytes)
+	}
+	isListed, hasHash := map[BatchKey]bool{}, map[int]bool{}
+	for range RepeatTicks {
+		f.Step()
+	}
+	for range 8 {
+		f.Step()
+		status := Status{Lanes: f.BuildStatus(true, targetBytes)}
+		if size := len(status.Encode()); size > targetBytes+12 { // the last claim starts within the target
+			t.Fatalf("a refresh has %d bytes, expected about %d", size, targetBytes)
+		}
+		for _, section := range status.Lanes {
+			if !section.OmitsHash {
+				hasHash[section.Lane] = true
+			}
+			for height, claim := range section.Claims {
+				if claim.Confidence == testBeta && len(claim.Exceptions) == 30 {
+					isListed[BatchKey{Lane: section.Lane, Height: height}] = true
+				}
+			}
+		}
+	}
+	if len(isListed) != batchCount || len(hasHash) != 3 {
+		t.Fatalf("the refreshes have %d batches and the hashes of %d lanes, expected %d and 3", len(isListed), len(hasHash), batchCount)
+	}
+}
+
+func TestGrowingLanesTakeTurnsWithTheirHashes(t *testing.T) {
+	f := newFixture(t)
+	for tick := range byte(6) {
+		f.addBatch(openEpoch, 0, createPayment(2*tick, 1))
+		f.addBatch(openEpoch, 1, createPayment(2*tick+1, 1))
+		f.Step()
+		if sections := f.BuildStatus(false, 900); sections[0].OmitsHash == sections[1].OmitsHash {
+			t.Fatalf("in tick %d both lanes have OmitsHash %t", tick, sections[0].OmitsHash)
+		}
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// maxDeferredBytes bounds the runs of a deferredSection. The claims beyond it are dropped.
+// maxDeferredBytes bounds the claims of a deferredSection. A batch whose exceptions are beyond it gets no answer.
 const maxDeferredBytes = 512
 
 // deferredSection is a member's latest section that waits for the batch that its chain hash names.
 type deferredSection struct {
 	length  int
-	encoded []byte // the chain hash, then the runs
+	encoded []byte // the chain hash, then the claims
 	// aheadLength and aheadHash are the member's oldest unchecked tip.
 	aheadLength int
 	aheadHash   [ChainHashSize]byte
@@ -61,7 +61,7 @@ func (l *laneState) groupSection(position int, parsed *section) {
 		length = boundLength
 	}
 	if length > l.firstOpen {
-		l.joinGroup(position, boundClaims{length: length, boundLength: boundLength, runs: parsed.runs})
+		l.joinGroup(position, boundClaims{length: length, boundLength: boundLength, claimedLength: parsed.length, encoded: parsed.claims})
 	}
 }
 
@@ -91,7 +91,7 @@ func (l *laneState) deferSection(position int, parsed *section) {
 		deferred.aheadLength, deferred.aheadHash = parsed.length, [ChainHashSize]byte(parsed.chainHash)
 	}
 	deferred.length, l.deferredLength = parsed.length, max(l.deferredLength, parsed.length)
-	deferred.encoded = append(append(deferred.encoded[:0], parsed.chainHash...), parsed.runs[:min(len(parsed.runs), maxDeferredBytes)]...)
+	deferred.encoded = append(append(deferred.encoded[:0], parsed.chainHash...), parsed.claims[:min(len(parsed.claims), maxDeferredBytes)]...)
 }
 
 // countDeferred checks the chain hashes that name the newest batch of chain, and counts the claims that they bind.
@@ -107,7 +107,7 @@ func (v *Voter) countDeferred(chain *laneState) {
 			deferred.aheadLength = 0
 		}
 		if deferred.length == len(chain.batches) {
-			chain.groupSection(position, &section{length: deferred.length, chainHash: deferred.encoded[:ChainHashSize], runs: deferred.encoded[ChainHashSize:]})
+			chain.groupSection(position, &section{length: deferred.length, chainHash: deferred.encoded[:ChainHashSize], claims: deferred.encoded[ChainHashSize:]})
 			v.countGroups(chain, firstHeight)
 			v.inbox.resetBounds()
 		}

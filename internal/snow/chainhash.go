@@ -19,23 +19,26 @@ type sentHash struct {
 	refreshCount int // refreshes since
 }
 
-// attachHash gives section its chain hash if one is due, and otherwise marks the hash as omitted.
-func (v *Voter) attachHash(chain *laneState, section *LaneStatus, isRefresh bool) {
+// isHashRequired reports whether this tick's section must have the chain hash. The lanes take turns, so that each status has half of the hashes.
+func (v *Voter) isHashRequired(chain *laneState, laneIndex int) bool {
+	unbound := chain.batches[chain.sentHash.length:]
+	return len(unbound) > 0 && ((v.tick+laneIndex)%hashIntervalTicks == 0 || slices.ContainsFunc(unbound, (*batchState).hasVote))
+}
+
+// isHashCopyDue reports whether a status with free space repeats the chain hash.
+func (v *Voter) isHashCopyDue(chain *laneState) bool {
+	sent := &chain.sentHash
+	return sent.refreshCount >= hashRefreshCount ||
+		(sent.length == len(chain.batches) && sent.copyCount < hashCopyCount && v.tick-sent.tick >= hashIntervalTicks)
+}
+
+func (v *Voter) attachHash(chain *laneState, section *LaneStatus) {
 	sent, length := &chain.sentHash, len(chain.batches)
-	if isRefresh {
-		sent.refreshCount++
-	}
-	isNew := length > sent.length
-	isDue := v.tick-sent.tick >= hashIntervalTicks && (isNew || sent.copyCount < hashCopyCount)
-	if !isDue && sent.refreshCount < hashRefreshCount && !slices.ContainsFunc(chain.batches[sent.length:], (*batchState).hasVote) {
-		section.OmitsHash = true
-		return
-	}
-	if isNew {
+	if length > sent.length {
 		sent.copyCount = 0
 	}
 	*sent = sentHash{length: length, tick: v.tick, copyCount: sent.copyCount + 1}
-	section.ChainHash = [ChainHashSize]byte(chain.batches[length-1].Hash[:])
+	section.ChainHash, section.OmitsHash = [ChainHashSize]byte(chain.batches[length-1].Hash[:]), false
 }
 
 func (b *batchState) hasVote() bool {

@@ -1,9 +1,6 @@
 package snow
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 // answers holds each sample member's latest claim about one batch.
 //
@@ -18,12 +15,17 @@ type answers struct {
 }
 
 type pattern struct {
-	encoded     []byte
-	isBitmap    bool
+	listed      []Exception // as the members sent them
 	limit       Confidence
 	memberCount uint16 // at 0 the next new pattern replaces this one
 	tally       tally  // of its members' confidence in the batch
 	exceptions  []entryAnswer
+}
+
+// limitedClaim is a claim that counts, with its exceptions, for a confidence of limit at most.
+type limitedClaim struct {
+	Claim
+	limit Confidence
 }
 
 type entryAnswer struct {
@@ -36,18 +38,16 @@ func newAnswers(sampleSize int) answers {
 }
 
 // countClaim records the claim of the members at positions about every entry of one batch.
-func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *run) {
+func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *limitedClaim) {
 	state := &batch.answers
 	if state.confidences == nil {
 		return // the batch is closed
 	}
 	var next uint16
-	if len(claim.exceptions) > 0 {
-		if next = v.findPattern(batch, claim); next == 0 {
-			return
-		}
+	if len(claim.Exceptions) > 0 {
+		next = v.findPattern(batch, claim)
 	}
-	confidence := min(claim.confidence, claim.limit)
+	confidence := min(claim.Confidence, claim.limit)
 	for _, position := range positions {
 		previous := state.confidences[position]
 		if confidence < previous {
@@ -82,27 +82,19 @@ func (a *answers) moveMember(position, next uint16, confidence Confidence) {
 	a.patternOf[position], a.hasChanged = next, a.hasChanged || next != previous
 }
 
-// findPattern returns the value of patternOf for the claim's exceptions, or 0 if they are malformed.
+// findPattern returns the value of patternOf for the claim's exceptions.
 // A new pattern separates its entries, so that the batch's tally never counts for them.
-func (v *Voter) findPattern(batch *batchState, claim *run) uint16 {
-	// The pattern keeps a copy, so padding would cost memory for each member and open batch.
-	if len(claim.exceptions) > claim.getMaxExceptionBytes(len(batch.Payments)) {
-		return 0
-	}
+func (v *Voter) findPattern(batch *batchState, claim *limitedClaim) uint16 {
 	state := &batch.answers
 	unused := len(state.patterns)
 	for index := range state.patterns {
 		known := &state.patterns[index]
-		if known.isBitmap == claim.isBitmap && known.limit == claim.limit && bytes.Equal(known.encoded, claim.exceptions) {
+		if slices.Equal(known.listed, claim.Exceptions) && known.limit == claim.limit {
 			return uint16(index + 1)
 		}
 		if known.memberCount == 0 {
 			unused = index
 		}
-	}
-	var isValid bool
-	if v.exceptions, isValid = claim.decodeExceptions(v.exceptions[:0], len(batch.Payments)); !isValid {
-		return 0
 	}
 	if state.patternOf == nil {
 		state.patternOf = make([]uint16, len(state.confidences))
@@ -111,10 +103,10 @@ func (v *Voter) findPattern(batch *batchState, claim *run) uint16 {
 		state.patterns = append(state.patterns, pattern{})
 	}
 	created := &state.patterns[unused]
-	created.encoded, created.isBitmap, created.limit = append(created.encoded[:0], claim.exceptions...), claim.isBitmap, claim.limit
-	created.exceptions = slices.Grow(created.exceptions[:0], len(v.exceptions))
+	created.listed, created.limit = append(created.listed[:0], claim.Exceptions...), claim.limit
+	created.exceptions = slices.Grow(created.exceptions[:0], len(claim.Exceptions))
 	next := 0
-	for _, exception := range v.exceptions {
+	for _, exception := range claim.Exceptions {
 		for next < len(batch.entries) && batch.entries[next].index < exception.Index {
 			next++
 		}
@@ -129,15 +121,6 @@ func (v *Voter) findPattern(batch *batchState, claim *run) uint16 {
 		}
 	}
 	return uint16(unused + 1)
-}
-
-// getMaxExceptionBytes returns the largest size of the run's exceptions without padding. An exception
-// of a list takes one byte, and more only after a gap of as many entries.
-func (r *run) getMaxExceptionBytes(paymentCount int) int {
-	if r.isBitmap {
-		return (paymentCount + 7) / 8
-	}
-	return paymentCount
 }
 
 // recountEntries brings the tallies of a batch's separate entries up to date.

@@ -35,17 +35,14 @@ func drawHistory(random *rand.Rand, paymentCount int) (history []Claim) {
 
 func getClaimedConfidence(claim Claim, index int) Confidence {
 	position := slices.IndexFunc(claim.Exceptions, func(exception Exception) bool { return exception.Index == index })
-	switch {
-	case position < 0:
+	if position < 0 {
 		return claim.Confidence
-	case claim.IsBitmap:
-		return None
 	}
 	return claim.Exceptions[position].Confidence
 }
 
-// The expected count is of each member's highest answer, which does not depend on the order. A late status or a
-// bitmap can hide an answer until the member's next status, but the tally is never too high (R3).
+// The expected count is of each member's highest answer, which does not depend on the order. A late status
+// can hide an answer until the member's next status, but the tally is never too high (R3).
 func TestShuffledStatusesNeverOvercountAndOneRefreshRestoresTheCount(t *testing.T) {
 	const paymentCount, memberCount = 4, 10 // few payments, so that members share patterns
 	type answer struct {
@@ -61,7 +58,6 @@ func TestShuffledStatusesNeverOvercountAndOneRefreshRestoresTheCount(t *testing.
 			history := drawHistory(random, paymentCount)
 			refresh = append(refresh, answer{position, history[len(history)-1]})
 			for _, claim := range history {
-				claim.IsBitmap = len(claim.Exceptions) > 0 && random.IntN(4) == 0
 				shuffled = append(shuffled, answer{position, claim})
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/wire"
 )
 
 // A decided entry has the locks of so many honest validators that alpha members of a sample include one of them.
@@ -17,12 +16,11 @@ import (
 // recordLocks notes the longest chain in which a section can hide a lock. In a refresh, a batch
 // without a claim can be a decided one whose exceptions did not fit.
 func (v *Voter) recordLocks(member *memberState, parsed *section, isRefresh bool) {
-	var next run
-	for reader, height := wire.NewReader(parsed.runs), 0; reader.CountRemaining() > 0; {
-		next.read(&reader)
-		height = min(height+next.batchCount, parsed.length)
+	reader := newBitReader(parsed.claims)
+	v.runs = reader.readRuns(v.runs[:0], parsed.length)
+	for _, next := range v.runs {
 		if int(next.confidence) >= v.config.Parameters.LockConfidence || (isRefresh && next.confidence == None) {
-			member.lockedLength = max(member.lockedLength, uint16(height))
+			member.lockedLength = max(member.lockedLength, uint16(min(next.end, parsed.length)))
 		}
 	}
 }

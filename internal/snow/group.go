@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/internal/lane"
 )
 
 // A section of a few bytes can cost a pass over every separate entry of a lane. A member gets maxCostlyPasses
@@ -22,7 +22,9 @@ type boundClaims struct {
 	length int
 	// boundLength is the length of the prefix that a chain hash of the member binds. It is at most length.
 	boundLength int
-	runs        []byte
+	// claimedLength is the length of the member's chain, which encoded covers.
+	claimedLength int
+	encoded       []byte
 }
 
 // memberGroup lists the members that have sent identical claims about one chain, which are then decoded once.
@@ -37,7 +39,8 @@ func (l *laneState) joinGroup(position int, claims boundClaims) {
 	member, count := &l.members[position], len(l.groups)
 	index := count
 	for candidate := count - 1; candidate >= max(int(member.groupIndex), count-maxComparedGroups); candidate-- {
-		if group := &l.groups[candidate]; group.length == claims.length && group.boundLength == claims.boundLength && bytes.Equal(group.runs, claims.runs) {
+		if group := &l.groups[candidate]; group.length == claims.length && group.boundLength == claims.boundLength &&
+			group.claimedLength == claims.claimedLength && bytes.Equal(group.encoded, claims.encoded) {
 			index = candidate
 			break
 		}
@@ -72,26 +75,38 @@ func (v *Voter) countGroups(chain *laneState, firstHeight int) {
 	chain.groups = chain.groups[:0]
 }
 
-// countRuns counts claims as the answers of the members at positions. It returns the number of separate entries that they cover.
+// countRuns counts claims as the answers of the members at positions. It returns the number of exceptions
+// and separate entries that they cover.
 func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundClaims, firstHeight int) (entryCount int) {
-	reader := wire.NewReader(claims.runs)
-	var next run
-	for height := 0; height < claims.length && reader.CountRemaining() > 0; {
-		if next.read(&reader); reader.HasFailed() {
+	reader := newBitReader(claims.encoded)
+	if v.runs = reader.readRuns(v.runs[:0], claims.claimedLength); reader.hasFailed() {
+		return 0
+	}
+	for _, next := range slices.Backward(v.runs) {
+		if next.end <= firstHeight {
 			break
 		}
-		end := min(height+next.batchCount, claims.length)
-		if next.confidence != None {
-			for open := max(height, firstHeight); open < end; open++ {
-				// R3: a claim that no chain hash binds counts as a preference at most.
-				if next.limit = v.beta; open >= claims.boundLength {
-					next.limit = Preferred
-				}
-				v.countClaim(chain.batches[open], positions, &next)
-				entryCount += len(chain.batches[open].entries)
+		claim := limitedClaim{Claim: Claim{Confidence: next.confidence}}
+		if next.hasExceptions {
+			paymentCount := lane.MaxPaymentCount
+			if next.start < claims.length {
+				paymentCount = len(chain.batches[next.start].Payments)
 			}
+			v.exceptions = reader.readExceptions(v.exceptions[:0], next.confidence, paymentCount)
+			claim.Exceptions, entryCount = v.exceptions, entryCount+len(v.exceptions)
 		}
-		height = end
+		// R3: a batch whose exceptions are cut off or malformed gets no answer.
+		if next.confidence == None || (next.hasExceptions && reader.hasFailed()) {
+			continue
+		}
+		for open := max(next.start, firstHeight); open < min(next.end, claims.length); open++ {
+			// R3: a claim that no chain hash binds counts as a preference at most.
+			if claim.limit = v.beta; open >= claims.boundLength {
+				claim.limit = Preferred
+			}
+			v.countClaim(chain.batches[open], positions, &claim)
+			entryCount += len(chain.batches[open].entries)
+		}
 	}
 	return entryCount
 }

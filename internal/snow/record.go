@@ -6,15 +6,19 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
+// A claim in a record is one byte, its confidence plus 1, plus plainClaimFlag if it has no exceptions. Otherwise
+// uvarint(size*2) and size bytes follow, with uvarint(gap*16 + confidence+1) for each exception.
+const plainClaimFlag = 0x10
+
 // LogChanges appends a record for each epoch in which a confidence has changed (R4).
-// For each changed batch a record holds the lane, the height and the whole claim, as one run.
+// For each changed batch a record holds the lane, the height and the whole claim.
 func (v *Voter) LogChanges(actions *protocol.Actions) {
 	for _, epoch := range v.epochs {
 		var payload []byte
 		for _, batch := range v.unlogged {
 			if batch.epoch == epoch {
 				payload = wire.AppendUvarint(wire.AppendUvarint(payload, batch.Lane), batch.Height)
-				payload = appendRuns(payload, []Claim{{Confidence: batch.confidence, Exceptions: batch.getExceptions()}})
+				payload = appendLoggedClaim(payload, batch.getClaim())
 				batch.isUnlogged = false
 			}
 		}
@@ -37,13 +41,43 @@ func ReadRecord(record protocol.Record, claims map[BatchKey]Claim) error {
 	reader := wire.NewReader(record.Payload)
 	for reader.CountRemaining() > 0 {
 		key := BatchKey{Epoch: record.Epoch, Lane: reader.ReadInt(lane.MaxLaneCount - 1), Height: reader.ReadInt(lane.MaxHeight)}
-		var logged run
-		logged.read(&reader)
-		exceptions, isValid := logged.decodeExceptions(nil, lane.MaxPaymentCount)
-		if !isValid || logged.confidence == None {
-			reader.Fail()
-		}
-		claims[key] = Claim{Confidence: logged.confidence, Exceptions: exceptions}
+		claims[key] = readLoggedClaim(&reader)
 	}
 	return reader.Finish()
+}
+
+func appendLoggedClaim(payload []byte, claim Claim) []byte {
+	if len(claim.Exceptions) == 0 {
+		return append(payload, plainClaimFlag|byte(claim.Confidence+1))
+	}
+	list, nextIndex := make([]byte, 0, 64), 0
+	for _, exception := range claim.Exceptions {
+		list = wire.AppendUvarint(list, (exception.Index-nextIndex)<<4|int(exception.Confidence+1))
+		nextIndex = exception.Index + 1
+	}
+	return append(wire.AppendUvarint(append(payload, byte(claim.Confidence+1)), 2*len(list)), list...)
+}
+
+func readLoggedClaim(reader *wire.Reader) Claim {
+	tag := reader.ReadUint8()
+	claim := Claim{Confidence: Confidence(tag%plainClaimFlag) - 1}
+	if claim.Confidence == None || tag >= 2*plainClaimFlag {
+		reader.Fail()
+	}
+	if tag&plainClaimFlag != 0 {
+		return claim
+	}
+	doubledSize := reader.ReadInt(8 * lane.MaxPaymentCount)
+	list := wire.NewReader(reader.ReadFixed(doubledSize / 2))
+	for nextIndex := 0; list.CountRemaining() > 0 && !list.HasFailed(); {
+		value := list.ReadInt(lane.MaxPaymentCount << 4)
+		claim.Exceptions = append(claim.Exceptions, Exception{Index: nextIndex + value>>4, Confidence: Confidence(value&15) - 1})
+		if nextIndex += value>>4 + 1; nextIndex > lane.MaxPaymentCount {
+			list.Fail()
+		}
+	}
+	if list.HasFailed() || doubledSize%2 != 0 {
+		reader.Fail()
+	}
+	return claim
 }

@@ -18,17 +18,16 @@ func createPayments(count int, rank byte) []lane.Payment {
 }
 
 func drawClaim(random *rand.Rand, paymentCount int) Claim {
-	claim := Claim{Confidence: Confidence(random.IntN(testBeta)), IsBitmap: random.IntN(3) == 0}
+	claim, hasConfidences := Claim{Confidence: Confidence(random.IntN(testBeta))}, random.IntN(3) > 0
 	for index := range paymentCount {
 		if random.IntN(6) == 0 {
 			exception := Exception{Index: index, Confidence: None}
-			if !claim.IsBitmap {
+			if hasConfidences {
 				exception.Confidence = Confidence(random.IntN(testBeta+2) - 1)
 			}
 			claim.Exceptions = append(claim.Exceptions, exception)
 		}
 	}
-	claim.IsBitmap = claim.IsBitmap && len(claim.Exceptions) > 0
 	return claim
 }
 
@@ -94,7 +93,7 @@ func TestStatusRoundTrips(t *testing.T) {
 	}
 }
 
-func TestExceptionsOverTheBudgetShrinkWithoutLoweringOtherEntries(t *testing.T) {
+func TestManyExceptionsFitWithoutLoweringOtherEntries(t *testing.T) {
 	const paymentCount, budgetBytes = 200, 150
 	f := newFixture(t)
 	f.deliverAnswers(10, f.addBatch(openEpoch, 0, createPayments(paymentCount/2, 1)...), Preferred)
@@ -110,8 +109,8 @@ func TestExceptionsOverTheBudgetShrinkWithoutLoweringOtherEntries(t *testing.T) 
 	if err != nil || len(encoded) > budgetBytes {
 		t.Fatalf("the status has %d bytes, expected at most %d (error %v)", len(encoded), budgetBytes, err)
 	}
-	if claim := status.Lanes[1].Claims[0]; claim.Confidence != 3 || !claim.IsBitmap || len(claim.Exceptions) != paymentCount/2 {
-		t.Fatalf("claim has confidence %d and %d exceptions, expected 3 and a bitmap of %d", claim.Confidence, len(claim.Exceptions), paymentCount/2)
+	if claim := status.Lanes[1].Claims[0]; claim.Confidence != 3 || len(claim.Exceptions) != paymentCount/2 {
+		t.Fatalf("claim has confidence %d and %d exceptions, expected 3 and %d", claim.Confidence, len(claim.Exceptions), paymentCount/2)
 	}
 }
 

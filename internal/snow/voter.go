@@ -55,6 +55,8 @@ type Voter struct {
 	throttledLanes    []int
 	floodedUntil      []int       // by lane: a tick
 	exceptions        []Exception // scratch space
+	runs              []run       // scratch space
+	encoded           []byte      // scratch space
 }
 
 type epochState struct {
@@ -107,6 +109,7 @@ type batchState struct {
 	hasOpposed     bool // one of its entries has isOpposed
 	isUnlogged     bool
 	refreshCount   int // refreshes since the batch was last active
+	refreshedTick  int // of the latest refresh that listed its exceptions
 	// lockBytes bounds the size in a report of the entries whose lock differs from the batch's.
 	lockBytes  int
 	hasNewLock bool
@@ -281,7 +284,7 @@ func (v *Voter) GetClaims(epoch uint64, laneIndex int) []Claim {
 	batches := v.findEpoch(epoch).lanes[laneIndex].batches
 	claims := make([]Claim, len(batches))
 	for height, batch := range batches {
-		claims[height] = Claim{Confidence: batch.confidence, Exceptions: batch.getExceptions()}
+		claims[height] = batch.getClaim()
 	}
 	return claims
 }

@@ -141,17 +141,20 @@ func (l *Liar) forwardRivalsBehindGap() {
 	}
 }
 
-// sendPaddedStatus sends a further status, with a bitmap of zero bytes for the newest batch of one lane.
+// sendPaddedStatus sends a further status, with more exceptions than the newest batch of one lane has entries.
 func (l *Liar) sendPaddedStatus(honest *snow.Status, receivers []protocol.ValidatorIndex) {
 	if len(honest.Lanes) == 0 {
 		return
 	}
 	size, section := minPaddingBytes+l.rank, honest.Lanes[l.random.IntN(len(honest.Lanes))]
 	section.Claims = slices.Repeat([]snow.Claim{{Confidence: snow.None}}, len(section.Claims))
-	section.Claims[len(section.Claims)-1] = snow.Claim{Confidence: snow.Preferred, Exceptions: []snow.Exception{{Index: 8*size - 1}}, IsBitmap: true}
+	exceptions := make([]snow.Exception, 8*size) // Consecutive exceptions take one bit each.
+	for index := range exceptions {
+		exceptions[index] = snow.Exception{Index: index, Confidence: snow.None}
+	}
+	section.Claims[len(section.Claims)-1] = snow.Claim{Confidence: snow.Preferred, Exceptions: exceptions}
 	status := snow.Status{StatusHeader: honest.StatusHeader, Lanes: []snow.LaneStatus{section}}
-	// The encoder never pads, so the last bit is cleared afterwards.
-	l.pending.Send(bytes.ReplaceAll(status.Encode(), append(make([]byte, size-1), 0x80), make([]byte, size)), receivers...)
+	l.pending.Send(status.Encode(), receivers...)
 }
 
 // attackLane runs once in each epoch, before the batch at forkHeight. It reports whether it has ended the lane.

@@ -127,7 +127,7 @@ func floodStatus(status *snow.Status, beta snow.Confidence, rank int) []byte {
 	for _, section := range status.Lanes {
 		for height, claim := range section.Claims {
 			if claim.Confidence != snow.None && claim.Confidence < beta {
-				section.Claims[height] = snow.Claim{Confidence: beta, Exceptions: exceptions, IsBitmap: true}
+				section.Claims[height] = snow.Claim{Confidence: beta, Exceptions: exceptions}
 			}
 		}
 	}
