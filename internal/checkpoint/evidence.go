@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -71,7 +70,7 @@ func isSignedInvalidBatch(g *genesis.Genesis, keyring protocol.Keyring, keys lan
 		return false
 	}
 	batch, err := GetLaneRules(g, previous, int(sealed.Epoch-previous.Number-1)).DecodeBatch(sealed, keys)
-	return err != nil || !edverify.VerifyAll(batch.AppendSignatureItems(nil))
+	return err != nil || !batch.VerifySignatures()
 }
 
 // isUnbannedBatcher reports whether a proof about header would add a ban.

@@ -1,24 +1,9 @@
 package edverify
 
-import (
-	"crypto/rand"
-	"encoding/binary"
-	mathrand "math/rand/v2"
-	"sync"
-)
+import "sync"
 
-// A batch is valid if every key A and commitment R decompresses, no A has small order, every S is below l, and
-//
-//	8 * (sum of z*R + sum of (z*h)*A - (sum of z*S)*B) = 0, with h = SHA-512(R || A || message).
-//
-// Each z is 128 random bits minus a constant. If one signature fails the cofactored equation of
-// ZIP-215, the sum is 0 for at most one value of its z.
-
-const (
-	// maxBatchLength bounds the workspace. A longer list is verified in parts.
-	maxBatchLength  = 2048
-	coefficientSize = 16
-)
+// maxBatchLength bounds the workspace. A longer equation is summed in parts.
+const maxBatchLength = 2048
 
 // workspace has no pointers, and its vectors come first so that they are aligned to cache lines.
 type workspace struct {
@@ -26,13 +11,12 @@ type workspace struct {
 	decompressor
 	hasher
 	chunkMultiplier
+	equationSum pointVector // lane 0 is the sum of the parts so far
 	// points holds the keys of 8 items, then their commitments, and so on.
 	points [2 * maxBatchLength / laneCount]affineVector
 	// The scalars are biased as multiscalar_amd64.go describes.
 	keyScalars, commitmentScalars [maxBatchLength]scalar
 	baseScalar                    scalar
-	randomness                    [coefficientSize * maxBatchLength]byte
-	generator                     mathrand.ChaCha8
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -61,86 +45,80 @@ func verifyBatch(items []Item) bool {
 	if !hasVectorSupport || len(items) == 0 {
 		return verifyPortably(items)
 	}
+	sum := equationPool.Get().(*equation)
+	defer equationPool.Put(sum)
+	sum.resetEquation(items)
+	return sum.addSignatures(0) && checkInVectors(sum)
+}
+
+// checkFastest reports whether e holds.
+func checkFastest(e *equation) bool {
+	if !hasVectorSupport || !hasIFMA && len(e.items) <= maxPortableLengthAVX2 {
+		return e.checkPortably()
+	}
+	return checkInVectors(e)
+}
+
+func checkInVectors(e *equation) bool {
 	w := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(w)
-	for partCount := (len(items) + maxBatchLength - 1) / maxBatchLength; partCount > 0; partCount-- {
-		length := len(items) / partCount
-		w.drawRandomness(length)
-		if !w.verifyItems(items[:length]) {
+	return w.checkEquation(e)
+}
+
+// checkEquation takes an equation with at least one item.
+func (w *workspace) checkEquation(e *equation) bool {
+	w.equationSum = identityVector
+	response, first := e.response.reduceScalar(), 0
+	for partCount := (len(e.items) + maxBatchLength - 1) / maxBatchLength; partCount > 0; partCount-- {
+		end := first + (len(e.items)-first)/partCount
+		if !w.multiplyPart(e.items[first:end], e.coefficients[first:end], min(max(e.longCount, first), end)-first, &response) {
 			return false
 		}
-		items = items[length:]
+		w.equationSum.addPoints(&w.total)
+		response, first = scalar{}, end
 	}
-	return true
+	doublePointVector(&w.equationSum, 3)
+	return w.equationSum.isIdentity(0)
 }
 
-// drawRandomness expands a new seed with a cryptographically strong generator, at a quarter of the cost of crypto/rand.
-func (w *workspace) drawRandomness(itemCount int) {
-	var seed [32]byte
-	_, _ = rand.Read(seed[:]) // Neither Read returns an error.
-	w.generator.Seed(seed)
-	_, _ = w.generator.Read(w.randomness[:coefficientSize*itemCount])
-}
-
-// verifyItems takes the coefficients from w.randomness.
-func (w *workspace) verifyItems(items []Item) bool {
-	halves := [2]*partition{choosePartition(2*len(items) + 1), choosePartition(len(items) + 1)}
+// multiplyPart sets lane 0 of w.total to the sum of the terms of items, less response*B.
+// It reports whether every key and commitment is acceptable.
+func (w *workspace) multiplyPart(items []Item, coefficients []scalar, longCount int, response *scalar) bool {
+	halves := [2]*partition{choosePartition(2*len(items) + 1), choosePartition(len(items) + longCount + 1)}
 	bias := scalar{halves[0].biasWord, halves[0].biasWord, halves[1].biasWord, halves[1].biasWord}
-	if !w.computeScalars(items, &bias) || !w.decompressItems(items) {
+	if !w.computeScalars(items, coefficients, &bias) || !w.decompressItems(items) {
 		return false
 	}
+	w.baseScalar, _ = subtractScalars(&bias, response)
+	commitmentCounts := [2]int{len(items), longCount}
 	w.multiplyTerms(halves, func(half int, window *window) {
 		accumulateTerms(&w.rows[0], getBasePoint(), &w.baseScalar[2*half], 1, window)
 		for first := 0; first < len(items); first += laneCount {
-			count, vector := min(laneCount, len(items)-first), 2*first/laneCount
-			accumulateTerms(&w.rows[0], &w.points[vector], &w.keyScalars[first][2*half], count, window)
-			if half == 0 {
-				accumulateTerms(&w.rows[0], &w.points[vector+1], &w.commitmentScalars[first][0], count, window)
+			vector := 2 * first / laneCount
+			accumulateTerms(&w.rows[0], &w.points[vector], &w.keyScalars[first][2*half], min(laneCount, len(items)-first), window)
+			if count := min(laneCount, commitmentCounts[half]-first); count > 0 {
+				accumulateTerms(&w.rows[0], &w.points[vector+1], &w.commitmentScalars[first][2*half], count, window)
 			}
 		}
 	})
-	doublePointVector(&w.total, 3)
-	return w.total.isIdentity(0)
+	return true
 }
 
-// decodeResponse returns S, and whether S is below l and the key has no small order.
-func decodeResponse(item *Item) (response scalar, isAcceptable bool) {
-	response = decodeWords((*[32]byte)(item.Signature[32:]))
-	_, isBelowOrder := subtractScalars(&response, &groupOrder)
-	return response, isBelowOrder == 1 && !hasSmallOrder(&item.PublicKey)
-}
-
-// computeScalars also checks each S and the order of each key. The bias is between 2^255 and 2^256 * 2/3,
-// and a reduced scalar is below 2^254, so their sum and their difference fit in 256 bits.
-func (w *workspace) computeScalars(items []Item, bias *scalar) bool {
-	var responseSums [2]wideScalar // of |z|*S, for positive and for negative z
-	lowBias := scalar{bias[0], bias[1]}
+// computeScalars also checks the order of each key. Each half of the bias is between 1/2 and 2/3 of its range, and a
+// reduced scalar is below 2^254, so their sum and their difference fit in 256 bits. A short coefficient stays in the low half.
+func (w *workspace) computeScalars(items []Item, coefficients []scalar, bias *scalar) bool {
 	for index := range items {
-		item, lane := &items[index], index%laneCount
+		lane := index % laneCount
 		if lane == 0 {
 			w.hashChallenges(items[index:min(index+laneCount, len(items))])
 		}
-		response, isAcceptable := decodeResponse(item)
-		if !isAcceptable {
+		if hasSmallOrder(&items[index].PublicKey) {
 			return false
 		}
-		random := w.randomness[coefficientSize*index:]
-		w.commitmentScalars[index] = scalar{binary.LittleEndian.Uint64(random), binary.LittleEndian.Uint64(random[8:])}
-		magnitude, isNegative := subtractScalars(&w.commitmentScalars[index], &lowBias)
-		magnitude = negateIf(&magnitude, isNegative)
-		responseSums[isNegative].addShortProduct(0, &response, &magnitude)
-
-		var product wideScalar
 		lowHash, highHash := w.getDigestHalf(lane, 0), w.getDigestHalf(lane, 1)
-		product.addShortProduct(0, &lowHash, &magnitude)
-		product.addShortProduct(len(lowHash), &highHash, &magnitude)
-		reduced := product.reduceScalar()
-		reduced = negateIf(&reduced, isNegative)
-		w.keyScalars[index] = addScalars(bias, &reduced)
+		product := multiplyDigest(&lowHash, &highHash, &coefficients[index])
+		w.keyScalars[index], w.commitmentScalars[index] = addScalars(bias, &product), addScalars(bias, &coefficients[index])
 	}
-	positive, negative := responseSums[0].reduceScalar(), responseSums[1].reduceScalar()
-	w.baseScalar = addScalars(bias, &negative)
-	w.baseScalar, _ = subtractScalars(&w.baseScalar, &positive)
 	return true
 }
 

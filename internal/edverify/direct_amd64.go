@@ -131,8 +131,8 @@ func verifyDirectly(items []Item, cache *KeyCache) bool {
 	w.hashChallenges(items)
 	keys := w.findExpandedKeys(items, cache)
 	for index := range items {
-		response, isAcceptable := decodeResponse(&items[index])
-		if !isAcceptable {
+		response, isCanonical := decodeResponse((*[32]byte)(items[index].Signature[32:]))
+		if !isCanonical || hasSmallOrder(&items[index].PublicKey) {
 			return false
 		}
 		var digest wideScalar

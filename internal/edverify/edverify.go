@@ -1,17 +1,27 @@
-// Package edverify verifies Ed25519 signatures over 32-byte messages by ZIP-215,
+// Package edverify verifies Ed25519 signatures over 32-byte messages by ZIP-215, whole or half-aggregated,
 // and also rejects public keys of small order.
 //
 // Verify, which uses curve25519-voi, defines the set of valid signatures. The files for amd64 hold
 // verifiers for AVX-512 IFMA and AVX2 that must accept exactly that set, because any difference splits the network.
 package edverify
 
-import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+import (
+	"crypto/sha512"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
 
 // Item is one signature to verify.
 type Item struct {
 	PublicKey [32]byte
 	Message   [32]byte
 	Signature [64]byte
+}
+
+// hashChallenge returns SHA-512(R || A || message).
+func (item *Item) hashChallenge() [sha512.Size]byte {
+	var storage [3 * 32]byte
+	return sha512.Sum512(append(append(append(storage[:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message[:]...))
 }
 
 var options = &ed25519.Options{Verify: &ed25519.VerifyOptions{

@@ -87,6 +87,7 @@ func checkAgreement(t *testing.T, item Item, length, position int) bool {
 	expected, cache := Verify(&item), new(KeyCache)
 	neighbors := items[max(0, position%length-position%4):min(length, position%length+3)]
 	results := []bool{verifyBatch(items), verifyPortably(items), VerifyAll([]Item{item}), cache.VerifyAll([]Item{item}), cache.VerifyAll(neighbors)}
+	results = append(results, verifyAsAggregates(items), verifyAsAggregatesPortably(items), verifyAsAggregates([]Item{item}))
 	if slices.Contains(results, !expected) {
 		t.Fatalf("batch results are %v at position %d of %d, but Verify returns %t for %x", results, position%length, length, expected, item)
 	}

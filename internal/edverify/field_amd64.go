@@ -3,7 +3,6 @@ package edverify
 import (
 	"encoding/binary"
 	"math/big"
-	"slices"
 )
 
 const (
@@ -33,17 +32,6 @@ var (
 	curveDoubleD = broadcastInteger(parseInteger("16295367250680780974490674513165176452449235426866156013048779062215315747161"))
 	sqrtMinusOne = broadcastInteger(parseInteger("19681161376707505956807079304988542015446066515923890162744021073123829784752"))
 )
-
-func parseInteger(decimal string) *big.Int {
-	value, _ := new(big.Int).SetString(decimal, 10)
-	return value
-}
-
-// encodeInteger returns the little-endian encoding of a value below 2^256.
-func encodeInteger(value *big.Int) (encoded [32]byte) {
-	slices.Reverse(value.FillBytes(encoded[:]))
-	return encoded
-}
 
 func broadcastInteger(value *big.Int) (vector fieldVector) {
 	encoded := encodeInteger(value)

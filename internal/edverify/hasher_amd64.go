@@ -1,7 +1,6 @@
 package edverify
 
 import (
-	"crypto/sha512"
 	"encoding/binary"
 	"math/bits"
 )
@@ -42,10 +41,8 @@ func (h *hasher) hashChallenges(items []Item) {
 }
 
 func (h *hasher) hashChallengesSingly(items []Item) {
-	var storage [3 * 32]byte
 	for lane := range items {
-		item := &items[lane]
-		digest := sha512.Sum512(append(append(append(storage[:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message[:]...))
+		digest := items[lane].hashChallenge()
 		for word := range h.digests {
 			h.digests[word][lane] = binary.BigEndian.Uint64(digest[8*word:])
 		}

@@ -1,7 +1,6 @@
 package edverify
 
 import (
-	"bytes"
 	"encoding/binary"
 	"flag"
 	"math/big"
@@ -196,24 +195,43 @@ func TestScalarArithmeticMatchesBigIntegers(t *testing.T) {
 		drawWords(factor[:])
 		drawWords(coefficient[:2])
 		offset := 4 * random.IntN(2)
-		clear(wide[9-offset/4*3:])
+		clear(wide[11-offset/4*3:])
 		expected := new(big.Int).Mul(convertWords(factor[:]), convertWords(coefficient[:]))
 		expected.Lsh(expected, uint(64*offset)).Add(expected, convertWords(wide[:]))
 		if wide.addShortProduct(offset, &factor, &coefficient); convertWords(wide[:]).Cmp(expected) != 0 {
 			t.Fatalf("the product of %x and %x at offset %d is wrong", factor, coefficient, offset)
 		}
+		drawWords(wide[:8])
+		drawWords(coefficient[:])
+		reduced = multiplyDigest((*scalar)(wide[:]), (*scalar)(wide[4:]), &coefficient)
+		expected.Mul(convertWords(wide[:8]), convertWords(coefficient[:])).Sub(expected, convertWords(reduced[:]))
+		if expected.Mod(expected, testOrder).Sign() != 0 || reduced[3] >= 1<<62 {
+			t.Fatalf("the product of the digest %x and %x is %x", wide[:8], coefficient, reduced)
+		}
 	}
 }
 
-// TestExtremeCoefficients uses the coefficients whose digits are all at one end of their range.
+// newUniformEquation returns the equation of itemCount valid items that all have one coefficient.
+func newUniformEquation(itemCount int, coefficient scalar) *equation {
+	sum := &equation{items: getValidItems()[:itemCount], coefficients: slices.Repeat([]scalar{coefficient}, itemCount)}
+	if coefficient[2]|coefficient[3] != 0 {
+		sum.longCount = itemCount
+	}
+	for index := range sum.items {
+		response := scalar(decodeWords((*[32]byte)(sum.items[index].Signature[32:])))
+		sum.response.addShortProduct(0, &response, &coefficient)
+		sum.response.addShortProduct(2, &response, &scalar{coefficient[2], coefficient[3]})
+	}
+	return sum
+}
+
 func TestExtremeCoefficients(t *testing.T) {
 	requireVectorSupport(t)
-	w := new(workspace)
+	const ones = 1<<64 - 1
 	for _, length := range []int{1, 5, 20, 100, maxBatchLength} {
-		for _, value := range []byte{0, 0xff} {
-			copy(w.randomness[:], bytes.Repeat([]byte{value}, len(w.randomness)))
-			if !w.verifyItems(getValidItems()[:length]) {
-				t.Errorf("%d valid items were rejected with random bytes %#x", length, value)
+		for _, coefficient := range []scalar{{}, newCoefficient(ones, ones), {ones, ones, ones, 1<<60 - 1}} {
+			if !checkInVectors(newUniformEquation(length, coefficient)) {
+				t.Errorf("%d valid items were rejected with the coefficient %x", length, coefficient)
 			}
 		}
 	}
@@ -273,10 +291,10 @@ func TestLayoutsMatchTheKernels(t *testing.T) {
 	}
 }
 
-func TestVerifyItemsDoesNotAllocate(t *testing.T) {
+func TestCheckEquationDoesNotAllocate(t *testing.T) {
 	requireVectorSupport(t)
-	w, items := new(workspace), getValidItems()[:100]
-	if count := testing.AllocsPerRun(5, func() { w.verifyItems(items) }); count != 0 {
-		t.Errorf("verifyItems allocates %v times, expected 0", count)
+	w, sum := new(workspace), newUniformEquation(100, scalar{3})
+	if count := testing.AllocsPerRun(5, func() { w.checkEquation(sum) }); count != 0 {
+		t.Errorf("checkEquation allocates %v times, expected 0", count)
 	}
 }

@@ -1,9 +1,6 @@
 package edverify
 
-import (
-	"encoding/binary"
-	"sync"
-)
+import "sync"
 
 // pointVector holds 8 points in extended coordinates, x = X/Z, y = Y/Z and xy = T/Z, as Y+X, Y-X, Z and T.
 type pointVector struct{ sum, difference, z, t fieldVector }
@@ -31,13 +28,6 @@ var (
 		{1<<64 - 18, 1<<64 - 1, 1<<64 - 1, 1<<63 - 1}, // p+1
 	}
 )
-
-func decodeWords(encoded *[32]byte) [4]uint64 {
-	return [4]uint64{
-		binary.LittleEndian.Uint64(encoded[0:]), binary.LittleEndian.Uint64(encoded[8:]),
-		binary.LittleEndian.Uint64(encoded[16:]), binary.LittleEndian.Uint64(encoded[24:]),
-	}
-}
 
 func hasSmallOrder(encoded *[32]byte) bool {
 	y := decodeWords(encoded)

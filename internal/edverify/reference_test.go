@@ -118,7 +118,7 @@ func TestVerifiersMatchTheReference(t *testing.T) {
 		var workers sync.WaitGroup
 		for name, verify := range map[string]func([]Item) bool{
 			"Verify": func([]Item) bool { return Verify(&item) }, "VerifyAll": VerifyAll, "verifyBatch": verifyBatch, "verifyPortably": verifyPortably,
-			"KeyCache.VerifyAll": cache.VerifyAll,
+			"KeyCache.VerifyAll": cache.VerifyAll, "verifyAsAggregates": verifyAsAggregates, "verifyAsAggregatesPortably": verifyAsAggregatesPortably,
 		} {
 			workers.Go(func() {
 				if verify(items) != expected {

@@ -205,24 +205,31 @@ func TestAvoidanceLeavesEnoughLanesForTheLoad(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLowestRivalIsResubmitted(t *testing.T) {
+// A batch has no whole signature, so the gateway cannot forward the rival.
+func TestOwnPaymentIsResubmittedAfterACheckpointLeavesOutItsRivals(t *testing.T) {
 	f := newFixture(t)
-	low, high := f.createPayment(1), f.createPayment(1, setAmount(2))
-	if bytes.Compare(low.ID[:], high.ID[:]) > 0 {
-		low, high = high, low
+	rivals := []*lane.Payment{f.createPayment(1), f.createPayment(1, setAmount(2))}
+	for laneIndex, rival := range rivals {
+		f.addEntry(laneIndex, rival, snow.Preferred)
 	}
-	f.addEntry(0, low, snow.Preferred)
-	f.addEntry(1, high, snow.Preferred)
-	f.submitPayment(high)
+	for _, rival := range rivals {
+		f.submitPayment(rival)
+	}
 	f.runFor(10 * time.Second)
-	if reply := f.takeOnlyReply(); !reply.IsContested || len(f.actions.Messages) > 0 {
-		t.Fatalf("the reply is %+v after %d forwards, expected contested and none", reply, len(f.actions.Messages))
+	if len(f.actions.Messages) > 0 {
+		t.Fatalf("%d forwards of rivals with live entries, expected none", len(f.actions.Messages))
 	}
 	f.applyCheckpoint()
 	f.applyCheckpoint()
 	f.runFor(testTick)
-	if len(f.actions.Messages) == 0 || !bytes.Equal(f.actions.Messages[0].Payload, EncodeForward(&low.Signed)) {
-		t.Fatal("expected a forward of the rival with the lowest ID")
+	if len(f.actions.Messages) < len(rivals) {
+		t.Fatalf("%d forwards, expected one of each rival", len(f.actions.Messages))
+	}
+	for index, rival := range rivals {
+		message := f.actions.Messages[index]
+		if !bytes.Equal(message.Payload, EncodeForward(&rival.Signed)) || !slices.Equal(message.To, f.actions.Messages[0].To) {
+			t.Errorf("forward %d is %x to %v, expected rival %d to the batcher of the first forward", index, message.Payload, message.To, index)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -70,8 +69,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	best, hasRival := entries[0], false
 	for _, entry := range entries {
 		if entry.Payment.ID != spend.ID {
-			hasRival = true
-			tracked.recordRival(entry.Payment)
+			hasRival, tracked.isContested = true, true
 		}
 		if entry.Confidence >= best.Confidence {
 			best = entry
@@ -123,25 +121,10 @@ func (g *Gateway) recordFirstEntry(now time.Time, current *route, laneIndex int)
 	}
 }
 
-func (t *trackedPayment) recordRival(rival *lane.Payment) {
-	t.isContested = true
-	lowest := t.lowestRival
-	if lowest == nil {
-		lowest = t.watch.Payment
-	}
-	if !rival.IsVoid() && bytes.Compare(rival.ID[:], lowest.ID[:]) < 0 { // The entry of a void lacks its proof.
-		copied := *rival // a pointer would retain the rival's whole batch
-		t.lowestRival = &copied
-	}
-}
-
-// followMissingEntry handles a payment whose coin has no live entry.
+// followMissingEntry handles a payment whose coin has no live entry. After a checkpoint has left out rivals, each
+// gateway forwards its own to the payer's home lane, where an honest batcher packs only the first.
 func (g *Gateway) followMissingEntry(now time.Time, tracked *trackedPayment) {
 	spend, current := tracked.watch.Payment, &tracked.route
-	// Gateways resubmit only the rival with the lowest ID, so that the votes do not split again.
-	if tracked.lowestRival != nil && g.canApply(tracked.lowestRival) {
-		spend = tracked.lowestRival
-	}
 	wasLeftOut := !current.seenAt.IsZero()
 	timeout := g.router.getTimeout() << min(current.retryCount, maxBackoffBits)
 	isOverloaded := g.congestion.isCausedByLoad(now)

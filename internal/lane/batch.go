@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
@@ -16,18 +17,23 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// A body is the expiry of its first payment as a uvarint, then for each payment:
+// A body of version 2 is aggregatedPrefix, a base expiry as a uvarint, the payments, and the 32-byte response
+// of their half-aggregated signatures. A payment is:
 //
 //	payer, payee  uvarint: the account index plus 1, or 0 followed by the 32-byte key
 //	sequence      uvarint
 //	amount        uvarint, at least 1
-//	expires_at    varint: the difference from the first expiry, modulo 2^64
+//	expires_at    varint: the difference from the base expiry, modulo 2^64
 //	reference     16 bytes
-//	signature     64 bytes
+//	signature     32 bytes: its commitment R
 //
-// An amount of 0 marks a void. The other fields are then those of its target, and appendVoidTail writes the rest.
+// A body of version 1 has no prefix and no response, and 64 bytes for each signature. Empty batches and voids use it.
+// There an amount of 0 marks a void. The other fields are then those of its target, and appendVoidTail writes the rest.
 const (
-	minPaymentSize = 5 + 16 + 64
+	// aggregatedPrefix is the version as a uvarint with a padding byte, with which no body of version 1 can start.
+	aggregatedPrefix = "\x82\x00"
+	commitmentSize   = 32
+	minPaymentSize   = 5 + 16 + commitmentSize
 	// MaxPaymentSize is the largest encoded size in bytes of one payment or void in a body.
 	MaxPaymentSize = 2*33 + 3*binary.MaxVarintLen64 + 16 + 64 + maxVoidTailSize
 	// NoIndex marks an account that a batch names by key. The account can exist all the same.
@@ -36,6 +42,7 @@ const (
 
 // Payment is an immutable payment of a batch, with the values that every consumer needs.
 // These precede the coin, so that lookups touch only the first 88 bytes.
+// In a Batch of version 2, Signature holds only the commitment and cannot be forwarded.
 type Payment struct {
 	PayerHash              uint64 // HashAddress of the payer
 	PayerIndex, PayeeIndex uint32 // account index or NoIndex
@@ -79,6 +86,8 @@ type Batch struct {
 	// Payments holds every entry. That of a void is the payment.Payment.GetVoidEntry of its target, without a signature.
 	Payments []Payment
 	Voids    []Void // by ascending Index
+	// response completes the signatures of Payments. It is nil in version 1.
+	response *[32]byte
 }
 
 // KeySource resolves account indexes.
@@ -102,27 +111,41 @@ func (p *Payment) ResolveIndexes(indexes IndexSource, accountCount uint32) {
 	p.PayerIndex, p.PayeeIndex = findIndex(&p.Payer), findIndex(&p.Payee)
 }
 
-// Seal encodes and signs a batch. It sets the BodyHash and PaymentCount of header, and retains payments.
+// Seal encodes and signs a batch. It sets the BodyHash and PaymentCount of header, and half-aggregates the signatures.
 // An account index in payments must be NoIndex or below the account count of snapshot header.Epoch-2.
 func Seal(network payment.NetworkID, keyring protocol.Keyring, header Header, payments []Payment) *Batch {
-	var firstExpiry uint64
-	if len(payments) > 0 {
-		firstExpiry = payments[0].ExpiresAt
+	if len(payments) == 0 {
+		return &Batch{Sealed: sealBody(network, keyring, header, []byte{0}, 0)}
 	}
-	body := binary.AppendUvarint(make([]byte, 0, 16+100*len(payments)), firstExpiry)
-	for index := range payments {
-		body = appendPayment(body, &payments[index], firstExpiry)
+	batch, items, baseExpiry := &Batch{Payments: slices.Clone(payments)}, make([]edverify.Item, len(payments)), findMedianExpiry(payments)
+	body := binary.AppendUvarint(append(make([]byte, 0, 64+budgetBytesPerPayment*len(payments)), aggregatedPrefix...), baseExpiry)
+	for index := range batch.Payments {
+		packed := &batch.Payments[index]
+		items[index], body = packed.GetSignatureItem(), appendPayment(body, packed, baseExpiry, commitmentSize)
+		clear(packed.Signature[commitmentSize:])
 	}
-	return &Batch{Sealed: sealBody(network, keyring, header, body, len(payments)), Payments: payments}
+	batch.response = new(edverify.AggregateSignatures(items))
+	batch.Sealed = sealBody(network, keyring, header, append(body, batch.response[:]...), len(payments))
+	return batch
 }
 
-func appendPayment(body []byte, packed *Payment, firstExpiry uint64) []byte {
+// findMedianExpiry returns a base expiry with which one distant expires_at does not lengthen the others.
+func findMedianExpiry(payments []Payment) uint64 {
+	expiries := make([]uint64, len(payments))
+	for index := range payments {
+		expiries[index] = payments[index].ExpiresAt
+	}
+	slices.Sort(expiries)
+	return expiries[len(expiries)/2]
+}
+
+func appendPayment(body []byte, packed *Payment, baseExpiry uint64, signatureSize int) []byte {
 	body = appendAccount(body, packed.PayerIndex, &packed.Payer)
 	body = appendAccount(body, packed.PayeeIndex, &packed.Payee)
 	body = binary.AppendUvarint(body, packed.Sequence)
 	body = binary.AppendUvarint(body, packed.Amount)
-	body = binary.AppendVarint(body, int64(packed.ExpiresAt-firstExpiry))
-	return append(append(body, packed.Reference[:]...), packed.Signature[:]...)
+	body = binary.AppendVarint(body, int64(packed.ExpiresAt-baseExpiry))
+	return append(append(body, packed.Reference[:]...), packed.Signature[:signatureSize]...)
 }
 
 func sealBody(network payment.NetworkID, keyring protocol.Keyring, header Header, body []byte, paymentCount int) *Sealed {
@@ -146,8 +169,12 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 	if s.PaymentCount > len(s.body)/minPaymentSize {
 		return nil, wire.ErrMalformed
 	}
-	reader := wire.NewReader(s.body)
-	firstExpiry := reader.ReadUvarint()
+	body, isAggregated := bytes.CutPrefix(s.body, []byte(aggregatedPrefix))
+	reader, signatureSize := wire.NewReader(body), len(payment.Signature{})
+	if isAggregated {
+		signatureSize = commitmentSize
+	}
+	baseExpiry := reader.ReadUvarint()
 	payments := make([]Payment, s.PaymentCount)
 	var voids []Void
 	for index := range payments {
@@ -156,11 +183,18 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 		decoded.PayeeIndex = readAccount(&reader, accountCount, &decoded.Payee)
 		decoded.Sequence, decoded.Amount = reader.ReadUvarint(), reader.ReadUvarint()
 		zigzag := reader.ReadUvarint()
-		decoded.ExpiresAt = firstExpiry + (zigzag>>1 ^ -(zigzag & 1))
+		decoded.ExpiresAt = baseExpiry + (zigzag>>1 ^ -(zigzag & 1))
 		reader.ReadInto(decoded.Reference[:])
-		reader.ReadInto(decoded.Signature[:])
+		reader.ReadInto(decoded.Signature[:signatureSize])
 		if decoded.IsVoid() {
 			voids = append(voids, readVoidTail(&reader, index))
+		}
+	}
+	var response *[32]byte
+	if isAggregated {
+		response = new([32]byte)
+		if reader.ReadInto(response[:]); len(payments) == 0 || len(voids) > 0 {
+			return nil, wire.ErrMalformed
 		}
 	}
 	if err := reader.Finish(); err != nil {
@@ -186,7 +220,7 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 		decoded.PayerHash = HashAddress(&decoded.Payer)
 	}
 	computeIDs(network, payments)
-	return &Batch{Sealed: s, Payments: payments, Voids: voids}, nil
+	return &Batch{Sealed: s, Payments: payments, Voids: voids, response: response}, nil
 }
 
 var idHasherPool = sync.Pool{New: func() any {

@@ -5,8 +5,8 @@ import "time"
 const (
 	// BudgetInterval is the time in which a lane earns the bytes of one full batch.
 	BudgetInterval = 100 * time.Millisecond
-	// budgetBytesPerPayment is the encoded size of a typical payment, with a margin.
-	budgetBytesPerPayment = 112
+	// budgetBytesPerPayment is the encoded size of a typical payment, 61 bytes, with a margin for the header and for new accounts.
+	budgetBytesPerPayment = 66
 	// minCostDivisor makes every batch cost a share of a full one, which limits the batch rate.
 	minCostDivisor = 5
 	maxHeaderSize  = 192
@@ -38,7 +38,7 @@ func (b *Budget) countBytes(now time.Time) int {
 // IsOverdrawn reports whether the lane has spent more than it has earned.
 func (b *Budget) IsOverdrawn(now time.Time) bool { return b.countBytes(now) < 0 }
 
-// Charge spends the cost of one batch.
-func (b *Budget) Charge(sizeBytes int) {
-	b.spentBytes += max(sizeBytes, b.fullBatchBytes/minCostDivisor)
+// Charge spends the cost of one batch. A payment costs at least the typical size, so that small ones cannot exceed MaxBatchPayments.
+func (b *Budget) Charge(batch *Sealed) {
+	b.spentBytes += max(len(batch.Encoded), batch.PaymentCount*budgetBytesPerPayment, b.fullBatchBytes/minCostDivisor)
 }

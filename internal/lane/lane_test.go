@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/payment"
 )
@@ -39,7 +38,7 @@ func verifyEncoded(encoded []byte) (*Batch, error) {
 		return nil, err
 	}
 	batch, err := testRules.DecodeBatch(sealed, payerKeySource{})
-	if err == nil && !edverify.VerifyAll(batch.AppendSignatureItems(nil)) {
+	if err == nil && !batch.VerifySignatures() {
 		return nil, errors.New("a payer's signature is invalid")
 	}
 	return batch, err
@@ -52,7 +51,10 @@ func TestSealRoundTripsExtremeFields(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if batch.Hash != sealed.Hash || !slices.Equal(batch.Payments, payments) {
+	for index := range payments {
+		clear(payments[index].Signature[commitmentSize:])
+	}
+	if batch.Hash != sealed.Hash || !slices.Equal(batch.Payments, payments) || !slices.Equal(sealed.Payments, payments) {
 		t.Fatalf("decoded %+v, expected %+v", batch.Payments, payments)
 	}
 }
@@ -121,10 +123,13 @@ func FuzzDecodeBody(f *testing.F) {
 		_, _ = ParseSealed(testNetwork, body)
 		sealed := &Sealed{SignedHeader: SignedHeader{Header: Header{PaymentCount: paymentCount & MaxPaymentCount}}, body: body}
 		batch, err := sealed.Decode(testNetwork, payerKeySource{}, 1)
-		if err != nil {
+		if err != nil || len(batch.Voids) > 0 {
 			return
 		}
 		again, err := Seal(testNetwork, testKeyring, Header{}, batch.Payments).Decode(testNetwork, payerKeySource{}, 1)
+		for index := range batch.Payments {
+			clear(batch.Payments[index].Signature[commitmentSize:])
+		}
 		if err != nil || !slices.Equal(again.Payments, batch.Payments) {
 			t.Fatalf("the decoded payments do not round-trip: %v", err)
 		}

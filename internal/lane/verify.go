@@ -20,7 +20,7 @@ type Rules struct {
 func IsExpired(expiresAt, timeMillis uint64) bool { return expiresAt <= timeMillis/1000 }
 
 // DecodeBatch decodes sealed and checks the caps and the expiries. The batch is valid
-// if the batcher's signature and those of AppendSignatureItems are valid too.
+// if the batcher's signature and those of CollectSignatures are valid too.
 func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 	if sealed.PaymentCount > r.MaxBatchPayments || sealed.Height >= r.MaxEpochBatches {
 		return nil, fmt.Errorf("batch at height %d with %d payments exceeds the caps of %d batches and %d payments",
@@ -39,15 +39,28 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 	return batch, nil
 }
 
-// AppendSignatureItems appends the payers' signatures, and those that authorize the voids.
-func (b *Batch) AppendSignatureItems(items []edverify.Item) []edverify.Item {
+// CollectSignatures adds to group the payers' signatures, and those that authorize the voids.
+func (b *Batch) CollectSignatures(group *edverify.Group) {
+	if b.response != nil {
+		items := group.AddAggregate(len(b.Payments), b.response)
+		for index := range items {
+			items[index] = b.Payments[index].GetSignatureItem()
+		}
+		return
+	}
 	for index := range b.Payments {
 		if packed := &b.Payments[index]; !packed.IsVoid() {
-			items = append(items, packed.GetSignatureItem())
+			group.AddSignatures(packed.GetSignatureItem())
 		}
 	}
 	for index := range b.Voids {
-		items = b.Voids[index].AppendSignatureItems(items, b.Voids[index].TargetID)
+		group.AddSignatures(b.Voids[index].AppendSignatureItems(nil, b.Voids[index].TargetID)...)
 	}
-	return items
+}
+
+// VerifySignatures reports whether the signatures of CollectSignatures are valid.
+func (b *Batch) VerifySignatures() bool {
+	var group edverify.Group
+	b.CollectSignatures(&group)
+	return group.Verify()
 }

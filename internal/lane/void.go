@@ -30,13 +30,13 @@ func NewVoidTarget(void *payment.Void) *Payment {
 
 // SealVoids is Seal for one or more valid voids. It names their accounts by key.
 func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Header, voids []payment.Void) *Batch {
-	batch, firstExpiry := &Batch{}, voids[0].Target.ExpiresAt
-	body := binary.AppendUvarint(nil, firstExpiry)
+	batch, baseExpiry := &Batch{}, voids[0].Target.ExpiresAt
+	body := binary.AppendUvarint(nil, baseExpiry)
 	for index := range voids {
 		void := &voids[index]
 		marked := NewVoidTarget(void)
 		marked.Amount = 0
-		body = appendVoidTail(appendPayment(body, marked, firstExpiry), void)
+		body = appendVoidTail(appendPayment(body, marked, baseExpiry, len(marked.Signature)), void)
 		batch.Payments = append(batch.Payments, NewVoidEntry(network, &void.Target.Payment))
 		batch.Voids = append(batch.Voids, Void{Void: *void, TargetID: void.Target.ComputeID(network), Index: index})
 	}

@@ -93,7 +93,7 @@ func (r *Replica) sealBatch(now time.Time) {
 			return
 		}
 		batch := lane.Seal(epoch.rules.NetworkID, r.config.Keyring, header, payments)
-		epoch.ownBudget.Charge(len(batch.Encoded))
+		epoch.ownBudget.Charge(batch.Sealed)
 		r.lanes.packedTick = tickCount
 		r.output.Messages = append(r.output.Messages, r.EncodeBatch(batch)...)
 		r.addBatch(batch)

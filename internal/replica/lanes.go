@@ -86,7 +86,7 @@ func (r *Replica) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed
 // admitBatch verifies a broadcast batch if the budget of its lane allows it.
 func (r *Replica) admitBatch(now time.Time, origin protocol.ValidatorIndex, sealed *lane.Sealed) {
 	if budget := &r.findEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
-		budget.Charge(len(sealed.Encoded))
+		budget.Charge(sealed)
 		r.verifyBatch(origin, sealed)
 	}
 }

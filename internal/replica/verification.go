@@ -91,16 +91,15 @@ type itemKeyring interface {
 	GetSignatureItem(protocol.SignedDigest) edverify.Item
 }
 
-var itemsPool = sync.Pool{New: func() any { return new([]edverify.Item) }}
+var signatureGroupPool = sync.Pool{New: func() any { return new(edverify.Group) }}
 
 // computeVerdicts checks each batch and its batcher's signature.
 func computeVerdicts(config *Config, group []batchCheck) []batchVerdict {
-	buffer := itemsPool.Get().(*[]edverify.Item)
-	defer itemsPool.Put(buffer)
+	signatures := signatureGroupPool.Get().(*edverify.Group)
+	defer signatureGroupPool.Put(signatures)
+	signatures.Reset()
 	keyring, hasItems := config.Keyring.(itemKeyring)
-	// The signatures of batch i are items[offsets[i]:offsets[i+1]].
-	items, offsets := (*buffer)[:0], make([]int, len(group)+1)
-	verdicts := make([]batchVerdict, len(group))
+	verdicts, decodedCount := make([]batchVerdict, len(group)), 0
 	for index := range group {
 		check := &group[index]
 		if isForged := !hasItems && !config.Keyring.Verify(check.signed); isForged {
@@ -108,20 +107,21 @@ func computeVerdicts(config *Config, group []batchCheck) []batchVerdict {
 		} else if batch, err := check.rules.DecodeBatch(check.sealed, config.Ledger); err != nil {
 			verdicts[index] = batchVerdict{isSigned: config.Keyring.Verify(check.signed)}
 		} else {
-			verdicts[index], items = batchVerdict{isSigned: true, batch: batch}, batch.AppendSignatureItems(items)
-			if hasItems {
-				items = append(items, keyring.GetSignatureItem(check.signed))
+			verdicts[index], decodedCount = batchVerdict{isSigned: true, batch: batch}, decodedCount+1
+			if batch.CollectSignatures(signatures); hasItems {
+				signatures.AddSignatures(keyring.GetSignatureItem(check.signed))
 			}
 		}
-		offsets[index+1] = len(items)
 	}
-	*buffer = items
-	if edverify.VerifyAll(items) {
+	if signatures.Verify() {
 		return verdicts
 	}
-	for index := range group {
-		if own := items[offsets[index]:offsets[index+1]]; len(own) == len(items) || !edverify.VerifyAll(own) {
-			verdicts[index] = batchVerdict{isSigned: config.Keyring.Verify(group[index].signed)}
+	for index, verdict := range verdicts {
+		if verdict.batch == nil {
+			continue
+		}
+		if isSigned := config.Keyring.Verify(group[index].signed); !isSigned || decodedCount == 1 || !verdict.batch.VerifySignatures() {
+			verdicts[index] = batchVerdict{isSigned: isSigned}
 		}
 	}
 	return verdicts

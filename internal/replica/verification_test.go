@@ -116,7 +116,7 @@ func TestInvalidBatchIsKeptAsEvidenceAndMakesItsSourceSuspect(t *testing.T) {
 
 // BenchmarkComputeVerdicts checks the 8 batches of a tick at 15,000 and 60,000 payments/s, with a cold second-level cache.
 func BenchmarkComputeVerdicts(b *testing.B) {
-	for _, paymentCount := range []int{94, 375} {
+	for _, paymentCount := range []int{94, 150, 375} {
 		rules, checks := lane.Rules{MaxBatchPayments: paymentCount, MaxEpochBatches: 1}, make([]batchCheck, 8)
 		for laneIndex := range checks {
 			payments := make([]lane.Payment, paymentCount)

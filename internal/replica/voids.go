@@ -38,7 +38,7 @@ func (r *Replica) sealVoidBatch(now time.Time) {
 	r.voids.batcher.Pack(gateway.Target{Epoch: closing.number, Lane: laneIndex, Rules: closing.rules}, func(_ time.Time, voids []payment.Void) {
 		if r.canExtendChain(closing, laneIndex) {
 			batch := lane.SealVoids(closing.rules.NetworkID, r.config.Keyring, getNextHeader(closing, laneIndex), voids)
-			closing.ownBudget.Charge(len(batch.Encoded))
+			closing.ownBudget.Charge(batch.Sealed)
 			r.output.Messages = append(r.output.Messages, r.EncodeBatch(batch)...)
 			r.addBatch(batch)
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -68,7 +67,7 @@ func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
 		require.NoError(t, err)
 		batch, err := sealed.Decode(network.NetworkID, recovery.State, header.AccountCount)
 		require.NoError(t, err)
-		require.True(t, edverify.VerifyAll(batch.AppendSignatureItems(nil)))
+		require.True(t, batch.VerifySignatures())
 		for _, logged := range batch.Payments {
 			loggedIDs = append(loggedIDs, logged.ID.String())
 		}

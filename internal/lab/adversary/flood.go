@@ -37,7 +37,7 @@ func (l *Liar) signUnfundedPayment(sequence uint64) payment.Signed {
 func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
 	interval := max(l.config.Timing.BatchInterval, l.config.Timing.Tick)
 	limit := l.config.Genesis.MaxBatchPayments
-	for len(payments) < min(limit, limit*int(interval)/int(lane.BudgetInterval)*4/5) {
+	for len(payments) < min(limit, limit*int(interval)/int(lane.BudgetInterval)*2/3) { // An unfunded payment has 1.4 times the typical size.
 		// The lanes agree on which entries are rivals, and the pattern has no runs to compress.
 		sequence := uint64(l.lane.tip.Height*limit + len(payments))
 		if sequence*0x9e3779b97f4a7c15>>63 == 0 {

@@ -212,6 +212,6 @@ func (r *recorder) inspectBatch(_ time.Time, _ protocol.ValidatorIndex, topic br
 	r.batches[topic] = true
 	r.recordIf(packsUnfunded, bytes.Contains(encoded, r.unfundedPayer[:]))
 	for signature, isCensored := range r.isCensored {
-		r.recordIf(packsForCensoredHalf, isCensored && bytes.Contains(encoded, signature[:]))
+		r.recordIf(packsForCensoredHalf, isCensored && bytes.Contains(encoded, signature[:32])) // A batch keeps only R.
 	}
 }

@@ -1,15 +1,17 @@
 package edverify
 
 import (
+	"encoding/binary"
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
 // scalar is an integer below 2^256, as little-endian words.
 type scalar [4]uint64
 
-// wideScalar holds the product of a 512-bit hash and a 128-bit coefficient.
-type wideScalar [10]uint64
+// wideScalar holds the product of a 512-bit hash and a scalar.
+type wideScalar [12]uint64
 
 // groupOrder is l = 2^252 + delta, where delta fills the first two words.
 var groupOrder = scalar{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
@@ -24,6 +26,38 @@ var wordResidues = func() (residues [len(wideScalar{}) - len(scalar{})]scalar) {
 	}
 	return residues
 }()
+
+func parseInteger(decimal string) *big.Int {
+	value, _ := new(big.Int).SetString(decimal, 10)
+	return value
+}
+
+// encodeInteger returns the little-endian encoding of a value below 2^256.
+func encodeInteger(value *big.Int) (encoded [32]byte) {
+	slices.Reverse(value.FillBytes(encoded[:]))
+	return encoded
+}
+
+func decodeWords(encoded *[32]byte) [4]uint64 {
+	return [4]uint64{
+		binary.LittleEndian.Uint64(encoded[0:]), binary.LittleEndian.Uint64(encoded[8:]),
+		binary.LittleEndian.Uint64(encoded[16:]), binary.LittleEndian.Uint64(encoded[24:]),
+	}
+}
+
+func encodeWords(value *scalar) (encoded [32]byte) {
+	for index, word := range value {
+		binary.LittleEndian.PutUint64(encoded[8*index:], word)
+	}
+	return encoded
+}
+
+// decodeResponse returns S, and whether it is below l.
+func decodeResponse(encoded *[32]byte) (response scalar, isCanonical bool) {
+	response = decodeWords(encoded)
+	_, borrow := subtractScalars(&response, &groupOrder)
+	return response, borrow == 1
+}
 
 // addScalars returns a+b modulo 2^256.
 func addScalars(a, b *scalar) (sum scalar) {
@@ -75,7 +109,7 @@ func (w *wideScalar) addShortProduct(offset int, factor, coefficient *scalar) {
 // reduceScalar returns a value below 2^254 that is congruent to w modulo l. A full reduction is not needed,
 // because a multiple of l changes a term only by a point of small order, which the cofactor clears.
 func (w *wideScalar) reduceScalar() scalar {
-	// The sum is below 2^256 + 6 * 2^64 * 2^253, so it fits in five words.
+	// The sum is below 2^256 + 8 * 2^64 * l, so it fits in five words.
 	sum := [5]uint64(w[:])
 	sum[4] = 0
 	for index := range wordResidues {
@@ -90,8 +124,27 @@ func (w *wideScalar) reduceScalar() scalar {
 	return result
 }
 
-// negateIf returns value if condition is 0, and -value modulo 2^256 if it is 1.
-func negateIf(value *scalar, condition uint64) scalar {
-	mask := -condition
-	return addScalars(&scalar{value[0] ^ mask, value[1] ^ mask, value[2] ^ mask, value[3] ^ mask}, &scalar{condition})
+// multiplyShortScalars returns a*b, for factors below 2^128.
+func multiplyShortScalars(a, b *scalar) scalar {
+	var product wideScalar
+	product.addShortProduct(0, a, b)
+	return scalar(product[:])
+}
+
+// multiplyDigest returns a value below 2^254 that is congruent to (low + 2^256*high) * coefficient modulo l.
+func multiplyDigest(low, high, coefficient *scalar) scalar {
+	var product wideScalar
+	for index, word := range coefficient {
+		if word == 0 {
+			continue
+		}
+		// The words from index+8 on are still 0, and the sum so far is below 2^(64(index+9)).
+		carry := addProduct((*[5]uint64)(product[index:]), low, word)
+		upper := (*[5]uint64)(product[index+4:])
+		addProduct(upper, high, word)
+		for position := 1; carry != 0 && position < len(upper); position++ {
+			upper[position], carry = bits.Add64(upper[position], 0, carry)
+		}
+	}
+	return product.reduceScalar()
 }
