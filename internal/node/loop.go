@@ -39,8 +39,6 @@ type loopHost interface {
 	publishBatches([]*lane.Batch)
 	publishStatus(now time.Time, status replica.Status)
 	publishBacklog(now time.Time, hasBacklog bool)
-	// runLongJob is called on the worker of protocol.JobCheckpoint, and it alone can block.
-	runLongJob(run func())
 }
 
 // loopInput holds the queues that an event loop consumes.
@@ -234,15 +232,12 @@ func (l *eventLoop) dispatchOutput() error {
 		return errNeedsSnapshot
 	}
 	for _, job := range output.Jobs {
-		switch task := func() { l.runJob(job) }; job.Class {
-		case protocol.JobCheckpoint:
-			l.workers[job.Class].addTask(func() { l.host.runLongJob(task) })
-		case protocol.JobVoting:
+		task := func() { l.runJob(job) }
+		if job.Class == protocol.JobVoting {
 			job = l.delays.trackVotingJob(job)
-			l.workers[job.Class].addTask(l.backlog.trackJob(time.Now(), task))
-		default:
-			l.workers[job.Class].addTask(task)
+			task = l.backlog.trackJob(time.Now(), task)
 		}
+		l.workers[job.Class].addTask(task)
 	}
 	return nil
 }

@@ -128,7 +128,6 @@ func (f *loopFixture) routeMessage(time.Time, transport.Received) bool       { r
 func (f *loopFixture) handleApplied(time.Time, []*ledger.Transition)         { f.addEvent("applied") }
 func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f.addEvent("outcomes") }
 func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
-func (f *loopFixture) runLongJob(run func())                                 { run() }
 func (f *loopFixture) publishBacklog(time.Time, bool)                        {}
 func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
 func (f *loopFixture) AppendRecords([]protocol.Record) error                 { return nil }

@@ -224,9 +224,4 @@ func (s *session) publishStatus(now time.Time, status replica.Status) {
 
 func (s *session) publishBacklog(now time.Time, hasBacklog bool) {
 	s.node.server.RecordTick(now, hasBacklog)
-	if hasBacklog && s.node.threads.recordBacklog() {
-		go s.node.threads.applyCount()
-	}
 }
-
-func (s *session) runLongJob(run func()) { s.node.threads.runLongJob(run) }
