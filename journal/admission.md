@@ -59,3 +59,36 @@ One mechanism is new. A decline by priority costs a parse, a signature check and
 **Wrong guess: that this throttle could also replace the rule for a connection's input backlog, and the limit on its queued responses.** Without them `saturation-5` had a p99 of 1,177 ms for status 429.
 The first second of the surge passed unthrottled, and the share kept rising while a starved event loop returned no declines. A client that never reads also got 26,924 requests in.
 With both rules back, and no rise during a backlog, the p99 was 280 ms. The three changes were not measured apart.
+
+## The HTTP/2 filter stays
+
+The saturation scenarios, unchanged but without their audit, one run each within five minutes. A cell has the p99 of status 429 and the surge payments that were final in their answer.
+
+| Version | `saturation-10` | `saturation-5` |
+|---|---|---|
+| Before | 287 ms; 30,648 | 105,010 unanswered; 57,777 |
+| The controller, with the filter passing every request on | 2,506 ms; 17,606 | 176,054 unanswered; 22,295 |
+| **The controller with the filter** | 231 ms; 62,235 | 308 ms; 118,033 |
+| The same at an earlier commit | 388 ms; 46,797 | 280 ms; 101,709 |
+
+Both scenarios fail without the filter's answers. That row still decodes each header block twice, which [cost little](overload.md#7-rejections-before-the-http2-server) before.
+On a second machine, whose host withheld a third to over half of its processor time, all three versions failed both scenarios.
+
+## Ten minutes at three times the capacity
+
+The target is 80% of the capacity in every 10 s, and a normal p99 from 10 s after the load. The clients ignore `Retry-After`. Five validators, 100,000 wallets, and 100 payments/s from the recorder.
+
+| Scenario | Capacity | Final per second, by 10 s | p99 from 10 s after the load |
+|---|---|---|---|
+| `sustained-lanes` | 1,728 | 1,687 to 1,823 | **12.4 s** |
+| `sustained-processors`, 2 cores | 9,115 | **4,147 to 9,999, median 6,600** | 251 ms |
+
+Neither collapses, and each misses one half of the target.
+
+**The processors.** Other work shared the two cores, and the load average rose from about 17 at the ramp to between 38 and 65. So the run cannot say how much of the missing 28% is the controller's.
+The first version of the ramp took the highest rate with 95% final as the capacity. Two runs then had 110 to 138% and 60 to 78% of it. That was too lenient, so the capacity is now the best rate of the ramp.
+With that first ramp, `spam-processors` had an honest p99 of 554 to 793 ms at 15,463 requests/s. On the second machine it failed, with up to 7.1 s, and the goodput of both versions fell under 900/s of about 2,100.
+The run at 21,000 payments/s was tried only there, and neither version finished it within 255 s. So the cause of that collapse is inferred, not reproduced.
+
+**The lanes.** No payment got a 429 after the load, and occasional payers were normal at once. The late ones belonged to the recorder's 16 frequent payers, which had fallen about 8,000 payments behind.
+Each of those had used up its backoff behind the gap, so the backlog drained at about 400/s in idle lanes.
