@@ -115,7 +115,7 @@ func (p *paymentBenchmark) runTick(header lane.Header, nextPayer *int) (added []
 		}
 		p.timeCall("add", func() { p.voter.AddBatch(batch) })
 	}
-	status := snow.Status{Lanes: p.voter.BuildStatus(false, 900)}
+	status := p.voter.BuildStatus(snow.StatusHeader{}, 900)
 	status.Applied, status.HighestCertificate = header.Epoch-2, header.Epoch-2
 	p.voter.CountStatus(0, status.Encode())
 	p.evictCaches()

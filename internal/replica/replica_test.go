@@ -220,7 +220,7 @@ func TestReportOfContestedLaneKeepsItsLocksWithinTheBudget(t *testing.T) {
 		}
 		batch := n.sealBatch(machine, 1, 0, payments...)
 		machine.addBatch(batch)
-		section.ChainHash, section.Claims = [snow.ChainHashSize]byte(batch.Hash[:]), append(section.Claims, claim)
+		section.ChainHash, section.Claims = snow.Salt{}.HashChain(batch.Hash), append(section.Claims, claim)
 	}
 	status := (&snow.Status{Lanes: []snow.LaneStatus{section}}).Encode()
 	for _, member := range machine.leases.GetSample(1).Members {

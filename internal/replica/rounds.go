@@ -102,13 +102,10 @@ func (r *Replica) runRound(now time.Time) {
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
 func (r *Replica) sendStatus(now time.Time) {
 	isRefresh := !now.Truncate(refreshInterval).Equal(r.rounds.refreshedAt.Truncate(refreshInterval))
-	status := snow.Status{
-		StatusHeader: snow.StatusHeader{
-			Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
-			IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now),
-		},
-		Lanes: r.voter.BuildStatus(isRefresh, statusTargetBytes),
-	}
+	status := r.voter.BuildStatus(snow.StatusHeader{
+		Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
+		IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
+	}, statusTargetBytes)
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
 	switch {
 	case isRefresh:
@@ -121,6 +118,14 @@ func (r *Replica) sendStatus(now time.Time) {
 	message := status.Encode()
 	r.rounds.statusBytes = len(message)
 	r.output.SendAfterSync(message, r.leases.GetLessees(firstEpoch, lastEpoch)...)
+}
+
+// drawSalt relies on the secrecy of Config.Seed: a batcher that knows the salt in advance can search for a collision (R3).
+func (r *Replica) drawSalt() (salt snow.Salt) {
+	for index := range salt {
+		salt[index] = byte(r.random.Uint32())
+	}
+	return salt
 }
 
 // followSampleView joins the highest view that more of the sample is in than liars can fill.

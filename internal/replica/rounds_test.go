@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,4 +52,18 @@ func TestFollowerDoesNotDecideBetweenTicks(t *testing.T) {
 	}
 	require.True(t, follower.voter.IsDecisionReady())
 	require.Equal(t, []snow.Confidence{beta - 1}, listConfidences(follower, spend))
+}
+
+func TestEveryStatusHasANewSalt(t *testing.T) {
+	n, statusesBySalt := startTestNetwork(t, 5, 1), map[snow.Salt]string{}
+	n.isLost = func(sent delivery) bool {
+		if status, err := snow.DecodeStatus(sent.payload); err == nil {
+			identity := fmt.Sprint(sent.from, sent.payload)
+			require.Equal(t, cmp.Or(statusesBySalt[status.Salt], identity), identity, "two statuses have the salt %x", status.Salt)
+			statusesBySalt[status.Salt] = identity
+		}
+		return false
+	}
+	n.runFor(2 * time.Second)
+	require.Greater(t, len(statusesBySalt), 10)
 }

@@ -25,10 +25,10 @@ const (
 	floodedTicks     = 60
 	floodedLaneBytes = 24
 	// minRefreshBytes is what a refresh spends on copies even if the rest of it exceeds the target size.
-	minRefreshBytes = 2 * ChainHashSize
+	minRefreshBytes = 4 * ChainHashSize
 	// A claim with exceptions adds about runBits to the runs. The other two are the usual sizes of a header and a section's prefix.
 	runBits      = 8
-	headerBytes  = 10
+	headerBytes  = 22
 	sectionBytes = 3
 )
 
@@ -56,13 +56,14 @@ func (v *Voter) isActive(batch *batchState) bool {
 	}
 }
 
-// BuildStatus returns the sections of this tick's status. The caller sends it, because later ones build on it.
+// BuildStatus returns this tick's status, with header. The caller sends it, because later ones build on it.
 //
 // Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits the inactive
 // batches that have exceptions. A lane with too many exceptions has its newest batches omitted, which slows that
 // lane alone. A refresh covers every lane. Copies, which only repair losses, fill a status up to targetBytes:
 // chain hashes that were sent before, and in a refresh the omitted inactive batches.
-func (v *Voter) BuildStatus(isRefresh bool, targetBytes int) []LaneStatus {
+func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
+	isRefresh := header.IsRefresh
 	var sections []LaneStatus
 	var chains []*laneState // by section
 	lanes := make([]laneExceptions, v.config.LaneCount)
@@ -88,7 +89,7 @@ func (v *Voter) BuildStatus(isRefresh bool, targetBytes int) []LaneStatus {
 			chain.sentHash.refreshCount++
 		}
 		if v.isHashRequired(chain, section.Lane) {
-			v.attachHash(chain, section)
+			v.attachHash(chain, section, header.Salt)
 			freeBytes -= ChainHashSize
 		}
 		v.encoded = encodeClaims(v.encoded, section.Claims)
@@ -97,8 +98,9 @@ func (v *Voter) BuildStatus(isRefresh bool, targetBytes int) []LaneStatus {
 	if isRefresh {
 		freeBytes = max(freeBytes, minRefreshBytes)
 	}
-	v.includeCopies(sections, chains, lanes, freeBytes)
-	return sections
+	status := &Status{StatusHeader: header, Lanes: sections}
+	v.includeCopies(status, chains, lanes, freeBytes)
+	return status
 }
 
 // includeActive includes the oldest active claims of one lane that start within its limit.
@@ -121,7 +123,7 @@ func (v *Voter) includeActive(laneIndex int, listed *laneExceptions, shareBytes 
 
 // includeCopies spends freeBytes on the copies that are due, those that have waited longest first. A copy that does not fit
 // stays due. Chain hashes leave half of the bytes if there are inactive claims, and the lanes take turns with those.
-func (v *Voter) includeCopies(sections []LaneStatus, chains []*laneState, lanes []laneExceptions, freeBytes int) {
+func (v *Voter) includeCopies(status *Status, chains []*laneState, lanes []laneExceptions, freeBytes int) {
 	turnCount := 0
 	for _, listed := range lanes {
 		slices.SortStableFunc(listed.inactive, func(a, b listedClaim) int { return cmp.Compare(a.batch.refreshedTick, b.batch.refreshedTick) })
@@ -136,7 +138,7 @@ func (v *Voter) includeCopies(sections []LaneStatus, chains []*laneState, lanes 
 	slices.SortStableFunc(due, func(a, b int) int { return cmp.Compare(chains[a].sentHash.tick, chains[b].sentHash.tick) })
 	due = due[:min(len(due), max(freeBytes, 0)/ChainHashSize/min(1+turnCount, 2))]
 	for _, index := range due {
-		v.attachHash(chains[index], &sections[index])
+		v.attachHash(chains[index], &status.Lanes[index], status.Salt)
 	}
 	freeBits := 8 * (freeBytes - len(due)*ChainHashSize)
 	for turn := 0; turn < turnCount*len(lanes) && freeBits > 0; turn++ {

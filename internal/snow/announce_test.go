@@ -32,7 +32,7 @@ func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
 				f.addLosingBatch(laneIndex, paymentCount)
 			}
 		}
-		sections := f.BuildStatus(false, 900)
+		sections := f.BuildStatus(StatusHeader{}, 900).Lanes
 		if count, expected := countClaimedBatches(sections[1]), (8*step.limitBytes+claimBits-1)/claimBits; count != expected {
 			t.Errorf("with %d full lanes, lane 1 has claims on %d batches, expected %d", step.laneIndex, count, expected)
 		}
@@ -51,7 +51,7 @@ func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T
 	for range 8*floodFactor*minLaneExceptionBytes/claimBits + 1 {
 		f.addLosingBatch(0, paymentCount)
 	}
-	if sections := f.BuildStatus(true, 900); countClaimedBatches(sections[0]) != 1 || sections[0].Claims[0].Confidence != Preferred {
+	if sections := f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes; countClaimedBatches(sections[0]) != 1 || sections[0].Claims[0].Confidence != Preferred {
 		t.Fatalf("the flooded lane has claims on %d batches, expected only the oldest", countClaimedBatches(sections[0]))
 	}
 	for range floodedTicks - 1 {
@@ -59,11 +59,11 @@ func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T
 	}
 	f.addLosingBatch(0, paymentCount)
 	f.addLosingBatch(0, paymentCount)
-	if count := countClaimedBatches(f.BuildStatus(true, 900)[0]); count != 1 || !slices.Equal(f.GetThrottledLanes(), []int{0}) {
+	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != 1 || !slices.Equal(f.GetThrottledLanes(), []int{0}) {
 		t.Fatalf("a refresh in the last flooded tick has claims on %d batches and throttles lanes %v, expected 1 and lane 0", count, f.GetThrottledLanes())
 	}
 	f.Step()
-	if count := countClaimedBatches(f.BuildStatus(true, 900)[0]); count != len(f.epochs[1].batches) || len(f.GetThrottledLanes()) > 0 {
+	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != len(f.epochs[1].batches) || len(f.GetThrottledLanes()) > 0 {
 		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected every batch and no lane", count, f.GetThrottledLanes())
 	}
 }
@@ -73,14 +73,14 @@ func TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff(t *testing.T)
 	f.addLosingBatch(0, 2)
 	f.deliverAnswers(10, f.epochs[1].batches[0].Batch, testBeta, Exception{Index: 1, Confidence: None})
 	for age := range exceptionRepeatTicks + 2 {
-		if isListed := len(f.BuildStatus(false, 900)) > 0; isListed != (age <= exceptionRepeatTicks) {
+		if isListed := len(f.BuildStatus(StatusHeader{}, 900).Lanes) > 0; isListed != (age <= exceptionRepeatTicks) {
 			t.Fatalf("%d ticks after the decision, the batch has isListed %t", age, isListed)
 		}
 		f.Step()
 	}
 	var listing []int
 	for refresh := 1; refresh <= 10; refresh++ {
-		if claim := f.BuildStatus(true, 900)[0].Claims[0]; claim.Confidence != None {
+		if claim := f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0].Claims[0]; claim.Confidence != None {
 			if listing = append(listing, refresh); len(claim.Exceptions) != 1 {
 				t.Fatalf("refresh %d claims the batch with %d exceptions, expected 1", refresh, len(claim.Exceptions))
 			}
@@ -94,10 +94,10 @@ func TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff(t *testing.T)
 func TestStatusListsAnEntryThatLostAfterThePreviousStatus(t *testing.T) {
 	f := newFixture(t)
 	high := f.addBatch(openEpoch, 0, createPayment(1, 2), createPayment(2, 1))
-	f.BuildStatus(false, 900)
+	f.BuildStatus(StatusHeader{}, 900)
 	f.addBatch(openEpoch, 1, createPayment(1, 1))
 	f.deliverAnswers(10, high, Preferred, Exception{Index: 0, Confidence: None})
-	if claim := f.BuildStatus(false, 900)[0].Claims[0]; claim.Confidence != Voted || !slices.Equal(claim.Exceptions, []Exception{{Index: 0, Confidence: None}}) {
+	if claim := f.BuildStatus(StatusHeader{}, 900).Lanes[0].Claims[0]; claim.Confidence != Voted || !slices.Equal(claim.Exceptions, []Exception{{Index: 0, Confidence: None}}) {
 		t.Fatalf("the claim is %+v, expected a vote on every entry but the first", claim)
 	}
 }
@@ -108,7 +108,7 @@ func TestCopiesFillARefreshUpToTheTargetAndStayDue(t *testing.T) {
 	for index := range batchCount {
 		f.addLosingBatch(index%3, 60)
 		f.deliverAnswers(10, f.epochs[1].batches[index].Batch, testBeta)
-		f.BuildStatus(false, targetBytes)
+		f.BuildStatus(StatusHeader{}, targetBytes)
 	}
 	isListed, hasHash := map[BatchKey]bool{}, map[int]bool{}
 	for range RepeatTicks {
@@ -116,7 +116,7 @@ func TestCopiesFillARefreshUpToTheTargetAndStayDue(t *testing.T) {
 	}
 	for range 8 {
 		f.Step()
-		status := Status{Lanes: f.BuildStatus(true, targetBytes)}
+		status := f.BuildStatus(StatusHeader{IsRefresh: true}, targetBytes)
 		if size := len(status.Encode()); size > targetBytes+12 { // the last claim starts within the target
 			t.Fatalf("a refresh has %d bytes, expected about %d", size, targetBytes)
 		}
@@ -142,7 +142,7 @@ func TestGrowingLanesTakeTurnsWithTheirHashes(t *testing.T) {
 		f.addBatch(openEpoch, 0, createPayment(2*tick, 1))
 		f.addBatch(openEpoch, 1, createPayment(2*tick+1, 1))
 		f.Step()
-		if sections := f.BuildStatus(false, 900); sections[0].OmitsHash == sections[1].OmitsHash {
+		if sections := f.BuildStatus(StatusHeader{}, 900).Lanes; sections[0].OmitsHash == sections[1].OmitsHash {
 			t.Fatalf("in tick %d both lanes have OmitsHash %t", tick, sections[0].OmitsHash)
 		}
 	}

@@ -9,11 +9,21 @@ const maxDeferredBytes = 512
 
 // deferredSection is a member's latest section that waits for the batch that its chain hash names.
 type deferredSection struct {
-	length  int
-	encoded []byte // the chain hash, then the claims
-	// aheadLength and aheadHash are the member's oldest unchecked tip.
-	aheadLength int
-	aheadHash   [ChainHashSize]byte
+	tip    claimedTip
+	claims []byte
+	// oldestTip is the member's oldest unchecked tip. Its length is 0 if there is none.
+	oldestTip claimedTip
+}
+
+// claimedTip is the end of a member's chain.
+type claimedTip struct {
+	length int
+	salt   Salt
+	hash   SaltedHash
+}
+
+func (s *section) getTip() claimedTip {
+	return claimedTip{length: s.length, salt: s.salt, hash: SaltedHash(s.chainHash)}
 }
 
 // memberState binds one sample member's claims about a lane to this validator's chain (R3).
@@ -36,7 +46,7 @@ type memberState struct {
 
 // groupSections puts the sender of a status into a group for each of its sections.
 func (v *Voter) groupSections(status queuedStatus, reader wire.Reader) {
-	var parsed section
+	parsed := section{salt: status.salt}
 	for remaining := len(v.epochs) * v.config.LaneCount; remaining > 0 && reader.CountRemaining() > 0; remaining-- {
 		parsed.read(&reader, status.applied)
 		epoch := v.findEpoch(parsed.epoch)
@@ -74,7 +84,7 @@ func (l *laneState) bindMember(position int, parsed *section) int {
 	switch {
 	case parsed.chainHash == nil || parsed.length <= int(member.boundLength):
 	case parsed.length <= len(l.batches):
-		l.compareTip(member, parsed.length, (*[ChainHashSize]byte)(parsed.chainHash))
+		l.compareTip(member, parsed.getTip())
 	default:
 		l.deferSection(position, parsed)
 	}
@@ -87,11 +97,11 @@ func (l *laneState) deferSection(position int, parsed *section) {
 		l.deferred = make([]deferredSection, len(l.members))
 	}
 	deferred := &l.deferred[position]
-	if deferred.aheadLength == 0 {
-		deferred.aheadLength, deferred.aheadHash = parsed.length, [ChainHashSize]byte(parsed.chainHash)
+	deferred.tip, l.deferredLength = parsed.getTip(), max(l.deferredLength, parsed.length)
+	if deferred.oldestTip.length == 0 {
+		deferred.oldestTip = deferred.tip
 	}
-	deferred.length, l.deferredLength = parsed.length, max(l.deferredLength, parsed.length)
-	deferred.encoded = append(append(deferred.encoded[:0], parsed.chainHash...), parsed.claims[:min(len(parsed.claims), maxDeferredBytes)]...)
+	deferred.claims = append(deferred.claims[:0], parsed.claims[:min(len(parsed.claims), maxDeferredBytes)]...)
 }
 
 // countDeferred checks the chain hashes that name the newest batch of chain, and counts the claims that they bind.
@@ -102,22 +112,22 @@ func (v *Voter) countDeferred(chain *laneState) {
 	for position := range chain.deferred {
 		member, deferred := &chain.members[position], &chain.deferred[position]
 		firstHeight := max(chain.firstOpen, int(member.boundLength))
-		if deferred.aheadLength == len(chain.batches) {
-			chain.compareTip(member, len(chain.batches), &deferred.aheadHash)
-			deferred.aheadLength = 0
+		if deferred.oldestTip.length == len(chain.batches) {
+			chain.compareTip(member, deferred.oldestTip)
+			deferred.oldestTip.length = 0
 		}
-		if deferred.length == len(chain.batches) {
-			chain.groupSection(position, &section{length: deferred.length, chainHash: deferred.encoded[:ChainHashSize], claims: deferred.encoded[ChainHashSize:]})
+		if tip := &deferred.tip; tip.length == len(chain.batches) {
+			chain.groupSection(position, &section{length: tip.length, salt: tip.salt, chainHash: tip.hash[:], claims: deferred.claims})
 			v.countGroups(chain, firstHeight)
 			v.inbox.resetBounds()
 		}
 	}
 }
 
-func (l *laneState) compareTip(member *memberState, length int, chainHash *[ChainHashSize]byte) {
-	if *chainHash == [ChainHashSize]byte(l.batches[length-1].Hash[:]) {
-		member.boundLength = max(member.boundLength, uint16(length))
+func (l *laneState) compareTip(member *memberState, tip claimedTip) {
+	if tip.hash == tip.salt.HashChain(l.batches[tip.length-1].Hash) {
+		member.boundLength = max(member.boundLength, uint16(tip.length))
 	} else if member.forkLength == 0 {
-		member.forkLength, l.repair.hasNews = uint16(length), true
+		member.forkLength, l.repair.hasNews = uint16(tip.length), true
 	}
 }

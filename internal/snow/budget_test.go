@@ -96,7 +96,7 @@ func TestCostlyStatusesAreLimitedPerTick(t *testing.T) {
 	status := Status{Lanes: []LaneStatus{{Epoch: openEpoch}}}
 	section := &status.Lanes[0]
 	for height := range costlyEntryCount/budgetTestPaymentCount + 1 {
-		section.ChainHash = [ChainHashSize]byte(f.addFullBatch(0, height*budgetTestPaymentCount).Hash[:])
+		section.ChainHash = Salt{}.HashChain(f.addFullBatch(0, height*budgetTestPaymentCount).Hash)
 		section.Claims = append(section.Claims, Claim{Exceptions: withheld})
 	}
 	answers := f.epochs[1].lanes[0].batches[0].answers.confidences

@@ -1,8 +1,31 @@
 package snow
 
-import "slices"
+import (
+	"crypto/sha256"
+	"slices"
 
-// A chain hash is most of a section, and a receiver needs it only to count votes (R3). A batch gets its first
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// ChainHashSize is the size of a SaltedHash and of a Salt. A sender draws the salt after it holds the chain, so
+// a fork with the same SaltedHash is a second preimage, which costs 2^96 operations for each status (R3).
+const ChainHashSize = 12
+
+// Salt is the random input of the chain hashes in one status.
+type Salt [ChainHashSize]byte
+
+// SaltedHash names a chain in one status.
+type SaltedHash [ChainHashSize]byte
+
+// HashChain returns the name, under this salt, of the chain that ends with chainHash.
+func (s Salt) HashChain(chainHash protocol.Hash) SaltedHash {
+	var input [len(s) + len(chainHash)]byte
+	copy(input[copy(input[:], s[:]):], chainHash[:])
+	digest := sha256.Sum256(input[:])
+	return SaltedHash(digest[:])
+}
+
+// A chain hash is half of a section, and a receiver needs it only to count votes (R3). A batch gets its first
 // vote a tick or more after it arrives, so a chain that grows in every tick needs a hash in every second one.
 const (
 	hashIntervalTicks = 2
@@ -32,13 +55,13 @@ func (v *Voter) isHashCopyDue(chain *laneState) bool {
 		(sent.length == len(chain.batches) && sent.copyCount < hashCopyCount && v.tick-sent.tick >= hashIntervalTicks)
 }
 
-func (v *Voter) attachHash(chain *laneState, section *LaneStatus) {
+func (v *Voter) attachHash(chain *laneState, section *LaneStatus, salt Salt) {
 	sent, length := &chain.sentHash, len(chain.batches)
 	if length > sent.length {
 		sent.copyCount = 0
 	}
 	*sent = sentHash{length: length, tick: v.tick, copyCount: sent.copyCount + 1}
-	section.ChainHash, section.OmitsHash = [ChainHashSize]byte(chain.batches[length-1].Hash[:]), false
+	section.ChainHash, section.OmitsHash = salt.HashChain(chain.batches[length-1].Hash), false
 }
 
 func (b *batchState) hasVote() bool {

@@ -11,7 +11,7 @@ import (
 // sendChain makes members send one claim about every batch up to tip, with or without the chain hash.
 func (f *fixture) sendChain(members []protocol.ValidatorIndex, tip *lane.Batch, omitsHash bool, claim Claim) {
 	status := Status{Lanes: []LaneStatus{{
-		Epoch: tip.Epoch, Lane: tip.Lane, ChainHash: [ChainHashSize]byte(tip.Hash[:]), OmitsHash: omitsHash,
+		Epoch: tip.Epoch, Lane: tip.Lane, ChainHash: Salt{}.HashChain(tip.Hash), OmitsHash: omitsHash,
 		Claims: slices.Repeat([]Claim{claim}, tip.Height+1),
 	}}}
 	for _, member := range members {
@@ -86,7 +86,7 @@ func TestGrowingChainSendsEverySecondHashAndLosesNoTick(t *testing.T) {
 		if expected := max(0, tick+1-testBeta); len(f.decided) != expected {
 			t.Fatalf("tick %d has %d decisions, expected %d", tick, len(f.decided), expected)
 		}
-		status := Status{Lanes: f.BuildStatus(false, 900)}
+		status := f.BuildStatus(StatusHeader{}, 900)
 		if !status.Lanes[0].OmitsHash {
 			hashCount++
 		}
@@ -98,8 +98,41 @@ func TestGrowingChainSendsEverySecondHashAndLosesNoTick(t *testing.T) {
 		t.Fatalf("%d statuses have the chain hash, expected %d", hashCount, expected)
 	}
 	for refresh := 1; refresh <= 2*hashRefreshCount; refresh++ {
-		if omitsHash := f.BuildStatus(true, 900)[0].OmitsHash; omitsHash == (refresh%hashRefreshCount == 0) {
+		if omitsHash := f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0].OmitsHash; omitsHash == (refresh%hashRefreshCount == 0) {
 			t.Fatalf("refresh %d has OmitsHash %t", refresh, omitsHash)
+		}
+	}
+}
+
+func TestChainHashBindsOnlyInFullAndUnderTheSaltOfItsStatus(t *testing.T) {
+	salt := Salt{1, 11: 2}
+	for name, test := range map[string]struct {
+		hashSalt Salt
+		lastBit  byte
+		expected Confidence
+	}{
+		"the same salt":     {salt, 0, testBeta},
+		"another salt":      {Salt{1, 11: 3}, 0, Preferred},
+		"another last byte": {salt, 1, Preferred},
+	} {
+		for _, isDeferred := range []bool{false, true} {
+			f := newFixture(t)
+			batch := f.createBatch(openEpoch, 0, createPayment(1, 1))
+			if !isDeferred {
+				f.AddBatch(batch)
+			}
+			section := LaneStatus{Epoch: openEpoch, ChainHash: test.hashSalt.HashChain(batch.Hash), Claims: []Claim{{Confidence: testBeta}}}
+			section.ChainHash[ChainHashSize-1] ^= test.lastBit
+			for _, member := range f.sample.Members {
+				f.CountStatus(member, (&Status{StatusHeader: StatusHeader{Salt: salt}, Lanes: []LaneStatus{section}}).Encode())
+			}
+			if f.Step(); isDeferred {
+				f.AddBatch(batch)
+				f.Step()
+			}
+			if actual := f.getConfidence(batch, 0); actual != test.expected {
+				t.Errorf("%s, isDeferred %t: confidence %d, expected %d", name, isDeferred, actual, test.expected)
+			}
 		}
 	}
 }

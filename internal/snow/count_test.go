@@ -137,7 +137,7 @@ func BenchmarkTick(b *testing.B) {
 				voter.AddBatch(batch)
 			}
 		}
-		status := Status{StatusHeader: StatusHeader{Applied: applied, HighestCertificate: applied}, Lanes: voters[0].BuildStatus(false, 900)}
+		status := voters[0].BuildStatus(StatusHeader{Applied: applied, HighestCertificate: applied}, 900)
 		messages = [2][]byte{status.Encode(), messages[0]}
 		startedAt := time.Now()
 		for members := range slices.Chunk(f.sample.Members, burstLength) {

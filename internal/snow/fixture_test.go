@@ -68,7 +68,7 @@ func (f *fixture) encodeStatus(batch *lane.Batch, claim Claim) []byte {
 	claims[batch.Height] = claim
 	status := Status{
 		StatusHeader: StatusHeader{Applied: batch.Epoch - 1, HighestCertificate: batch.Epoch - 1},
-		Lanes:        []LaneStatus{{Epoch: batch.Epoch, Lane: batch.Lane, ChainHash: [ChainHashSize]byte(batch.Hash[:]), Claims: claims}},
+		Lanes:        []LaneStatus{{Epoch: batch.Epoch, Lane: batch.Lane, ChainHash: Salt{}.HashChain(batch.Hash), Claims: claims}},
 	}
 	return status.Encode()
 }

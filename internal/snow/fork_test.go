@@ -57,7 +57,7 @@ func TestVotesOnAForkNeverCountInAnyOrderOfStatuses(t *testing.T) {
 				sender.deliverAnswers(len(members), chain[random.IntN(held)], Confidence(random.IntN(testBeta)), exceptions[:random.IntN(2)]...)
 			case action < 55:
 				sender.Step()
-				status := Status{Lanes: sender.BuildStatus(random.IntN(4) == 0, random.IntN(100))}
+				status := sender.BuildStatus(StatusHeader{IsRefresh: random.IntN(4) == 0, Salt: Salt{byte(len(sent))}}, random.IntN(100))
 				sent = append(sent, delivery{position, status.Encode()})
 			case len(sent) > 0:
 				next := sent[len(sent)-1-random.IntN(min(len(sent), 60))]

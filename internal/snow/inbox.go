@@ -31,6 +31,7 @@ type queuedStatus struct {
 	end       int // in inbox.sections
 	from      protocol.ValidatorIndex
 	isRefresh bool
+	salt      Salt
 }
 
 // CountStatus makes the answers in a status message part of every later tally, and returns its header.
@@ -43,7 +44,7 @@ func (v *Voter) CountStatus(from protocol.ValidatorIndex, message []byte) (Statu
 	}
 	if inbox := &v.inbox; reader.CountRemaining() > 0 {
 		inbox.sections = append(inbox.sections, reader.ReadRemaining()...)
-		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from, isRefresh: header.IsRefresh})
+		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from, isRefresh: header.IsRefresh, salt: header.Salt})
 		inbox.missingCount, inbox.decisionMissingCount = inbox.missingCount-1, inbox.decisionMissingCount-1
 		if len(inbox.sections) >= maxInboxBytes || len(inbox.statuses) == maxInboxStatusCount {
 			v.countInbox()

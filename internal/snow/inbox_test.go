@@ -13,7 +13,7 @@ import (
 // drawSection returns arbitrary claims about a prefix of chain, with a right, a wrong or no chain hash.
 func drawSection(random *rand.Rand, chain []*lane.Batch) LaneStatus {
 	tip := chain[max(0, len(chain)-1-random.IntN(2))]
-	section := LaneStatus{Epoch: tip.Epoch, Lane: tip.Lane, ChainHash: [ChainHashSize]byte(tip.Hash[:]), OmitsHash: random.IntN(3) == 0}
+	section := LaneStatus{Epoch: tip.Epoch, Lane: tip.Lane, ChainHash: Salt{}.HashChain(tip.Hash), OmitsHash: random.IntN(3) == 0}
 	if random.IntN(200) == 0 {
 		section.ChainHash[0]++
 	}

@@ -55,7 +55,7 @@ func TestStepIsReadyAtTheSameStatusAsWithAFullCount(t *testing.T) {
 			held, addsBatch, isTick := len(actual.epochs[1].batches), random.IntN(15) == 0, random.IntN(25) == 0
 			member, confidence := actual.sample.Members[random.IntN(len(actual.sample.Members))], Confidence(random.IntN(testBeta))
 			tip := batches[len(batches)-1]
-			status := Status{Lanes: []LaneStatus{{Epoch: openEpoch, ChainHash: [ChainHashSize]byte(tip.Hash[:]), Claims: slices.Repeat([]Claim{{Confidence: confidence}}, len(batches))}}}
+			status := Status{Lanes: []LaneStatus{{Epoch: openEpoch, ChainHash: Salt{}.HashChain(tip.Hash), Claims: slices.Repeat([]Claim{{Confidence: confidence}}, len(batches))}}}
 			for _, f := range []*fixture{actual, expected} {
 				if addsBatch && held < len(batches) {
 					f.countInbox()
@@ -162,7 +162,7 @@ func TestDecideBatchesChangesNoStatus(t *testing.T) {
 		}
 		for range 2 * RepeatTicks {
 			f.Step()
-			statuses[variant] = append(statuses[variant], f.BuildStatus(false, 900))
+			statuses[variant] = append(statuses[variant], f.BuildStatus(StatusHeader{}, 900).Lanes)
 		}
 		require.Len(t, f.decided, 1)
 	}

@@ -40,7 +40,7 @@ func TestAnswersAboutAnotherChainAreNotCounted(t *testing.T) {
 	f := newFixture(t)
 	batch := f.addBatch(openEpoch, 0, createPayment(1, 1))
 	fork := &lane.Batch{Sealed: &lane.Sealed{SignedHeader: batch.SignedHeader, Hash: batch.Hash}}
-	fork.Hash[ChainHashSize-1] ^= 1
+	fork.Hash[len(fork.Hash)-1] ^= 1
 	f.deliverAnswers(10, fork, testBeta)
 	f.expectConfidence(batch, 0, Preferred)
 	if gaps := f.ListGaps(); len(gaps) != 1 || gaps[0].Height != 0 {

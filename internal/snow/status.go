@@ -8,15 +8,14 @@ import (
 )
 
 // A status is its kind, three uvarints (the applied checkpoint, the highest certificate minus that,
-// four times the view of the next checkpoint plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes), and then one section for each lane that it covers:
+// four times the view of the next checkpoint plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
+// the salt (12 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
 //	uvarint   the chain length, at least 1
-//	24 bytes  a prefix of the chain hash at that length, unless it is omitted
+//	12 bytes  the salted chain hash at that length, unless it is omitted
 //	bytes     the claims, as claims.go describes
 const (
-	// ChainHashSize keeps a chain hash collision resistant to 2^96 operations (R3).
-	ChainHashSize = 24
 	openEpochFlag = 0x80
 	omitsHashFlag = 0x40
 )
@@ -32,13 +31,15 @@ type StatusHeader struct {
 	IsRefresh bool
 	// ClockMillis advances with the sender's time. Only its differences have a meaning.
 	ClockMillis uint32
+	// Salt must be new and unpredictable in each status (R3).
+	Salt Salt
 }
 
 // LaneStatus is one section of a status.
 type LaneStatus struct {
 	Epoch     uint64
 	Lane      int
-	ChainHash [ChainHashSize]byte
+	ChainHash SaltedHash
 	// OmitsHash leaves the claims bound by the sender's earlier chain hashes only.
 	OmitsHash bool
 	Claims    []Claim // one for each batch of the chain
@@ -60,7 +61,7 @@ func (s *Status) Encode() []byte {
 		flaggedView++
 	}
 	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.HighestCertificate-s.Applied, flaggedView)...)
-	message = binary.BigEndian.AppendUint32(message, s.ClockMillis)
+	message = append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.Salt[:]...)
 	var claims []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
@@ -81,6 +82,7 @@ type section struct {
 	lane      int
 	length    int
 	chainHash []byte // nil if it is omitted
+	salt      Salt   // of the status
 	claims    []byte
 }
 
@@ -89,10 +91,12 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	applied := uint64(reader.ReadInt(maxNumber))
 	lead, flaggedView := uint64(reader.ReadInt(maxNumber)), reader.ReadUvarint()
 	var clock [4]byte
+	var salt Salt
 	reader.ReadInto(clock[:])
+	reader.ReadInto(salt[:])
 	return StatusHeader{
 		Applied: applied, HighestCertificate: applied + lead, View: uint32(flaggedView >> 2),
-		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]),
+		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), Salt: salt,
 	}
 }
 

@@ -77,11 +77,11 @@ func TestTallyEqualsTheNaiveCount(t *testing.T) {
 
 func TestStatusRoundTrips(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true, IsRefresh: true, ClockMillis: 1 << 31}}
+	status := &Status{StatusHeader: StatusHeader{Applied: 300, HighestCertificate: 301, View: 2, IsConfirmed: true, IsRefresh: true, ClockMillis: 1 << 31, Salt: Salt{1, 11: 2}}}
 	for laneIndex := range 6 {
-		section := LaneStatus{Epoch: 301 + uint64(laneIndex%2), Lane: laneIndex, ChainHash: [ChainHashSize]byte{byte(laneIndex)}, Claims: make([]Claim, 40)}
+		section := LaneStatus{Epoch: 301 + uint64(laneIndex%2), Lane: laneIndex, ChainHash: SaltedHash{byte(laneIndex)}, Claims: make([]Claim, 40)}
 		if laneIndex%3 == 2 {
-			section.ChainHash, section.OmitsHash = [ChainHashSize]byte{}, true
+			section.ChainHash, section.OmitsHash = SaltedHash{}, true
 		}
 		for range 20 {
 			section.Claims = append(section.Claims, drawClaim(random, 300*random.IntN(2)))
@@ -104,7 +104,7 @@ func TestManyExceptionsFitWithoutLoweringOtherEntries(t *testing.T) {
 		lagging = append(lagging, Exception{Index: index, Confidence: Preferred})
 	}
 	f.deliverAnswers(10, mixed, 2, lagging...)
-	encoded := (&Status{Lanes: f.BuildStatus(false, budgetBytes)}).Encode()
+	encoded := f.BuildStatus(StatusHeader{}, budgetBytes).Encode()
 	status, err := DecodeStatus(encoded)
 	if err != nil || len(encoded) > budgetBytes {
 		t.Fatalf("the status has %d bytes, expected at most %d (error %v)", len(encoded), budgetBytes, err)
@@ -162,7 +162,7 @@ func TestLaneFullOfRivalsHasABoundedStatus(t *testing.T) {
 		f.addBatch(openEpoch, 1, createPayments(paymentCount, 2+rank)...)
 	}
 	f.Step()
-	sections := f.BuildStatus(false, 0)
+	sections := f.BuildStatus(StatusHeader{}, 0).Lanes
 	if size := len((&Status{Lanes: sections}).Encode()); size > 2*maxLaneExceptionBytes {
 		t.Fatalf("the status has %d bytes, expected at most %d", size, 2*maxLaneExceptionBytes)
 	}

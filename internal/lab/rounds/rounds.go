@@ -85,7 +85,7 @@ func EncodeClaim(rival, confidence int) []byte {
 }
 
 func createSection(rival int, claims []snow.Claim) snow.LaneStatus {
-	return snow.LaneStatus{Epoch: epoch, Lane: rival, ChainHash: [snow.ChainHashSize]byte(rivalBatches[rival].Hash[:]), Claims: claims}
+	return snow.LaneStatus{Epoch: epoch, Lane: rival, ChainHash: snow.Salt{}.HashChain(rivalBatches[rival].Hash), Claims: claims}
 }
 
 func encodeLanes(lanes ...snow.LaneStatus) []byte {
