@@ -125,7 +125,7 @@ func (v *Voter) countDeferred(chain *laneState) {
 }
 
 func (l *laneState) compareTip(member *memberState, tip claimedTip) {
-	if tip.hash == tip.salt.HashChain(l.batches[tip.length-1].Hash) {
+	if tip.hash == l.batches[tip.length-1].hashChain(tip.salt) {
 		member.boundLength = max(member.boundLength, uint16(tip.length))
 	} else if member.forkLength == 0 {
 		member.forkLength, l.repair.hasNews = uint16(tip.length), true

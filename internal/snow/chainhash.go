@@ -1,7 +1,8 @@
 package snow
 
 import (
-	"crypto/sha256"
+	"crypto/aes"
+	"crypto/cipher"
 	"slices"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -19,10 +20,33 @@ type SaltedHash [ChainHashSize]byte
 
 // HashChain returns the name, under this salt, of the chain that ends with chainHash.
 func (s Salt) HashChain(chainHash protocol.Hash) SaltedHash {
-	var input [len(s) + len(chainHash)]byte
-	copy(input[copy(input[:], s[:]):], chainHash[:])
-	digest := sha256.Sum256(input[:])
-	return SaltedHash(digest[:])
+	return newChainHasher(chainHash).hashSalt(s)
+}
+
+// chainHasher computes the salted hashes of one chain: a prefix of the AES-256 encryption of the padded salt, with the
+// chain hash as the key. A receiver checks each member's salt, and SHA-256 would add half to the cost of a status.
+type chainHasher struct {
+	cipher cipher.Block
+	block  [aes.BlockSize]byte // scratch space
+}
+
+func newChainHasher(chainHash protocol.Hash) *chainHasher {
+	block, _ := aes.NewCipher(chainHash[:]) // The key size is valid.
+	return &chainHasher{cipher: block}
+}
+
+func (h *chainHasher) hashSalt(salt Salt) SaltedHash {
+	clear(h.block[copy(h.block[:], salt[:]):])
+	h.cipher.Encrypt(h.block[:], h.block[:])
+	return SaltedHash(h.block[:])
+}
+
+// hashChain is salt.HashChain for the chain that ends with the batch.
+func (b *batchState) hashChain(salt Salt) SaltedHash {
+	if b.answers.hasher == nil {
+		b.answers.hasher = newChainHasher(b.Hash)
+	}
+	return b.answers.hasher.hashSalt(salt)
 }
 
 // A chain hash is half of a section, and a receiver needs it only to count votes (R3). A batch gets its first
@@ -61,7 +85,7 @@ func (v *Voter) attachHash(chain *laneState, section *LaneStatus, salt Salt) {
 		sent.copyCount = 0
 	}
 	*sent = sentHash{length: length, tick: v.tick, copyCount: sent.copyCount + 1}
-	section.ChainHash, section.OmitsHash = salt.HashChain(chain.batches[length-1].Hash), false
+	section.ChainHash, section.OmitsHash = chain.batches[length-1].hashChain(salt), false
 }
 
 func (b *batchState) hasVote() bool {

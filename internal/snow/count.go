@@ -12,6 +12,7 @@ type answers struct {
 	patternOf  []uint16
 	patterns   []pattern
 	hasChanged bool
+	hasher     *chainHasher // nil until a status names the chain that ends with the batch
 }
 
 type pattern struct {
