@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// missingRetryInterval paces the requests for missing attestations once this validator has the outcome.
+	// Once this validator has the outcome, it asks again when no answer has come for missingRetryInterval.
 	missingRetryInterval = 150 * time.Millisecond
-	// The first interval starts when 1/earlyAnswerDivisor of the attestors have answered. Until then the network
-	// is more likely slow than lossy, and a repeated request would slow it further, so the interval is slowRetryInterval.
+	// While answers still arrive, or before 1/earlyAnswerDivisor of the attestors have answered, the network is more
+	// likely slow than lossy, and a repeated request would slow it further. The first retry then waits for slowRetryInterval.
 	earlyAnswerDivisor = 3
 	slowRetryInterval  = 4 * missingRetryInterval
 	// maxEpochLead is how far beyond the applied checkpoint the epoch of an honest attestation can be.
@@ -30,9 +30,8 @@ type collection struct {
 	choice
 	received    []receivedOutcome // parallel to positions
 	answerCount int
-	// referenceAt is when answerCount reached getEarlyAnswerCount.
-	referenceAt time.Time
-	// requestedAt is zero until the attestors are asked.
+	answeredAt  time.Time // of the latest answer
+	// requestedAt is zero until the attestors are asked. The outcome and each retry renew it.
 	requestedAt  time.Time
 	isAskedAhead bool
 	sawOutcome   bool
@@ -106,12 +105,13 @@ func (c *collection) getEarlyAnswerCount() int {
 	return len(c.received)/earlyAnswerDivisor + 1
 }
 
-// getRetryInterval returns the time from requestedAt to the next request, once the outcome is known.
-func (c *collection) getRetryInterval() time.Duration {
-	if c.retryCount == 0 && c.answerCount < c.getEarlyAnswerCount() {
-		return slowRetryInterval
+// isRetryDue applies once the outcome is known.
+func (c *collection) isRetryDue(now time.Time) bool {
+	waitTime := now.Sub(c.requestedAt)
+	if c.retryCount > 0 {
+		return waitTime >= missingRetryInterval<<min(c.retryCount, maxBackoffBits)
 	}
-	return c.expectedSpread + missingRetryInterval<<min(c.retryCount, maxBackoffBits)
+	return waitTime >= slowRetryInterval || c.answerCount >= c.getEarlyAnswerCount() && min(waitTime, now.Sub(c.answeredAt)) >= missingRetryInterval
 }
 
 func (c *collection) startRetry(now time.Time) {
@@ -131,12 +131,8 @@ func (c *collection) addAnswer(now time.Time, answer receivedOutcome) {
 	if index < 0 || c.received[index].source != nil {
 		return
 	}
-	c.received[index], c.hasNewAnswer = answer, true
-	if c.answerCount++; c.answerCount == c.getEarlyAnswerCount() {
-		if c.referenceAt = now; c.sawOutcome && c.retryCount == 0 {
-			c.requestedAt = now
-		}
-	}
+	c.received[index], c.hasNewAnswer, c.answeredAt = answer, true, now
+	c.answerCount++
 }
 
 // HandleAttestations stores an attestor's outcomes, and answers the requests that they complete.

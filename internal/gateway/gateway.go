@@ -285,7 +285,7 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 		}
 		if isComplete {
 			if attested := waiting.attested; attested != nil && attested.isAskedAhead {
-				g.selector.recordCompletion(&attested.choice, min(now.Sub(attested.referenceAt), now.Sub(tracked.times.outcomeAt)))
+				g.selector.recordCompletion(&attested.choice, attested.retryCount > 0)
 			}
 			reply.Stages = tracked.takeStages(now)
 		} else if now.Before(waiting.deadline) {

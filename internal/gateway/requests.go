@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -25,6 +26,10 @@ const (
 type entryLocation struct {
 	epoch               uint64
 	lane, height, index int
+}
+
+func getEntryLocation(entry *snow.Entry) entryLocation {
+	return entryLocation{epoch: entry.Epoch, lane: entry.Lane, height: entry.Height, index: entry.Index}
 }
 
 func (l *entryLocation) appendEncoding(message []byte) []byte {
@@ -107,10 +112,10 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 			g.areRequestsDue = g.areRequestsDue || max(g.tickCount-tracked.route.seenTick, int(tracked.route.confidence)) >= dueRound
 		case tracked.hasOutcome && !attested.sawOutcome:
 			attested.requestedAt = now
-		case tracked.hasOutcome && now.Sub(attested.requestedAt) >= attested.getRetryInterval():
+		case tracked.hasOutcome && attested.isRetryDue(now):
 			attested.startRetry(now)
 			g.sendFieldsRequest(tracked, attested.listMissing())
-		case !tracked.hasOutcome && (now.Sub(attested.requestedAt) >= watchLifetime/2 || attested.hasNamedOtherEntry(tracked.route.location)):
+		case !tracked.hasOutcome && (now.Sub(attested.requestedAt) >= watchLifetime/2 || g.isNamedEntryBehind(tracked, attested.namedEntry)):
 			attested.requestedAt, attested.namedEntry = now, entryLocation{}
 			g.sendFieldsRequest(tracked, attested.listMissing())
 		}
@@ -118,9 +123,15 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 	}
 }
 
-// hasNamedOtherEntry reports whether the named entry has lost its lead. The attestors may never have received it.
-func (c *collection) hasNamedOtherEntry(leading entryLocation) bool {
-	return c.namedEntry != entryLocation{} && c.namedEntry != leading
+// isNamedEntryBehind reports whether another entry has overtaken the named one before a round confirmed a vote
+// for that. The attestors may never have received it.
+func (g *Gateway) isNamedEntryBehind(tracked *trackedPayment, named entryLocation) bool {
+	if named == (entryLocation{}) || named == tracked.route.location {
+		return false
+	}
+	return !slices.ContainsFunc(g.listEntries(tracked.watch.Payment), func(entry snow.Entry) bool {
+		return getEntryLocation(&entry) == named && (entry.Confidence > snow.Voted || entry.Confidence >= tracked.route.confidence)
+	})
 }
 
 type unaskedCollection struct {

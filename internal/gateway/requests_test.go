@@ -171,3 +171,14 @@ func TestGatewaySendsThePaymentOnceAnotherEntryLeads(t *testing.T) {
 	f.runFor(3 * testTick)
 	require.Equal(t, firstAttestors, f.takeRecipients(wire.KindAttestationRequest))
 }
+
+func TestDuplicateEntryWithTheSameConfidenceCausesNoRequest(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(1)
+	f.submitPayment(spend, testAttestors...)
+	f.expectRequestsAtFirstEntry(spend)
+	f.addEntry(0, spend, snow.Preferred)
+	f.addEntry(2, spend, snow.Preferred)
+	f.runFor(3 * testTick)
+	require.Empty(t, f.takeRecipients(wire.KindAttestationRequest, wire.KindEntryAttestationRequest))
+}

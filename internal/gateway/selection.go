@@ -25,10 +25,9 @@ const (
 	reserveShare = 0.2
 	// maxRequiredCount excludes the thresholds whose answers would be larger than those of a shorter prefix need to be.
 	maxRequiredCount = 64
-	// A collection is delayed if it takes delayTolerance longer than the lags predict. Each such collection adds 1
-	// to the margin, and each other one takes off marginDecay, so about that share is delayed for lack of attestors.
-	delayTolerance = 30 * time.Millisecond
-	marginDecay    = 0.003
+	// Each collection with a retry adds 1 to the margin, and each other one takes off marginDecay, so about that
+	// share is delayed for lack of attestors.
+	marginDecay = 0.003
 
 	// At most one collection per measurementInterval is measured. An answer after maxLag is a miss.
 	measurementInterval = 80 * time.Millisecond
@@ -80,10 +79,8 @@ func (r *attestorRecord) isReliable() bool { return r.hasAnswer && r.penalty < u
 type choice struct {
 	// positions are ascending indexes into the terminal's order.
 	positions []int
-	// referenceCount is 0 unless the lags have decided the choice. Faulty attestors alone cannot withhold that many
-	// answers, and the last required answer is expected expectedSpread after them.
+	// referenceCount is 0 unless the lags have decided the choice. Faulty attestors alone cannot withhold that many answers.
 	referenceCount int
-	expectedSpread time.Duration
 	canWiden       bool
 }
 
@@ -147,11 +144,7 @@ func (s *attestorSelector) chooseFastest(now time.Time, order []protocol.Validat
 	answerShare := max(1-max(faultyShare-float64(exposedCount)/float64(len(keys)), 0)-missFactor*s.missShare, faultyShare)
 	reserveCount := min(int(float64(minCount)/(1-reserveShare)), len(keys)-exposedCount)
 	count := min(max(int(float64(minCount)/answerShare), reserveCount)+int(s.extraMargin), s.firstCount)
-	referenceCount := min(s.baseMargin+1, s.threshold.RequiredCount)
-	chosen := choice{
-		positions: make([]int, 0, count), referenceCount: referenceCount, canWiden: count < s.firstCount,
-		expectedSpread: lagResolution * time.Duration(keys[minCount-1]>>lagShift-keys[referenceCount-1]>>lagShift),
-	}
+	chosen := choice{positions: make([]int, 0, count), referenceCount: min(s.baseMargin+1, s.threshold.RequiredCount), canWiden: count < s.firstCount}
 	probedBefore := now.Add(-probeInterval - time.Duration(len(s.records))*probeIntervalPerValidator).Unix()
 	for rank, key := range keys {
 		if position := int(key & positionMask); rank < count || isMeasured && s.records[order[position]].probedAt < probedBefore {
@@ -162,9 +155,9 @@ func (s *attestorSelector) chooseFastest(now time.Time, order []protocol.Validat
 	return chosen
 }
 
-// recordCompletion adapts the margin to the end of a collection. spread is the time since its reference answer.
-func (s *attestorSelector) recordCompletion(chosen *choice, spread time.Duration) {
-	if chosen.canWiden && spread > chosen.expectedSpread+delayTolerance {
+// recordCompletion adapts the margin to the end of a collection.
+func (s *attestorSelector) recordCompletion(chosen *choice, hasRetry bool) {
+	if chosen.canWiden && hasRetry {
 		s.extraMargin++
 	} else {
 		s.extraMargin = max(s.extraMargin-marginDecay, 0)

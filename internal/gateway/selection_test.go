@@ -131,11 +131,12 @@ func TestFastAttestorsThatWithholdAnswersDelayFewPayments(t *testing.T) {
 	f.measurePayments(2)
 	delayedCount := 0
 	for range paymentCount {
-		chosen, spread := f.chooseFastest(f.now, f.order, false), time.Duration(0)
-		if len(chosen.positions)-liarCount < f.threshold.RequiredCount {
-			delayedCount, spread = delayedCount+1, missingRetryInterval
+		chosen := f.chooseFastest(f.now, f.order, false)
+		hasRetry := len(chosen.positions)-liarCount < f.threshold.RequiredCount
+		if hasRetry {
+			delayedCount++
 		}
-		f.recordCompletion(&chosen, spread)
+		f.recordCompletion(&chosen, hasRetry)
 	}
 	require.InDelta(t, marginDecay*paymentCount, delayedCount, liarCount)
 }
