@@ -63,7 +63,7 @@ type Gateway struct {
 	verifiedRoots rootCache
 	selector      attestorSelector
 	// The following fields are empty between ticks.
-	unasked        []unaskedCollection
+	unasked, early []unaskedCollection
 	areRequestsDue bool
 	entryRequests  entryRequests
 	// The following fields are scratch space.
@@ -213,7 +213,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		}
 		return tracked.isDropped
 	})
-	g.sendEntryRequests(now)
+	g.sendFirstRequests(now)
 	g.selector.finishMeasurements(now)
 	hasLaneDelay := g.congestion.recordTick(now, elapsed, g.config.Genesis, g.controller.countPending(priorityBlocked), overdueCount)
 	g.controller.adjustLimit(elapsed, hasLaneDelay)

@@ -16,10 +16,15 @@ import (
 // A request for attestations has two forms. In neither can a gateway pair one payment's ID with another's coin.
 // KindEntryAttestationRequest names live entries, whose payments the attestor has already decoded and hashed.
 // KindAttestationRequest holds the signed fields of one payment, and serves every other case and all retries.
+//
+// First requests wait until one of them is due, and then share one datagram to each attestor.
 const (
 	attestationRequestSize = 1 + payment.FieldsSize
 	// maxEntryRequestBytes is below the smallest datagram.
 	maxEntryRequestBytes = 440
+	// Up to maxEarlyCount payments that still wait for an entry join those datagrams, and so need none later. A gateway
+	// with more of them has a due request in most ticks anyway.
+	maxEarlyCount = 8
 )
 
 // entryLocation names an entry. After a fork, it can name different payments at different validators.
@@ -91,10 +96,11 @@ func (r *entryRequests) sendRequests(actions *protocol.Actions) {
 }
 
 // requestAttestations asks the attestors ahead of the outcome, and the silent ones again after it.
-// A first request ahead of the outcome only joins unasked.
+// A first request ahead of the outcome only joins unasked or early.
 func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
-	// A payment without an entry costs the attestors nothing, so that an overload does not multiply their traffic.
+	// A payment without an entry makes no request due, so that an overload does not multiply the attestors' traffic.
 	if !tracked.hasOutcome && !tracked.route.hasSeenEntry() {
+		g.addEarlyRequests(tracked)
 		return
 	}
 	for _, waiting := range tracked.requests {
@@ -102,7 +108,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 		switch {
 		case attested == nil:
 			continue
-		case attested.requestedAt.IsZero() && (tracked.hasOutcome || tracked.isContested):
+		case attested.requestedAt.IsZero() && tracked.hasOutcome:
 			attested.requestedAt = now
 			g.sendFieldsRequest(tracked, attested.setChoice(g.chooseAttestors(now, tracked, attested, false)))
 		case attested.requestedAt.IsZero():
@@ -120,6 +126,19 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 			g.sendFieldsRequest(tracked, attested.listMissing())
 		}
 		attested.sawOutcome = tracked.hasOutcome
+	}
+}
+
+// addEarlyRequests does nothing if the sample is the whole network, because every request then shares the datagram of a status.
+func (g *Gateway) addEarlyRequests(tracked *trackedPayment) {
+	parameters, forwarded := &g.config.Genesis.Parameters, &tracked.route
+	if parameters.SampleSize == parameters.ValidatorCount || len(g.early) > maxEarlyCount || !forwarded.isQueued() || forwarded.isBehindGap {
+		return
+	}
+	for _, waiting := range tracked.requests {
+		if attested := waiting.attested; attested != nil && attested.requestedAt.IsZero() {
+			g.early = append(g.early, unaskedCollection{tracked, attested})
+		}
 	}
 }
 
@@ -153,20 +172,32 @@ func (g *Gateway) sendFieldsRequest(tracked *trackedPayment, attestors []protoco
 	}
 }
 
-// sendEntryRequests ends a tick. It asks for all of unasked once one of them is due.
-func (g *Gateway) sendEntryRequests(now time.Time) {
+// sendFirstRequests ends a tick. It asks for all of unasked, and for early, once one of unasked is due.
+func (g *Gateway) sendFirstRequests(now time.Time) {
 	if g.areRequestsDue {
+		if len(g.early) <= maxEarlyCount {
+			g.unasked = append(g.unasked, g.early...)
+		}
 		for _, unasked := range g.unasked {
-			tracked, attested, isMeasured := unasked.tracked, unasked.attested, g.selector.isMeasurementDue(now)
-			attestors := attested.setChoice(g.chooseAttestors(now, tracked, attested, isMeasured))
-			if attested.requestedAt, attested.isAskedAhead = now, true; isMeasured {
-				g.selector.startMeasurement(now, tracked, attestors)
-			}
-			attested.namedEntry = tracked.route.location
-			g.entryRequests.addEntry(g.config.Actions, &attested.namedEntry, attestors)
+			g.sendFirstRequest(now, unasked.tracked, unasked.attested)
 		}
 		g.entryRequests.sendRequests(g.config.Actions)
 	}
 	clear(g.unasked)
-	g.unasked, g.areRequestsDue = g.unasked[:0], false
+	clear(g.early)
+	g.unasked, g.early, g.areRequestsDue = g.unasked[:0], g.early[:0], false
+}
+
+func (g *Gateway) sendFirstRequest(now time.Time, tracked *trackedPayment, attested *collection) {
+	isMeasured := !tracked.isContested && g.selector.isMeasurementDue(now)
+	attestors := attested.setChoice(g.chooseAttestors(now, tracked, attested, isMeasured))
+	if attested.requestedAt, attested.isAskedAhead = now, !tracked.isContested; isMeasured {
+		g.selector.startMeasurement(now, tracked, attestors)
+	}
+	if tracked.isContested || !tracked.route.hasSeenEntry() {
+		g.config.Actions.SendAfterSync(encodeAttestationRequest(tracked.watch.Payment), attestors...)
+		return
+	}
+	attested.namedEntry = tracked.route.location
+	g.entryRequests.addEntry(g.config.Actions, &attested.namedEntry, attestors)
 }
