@@ -182,3 +182,28 @@ func TestDuplicateEntryWithTheSameConfidenceCausesNoRequest(t *testing.T) {
 	f.runFor(3 * testTick)
 	require.Empty(t, f.takeRecipients(wire.KindAttestationRequest, wire.KindEntryAttestationRequest))
 }
+
+func TestFewPaymentsWithoutAnEntryJoinADueRequest(t *testing.T) {
+	for _, test := range []struct{ sampleSize, earlyCount, expectedCount int }{
+		{testValidatorCount - 1, maxEarlyCount, maxEarlyCount}, {testValidatorCount - 1, maxEarlyCount + 1, 0}, {testValidatorCount, 1, 0},
+	} {
+		f := newFixture(t)
+		f.config.Genesis.Parameters.SampleSize = test.sampleSize
+		due, early := f.createPayment(1), f.createPayment(2)
+		f.submitPayment(early, 4)
+		for wallet := range uint64(test.earlyCount - 1) {
+			f.submitPayment(f.createPayment(3+wallet), 4)
+		}
+		f.submitPayment(due, 4)
+		f.runFor(testTick)
+		require.Empty(t, f.takeRecipients(wire.KindAttestationRequest, wire.KindEntryAttestationRequest), "no request is due")
+
+		f.addEntry(1, due, snow.Voted)
+		f.runFor(testTick)
+		require.Len(t, f.takeRecipients(wire.KindAttestationRequest), test.expectedCount, "%+v", test)
+
+		f.addEntry(1, early, snow.Voted)
+		f.runFor(testTick)
+		require.Equal(t, test.expectedCount > 0, len(f.takeRecipients(wire.KindEntryAttestationRequest)) == 0, "%+v: a payment is asked for once", test)
+	}
+}
