@@ -234,7 +234,7 @@ func TestHedgeDelayFallsSoonAfterAnOutage(t *testing.T) {
 	for _, test := range []struct{ latency, expected time.Duration }{
 		{400 * time.Millisecond, 450 * time.Millisecond}, {5 * time.Second, maxHedgeDelay}, {500 * time.Millisecond, time.Second},
 	} {
-		for range hedgeUpdateInterval {
+		for range newestLatencyCount {
 			terminal.recordLatency(startTime, test.latency)
 		}
 		if delay := terminal.hedgeDelay; delay != test.expected {

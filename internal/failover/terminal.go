@@ -30,12 +30,12 @@ const (
 	minHedgeDelay     = 50 * time.Millisecond
 	maxHedgeDelay     = maxWait
 	latencyWindowSize = 128
-	// hedgeUpdateInterval is the number of latencies between two computations of the p95.
-	hedgeUpdateInterval = 16
+	// newestLatencyCount latencies give the first p95.
+	newestLatencyCount = 16
 	// The hedge delay exceeds the p95 by 1/hedgeMarginDivisor. A second gateway needs longer than that to answer,
 	// and collects all attestations again.
 	hedgeMarginDivisor = 8
-	// The hedge delay is at most maxMedianFactor times the median of the last hedgeUpdateInterval
+	// The hedge delay is at most maxMedianFactor times the median of the last newestLatencyCount
 	// latencies, so that it falls soon after an outage.
 	maxMedianFactor = 2
 
@@ -205,16 +205,18 @@ func (t *Terminal) recordLatency(now time.Time, latency time.Duration) {
 	t.lastVerifiedTime = now
 	t.latencies[t.latencyCount%latencyWindowSize] = latency
 	t.latencyCount++
-	switch {
-	case t.latencyCount < hedgeUpdateInterval:
+	if t.latencyCount < newestLatencyCount {
 		t.hedgeDelay = min(max(slices.Min(t.latencies[:t.latencyCount])*3/2, initialHedgeDelay), maxHedgeDelay)
-	case t.latencyCount%hedgeUpdateInterval == 0:
-		window := t.latencies
-		sorted := window[:min(t.latencyCount, latencyWindowSize)]
-		newest := slices.Sorted(slices.Values(sorted[(t.latencyCount-hedgeUpdateInterval)%latencyWindowSize:][:hedgeUpdateInterval]))
-		slices.Sort(sorted)
-		p95 := sorted[len(sorted)*95/100]
-		delay := min(p95+p95/hedgeMarginDivisor, maxMedianFactor*newest[len(newest)/2])
-		t.hedgeDelay = min(max(delay, minHedgeDelay), maxHedgeDelay)
+		return
 	}
+	var newest [newestLatencyCount]time.Duration
+	for age := range newest {
+		newest[age] = t.latencies[(t.latencyCount-1-age)%latencyWindowSize]
+	}
+	window := t.latencies
+	sorted := window[:min(t.latencyCount, latencyWindowSize)]
+	slices.Sort(sorted)
+	slices.Sort(newest[:])
+	p95 := sorted[len(sorted)*95/100]
+	t.hedgeDelay = min(max(min(p95+p95/hedgeMarginDivisor, maxMedianFactor*newest[len(newest)/2]), minHedgeDelay), maxHedgeDelay)
 }
