@@ -125,7 +125,7 @@ func (v *validator) sendMessage(message protocol.Message) {
 func (v *validator) planDatagramMessage(to protocol.ValidatorIndex, payload []byte) (datagramFate, packetSize) {
 	s := v.shard
 	open := &s.coalescer.datagrams[to]
-	if kind := wire.Kind(payload[0]); open.call != s.coalescer.call || (kind != open.firstKind && !v.canShareDatagram(int(to), kind)) {
+	if kind := wire.Kind(payload[0]); open.call != s.coalescer.call || (kind != open.firstKind && !v.canShareDatagram(int(to), open.firstKind, kind)) {
 		open.call, open.freeBytes, open.firstKind = s.coalescer.call, 0, kind
 	}
 	capacity, framing := s.plan.MaxDatagramBytes-transport.DatagramOverheadBytes, transport.FrameOverheadBytes

@@ -82,11 +82,15 @@ func (s *simulation) isAttested(item *workload.Item) bool {
 	return s.isInModelledShare(int(item.Terminal) / len(s.plan.Links.Sites))
 }
 
-// canShareDatagram reports whether a message of this kind can join a datagram of other kinds. An attestor and
+// canShareDatagram reports whether a message of this kind can join a datagram that starts with firstKind. An attestor and
 // a gateway are rarely in each other's sample in the modelled network, and nearly always in the reduced one.
-func (v *validator) canShareDatagram(to int, kind wire.Kind) bool {
-	isAttestation := kind == wire.KindAttestations || kind == wire.KindAttestationRequest || kind == wire.KindEntryAttestationRequest
-	return !isAttestation || v.shard.isInModelledShare(int(v.index)+to)
+func (v *validator) canShareDatagram(to int, firstKind, kind wire.Kind) bool {
+	isAttestation := kind == wire.KindAttestations || isAttestationRequest(kind)
+	return !isAttestation || isAttestationRequest(firstKind) && isAttestationRequest(kind) || v.shard.isInModelledShare(int(v.index)+to)
+}
+
+func isAttestationRequest(kind wire.Kind) bool {
+	return kind == wire.KindAttestationRequest || kind == wire.KindEntryAttestationRequest
 }
 
 // replaceLatencies restricts the latencies of statistics to the payments with attestations.
