@@ -226,3 +226,20 @@ func TestArrivingAnswersDeferTheFirstRetry(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeNetworkHasShorterSharedPaths(t *testing.T) {
+	for faultyCount, expectedLength := range map[int]int{2: maxSharedPathLength, 25: 2, 400: 1} {
+		f := newFixture(t)
+		f.config.Genesis.Parameters.FaultyCount = faultyCount
+		attestor, spend := NewAttestor(f.config), f.createPayment(1)
+		f.decidePayment(0, spend)
+		for gateway := range protocol.ValidatorIndex(maxMessagesPerRoot) {
+			attestor.HandleRequest(f.now, gateway, encodeAttestationRequest(spend))
+		}
+		attestor.SendOutcomes()
+		decoded, err := DecodeAttestations(f.actions.SyncedMessages[0].Payload)
+		if err != nil || len(decoded.SharedPath) != expectedLength {
+			t.Errorf("faultyCount %d: the shared path has %d nodes with error %v, expected %d", faultyCount, len(decoded.SharedPath), err, expectedLength)
+		}
+	}
+}

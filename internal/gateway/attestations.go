@@ -71,6 +71,12 @@ func buildOutcomeTree(outcomes []payment.Outcome) merkle.Tree {
 	return appendOutcomeTrees(nil, nil, outcomes)[0]
 }
 
+// chooseMessagesPerRoot limits the shared paths of all attestations in one reply to maxRequiredCount nodes.
+// That keeps the reply of a large network within the initial congestion window of TCP.
+func chooseMessagesPerRoot(faultyCount int) int {
+	return 1 << min(maxRequiredCount/min(faultyCount+1, maxRequiredCount), maxSharedPathLength)
+}
+
 // signAttestations returns a message for each of 1 to maxMessagesPerRoot groups, all with one signature.
 func signAttestations(network payment.NetworkID, keyring protocol.Keyring, groups [][]payment.Outcome) []Attestations {
 	nodes := signerNodesPool.Get().(*[2 * maxOutcomesPerMessage * maxMessagesPerRoot][32]byte)

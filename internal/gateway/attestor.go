@@ -223,7 +223,7 @@ func (a *Attestor) SendOutcomes() {
 		}
 		start, a.dueCounts[gateway] = a.dueCounts[gateway], 0
 	}
-	for block := range slices.Chunk(groups, maxMessagesPerRoot) {
+	for block := range slices.Chunk(groups, chooseMessagesPerRoot(a.config.Genesis.Parameters.FaultyCount)) {
 		signed := signAttestations(a.config.Genesis.NetworkID, a.config.Keyring, block)
 		for index := range signed {
 			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[:1:1]...)
