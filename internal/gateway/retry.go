@@ -75,7 +75,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 			best = entry
 		}
 	}
-	current.location = entryLocation{epoch: best.Epoch, lane: best.Lane, height: best.Height, index: best.Index}
+	current.location = getEntryLocation(&best)
 	if tracked.times.seenAt.IsZero() {
 		tracked.times.seenAt = now
 	}
