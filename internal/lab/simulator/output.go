@@ -22,6 +22,9 @@ const (
 
 	slowSyncFactor   = 10
 	slowSyncInterval = 100
+	// maxSlowSyncDuration limits the product of slowSyncFactor and a slow-disk fault. An fsync outlasts the end
+	// of the fault, so one of several minutes would be a disk that is still stopped when convergence is checked.
+	maxSlowSyncDuration = 20 * time.Second
 )
 
 // heldOutput waits until the first recordCount records of the process are durable (R4).
@@ -51,7 +54,7 @@ func (v *validator) drawDuration(mean time.Duration) time.Duration {
 func (v *validator) drawSyncDuration() time.Duration {
 	mean := scaleDuration(v.shard.config.SyncDuration, v.syncFactor)
 	if v.random.IntN(slowSyncInterval) == 0 {
-		mean *= slowSyncFactor
+		mean = max(mean, min(mean*slowSyncFactor, maxSlowSyncDuration))
 	}
 	return v.drawDuration(mean)
 }
