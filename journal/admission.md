@@ -92,3 +92,5 @@ The run at 21,000 payments/s was tried only there, and neither version finished 
 
 **The lanes.** No payment got a 429 after the load, and occasional payers were normal at once. The late ones belonged to the recorder's 16 frequent payers, which had fallen about 8,000 payments behind.
 Each of those had used up its backoff behind the gap, so the backlog drained at about 400/s in idle lanes.
+The backoff now ends for a payment within its payer's window. After a run of 7 minutes, the backlog of about 5,500 then drained at up to 1,251/s, but with a tail of 200 to 400/s,
+and the p99 from 10 s after the load was 3.6 s. So the scenario still fails at that length; the goodput was 1,497 to 1,803/s. The cause of the tail was not examined.

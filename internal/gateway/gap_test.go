@@ -53,6 +53,22 @@ func TestLeftOutPaymentsReturnOnceTheGapHasAnEntry(t *testing.T) {
 	}
 }
 
+func TestBackoffBehindAGapEndsInThePayersWindow(t *testing.T) {
+	const sequence = 16
+	f := newFixture(t)
+	spend := f.createPayment(1, setSequence(sequence))
+	f.submitPayment(spend)
+	for finalCount := uint64(1); finalCount <= sequence/2; finalCount++ {
+		f.decidePayment(0, f.createPayment(1, setSequence(finalCount-1)))
+		f.countForwards(spend)
+		f.runFor(f.router.getTimeout() + testTick)
+		// The backoff permits a forward after 1, 3 and 7 final payments.
+		if count, isInWindow := f.countForwards(spend), 2*finalCount >= sequence; finalCount > 1 && (count > 0) != (isInWindow || finalCount == 3 || finalCount == 7) {
+			t.Errorf("%d forwards of sequence %d after %d final payments, with isInWindow %t", count, sequence, finalCount, isInWindow)
+		}
+	}
+}
+
 func TestSubmissionDoesNotRestartTheBlockedTime(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1, setSequence(1))
