@@ -88,11 +88,9 @@ type trackedPayment struct {
 	isReserved    bool
 	isDropped     bool
 	isContested   bool
-	// lowestRival is the known rival with the lowest ID, if that is below the payment's own.
-	lowestRival *lane.Payment
-	void        *trackedVoid // nil unless a terminal has asked for one
-	route       route
-	times       stageTimes
+	void          *trackedVoid // nil unless a terminal has asked for one
+	route         route
+	times         stageTimes
 
 	hasOutcome bool
 	outcome    payment.Outcome
