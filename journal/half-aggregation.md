@@ -7,7 +7,7 @@ subscriber doubles the packet rate that limits 2,000 validators. 64 of the 93 by
 
 ## Result
 
-A typical payment takes 61 bytes, and a batch 34 more for its prefix and response. **Verification costs 15 to 20% more for a group of 8 batches;** the aim was no more.
+A typical payment takes 61 bytes, and a batch 34 more for its prefix and response. **Verification costs about 20% more for a group of 8 batches (13 to 31% below);** the aim was no more.
 
 Microseconds a signature, best / median of 12 alternating runs of 100 ms. Zen 5 with IFMA, one core of a machine with a load average of 50.
 
