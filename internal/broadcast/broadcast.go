@@ -66,7 +66,7 @@ type Config struct {
 	Deliver func(now time.Time, origin protocol.ValidatorIndex, topic Topic, payload []byte)
 }
 
-// Broadcaster is one validator's origin, relay and receiver. Only Encode is safe for concurrent use.
+// Broadcaster is one validator's origin, relay and receiver. Only encoding is safe for concurrent use.
 type Broadcaster struct {
 	config Config
 
@@ -100,11 +100,16 @@ func New(config Config) *Broadcaster {
 // Encode returns the messages that broadcast payload. The caller queues them. Nothing is delivered
 // to Self. There are no messages if Self is the only validator or payload exceeds MaxPayloadBytes.
 func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
+	return b.EncodeForSilentShare(topic, payload, 0)
+}
+
+// EncodeForSilentShare is Encode with more parity, for a network in which silentShare, from 0 to 1, of the validators send nothing.
+func (b *Broadcaster) EncodeForSilentShare(topic Topic, payload []byte, silentShare float64) []protocol.Message {
 	if b.config.ValidatorCount < 2 || len(payload) > MaxPayloadBytes {
 		return nil
 	}
 	header := shardHeader{channel: newChannel(b.config.Self, topic)}
-	header.chooseLayout(len(payload), b.config.MaxMessageBytes, getShardLossRate(b.usesRelays(topic.Kind), topic.Kind))
+	header.chooseLayout(len(payload), b.config.MaxMessageBytes, getShardLossRate(b.usesRelays(topic.Kind), silentShare))
 	data := make([]byte, header.layout.countDataBytes())
 	copy(data, payload)
 	return b.buildMessages(header, encodeShards(header.layout, data))

@@ -46,7 +46,7 @@ func TestLayoutsAreValidAndFit(t *testing.T) {
 			payloadSize = random.IntN(payloadSize + 1)
 		}
 		header := shardHeader{channel: newChannel(math.MaxUint16, Topic{math.MaxUint8, math.MaxUint64, math.MaxUint32})}
-		header.chooseLayout(payloadSize, maxMessageBytes, getShardLossRate(iteration%3 > 0, TopicBatch+uint8(iteration%2)))
+		header.chooseLayout(payloadSize, maxMessageBytes, getShardLossRate(iteration%3 > 0, float64(iteration%2)))
 		// The size of the last shard's message does not come from getMessageSize, which chooseLayout uses.
 		l, path := header.layout, appendPath(nil, make([]treeNode, 2<<getTreeDepth(header.layout.countShards())), 0)
 		size := headerOffset + len(binary.AppendUvarint(header.encode(), uint64(l.countShards()-1))) + l.getShardSize() + len(path)
@@ -96,7 +96,7 @@ func TestDecodeFailureRate(t *testing.T) {
 func TestInvalidCodewordHarmsOnlyItsOwnPayload(t *testing.T) {
 	for _, isFromEnd := range []bool{false, true} {
 		network, header := newTestNetwork(64, 1400, nil), shardHeader{channel: newChannel(0, testTopic)}
-		header.chooseLayout(15_000, 1400, getShardLossRate(true, TopicBatch))
+		header.chooseLayout(15_000, 1400, getShardLossRate(true, 0))
 		shards := encodeShards(header.layout, generatePayload(3, header.layout.countDataBytes()))
 		shards[len(shards)-1][0]++
 		messages := network.validators[0].buildMessages(header, shards)

@@ -10,9 +10,9 @@ import (
 // The code is sized for this fault model; see journal/broadcast.md.
 const (
 	faultyRelayShare = 0.2
-	// Checkpoints must go on when too many validators are missing for the rounds.
-	checkpointFaultyRelayShare = 0.39
-	hopLossRate                = 0.01
+	// maxFailedRelayShare is the largest share of the validators without which a checkpoint still forms.
+	maxFailedRelayShare = 0.39
+	hopLossRate         = 0.01
 	// directLossRate is the loss that the latency promise covers. With relays, the parity for faulty ones covers it.
 	directLossRate = 0.05
 	// maxDecodeFailureRate is the accepted probability that one validator cannot decode one payload.
@@ -45,15 +45,12 @@ type layout struct {
 }
 
 // getShardLossRate returns the probability that a shard does not reach a given validator.
-func getShardLossRate(usesRelays bool, topicKind uint8) float64 {
-	switch {
-	case !usesRelays:
+// Faulty relays can look responsive, so they add to silentShare.
+func getShardLossRate(usesRelays bool, silentShare float64) float64 {
+	if !usesRelays {
 		return directLossRate
-	case topicKind == TopicBatch:
-		return getRelayedLossRate(faultyRelayShare)
-	default:
-		return getRelayedLossRate(checkpointFaultyRelayShare)
 	}
+	return getRelayedLossRate(min(faultyRelayShare+silentShare, maxFailedRelayShare))
 }
 
 func getRelayedLossRate(faultyShare float64) float64 {

@@ -42,9 +42,11 @@ type Config struct {
 	PreviousBundle *Bundle
 	Lanes          Lanes
 	Requests       *RequestQueue
-	// EncodeBroadcast is broadcast.Broadcaster.Encode. It is called inside jobs.
-	EncodeBroadcast func(broadcast.Topic, []byte) []protocol.Message
-	ViewTimeout     time.Duration // of view 0
+	// EncodeBroadcast is broadcast.Broadcaster.EncodeForSilentShare. It is called inside jobs.
+	EncodeBroadcast func(topic broadcast.Topic, payload []byte, silentShare float64) []protocol.Message
+	// GetSilentShare estimates the share of the validators that are down or unreachable.
+	GetSilentShare func() float64
+	ViewTimeout    time.Duration // of view 0
 	// OnCertificate receives the verified certificate, once, also if it came through HandleCertificate.
 	OnCertificate func(now time.Time, certificate *agreement.Certificate)
 	// OnBundle is called once, after OnCertificate, when the proposal and its eligible batches are here.

@@ -184,9 +184,19 @@ func (c *Coordinator) completePhase(now time.Time, lead *leadership, phase agree
 
 // broadcastCertificate needs no sync: every vote in a certificate was durable before it was sent.
 func (c *Coordinator) broadcastCertificate(topicKind uint8, certificate *agreement.Certificate) {
+	c.broadcastPayload(topicKind, certificate.View, certificate.Encode(), &c.config.Actions.Messages)
+}
+
+// broadcastPayload encodes payload in a job, and appends the messages to queue. After view 0 it
+// uses the most parity, because too little can be what failed the earlier views.
+func (c *Coordinator) broadcastPayload(topicKind uint8, view uint32, payload []byte, queue *[]protocol.Message) {
+	silentShare := 1.0
+	if view == 0 {
+		silentShare = c.config.GetSilentShare()
+	}
 	c.startJob(func() protocol.Completion {
-		messages := c.config.EncodeBroadcast(broadcast.Topic{Kind: topicKind, Epoch: c.epoch, Index: certificate.View}, certificate.Encode())
-		return func(time.Time) { c.config.Actions.Messages = append(c.config.Actions.Messages, messages...) }
+		messages := c.config.EncodeBroadcast(broadcast.Topic{Kind: topicKind, Epoch: c.epoch, Index: view}, payload, silentShare)
+		return func(time.Time) { *queue = append(*queue, messages...) }
 	})
 }
 
@@ -267,12 +277,5 @@ func (c *Coordinator) publishEnvelope(now time.Time, lead *leadership) {
 	if lock := c.voter.GetLock(); lock != nil && lock.View == lead.view {
 		lead.phase = agreement.PhaseCommit
 	}
-	envelope := lead.envelope
-	topic := broadcast.Topic{Kind: TopicEnvelope, Epoch: c.epoch, Index: lead.view}
-	c.startJob(func() protocol.Completion {
-		messages := c.config.EncodeBroadcast(topic, envelope)
-		return func(time.Time) {
-			c.config.Actions.SyncedMessages = append(c.config.Actions.SyncedMessages, messages...) // R4
-		}
-	})
+	c.broadcastPayload(TopicEnvelope, lead.view, lead.envelope, &c.config.Actions.SyncedMessages) // R4
 }

@@ -115,7 +115,8 @@ func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator
 	coordinator := NewCoordinator(Config{
 		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
 		Requests: NewRequestQueue(len(n.genesis.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
-		EncodeBroadcast: func(topic broadcast.Topic, payload []byte) []protocol.Message {
+		GetSilentShare: func() float64 { return 0 },
+		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.genesis.Validators)), int(node.self), int(node.self)+1)
 			return []protocol.Message{{To: others, Payload: append(wire.NewMessage(kindTestBroadcast, uint64(topic.Kind), uint64(topic.Index)), payload...)}}
 		},

@@ -20,13 +20,18 @@ func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
 		Previous: r.header, Keys: config.Ledger, PreviousBundle: applied, Requests: r.serving.checkpointParts, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
-		EncodeBroadcast: r.broadcaster.Encode, ViewTimeout: config.Timing.ViewTimeout,
+		EncodeBroadcast: r.broadcaster.EncodeForSilentShare, GetSilentShare: r.getSilentShare, ViewTimeout: config.Timing.ViewTimeout,
 		OnCertificate: r.recordCertificate,
 		OnBundle:      r.queueBundle,
 	})
 	if r.restart.isVoting {
 		r.coordinator.EnableVoting(now)
 	}
+}
+
+// getSilentShare returns the share of the sample that has sent no status lately.
+func (r *Replica) getSilentShare() float64 {
+	return 1 - float64(r.leases.CountResponsive(r.now))/float64(r.config.Genesis.Parameters.SampleSize)
 }
 
 func (r *Replica) tickCheckpoint(now time.Time) {
