@@ -59,6 +59,45 @@ func TestCertificateVerification(t *testing.T) {
 	}
 }
 
+func TestAggregatedLockVerification(t *testing.T) {
+	for name, mutate := range map[string]func(c *Certificate){
+		"none":         nil,
+		"response":     func(c *Certificate) { c.Response[0]++ },
+		"signature":    func(c *Certificate) { c.Signatures[3][0]++ },
+		"other signer": func(c *Certificate) { c.Signers[3] = 10 },
+		"added signer": func(c *Certificate) {
+			c.Signers, c.Signatures = append(c.Signers, 12), append(c.Signatures, c.Signatures[0])
+		},
+		"view":          func(c *Certificate) { c.View++ },
+		"proposal hash": func(c *Certificate) { c.ProposalHash[0]++ },
+	} {
+		whole := signCertificate(PhasePrepare, 0, 2, 3, 11)
+		lock := whole.Aggregate(testNetwork, PhasePrepare, newKeyring(0))
+		if size, expected := len(lock.Encode()), len(whole.Encode())-3*32; size != expected {
+			t.Fatalf("aggregated lock has %d bytes, expected %d", size, expected)
+		}
+		if mutate != nil {
+			mutate(lock)
+		}
+		decoded, err := DecodeCertificate(lock.Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := decoded.VerifyPhase(testNetwork, PhasePrepare, testQuorum, newKeyring(0)); (err == nil) != (mutate == nil) {
+			t.Errorf("mutation %q: error is %v", name, err)
+		}
+	}
+}
+
+// A receipt needs whole signatures, so a faulty leader must not get an aggregated certificate stored.
+func TestAggregatedCommitVotesAreRejected(t *testing.T) {
+	certificate := signCertificate(PhaseCommit, 0, 2, 3, 11)
+	certificate.Response = newKeyring(0).Aggregate(certificate.listVotes(testNetwork, PhaseCommit))
+	if err := certificate.Verify(testNetwork, testQuorum, newKeyring(0)); err == nil {
+		t.Fatal("Verify accepted half-aggregated commit votes")
+	}
+}
+
 func TestCollectorNeedsQuorumOfValidVotes(t *testing.T) {
 	expected := signCertificate(PhasePrepare, 1, 2, 3, 9)
 	collector := NewCollector(testNetwork, PhasePrepare, *signCertificate(PhasePrepare), testQuorum)

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	voteDomain         = "voltra/checkpoint-vote/1"
-	certificateVersion = 1
-	signatureSize      = len(payment.Signature{})
+	voteDomain = "voltra/checkpoint-vote/1"
+	// A certificate has aggregatedVersion if it has a response, and otherwise wholeVersion.
+	wholeVersion, aggregatedVersion = 1, 2
+	signatureSize                   = len(payment.Signature{})
 	// maxBitmapSize covers every protocol.ValidatorIndex.
 	maxBitmapSize = (math.MaxUint16 + 1) / 8
 	// MaxView is the largest view that the encodings allow.
@@ -46,6 +47,8 @@ type Certificate struct {
 	ProposalHash protocol.Hash
 	Signers      []protocol.ValidatorIndex // strictly ascending
 	Signatures   []payment.Signature       // one per signer
+	// Response is nil unless the signatures are half-aggregated. Those of PhaseCommit never are, because receipts hold them.
+	Response *protocol.Response
 }
 
 // ComputeDigest returns the digest that the votes of phase sign. It ignores Signers and Signatures.
@@ -79,18 +82,36 @@ func (c *Certificate) VerifyPhase(network payment.NetworkID, phase Phase, quorum
 	if len(c.Signers) < max(quorum, 1) || len(c.Signatures) != len(c.Signers) {
 		return fmt.Errorf("certificate has %d signers and %d signatures, quorum is %d", len(c.Signers), len(c.Signatures), quorum)
 	}
-	digest := c.ComputeDigest(network, phase)
-	votes := make([]protocol.SignedDigest, len(c.Signers))
+	if phase == PhaseCommit && c.Response != nil {
+		return errors.New("certificate has half-aggregated commit votes, expected whole signatures")
+	}
 	for index, signer := range c.Signers {
 		if index > 0 && signer <= c.Signers[index-1] {
 			return fmt.Errorf("certificate signer %d is not above the previous signer %d", signer, c.Signers[index-1])
 		}
-		votes[index] = protocol.SignedDigest{Signer: signer, Digest: digest, Signature: c.Signatures[index]}
 	}
-	if !keyring.Verify(votes...) {
+	if !VerifySignatures(keyring, c.listVotes(network, phase), c.Response) {
 		return errors.New("certificate has an invalid signature")
 	}
 	return nil
+}
+
+// Aggregate returns a half-aggregated copy of a certificate with whole signatures, or c itself in PhaseCommit.
+func (c *Certificate) Aggregate(network payment.NetworkID, phase Phase, keyring protocol.Keyring) *Certificate {
+	if phase == PhaseCommit {
+		return c
+	}
+	aggregated := *c
+	aggregated.Response = keyring.Aggregate(c.listVotes(network, phase))
+	return &aggregated
+}
+
+func (c *Certificate) listVotes(network payment.NetworkID, phase Phase) []protocol.SignedDigest {
+	digest, votes := c.ComputeDigest(network, phase), make([]protocol.SignedDigest, len(c.Signers))
+	for index, signer := range c.Signers {
+		votes[index] = protocol.SignedDigest{Signer: signer, Digest: digest, Signature: c.Signatures[index]}
+	}
+	return votes
 }
 
 // GetMaxCertificateSize returns the largest encoded size in bytes of a certificate of validatorCount validators.
@@ -98,7 +119,7 @@ func GetMaxCertificateSize(validatorCount int) int {
 	return 96 + (validatorCount+7)/8 + validatorCount*signatureSize
 }
 
-// Encode returns the version, epoch, view, both hashes, a bitmap of the signers and their signatures.
+// Encode returns the version, epoch, view, both hashes, a bitmap of the signers, any response and the signatures.
 func (c *Certificate) Encode() []byte {
 	var bitmap []byte
 	for _, signer := range c.Signers {
@@ -107,12 +128,16 @@ func (c *Certificate) Encode() []byte {
 		}
 		bitmap[signer/8] |= 1 << (signer % 8)
 	}
-	encoded := append(make([]byte, 0, 96+len(bitmap)+len(c.Signatures)*signatureSize), certificateVersion)
+	encoded := append(make([]byte, 0, 96+len(bitmap)+len(c.Signatures)*signatureSize), wholeVersion)
 	encoded = wire.AppendUvarint(wire.AppendUvarint(encoded, c.Epoch), c.View)
 	encoded = append(append(encoded, c.PreviousRoot[:]...), c.ProposalHash[:]...)
 	encoded = wire.AppendBytes(encoded, bitmap)
+	if c.Response != nil {
+		encoded[0] = aggregatedVersion
+		encoded = append(encoded, c.Response[:]...)
+	}
 	for index := range c.Signatures {
-		encoded = append(encoded, c.Signatures[index][:]...)
+		encoded = AppendSignature(encoded, &c.Signatures[index], c.Response)
 	}
 	return encoded
 }
@@ -120,8 +145,9 @@ func (c *Certificate) Encode() []byte {
 // DecodeCertificate is the inverse of Certificate.Encode. It verifies no signature.
 func DecodeCertificate(encoded []byte) (*Certificate, error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.ReadUint8(); version != certificateVersion {
-		return nil, fmt.Errorf("certificate version is %d, expected %d", version, certificateVersion)
+	version := reader.ReadUint8()
+	if version != wholeVersion && version != aggregatedVersion {
+		return nil, fmt.Errorf("certificate version is %d, expected %d or %d", version, wholeVersion, aggregatedVersion)
 	}
 	certificate := &Certificate{Epoch: reader.ReadUvarint(), View: uint32(reader.ReadInt(MaxView))}
 	reader.ReadInto(certificate.PreviousRoot[:])
@@ -132,12 +158,15 @@ func DecodeCertificate(encoded []byte) (*Certificate, error) {
 			certificate.Signers = append(certificate.Signers, protocol.ValidatorIndex(signer))
 		}
 	}
-	if reader.HasFailed() || reader.CountRemaining() != len(certificate.Signers)*signatureSize {
+	if version == aggregatedVersion {
+		certificate.Response = ReadResponse(&reader)
+	}
+	if reader.HasFailed() || reader.CountRemaining() != len(certificate.Signers)*getSignatureSize(certificate.Response) {
 		return nil, fmt.Errorf("decode certificate: %w", wire.ErrMalformed)
 	}
 	certificate.Signatures = make([]payment.Signature, len(certificate.Signers))
 	for index := range certificate.Signatures {
-		reader.ReadInto(certificate.Signatures[index][:])
+		ReadSignature(&reader, &certificate.Signatures[index], certificate.Response)
 	}
 	return certificate, nil
 }

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// A proposal has accusingProposalVersion if it ends with an invalid batch, and otherwise proposalVersion.
-	proposalVersion         = 1
-	accusingProposalVersion = 2
+	// The version of a proposal is baseVersion, plus accusingFlag if it ends with an
+	// invalid batch, plus aggregatedFlag if its reports' signatures are half-aggregated.
+	baseVersion, accusingFlag, aggregatedFlag = 1, 1, 2
+	maxVersion                                = baseVersion + accusingFlag + aggregatedFlag
 
 	maxHeaderCount   = 1 << 20
 	maxHeaderSize    = 1 + 3 + 32 + 3 // lane, parent distance, body hash, payment count
@@ -36,6 +37,21 @@ type Draft struct {
 	Headers      []ChainHeader   // of every reported chain, each once, after its parent
 	ForkProofs   []ForkProof
 	InvalidBatch *lane.Sealed // or nil
+	// Response is nil unless the signatures of Reports are half-aggregated.
+	Response *protocol.Response
+}
+
+// AggregateSignatures sets Response. Reports must have their whole signatures.
+func (d *Draft) AggregateSignatures(network payment.NetworkID, keyring protocol.Keyring) {
+	d.Response = keyring.Aggregate(d.listSignatures(network))
+}
+
+func (d *Draft) listSignatures(network payment.NetworkID) []protocol.SignedDigest {
+	signatures := make([]protocol.SignedDigest, len(d.Reports))
+	for index, report := range d.Reports {
+		signatures[index] = report.getSignedDigest(network, d.Epoch)
+	}
+	return signatures
 }
 
 // The constructors fail only on invalid options. EncodeAll and DecodeAll start no goroutine.
@@ -118,14 +134,18 @@ func (d *Draft) encodeTable() []byte {
 }
 
 func (d *Draft) encodeWithTable(table []byte) []byte {
-	encoded := append(wire.AppendUvarint([]byte{proposalVersion}, d.Epoch), d.PreviousRoot[:]...)
+	encoded := append(wire.AppendUvarint([]byte{baseVersion}, d.Epoch), d.PreviousRoot[:]...)
 	encoded = wire.AppendBytes(wire.AppendUvarint(encoded, len(table)), getCompressor().EncodeAll(table, nil))
 	encoded = appendForkProofs(encoded, d.ForkProofs)
+	if d.Response != nil {
+		encoded[0] += aggregatedFlag
+		encoded = append(encoded, d.Response[:]...)
+	}
 	for _, report := range d.Reports {
-		encoded = append(encoded, report.Signature[:]...)
+		encoded = agreement.AppendSignature(encoded, &report.Signature, d.Response)
 	}
 	if d.InvalidBatch != nil {
-		encoded[0] = accusingProposalVersion
+		encoded[0] += accusingFlag
 		encoded = append(encoded, d.InvalidBatch.Encoded...)
 	}
 	return encoded
@@ -136,9 +156,9 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	maxSize := getMaxProposalSize(g)
 	reader := wire.NewReader(encoded)
 	version := reader.ReadUint8()
-	if (version != proposalVersion && version != accusingProposalVersion) || len(encoded) > maxSize {
-		return nil, fmt.Errorf("proposal has version %d and %d bytes, expected version %d or %d and at most %d bytes",
-			version, len(encoded), proposalVersion, accusingProposalVersion, maxSize)
+	if version < baseVersion || version > maxVersion || len(encoded) > maxSize {
+		return nil, fmt.Errorf("proposal has version %d and %d bytes, expected version %d to %d and at most %d bytes",
+			version, len(encoded), baseVersion, maxVersion, maxSize)
 	}
 	draft := &Draft{Epoch: reader.ReadUvarint()}
 	reader.ReadInto(draft.PreviousRoot[:])
@@ -151,10 +171,14 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	draft.Headers = readHeaders(g, &tableReader, draft.Epoch)
 	draft.Reports = readReports(g, &tableReader)
 	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(g))
-	for _, report := range draft.Reports {
-		reader.ReadInto(report.Signature[:])
+	flags := version - baseVersion
+	if flags&aggregatedFlag != 0 {
+		draft.Response = agreement.ReadResponse(&reader)
 	}
-	if version == accusingProposalVersion {
+	for _, report := range draft.Reports {
+		agreement.ReadSignature(&reader, &report.Signature, draft.Response)
+	}
+	if flags&accusingFlag != 0 {
 		if draft.InvalidBatch, err = lane.ParseSealed(g.NetworkID, reader.ReadRemaining()); err != nil || len(draft.InvalidBatch.Encoded) > getMaxBatchSize(g) {
 			reader.Fail()
 		}

@@ -39,6 +39,25 @@ func (plainKeyring) Verify(signatures ...protocol.SignedDigest) bool {
 	})
 }
 
+// Aggregate returns a hash of the whole signatures.
+func (plainKeyring) Aggregate(signatures []protocol.SignedDigest) *protocol.Response {
+	hash := sha256.New()
+	for _, signed := range signatures {
+		hash.Write(signed.Signature[:])
+	}
+	return (*protocol.Response)(hash.Sum(nil))
+}
+
+func (k plainKeyring) VerifyAggregate(signatures []protocol.SignedDigest, response *protocol.Response) bool {
+	completed := slices.Clone(signatures)
+	for index := range completed {
+		signed := &completed[index]
+		expected := plainKeyring{signer: signed.Signer}.Sign(signed.Digest)
+		copy(signed.Signature[32:], expected[32:])
+	}
+	return k.Verify(completed...) && *k.Aggregate(completed) == *response
+}
+
 func getKeyring(signer int) protocol.Keyring {
 	return plainKeyring{signer: protocol.ValidatorIndex(signer)}
 }

@@ -155,7 +155,7 @@ func (c *Coordinator) verifyVotes(lead *leadership, phase agreement.Phase) {
 			if certificate := collector.AddVerified(valid); certificate == nil {
 				c.verifyVotes(lead, phase)
 			} else if c.certificate == nil {
-				c.completePhase(now, lead, phase, certificate)
+				c.completePhase(now, lead, phase, certificate.Aggregate(c.config.Genesis.NetworkID, phase, c.config.Keyring))
 			}
 		}
 	})

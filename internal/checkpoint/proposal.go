@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -60,11 +61,7 @@ func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol
 		if sealed := draft.InvalidBatch; sealed != nil && !isSignedInvalidBatch(g, keyring, keys, previous, sealed) {
 			return fmt.Errorf("accused batch of epoch %d, lane %d, height %d is valid or not signed by its batcher", sealed.Epoch, sealed.Lane, sealed.Height)
 		}
-		signatures := make([]protocol.SignedDigest, len(draft.Reports))
-		for index, report := range draft.Reports {
-			signatures[index] = report.getSignedDigest(g.NetworkID, draft.Epoch)
-		}
-		if !keyring.Verify(signatures...) {
+		if !agreement.VerifySignatures(keyring, draft.listSignatures(g.NetworkID), draft.Response) {
 			return errors.New("proposal has a report with an invalid signature")
 		}
 		return nil

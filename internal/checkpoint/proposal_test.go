@@ -48,6 +48,7 @@ func TestInvalidProposalsAreRejected(t *testing.T) {
 		"unknown reporter":     func(d *Draft) { d.Reports[3] = SignReport(f.genesis, getKeyring(5), 5, testEpoch, Report{}) },
 		"report of next epoch": func(d *Draft) { d.Reports[3] = SignReport(f.genesis, getKeyring(3), 3, testEpoch+1, Report{}) },
 		"changed clock":        func(d *Draft) { d.Reports[2].ClockMillis++ },
+		"changed signature":    func(d *Draft) { d.Reports[2].Signature[40]++ },
 		"changed section":      func(d *Draft) { d.Reports[2].Sections[0] = d.Reports[2].Sections[1] },
 		"other previous root":  func(d *Draft) { d.PreviousRoot[0]++ },
 		"other epoch":          func(d *Draft) { d.Epoch++ },
@@ -67,13 +68,18 @@ func TestInvalidProposalsAreRejected(t *testing.T) {
 		"fork by another key":   func(d *Draft) { resign(&d.ForkProofs[0][1], 2) },
 		"fork of unknown epoch": func(d *Draft) { d.ForkProofs[0][0].Epoch = 0 },
 	} {
-		draft, _ := f.buildValidDraft()
-		draft.ForkProofs = []ForkProof{f.buildForkProof(1)}
-		if mutate != nil {
-			mutate(draft)
-		}
-		if _, err := f.verifyDraft(draft); (err == nil) != (mutate == nil) {
-			t.Errorf("mutation %q: error is %v", name, err)
+		for _, isAggregated := range []bool{false, true} {
+			draft, _ := f.buildValidDraft()
+			draft.ForkProofs = []ForkProof{f.buildForkProof(1)}
+			if mutate != nil {
+				mutate(draft)
+			}
+			if isAggregated {
+				draft.AggregateSignatures(f.genesis.NetworkID, getKeyring(0))
+			}
+			if _, err := f.verifyDraft(draft); (err == nil) != (mutate == nil) {
+				t.Errorf("mutation %q, isAggregated %t: error is %v", name, isAggregated, err)
+			}
 		}
 	}
 }

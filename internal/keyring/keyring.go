@@ -39,11 +39,31 @@ func (k *Keyring) Sign(digest protocol.Hash) payment.Signature {
 
 // Verify implements protocol.Keyring.
 func (k *Keyring) Verify(signatures ...protocol.SignedDigest) bool {
+	return k.keyCache.VerifyAll(k.listItems(signatures))
+}
+
+// Aggregate implements protocol.Keyring.
+func (k *Keyring) Aggregate(signatures []protocol.SignedDigest) *protocol.Response {
+	response := edverify.AggregateSignatures(k.listItems(signatures))
+	return &response
+}
+
+// VerifyAggregate implements protocol.Keyring. An empty list is invalid.
+func (k *Keyring) VerifyAggregate(signatures []protocol.SignedDigest, response *protocol.Response) bool {
+	if len(signatures) == 0 {
+		return false
+	}
+	var group edverify.Group
+	copy(group.AddAggregate(len(signatures), response), k.listItems(signatures))
+	return group.Verify()
+}
+
+func (k *Keyring) listItems(signatures []protocol.SignedDigest) []edverify.Item {
 	items := make([]edverify.Item, len(signatures))
 	for index, signed := range signatures {
 		items[index] = k.GetSignatureItem(signed)
 	}
-	return k.keyCache.VerifyAll(items)
+	return items
 }
 
 // VerifyStrictly reports whether every signature is valid for every Ed25519 verifier, and not only by ZIP-215.

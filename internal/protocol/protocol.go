@@ -35,12 +35,19 @@ type SignedDigest struct {
 	Signature payment.Signature
 }
 
+// Response replaces the second halves of all signatures in a half-aggregate.
+type Response = [32]byte
+
 // Keyring signs as one validator and verifies the signatures of all validators.
 // It is safe for concurrent use. A signer index that is out of range fails verification.
 type Keyring interface {
 	Sign(digest Hash) payment.Signature
 	// Verify reports whether every signature is valid.
 	Verify(signatures ...SignedDigest) bool
+	// Aggregate returns the response of the half-aggregate of signatures, which is valid if each of them is.
+	Aggregate(signatures []SignedDigest) *Response
+	// VerifyAggregate reports whether a half-aggregate is valid. It ignores the second half of each signature.
+	VerifyAggregate(signatures []SignedDigest, response *Response) bool
 	ProveVRF(input Hash) (proof VRFProof, output Hash)
 	VerifyVRF(signer ValidatorIndex, input Hash, proof VRFProof) (output Hash, isValid bool)
 }

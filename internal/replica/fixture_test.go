@@ -42,6 +42,25 @@ func (plainKeyring) Verify(signatures ...protocol.SignedDigest) bool {
 	})
 }
 
+// Aggregate returns a hash of the whole signatures.
+func (plainKeyring) Aggregate(signatures []protocol.SignedDigest) *protocol.Response {
+	hash := sha256.New()
+	for _, signed := range signatures {
+		hash.Write(signed.Signature[:])
+	}
+	return (*protocol.Response)(hash.Sum(nil))
+}
+
+func (k plainKeyring) VerifyAggregate(signatures []protocol.SignedDigest, response *protocol.Response) bool {
+	completed := slices.Clone(signatures)
+	for index := range completed {
+		signed := &completed[index]
+		expected := plainKeyring(signed.Signer).Sign(signed.Digest)
+		copy(signed.Signature[32:], expected[32:])
+	}
+	return k.Verify(completed...) && *k.Aggregate(completed) == *response
+}
+
 func (k plainKeyring) ProveVRF(input protocol.Hash) (proof protocol.VRFProof, output protocol.Hash) {
 	signature := k.Sign(input)
 	copy(proof[:], signature[:])

@@ -94,12 +94,18 @@ func (l *Liar) sendTwoProposals(message []byte) {
 	if err != nil {
 		return
 	}
+	for index, report := range draft.Reports { // The proposal holds only half of each signature.
+		if decoded, err := checkpoint.DecodeReportMessage(l.config.Genesis, report.Signer, l.reports[report.Signer]); err == nil {
+			draft.Reports[index] = decoded.Report
+		}
+	}
 	changed := max(0, slices.IndexFunc(draft.Reports, func(report *checkpoint.SignedReport) bool { return report.Signer == l.config.Self }))
 	if draft.Reports[changed].Signer == l.config.Self {
 		draft.Reports[changed] = checkpoint.SignReport(l.config.Genesis, l.config.Keyring, l.config.Self, epoch, checkpoint.Report{})
 	} else {
 		draft.Reports = draft.Reports[1:]
 	}
+	draft.AggregateSignatures(l.config.Genesis.NetworkID, l.config.Keyring)
 	envelope.Proposal = draft.Encode()
 	first, second := partitionValidators(l.listOthers(), isInHalf)
 	l.pending.Send(message, first...)

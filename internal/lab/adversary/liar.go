@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
@@ -88,6 +89,8 @@ type Liar struct {
 	entries   []snow.Entry // scratch space
 	// equivocatedEpoch is the latest epoch for which this leader has sent two proposals.
 	equivocatedEpoch uint64
+	// reports holds the latest report message of each validator.
+	reports map[protocol.ValidatorIndex][]byte
 
 	mutex  sync.Mutex // guards rivals
 	rivals [][2]payment.Signed
@@ -97,7 +100,7 @@ type Liar struct {
 func New(inner *replica.Replica, config replica.Config) *Liar {
 	return &Liar{
 		Replica: inner, config: config, random: rand.New(rand.NewChaCha8(config.Seed)),
-		plot: &Plot{}, mode: scenario.FaultyNone, contested: map[entryKey]snow.Entry{},
+		plot: &Plot{}, mode: scenario.FaultyNone, contested: map[entryKey]snow.Entry{}, reports: map[protocol.ValidatorIndex][]byte{},
 		encoder: broadcast.New(broadcast.Config{
 			NetworkID: config.Genesis.NetworkID, Self: config.Self, ValidatorCount: len(config.Genesis.Validators),
 			HasSampleRoute:  broadcast.UsesSamples(len(config.Genesis.Validators), config.Genesis.Parameters.SampleSize, config.Genesis.LaneCount),
@@ -131,6 +134,8 @@ func (l *Liar) HandleMessage(now time.Time, from protocol.ValidatorIndex, messag
 		case wire.KindForward:
 			l.queueForward(from, message)
 			return
+		case checkpoint.KindReport:
+			l.reports[from] = message
 		case kindRival:
 			l.queueRival(from, message)
 			return

@@ -46,6 +46,13 @@ func (k hashKeyring) Verify(signatures ...protocol.SignedDigest) bool {
 	return true
 }
 
+// Aggregate returns zero, as the second half of every signature is.
+func (hashKeyring) Aggregate([]protocol.SignedDigest) *protocol.Response { return &protocol.Response{} }
+
+func (k hashKeyring) VerifyAggregate(signatures []protocol.SignedDigest, response *protocol.Response) bool {
+	return *response == protocol.Response{} && k.Verify(signatures...)
+}
+
 func (k hashKeyring) ProveVRF(input protocol.Hash) (proof protocol.VRFProof, output protocol.Hash) {
 	*(*protocol.Hash)(proof[:]) = k.computeTag(tagProof, k.self, &input)
 	return proof, k.computeTag(tagOutput, k.self, &input)
