@@ -140,10 +140,15 @@ func (m *sharedMachine) enqueuePacket(size packetSize) (delay step, isDropped bo
 }
 
 // sendPacket delivers a message of this validator after linkDelay and the queues of both machines, if there are any.
+// The queues apply from the warm-up on. A real network measures its links while it is idle, and a simulated one
+// only while all of its validators start at once.
 func (v *validator) sendPacket(linkDelay step, packet event) {
-	if s := v.shard; v.machine == nil {
+	switch s := v.shard; {
+	case v.machine == nil:
 		s.sendEvent(s.getShard(int(packet.to)), linkDelay, packet)
-	} else {
+	case !s.isLoaded:
+		s.sendEvent(s.validators[packet.to].shard, linkDelay, packet)
+	default:
 		packet.stage, packet.due = stageSenderQueue, s.now+linkDelay
 		s.insertEvent(packet)
 	}
