@@ -42,8 +42,8 @@ type MachineModel struct {
 // GetDefaultMachineModel returns the model that was fitted to virtual machines with 8 cores and 8 validators each.
 func GetDefaultMachineModel() MachineModel {
 	return MachineModel{
-		DatagramCost: 4600 * time.Nanosecond, KilobyteCost: 1150 * time.Nanosecond, IdleCostFactor: 10, BatchingBacklog: 3 * time.Millisecond,
-		SpeedRatio: 2, StallPercent: 8, StallDuration: 12 * time.Millisecond, ProcessDelay: 8 * time.Millisecond,
+		DatagramCost: 4600 * time.Nanosecond, KilobyteCost: 1600 * time.Nanosecond, IdleCostFactor: 10, BatchingBacklog: 3 * time.Millisecond,
+		SpeedRatio: 2, StallPercent: 8, StallDuration: 12 * time.Millisecond, ProcessDelay: 10 * time.Millisecond,
 	}
 }
 
