@@ -1,6 +1,6 @@
 # Status size
 
-Code: `internal/snow/announce.go`, `chainhash.go` and `answer.go`.
+Code: `internal/snow/announce.go`, `claims.go`, `chainhash.go` and `answer.go`. [Sharing a datagram](#sharing-a-datagram) describes the current encoding and budgets.
 
 ## Problem
 
@@ -121,10 +121,68 @@ Proposals had 16 to 22 KB with 150 validators and a flooder. None of this explai
 (8,842 contested coins). Rounds took 1.1 s there, and a closing epoch with an open entry waits 400 ms beyond its last change, so slow rounds are a likely cause, not an effect.
 One cost of a long epoch is gone: refreshes grew with it, up to 900 bytes. The waves of latency did not appear in the simulator, which has no shared processors.
 
+## Sharing a datagram
+
+A status now shares 1,472 bytes with a shard of 750 to 1,000, so its p99 matters more than its mean. The target was a p99 of 420 bytes.
+
+Figures are single runs of the simulator: 25 validators, beta 5, alpha 18, 200,000 wallets, 15,000 payments/s with 1% double spends, 70 ms ticks,
+1,472-byte datagrams, 3 s of warm-up and 6 s, seed 2. A private build chose the faulty batchers and recorded every honest status. No real machine ran this.
+
+A dump showed where the bytes were. All lanes sent their chain hashes in the same tick, 192 bytes and then none, and up to 384 after a checkpoint.
+Refreshes added 40 bytes for each lane on top. A batch with one exception took four bytes, and *honest* batchers gave the largest statuses, because the rivals are then spread over all batches.
+
+| Mean / p99 bytes | Before | Bit coding, lanes take turns with hashes, one budget | And salted hashes | And a lane limit of 80 |
+|---|---|---|---|---|
+| `losing-side`, no faulty batcher | 401 / 858 | 272 / 390 | 235 / 373 | |
+| `losing-side`, 2 faulty | 268 / 585 | 232 / 365 | 192 / 345 | |
+| `echo`, 4 faulty | 272 / 481 | 235 / 367 | 194 / 353 | |
+| `mixed-basic`, 2 faulty | 275 / 584 | 235 / 366 | 193 / 343 | |
+| `mixed-basic`, 2 faulty, one floods | 323 / 807 | 266 / 429 | 215 / 381 | |
+| `mixed-basic`, 4 faulty, one floods | 321 / 590 | 287 / 448 | 250 / 432 | 243 / 403 |
+| `mixed`, 30 validators, 3% loss, 0 and 4 faulty (seeds 5 and 4) | 291 / 777, 306 / 525 | | 200 / 365, 211 / 362 | |
+| No faults | 220 / 502 | | 154 / 271 | |
+| Worldwide, `losing-side`, no faulty batcher | 764 / 1,057 | | 423 / 601 | |
+| Worldwide, `losing-side`, 2 faulty | 502 / 804 | 367 / 497 | 328 / 449 | |
+| Worldwide, `mixed-basic`, 4 faulty | 476 / 768 | 359 / 496 | 338 / 505 | 325 / 488 |
+| `losing-side`, 15% and 50% double spends | 744, 1,335 | 629, 1,386 | | |
+
+We did not separate the three changes of the second column. At 1% double spends the p99 of ordinary payments rose by at most 6 ms. That of conflicts rose by
+at most 31 ms, except from 689 to 777 ms in one of four runs with loss, and from 531 to 557 ms in the run without faults.
+
+**One budget.** Copies of hashes and refreshed exceptions only repair losses, so they get what is left of 380 bytes, and stay due otherwise. That replaced the budget of a
+refresh's lane, the budget of 900 bytes and the limits on lists. The bitmap, which dropped the confidences of exceptions, is gone: a Golomb code takes one or two bits for a dense exception.
+The exceptions follow the runs, newest first, so a receiver decodes none of a closed batch, and none to find a member's locks.
+
+**Salted hashes. Wrong guess:** [above](#chain-hashes) we rejected a short hash under a key, because a faulty lessee learns the key. But the sender's chain is fixed by then,
+so the batcher needs a second preimage, and 12 bytes cost it the 2^96 that a collision of 24 did. It then misleads the receivers of one status, where a collision misled everybody.
+The chance after W hashes is now W / 2^96 and not its square. The salt has 12 bytes too, because a batcher that guesses it needs only 2^48 hashes.
+
+| `BenchmarkTick`, three alternating runs on a busy machine | ns per status |
+|---|---|
+| Before | 800 to 910, and later 670 to 860 |
+| SHA-256 of the salt and the chain hash | 1,380 to 1,500 |
+| AES of the salt, with the chain hash as the key | 910 to 1,010 |
+
+So counting costs about 0.2 us more, or 0.06% of a core. That benchmark has no exceptions.
+
+**The lane limit.** With two faulty batchers, the worst split and 5% double spends, the ordinary p99 rose from 541 and 574 ms (seeds 3 and 5) to 574 and 760.
+*Wrong guess: lanes were throttled too much.* Letting a lane use the free bytes gave 747 and 734, and limits of 128 or 160 bytes gave 752 and 743.
+The liars' lanes are slow by themselves, as at 1% before the change (707 ms). The old encoding had throttled them, and so gateways had avoided them.
+
+| Least limit of a lane | Those two p99, ms | p99 bytes with 4 faulty batchers | Their conflict p99 worldwide (1,354 ms before) |
+|---|---|---|---|
+| 96 | 574, 760 | 432 | 1,384 |
+| **80** | 576, 662 | 403 | 1,333 |
+| 64 | 539, 567 | 368 | 1,644 |
+
+Not built: predicting the losers from the receiver's own batches, which would make an exception implicit, so that a receiver that lacks the rival counts a vote.
+A flooding liar's false exceptions did not appear in the honest statuses that we read. Worldwide, many exceptions of honest lanes are winners that lag a round behind their batch.
+
 ## Open
 
+- **Worldwide statuses exceed 420 bytes,** most with honest batchers only: 100 batches with exceptions are then active. A longer tick there would reduce that number.
 - **Funded double spenders need no faulty batcher.** In a private build, one faulty gateway sent each rival to another honest lane. With 50 ms ticks a status had 605 bytes at
-  1,000 pairs a second and 1,103 at 5,000; with 100 ms ticks, 1,935 at 2,500. The median lane is then full too, so only the limit of 280 bytes a lane applies.
+  1,000 pairs a second and 1,103 at 5,000; with 100 ms ticks, 1,935 at 2,500. The median lane is then full too, so only the upper limit of a lane, now 400 bytes, applies.
   The liars of `flood` have no funds and do not do this. Batchers could penalize gateways whose payments are contested outside their home lane, but a terminal could then frame a gateway.
 - **A flooder still fills its lane's byte budget,** which raised shard traffic by 13 to 31%. Funded payments would do the same, so refusing unfunded ones gains nothing.
 - **A batcher that keeps sealing in the closing epoch** extends the grace period to its limit of 4 s.

@@ -16,7 +16,7 @@ const (
 	refreshBackoff = 3
 	// The exceptions of a lane's active batches get medianLaneFactor times the bytes of the median lane, within these
 	// limits. The upper one holds an honest lane in which half of all payments are contested at peak load.
-	minLaneExceptionBytes = 96
+	minLaneExceptionBytes = 80
 	maxLaneExceptionBytes = 400
 	medianLaneFactor      = 2
 	// A lane that needs floodFactor times its share has a backlog that grows in spite of the share. For floodedTicks it gets
