@@ -58,7 +58,7 @@ func TestEveryStatusHasANewSalt(t *testing.T) {
 	n, statusesBySalt := startTestNetwork(t, 5, 1), map[snow.Salt]string{}
 	n.isLost = func(sent delivery) bool {
 		if status, err := snow.DecodeStatus(sent.payload); err == nil {
-			identity := fmt.Sprint(sent.from, sent.payload)
+			identity := fmt.Sprintf("%d %x", sent.from, sent.payload)
 			require.Equal(t, cmp.Or(statusesBySalt[status.Salt], identity), identity, "two statuses have the salt %x", status.Salt)
 			statusesBySalt[status.Salt] = identity
 		}

@@ -155,15 +155,16 @@ func (r *bitReader) readRuns(runs []run, length int) []run {
 	previous := Preferred
 	for height := 0; height < length && !r.hasFailed(); {
 		next, count := run{start: height, confidence: None}, 1
-		switch code := r.readUnary(codeOtherRun); code {
+		code := r.readUnary(codeOtherRun)
+		switch code {
 		case codeNoneRun:
 			count += r.readGolomb(noneCountOrder)
-		default:
-			if code == codeLowerRun {
-				previous--
-			} else if code == codeOtherRun {
-				previous = Confidence(r.readBits(confidenceBits))
-			}
+		case codeLowerRun:
+			previous--
+		case codeOtherRun:
+			previous = Confidence(r.readBits(confidenceBits))
+		}
+		if code != codeNoneRun {
 			batchCode := r.readUnary(codeManyBatches)
 			if next.confidence, next.hasExceptions = previous, batchCode == codeExceptions; batchCode == codeManyBatches {
 				count = 2 + r.readGolomb(manyCountOrder)
