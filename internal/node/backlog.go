@@ -3,6 +3,8 @@ package node
 import (
 	"sync/atomic"
 	"time"
+
+	"voltra.dev/voltra/internal/protocol"
 )
 
 // At 90% of one core, the median tick is 3 ms late and the median voting job takes under 2 ms. See journal/overload.md.
@@ -15,23 +17,29 @@ const (
 // of other validators and of the disk delay neither a tick nor a job.
 type backlogDetector struct {
 	tickDueAt time.Time
-	// jobQueuedAt belongs to the running job of protocol.JobVoting, and is nil between jobs.
-	jobQueuedAt atomic.Pointer[time.Time]
+	// jobQueuedAt belongs to the running job of each class on the voting path, and is nil between jobs.
+	jobQueuedAt [protocol.JobVoting + 1]atomic.Pointer[time.Time]
 }
 
-// trackJob returns the task of a voting job that is queued at now.
-func (d *backlogDetector) trackJob(now time.Time, task func()) func() {
+// trackJob returns the task of a job that is queued at now.
+func (d *backlogDetector) trackJob(now time.Time, class protocol.JobClass, task func()) func() {
+	if class > protocol.JobVoting {
+		return task
+	}
 	return func() {
-		d.jobQueuedAt.Store(&now)
+		d.jobQueuedAt[class].Store(&now)
 		task()
-		d.jobQueuedAt.Store(nil)
+		d.jobQueuedAt[class].Store(nil)
 	}
 }
 
 // hasBacklog is called at a tick, after the messages of that iteration.
 func (d *backlogDetector) hasBacklog(now time.Time, input *loopInput) bool {
-	queuedAt := d.jobQueuedAt.Load()
+	for class := range d.jobQueuedAt {
+		if queuedAt := d.jobQueuedAt[class].Load(); queuedAt != nil && now.Sub(*queuedAt) > maxVotingJobDelay {
+			return true
+		}
+	}
 	return !d.tickDueAt.IsZero() && now.Sub(d.tickDueAt) > maxTickDelay ||
-		queuedAt != nil && now.Sub(*queuedAt) > maxVotingJobDelay ||
 		len(input.received) >= maxIterationBatches || len(input.submissions) > maxIterationSubmissions
 }

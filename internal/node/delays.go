@@ -18,7 +18,8 @@ const maxRoundInterval = 300 * time.Millisecond
 // delayMetrics measures the delays that this process adds to a round. docs/operations.md defines the stages.
 // The trigger of a status is the scheduled time of its tick, or the arrival of the datagrams that completed its round.
 type delayMetrics struct {
-	receive, verify, build, sync, send, status, round prometheus.Observer
+	receive, build, sync, send, status, round prometheus.Observer
+	jobs                                      [protocol.JobClassCount]prometheus.Observer // nil for a class that is not measured
 
 	// The event loop owns lastStatusTime.
 	lastStatusTime time.Time
@@ -36,7 +37,8 @@ func newDelayMetrics(registry prometheus.Registerer) *delayMetrics {
 	}, []string{"stage"})
 	get := stages.WithLabelValues
 	return &delayMetrics{
-		receive: get("receive"), verify: get("verify"), build: get("build"), sync: get("sync"), send: get("send"), status: get("status"), round: get("round"),
+		receive: get("receive"), build: get("build"), sync: get("sync"), send: get("send"), status: get("status"), round: get("round"),
+		jobs: [protocol.JobClassCount]prometheus.Observer{protocol.JobBatching: get("pack"), protocol.JobVoting: get("verify"), protocol.JobCheckpoint: get("checkpoint")},
 	}
 }
 
@@ -69,9 +71,12 @@ func (d *delayMetrics) recordStatusesSent() {
 	}
 }
 
-// trackVotingJob returns a job that also measures the time from this call until its completion has run.
-func (d *delayMetrics) trackVotingJob(job protocol.Job) protocol.Job {
-	queuedAt, run := time.Now(), job.Run
+// trackJob returns a job that also measures the time from this call until its completion has run.
+func (d *delayMetrics) trackJob(job protocol.Job) protocol.Job {
+	observer, queuedAt, run := d.jobs[job.Class], time.Now(), job.Run
+	if observer == nil {
+		return job
+	}
 	job.Run = func() protocol.Completion {
 		complete := run()
 		if complete == nil {
@@ -79,7 +84,7 @@ func (d *delayMetrics) trackVotingJob(job protocol.Job) protocol.Job {
 		}
 		return func(now time.Time) {
 			complete(now)
-			d.verify.Observe(time.Since(queuedAt).Seconds())
+			observer.Observe(time.Since(queuedAt).Seconds())
 		}
 	}
 	return job

@@ -95,6 +95,8 @@ func (l *eventLoop) run(ctx context.Context) (err error) {
 	for class := range l.workers {
 		l.workers[class] = startWorker()
 	}
+	// On a machine with few cores, the execution of a checkpoint would halve the speed of batch verification.
+	l.workers[protocol.JobCheckpoint].addTask(lowerThreadPriority)
 	defer func() {
 		close(l.stopping)
 		for _, jobWorker := range l.workers {
@@ -232,12 +234,8 @@ func (l *eventLoop) dispatchOutput() error {
 		return errNeedsSnapshot
 	}
 	for _, job := range output.Jobs {
-		task := func() { l.runJob(job) }
-		if job.Class == protocol.JobVoting {
-			job = l.delays.trackVotingJob(job)
-			task = l.backlog.trackJob(time.Now(), task)
-		}
-		l.workers[job.Class].addTask(task)
+		job = l.delays.trackJob(job)
+		l.workers[job.Class].addTask(l.backlog.trackJob(time.Now(), job.Class, func() { l.runJob(job) }))
 	}
 	return nil
 }

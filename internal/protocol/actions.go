@@ -26,7 +26,8 @@ type JobClass uint8
 
 // Job classes, most urgent first.
 const (
-	JobVoting     JobClass = iota // batch verification
+	JobBatching   JobClass = iota // verification of the payments of this validator's next batch
+	JobVoting                     // verification of the other validators' batches
 	JobCheckpoint                 // proposals, certificates and execution
 	JobService                    // reads on behalf of peers and terminals
 	JobClassCount
