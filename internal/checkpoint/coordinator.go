@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -175,6 +176,17 @@ func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
 	if view > c.voter.GetTimerView() {
 		c.voter.AdvanceTimer(now, view)
 		c.advanceState(now)
+	}
+}
+
+// SkipAbsentLeader starts with view 1 if the last proposal has a report of its leader, and none of the leader of view 0.
+// It is for a network in which many validators are missing: a view change costs far less than a timeout.
+func (c *Coordinator) SkipAbsentLeader(now time.Time) {
+	if previous := c.config.PreviousBundle; previous != nil {
+		reporters := previous.Proposal.Reporters
+		if !slices.Contains(reporters, c.leaders.GetLeader(0)) && slices.Contains(reporters, c.leaders.GetLeader(1)) {
+			c.AdvanceToView(now, 1)
+		}
 	}
 }
 

@@ -36,7 +36,7 @@ func (r *Replica) getSilentShare() float64 {
 
 func (r *Replica) tickCheckpoint(now time.Time) {
 	r.coordinator.Tick(now)
-	// The shards of a leader that was too many views ahead can be accepted now.
+	// The shards of a leader that was ahead of the timer view can be accepted now.
 	if view := r.coordinator.GetView(); view != r.rounds.view {
 		r.rounds.view = view
 		r.broadcaster.RetryDeferred(now)
@@ -117,5 +117,18 @@ func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, tra
 	if r.sampleRoute != nil {
 		r.sampleRoute.Advance(now, r.header.Number)
 	}
+	// With stalled rounds, no vote needs the others to have opened the epoch before its batches arrive.
+	r.epochs[1].isBatching = r.rounds.isStalled
+	r.releaseOutcomes(now)
 	r.applyNextBundle()
+}
+
+// releaseOutcomes sends the attestations and replies that a checkpoint has completed, without waiting for a round.
+func (r *Replica) releaseOutcomes(now time.Time) {
+	if !r.restart.isVoting {
+		return
+	}
+	r.logVotes()
+	r.attestor.SendOutcomes()
+	r.gateway.AnswerSettled(now)
 }

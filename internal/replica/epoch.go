@@ -15,9 +15,13 @@ const (
 	switchDelay = 150 * time.Millisecond
 	// minGracePeriod lets the last batches of the closing epoch arrive.
 	minGracePeriod = switchDelay + 150*time.Millisecond
+	// stalledGracePeriod does so with stalled rounds, when batchers switch without a delay.
+	stalledGracePeriod = 200 * time.Millisecond
 	// The grace period is 3/4 of the epoch interval. It extends up to twice the interval while
 	// a confidence in the closing epoch has changed within settleTime.
 	settleTime = 400 * time.Millisecond
+	// splitSettleTicks replaces settleTime while a split vote waits for its checkpoint.
+	splitSettleTicks = 2
 	// stallTimeout is the time for which batches wait without any decision before the rounds count as stalled.
 	stallTimeout = 2 * time.Second
 	// budgetSlack covers the time by which a batcher can open an epoch before this validator.
@@ -88,6 +92,9 @@ func (r *Replica) tickEpoch(now time.Time) {
 	r.logVotes()
 	r.output.AppendRecord(closing.number, wire.RecordFreeze, nil)
 	r.rounds.reportedAt = now
+	if r.rounds.isStalled {
+		r.coordinator.SkipAbsentLeader(now)
+	}
 	r.coordinator.SubmitReport(now, r.BuildReport(now))
 }
 
@@ -115,7 +122,11 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 func (r *Replica) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 	timing, age := r.config.Timing, now.Sub(r.epochs[1].openedAt)
 	if r.rounds.isStalled && progress.PendingEntryCount > 0 {
-		return age >= minGracePeriod // only checkpoints finalize payments, so they run back to back
+		return age >= stalledGracePeriod // only checkpoints finalize payments, so they run back to back
+	}
+	// Only a checkpoint settles a split vote. Honest batchers have left the closing epoch after half of the grace period.
+	if progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks && age >= r.getGracePeriod()/2 {
+		return true
 	}
 	isSettled := progress.IsClosingSettled || time.Duration(progress.ClosingIdleTicks)*timing.Tick >= settleTime
 	return age >= 2*timing.EpochInterval || (isSettled && age >= r.getGracePeriod())

@@ -21,6 +21,10 @@ type Progress struct {
 	Conflicts                             ConflictCounts
 	// IsClosingSettled means that no answer can change a confidence in the closing epoch.
 	IsClosingSettled bool
+	// IsClosingDecided means that every batch of the closing epoch is decided, apart from single entries.
+	IsClosingDecided bool
+	// HasSplitVote means that the rounds have decided a batch and locked no rival of one of its contested coins.
+	HasSplitVote bool
 	// ClosingIdleTicks is the time since a confidence in the closing epoch changed, apart from those of overtaken batches.
 	ClosingIdleTicks int
 }
@@ -39,11 +43,22 @@ func (v *Voter) IsIdle() bool {
 	return len(v.conflicts) == 0
 }
 
+func (v *Voter) isVoteSplit(coin *coinState) (isSplit bool) {
+	for _, entry := range coin.entries {
+		if int(entry.state.confidence) >= v.config.Parameters.LockConfidence {
+			return false
+		}
+		isSplit = isSplit || (entry.batch.confidence == v.beta && !entry.state.isClosed)
+	}
+	return isSplit
+}
+
 // GetProgress returns the current Progress.
 func (v *Voter) GetProgress() Progress {
 	progress := Progress{
 		DecidedBatchCount: v.decidedBatchCount, OpenConflictCount: len(v.conflicts), Conflicts: v.conflictCounts,
-		IsClosingSettled: true, ClosingIdleTicks: v.tick - v.epochs[0].changedTick,
+		IsClosingSettled: true, IsClosingDecided: true, HasSplitVote: slices.ContainsFunc(v.conflicts, v.isVoteSplit),
+		ClosingIdleTicks: v.tick - v.epochs[0].changedTick,
 	}
 	for _, epoch := range v.epochs {
 		for index := range epoch.lanes {
@@ -53,6 +68,7 @@ func (v *Voter) GetProgress() Progress {
 					progress.IsClosingSettled = false
 				}
 				if batch.confidence < v.beta {
+					progress.IsClosingDecided = progress.IsClosingDecided && epoch != v.epochs[0]
 					progress.PendingEntryCount += len(batch.Payments)
 					progress.OldestPendingTicks = max(progress.OldestPendingTicks, v.tick-batch.addedTick)
 				}
