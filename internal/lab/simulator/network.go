@@ -111,6 +111,7 @@ func (v *validator) sendMessage(message protocol.Message) {
 		} else {
 			fate, delivery.size = v.planDatagramMessage(to, message.Payload)
 		}
+		delivery.size = s.scalePacket(wire.Kind(message.Payload[0]), delivery.size)
 		if fate.isLost || s.conditions.isBlocked(v.index, to) || !wire.IsWithinLimit(message.Payload) {
 			continue
 		}

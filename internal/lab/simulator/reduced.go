@@ -93,6 +93,16 @@ func isAttestationRequest(kind wire.Kind) bool {
 	return kind == wire.KindAttestationRequest || kind == wire.KindEntryAttestationRequest
 }
 
+// scalePacket gives the shards of a checkpoint the load that they have in the modelled network. Their payloads grow
+// with the validator count, and a small one needs about twice as many shards per byte; see journal/checkpoint-traffic.md.
+func (s *simulation) scalePacket(kind wire.Kind, size packetSize) packetSize {
+	if kind == wire.KindShard {
+		factor := max(1, (s.config.ModelledValidatorCount+s.plan.ValidatorCount)/(2*s.plan.ValidatorCount))
+		size.byteCount, size.datagramCount = size.byteCount*uint32(factor), size.datagramCount*uint16(factor)
+	}
+	return size
+}
+
 // replaceLatencies restricts the latencies of statistics to the payments with attestations.
 func (s *simulation) replaceLatencies(statistics *history.Statistics) {
 	if s.config.ModelledValidatorCount == 0 {
