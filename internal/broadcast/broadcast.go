@@ -103,7 +103,7 @@ func (b *Broadcaster) Encode(topic Topic, payload []byte) []protocol.Message {
 	return b.EncodeForSilentShare(topic, payload, 0)
 }
 
-// EncodeForSilentShare is Encode with more parity, for a network in which silentShare, from 0 to 1, of the validators send nothing.
+// EncodeForSilentShare is Encode with more parity, for a network in which silentShare of the validators send nothing.
 func (b *Broadcaster) EncodeForSilentShare(topic Topic, payload []byte, silentShare float64) []protocol.Message {
 	if b.config.ValidatorCount < 2 || len(payload) > MaxPayloadBytes {
 		return nil

@@ -134,6 +134,29 @@ func TestModifiedShardIsNeverDecoded(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstRootOfACheckpointPayloadIsRelayed(t *testing.T) {
+	network, topic, first := newTestNetwork(64, 1400, nil), Topic{Kind: TopicBatch + 1}, generatePayload(1, 5000)
+	network.sendMessages(0, network.validators[0].Encode(topic, first))
+	network.checkDelivered(t, first)
+	network.transmit = func(from, _ protocol.ValidatorIndex, message []byte) []byte {
+		if from != 0 {
+			t.Fatalf("validator %d relayed a second root", from)
+		}
+		return message
+	}
+	network.sendMessages(0, network.validators[0].Encode(topic, generatePayload(2, 5000)))
+}
+
+func TestParityFollowsTheSilentShare(t *testing.T) {
+	origin, payload := newTestNetwork(200, 1400, nil).validators[0], generatePayload(1, 77_000)
+	countShards := func(silentShare float64) int {
+		return len(origin.EncodeForSilentShare(testTopic, payload, silentShare))
+	}
+	if none, some, most := countShards(0), countShards(0.1), countShards(0.19); none >= some || some >= most || countShards(1) != most {
+		t.Fatalf("silent shares 0, 0.1, 0.19 and 1 give %d, %d, %d and %d shards, expected a rise up to 0.19 only", none, some, most, countShards(1))
+	}
+}
+
 func TestAtMostTwoRootsAreRelayedAndDelivered(t *testing.T) {
 	network := newTestNetwork(64, 1400, nil)
 	payloads := [][]byte{generatePayload(1, 5000), generatePayload(2, 5000), generatePayload(3, 5000)}

@@ -70,7 +70,8 @@ func (b *Broadcaster) processShard(now, arrivalTime time.Time, from protocol.Val
 		return
 	}
 
-	if shareMask != 0 && !root.relayed.hasIndex(s.index) {
+	// Only the second root of a batch is of use to others: it proves a fork.
+	if shareMask != 0 && !root.relayed.hasIndex(s.index) && (s.channel.kind == TopicBatch || root == b.roots[s.channel]) {
 		root.relayed.addIndex(s.index)
 		receivers := routes.listSecondHop(s.index, shareMask, b.config.Self)
 		b.relayedBytes.Renew(now)

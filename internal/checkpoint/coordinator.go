@@ -237,19 +237,24 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 }
 
 // Authorize is broadcast.Config.Authorize for the checkpoint topics of this epoch.
+// It defers a view until the timer reaches it, so that only one leader at a time can make this validator relay.
 func (c *Coordinator) Authorize(origin protocol.ValidatorIndex, topic broadcast.Topic, payloadSize int) broadcast.Verdict {
+	switch {
+	case !c.isValidBroadcast(origin, topic, payloadSize):
+		return broadcast.Reject
+	case topic.Index > c.voter.GetTimerView():
+		return broadcast.Defer
+	}
+	return broadcast.Accept
+}
+
+func (c *Coordinator) isValidBroadcast(origin protocol.ValidatorIndex, topic broadcast.Topic, payloadSize int) bool {
 	maxSize := agreement.GetMaxCertificateSize(len(c.config.Genesis.Validators))
 	if topic.Kind == TopicEnvelope {
 		maxSize = c.getMaxBroadcastEnvelopeSize(topic.Index)
 	}
-	switch {
-	case topic.Kind < TopicEnvelope || topic.Kind > TopicCertificate || topic.Epoch != c.epoch || topic.Index > agreement.MaxView,
-		payloadSize > maxSize || origin != c.leaders.GetLeader(topic.Index) || c.isFaulty[origin]:
-		return broadcast.Reject
-	case !c.isInWindow(topic.Index):
-		return broadcast.Defer
-	}
-	return broadcast.Accept
+	return topic.Kind >= TopicEnvelope && topic.Kind <= TopicCertificate && topic.Epoch == c.epoch && topic.Index <= agreement.MaxView &&
+		payloadSize <= maxSize && origin == c.leaders.GetLeader(topic.Index) && !c.isFaulty[origin]
 }
 
 // getMaxBroadcastEnvelopeSize limits what a leader can make this validator relay before any validator can verify it.
@@ -269,7 +274,7 @@ func (c *Coordinator) getMaxBroadcastEnvelopeSize(view uint32) int {
 
 // HandleBroadcast processes a delivered payload of a checkpoint topic. It can retain payload.
 func (c *Coordinator) HandleBroadcast(_ time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) {
-	if c.Authorize(origin, topic, len(payload)) != broadcast.Accept {
+	if !c.isValidBroadcast(origin, topic, len(payload)) || !c.isInWindow(topic.Index) {
 		return
 	}
 	switch topic.Kind {

@@ -129,7 +129,7 @@ func TestAuthorize(t *testing.T) {
 		expected broadcast.Verdict
 	}{
 		{0, broadcast.Topic{Kind: TopicEnvelope, Epoch: testEpoch}, 10_000, broadcast.Accept},
-		{2, broadcast.Topic{Kind: TopicLock, Epoch: testEpoch, Index: 2}, 400, broadcast.Accept},
+		{2, broadcast.Topic{Kind: TopicLock, Epoch: testEpoch, Index: 2}, 400, broadcast.Defer},
 		{c.leaders.GetLeader(3), broadcast.Topic{Kind: TopicLock, Epoch: testEpoch, Index: 3}, 400, broadcast.Defer},
 		{1, broadcast.Topic{Kind: TopicEnvelope, Epoch: testEpoch}, 400, broadcast.Reject},
 		{0, broadcast.Topic{Kind: TopicCertificate, Epoch: testEpoch}, 10_000, broadcast.Reject},
@@ -140,6 +140,10 @@ func TestAuthorize(t *testing.T) {
 		if actual := c.Authorize(test.origin, test.topic, test.size); actual != test.expected {
 			t.Errorf("%+v: verdict is %d", test, actual)
 		}
+	}
+	c.AdvanceToView(time.Time{}, 2)
+	if actual := c.Authorize(2, broadcast.Topic{Kind: TopicLock, Epoch: testEpoch, Index: 2}, 400); actual != broadcast.Accept {
+		t.Errorf("verdict on a lock of the timer view is %d", actual)
 	}
 }
 

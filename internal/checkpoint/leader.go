@@ -187,13 +187,11 @@ func (c *Coordinator) broadcastCertificate(topicKind uint8, certificate *agreeme
 	c.broadcastPayload(topicKind, certificate.View, certificate.Encode(), &c.config.Actions.Messages)
 }
 
-// broadcastPayload encodes payload in a job, and appends the messages to queue. After view 0 it
-// uses the most parity, because too little can be what failed the earlier views.
+// broadcastPayload encodes payload in a job, and appends the messages to queue. Each view adds
+// parity, because too little can be what failed the earlier ones.
 func (c *Coordinator) broadcastPayload(topicKind uint8, view uint32, payload []byte, queue *[]protocol.Message) {
-	silentShare := 1.0
-	if view == 0 {
-		silentShare = c.config.GetSilentShare()
-	}
+	const sharePerView = 0.05
+	silentShare := c.config.GetSilentShare() + sharePerView*float64(view)
 	c.startJob(func() protocol.Completion {
 		messages := c.config.EncodeBroadcast(broadcast.Topic{Kind: topicKind, Epoch: c.epoch, Index: view}, payload, silentShare)
 		return func(time.Time) { *queue = append(*queue, messages...) }

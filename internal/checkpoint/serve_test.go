@@ -51,7 +51,11 @@ func TestRelayedEnvelopeSizeGrowsOnlyWithTheTimerView(t *testing.T) {
 		return c.Authorize(c.leaders.GetLeader(view), broadcast.Topic{Kind: TopicEnvelope, Epoch: testEpoch, Index: view}, size)
 	}
 	for view := range uint32(viewWindow + 1) {
-		require.Equal(t, broadcast.Accept, authorize(view, 512<<10), "view %d", view)
+		expected := broadcast.Defer
+		if view == 0 {
+			expected = broadcast.Accept
+		}
+		require.Equal(t, expected, authorize(view, 512<<10), "view %d", view)
 		require.Equal(t, broadcast.Reject, authorize(view, 1<<20), "view %d", view)
 	}
 	c.AdvanceToView(node.network.now, 3)
