@@ -217,7 +217,7 @@ func TestArrivingAnswersDeferTheFirstRetry(t *testing.T) {
 		300 * time.Millisecond: 300*time.Millisecond + missingRetryInterval, 580 * time.Millisecond: slowRetryInterval,
 	} {
 		attested := collection{order: order, requestedAt: start}
-		attested.setChoice((&attestorSelector{firstCount: len(order)}).chooseFirst(order))
+		attested.setChoice(chooseAll(order))
 		for index := range lastAnswerTime / (20 * time.Millisecond) {
 			attested.addAnswer(start.Add((index+1)*20*time.Millisecond), receivedOutcome{source: &signedOutcomes{}, attestor: order[index]})
 		}

@@ -49,7 +49,7 @@ const (
 // attestorSelector chooses the attestors to ask.
 type attestorSelector struct {
 	self protocol.ValidatorIndex
-	// firstCount attestors are asked while too few are known to be reliable. No choice is larger, apart from probes.
+	// firstCount attestors are asked while too few are known to be reliable. No choice is larger, apart from probes and chooseAll.
 	firstCount int
 	threshold  params.AttestationThreshold
 	baseMargin int
@@ -113,7 +113,11 @@ func newAttestorSelector(self protocol.ValidatorIndex, validatorCount int, thres
 
 // chooseFirst returns the choice that needs no measurement.
 func (s *attestorSelector) chooseFirst(order []protocol.ValidatorIndex) choice {
-	positions := make([]int, min(len(order), s.firstCount))
+	return chooseAll(order[:min(len(order), s.firstCount)])
+}
+
+func chooseAll(order []protocol.ValidatorIndex) choice {
+	positions := make([]int, len(order))
 	for position := range positions {
 		positions[position] = position
 	}
@@ -137,6 +141,10 @@ func (s *attestorSelector) chooseFastest(now time.Time, order []protocol.Validat
 	}
 	s.keys = keys
 	minCount := s.threshold.RequiredCount + s.baseMargin
+	// The threshold of the whole order needs a smaller share, but over half. Below that, more requests would only add load.
+	if len(keys)-exposedCount < s.threshold.RequiredCount+minMargin && 2*reliableCount > len(keys) {
+		return chooseAll(order)
+	}
 	if s.threshold.RequiredCount == 0 || minCount >= s.firstCount || reliableCount < minCount {
 		return s.chooseFirst(order)
 	}

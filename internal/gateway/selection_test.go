@@ -140,3 +140,17 @@ func TestFastAttestorsThatWithholdAnswersDelayFewPayments(t *testing.T) {
 	}
 	require.InDelta(t, marginDecay*paymentCount, delayedCount, liarCount)
 }
+
+func TestSelectorAsksTheWholeOrderOnlyIfThatHelps(t *testing.T) {
+	for silentCount, expectedCount := range map[int]int{28: 68, 32: 96, 33: 160, 40: 160, 48: 96, 96: 96} {
+		f := newSelectorFixture(2000)
+		f.getLag = func(attestor protocol.ValidatorIndex) time.Duration {
+			if slices.Index(f.order, attestor) < silentCount {
+				return -1
+			}
+			return 0
+		}
+		f.measurePayments(2)
+		require.Len(t, f.listChosen(false), expectedCount, "%d of the first 96 are silent", silentCount)
+	}
+}
