@@ -109,3 +109,5 @@ until a probe happened to reach a third.
 
 That the gateways were proven is an inference from the code: the records do not name gateways. The model reproduces it (`TestProvenGatewaysCannotKeepConfirmingEachOthersDeclines`).
 A terminal that has no proven gateway yet can still get a false decline, if the first two of its three answers are forged and the third is no admission.
+
+[terminal-proof.md](terminal-proof.md) has the present hedge delay, and the rank of a race's winner.

@@ -11,7 +11,7 @@ import (
 
 // A gateway measures the lag of attestors: the time from its own outcome to their answer. It then asks only
 // the fastest that a threshold needs, and a margin. No choice affects safety, because the terminal checks
-// the thresholds against its own order. journal/attestations.md has the measurements.
+// the thresholds against its own order. journal/attestations.md and journal/terminal-proof.md have the measurements.
 const (
 	// The margin is at least minMargin, and 1/marginDivisor of the required count.
 	minMargin     = 3
