@@ -179,12 +179,12 @@ func TestVotingRules(t *testing.T) {
 
 func TestTimeoutGrowsWithView(t *testing.T) {
 	voter := newTestVoter()
-	voter.Tick(testTime) // the timer has not started
+	voter.Tick(testTime, 0) // the timer has not started
 	voter.StartTimer(testTime)
 	var timeoutMillis []int
 	for elapsedMillis := range 4000 {
 		view := voter.GetTimerView()
-		if voter.Tick(testTime.Add(time.Duration(elapsedMillis) * time.Millisecond)); voter.GetTimerView() != view {
+		if voter.Tick(testTime.Add(time.Duration(elapsedMillis)*time.Millisecond), 0); voter.GetTimerView() != view {
 			timeoutMillis = append(timeoutMillis, elapsedMillis)
 		}
 	}

@@ -87,9 +87,9 @@ func (v *Voter) StartTimer(now time.Time) {
 	}
 }
 
-// Tick raises the timer view by one if its timeout has elapsed.
-func (v *Voter) Tick(now time.Time) {
-	if !v.deadline.IsZero() && !now.Before(v.deadline) {
+// Tick raises the timer view by one if at most earlyBy of its timeout remains.
+func (v *Voter) Tick(now time.Time, earlyBy time.Duration) {
+	if !v.deadline.IsZero() && v.deadline.Sub(now) <= earlyBy {
 		v.AdvanceTimer(now, v.timerView+1)
 	}
 }

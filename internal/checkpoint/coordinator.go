@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -163,6 +162,7 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 	if c.report != nil {
 		return
 	}
+	c.skipAbsentLeader(now)
 	c.report = SignReport(c.config.Genesis, c.config.Keyring, c.config.Self, c.epoch, report)
 	c.config.Actions.AppendRecord(c.epoch, recordReport, c.report.appendTo([]byte{recordVersion}))
 	c.advanceState(now)
@@ -179,21 +179,10 @@ func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
 	}
 }
 
-// SkipAbsentLeader starts with view 1 if the last proposal has a report of its leader, and none of the leader of view 0.
-// It is for a network in which many validators are missing: a view change costs far less than a timeout.
-func (c *Coordinator) SkipAbsentLeader(now time.Time) {
-	if previous := c.config.PreviousBundle; previous != nil {
-		reporters := previous.Proposal.Reporters
-		if !slices.Contains(reporters, c.leaders.GetLeader(0)) && slices.Contains(reporters, c.leaders.GetLeader(1)) {
-			c.AdvanceToView(now, 1)
-		}
-	}
-}
-
 // Tick runs the view timer, answers queued requests and repeats its own. Call it about every 50 ms.
 func (c *Coordinator) Tick(now time.Time) {
 	if c.certificate == nil {
-		c.voter.Tick(now)
+		c.tickTimer(now)
 	}
 	c.serveRequests(now)
 	c.advanceState(now)

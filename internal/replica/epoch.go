@@ -92,9 +92,6 @@ func (r *Replica) tickEpoch(now time.Time) {
 	r.logVotes()
 	r.output.AppendRecord(closing.number, wire.RecordFreeze, nil)
 	r.rounds.reportedAt = now
-	if r.rounds.isStalled {
-		r.coordinator.SkipAbsentLeader(now)
-	}
 	r.coordinator.SubmitReport(now, r.BuildReport(now))
 }
 

@@ -1,0 +1,57 @@
+package checkpoint
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// Validator i leads view i.
+func TestOnlyAnAbsentLeaderWithAPresentSuccessorIsSkipped(t *testing.T) {
+	for name, test := range map[string]struct {
+		silentShare  float64
+		reporters    []protocol.ValidatorIndex
+		expectedView uint32
+	}{
+		"first absent":  {0.3, []protocol.ValidatorIndex{1, 2, 3}, 1},
+		"both present":  {0.3, []protocol.ValidatorIndex{0, 1, 2}, 0},
+		"both absent":   {0.3, []protocol.ValidatorIndex{2, 3, 4}, 0},
+		"after a start": {0.3, nil, 0},
+		"no outage":     {0.2, []protocol.ValidatorIndex{1, 2, 3}, 0},
+	} {
+		n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+		coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+		if test.reporters != nil {
+			coordinator.config.PreviousBundle = &Bundle{Proposal: &Proposal{Reporters: test.reporters}}
+		}
+		coordinator.config.GetSilentShare = func() float64 { return test.silentShare }
+		coordinator.SubmitReport(n.now, Report{})
+		require.Equal(t, test.expectedView, coordinator.GetView(), name)
+	}
+}
+
+func TestTimeoutIsHalvedInAnOutageUntilAnEnvelopeArrives(t *testing.T) {
+	for name, test := range map[string]struct {
+		silentShare     float64
+		hasEnvelope     bool
+		expectedTimeout time.Duration
+	}{
+		"outage":              {0.3, false, testViewTimeout / 2},
+		"outage and envelope": {0.3, true, testViewTimeout},
+		"a fifth silent":      {0.2, false, testViewTimeout},
+	} {
+		n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+		coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+		coordinator.config.GetSilentShare = func() float64 { return test.silentShare }
+		coordinator.EnableVoting(n.now)
+		coordinator.SubmitReport(n.now, Report{})
+		coordinator.isEnvelopeSeen[0] = test.hasEnvelope
+		coordinator.Tick(n.now.Add(test.expectedTimeout - time.Millisecond))
+		require.Equal(t, uint32(0), coordinator.GetView(), name)
+		coordinator.Tick(n.now.Add(test.expectedTimeout))
+		require.Equal(t, uint32(1), coordinator.GetView(), name)
+	}
+}
