@@ -144,7 +144,7 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 		return
 	}
 	b.isVerifying = true
-	b.config.Actions.StartJob(protocol.JobBatching, func() protocol.Completion {
+	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
 		forgers := b.findForgers()
 		payments := make([]lane.Payment, 0, len(b.selected))
 		for _, selected := range b.selected {

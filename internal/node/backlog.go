@@ -3,8 +3,6 @@ package node
 import (
 	"sync/atomic"
 	"time"
-
-	"voltra.dev/voltra/internal/protocol"
 )
 
 // At 90% of one core, the median tick is 3 ms late and the median voting job takes under 2 ms. See journal/overload.md.
@@ -17,29 +15,23 @@ const (
 // of other validators and of the disk delay neither a tick nor a job.
 type backlogDetector struct {
 	tickDueAt time.Time
-	// jobQueuedAt belongs to the running job of each class on the voting path, and is nil between jobs.
-	jobQueuedAt [protocol.JobVoting + 1]atomic.Pointer[time.Time]
+	// jobQueuedAt belongs to the running job of protocol.JobVoting, and is nil between jobs.
+	jobQueuedAt atomic.Pointer[time.Time]
 }
 
-// trackJob returns the task of a job that is queued at now.
-func (d *backlogDetector) trackJob(now time.Time, class protocol.JobClass, task func()) func() {
-	if class > protocol.JobVoting {
-		return task
-	}
+// trackJob returns the task of a voting job that is queued at now.
+func (d *backlogDetector) trackJob(now time.Time, task func()) func() {
 	return func() {
-		d.jobQueuedAt[class].Store(&now)
+		d.jobQueuedAt.Store(&now)
 		task()
-		d.jobQueuedAt[class].Store(nil)
+		d.jobQueuedAt.Store(nil)
 	}
 }
 
 // hasBacklog is called at a tick, after the messages of that iteration.
 func (d *backlogDetector) hasBacklog(now time.Time, input *loopInput) bool {
-	for class := range d.jobQueuedAt {
-		if queuedAt := d.jobQueuedAt[class].Load(); queuedAt != nil && now.Sub(*queuedAt) > maxVotingJobDelay {
-			return true
-		}
-	}
+	queuedAt := d.jobQueuedAt.Load()
 	return !d.tickDueAt.IsZero() && now.Sub(d.tickDueAt) > maxTickDelay ||
+		queuedAt != nil && now.Sub(*queuedAt) > maxVotingJobDelay ||
 		len(input.received) >= maxIterationBatches || len(input.submissions) > maxIterationSubmissions
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/transport"
 )
 
@@ -18,13 +17,10 @@ func TestBacklogIsALateTickAnOldJobOrQueuedInput(t *testing.T) {
 	require.False(t, detector.hasBacklog(now.Add(maxTickDelay), input))
 	require.True(t, detector.hasBacklog(now.Add(maxTickDelay+1), input))
 
-	for class := range protocol.JobClassCount {
-		isOnVotingPath := class == protocol.JobBatching || class == protocol.JobVoting
-		detector.trackJob(now.Add(-maxVotingJobDelay), class, func() {
-			require.False(t, detector.hasBacklog(now, input))
-			require.Equal(t, isOnVotingPath, detector.hasBacklog(now.Add(1), input))
-		})()
-	}
+	detector.trackJob(now.Add(-maxVotingJobDelay), func() {
+		require.False(t, detector.hasBacklog(now, input))
+		require.True(t, detector.hasBacklog(now.Add(1), input))
+	})()
 	require.False(t, detector.hasBacklog(now.Add(1), input), "the job has ended")
 
 	for range maxIterationBatches {

@@ -235,7 +235,11 @@ func (l *eventLoop) dispatchOutput() error {
 	}
 	for _, job := range output.Jobs {
 		job = l.delays.trackJob(job)
-		l.workers[job.Class].addTask(l.backlog.trackJob(time.Now(), job.Class, func() { l.runJob(job) }))
+		task := func() { l.runJob(job) }
+		if job.Class == protocol.JobVoting {
+			task = l.backlog.trackJob(time.Now(), task)
+		}
+		l.workers[job.Class].addTask(task)
 	}
 	return nil
 }

@@ -238,11 +238,10 @@ func TestJobClassesAreIndependentAndStartAfterApplied(t *testing.T) {
 			output.Applied = []*ledger.Transition{{Header: &ledger.Header{Number: 1}}}
 			output.StartJob(protocol.JobCheckpoint, newJob("slow", 100*time.Millisecond))
 			output.StartJob(protocol.JobCheckpoint, newJob("after slow", 0))
-			output.StartJob(protocol.JobVoting, newJob("voting", 10*time.Millisecond))
-			output.StartJob(protocol.JobBatching, newJob("batching", 0))
+			output.StartJob(protocol.JobVoting, newJob("voting", 0))
 		})
 		time.Sleep(200 * time.Millisecond)
-		f.expectEvents("applied", "batching", "voting", "slow", "after slow")
+		f.expectEvents("applied", "voting", "slow", "after slow")
 	})
 }
 

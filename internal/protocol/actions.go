@@ -26,8 +26,7 @@ type JobClass uint8
 
 // Job classes, most urgent first.
 const (
-	JobBatching   JobClass = iota // verification of the payments of this validator's next batch
-	JobVoting                     // verification of the other validators' batches
+	JobVoting     JobClass = iota // batch verification
 	JobCheckpoint                 // proposals, certificates and execution
 	JobService                    // reads on behalf of peers and terminals
 	JobClassCount
