@@ -1,5 +1,7 @@
 # Wake-ups and CPU per datagram
 
+[process-delay.md](process-delay.md) later replaced the thread policy of section 1 and the period of section 2.
+
 ## Problem
 
 At 2,000 validators, sending took 10% of a validator's CPU, and receiving and the scheduler as much again. The

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	wheelSlotDuration = drainInterval // one wake-up serves the receiver and the wheel
-	wheelSlotCount    = 4096          // longer delays are shortened to about 12 s
+	wheelSlotCount    = 12288         // longer delays are shortened to about 12 s
 	maxWheelBytes     = 128 << 20
 	wheelChunkBytes   = 16 << 10
 	maxFreeWheelSlots = 256
