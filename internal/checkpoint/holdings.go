@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxRequestBatches is the number of batches in one request, and maxBatchRequests the number of requests per attempt.
+	// maxRequestBatches is the most batches in one request, and maxBatchRequests the most requests per attempt.
 	maxRequestBatches = 16
 	maxBatchRequests  = 16
 	// batchFetchDelay gives the broadcast time to deliver an eligible batch before it is requested.
@@ -227,7 +227,8 @@ func (c *Coordinator) fetchBatches(now time.Time, held *heldProposal, holders []
 		return true
 	}
 	if peerCount := held.fetch.beginAttempt(now, c.retryInterval); peerCount > 0 {
-		for indexes := range slices.Chunk(missingIndexes, maxRequestBatches) {
+		// A peer whose queue is full of liars' requests answers only a first request at once, so many peers are asked for little.
+		for indexes := range slices.Chunk(missingIndexes, (len(missingIndexes)+maxBatchRequests-1)/maxBatchRequests) {
 			request := wire.NewMessage(KindEligibleRequest, c.epoch)
 			for _, index := range indexes {
 				eligible := &held.Eligible[index]

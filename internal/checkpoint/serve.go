@@ -16,6 +16,12 @@ const (
 	servedBytesPerSecond = 4 << 20
 	servedBurstBytes     = 1 << 20
 	sharePeriod          = time.Minute
+	// Liars can make all validators answer at once, and the answers compete with the statuses. So the ordinary
+	// requests get a validator's part of networkBytesPerSecond, and at least minOrdinaryBytesPerSecond (90 datagrams).
+	networkBytesPerSecond     = 32 << 20
+	minOrdinaryBytesPerSecond = 128 << 10
+	// From urgentView on every request is urgent: a faulty batcher can leave half of the validators without megabytes of eligible batches.
+	urgentView = 2
 	// requestCostBytes is the charge for a request, and the least charge for an answer.
 	requestCostBytes = 512
 	// requestLifetime exceeds every interval at which a request is repeated.
@@ -35,25 +41,47 @@ type request struct {
 // RequestQueue holds the requests of peers and their charges. It passes from one Coordinator to the next,
 // so that a new epoch does not renew the peers' shares.
 type RequestQueue struct {
-	*peerbudget.Queue[request]
-	shares *peerbudget.Budget
+	// urgent holds the requests from a leader, and those for a leader's envelope or lock. ordinary holds the others.
+	urgent, ordinary *peerbudget.Queue[request]
+	shares           *peerbudget.Budget
 }
 
 // NewRequestQueue returns an empty RequestQueue.
 func NewRequestQueue(validatorCount int) *RequestQueue {
-	return &RequestQueue{
-		Queue: peerbudget.NewQueue[request](peerbudget.QueueLimits{
-			BytesPerSecond: servedBytesPerSecond, BurstBytes: servedBurstBytes, RequestBytes: requestCostBytes,
+	newQueue := func(bytesPerSecond int) *peerbudget.Queue[request] {
+		return peerbudget.NewQueue[request](peerbudget.QueueLimits{
+			BytesPerSecond: bytesPerSecond, BurstBytes: min(bytesPerSecond, servedBurstBytes), RequestBytes: requestCostBytes,
 			MaxPeerRequests: maxBatchRequests * maxRequestBatches, Lifetime: requestLifetime,
-		}),
-		shares: peerbudget.New(peerbudget.Limits{Reserved: servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount, Period: sharePeriod}),
+		})
 	}
+	return &RequestQueue{
+		urgent:   newQueue(servedBytesPerSecond),
+		ordinary: newQueue(min(max(networkBytesPerSecond/validatorCount, minOrdinaryBytesPerSecond), servedBytesPerSecond)),
+		shares:   peerbudget.New(peerbudget.Limits{Reserved: servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount, Period: sharePeriod}),
+	}
+}
+
+// CountWaiting returns the number of peers with a queued request. A peer counts once for each queue.
+func (q *RequestQueue) CountWaiting() int {
+	return q.urgent.CountWaiting() + q.ordinary.CountWaiting()
+}
+
+func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, kind wire.Kind) *peerbudget.Queue[request] {
+	if c.voter.GetTimerView() >= urgentView {
+		return c.config.Requests.urgent
+	}
+	for view := c.voter.GetView(); c.isInWindow(view); view++ {
+		if leader := c.leaders.GetLeader(view); leader == from || (leader == c.config.Self && (kind == KindEnvelopeRequest || kind == KindLockRequest)) {
+			return c.config.Requests.urgent
+		}
+	}
+	return c.config.Requests.ordinary
 }
 
 // handleRequest queues a request for an envelope, a lock, a proposal, a chain or batches.
 func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
-	g, queue := c.config.Genesis, c.config.Requests
-	queue.shares.Renew(now)
+	g, shares, queue := c.config.Genesis, c.config.Requests.shares, c.selectQueue(from, kind)
+	shares.Renew(now)
 	for range maxRequestBatches {
 		next := request{kind: kind, epoch: epoch}
 		switch kind {
@@ -65,7 +93,7 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 		if kind == KindProposalRequest || kind == KindEligibleRequest {
 			reader.ReadInto(next.hash[:])
 		}
-		if reader.HasFailed() || queue.shares.GetAvailable(from) == 0 {
+		if reader.HasFailed() || shares.GetAvailable(from) == 0 {
 			break
 		}
 		if answer := c.findAnswer(next); answer.appendBody != nil {
@@ -77,16 +105,21 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 	}
 	// Only a request that competes with others waits for the next tick.
 	if queue.CountWaiting() == 1 {
-		c.serveRequests(now)
+		c.serveQueue(now, queue)
 	}
 }
 
-// serveRequests sends the answers that the rate allows.
+// serveRequests sends the answers that the rates allow.
 func (c *Coordinator) serveRequests(now time.Time) {
-	queue := c.config.Requests
+	c.serveQueue(now, c.config.Requests.urgent)
+	c.serveQueue(now, c.config.Requests.ordinary)
+}
+
+func (c *Coordinator) serveQueue(now time.Time, queue *peerbudget.Queue[request]) {
+	shares := c.config.Requests.shares
 	for peer, next, isFound := queue.TakeRequest(now); isFound; peer, next, isFound = queue.TakeRequest(now) {
 		var message []byte
-		if answer := c.findAnswer(next); answer.appendBody != nil && queue.shares.GetAvailable(peer) > 0 {
+		if answer := c.findAnswer(next); answer.appendBody != nil && shares.GetAvailable(peer) > 0 {
 			message = answer.appendBody(wire.NewMessage(answer.kind, next.epoch))
 			if answer.kind == KindEnvelope {
 				c.config.Actions.SendAfterSync(message, peer) // R4
@@ -94,7 +127,7 @@ func (c *Coordinator) serveRequests(now time.Time) {
 				c.config.Actions.Send(message, peer)
 			}
 		}
-		queue.shares.Charge(peer, queue.ChargeAnswer(now, len(message)))
+		shares.Charge(peer, queue.ChargeAnswer(now, len(message)))
 	}
 }
 

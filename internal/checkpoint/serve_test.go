@@ -14,18 +14,24 @@ import (
 
 // A leader that gets no chain from the reporters of private forks has no quorum of reports.
 func TestFloodOfBatchRequestsDelaysNoChainAndGetsOnlyItsShare(t *testing.T) {
-	const validatorCount, faultyCount, firstFaulty, leader = 2000, 400, 100, 0
+	t.Run("limited by the shares", func(t *testing.T) { checkFloodOfBatchRequests(t, 20) })
+	t.Run("limited by the rate", func(t *testing.T) { checkFloodOfBatchRequests(t, 400) })
+}
+
+func checkFloodOfBatchRequests(t *testing.T, faultyCount int) {
+	const validatorCount, firstFaulty = 2000, 100
 	f := newFixture(t, validatorCount, 2)
 	chain := f.extendChain(nil, 0, 0, 500)
 	node := startAlone(t, f, 4, chain)
 	c, start := node.coordinator, node.network.now
+	leader := c.leaders.GetLeader(0)
 	batchRequest := append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...)
 	faultyBytes := 0
 	for offset := time.Duration(0); offset < sharePeriod; offset += testTick {
 		now, isChainRequested := start.Add(offset), offset%time.Second == 10*testTick
 		node.actions.Messages = nil
 		for peer := range protocol.ValidatorIndex(faultyCount) {
-			if c.HandleMessage(now, firstFaulty+peer, batchRequest); isChainRequested && peer == faultyCount/2 {
+			if c.HandleMessage(now, firstFaulty+peer, batchRequest); isChainRequested && int(peer) == faultyCount/2 {
 				c.HandleMessage(now, leader, wire.NewMessage(KindChainRequest, testEpoch, 0, 1))
 			}
 		}
@@ -39,7 +45,7 @@ func TestFloodOfBatchRequestsDelaysNoChainAndGetsOnlyItsShare(t *testing.T) {
 		}
 	}
 	shareBytes := servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount
-	require.Greater(t, faultyBytes, faultyCount*len(chain[0].Encoded))
+	require.Greater(t, faultyBytes, min(faultyCount*shareBytes, minOrdinaryBytesPerSecond*int(sharePeriod/time.Second)))
 	require.LessOrEqual(t, faultyBytes, faultyCount*(shareBytes+len(chain[0].Encoded)))
 }
 
@@ -63,4 +69,49 @@ func TestRelayedEnvelopeSizeGrowsOnlyWithTheTimerView(t *testing.T) {
 	require.Equal(t, broadcast.Accept, authorize(3, largestSize))
 	c.isFaulty[c.leaders.GetLeader(3)] = true
 	require.Equal(t, broadcast.Reject, authorize(3, 1))
+}
+
+// The answers compete with 2,500 status datagrams a second, on every machine at once.
+func TestFloodOfBatchRequestsGetsFewDatagramsAndDelaysNoFirstRequest(t *testing.T) {
+	const validatorCount, faultyCount, firstFaulty, firstHonest, seconds = 2000, 400, 100, 1000, 10
+	const maxDatagramsPerSecond, maxBurstDatagrams, datagramBytes = 100, 110, 1400
+	f := newFixture(t, validatorCount, 2)
+	chain := f.extendChain(nil, 0, 0, 150)
+	node := startAlone(t, f, 4, chain)
+	c, start := node.coordinator, node.network.now
+	request := append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...)
+	sentBytes, isAnswered := 0, map[protocol.ValidatorIndex]bool{}
+	for offset := time.Duration(0); offset < seconds*time.Second; offset += testTick {
+		now, honest := start.Add(offset), firstHonest+protocol.ValidatorIndex(offset/time.Second)
+		node.actions.Messages = nil
+		if offset%time.Second == 10*testTick {
+			c.HandleMessage(now, honest, request)
+		}
+		for peer := range protocol.ValidatorIndex(faultyCount) {
+			c.HandleMessage(now, firstFaulty+peer, request)
+		}
+		c.serveRequests(now)
+		for _, message := range node.actions.Messages {
+			sentBytes, isAnswered[message.To[0]] = sentBytes+len(message.Payload), true
+		}
+		require.LessOrEqual(t, sentBytes/datagramBytes, maxBurstDatagrams+int(offset*maxDatagramsPerSecond/time.Second), "datagrams until %v", offset)
+		require.Equal(t, offset%time.Second >= 10*testTick, isAnswered[honest], "honest request answered at %v", offset)
+	}
+}
+
+func TestLateCheckpointIsServedAtTheFullRate(t *testing.T) {
+	const requesterCount = 50
+	f := newFixture(t, 2000, 2)
+	chain := f.extendChain(nil, 0, 0, 150)
+	countAnswers := func(view uint32) int {
+		node := startAlone(t, f, 4, chain)
+		node.coordinator.AdvanceToView(node.network.now, view)
+		node.actions.Messages = nil
+		for peer := range protocol.ValidatorIndex(requesterCount) {
+			node.coordinator.HandleMessage(node.network.now, 100+peer, append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...))
+		}
+		return len(slices.DeleteFunc(node.actions.Messages, func(message protocol.Message) bool { return wire.Kind(message.Payload[0]) != KindEligible }))
+	}
+	require.Less(t, countAnswers(urgentView-1), requesterCount/2)
+	require.Equal(t, requesterCount, countAnswers(urgentView))
 }
