@@ -57,6 +57,7 @@ the worst case.
 A certificate has 77 KB and takes 18 ms to verify. A checkpoint without conflicts therefore broadcasts 260 KB, within the budget,
 and costs a follower about 63 ms. **That misses the budget of 15 ms.** It is 4,000 Ed25519 signatures at 15 us each, or 0.03 core
 at 2 s epochs. Aggregate signatures would remove the two certificates' share; they were not tried.
+Proposals and locks have since been [half-aggregated](checkpoint-traffic.md), which saves bytes and no processor time.
 
 If a batch of signatures fails, each is verified alone: 57 ms for 1,201 votes with a fifth invalid. The senders are then ignored
 for the rest of the checkpoint, so they can cause this once each. Bisection was not built: with a fifth invalid, almost every
