@@ -62,8 +62,18 @@ The last row has only the first 8 to 10 s of the cut. With 2,000 validators, 50,
 Batchers could stop at the lock, so that the freeze needs no grace period at all. That would save about 250 ms, but voids
 can enter only the closing epoch, and would never get a vote.
 
-**At 15,000 payments/s the p50 is 1.9 s and the p99 is 7 s.** Our first guess was that the last batches miss the freeze. That was wrong: 340 ms of grace and a round in
+**At 15,000 payments/s the target of 2 s is missed.** The p99 was 7.5 s. Our first guess was that the last batches miss the freeze. That was wrong: 340 ms of grace and a round in
 every tick changed nothing, and nearly every batch was eligible. The slow 4% belong to frequent payers, whose chains fall seconds behind after one gap.
+A payer's [window](admission.md) counts final payments since the checkpoint, and with stalled rounds there are none. So the payments behind the gap stayed in their backoff.
+
+| Option, seed 1, 11 to 13 s of the cut | p50 / p90 / p99 from 5 s, ms | Result |
+|---|---|---|
+| As before | 1,873 / 2,500 / 7,498 | |
+| Live entries widen the window | 2,059 / 2,702 / 10,865 | Worse, probably because entries that overtake their predecessor's epoch are left out |
+| No backoff while the chain grows | 1,818 / 2,312 / 4,782 | Not kept: one slow chain would make any number of payments repeat their forwards |
+| No backoff within twice the length of the run | 1,979 / 2,497 / 5,166 | Chosen. The p99 of a second falls from 7.5 to 4.2 s within 10 s |
+
+Checkpoints take about 1.1 s at this rate. Epochs held up to half more entries than payments, so retries are a further cost. We did not look into that.
 
 ## Split votes
 

@@ -40,6 +40,12 @@ func (c *payerChain) isInWindow(spend *lane.Payment) bool {
 	return spend.Sequence <= c.finalSequence+c.recentSpendCount
 }
 
+// isNearRun reports whether spend is at most twice the run's length ahead of it. With stalled rounds,
+// no payment is final before its checkpoint, so only the run shows that a payer is busy.
+func (c *payerChain) isNearRun(spend *lane.Payment) bool {
+	return spend.Sequence <= c.nextSequence+2*(c.nextSequence-c.finalSequence)
+}
+
 // addEntry extends the run if spend is its next payment.
 func (c *payerChain) addEntry(spend *lane.Payment, laneIndex int) (isExtended bool) {
 	if spend.Sequence != c.nextSequence || spend.Amount > c.balance {

@@ -69,6 +69,22 @@ func TestBackoffBehindAGapEndsInThePayersWindow(t *testing.T) {
 	}
 }
 
+func TestBackoffBehindAGapEndsNearARunOfUndecidedEntries(t *testing.T) {
+	const sequence = 15
+	f := newFixture(t)
+	spend := f.createPayment(1, setSequence(sequence))
+	f.submitPayment(spend)
+	for entryCount := uint64(1); entryCount <= 6; entryCount++ {
+		f.addEntry(0, f.createPayment(1, setSequence(entryCount-1)), snow.Voted)
+		f.countForwards(spend)
+		f.runFor(f.router.getTimeout() + testTick)
+		// The backoff permits a forward after 1 and 3 entries.
+		if count, isNear := f.countForwards(spend), 3*entryCount >= sequence; entryCount > 1 && (count > 0) != (isNear || entryCount == 3) {
+			t.Errorf("%d forwards of sequence %d after %d entries, with isNear %t", count, sequence, entryCount, isNear)
+		}
+	}
+}
+
 func TestSubmissionDoesNotRestartTheBlockedTime(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1, setSequence(1))

@@ -174,7 +174,7 @@ func (g *Gateway) startRoute(now time.Time, spend *lane.Payment, current *route)
 
 // followGap handles a payment without an entry that cannot apply yet, which is no fault of a lane. It is blocked while
 // its payer's chain does not grow. Otherwise it follows that chain into its lane, with an exponential backoff.
-// The backoff ends in the payer's window, or a backlog would drain by one payment per broadcast.
+// The backoff ends in the payer's window and near its run, or a backlog would drain by one payment per broadcast.
 func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 	spend, current := tracked.watch.Payment, &tracked.route
 	chain := *g.chains.getChain(spend)
@@ -189,7 +189,7 @@ func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 			g.setPriority(now, tracked, priorityBlocked)
 			g.editPayer(spend, func(payer *pendingPayer) { payer.nextSequence = 0 })
 		}
-	case waitTime > timeout<<min(current.retryCount, maxBackoffBits), waitTime > timeout && chain.isInWindow(spend):
+	case waitTime > timeout<<min(current.retryCount, maxBackoffBits), waitTime > timeout && (chain.isInWindow(spend) || chain.isNearRun(spend)):
 		laneIndex := chain.lastLane
 		if laneIndex < 0 || g.router.isAvoided(now, laneIndex) {
 			laneIndex = g.router.chooseLane(now, spend, 0)
