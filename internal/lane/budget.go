@@ -15,6 +15,9 @@ const (
 // GetMaxBatchSize returns the largest encoded size in bytes of a batch under these rules.
 func (r Rules) GetMaxBatchSize() int { return maxHeaderSize + r.MaxBatchPayments*MaxPaymentSize }
 
+// GetBudgetBytes returns the bytes that a lane earns in BudgetInterval.
+func (r Rules) GetBudgetBytes() int { return r.MaxBatchPayments * budgetBytesPerPayment }
+
 // Budget paces one lane in one epoch. A batcher stays within it, and validators neither relay nor
 // verify a broadcast beyond it. It has no effect on validity: repair fetches whatever the sample holds.
 type Budget struct {
@@ -25,7 +28,7 @@ type Budget struct {
 
 // NewBudget returns a budget that starts to accrue at startedAt.
 func (r Rules) NewBudget(startedAt time.Time) Budget {
-	return Budget{startedAt: startedAt, fullBatchBytes: r.MaxBatchPayments * budgetBytesPerPayment}
+	return Budget{startedAt: startedAt, fullBatchBytes: r.GetBudgetBytes()}
 }
 
 // CountPayments returns how many typical payments the unspent budget covers.

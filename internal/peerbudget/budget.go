@@ -18,7 +18,7 @@ type Limits struct {
 	Shared int
 	// PerPeer is the most for one peer. 0 means that only Reserved and Shared apply.
 	PerPeer int
-	// Period is the interval at which Budget.Renew clears all use. It is 0 for a resource that is held until Budget.Release.
+	// Period is the interval at which Budget.Renew clears the use. It is 0 for a resource that is held until Budget.Release.
 	Period time.Duration
 }
 
@@ -39,11 +39,17 @@ func New(limits Limits) *Budget {
 }
 
 // Renew starts a new period if Limits.Period has passed, or if the clock has stepped back by as much.
+// Use beyond the limits of the past periods stays charged, so large items do not raise a peer's rate.
 func (b *Budget) Renew(now time.Time) {
-	if now.Sub(b.renewedAt).Abs() >= b.limits.Period {
-		clear(b.used)
-		b.totalUsed, b.renewedAt = 0, now
+	elapsed := now.Sub(b.renewedAt).Abs()
+	if elapsed < b.limits.Period {
+		return
 	}
+	allowed := float64(max(b.limits.Reserved, b.limits.Shared)) * float64(elapsed) / float64(b.limits.Period)
+	for peer, used := range b.used {
+		b.Release(peer, int(min(float64(used), allowed)))
+	}
+	b.renewedAt = now
 }
 
 // GetAvailable returns the amount that peer can still use.

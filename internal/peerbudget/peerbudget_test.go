@@ -38,8 +38,19 @@ func TestBudgetIsRenewedOncePerPeriod(t *testing.T) {
 	}{{0, 10}, {999 * time.Millisecond, 0}, {time.Second, 10}, {1500 * time.Millisecond, 0}, {-time.Hour, 10}} {
 		budget.Renew(startTime.Add(step.offset))
 		require.Equal(t, step.expectedAvailable, budget.GetAvailable(1), "at %v", step.offset)
-		budget.Charge(1, 25)
+		budget.Charge(1, step.expectedAvailable)
 	}
+}
+
+func TestUseBeyondTheLimitsOutlastsItsPeriod(t *testing.T) {
+	budget := New(Limits{Reserved: 10, Period: time.Second})
+	budget.Renew(startTime)
+	budget.Charge(1, 37)
+	for index, expectedAvailable := range []int{0, 0, 3, 10} {
+		budget.Renew(startTime.Add(time.Duration(index+1) * time.Second))
+		require.Equal(t, expectedAvailable, budget.GetAvailable(1), "after %d periods", index+1)
+	}
+	require.Zero(t, budget.GetTotalUsed())
 }
 
 // Faulty peers ask for large answers without pause, each also as its first request. The honest peer asks once a second.

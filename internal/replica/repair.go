@@ -15,13 +15,37 @@ const (
 	// Each gap is pulled from two holders, because one can be lying.
 	pullSourceCount  = 2
 	maxPulledBatches = 8
-	// In each pullPeriod a lessee gets one batch, and up to twice the largest batch size while others leave room.
+	// minPulledBytes is the charge for a pull, and the least charge for its answer.
+	minPulledBytes = 512
+	// pullPeriod is the period of a lessee's share, and the time for which a pull stays queued.
 	pullPeriod = 500 * time.Millisecond
+	// With a partial sample the answers compete with the statuses. They then get these parts of one lane's byte rate.
+	withinSharePercent, beyondSharePercent = 200, 40
 )
 
-func (r *Replica) getPullLimits() peerbudget.Limits {
-	return peerbudget.Limits{
-		Reserved: 1, Shared: r.getUploadShare(networkServedBytesPerSecond), PerPeer: 2 * r.epochs[0].rules.GetMaxBatchSize(), Period: pullPeriod,
+// pullQueues serves the batches that lessees pull. Each lessee has an equal share of the rate of withinShare, so
+// the liars have a fifth of it. beyondShare lets a lessee close a longer gap at once, unless liars use it up.
+type pullQueues struct {
+	shares                   *peerbudget.Budget
+	withinShare, beyondShare *peerbudget.Queue[*lane.Batch]
+}
+
+func (r *Replica) newPullQueues() pullQueues {
+	rules, sampleSize := r.epochs[0].rules, r.config.Genesis.Parameters.SampleSize
+	withinRate, beyondRate := maxServedBytesPerSecond, r.getUploadShare(networkUnleasedBytesPerSecond)
+	if laneRate := rules.GetBudgetBytes() * int(time.Second/lane.BudgetInterval); sampleSize < len(r.peers) {
+		withinRate, beyondRate = laneRate*withinSharePercent/100, laneRate*beyondSharePercent/100
+	}
+	getPeriodBytes := func(bytesPerSecond int) int { return bytesPerSecond / int(time.Second/pullPeriod) }
+	newQueue := func(bytesPerSecond int) *peerbudget.Queue[*lane.Batch] {
+		return peerbudget.NewQueue[*lane.Batch](peerbudget.QueueLimits{
+			BytesPerSecond: bytesPerSecond, BurstBytes: min(getPeriodBytes(bytesPerSecond), servedBurstBytes),
+			RequestBytes: minPulledBytes, MaxPeerRequests: maxPulledBatches * r.config.Genesis.LaneCount, Lifetime: pullPeriod,
+		})
+	}
+	return pullQueues{
+		shares:      peerbudget.New(peerbudget.Limits{Reserved: min(getPeriodBytes(withinRate)/sampleSize, 2*rules.GetMaxBatchSize()), Period: pullPeriod}),
+		withinShare: newQueue(withinRate), beyondShare: newQueue(beyondRate),
 	}
 }
 
@@ -58,14 +82,25 @@ func (r *Replica) handleBatchRequest(from protocol.ValidatorIndex, message []byt
 	if _, isLessee := slices.BinarySearch(r.leases.GetLessees(epoch.number, epoch.number), from); !isLessee {
 		return
 	}
-	batches, budget := epoch.lanes[laneIndex].chain.GetBatches(), r.serving.pulledBytes
-	budget.Renew(r.now)
+	batches, pulls := epoch.lanes[laneIndex].chain.GetBatches(), &r.serving.pulls
+	pulls.shares.Renew(r.now)
 	for _, batch := range batches[min(height, len(batches)):min(height+count, len(batches))] {
-		if budget.GetAvailable(from) == 0 {
-			return
+		queue := pulls.beyondShare
+		if pulls.shares.GetAvailable(from) > 0 {
+			pulls.shares.Charge(from, max(len(batch.Encoded), minPulledBytes))
+			queue = pulls.withinShare
 		}
-		budget.Charge(from, len(batch.Encoded))
-		r.output.Send(append([]byte{byte(wire.KindBatch)}, batch.Encoded...), from)
+		// Only a request that competes with others waits for the next tick.
+		if queue.AddRequest(r.now, from, batch, len(batch.Encoded)); queue.CountWaiting() == 1 {
+			r.servePulls(r.now, queue)
+		}
+	}
+}
+
+func (r *Replica) servePulls(now time.Time, queue *peerbudget.Queue[*lane.Batch]) {
+	for peer, batch, isFound := queue.TakeRequest(now); isFound; peer, batch, isFound = queue.TakeRequest(now) {
+		queue.ChargeAnswer(now, len(batch.Encoded))
+		r.output.Send(append([]byte{byte(wire.KindBatch)}, batch.Encoded...), peer)
 	}
 }
 

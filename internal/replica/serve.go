@@ -40,8 +40,7 @@ type servingQueues struct {
 	lastBundles map[protocol.ValidatorIndex]servedBundle
 	// checkpointParts is served by the coordinator.
 	checkpointParts *checkpoint.RequestQueue
-	// pulledBytes counts the batches that lessees pull.
-	pulledBytes *peerbudget.Budget
+	pulls           pullQueues
 }
 
 type servedBundle struct {
@@ -71,7 +70,7 @@ func (r *Replica) initializeServing() {
 		backupBundles:        newQueue(r.getUploadShare(networkBackupBytesPerSecond)),
 		lastBundles:          map[protocol.ValidatorIndex]servedBundle{},
 		checkpointParts:      checkpoint.NewRequestQueue(len(r.peers)),
-		pulledBytes:          peerbudget.New(r.getPullLimits()),
+		pulls:                r.newPullQueues(),
 	}
 }
 
@@ -108,10 +107,13 @@ func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorInde
 
 func (q *servingQueues) hasRequests() bool {
 	return q.certificates.CountWaiting()+q.unleasedCertificates.CountWaiting()+
-		q.providedBundles.CountWaiting()+q.backupBundles.CountWaiting()+q.checkpointParts.CountWaiting() > 0
+		q.providedBundles.CountWaiting()+q.backupBundles.CountWaiting()+q.checkpointParts.CountWaiting()+
+		q.pulls.withinShare.CountWaiting()+q.pulls.beyondShare.CountWaiting() > 0
 }
 
 func (r *Replica) tickServing(now time.Time) {
+	r.servePulls(now, r.serving.pulls.withinShare)
+	r.servePulls(now, r.serving.pulls.beyondShare)
 	r.serveCertificates(now, r.serving.certificates)
 	r.serveCertificates(now, r.serving.unleasedCertificates)
 	r.serveBundle(now, r.serving.providedBundles)
