@@ -55,7 +55,9 @@ The receiver and the link emulation woke every 3 ms.
 | 3 | 2.0, 2.1, 1.8, 1.9 | 358, 359, 359, 360 | 411, 415, 414, 412 | 0.44, 0.44, 0.42, 0.42 |
 | 1 | 0.7, 0.7, 0.7, 0.6 | 352, 356, 355, 352 | 405, 407, 410, 403 | 0.45, 0.45, 0.48, 0.44 |
 
-That is 7 of p99 for 0.03 core. An idle validator still reads every 3 ms.
+That is 7 of p99 for 0.03 core. By calculation, an idle validator among 2,000 wakes about 60 more times a second for its refreshes.
+An idle devnet of 20, on a busy machine, took 1.16% and 1.20% of a core per validator before these three changes, and 1.29% and 1.19% after them.
+A period of 3 ms only while idle gave 1.30% and 1.27% there, and was not kept.
 
 ## Tried and not kept
 

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// drainInterval is the time between reads under load. A wake-up costs more CPU than ten datagrams,
-	// so an idle validator reads its refreshes less often. See journal/process-delay.md.
-	drainInterval, idleDrainInterval = time.Millisecond, 3 * time.Millisecond
+	// drainInterval is the time between reads under load. A wake-up costs more CPU than ten datagrams.
+	drainInterval = time.Millisecond
 	// maxReadsPerBatch bounds the delay and size of one batch of Receive during a flood.
 	maxReadsPerBatch = 8
 	readBatchSize    = 32
@@ -73,20 +72,16 @@ func (r *receiver) run() {
 			}
 		}
 		// Sleep only if the next datagram is likely to arrive meanwhile; otherwise block in the read.
-		interval := drainInterval
-		if r.isIdle.Load() {
-			interval = idleDrainInterval
-		}
-		if canBatchReads && isDrained && packetCount > 0 && r.now-waitStartTime < interval/2 {
-			r.waitForNextSlot(interval)
+		if canBatchReads && isDrained && packetCount > 0 && r.now-waitStartTime < drainInterval/2 {
+			r.waitForNextSlot()
 		}
 		waitStartTime = r.getUptime()
 	}
 }
 
-// waitForNextSlot waits for at most interval, which also bounds the delay of Close.
-func (r *receiver) waitForNextSlot(interval time.Duration) {
-	deadline := r.getUptime().Truncate(interval) + interval
+// waitForNextSlot waits for at most drainInterval, which also bounds the delay of Close.
+func (r *receiver) waitForNextSlot() {
+	deadline := r.getUptime().Truncate(drainInterval) + drainInterval
 	r.receiveTimer.setDeadline(deadline)
 	for r.getUptime() < deadline {
 		<-r.receiveTimer.expired

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -82,7 +81,6 @@ type Transport struct {
 	streams    *streams
 
 	receiveTimer, wheelTimer *slotTimer
-	isIdle                   atomic.Bool
 
 	linkMutex sync.Mutex // serializes config.Link.Plan
 
@@ -174,9 +172,6 @@ func (t *Transport) Send(messages []protocol.Message) {
 
 // Receive returns the channel of inbound messages. Close does not close it.
 func (t *Transport) Receive() <-chan []Received { return t.inbox.batches }
-
-// SetIdle selects fewer wake-ups, for up to 2 ms more delay of inbound datagrams.
-func (t *Transport) SetIdle(isIdle bool) { t.isIdle.Store(isIdle) }
 
 // Close discards queued messages, waits for the transport's goroutines and releases its sockets.
 func (t *Transport) Close() error {
