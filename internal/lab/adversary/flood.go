@@ -35,9 +35,9 @@ func (l *Liar) signUnfundedPayment(sequence uint64) payment.Signed {
 // Two rivals in one chain would end the lane. So the sequence follows from the height and the index, which makes
 // half of the entries rivals of those in the previous epoch and in other flooding lanes: the most that a status must list.
 func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
-	interval := max(l.config.Timing.BatchInterval, l.config.Timing.Tick)
 	limit := l.config.Genesis.MaxBatchPayments
-	for len(payments) < min(limit, limit*int(interval)/int(lane.BudgetInterval)*2/3) { // An unfunded payment has 1.4 times the typical size.
+	// The budget counts typical payments. An unfunded one names its payer by key, and has 1.4 times that size.
+	for affordableCount := l.lane.budget.CountPayments(l.now) * 2 / 3; len(payments) < min(limit, affordableCount); {
 		// The lanes agree on which entries are rivals, and the pattern has no runs to compress.
 		sequence := uint64(l.lane.tip.Height*limit + len(payments))
 		if sequence*0x9e3779b97f4a7c15>>63 == 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lane"
@@ -16,6 +17,8 @@ import (
 const (
 	// switchDelay matches that of an honest batcher.
 	switchDelay = 150 * time.Millisecond
+	// budgetLead is the part of the validators' budget slack that a flooder spends. The rest covers those that open an epoch after it.
+	budgetLead = 700 * time.Millisecond
 	// forkHeight is the height at which an equivocating batcher forks, once gateways have seen its lane work.
 	forkHeight = 5
 	// maxQueueLength bounds the forwarded payments that wait for a batch.
@@ -28,6 +31,7 @@ type laneDriver struct {
 	openEpoch  uint64
 	openedAt   time.Time
 	sealedAt   time.Time
+	budget     lane.Budget // as the validators see it
 
 	tip, forkTip lane.Header // of the next batch
 	isForked     bool
@@ -83,6 +87,7 @@ func (l *Liar) driveLane(now time.Time) {
 	if now.Sub(driver.openedAt) >= switchDelay && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
 		driver.isForked, driver.isAttacked, driver.accountCount = false, false, applied.AccountCount
+		driver.budget = checkpoint.GetLaneRules(l.config.Genesis, applied, 1).NewBudget(driver.openedAt.Add(-budgetLead))
 		clear(driver.isPacked)
 	}
 	if driver.tip.Lane < 0 || driver.tip.Epoch < driver.firstEpoch || driver.tip.Height+2 >= l.config.Genesis.MaxEpochBatches {
@@ -137,6 +142,7 @@ func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) *lane.Batch 
 		payments[index].ResolveIndexes(l.config.Ledger, l.lane.accountCount)
 	}
 	batch := lane.Seal(l.config.Genesis.NetworkID, l.config.Keyring, *tip, payments)
+	l.lane.budget.Charge(batch.Sealed)
 	tip.Height, tip.PreviousHash = tip.Height+1, batch.Hash
 	return batch
 }

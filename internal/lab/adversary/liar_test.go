@@ -108,6 +108,7 @@ func TestEachModeSendsItsLies(t *testing.T) {
 
 // The broadcast has relays only in a larger network, and only a liar without a lane corrupts shards.
 // Only faulty batchers pack the rivals, which follow a sequence gap, so there are enough lanes for two of them.
+// The seed gives four of the ten liars one of 16 lanes, but only one of them one of 10.
 func TestMixedModeCombinesLiesAndRelaysNothingIntact(t *testing.T) {
 	t.Parallel()
 	honest, mixed := recordBehaviors(t, scenario.FaultyNone, 50, 16, 2), recordBehaviors(t, scenario.FaultyMixed, 50, 16, 2)
