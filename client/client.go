@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -61,6 +62,8 @@ type Client struct {
 	cancelRequests   context.CancelFunc
 	checks           gatewayChecks
 	contestedLimiter *rate.Limiter
+	// collectingGateway has been the first to prove a payment in the latest wait, or is nil.
+	collectingGateway atomic.Pointer[int]
 
 	mutex    sync.Mutex // guards terminal and its attempts
 	terminal *failover.Terminal

@@ -21,8 +21,8 @@ const exitCodeHelp = "\n\nExit codes: 0 final, 3 not paid and never will be, 4 o
 	"After 4 or 5 the payment can still be final: repeat it, and do not sign another."
 
 func newPaymentCommand() *cobra.Command {
-	command := &cobra.Command{Use: "payment", Short: "Request, send, submit, cancel and look up payments"}
-	command.AddCommand(newPaymentRequestCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentCancelCommand(), newPaymentLookupCommand())
+	command := &cobra.Command{Use: "payment", Short: "Request, wait for, send, submit, cancel and look up payments"}
+	command.AddCommand(newPaymentRequestCommand(), newPaymentWaitCommand(), newPaymentSendCommand(), newPaymentSignCommand(), newPaymentSubmitCommand(), newPaymentCancelCommand(), newPaymentLookupCommand())
 	return command
 }
 

@@ -101,6 +101,7 @@ func TestPaymentCommands(t *testing.T) {
 		run  func(*payerFixture)
 	}{
 		{"request to receipt", checkRequestToReceipt},
+		{"wait for a request", checkWait},
 		{"decline and conflict", checkDeclineAndConflict},
 		{"decline, top-up and next purchase", checkDeclineIsIrrevocable},
 		{"cancellation", checkCancellation},

@@ -82,6 +82,8 @@ type Server struct {
 	outcomes       *outcomeTable
 	submissions    *submissionTable
 	batches        batchTable
+	sales          *saleTable
+	observations   observationTable
 	verifier       signatureVerifier
 	saturation     saturation
 	paymentQuota   *quota
@@ -99,6 +101,7 @@ func NewServer(configuration Config) *Server {
 		config:         configuration,
 		mux:            http.NewServeMux(),
 		outcomes:       newOutcomeTable(),
+		sales:          newSaleTable(),
 		submissions:    newSubmissionTable(limits.MaxWaitingPayments),
 		paymentQuota:   newQuota(limits.PaymentsPerSecond, limits.MaxWaitingPayments, limits.ClientSharePercent),
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
@@ -108,6 +111,7 @@ func NewServer(configuration Config) *Server {
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
 	s.routes = humago.New(s.mux, newHumaConfig())
 	s.registerPaymentRoutes()
+	s.registerSaleRoutes()
 	s.registerLedgerRoutes()
 	s.registerStatusRoutes()
 	s.registerArchiveRoutes()

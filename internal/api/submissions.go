@@ -149,6 +149,10 @@ func (s *Server) PublishReplies(replies []gateway.Reply) {
 	now := time.Now()
 	for index := range replies {
 		reply := &replies[index]
+		if reply.RequestID&observationBit != 0 {
+			s.completeObservation(reply)
+			continue
+		}
 		if reply.IsInterim {
 			s.submissions.markContested(reply.RequestID)
 			continue
@@ -165,6 +169,7 @@ func (s *Server) PublishReplies(replies []gateway.Reply) {
 func (s *Server) PublishFinalized(finalized []finality.Finalized) {
 	for block := range slices.Chunk(finalized, finalBlockLength) {
 		s.outcomes.recordFinals(block)
+		s.sales.recordFinals(block)
 	}
 }
 
@@ -179,10 +184,10 @@ func (s *Server) PublishBatches(batches []*lane.Batch) {
 func (s *Server) PublishApplied(transition *ledger.Transition) {
 	s.batches.dropThrough(transition.Header.Number)
 	s.outcomes.dropOldFinals(transition.Header.Number)
+	hasWaiters := true
 	for block := range lane.PrefetchBlocks(transition.Applied) {
-		if hasWaiters := s.outcomes.wakeApplied(block, transition.Header.Number); !hasWaiters {
-			return
-		}
+		hasWaiters = hasWaiters && s.outcomes.wakeApplied(block, transition.Header.Number)
+		s.sales.recordApplied(block)
 	}
 }
 
@@ -192,6 +197,9 @@ func (s *Server) AbandonSubmissions() {
 	now := time.Now()
 	for _, requestID := range s.submissions.listRequestIDs() {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
+	}
+	for _, requestID := range s.observations.listRequestIDs() {
+		s.completeObservation(&gateway.Reply{RequestID: requestID})
 	}
 }
 

@@ -87,6 +87,7 @@ type trackedPayment struct {
 	prioritizedAt time.Time
 	isReserved    bool
 	isDropped     bool
+	isObserved    bool // it has no signature; see observePayment
 	isContested   bool
 	void          *trackedVoid // nil unless a terminal has asked for one
 	route         route
@@ -127,6 +128,10 @@ func (g *Gateway) CountTracked() int { return len(g.byID) }
 func (g *Gateway) Submit(now time.Time, submission Submission) {
 	spend := submission.Payment
 	g.controller.hasBacklog = submission.HasBacklog
+	if submission.IsObservation {
+		g.observePayment(now, submission)
+		return
+	}
 	tracked := g.byID[spend.ID]
 	isNew := tracked == nil
 	var decline Decline
@@ -145,7 +150,10 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 		g.byID[spend.ID], g.tracked = tracked, append(g.tracked, tracked)
 		g.config.Watcher.Start(&tracked.watch)
 	}
-	tracked.submittedAt = now
+	wasObserved := tracked.isObserved
+	if tracked.submittedAt = now; wasObserved {
+		g.adoptObserved(now, tracked, spend)
+	}
 	waiting := &tracked.firstRequest
 	if isNew {
 		tracked.requests = tracked.requestStorage[:0]
@@ -161,10 +169,10 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 		g.addVoid(tracked, submission.Void)
 	}
 	switch {
-	case tracked.hasOutcome:
+	case tracked.hasOutcome, tracked.isObserved:
 	case g.isVoiding(now, tracked):
 		g.followVoid(now, tracked)
-	case isNew:
+	case isNew, wasObserved:
 		g.admitPayment(now, tracked, true)
 	}
 	g.answerRequests(now, tracked)
@@ -191,6 +199,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			return true
 		case tracked.hasOutcome:
 			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
+		case tracked.isObserved:
+			g.followObserved(tracked)
 		case g.isVoiding(now, tracked):
 			g.followVoid(now, tracked)
 		case !tracked.admitBy.IsZero():
@@ -244,7 +254,7 @@ func (g *Gateway) AnswerSettled(now time.Time) {
 
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	isBlocked := tracked.isCounted && tracked.priority == priorityBlocked
-	return tracked.hasOutcome || now.Sub(tracked.submittedAt) > maxTrackingTime || isBlocked && now.Sub(tracked.prioritizedAt) > maxBlockedTime
+	return tracked.hasOutcome || tracked.isObserved || now.Sub(tracked.submittedAt) > maxTrackingTime || isBlocked && now.Sub(tracked.prioritizedAt) > maxBlockedTime
 }
 
 func (g *Gateway) dropPayment(tracked *trackedPayment) {

@@ -20,6 +20,8 @@ type Submission struct {
 	// Deadline is when the reply is due even without an outcome. An admission check that is
 	// still open delays the reply by up to AdmissionTimeout.
 	Deadline time.Time
+	// IsObservation asks only for the attested outcome of Payment, which then needs no signature. It requires Attestors.
+	IsObservation bool
 	// HasBacklog tells that work waited too long for this validator's processors at the last tick.
 	HasBacklog bool
 }

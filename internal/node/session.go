@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/accountfile"
@@ -89,6 +90,8 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	n := s.node
 	s.state = recovery.State
 	defer func() { s.state = nil }()
+	n.server.SetAccountKeys(s.state)
+	defer n.server.SetAccountKeys(nil)
 	n.health.recordReplicaStart(time.Now(), s.state.GetHeader())
 	machine, err := s.newMachine(recovery)
 	*recovery = storage.Recovery{}
@@ -215,7 +218,13 @@ func (s *session) publishOutcomes(replies []gateway.Reply, finalized []finality.
 	})
 }
 
-func (s *session) publishBatches(batches []*lane.Batch) { s.node.server.PublishBatches(batches) }
+func (s *session) publishBatches(batches []*lane.Batch) {
+	server := s.node.server
+	if server.PublishBatches(batches); len(batches) > 0 && server.HasSaleWaits() {
+		copied := slices.Clone(batches)
+		s.publisher.addTask(func() { server.MatchBatches(copied) })
+	}
+}
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.health.setStatus(now, status)

@@ -5,20 +5,16 @@ import { Devnet, importKey } from "./devnet.js";
 import { describeError, getElement, setText, showStatus } from "./dom.js";
 import { Faucet } from "./faucet.js";
 import { describeOutcome, describeProgress } from "./status.js";
-import { Store, type StoredSale } from "./store.js";
+import { Store } from "./store.js";
 import { Till } from "./till.js";
+import { Watcher, computeUnmatchedAmount } from "./watcher.js";
 
 const BALANCE_INTERVAL_MILLIS = 1000;
 const BALANCE_TIMEOUT_MILLIS = 3000;
 const DOUBLE_SPEND_AMOUNT = 500n;
 
-/** Returns the part of balance that no payment of a stored sale can account for. Read balance before sales. */
-function computeUnmatchedAmount(balance: bigint, sales: StoredSale[]): bigint {
-  return sales.reduce((rest, sale) => (sale.payment && sale.outcome !== "refused" ? rest - sale.request.amount : rest), balance);
-}
-
-/** Shows the shop's balance, and warns of an outage, a wrong clock and payments that wallets have submitted themselves. */
-async function watchNetwork(devnet: Devnet, store: Store, shopAddress: string): Promise<never> {
+/** Shows the shop's balance, and warns of an outage, a wrong clock and money that matches no sale. */
+async function watchNetwork(devnet: Devnet, store: Store, watcher: Watcher, shopAddress: string): Promise<never> {
   for (; ; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
     await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => {}); // The last measurement stays.
     const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
@@ -27,7 +23,7 @@ async function watchNetwork(devnet: Devnet, store: Store, shopAddress: string): 
     getElement("clock-warning").hidden = devnet.clockLagMillis === 0;
     if (!account) continue;
     const unmatchedAmount = await store.listSales().then((sales) => computeUnmatchedAmount(account.balance, sales), () => 0n);
-    getElement("unmatched-warning").hidden = unmatchedAmount <= 0n;
+    getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !watcher.searchSales(account.balance);
     if (unmatchedAmount > 0n) setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
   }
 }
@@ -71,9 +67,10 @@ try {
   const shop = await importKey(await store.getSeed("shop"));
   const faucet = new Faucet(devnet, await importKey(await store.getSeed("faucet")));
   setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
-  await new Till(devnet, store, faucet, shop.address).startTill();
+  const watcher = new Watcher(devnet.createClient(), store);
+  await new Till(devnet, store, watcher, faucet, shop.address).startTill();
   setUpDoubleSpend(devnet, faucet);
-  void watchNetwork(devnet, store, shop.address);
+  void watchNetwork(devnet, store, watcher, shop.address);
   void runActivity(devnet, faucet);
 } catch (error) {
   showStatus(getElement("sale-status"), { state: "error", headline: "The terminal cannot start", detail: describeError(error) });

@@ -22,7 +22,7 @@ const KEEP_GOODS = "Do not hand over the goods.";
 
 /** Reports whether the sale can still take a payment. */
 export function isPayable(sale: StoredSale, nowMillis: number): boolean {
-  return !sale.payment && !sale.isCancelled && nowMillis < 1000 * sale.request.expiresAt;
+  return !sale.payment && !sale.walletCoins && !sale.isCancelled && nowMillis < 1000 * sale.request.expiresAt;
 }
 
 export function isUnresolved(sale: StoredSale): boolean {
@@ -60,7 +60,16 @@ export function describeProgress({ notice, isOverdue }: Progress, isCancelled = 
   return { state: "pending", headline: "Pending", detail: "Wait for the result." };
 }
 
+function describeWalletPayments(sale: StoredSale, walletCount: number): Status {
+  const paidCount = walletCount + (sale.outcome === "final" ? 1 : 0);
+  const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
+  if (paidCount > 1) return { state: "final", headline: `Paid ${paidCount} times`, detail: `Verified. Hand over the goods once, and refund the other payments.${remark}` };
+  const status = describeOutcome({ outcome: "final" });
+  return { ...status, detail: sale.isCancelled ? `Verified. The customer paid although the sale was cancelled, so hand over the goods or refund it.${remark}` : status.detail + remark };
+}
+
 export function describeSale(sale: StoredSale, progress: Progress, nowMillis: number): Status {
+  if (sale.walletCoins) return describeWalletPayments(sale, sale.walletCoins.length);
   if (sale.outcome) return describeOutcome(sale);
   if (sale.payment) return describeProgress(progress, sale.isCancelled);
   if (isPayable(sale, nowMillis)) return { state: "idle", headline: "Waiting for the customer", detail: "" };

@@ -1,7 +1,7 @@
 // The page's durable state, in one IndexedDB database per network. All tabs of a browser share it.
 import { type PaymentRequest, type SignedPayment, createSecret } from "../src/index.js";
 
-/** A sale has at most one payment, which is stored before it is sent. */
+/** The page sends at most one payment for a sale, and stores it first. Wallets can send further ones. */
 export interface StoredSale {
   item: string;
   request: PaymentRequest;
@@ -16,6 +16,8 @@ export interface StoredSale {
   outcome?: "final" | "refused";
   /** The time to the outcome, if the first submission got it. */
   latencyMillis?: number;
+  /** The coins of the verified final payments that wallets have submitted themselves. */
+  walletCoins?: string[];
 }
 
 const DATABASE_VERSION = 1;
@@ -58,6 +60,15 @@ export class Store {
     const updated = await this.#updateRecord<StoredSale>("sales", reference, (sale) => (sale!.outcome ? sale! : { ...sale!, ...getChange(sale!) }));
     this.#announceChange();
     return updated;
+  }
+
+  /** Adds the result of getCoin, unless that is undefined, to the walletCoins of the stored sale. */
+  async addWalletCoin(reference: string, getCoin: (sale: StoredSale) => string | undefined): Promise<void> {
+    await this.#updateRecord<StoredSale>("sales", reference, (sale) => {
+      const coin = getCoin(sale!);
+      return coin ? { ...sale!, walletCoins: [...new Set([...(sale!.walletCoins ?? []), coin])] } : sale!;
+    });
+    this.#announceChange();
   }
 
   /** Returns the seed of a key in hex, which it draws at the first use of name. */

@@ -7,6 +7,7 @@ import { SaleList, formatSummary } from "./list.js";
 import { Resolver } from "./resolver.js";
 import { describeSale, isPayable, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
+import type { Watcher } from "./watcher.js";
 
 const RENDER_INTERVAL_MILLIS = 500;
 const DRAFT_STATUS: Status = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
@@ -48,7 +49,7 @@ export class Till {
   #isBusy = false;
   #errorText = "";
 
-  constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly faucet: Faucet, private readonly payee: string) {
+  constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly watcher: Watcher, private readonly faucet: Faucet, private readonly payee: string) {
     this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
     this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
   }
@@ -150,6 +151,7 @@ export class Till {
   #renderTill(): void {
     const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];
     const isOpen = sale !== undefined && isPayable(sale, nowMillis);
+    this.watcher.watchSale(document.hidden ? undefined : sale);
     const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), nowMillis);
     const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
     showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);

@@ -10,6 +10,7 @@ import { Ranking } from "./ranking.js";
 import type { Receipt } from "./receipt.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
+import { type ReceivedPayment, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
 
 export interface ClientOptions {
   network: Network;
@@ -26,6 +27,7 @@ const ORDER_LIFETIME_MILLIS = 3_600_000;
 /** Submits payments through gateways that may stall or lie. Keep one, because it learns which gateways are good. */
 export class Client {
   readonly #context: Omit<SubmissionContext, "order">;
+  readonly #waitHistory: WaitHistory = {};
   #order: number[] = [];
   #orderExpiry = -Infinity;
 
@@ -55,6 +57,19 @@ export class Client {
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
     return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();
+  }
+
+  /**
+   * Waits until a payment of sale is final, whoever has submitted it, and returns all that are final by then, verified. More
+   * than one means that the sale was paid repeatedly. The wait can start minutes after the payment. It throws a NoPaymentError.
+   */
+  async waitForPayments(sale: Sale, options: WatchOptions = {}): Promise<ReceivedPayment[]> {
+    return new SaleWait(this.#getContext(), this.#waitHistory, sale).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
+  }
+
+  /** Is like waitForPayments, but passes each payment to onPayment at once, and goes on until the timeout, the abort or 16 payments. */
+  async watchPayments(sale: Sale, onPayment: (received: ReceivedPayment) => void, options: WatchOptions = {}): Promise<ReceivedPayment[]> {
+    return new SaleWait(this.#getContext(), this.#waitHistory, sale, onPayment).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
   }
 
   /** Waits for the verified receipt of a final payment, which exists a few seconds after finality. It throws an OutcomeUnknownError. */

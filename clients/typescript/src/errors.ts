@@ -33,6 +33,15 @@ export class OutcomeUnknownError extends Error {
   }
 }
 
+/** No payment of a sale was verified in time. That proves nothing: one can be final all the same. */
+export class NoPaymentError extends Error {
+  override readonly name = "NoPaymentError";
+
+  constructor(detail: string) {
+    super(`no payment of the sale was verified in time${detail && `: ${detail}`}`);
+  }
+}
+
 /** A receipt does not prove its payment. */
 export class InvalidReceiptError extends Error {
   override readonly name = "InvalidReceiptError";

@@ -1,6 +1,6 @@
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
-export { DeclinedError, InvalidReceiptError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
+export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
 export { type Genesis, Network } from "./network.js";
 export {
   Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
@@ -11,3 +11,4 @@ export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
 export type { Notice, Result, SubmitOptions } from "./submission.js";
 export { formatAmount, parseAmount } from "./values.js";
 export { type CancelAuthority, createSecret, deriveReference } from "./void.js";
+export type { ReceivedPayment, WatchOptions } from "./wait.js";

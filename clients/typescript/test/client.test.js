@@ -1,33 +1,14 @@
 import assert from "node:assert/strict";
-import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, Key, Network, RefusedError, computePaymentId, createSecret, deriveReference, parsePayment } from "../dist/index.js";
+import { Client, Key, RefusedError, computePaymentId, createSecret, deriveReference, parsePayment } from "../dist/index.js";
+import { attestOutcome, network, payer, sale } from "./fixture.js";
 
-const keyPairs = Array.from({ length: 10 }, () => generateKeyPairSync("ed25519"));
-const network = new Network({
-  network_id: "11".repeat(32),
-  attestation_thresholds: [{ prefix_length: 10, required_count: 3 }],
-  validators: keyPairs.map(({ publicKey }) => ({ public_key: Buffer.from(publicKey.export({ format: "jwk" }).x, "base64url").toString("hex") })),
-});
-const payer = await Key.deriveTestWallet(0);
-const sale = { payee: (await Key.deriveTestWallet(1)).address, amount: 350n, reference: "ab".repeat(16) };
 const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
 const paymentId = await computePaymentId(network.id, signed);
-
-const computeHash = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
-
-/** Returns a response with the attestations of validators, each over a tree of one leaf. */
-function attestOutcome(id, status, validators) {
-  const epoch = Buffer.from("0000000000000007", "hex");
-  const leaf = computeHash(Buffer.of(0), Buffer.from(id, "hex"), Buffer.of(status === "final" ? 1 : 2), epoch);
-  const digest = computeHash(Buffer.from("voltra/attestation/1"), Buffer.from(network.id, "hex"), leaf);
-  const parts = validators.flatMap((index) => [Buffer.of(0, index), epoch, Buffer.of(0, 0, 0, 1, 0), sign(null, digest, keyPairs[index].privateKey)]);
-  return [200, { payment_id: id, status, reason: status === "final" ? undefined : "conflict", epoch: 7, attestations: Buffer.concat(parts).toString("base64") }];
-}
 
 const behaviors = {
   honest: (id, attestors) => attestOutcome(id, "final", attestors),

@@ -305,13 +305,38 @@ test("the sales and the shop survive a restart of the devnet", async () => {
   await waitForText("#balance", /^25.25$/);
 });
 
-test("a payment that a wallet submits itself is reported as unmatched", async () => {
+test("a sale that wallets pay with the command line resolves, and shows a second payment", async () => {
   const other = await openPage();
-  await waitForText("#balance", /^0.00$/, other);
-  assert.ok((await other.isHidden("#unmatched-warning")) && (await page.isHidden("#unmatched-warning")));
-  runVoltra("payment", "send", "--key", "customer.key", await other.textContent("#uri"));
-  await waitForText("#unmatched-warning:visible", /^3.50 of it/, other);
+  const uri = await other.textContent("#uri");
+  await other.route("**/validators/0/v1/sales/**", (route) => route.fulfill({ json: { payments: [] } }));
+  runVoltra("payment", "send", "--key", "customer.key", uri);
+  await waitForText("#sale-status", /^FinalVerified/, other);
+  assert.ok((await other.isHidden("#qr")) && (await other.isDisabled("#pay")));
+  runVoltra("key", "create", "second.key", "--test-wallet", "6");
+  runVoltra("payment", "send", "--key", "second.key", uri);
+  await waitForText("#sale-status", "Paid 2 times", other);
+  await waitForText("#balance", /^7.00$/, other);
+  assert.ok(await other.isHidden("#unmatched-warning"));
+  assert.equal(new Set((await client.waitForPayments(parseRequest(uri))).map(({ payment }) => payment.payer)).size, 2);
   await other.context().close();
+});
+
+test("a sale that a wallet pays while the page is closed or shows another resolves, and other money is unmatched", async () => {
+  const first = await openPage();
+  const context = first.context();
+  await createSale("Earlier", "1", first);
+  const uri = await first.textContent("#uri");
+  await createSale("Later", "1", first);
+  await first.close();
+  runVoltra("payment", "send", "--key", "customer.key", uri);
+  const other = await openPage(context);
+  await waitForRow("Earlier", "final", other);
+  await waitForRow("Later", "idle", other);
+  assert.ok(await other.isHidden("#unmatched-warning"));
+  runVoltra("payment", "send", "--key", "customer.key", (await other.textContent("#uri")).replace("amount=1.00", "amount=0.50"));
+  await waitForText("#unmatched-warning:visible", /^0.50 of it/, other);
+  await waitForRow("Later", "idle", other);
+  await context.close();
 });
 
 test("a sale is final while any one validator is paused, and resolves after all were paused", async () => {

@@ -7,13 +7,11 @@ import { Faucet } from "./faucet.js";
 import { describeOutcome, describeProgress } from "./status.js";
 import { Store } from "./store.js";
 import { Till } from "./till.js";
+import { Watcher, computeUnmatchedAmount } from "./watcher.js";
 const BALANCE_INTERVAL_MILLIS = 1000;
 const BALANCE_TIMEOUT_MILLIS = 3000;
 const DOUBLE_SPEND_AMOUNT = 500n;
-function computeUnmatchedAmount(balance, sales) {
-    return sales.reduce((rest, sale) => (sale.payment && sale.outcome !== "refused" ? rest - sale.request.amount : rest), balance);
-}
-async function watchNetwork(devnet, store, shopAddress) {
+async function watchNetwork(devnet, store, watcher, shopAddress) {
     for (;; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
         await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => { });
         const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
@@ -23,7 +21,7 @@ async function watchNetwork(devnet, store, shopAddress) {
         if (!account)
             continue;
         const unmatchedAmount = await store.listSales().then((sales) => computeUnmatchedAmount(account.balance, sales), () => 0n);
-        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n;
+        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !watcher.searchSales(account.balance);
         if (unmatchedAmount > 0n)
             setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
     }
@@ -69,9 +67,10 @@ try {
     const shop = await importKey(await store.getSeed("shop"));
     const faucet = new Faucet(devnet, await importKey(await store.getSeed("faucet")));
     setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
-    await new Till(devnet, store, faucet, shop.address).startTill();
+    const watcher = new Watcher(devnet.createClient(), store);
+    await new Till(devnet, store, watcher, faucet, shop.address).startTill();
     setUpDoubleSpend(devnet, faucet);
-    void watchNetwork(devnet, store, shop.address);
+    void watchNetwork(devnet, store, watcher, shop.address);
     void runActivity(devnet, faucet);
 }
 catch (error) {

@@ -9,7 +9,7 @@ const CAUSE_TEXTS = {
 };
 const KEEP_GOODS = "Do not hand over the goods.";
 export function isPayable(sale, nowMillis) {
-    return !sale.payment && !sale.isCancelled && nowMillis < 1000 * sale.request.expiresAt;
+    return !sale.payment && !sale.walletCoins && !sale.isCancelled && nowMillis < 1000 * sale.request.expiresAt;
 }
 export function isUnresolved(sale) {
     return sale.payment !== undefined && !sale.outcome;
@@ -42,7 +42,17 @@ export function describeProgress({ notice, isOverdue }, isCancelled = false) {
     }
     return { state: "pending", headline: "Pending", detail: "Wait for the result." };
 }
+function describeWalletPayments(sale, walletCount) {
+    const paidCount = walletCount + (sale.outcome === "final" ? 1 : 0);
+    const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
+    if (paidCount > 1)
+        return { state: "final", headline: `Paid ${paidCount} times`, detail: `Verified. Hand over the goods once, and refund the other payments.${remark}` };
+    const status = describeOutcome({ outcome: "final" });
+    return { ...status, detail: sale.isCancelled ? `Verified. The customer paid although the sale was cancelled, so hand over the goods or refund it.${remark}` : status.detail + remark };
+}
 export function describeSale(sale, progress, nowMillis) {
+    if (sale.walletCoins)
+        return describeWalletPayments(sale, sale.walletCoins.length);
     if (sale.outcome)
         return describeOutcome(sale);
     if (sale.payment)

@@ -34,6 +34,13 @@ export class Store {
         this.#announceChange();
         return updated;
     }
+    async addWalletCoin(reference, getCoin) {
+        await this.#updateRecord("sales", reference, (sale) => {
+            const coin = getCoin(sale);
+            return coin ? { ...sale, walletCoins: [...new Set([...(sale.walletCoins ?? []), coin])] } : sale;
+        });
+        this.#announceChange();
+    }
     getSeed(name) {
         return this.#updateRecord("seeds", name, (seed) => seed ?? createSecret());
     }

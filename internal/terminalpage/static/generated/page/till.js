@@ -29,6 +29,7 @@ function parsePastedPayment(text, sale) {
 export class Till {
     devnet;
     store;
+    watcher;
     faucet;
     payee;
     #itemInput = getElement("item");
@@ -42,9 +43,10 @@ export class Till {
     #preparedReference;
     #isBusy = false;
     #errorText = "";
-    constructor(devnet, store, faucet, payee) {
+    constructor(devnet, store, watcher, faucet, payee) {
         this.devnet = devnet;
         this.store = store;
+        this.watcher = watcher;
         this.faucet = faucet;
         this.payee = payee;
         this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
@@ -140,6 +142,7 @@ export class Till {
     #renderTill() {
         const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];
         const isOpen = sale !== undefined && isPayable(sale, nowMillis);
+        this.watcher.watchSale(document.hidden ? undefined : sale);
         const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), nowMillis);
         const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
         showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);

@@ -8,9 +8,11 @@ import { NetworkCheck, queryAccount, queryReceipt } from "./query.js";
 import { Ranking } from "./ranking.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { formatAuthorizedVoid } from "./void.js";
+import { SaleWait } from "./wait.js";
 const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Client {
     #context;
+    #waitHistory = {};
     #order = [];
     #orderExpiry = -Infinity;
     constructor({ network, gateways, trustGateways }) {
@@ -29,6 +31,12 @@ export class Client {
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
         return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();
+    }
+    async waitForPayments(sale, options = {}) {
+        return new SaleWait(this.#getContext(), this.#waitHistory, sale).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
+    }
+    async watchPayments(sale, onPayment, options = {}) {
+        return new SaleWait(this.#getContext(), this.#waitHistory, sale, onPayment).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
     }
     async fetchReceipt(paymentId, options = {}) {
         return (await this.#awaitReceipt(paymentId, options)).receipt;

@@ -29,6 +29,12 @@ export class OutcomeUnknownError extends Error {
         this.code = code;
     }
 }
+export class NoPaymentError extends Error {
+    name = "NoPaymentError";
+    constructor(detail) {
+        super(`no payment of the sale was verified in time${detail && `: ${detail}`}`);
+    }
+}
 export class InvalidReceiptError extends Error {
     name = "InvalidReceiptError";
 }

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+// A wait keeps a request open at waitFanout gateways. One collects attestations ahead of the outcome. The others only
+// report a final payment, and are asked for its attestations if the first has not delivered them within proofDelay.
+// journal/payment-wait.md has the measurements.
+const (
+	waitFanout = 3
+	proofDelay = 120 * time.Millisecond
+	// Each request waits for waitSlice, after which an unused gateway replaces a reporting one.
+	waitSlice        = 3 * time.Second
+	waitSliceTimeout = waitSlice + 2*time.Second
+	// confirmationTimeout is how long WaitForPayments waits for a second gateway, which can know a further payment.
+	confirmationTimeout = 200 * time.Millisecond
+)
+
+// ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
+var ErrNoPayment = errors.New("no payment of the sale was verified in time")
+
+// ReceivedPayment is a final payment of a sale. Batches do not keep whole signatures, so it has none.
+type ReceivedPayment struct {
+	Result
+	Payment payment.Payment
+}
+
+// saleWait is one call of WaitForPayments or WatchPayments.
+type saleWait struct {
+	client  *Client
+	sale    Sale
+	changed chan struct{} // capacity 1
+
+	mutex        sync.Mutex
+	received     []ReceivedPayment         // only appended to
+	reports      map[int][]reportedPayment // the latest answer of each gateway that was not empty
+	idleGateways []int
+	cause        error
+}
+
+// WaitForPayments waits until a payment of the sale is final, whoever has submitted it, and returns all that are
+// final by then. Each is verified and has the payee, the amount and the reference of the sale. More than one means that
+// the sale was paid repeatedly. The wait can start minutes after the payment. If ctx ends first, the error matches ErrNoPayment.
+func (c *Client) WaitForPayments(ctx context.Context, sale Sale) ([]ReceivedPayment, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	var timer *time.Timer
+	received, err := c.runWait(ctx, sale, func(_ []ReceivedPayment, confirmingCount int) bool {
+		if timer == nil {
+			timer = time.AfterFunc(confirmationTimeout, cancel)
+		}
+		return confirmingCount >= min(2, len(c.config.Gateways))
+	})
+	if timer != nil {
+		timer.Stop()
+	}
+	return received, err
+}
+
+// WatchPayments calls onPayment, on the caller's goroutine, once for each verified final payment of the sale. It runs
+// until ctx ends, without Config.Timeout, or up to payment.MaxSalePayments. The error matches ErrNoPayment if there was none.
+func (c *Client) WatchPayments(ctx context.Context, sale Sale, onPayment func(ReceivedPayment)) error {
+	_, err := c.runWait(ctx, sale, func(added []ReceivedPayment, _ int) bool {
+		for _, received := range added {
+			onPayment(received)
+		}
+		return false
+	})
+	return err
+}
+
+// runWait calls isComplete after each change that follows the first verified payment.
+func (c *Client) runWait(ctx context.Context, sale Sale, isComplete func(added []ReceivedPayment, confirmingCount int) bool) ([]ReceivedPayment, error) {
+	if sale.amount == 0 || sale.reference == (payment.Reference{}) {
+		return nil, errors.New("client: a wait requires a sale with an amount and a reference that are not zero")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	w := c.startWait(ctx, sale)
+	for deliveredCount := 0; ; {
+		select {
+		case <-w.changed:
+		case <-ctx.Done():
+		}
+		hasEnded := ctx.Err() != nil
+		w.mutex.Lock()
+		received, confirmingCount, cause := slices.Clip(w.received), w.countConfirming(), w.cause
+		w.mutex.Unlock()
+		switch {
+		case len(received) > 0:
+			if isComplete(received[deliveredCount:], confirmingCount) || hasEnded || len(received) == payment.MaxSalePayments {
+				return received, nil
+			}
+			deliveredCount = len(received)
+		case hasEnded && cause != nil:
+			return nil, fmt.Errorf("%w: %w", ErrNoPayment, cause)
+		case hasEnded:
+			return nil, ErrNoPayment
+		}
+	}
+}
+
+// startWait asks all of its gateways for attestations until one has been the first to deliver some.
+func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
+	c.mutex.Lock()
+	gateways, collector := c.terminal.GetBestGateways(maxQueryGatewayCount), c.collectingGateway.Load()
+	c.mutex.Unlock()
+	if collector != nil {
+		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == *collector }), 0, *collector)
+	}
+	count := min(waitFanout, len(gateways))
+	w := &saleWait{client: c, sale: sale, changed: make(chan struct{}, 1), reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:])}
+	for rank, gateway := range gateways[:count] {
+		go w.pollGateways(ctx, gateway, collector == nil || rank == 0, rank == 0)
+	}
+	return w
+}
+
+// countConfirming returns the number of gateways that have reported only verified payments. It requires the mutex.
+func (w *saleWait) countConfirming() (count int) {
+	for _, reported := range w.reports {
+		if !slices.ContainsFunc(reported, w.isUnverified) {
+			count++
+		}
+	}
+	return count
+}
+
+// isUnverified requires the mutex.
+func (w *saleWait) isUnverified(claim reportedPayment) bool {
+	return !slices.ContainsFunc(w.received, func(received ReceivedPayment) bool { return received.PaymentID == claim.PaymentID })
+}
+
+func (w *saleWait) listUnverified(reported []reportedPayment) []reportedPayment {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(reported), func(claim reportedPayment) bool { return !w.isUnverified(claim) })
+}
+
+// recordAnswer stores a gateway's answer, and those of its payments that are verified.
+func (w *saleWait) recordAnswer(gateway int, reported, verified []reportedPayment) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.received) == 0 && len(verified) > 0 {
+		w.client.collectingGateway.Store(&gateway)
+	}
+	w.reports[gateway] = reported
+	for _, claim := range verified {
+		if w.isUnverified(claim) && len(w.received) < payment.MaxSalePayments {
+			w.received = append(w.received, claim.ReceivedPayment)
+		}
+	}
+	select {
+	case w.changed <- struct{}{}:
+	default:
+	}
+}

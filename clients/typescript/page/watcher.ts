@@ -1,0 +1,78 @@
+import { waitMillis } from "../src/http.js";
+import { type Client, NoPaymentError, type Payment, type ReceivedPayment } from "../src/index.js";
+import type { Store, StoredSale } from "./store.js";
+
+/** A browser opens six connections to one host, so one tab at a time keeps this many open, for WATCH_SLICE_MILLIS. */
+const FANOUT = 2;
+const WATCH_SLICE_MILLIS = 10_000;
+const SEARCH_TIMEOUT_MILLIS = 400;
+const SEARCH_INTERVAL_MILLIS = 10_000;
+const MAX_SEARCHED_SALES = 100;
+
+function formatCoin({ payer, sequence }: Payment): string {
+  return `${payer}/${sequence}`;
+}
+
+/** Returns the part of balance that no payment of a stored sale can account for. Read balance before sales. */
+export function computeUnmatchedAmount(balance: bigint, sales: StoredSale[]): bigint {
+  const countPayments = (sale: StoredSale) => (sale.walletCoins?.length ?? 0) + (sale.payment && sale.outcome !== "refused" ? 1 : 0);
+  return sales.reduce((rest, sale) => rest - BigInt(countPayments(sale)) * sale.request.amount, balance);
+}
+
+function ignoreNoPayment(error: unknown): [] {
+  if (!(error instanceof NoPaymentError) && (error as Error).name !== "AbortError") console.error(error);
+  return [];
+}
+
+/** Stores the payments that wallets submit themselves: at once for the sale that is shown, and for the others when the balance reveals one. */
+export class Watcher {
+  #watched: { reference: string; controller: AbortController } | undefined;
+  #search = { balance: -1n, endMillis: 0, isRunning: false };
+
+  constructor(private readonly client: Client, private readonly store: Store) {}
+
+  /** Replaces the watched sale. */
+  watchSale(sale: StoredSale | undefined): void {
+    if (this.#watched?.reference === sale?.request.reference) return;
+    this.#watched?.controller.abort();
+    this.#watched = sale && { reference: sale.request.reference, controller: new AbortController() };
+    if (sale) void this.#runWatch(sale, this.#watched!.controller.signal);
+  }
+
+  async #runWatch({ request }: StoredSale, signal: AbortSignal): Promise<void> {
+    const storePayment = (received: ReceivedPayment) => void this.#storePayment(received);
+    while (!signal.aborted) {
+      const watchSlice = () => this.client.watchPayments(request, storePayment, { timeoutMillis: WATCH_SLICE_MILLIS, signal, fanout: FANOUT });
+      await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice().catch(ignoreNoPayment), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
+    }
+  }
+
+  /** Starts a search of the newest sales for a part of balance that is unmatched, and reports whether one has ended for that balance. */
+  searchSales(balance: bigint): boolean {
+    const search = this.#search;
+    const hasEnded = search.balance === balance;
+    if (!search.isRunning && (!hasEnded || performance.now() > search.endMillis + SEARCH_INTERVAL_MILLIS)) {
+      search.isRunning = true;
+      void this.#runSearch(balance).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
+    }
+    return hasEnded;
+  }
+
+  async #runSearch(balance: bigint): Promise<void> {
+    for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
+      const unmatchedAmount = computeUnmatchedAmount(balance, await this.store.listSales());
+      if (request.amount > unmatchedAmount) continue;
+      const findPayments = () => this.client.waitForPayments(request, { timeoutMillis: SEARCH_TIMEOUT_MILLIS, fanout: FANOUT });
+      for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment)) await this.#storePayment(received);
+    }
+  }
+
+  /** After a failed write, the next watch or search gets the payment again. */
+  async #storePayment({ payment }: ReceivedPayment): Promise<void> {
+    await this.store.addWalletCoin(payment.reference, (sale) => {
+      // The resolver stores the outcome of the sale's own payment.
+      const isOwn = sale.payment && formatCoin(sale.payment) === formatCoin(payment) && sale.payment.expiresAt === payment.expiresAt;
+      return isOwn ? undefined : formatCoin(payment);
+    }).catch(console.error);
+  }
+}

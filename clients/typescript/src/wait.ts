@@ -1,0 +1,167 @@
+// A wait keeps a request open at several gateways. One collects attestations ahead of the outcome. The others only report
+// a final payment, and are asked for its attestations if the first has not delivered them in time. client/wait.go does the same.
+import { decodeAddress, encodeAddress } from "./address.js";
+import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
+import { decodeBase64, decodeHex, encodeHex } from "./bytes.js";
+import { NoPaymentError } from "./errors.js";
+import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { type Payment, type Sale, computePaymentId } from "./payment.js";
+import { type Receipt, verifyInclusion } from "./receipt.js";
+import type { Result, SubmissionContext } from "./submission.js";
+import { parseTime, parseUint64 } from "./values.js";
+
+/** A final payment of a sale. Batches do not keep whole signatures, so it has none. */
+export interface ReceivedPayment extends Result {
+  payment: Payment;
+}
+
+export interface WatchOptions {
+  /** Default 10,000. */
+  timeoutMillis?: number;
+  signal?: AbortSignal;
+  /** The number of open requests, by default 3. Fewer faulty gateways than that cannot delay the result. */
+  fanout?: number;
+}
+
+/** What the waits of one client learn: the gateway that was the first to prove a payment in the latest one. */
+export interface WaitHistory {
+  collectingGateway?: string;
+}
+
+/** An unverified claim. Its ID is computed from the sale, so a proof of it covers all fields. */
+type ReportedPayment = ReceivedPayment & { attestations: string };
+
+const DEFAULT_FANOUT = 3;
+const MAX_SALE_PAYMENTS = 16;
+const PROOF_DELAY_MILLIS = 120;
+/** Each request waits this long, after which an unused gateway replaces a reporting one. */
+const SLICE_MILLIS = 3000;
+const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
+const MIN_POLL_INTERVAL_MILLIS = 250;
+/** How long the first result waits for a second gateway, which can know a further payment. */
+const CONFIRMATION_TIMEOUT_MILLIS = 200;
+
+/** One wait for the payments of a sale. With onPayment it runs until it is aborted, and otherwise until the first result. */
+export class SaleWait {
+  readonly #sale: Sale;
+  readonly #received = new Map<string, ReceivedPayment>();
+  /** The latest answer of each gateway that was not empty. */
+  readonly #reports = new Map<string, ReportedPayment[]>();
+  readonly #completion = new AbortController();
+  #idleGateways: string[] = [];
+  #requiredGatewayCount = 0;
+  #confirmationTimer: ReturnType<typeof setTimeout> | undefined;
+  #failure = "";
+
+  constructor(private readonly context: SubmissionContext, private readonly history: WaitHistory, sale: Sale, private readonly onPayment?: (received: ReceivedPayment) => void) {
+    this.#sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
+    if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference)) throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+  }
+
+  async awaitPayments(timeoutMillis: number, { signal, fanout = DEFAULT_FANOUT }: WatchOptions): Promise<ReceivedPayment[]> {
+    if (!Number.isInteger(fanout) || fanout < 1) throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
+    const collector = this.history.collectingGateway;
+    this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
+    const gateways = this.#idleGateways.splice(0, fanout);
+    this.#requiredGatewayCount = Math.min(2, gateways.length);
+    const completeWait = () => this.#completion.abort();
+    signal?.addEventListener("abort", completeWait);
+    if (signal?.aborted) completeWait();
+    // All gateways are asked for attestations until one has been the first to deliver some.
+    await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) =>
+      Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, !collector || rank === 0, rank === 0, pollSignal))));
+    signal?.removeEventListener("abort", completeWait);
+    clearTimeout(this.#confirmationTimer);
+    if (this.#received.size === 0) throw new NoPaymentError(this.#failure);
+    return [...this.#received.values()];
+  }
+
+  /** Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice. */
+  async #pollGateways(gateway: string, isCollecting: boolean, isFirst: boolean, signal: AbortSignal): Promise<void> {
+    // The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
+    for (let minIntervalMillis = 0; !signal.aborted; ) {
+      const startMillis = performance.now();
+      let hasFailed = false;
+      try {
+        if (await this.#askGateway(gateway, isCollecting || this.context.trustGateways, signal)) continue;
+      } catch (error) {
+        if (!signal.aborted) [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : (error as Error).message}`];
+      }
+      if (hasFailed || !isFirst) {
+        this.#idleGateways.push(gateway);
+        gateway = this.#idleGateways.shift()!;
+      }
+      await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
+      minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
+    }
+  }
+
+  /** Reports whether the gateway has named payments that were not known before. It throws unless all of them are verified. */
+  async #askGateway(gateway: string, asksForProof: boolean, signal: AbortSignal): Promise<boolean> {
+    const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#fetchPayments(gateway, asksForProof, requestSignal));
+    if (reported.length === 0) return false;
+    this.#reports.set(gateway, reported);
+    this.#checkCompletion();
+    if (!asksForProof) {
+      await waitMillis(PROOF_DELAY_MILLIS, signal);
+      return this.#areVerified(reported) || this.#askGateway(gateway, true, signal);
+    }
+    for (const { attestations, ...claim } of reported) {
+      if (this.#received.has(claim.paymentId)) continue;
+      await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#verifyClaim(claim, attestations, requestSignal));
+      if (!signal.aborted) this.#addPayment(claim);
+    }
+    return true;
+  }
+
+  #areVerified(reported: ReportedPayment[]): boolean {
+    return reported.every(({ paymentId }) => this.#received.has(paymentId));
+  }
+
+  #addPayment(received: ReceivedPayment): void {
+    if (this.#received.has(received.paymentId)) return;
+    if (this.#received.size === 0) this.history.collectingGateway = received.gateway;
+    this.#received.set(received.paymentId, received);
+    // An exception of the callback must not count as a failure of the gateway.
+    queueMicrotask(() => this.onPayment?.(received));
+    if (!this.onPayment) this.#confirmationTimer ??= setTimeout(() => this.#completion.abort(), CONFIRMATION_TIMEOUT_MILLIS);
+    this.#checkCompletion();
+  }
+
+  #checkCompletion(): void {
+    const confirmingCount = [...this.#reports.values()].filter((reported) => this.#areVerified(reported)).length;
+    if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && confirmingCount >= this.#requiredGatewayCount)) this.#completion.abort();
+  }
+
+  /** The receipt is the fallback when too few attestors answer. */
+  async #verifyClaim(claim: ReceivedPayment, attestations: string, signal: AbortSignal): Promise<void> {
+    const { network, order, trustGateways } = this.context;
+    if (trustGateways || (await network.verifyAttestations(order, claim, decodeAttestations(decodeBase64(attestations))))) return;
+    const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
+    if (status !== 200) throw new Error("the claim of a final payment failed verification");
+    const receipt = body as unknown as Receipt;
+    await verifyInclusion(network, claim.paymentId, receipt);
+    claim.epoch = receipt.epoch;
+  }
+
+  async #fetchPayments(gateway: string, asksForProof: boolean, signal: AbortSignal): Promise<ReportedPayment[]> {
+    const { network, networkCheck, order, trustGateways } = this.context;
+    const [{ payee, reference, amount }, known] = [this.#sale, [...this.#received.keys()]];
+    let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${SLICE_MILLIS}`;
+    if (asksForProof && !trustGateways) url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+    if (known.length > 0) url += `&known=${known.join(",")}`;
+    const { status, body } = await fetchJson(url, signal);
+    if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+    // A gateway of another network never has a payment.
+    const mismatch = body.payments.length === 0 && (await networkCheck.findMismatch(gateway, signal));
+    if (mismatch) throw new Error(mismatch);
+    return Promise.all(body.payments.slice(0, MAX_SALE_PAYMENTS).map(async (claim): Promise<ReportedPayment> => {
+      const { payer, sequence, expires_at, epoch, attestations = "" } = claim ?? {};
+      if ([payer, expires_at, attestations].some((text) => typeof text !== "string") || !Number.isSafeInteger(epoch)) throw new Error("the response is malformed");
+      const payment = { ...this.#sale, payer: encodeAddress(decodeAddress(payer)), sequence: parseUint64(sequence, "sequence"), expiresAt: parseTime(expires_at) };
+      const paymentId = await computePaymentId(network.id, payment);
+      if (known.includes(paymentId)) throw new Error(`the response repeats the known payment ${paymentId}`);
+      return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, payment, attestations };
+    }));
+  }
+}

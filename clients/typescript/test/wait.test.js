@@ -1,0 +1,59 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { Client, computePaymentId } from "../dist/index.js";
+import { attestOutcome, network, payer, sale } from "./fixture.js";
+
+/** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
+const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined };
+
+async function startClient(context, names) {
+  const proofRequests = [];
+  const server = createServer(async (request, response) => {
+    const { pathname, searchParams } = new URL(request.url, "http://localhost");
+    const [, , name, , route] = pathname.split("/");
+    if (!behaviors[name]) return;
+    if (route !== "sales") return void response.writeHead(route === "status" ? 200 : 404).end(JSON.stringify({ network_id: network.id }));
+    const [[sequences, amount], payments] = [behaviors[name], []];
+    const attestors = [...Buffer.from(searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
+    if (attestors.length > 0) proofRequests.push(name);
+    for (const sequence of sequences) {
+      const id = await computePaymentId(network.id, { ...sale, amount, payer: payer.address, sequence, expiresAt: 0 });
+      const claim = { ...attestOutcome(id, "final", attestors)[1], payer: payer.address, sequence: `${sequence}`, expires_at: "1970-01-01T00:00:00Z" };
+      if (!searchParams.get("known")?.includes(id)) payments.push(claim);
+    }
+    response.end(JSON.stringify({ payments }));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => (server.closeAllConnections(), server.close()));
+  const gateways = names.map((name, index) => `http://127.0.0.1:${server.address().port}/${index}/${name}`);
+  return { client: new Client({ network, gateways }), proofRequests };
+}
+
+for (const faulty of ["stall", "hideBoth", "hideSecond", "attestSmaller"]) {
+  test(`a watch gets both payments once although the first gateway does ${faulty}`, async (context) => {
+    const { client } = await startClient(context, [faulty, "honest", "honest"]);
+    for (let repetition = 0; repetition < 2; repetition++) {
+      const [sequences, controller] = [[], new AbortController()];
+      const recordPayment = ({ payment }) => sequences.push(payment.sequence) === 2 && controller.abort();
+      const received = await client.watchPayments(sale, recordPayment, { signal: controller.signal, timeoutMillis: 60_000 });
+      assert.deepEqual(sequences.sort(), [0n, 1n]);
+      assert.ok(received.every(({ payment, isVerified }) => payment.amount === sale.amount && isVerified));
+    }
+  });
+}
+
+test("a wait returns all payments of an answer, and later waits ask one gateway for attestations first", async (context) => {
+  const { client, proofRequests } = await startClient(context, ["hideBoth", "honest"]);
+  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+  const earlierCount = proofRequests.length;
+  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+  assert.deepEqual([...new Set(proofRequests.slice(earlierCount))], ["honest"]);
+});
+
+test("a wait accepts no forgery, and no sale without a reference", async (context) => {
+  const { client } = await startClient(context, ["attestSmaller"]);
+  await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 500 }), { name: "NoPaymentError" });
+  await assert.rejects(client.waitForPayments({ ...sale, reference: "0".repeat(32) }), RangeError);
+});

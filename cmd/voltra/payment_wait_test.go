@@ -1,0 +1,41 @@
+package main
+
+import (
+	"encoding/json"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/cli"
+)
+
+func checkWait(f *payerFixture) {
+	request := f.createRequest("3.50")
+	f.requireOutput(cli.ExitSuccess, "final", "payment", "send", "--key", f.key, strings.Replace(request, "amount=3.50", "amount=3.49", 1))
+	f.requireOutput(cli.ExitUnknown, "", "payment", "wait", request, "--timeout", "500ms")
+
+	early := make(chan commandResult, 1)
+	go func() { early <- runVoltra(f.T, f.addNetworkFlags([]string{"payment", "wait", request})...) }()
+	paidIDs := map[string]bool{}
+	secondKey := f.getPath("second.key")
+	f.requireExit(cli.ExitSuccess, "key", "create", secondKey, "--test-wallet", "15")
+	for index, key := range []string{f.key, secondKey} {
+		var sent struct {
+			PaymentID string `json:"payment_id"`
+		}
+		require.NoError(f, json.Unmarshal([]byte(f.requireOutput(cli.ExitSuccess, "final", "payment", "send", "--key", key, request)), &sent))
+		if paidIDs[sent.PaymentID] = true; index == 0 {
+			result := <-early
+			require.Equal(f, cli.ExitSuccess, result.exitCode, result)
+			require.Contains(f, result.stdout, sent.PaymentID)
+		}
+	}
+	waitUntil(f.T, "a late wait shows both payments", func() bool {
+		var late struct{ Payments []receivedReport }
+		require.NoError(f, json.Unmarshal([]byte(f.requireOutput(cli.ExitSuccess, "", "payment", "wait", request)), &late))
+		for _, received := range late.Payments {
+			require.True(f, paidIDs[received.PaymentID.String()] && received.IsVerified, received)
+		}
+		return len(late.Payments) == 2
+	})
+}

@@ -1,0 +1,177 @@
+package api
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// appliedGenerationCount generations take 81 MiB and hold about 4.5 million payments, or 5 minutes of 15,000 a second.
+	appliedGenerationCount = 72
+	// finalGenerationCount generations cover the time until a checkpoint applies a final payment.
+	finalGenerationCount = 6
+	// maxLiveMatches bounds the payments for which a wait asks the attestors before they are final. A faulty
+	// batcher can fill them with payments that never are, which costs the real one only a round trip.
+	maxLiveMatches = 2
+	// maxFinalMatches leaves a full response beside the known payments.
+	maxFinalMatches = 2 * payment.MaxSalePayments
+)
+
+// sale is what a till waits for. The amount is part of it, so that nobody can hide a payment behind smaller ones.
+type sale struct {
+	payee     payment.Address
+	reference payment.Reference
+	amount    uint64
+}
+
+// saleWait is shared by all open requests for one sale, so their number adds nothing to the work for a payment.
+// saleTable.mutex guards it.
+type saleWait struct {
+	requestCount int
+	saleMatches
+}
+
+// saleMatches holds the payments of a sale. The slices are only appended to, which closes and replaces changed.
+type saleMatches struct {
+	live, final []payment.Payment
+	changed     chan struct{}
+}
+
+// saleTable matches payments with the open waits, and indexes final ones for the waits that start later.
+// Nothing in it runs on the event loop. See journal/payment-wait.md.
+type saleTable struct {
+	seed      maphash.Seed
+	waitCount atomic.Int64
+
+	mutex           sync.Mutex
+	waits           map[sale]*saleWait
+	finals, applied saleIndex
+	keys            lane.KeySource // nil while no replica runs
+}
+
+func newSaleTable() *saleTable {
+	return &saleTable{
+		seed: maphash.MakeSeed(), waits: map[sale]*saleWait{},
+		finals: saleIndex{maxGenerationCount: finalGenerationCount}, applied: saleIndex{maxGenerationCount: appliedGenerationCount},
+	}
+}
+
+// addWait returns a wait that holds the indexed payments of awaited and gets the later ones. The caller must call removeWait.
+func (t *saleTable) addWait(awaited sale) *saleWait {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wait := t.waits[awaited]
+	if wait == nil {
+		wait = &saleWait{saleMatches: saleMatches{changed: make(chan struct{})}}
+		t.waits[awaited] = wait
+		t.addIndexedMatches(wait, awaited, &t.finals)
+		t.addIndexedMatches(wait, awaited, &t.applied)
+	}
+	wait.requestCount++
+	t.waitCount.Add(1)
+	return wait
+}
+
+func (t *saleTable) addIndexedMatches(wait *saleWait, awaited sale, index *saleIndex) {
+	for record := range index.iterateRecords(maphash.Comparable(t.seed, awaited)) {
+		if t.keys == nil || len(wait.final) == maxFinalMatches {
+			return
+		}
+		if record.payerIndex != lane.NoIndex {
+			record.payer = t.keys.GetKey(record.payerIndex)
+		}
+		wait.addMatch(&payment.Payment{
+			Payer: record.payer, Sequence: record.sequence, Payee: awaited.payee, Amount: awaited.amount, ExpiresAt: record.expiresAt, Reference: awaited.reference,
+		}, true)
+	}
+}
+
+func (t *saleTable) removeWait(awaited sale, wait *saleWait) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.waitCount.Add(-1)
+	if wait.requestCount--; wait.requestCount == 0 {
+		delete(t.waits, awaited)
+	}
+}
+
+func (t *saleTable) getMatches(wait *saleWait) saleMatches {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return wait.saleMatches
+}
+
+func (w *saleWait) addMatch(fields *payment.Payment, isFinal bool) {
+	matches, limit := &w.live, maxLiveMatches
+	if isFinal {
+		matches, limit = &w.final, maxFinalMatches
+	}
+	if len(*matches) < limit && fields.Validate() == nil && !slices.Contains(*matches, *fields) {
+		close(w.changed)
+		*matches, w.changed = append(*matches, *fields), make(chan struct{})
+	}
+}
+
+// matchPayment requires the mutex. index is nil for a payment that is not final. The zero reference identifies no sale.
+func (t *saleTable) matchPayment(matched *lane.Payment, index *saleIndex) {
+	if matched.Reference == (payment.Reference{}) || matched.IsVoid() {
+		return
+	}
+	paid := sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}
+	if index != nil {
+		index.addPayment(maphash.Comparable(t.seed, paid), matched)
+	}
+	if wait := t.waits[paid]; wait != nil {
+		wait.addMatch(&matched.Payment, index != nil)
+	}
+}
+
+func (t *saleTable) recordLive(block []lane.Payment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range block {
+		t.matchPayment(&block[index], nil)
+	}
+}
+
+func (t *saleTable) recordFinals(block []finality.Finalized) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, final := range block {
+		t.matchPayment(final.Payment, &t.finals)
+	}
+}
+
+// recordApplied also covers the payments that this validator has not finalized by rounds.
+func (t *saleTable) recordApplied(block []*lane.Payment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, applied := range block {
+		t.matchPayment(applied, &t.applied)
+	}
+}
+
+// SetAccountKeys selects the source of account keys, or none. It returns once no request uses the previous one.
+func (s *Server) SetAccountKeys(keys lane.KeySource) {
+	s.sales.mutex.Lock()
+	defer s.sales.mutex.Unlock()
+	s.sales.keys = keys
+}
+
+// HasSaleWaits reports whether MatchBatches has anything to do. It does not block.
+func (s *Server) HasSaleWaits() bool { return s.sales.waitCount.Load() > 0 }
+
+// MatchBatches lets the open waits ask for the attestations of their payments ahead of the outcome.
+func (s *Server) MatchBatches(batches []*lane.Batch) {
+	for _, batch := range batches {
+		for block := range slices.Chunk(batch.Payments, finalBlockLength) {
+			s.sales.recordLive(block)
+		}
+	}
+}

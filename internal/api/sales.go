@@ -1,0 +1,184 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+// attestationTimeout is how long past wait_ms a request waits for the attestations of a final payment.
+const attestationTimeout = time.Second
+
+type saleInput struct {
+	Payee      string   `path:"payee" doc:"bech32m with the prefix vlt"`
+	Reference  string   `path:"reference" doc:"32 hex digits, not all zero"`
+	Amount     string   `query:"amount" required:"true" doc:"Minor units"`
+	Known      []string `query:"known" maxItems:"16" doc:"IDs of payments to leave out, separated by commas"`
+	Attestors  string   `query:"attestors" doc:"Validators to attest each payment, as in a submission"`
+	WaitMillis int64    `query:"wait_ms" minimum:"0" doc:"Hold the request until a payment is final or this time has passed"`
+}
+
+// saleQuery is one request for the payments of a sale.
+type saleQuery struct {
+	server    *Server
+	client    clientIndex
+	sale      sale
+	known     []payment.ID
+	attestors []uint16
+	deadline  time.Time
+
+	candidates []*saleCandidate
+	replies    chan gateway.Reply
+}
+
+// saleCandidate is a payment of the sale. Its Epoch is set once it is known to be final.
+type saleCandidate struct {
+	payment.SalePayment
+	fields      lane.Payment
+	isObserving bool
+	// isLookedUp tells that the payment has matched as a final one. It then gets at most one more observation.
+	isLookedUp bool
+}
+
+func (s *Server) registerSaleRoutes() {
+	registerRoute(s, huma.Operation{
+		OperationID: "wait-for-sale", Method: http.MethodGet, Path: "/v1/sales/{payee}/{reference}",
+		Summary:     "Wait for the final payments with a payee, a reference and an amount",
+		Description: "It finds recent payments through any gateway. An empty list proves nothing.",
+	}, s.waitForSale)
+}
+
+func (s *Server) parseSaleQuery(input *saleInput) (query *saleQuery, failure *problem) {
+	query = &saleQuery{server: s, known: make([]payment.ID, len(input.Known)), deadline: time.Now().Add(s.limitWait(input.WaitMillis))}
+	var err error
+	if query.sale.payee, err = payment.ParseAddress(input.Payee); err != nil {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "payee: %v", err)
+	}
+	if query.sale.reference.UnmarshalText([]byte(input.Reference)) != nil || query.sale.reference == (payment.Reference{}) {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "reference is %.64q, expected 32 hex digits that are not all zero", input.Reference)
+	}
+	if query.sale.amount, err = strconv.ParseUint(input.Amount, 10, 64); err != nil || query.sale.amount == 0 {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "amount is %.32q, expected minor units of at least 1", input.Amount)
+	}
+	for index, text := range input.Known {
+		if query.known[index], err = payment.ParseID(text); err != nil {
+			return nil, newProblem(http.StatusBadRequest, codeMalformed, "known: %v", err)
+		}
+	}
+	if query.attestors, err = payment.DecodeAttestors(input.Attestors, s.config.ValidatorCount); err != nil {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
+	}
+	return query, nil
+}
+
+func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput[payment.SaleResponse], *problem) {
+	query, failure := s.parseSaleQuery(input)
+	if failure != nil {
+		return nil, failure
+	}
+	if !s.config.Backend.IsReady() {
+		return nil, errNotReady
+	}
+	if query.client = getClient(ctx); !s.queryQuota.waiting.acquireSlot(query.client) {
+		return nil, errTooManyWaiting
+	}
+	defer s.queryQuota.waiting.releaseSlot(query.client)
+	wait := s.sales.addWait(query.sale)
+	defer s.sales.removeWait(query.sale, wait)
+	query.awaitPayments(ctx, wait)
+	response := payment.SaleResponse{Payments: []payment.SalePayment{}}
+	for _, candidate := range query.candidates {
+		if candidate.Epoch != 0 && len(response.Payments) < payment.MaxSalePayments {
+			response.Payments = append(response.Payments, candidate.SalePayment)
+		}
+	}
+	return &bodyOutput[payment.SaleResponse]{response}, nil
+}
+
+// awaitPayments returns once a payment is final and no final one still awaits its attestations, or at the deadline.
+func (q *saleQuery) awaitPayments(ctx context.Context, wait *saleWait) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		matches := q.server.sales.getMatches(wait)
+		q.addMatches(matches.live, matches.final)
+		end := q.deadline
+		if slices.ContainsFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.Epoch != 0 && candidate.isObserving }) {
+			end = end.Add(attestationTimeout)
+		} else if slices.ContainsFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.Epoch != 0 }) {
+			return
+		}
+		timer.Reset(time.Until(end))
+		select {
+		case <-matches.changed:
+		case reply := <-q.replies:
+			q.handleReply(&reply)
+		case <-timer.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (q *saleQuery) addMatches(live, final []payment.Payment) {
+	for index := range final {
+		candidate := q.findCandidate(&final[index])
+		if candidate == nil || candidate.isLookedUp || candidate.Attestations != nil {
+			continue
+		}
+		// The record rules out a collision of hashes, and a payment whose attestations no validator could give any more.
+		candidate.isLookedUp = true
+		if record, _ := q.server.findRecord(candidate.PaymentID); record.Status == payment.StatusFinal {
+			candidate.Epoch = record.Epoch
+			q.observeCandidate(candidate)
+		}
+	}
+	for index := range live {
+		if count := len(q.candidates); q.findCandidate(&live[index]) != nil && len(q.candidates) > count {
+			q.observeCandidate(q.candidates[count])
+		}
+	}
+}
+
+// findCandidate adds the candidate of a new payment. It returns nil for a payment that the client knows.
+func (q *saleQuery) findCandidate(fields *payment.Payment) *saleCandidate {
+	if index := slices.IndexFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.fields.Payment == *fields }); index >= 0 {
+		return q.candidates[index]
+	}
+	candidate := &saleCandidate{fields: lane.NewPayment(q.server.config.NetworkID, &payment.Signed{Payment: *fields})}
+	if slices.Contains(q.known, candidate.fields.ID) {
+		return nil
+	}
+	candidate.SalePayment = payment.SalePayment{
+		Payer: fields.Payer, Sequence: fields.Sequence, ExpiresAt: payment.FormatTime(fields.ExpiresAt), PaymentID: candidate.fields.ID,
+	}
+	q.candidates = append(q.candidates, candidate)
+	return candidate
+}
+
+func (q *saleQuery) observeCandidate(candidate *saleCandidate) {
+	if candidate.isObserving || len(q.attestors) == 0 {
+		return
+	}
+	if q.replies == nil {
+		q.replies = make(chan gateway.Reply, maxLiveMatches+maxFinalMatches)
+	}
+	candidate.isObserving = true
+	q.server.startObservation(&candidate.fields, q.attestors, q.deadline.Add(attestationTimeout), q.client, q.replies)
+}
+
+func (q *saleQuery) handleReply(reply *gateway.Reply) {
+	candidate := q.candidates[slices.IndexFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.PaymentID == reply.Outcome.ID })]
+	if candidate.isObserving = false; reply.Outcome.Status == payment.StatusFinal {
+		candidate.Epoch, candidate.Attestations = reply.Outcome.Epoch, payment.EncodeAttestations(reply.Attestations)
+	}
+}

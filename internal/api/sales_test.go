@@ -1,0 +1,186 @@
+package api
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/payment"
+)
+
+var (
+	testSale     = sale{payee: payment.NewKey([32]byte{2}).GetAddress(), reference: payment.Reference{9}, amount: 350}
+	testSalePath = fmt.Sprintf("/v1/sales/%s/%s?amount=350", testSale.payee, testSale.reference)
+	attestedPath = testSalePath + "&wait_ms=5000&attestors=" + payment.EncodeAttestors([]uint16{3, 1})
+)
+
+type testKeys struct{}
+
+func (testKeys) GetKey(index uint32) payment.Address {
+	return payment.NewKey([32]byte{byte(index), 1}).GetAddress()
+}
+
+func newSaleFixture() *fixture {
+	f := newFixture(nil)
+	f.SetAccountKeys(testKeys{})
+	return f
+}
+
+// newSalePayment names payers with an odd index by key.
+func newSalePayment(payerIndex uint32, paid sale) *lane.Payment {
+	created := lane.NewPayment(testNetwork, &payment.Signed{Payment: payment.Payment{
+		Payer: testKeys{}.GetKey(payerIndex), Sequence: 300, Payee: paid.payee, Amount: paid.amount, ExpiresAt: 2_000_000_000 - uint64(payerIndex), Reference: paid.reference,
+	}})
+	if payerIndex%2 == 0 {
+		created.PayerIndex = payerIndex
+	}
+	return &created
+}
+
+func (f *fixture) finalizePayments(payments ...*lane.Payment) {
+	for _, final := range payments {
+		f.PublishFinalized([]finality.Finalized{{Payment: final, Epoch: 4}})
+	}
+}
+
+func (f *fixture) listSalePayments(t *testing.T, target string) (ids []payment.ID) {
+	for _, listed := range decodeBody[payment.SaleResponse](t, f.sendRequest("GET", target, nil), 200).Payments {
+		ids = append(ids, listed.PaymentID)
+	}
+	return ids
+}
+
+func TestWaitObservesALivePaymentAndReturnsItsAttestations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture()
+		result := f.startRequest("GET", attestedPath, nil)
+		synctest.Wait()
+		refused, paid := newSalePayment(1, testSale), newSalePayment(2, testSale)
+		f.MatchBatches([]*lane.Batch{{Payments: []lane.Payment{*refused, *paid}}})
+		f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusRefused, Epoch: 4}})
+		f.finalizePayments(paid)
+		synctest.Wait()
+		require.Empty(t, result, "a final payment waits for its attestations")
+		attestations := []payment.Attestation{{Validator: 3, Epoch: 4, LeafCount: 1}}
+		observed := f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusFinal, Epoch: 4}, Attestations: attestations})
+		require.True(t, observed.IsObservation)
+		require.Equal(t, []uint16{3, 1}, observed.Attestors)
+		require.Equal(t, []payment.SalePayment{{
+			Payer: paid.Payer, Sequence: 300, ExpiresAt: payment.FormatTime(paid.ExpiresAt), PaymentID: paid.ID, Epoch: 4, Attestations: payment.EncodeAttestations(attestations),
+		}}, decodeBody[payment.SaleResponse](t, <-result, 200).Payments)
+		require.False(t, f.HasSaleWaits())
+		require.Zero(t, f.queryQuota.waiting.totalCount.Load())
+	})
+}
+
+func TestPaymentsThatNeverBecomeFinalDoNotHideOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture()
+		result := f.startRequest("GET", attestedPath, nil)
+		synctest.Wait()
+		for index := range uint32(100) {
+			f.MatchBatches([]*lane.Batch{{Payments: []lane.Payment{*newSalePayment(index, testSale)}}})
+		}
+		synctest.Wait()
+		require.Len(t, f.submissions, maxLiveMatches)
+		paid := newSalePayment(101, testSale)
+		f.finalizePayments(paid)
+		synctest.Wait()
+		f.AbandonSubmissions()
+		require.Equal(t, paid.ID, decodeBody[payment.SaleResponse](t, <-result, 200).Payments[0].PaymentID)
+		require.Zero(t, f.queryQuota.waiting.totalCount.Load())
+	})
+}
+
+func TestLateWaitFindsFinalAndAppliedPaymentsOfItsSaleOnly(t *testing.T) {
+	f := newSaleFixture()
+	smaller, other := testSale, testSale
+	smaller.amount, other.reference = 349, payment.Reference{8}
+	byRounds, byBoth, byCheckpoint, forgotten := newSalePayment(1, testSale), newSalePayment(2, testSale), newSalePayment(4, testSale), newSalePayment(5, testSale)
+	f.finalizePayments(byRounds, byBoth, newSalePayment(6, smaller), newSalePayment(7, other))
+	f.storedEpoch[byBoth.ID], f.storedEpoch[byCheckpoint.ID] = 4, 4
+	f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 4}, Applied: []*lane.Payment{byBoth, byCheckpoint, forgotten}})
+	require.ElementsMatch(t, []payment.ID{byRounds.ID, byBoth.ID, byCheckpoint.ID}, f.listSalePayments(t, testSalePath))
+	require.Equal(t, []payment.ID{byBoth.ID}, f.listSalePayments(t, fmt.Sprintf("%s&known=%s,%s", testSalePath, byRounds.ID, byCheckpoint.ID)))
+
+	for index := range uint32(100) {
+		f.finalizePayments(newSalePayment(10+index, testSale))
+	}
+	require.Len(t, f.listSalePayments(t, testSalePath), payment.MaxSalePayments)
+}
+
+func TestInvalidWaitsGetProblems(t *testing.T) {
+	f := newSaleFixture()
+	for _, target := range []string{
+		strings.Replace(testSalePath, "vlt", "x", 1), strings.Replace(testSalePath, "/09", "/00", 1), strings.Replace(testSalePath, "=350", "=0", 1),
+		strings.TrimSuffix(testSalePath, "?amount=350"), testSalePath + "&known=1", testSalePath + "&attestors=__8",
+		testSalePath + "&known=" + strings.Repeat(payment.ID{}.String()+",", payment.MaxSalePayments) + payment.ID{}.String(),
+	} {
+		expectProblem(t, f.sendRequest("GET", target, nil), 400, codeMalformed)
+	}
+	f.isReady.Store(false)
+	expectProblem(t, f.sendRequest("GET", testSalePath, nil), 503, "not_ready")
+}
+
+func TestSaleIndexKeepsTheNewestRecords(t *testing.T) {
+	random, index := rand.New(rand.NewPCG(1, 2)), saleIndex{maxGenerationCount: 3}
+	const count, retainedCount = 200_000, 2 * generationBytes / maxRecordSize
+	hashes, records := make([]uint64, count), make([]saleRecord, count)
+	for position := range count {
+		record := saleRecord{payerIndex: random.Uint32N(math.MaxUint32), sequence: random.Uint64() >> random.IntN(64), expiresAt: random.Uint64() >> random.IntN(64)}
+		if position%3 == 0 {
+			record.payerIndex, record.payer = lane.NoIndex, payment.Address{byte(position), 31: 1}
+		}
+		added := lane.Payment{PayerIndex: record.payerIndex}
+		added.Payer, added.Sequence, added.ExpiresAt = record.payer, record.sequence, record.expiresAt
+		hashes[position], records[position] = random.Uint64(), record
+		index.addPayment(hashes[position], &added)
+	}
+	require.Empty(t, slices.Collect(index.iterateRecords(hashes[0])))
+	for position := count - retainedCount; position < count; position++ {
+		require.Equal(t, records[position:position+1], slices.Collect(index.iterateRecords(hashes[position])))
+	}
+}
+
+// BenchmarkSaleTable has 40 million accounts, a full index and 1,000 open waits.
+func BenchmarkSaleTable(b *testing.B) {
+	random, table := rand.New(rand.NewPCG(1, 2)), newSaleTable()
+	payments, pointers, finals := make([]lane.Payment, 1<<17), make([]*lane.Payment, 1<<17), make([]finality.Finalized, 1<<17)
+	for index := range payments {
+		created := &payments[index]
+		created.PayerIndex, created.Sequence, created.Amount, created.ExpiresAt = random.Uint32N(40e6), random.Uint64N(1000), 350, 2e9+random.Uint64N(300)
+		binary.LittleEndian.PutUint64(created.Reference[:], random.Uint64())
+		pointers[index], finals[index].Payment = created, created
+	}
+	for range 50 {
+		table.recordApplied(pointers)
+	}
+	for index := range uint64(1000) {
+		table.addWait(sale{amount: index})
+	}
+	b.Run("payment", func(b *testing.B) {
+		for start := 0; start < b.N; start += finalBlockLength {
+			offset := start % len(payments)
+			table.recordLive(payments[offset:][:finalBlockLength])
+			table.recordFinals(finals[offset:][:finalBlockLength])
+			table.recordApplied(pointers[offset:][:finalBlockLength])
+		}
+	})
+	b.Run("wait", func(b *testing.B) {
+		for b.Loop() {
+			awaited := sale{amount: random.Uint64()}
+			table.removeWait(awaited, table.addWait(awaited))
+		}
+	})
+}

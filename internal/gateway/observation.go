@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
+)
+
+// maxObservationsPerPayment leaves the other requests of a payment to its submissions.
+const maxObservationsPerPayment = maxRequestsPerPayment / 2
+
+// observePayment handles a Submission with IsObservation. It collects the attestations of a payment that was
+// submitted elsewhere. Such a payment has no signature, so it is never admitted or forwarded.
+func (g *Gateway) observePayment(now time.Time, submission Submission) {
+	observed := submission.Payment
+	tracked := g.byID[observed.ID]
+	if tracked == nil && len(g.byID) >= maxTrackedPayments || tracked != nil && len(tracked.requests) >= maxObservationsPerPayment {
+		g.onReply(Reply{RequestID: submission.RequestID, Decline: DeclineOverloaded})
+		return
+	}
+	if tracked == nil {
+		tracked = &trackedPayment{gateway: g, isObserved: true, submittedAt: now}
+		tracked.watch = finality.Watch{Payment: observed, Listener: tracked}
+		g.byID[observed.ID], g.tracked = tracked, append(g.tracked, tracked)
+		g.config.Watcher.Start(&tracked.watch)
+	}
+	waiting := &request{id: submission.RequestID, deadline: submission.Deadline, knowsRival: true}
+	waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
+	tracked.requests = append(tracked.requests, waiting)
+	if tracked.hasOutcome { // A late wait does not wait for a tick as well.
+		g.requestAttestations(now, tracked)
+	}
+}
+
+// followObserved records the most advanced entry of an observed payment, which tells when to ask the attestors.
+func (g *Gateway) followObserved(tracked *trackedPayment) {
+	current := &tracked.route
+	for _, entry := range g.listEntries(tracked.watch.Payment) {
+		if entry.Payment.ID != tracked.watch.Payment.ID {
+			tracked.isContested = true
+		} else if !current.hasSeenEntry() || entry.Confidence >= current.confidence {
+			if !current.hasSeenEntry() {
+				current.seenTick = g.tickCount
+			}
+			current.location, current.epoch, current.confidence = getEntryLocation(&entry), entry.Epoch, entry.Confidence
+		}
+	}
+}
+
+// adoptObserved gives an observed payment the signature of a submission, and starts its admission check.
+func (g *Gateway) adoptObserved(now time.Time, tracked *trackedPayment, signed *lane.Payment) {
+	// A history job can be reading the watch of a spent coin, which is never forwarded and needs no signature.
+	if tracked.hasOutcome || g.config.Tracker.IsSpent(signed) {
+		return
+	}
+	tracked.isObserved, tracked.watch.Payment = false, signed
+	tracked.admitBy, tracked.times.startedAt, tracked.route = now.Add(AdmissionTimeout), now, route{}
+}

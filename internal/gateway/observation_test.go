@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+func (f *fixture) observeUnsigned(signed *lane.Payment, timeout time.Duration) {
+	unsigned := *signed
+	unsigned.Signature = payment.Signature{}
+	f.Submit(f.now, Submission{RequestID: 1, Payment: &unsigned, Attestors: testAttestors, Deadline: f.now.Add(timeout), IsObservation: true})
+}
+
+func (f *fixture) expectAttestedReply(final *lane.Payment) {
+	f.t.Helper()
+	for _, attestor := range firstAttestors {
+		f.sendAttestation(attestor, attestor, payment.Outcome{ID: final.ID, Status: payment.StatusFinal, Epoch: openEpoch})
+	}
+	reply := f.takeOnlyReply()
+	require.Equal(f.t, payment.StatusFinal, reply.Outcome.Status)
+	require.Len(f.t, reply.Attestations, f.config.Genesis.Parameters.FaultyCount+1)
+}
+
+func TestObservationAsksAheadOfTheOutcome(t *testing.T) {
+	f := newFixture(t)
+	observed := f.createPayment(1)
+	f.observeUnsigned(observed, 10*time.Second)
+	f.runFor(testTick)
+	f.expectRequestsAtFirstEntry(observed)
+	f.decidePayment(0, observed)
+	f.expectAttestedReply(observed)
+}
+
+func TestLateObservationAsksWithoutATick(t *testing.T) {
+	f := newFixture(t)
+	observed := f.createPayment(1)
+	f.decidePayment(0, observed)
+	f.observeUnsigned(observed, time.Second)
+	require.Equal(t, firstAttestors, f.takeRecipients(wire.KindAttestationRequest))
+	f.expectAttestedReply(observed)
+}
+
+func TestObservedPaymentIsNeverForwarded(t *testing.T) {
+	f := newFixture(t)
+	observed := f.createPayment(1)
+	f.addEntry(1, observed, snow.Preferred)
+	f.observeUnsigned(observed, 5*time.Second)
+	f.runFor(2 * time.Second)
+	f.applyCheckpoint()
+	f.applyCheckpoint()
+	f.runFor(4 * time.Second)
+	require.Empty(t, f.takeRecipients(wire.KindForward))
+	require.Equal(t, payment.StatusPending, f.takeOnlyReply().Outcome.Status)
+	require.Zero(t, f.CountTracked())
+}
+
+func TestSubmissionOfAnObservedPaymentIsForwardedWithItsSignature(t *testing.T) {
+	f := newFixture(t)
+	signed := f.createPayment(1)
+	for range maxObservationsPerPayment + 1 {
+		f.observeUnsigned(signed, 10*time.Second)
+	}
+	require.Equal(t, DeclineOverloaded, f.takeOnlyReply().Decline)
+	f.submitPayment(signed)
+	f.expectNoReply()
+	require.Len(t, f.actions.Messages, 1)
+	require.Equal(t, EncodeForward(&signed.Signed), f.actions.Messages[0].Payload)
+}

@@ -1,0 +1,69 @@
+import { waitMillis } from "../src/http.js";
+import { NoPaymentError } from "../src/index.js";
+const FANOUT = 2;
+const WATCH_SLICE_MILLIS = 10_000;
+const SEARCH_TIMEOUT_MILLIS = 400;
+const SEARCH_INTERVAL_MILLIS = 10_000;
+const MAX_SEARCHED_SALES = 100;
+function formatCoin({ payer, sequence }) {
+    return `${payer}/${sequence}`;
+}
+export function computeUnmatchedAmount(balance, sales) {
+    const countPayments = (sale) => (sale.walletCoins?.length ?? 0) + (sale.payment && sale.outcome !== "refused" ? 1 : 0);
+    return sales.reduce((rest, sale) => rest - BigInt(countPayments(sale)) * sale.request.amount, balance);
+}
+function ignoreNoPayment(error) {
+    if (!(error instanceof NoPaymentError) && error.name !== "AbortError")
+        console.error(error);
+    return [];
+}
+export class Watcher {
+    client;
+    store;
+    #watched;
+    #search = { balance: -1n, endMillis: 0, isRunning: false };
+    constructor(client, store) {
+        this.client = client;
+        this.store = store;
+    }
+    watchSale(sale) {
+        if (this.#watched?.reference === sale?.request.reference)
+            return;
+        this.#watched?.controller.abort();
+        this.#watched = sale && { reference: sale.request.reference, controller: new AbortController() };
+        if (sale)
+            void this.#runWatch(sale, this.#watched.controller.signal);
+    }
+    async #runWatch({ request }, signal) {
+        const storePayment = (received) => void this.#storePayment(received);
+        while (!signal.aborted) {
+            const watchSlice = () => this.client.watchPayments(request, storePayment, { timeoutMillis: WATCH_SLICE_MILLIS, signal, fanout: FANOUT });
+            await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice().catch(ignoreNoPayment), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
+        }
+    }
+    searchSales(balance) {
+        const search = this.#search;
+        const hasEnded = search.balance === balance;
+        if (!search.isRunning && (!hasEnded || performance.now() > search.endMillis + SEARCH_INTERVAL_MILLIS)) {
+            search.isRunning = true;
+            void this.#runSearch(balance).catch(console.error).then(() => (this.#search = { balance, endMillis: performance.now(), isRunning: false }));
+        }
+        return hasEnded;
+    }
+    async #runSearch(balance) {
+        for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
+            const unmatchedAmount = computeUnmatchedAmount(balance, await this.store.listSales());
+            if (request.amount > unmatchedAmount)
+                continue;
+            const findPayments = () => this.client.waitForPayments(request, { timeoutMillis: SEARCH_TIMEOUT_MILLIS, fanout: FANOUT });
+            for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment))
+                await this.#storePayment(received);
+        }
+    }
+    async #storePayment({ payment }) {
+        await this.store.addWalletCoin(payment.reference, (sale) => {
+            const isOwn = sale.payment && formatCoin(sale.payment) === formatCoin(payment) && sale.payment.expiresAt === payment.expiresAt;
+            return isOwn ? undefined : formatCoin(payment);
+        }).catch(console.error);
+    }
+}

@@ -1,0 +1,148 @@
+import { decodeAddress, encodeAddress } from "./address.js";
+import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
+import { decodeBase64, decodeHex, encodeHex } from "./bytes.js";
+import { NoPaymentError } from "./errors.js";
+import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { computePaymentId } from "./payment.js";
+import { verifyInclusion } from "./receipt.js";
+import { parseTime, parseUint64 } from "./values.js";
+const DEFAULT_FANOUT = 3;
+const MAX_SALE_PAYMENTS = 16;
+const PROOF_DELAY_MILLIS = 120;
+const SLICE_MILLIS = 3000;
+const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
+const MIN_POLL_INTERVAL_MILLIS = 250;
+const CONFIRMATION_TIMEOUT_MILLIS = 200;
+export class SaleWait {
+    context;
+    history;
+    onPayment;
+    #sale;
+    #received = new Map();
+    #reports = new Map();
+    #completion = new AbortController();
+    #idleGateways = [];
+    #requiredGatewayCount = 0;
+    #confirmationTimer;
+    #failure = "";
+    constructor(context, history, sale, onPayment) {
+        this.context = context;
+        this.history = history;
+        this.onPayment = onPayment;
+        this.#sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
+        if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference))
+            throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+    }
+    async awaitPayments(timeoutMillis, { signal, fanout = DEFAULT_FANOUT }) {
+        if (!Number.isInteger(fanout) || fanout < 1)
+            throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
+        const collector = this.history.collectingGateway;
+        this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
+        const gateways = this.#idleGateways.splice(0, fanout);
+        this.#requiredGatewayCount = Math.min(2, gateways.length);
+        const completeWait = () => this.#completion.abort();
+        signal?.addEventListener("abort", completeWait);
+        if (signal?.aborted)
+            completeWait();
+        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, !collector || rank === 0, rank === 0, pollSignal))));
+        signal?.removeEventListener("abort", completeWait);
+        clearTimeout(this.#confirmationTimer);
+        if (this.#received.size === 0)
+            throw new NoPaymentError(this.#failure);
+        return [...this.#received.values()];
+    }
+    async #pollGateways(gateway, isCollecting, isFirst, signal) {
+        for (let minIntervalMillis = 0; !signal.aborted;) {
+            const startMillis = performance.now();
+            let hasFailed = false;
+            try {
+                if (await this.#askGateway(gateway, isCollecting || this.context.trustGateways, signal))
+                    continue;
+            }
+            catch (error) {
+                if (!signal.aborted)
+                    [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : error.message}`];
+            }
+            if (hasFailed || !isFirst) {
+                this.#idleGateways.push(gateway);
+                gateway = this.#idleGateways.shift();
+            }
+            await waitMillis(minIntervalMillis - (performance.now() - startMillis), signal);
+            minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
+        }
+    }
+    async #askGateway(gateway, asksForProof, signal) {
+        const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#fetchPayments(gateway, asksForProof, requestSignal));
+        if (reported.length === 0)
+            return false;
+        this.#reports.set(gateway, reported);
+        this.#checkCompletion();
+        if (!asksForProof) {
+            await waitMillis(PROOF_DELAY_MILLIS, signal);
+            return this.#areVerified(reported) || this.#askGateway(gateway, true, signal);
+        }
+        for (const { attestations, ...claim } of reported) {
+            if (this.#received.has(claim.paymentId))
+                continue;
+            await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#verifyClaim(claim, attestations, requestSignal));
+            if (!signal.aborted)
+                this.#addPayment(claim);
+        }
+        return true;
+    }
+    #areVerified(reported) {
+        return reported.every(({ paymentId }) => this.#received.has(paymentId));
+    }
+    #addPayment(received) {
+        if (this.#received.has(received.paymentId))
+            return;
+        if (this.#received.size === 0)
+            this.history.collectingGateway = received.gateway;
+        this.#received.set(received.paymentId, received);
+        queueMicrotask(() => this.onPayment?.(received));
+        if (!this.onPayment)
+            this.#confirmationTimer ??= setTimeout(() => this.#completion.abort(), CONFIRMATION_TIMEOUT_MILLIS);
+        this.#checkCompletion();
+    }
+    #checkCompletion() {
+        const confirmingCount = [...this.#reports.values()].filter((reported) => this.#areVerified(reported)).length;
+        if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && confirmingCount >= this.#requiredGatewayCount))
+            this.#completion.abort();
+    }
+    async #verifyClaim(claim, attestations, signal) {
+        const { network, order, trustGateways } = this.context;
+        if (trustGateways || (await network.verifyAttestations(order, claim, decodeAttestations(decodeBase64(attestations)))))
+            return;
+        const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
+        if (status !== 200)
+            throw new Error("the claim of a final payment failed verification");
+        const receipt = body;
+        await verifyInclusion(network, claim.paymentId, receipt);
+        claim.epoch = receipt.epoch;
+    }
+    async #fetchPayments(gateway, asksForProof, signal) {
+        const { network, networkCheck, order, trustGateways } = this.context;
+        const [{ payee, reference, amount }, known] = [this.#sale, [...this.#received.keys()]];
+        let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${SLICE_MILLIS}`;
+        if (asksForProof && !trustGateways)
+            url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+        if (known.length > 0)
+            url += `&known=${known.join(",")}`;
+        const { status, body } = await fetchJson(url, signal);
+        if (status !== 200 || !Array.isArray(body.payments))
+            throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+        const mismatch = body.payments.length === 0 && (await networkCheck.findMismatch(gateway, signal));
+        if (mismatch)
+            throw new Error(mismatch);
+        return Promise.all(body.payments.slice(0, MAX_SALE_PAYMENTS).map(async (claim) => {
+            const { payer, sequence, expires_at, epoch, attestations = "" } = claim ?? {};
+            if ([payer, expires_at, attestations].some((text) => typeof text !== "string") || !Number.isSafeInteger(epoch))
+                throw new Error("the response is malformed");
+            const payment = { ...this.#sale, payer: encodeAddress(decodeAddress(payer)), sequence: parseUint64(sequence, "sequence"), expiresAt: parseTime(expires_at) };
+            const paymentId = await computePaymentId(network.id, payment);
+            if (known.includes(paymentId))
+                throw new Error(`the response repeats the known payment ${paymentId}`);
+            return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, payment, attestations };
+        }));
+    }
+}
