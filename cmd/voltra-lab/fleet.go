@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"os"
 	"runtime/debug"
 	"strconv"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/lab/fleet"
 	"voltra.dev/voltra/internal/lab/load"
 )
@@ -54,10 +54,7 @@ func runOnHost(command *cobra.Command, run func(host *fleet.Fleet, arguments []s
 
 // readInput reads a file, or stdin for the path "-".
 func readInput(command *cobra.Command, path string) ([]byte, error) {
-	if path == "-" {
-		return io.ReadAll(io.LimitReader(command.InOrStdin(), maxInputBytes))
-	}
-	return os.ReadFile(path)
+	return inputfile.ReadFileOrStdin(command.InOrStdin(), path, maxInputBytes)
 }
 
 // addHostsFlag returns a function that reads the host list.

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/lab/promises"
 )
 
@@ -28,7 +28,7 @@ func newRecordCommand() *cobra.Command {
 				return cli.NewUsageError("--genesis, --urls, --output and a positive --seconds are required")
 			}
 			network, genesisError := genesis.Load(genesisPath)
-			urls, urlsError := os.ReadFile(urlsPath)
+			urls, urlsError := inputfile.ReadFile(urlsPath, maxInputBytes)
 			if err := errors.Join(genesisError, urlsError); err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -38,7 +39,7 @@ func (f *clientFlags) addNetworkFlags(command *cobra.Command) {
 func (f *clientFlags) addFlags(command *cobra.Command, defaultTimeout time.Duration) {
 	f.addNetworkFlags(command)
 	command.Flags().StringSliceVar(&f.gateways, "gateway", nil, "base URL of a validator; repeat for failover (default $VOLTRA_GATEWAYS, separated by commas)")
-	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "time to wait for a verified answer")
+	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "time to wait for the answer")
 	command.Flags().BoolVar(&f.trustGateways, "trust-gateway", false, "accept outcomes without evidence; only for gateways that you operate")
 }
 
@@ -171,21 +172,9 @@ func (f *saleFlags) parseSale() (client.Sale, error) {
 
 // readJSONFile decodes the file at path, or stdin if path is "-".
 func readJSONFile(stdin io.Reader, path string, destination any) error {
-	input := stdin
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Close() }() // The file is read-only.
-		input = file
-	}
-	content, err := io.ReadAll(io.LimitReader(input, maxInputFileBytes+1))
+	content, err := inputfile.ReadFileOrStdin(stdin, path, maxInputFileBytes)
 	if err != nil {
 		return err
-	}
-	if len(content) > maxInputFileBytes {
-		return fmt.Errorf("%s exceeds %d bytes", path, maxInputFileBytes)
 	}
 	if err := json.Unmarshal(content, destination); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

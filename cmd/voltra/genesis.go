@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -108,19 +109,23 @@ func createGenesis(flags genesisFlags, descriptorPaths []string) (*genesisOutput
 	if err != nil {
 		return nil, err
 	}
+	encoded := g.Encode()
+	if len(encoded) > genesis.MaxFileBytes {
+		return nil, fmt.Errorf("the genesis would have %d bytes, expected at most %d; shorten the names in the descriptors", len(encoded), genesis.MaxFileBytes)
+	}
 	if err := os.MkdirAll(filepath.Dir(flags.outputPath), 0o755); err != nil {
 		return nil, err
 	}
 	// The accounts file comes first, so that a genesis file never exists without it.
 	accountsPath := accountfile.GetPath(accounts, flags.outputPath)
 	if err := atomicfile.Create(accountsPath, 0o644, accountsContent); errors.Is(err, fs.ErrExist) {
-		if existing, _ := os.ReadFile(accountsPath); !bytes.Equal(existing, accountsContent) {
+		if existing, _ := inputfile.ReadFile(accountsPath, int64(len(accountsContent))); !bytes.Equal(existing, accountsContent) {
 			return nil, fmt.Errorf("%s already exists with other content; choose an --output in another directory", accountsPath)
 		}
 	} else if err != nil {
 		return nil, err
 	}
-	if err := atomicfile.Create(flags.outputPath, 0o644, g.Encode()); err != nil {
+	if err := atomicfile.Create(flags.outputPath, 0o644, encoded); err != nil {
 		return nil, err
 	}
 	return &genesisOutput{
@@ -129,8 +134,11 @@ func createGenesis(flags genesisFlags, descriptorPaths []string) (*genesisOutput
 	}, nil
 }
 
+// maxBalancesFileBytes leaves 128 bytes for each of genesis.MaxAccountCount rows.
+const maxBalancesFileBytes = 128 << 30
+
 func encodeBalances(path string) ([]byte, genesis.Accounts, error) {
-	file, err := os.Open(path)
+	file, err := inputfile.Open(path, maxBalancesFileBytes)
 	if err != nil {
 		return nil, genesis.Accounts{}, err
 	}

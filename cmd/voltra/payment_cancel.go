@@ -3,13 +3,13 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -55,7 +55,8 @@ func (s clientSession) cancelPayment(signed *payment.Signed, keyPath, secretPath
 		}
 		return s.CancelWithKey(s.ctx, signed, payment.NewKey(seed))
 	}
-	content, err := os.ReadFile(secretPath)
+	const maxSecretFileBytes = 256
+	content, err := inputfile.ReadFile(secretPath, maxSecretFileBytes)
 	if err != nil {
 		return client.Result{}, err
 	}

@@ -9,15 +9,18 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"voltra.dev/voltra/internal/inputfile"
 )
 
 // FileName is the usual name of a configuration file.
 const FileName = "node.toml"
+
+const maxFileBytes = 1 << 20
 
 // Config is the configuration of one validator. Protocol parameters are in the genesis, not here.
 // The comment tags are the documentation that Encode writes into the file.
@@ -37,7 +40,7 @@ type Config struct {
 type Storage struct {
 	DataDirectory  string `toml:"data_directory" comment:"The write-ahead log, checkpoints and images. Keep the key outside of it."`
 	CacheDirectory string `toml:"cache_directory" comment:"Indexes that are derived from the genesis. Empty selects the user's cache directory."`
-	DiskCapMiB     int64  `toml:"disk_cap_mib" comment:"Old checkpoints are pruned to keep data_directory under this size."`
+	DiskCapMiB     int64  `toml:"disk_cap_mib" comment:"Old checkpoints are pruned to keep data_directory under this size. What recovery needs is kept even beyond it."`
 
 	ArchiveDirectory string `toml:"archive_directory" comment:"A directory outside data_directory selects archive mode, which keeps every payment for statements.\nIt is never pruned, and disk_cap_mib does not cover it."`
 }
@@ -63,7 +66,7 @@ type API struct {
 	MaxConnections     int      `toml:"max_connections" comment:"Beyond it, a new connection displaces an idle one of the client that has the most."`
 	MaxWaitMillis      int      `toml:"max_wait_ms" comment:"A larger wait_ms is reduced to this value."`
 	MaxWaitingPayments int      `toml:"max_waiting_payments" comment:"Requests over any of the following limits get status 429.\nSubmissions that wait for an outcome."`
-	MaxWaitingQueries  int      `toml:"max_waiting_queries" comment:"Payment lookups that wait for an outcome."`
+	MaxWaitingQueries  int      `toml:"max_waiting_queries" comment:"Lookups and waits for a sale that are held open."`
 	PaymentsPerSecond  int      `toml:"payments_per_second" comment:"Submissions from all clients."`
 	QueriesPerSecond   int      `toml:"queries_per_second" comment:"GET requests under /v1 from all clients."`
 	ClientSharePercent int      `toml:"client_share_percent" comment:"One IPv4 address or IPv6 /64 can use this share of max_connections, and of what other clients leave of these four limits."`
@@ -108,7 +111,7 @@ func GetDefault() *Config {
 
 // Load reads and validates the file at path, and resolves relative paths against its directory.
 func Load(path string) (*Config, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := inputfile.ReadFile(path, maxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}
@@ -200,13 +203,16 @@ func (c *Config) Validate() error {
 	pprofAddress, err := netip.ParseAddrPort(c.Runtime.PprofAddress)
 	require(c.Runtime.PprofAddress == "" || err == nil && pprofAddress.Addr().IsLoopback(),
 		"runtime.pprof_address", c.Runtime.PprofAddress, "a loopback address such as 127.0.0.1:6060")
+	require(!isSamePort(c.API.ListenAddress, c.Transport.ListenAddress), "api.listen_address", c.API.ListenAddress, "another port than transport.listen_address")
+	require(!isSamePort(c.Runtime.PprofAddress, c.API.ListenAddress) && !isSamePort(c.Runtime.PprofAddress, c.Transport.ListenAddress),
+		"runtime.pprof_address", c.Runtime.PprofAddress, "another port than api.listen_address and transport.listen_address")
 	return errors.Join(failures...)
 }
 
 // GetLocalURL returns the URL at which a process on the same machine reaches the API.
 func (a *API) GetLocalURL() string {
 	host, port, _ := net.SplitHostPort(a.ListenAddress) // Validate has checked the syntax.
-	if host == "" || net.ParseIP(host).IsUnspecified() {
+	if isWildcard(host) {
 		host = "127.0.0.1"
 	}
 	if a.TLSCertificatePath != "" {
@@ -217,8 +223,21 @@ func (a *API) GetLocalURL() string {
 
 func isHostPort(address string) bool {
 	_, port, err := net.SplitHostPort(address)
-	return err == nil && port != ""
+	if err != nil || port == "" {
+		return false
+	}
+	_, err = net.LookupPort("tcp", port)
+	return err == nil
 }
+
+// isSamePort reports whether two listeners would need one TCP port of one interface.
+func isSamePort(first, second string) bool {
+	firstHost, firstPort, _ := net.SplitHostPort(first)
+	secondHost, secondPort, _ := net.SplitHostPort(second)
+	return firstPort == secondPort && firstPort != "" && firstPort != "0" && (firstHost == secondHost || isWildcard(firstHost) || isWildcard(secondHost))
+}
+
+func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
 
 // NewLogger returns a logger that writes to output in the configured level and format.
 func (l *Log) NewLogger(output io.Writer) *slog.Logger {

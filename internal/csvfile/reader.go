@@ -22,6 +22,8 @@ const (
 	// maxHeaderLine is the last line on which the header can be.
 	maxHeaderLine = 50
 	maxLineBytes  = 1 << 16
+	// maxRowBytes covers a row and the blank lines before it, so an unclosed quote or a binary file is not read to its end.
+	maxRowBytes = 4 << 20
 )
 
 // ErrNoHeader reports a file in which no line names every required column.
@@ -31,11 +33,14 @@ var ErrNoHeader = errors.New("no header")
 // columns passed to NewReader, required columns first.
 type Reader struct {
 	records    *csv.Reader
+	unread     *io.LimitedReader // the input of records; each row renews its limit
 	names      []string
 	fieldIndex []int // by column; -1 for an absent optional column
 	header     []string
 	headerLine int
 	fields     []string
+	// previousLine is the line on which the last row or the header starts.
+	previousLine int
 }
 
 // NewReader finds the first line that names every required column. Names are matched without
@@ -51,6 +56,9 @@ func NewMappedReader(input io.Reader, mapTitle func(title string) (name string),
 	names := slices.Concat(required, optional)
 	for lineNumber := 1; lineNumber <= maxHeaderLine; lineNumber++ {
 		line, err := lines.ReadSlice('\n')
+		if errors.Is(err, bufio.ErrBufferFull) {
+			return nil, fmt.Errorf("line %d exceeds the size limit of %d bytes for a header", lineNumber, maxLineBytes)
+		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
@@ -66,9 +74,10 @@ func NewMappedReader(input io.Reader, mapTitle func(title string) (name string),
 			if duplicate != "" {
 				return nil, fmt.Errorf("line %d: the header has two columns for %s; keep one", lineNumber, duplicate)
 			}
+			unread := &io.LimitedReader{R: lines}
 			return &Reader{
-				records: newRecordReader(lines, delimiter), names: names,
-				fieldIndex: fieldIndex, header: header, headerLine: lineNumber,
+				records: newRecordReader(unread, delimiter), unread: unread, names: names,
+				fieldIndex: fieldIndex, header: header, headerLine: lineNumber, previousLine: lineNumber,
 			}, nil
 		}
 		if err != nil {
@@ -81,7 +90,11 @@ func NewMappedReader(input io.Reader, mapTitle func(title string) (name string),
 // ReadRow advances to the next row that is not empty. It returns io.EOF after the last one.
 func (r *Reader) ReadRow() error {
 	for {
+		r.unread.N = maxRowBytes
 		fields, err := r.records.Read()
+		if r.unread.N == 0 {
+			return fmt.Errorf("the row after line %d exceeds its size limit of %d bytes", r.previousLine, maxRowBytes)
+		}
 		if parseErr := (*csv.ParseError)(nil); errors.As(err, &parseErr) {
 			return fmt.Errorf("line %d: %w", r.headerLine+parseErr.StartLine, parseErr.Err)
 		} else if err != nil {
@@ -90,7 +103,7 @@ func (r *Reader) ReadRow() error {
 		for len(fields) > 0 && trimField(fields[len(fields)-1]) == "" {
 			fields = fields[:len(fields)-1]
 		}
-		r.fields = fields
+		r.fields, r.previousLine = fields, r.GetLine()
 		if len(fields) > len(r.header) {
 			return fmt.Errorf("line %d has %d fields and the header has %d; quote values that contain %q",
 				r.GetLine(), len(fields), len(r.header), r.records.Comma)

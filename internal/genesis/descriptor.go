@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"voltra.dev/voltra/internal/inputfile"
 )
 
 // LoadDescriptors reads one Validator from each file. The result is sorted by public key,
@@ -41,8 +42,10 @@ func LoadDescriptors(paths []string) ([]Validator, error) {
 	return validators, nil
 }
 
+const maxDescriptorBytes = 64 << 10
+
 func loadDescriptor(path string) (validator Validator, err error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := inputfile.ReadFile(path, maxDescriptorBytes)
 	if err != nil {
 		return Validator{}, err
 	}

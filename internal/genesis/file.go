@@ -7,13 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"voltra.dev/voltra/internal/atomicfile"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/params"
 )
 
 const fileVersion = 1
+
+// MaxFileBytes leaves over 1,600 bytes for each of params.MaxValidatorCount validators.
+const MaxFileBytes = 16 << 20
 
 // Validator is the public descriptor of one validator.
 type Validator struct {
@@ -106,6 +109,9 @@ func (g *Genesis) Encode() []byte {
 
 // Decode parses and validates the content of a genesis file, including its network ID.
 func Decode(encoded []byte) (*Genesis, error) {
+	if len(encoded) > MaxFileBytes {
+		return nil, fmt.Errorf("the genesis %w of %d bytes", inputfile.ErrTooLarge, MaxFileBytes)
+	}
 	var file genesisJSON
 	if err := decodeStrictly(encoded, &file); err != nil {
 		return nil, err
@@ -144,7 +150,7 @@ func decodeStrictly(encoded []byte, destination any) error {
 
 // Load reads a genesis file.
 func Load(path string) (*Genesis, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := inputfile.ReadFile(path, MaxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read genesis: %w", err)
 	}

@@ -8,12 +8,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"runtime"
 
 	"voltra.dev/voltra/internal/atomicfile"
+	"voltra.dev/voltra/internal/inputfile"
 )
 
 const (
@@ -54,7 +54,7 @@ func Load(path string) ([32]byte, error) {
 	if mode := info.Mode().Perm(); mode&0o077 != 0 && !info.IsDir() && runtime.GOOS != "windows" {
 		return [32]byte{}, fmt.Errorf("key file %s has mode %04o, so other users can access it; run chmod 600 %s", path, mode, path)
 	}
-	content, err := io.ReadAll(io.LimitReader(file, maxFileSize))
+	content, err := inputfile.ReadStream(file, path, maxFileSize)
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("read key file: %w", err)
 	}

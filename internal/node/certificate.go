@@ -10,7 +10,10 @@ import (
 	"syscall"
 
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/inputfile"
 )
+
+const maxPEMFileBytes = 1 << 20
 
 // certificateStore holds the TLS certificate of the API.
 type certificateStore struct {
@@ -21,12 +24,24 @@ type certificateStore struct {
 
 // loadCertificate keeps the current certificate if it fails.
 func (s *certificateStore) loadCertificate() error {
-	certificate, err := tls.LoadX509KeyPair(s.settings.TLSCertificatePath, s.settings.TLSKeyPath)
+	certificate, err := s.readKeyPair()
 	if err != nil {
 		return fmt.Errorf("api.tls_certificate_path and api.tls_key_path: %w", err)
 	}
 	s.current.Store(&certificate)
 	return nil
+}
+
+func (s *certificateStore) readKeyPair() (tls.Certificate, error) {
+	chain, err := inputfile.ReadFile(s.settings.TLSCertificatePath, maxPEMFileBytes)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := inputfile.ReadFile(s.settings.TLSKeyPath, maxPEMFileBytes)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(chain, key)
 }
 
 func (s *certificateStore) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -24,6 +24,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/statesync"
@@ -126,7 +127,7 @@ func (n *node) reportResult(err error) {
 }
 
 func newNode(options Options, identity *Identity) (*node, error) {
-	genesisFile, err := os.ReadFile(options.Config.GenesisPath)
+	genesisFile, err := inputfile.ReadFile(options.Config.GenesisPath, genesis.MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}

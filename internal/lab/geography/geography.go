@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	builtin "voltra.dev/voltra/geography"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -41,9 +41,10 @@ func Load(nameOrPath string) (*Geography, error) {
 	if nameOrPath == NoneName {
 		return NewNone(), nil
 	}
+	const maxFileBytes = 16 << 20
 	content, err := builtin.Files.ReadFile(nameOrPath + ".json")
 	if err != nil {
-		if content, err = os.ReadFile(nameOrPath); err != nil {
+		if content, err = inputfile.ReadFile(nameOrPath, maxFileBytes); err != nil {
 			return nil, fmt.Errorf("geography %q is not continental, worldwide, none or a readable file: %w", nameOrPath, err)
 		}
 	}

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/protocol"
@@ -91,7 +91,8 @@ func (p *Plan) generateWorkload() (err error) {
 }
 
 func (p *Plan) loadTrace() error {
-	file, err := os.Open(p.TracePath)
+	const maxTraceFileBytes = 4 << 30
+	file, err := inputfile.Open(p.TracePath, maxTraceFileBytes)
 	if err != nil {
 		return err
 	}
