@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -17,9 +18,9 @@ const (
 	servedBurstBytes     = 1 << 20
 	sharePeriod          = time.Minute
 	// Liars can make all validators answer at once, and the answers compete with the statuses. So the ordinary
-	// requests get a validator's part of networkBytesPerSecond, and at least minOrdinaryBytesPerSecond (90 datagrams).
+	// requests get a validator's part of networkBytesPerSecond, and at least minOrdinaryBytesPerSecond (23 datagrams).
 	networkBytesPerSecond     = 32 << 20
-	minOrdinaryBytesPerSecond = 128 << 10
+	minOrdinaryBytesPerSecond = 32 << 10
 	// From urgentView on every request is urgent: a faulty batcher can leave half of the validators without megabytes of eligible batches.
 	urgentView = 2
 	// requestCostBytes is the charge for a request, and the least charge for an answer.
@@ -41,7 +42,6 @@ type request struct {
 // RequestQueue holds the requests of peers and their charges. It passes from one Coordinator to the next,
 // so that a new epoch does not renew the peers' shares.
 type RequestQueue struct {
-	// urgent holds the requests from a leader, and those for a leader's envelope or lock. ordinary holds the others.
 	urgent, ordinary *peerbudget.Queue[request]
 	shares           *peerbudget.Budget
 }
@@ -66,22 +66,30 @@ func (q *RequestQueue) CountWaiting() int {
 	return q.urgent.CountWaiting() + q.ordinary.CountWaiting()
 }
 
-func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, kind wire.Kind) *peerbudget.Queue[request] {
-	if c.voter.GetTimerView() >= urgentView {
-		return c.config.Requests.urgent
+// isUrgent reports whether the checkpoint can depend on many answers like that to next.
+func (c *Coordinator) isUrgent(from protocol.ValidatorIndex, next request) bool {
+	if c.voter.GetTimerView() >= urgentView || (next.kind == KindEligibleRequest && c.isForked(next.epoch, next.lane)) {
+		return true
 	}
 	for view := c.voter.GetView(); c.isInWindow(view); view++ {
-		if leader := c.leaders.GetLeader(view); leader == from || (leader == c.config.Self && (kind == KindEnvelopeRequest || kind == KindLockRequest)) {
-			return c.config.Requests.urgent
+		if leader := c.leaders.GetLeader(view); leader == from || (leader == c.config.Self && (next.kind == KindEnvelopeRequest || next.kind == KindLockRequest)) {
+			return true
 		}
 	}
-	return c.config.Requests.ordinary
+	return false
+}
+
+// isForked reports whether this validator has a fork proof of the lane, which costs the liars a batcher.
+func (c *Coordinator) isForked(epoch uint64, laneIndex int) bool {
+	isInLane := func(proof ForkProof) bool { return proof[0].Epoch == epoch && proof[0].Lane == laneIndex }
+	previous := c.config.PreviousBundle
+	return slices.ContainsFunc(c.config.Lanes.GetForkProofs(), isInLane) || (previous != nil && slices.ContainsFunc(previous.Proposal.ForkProofs, isInLane))
 }
 
 // handleRequest queues a request for an envelope, a lock, a proposal, a chain or batches.
 func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
-	g, shares, queue := c.config.Genesis, c.config.Requests.shares, c.selectQueue(from, kind)
-	shares.Renew(now)
+	g, queues := c.config.Genesis, c.config.Requests
+	queues.shares.Renew(now)
 	for range maxRequestBatches {
 		next := request{kind: kind, epoch: epoch}
 		switch kind {
@@ -93,19 +101,22 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 		if kind == KindProposalRequest || kind == KindEligibleRequest {
 			reader.ReadInto(next.hash[:])
 		}
-		if reader.HasFailed() || shares.GetAvailable(from) == 0 {
+		if reader.HasFailed() || queues.shares.GetAvailable(from) == 0 {
 			break
 		}
 		if answer := c.findAnswer(next); answer.appendBody != nil {
-			queue.AddRequest(now, from, next, answer.maxBodyBytes)
+			queue := queues.ordinary
+			if c.isUrgent(from, next) {
+				queue = queues.urgent
+			}
+			// Only a request that competes with others waits for the next tick.
+			if queue.AddRequest(now, from, next, answer.maxBodyBytes); queue.CountWaiting() == 1 {
+				c.serveQueue(now, queue)
+			}
 		}
 		if kind != KindEligibleRequest {
 			break
 		}
-	}
-	// Only a request that competes with others waits for the next tick.
-	if queue.CountWaiting() == 1 {
-		c.serveQueue(now, queue)
 	}
 }
 
@@ -182,7 +193,7 @@ func (c *Coordinator) findPreviousAnswer(next request) answer {
 		return newEncodedAnswer(KindProposal, bundle.Proposal.Encoded)
 	case next.kind == KindEligibleRequest:
 		for _, batch := range bundle.Batches {
-			if batch.Hash == next.hash {
+			if batch.Hash == next.hash && batch.Lane == next.lane {
 				return newEncodedAnswer(KindEligible, batch.Encoded)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 
 // A leader that gets no chain from the reporters of private forks has no quorum of reports.
 func TestFloodOfBatchRequestsDelaysNoChainAndGetsOnlyItsShare(t *testing.T) {
-	t.Run("limited by the shares", func(t *testing.T) { checkFloodOfBatchRequests(t, 20) })
+	t.Run("limited by the shares", func(t *testing.T) { checkFloodOfBatchRequests(t, 10) })
 	t.Run("limited by the rate", func(t *testing.T) { checkFloodOfBatchRequests(t, 400) })
 }
 
@@ -74,7 +74,7 @@ func TestRelayedEnvelopeSizeGrowsOnlyWithTheTimerView(t *testing.T) {
 // The answers compete with 2,500 status datagrams a second, on every machine at once.
 func TestFloodOfBatchRequestsGetsFewDatagramsAndDelaysNoFirstRequest(t *testing.T) {
 	const validatorCount, faultyCount, firstFaulty, firstHonest, seconds = 2000, 400, 100, 1000, 10
-	const maxDatagramsPerSecond, maxBurstDatagrams, datagramBytes = 100, 110, 1400
+	const maxDatagramsPerSecond, maxBurstDatagrams, datagramBytes = 25, 40, 1400
 	f := newFixture(t, validatorCount, 2)
 	chain := f.extendChain(nil, 0, 0, 150)
 	node := startAlone(t, f, 4, chain)
@@ -99,12 +99,13 @@ func TestFloodOfBatchRequestsGetsFewDatagramsAndDelaysNoFirstRequest(t *testing.
 	}
 }
 
-func TestLateCheckpointIsServedAtTheFullRate(t *testing.T) {
+func TestLateCheckpointAndForkedLaneAreServedAtTheFullRate(t *testing.T) {
 	const requesterCount = 50
 	f := newFixture(t, 2000, 2)
 	chain := f.extendChain(nil, 0, 0, 150)
-	countAnswers := func(view uint32) int {
+	countAnswers := func(view uint32, proofs ...ForkProof) int {
 		node := startAlone(t, f, 4, chain)
+		node.lanes.forkProofs = proofs
 		node.coordinator.AdvanceToView(node.network.now, view)
 		node.actions.Messages = nil
 		for peer := range protocol.ValidatorIndex(requesterCount) {
@@ -114,4 +115,8 @@ func TestLateCheckpointIsServedAtTheFullRate(t *testing.T) {
 	}
 	require.Less(t, countAnswers(urgentView-1), requesterCount/2)
 	require.Equal(t, requesterCount, countAnswers(urgentView))
+	proof := ForkProof{chain[0].SignedHeader, chain[0].SignedHeader}
+	require.Equal(t, requesterCount, countAnswers(0, proof))
+	proof[0].Lane++
+	require.Less(t, countAnswers(0, proof), requesterCount/2)
 }
