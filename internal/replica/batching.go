@@ -9,35 +9,14 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-const (
-	// firstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
-	firstBatchEpoch = 2
-	// relayLead is the time from sealing a batch until nearly all its relays have their shard.
-	relayLead = 50 * time.Millisecond
-	// minSealLead keeps the verification of a batch's payments within its tick.
-	minSealLead = 10 * time.Millisecond
-)
+// firstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
+const firstBatchEpoch = 2
 
-// tickBatcher schedules the batch of this tick. One that travels inside statuses collects payments for as long as
-// it still reaches the relays before their next status. The replica has no timer between ticks, so it waits for a message.
+// tickBatcher seals the batches of this tick. Those that travel inside statuses follow the rounds instead, so that a
+// relay has one shard for each status however long a round takes, unless that leaves payments behind.
 func (r *Replica) tickBatcher(now time.Time) {
 	r.sealVoidBatch(now)
-	if r.lanes.batchDueAt = now; r.sampleRoute != nil {
-		tick := r.config.Timing.Tick
-		r.lanes.batchDueAt = now.Add(min((tick-relayLead%tick)%tick, tick-minSealLead))
-	}
-	r.sealDueBatch(now)
-}
-
-func (r *Replica) sealDueBatch(now time.Time) {
-	if dueAt := r.lanes.batchDueAt; !dueAt.IsZero() && !now.Before(dueAt) {
-		r.sealBatch(now)
-	}
-}
-
-// sealOverdueBatch ends a tick. If that has had no batch, the queued payments do not wait for the next delay.
-func (r *Replica) sealOverdueBatch(now time.Time) {
-	if r.restart.isVoting && r.sampleRoute != nil {
+	if r.sampleRoute == nil || r.lanes.wasBatchFull {
 		r.sealBatch(now)
 	}
 }
@@ -71,7 +50,6 @@ func (r *Replica) isSampleBehind() bool {
 
 // sealBatch seals the next batch of this validator's lane, if it has one and the batch interval has passed.
 func (r *Replica) sealBatch(now time.Time) {
-	r.lanes.batchDueAt = time.Time{}
 	timing, tickCount := r.config.Timing, r.tickCount
 	epoch := r.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, r.config.Self)
@@ -87,6 +65,7 @@ func (r *Replica) sealBatch(now time.Time) {
 	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	r.batcher.Pack(now, target, limit, func(_ time.Time, payments []lane.Payment) {
 		header := getNextHeader(epoch, laneIndex)
+		r.lanes.wasBatchFull = len(payments) == epoch.rules.MaxBatchPayments
 		// An empty batch shows the checkpoint and the gateways that the batcher is running.
 		isNeeded := len(payments) > 0 || header.Height == 0 || r.gateway.IsLaneIdle(laneIndex)
 		if !isNeeded || !r.canExtendChain(epoch, laneIndex) {

@@ -9,30 +9,21 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 )
 
-func TestRelayedBatchIsSealedAtItsLeadOrAtTheNextTick(t *testing.T) {
-	tick := 2 * relayLead
-	for name, test := range map[string]struct {
-		forwardDelay   time.Duration
-		isSealedAtOnce bool
-	}{"before the delay": {tick / 4, false}, "after the delay": {tick * 3 / 4, true}} {
-		t.Run(name, func(t *testing.T) {
-			n := startTestNetwork(t, 5, 2)
-			index := int(n.replicas[0].epochs[1].batchers[0])
-			batcher, spend := n.replicas[index], n.createPayment(1, 5)
-			batcher.idle.recordRequest(n.now) // An idle replica would skip ticks.
-			n.runFor(switchDelay + 5*tick)
-			batcher.config.Timing.Tick, batcher.config.Timing.BatchInterval = tick, tick
-			batcher.sampleRoute = batcher.buildSampleRoute()
-			n.now = n.now.Add(tick)
-			batcher.Tick(n.now)
-			n.drainOutput(index)
-			batcher.HandleMessage(n.now.Add(test.forwardDelay), 0, gateway.EncodeForward(&spend.Signed))
-			n.drainOutput(index)
-			require.Equal(t, test.isSealedAtOnce, len(listConfidences(batcher, spend)) == 1)
-			batcher.Tick(n.now.Add(tick))
-			n.drainOutput(index)
-			require.Len(t, listConfidences(batcher, spend), 1)
-		})
+func TestRelayedBatchWaitsForARoundUnlessTheLastWasFull(t *testing.T) {
+	for _, wasBatchFull := range []bool{false, true} {
+		n := startTestNetwork(t, 5, 2)
+		index := int(n.replicas[0].epochs[1].batchers[0])
+		batcher, spend := n.replicas[index], n.createPayment(1, 5)
+		batcher.idle.recordRequest(n.now) // An idle replica would skip ticks.
+		n.runFor(switchDelay + 5*testTiming.Tick)
+		batcher.sampleRoute, batcher.lanes.wasBatchFull = batcher.buildSampleRoute(), wasBatchFull
+		batcher.HandleMessage(n.now, 0, gateway.EncodeForward(&spend.Signed))
+		batcher.tickBatcher(n.now)
+		n.drainOutput(index)
+		require.Equal(t, wasBatchFull, len(listConfidences(batcher, spend)) == 1)
+		batcher.runRound(n.now)
+		n.drainOutput(index)
+		require.Len(t, listConfidences(batcher, spend), 1)
 	}
 }
 

@@ -23,8 +23,7 @@ type laneState struct {
 	// firstOwnEpoch is the first epoch in which this start may seal batches.
 	firstOwnEpoch uint64
 	packedTick    int
-	// batchDueAt is when the batch of the current tick is due, or zero after that.
-	batchDueAt time.Time
+	wasBatchFull  bool // the last own one
 	// expectedBatches counts, by peer, the batches that it may still send in answer to requests.
 	expectedBatches map[protocol.ValidatorIndex]int
 }

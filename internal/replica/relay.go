@@ -45,9 +45,14 @@ func (r *Replica) deliverRelayed(now time.Time, origin protocol.ValidatorIndex, 
 	return isSigned
 }
 
-func (r *Replica) sendShards() {
-	if r.sampleRoute != nil {
-		r.sampleRoute.SendShards()
+// relayBatches follows a status. The relays' next one carries the batch that it seals.
+func (r *Replica) relayBatches(now time.Time) {
+	if r.sampleRoute == nil {
+		return
+	}
+	r.sampleRoute.SendShards()
+	if r.restart.isVoting {
+		r.sealBatch(now)
 	}
 }
 

@@ -220,13 +220,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.handleCheckpointMessage(now, from, reader.ReadUvarint(), message)
 		}
 	}
-	r.sealDueBatch(now)
 }
 
 // Tick implements Machine.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
-	r.sealOverdueBatch(now)
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
 	r.tickContact(now)
@@ -236,7 +234,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.tickBatcher(now)
 		r.followSampleView(now)
 	} else {
-		r.sendShards()
+		r.relayBatches(now)
 	}
 	r.batcher.DropExpired(now)
 	r.voids.batcher.DropExpired(now)

@@ -94,7 +94,7 @@ func (r *Replica) runRound(now time.Time) {
 	r.tickEpoch(now)
 	r.logVotes()
 	r.sendStatus(now)
-	r.sendShards()
+	r.relayBatches(now)
 	r.attestor.Tick(now)
 	r.gateway.Tick(now, rounds.isStalled)
 }

@@ -36,14 +36,13 @@ func TestRoundsWaitInACongestedNetworkButNotInADistantOne(t *testing.T) {
 	}
 }
 
-func TestLargeDatagramsCarryTheShardsOfSeveralLanes(t *testing.T) {
+func TestBatchesShareTheDatagramsOfStatuses(t *testing.T) {
 	t.Parallel()
-	config := GetSmallConfig(1, 40)
-	config.WalletCount, config.Rate, config.Seconds, config.WarmUp, config.DoubleSpendPercent = 20_000, 4000, 1, time.Second, 0
-	config.MaxDatagramBytes = 4400
+	config := GetSmallConfig(1, 140)
+	config.WalletCount, config.Rate, config.Seconds, config.WarmUp, config.DoubleSpendPercent = 20_000, 200, 1, time.Second, 0
 	result := runSuccessfully(t, config)
 	expectEveryOutcome(t, result)
-	if shards := result.TrafficByKind["shard"]; shards.MessagesPerSecond < 1.5*shards.DatagramsPerSecond {
-		t.Errorf("shard traffic is %+v, expected at least 1.5 messages per datagram", shards)
+	if shards := result.TrafficByKind["sample_shard"]; shards.MessagesPerSecond < 100 || shards.MessagesPerSecond < 10*shards.DatagramsPerSecond {
+		t.Errorf("shard traffic is %+v, expected at least 100 messages/s, and 10 per datagram of their own", shards)
 	}
 }
