@@ -51,7 +51,7 @@ func (v *Voter) countMissingStatuses(minConfidence Confidence, percent int) (cou
 			chain := &epoch.lanes[index]
 			for _, batch := range chain.batches[chain.firstOpen:] {
 				if batch.raisedTick == v.tick && batch.confidence >= minConfidence && batch.confidence < v.beta {
-					counts = append(counts, batch.tally.countMissingAnswers(v.config.Parameters, batch.confidence))
+					counts = append(counts, v.countBatchMissing(batch))
 				}
 			}
 		}
@@ -61,6 +61,27 @@ func (v *Voter) countMissingStatuses(minConfidence Confidence, percent int) (cou
 	}
 	slices.Sort(counts)
 	return counts[(percent*len(counts)-1)/100], true
+}
+
+// countBatchMissing includes the entries for which the batch would wait. Liars that support a batch
+// apart from those entries would otherwise start a round that raises nothing.
+func (v *Voter) countBatchMissing(batch *batchState) int {
+	missingCount := batch.tally.countMissingAnswers(v.config.Parameters, batch.confidence)
+	if batch.openCount <= maxLaggingEntries {
+		return missingCount
+	}
+	v.recountEntries(batch)
+	entryCounts := make([]int, 0, 64)
+	for _, entry := range batch.entries {
+		if !entry.isClosed && entry.coin == nil && entry.confidence == batch.confidence {
+			entryCounts = append(entryCounts, entry.tally.countMissingAnswers(v.config.Parameters, entry.confidence))
+		}
+	}
+	if len(entryCounts) <= maxLaggingEntries {
+		return missingCount
+	}
+	slices.Sort(entryCounts)
+	return max(missingCount, entryCounts[len(entryCounts)-1-maxLaggingEntries])
 }
 
 // countMissingAnswers returns the least number of further answers with which advanceConfidence raises mine.
