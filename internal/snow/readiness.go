@@ -7,41 +7,60 @@ import (
 	"voltra.dev/voltra/internal/params"
 )
 
+// These affect only the timing of the rounds; journal/tick.md has the measurements.
 const (
 	// readyPercent is over half, or two groups of batches would take turns and each get every second round.
-	readyPercent = 60
+	readyPercent = 80
 	// decisionPercent is higher, because the other batches then wait for the next Step. It leaves out a faulty lane.
 	decisionPercent = 85
+	// The batch at leadingPercent shows how many answers to the last Step have arrived. Most members are as far with it as this validator.
+	leadingPercent = 30
+	// While over distantPercent of alpha are missing, the answers are not about to arrive.
+	distantPercent = 33
 )
 
-// IsStepReady reports whether Step would now raise most of the batches that the last Step raised and did not
-// decide, or whether there are none. It affects only the timing of the rounds.
+// IsStepReady reports whether Step would now raise most of the batches that the last Step raised and did not decide,
+// or whether waiting would raise no more of them, because half of the answers beyond alpha have arrived too.
 //
 // A status adds at most one answer to a tally. So a false result holds, without a count, until enough have arrived.
 func (v *Voter) IsStepReady() bool {
 	if v.inbox.missingCount <= 0 {
-		v.countInbox()
-		v.inbox.missingCount, _ = v.countMissingStatuses(Voted, readyPercent)
+		parameters, counts := v.config.Parameters, v.listMissingCounts(Voted)
+		spareCount := parameters.SampleSize - parameters.SampleSize/5 - parameters.Alpha
+		v.inbox.missingCount = min(findPercentile(counts, readyPercent), findPercentile(counts, leadingPercent)+(spareCount+1)/2)
 	}
 	return v.inbox.missingCount <= 0
 }
 
+// AreAnswersDistant reports whether most answers to the last Step are still under way.
+func (v *Voter) AreAnswersDistant() bool {
+	return 100*findPercentile(v.listMissingCounts(Voted), leadingPercent) > distantPercent*v.config.Parameters.Alpha
+}
+
 // IsDecisionReady reports whether DecideBatches would now decide most of the batches that the last Step left
-// one round short of beta. It is false if there are none, and affects only the timing.
+// one round short of beta. It is false if there are none.
 func (v *Voter) IsDecisionReady() bool {
 	if v.inbox.decisionMissingCount <= 0 {
-		v.countInbox()
-		count, hasBatch := v.countMissingStatuses(v.beta-1, decisionPercent)
-		if v.inbox.decisionMissingCount = count; !hasBatch {
+		counts := v.listMissingCounts(v.beta - 1)
+		if v.inbox.decisionMissingCount = findPercentile(counts, decisionPercent); len(counts) == 0 {
 			v.inbox.decisionMissingCount = math.MaxInt
 		}
 	}
 	return v.inbox.decisionMissingCount <= 0
 }
 
-// countMissingStatuses returns the least number of further statuses with which percent of the batches can rise that
-// the last Step raised to minConfidence or more and did not decide.
-func (v *Voter) countMissingStatuses(minConfidence Confidence, percent int) (count int, hasBatch bool) {
+// findPercentile returns 0 if ascending is empty.
+func findPercentile(ascending []int, percent int) int {
+	if len(ascending) == 0 {
+		return 0
+	}
+	return ascending[(percent*len(ascending)-1)/100]
+}
+
+// listMissingCounts returns, in ascending order, the least number of further statuses with which each batch can rise
+// that the last Step raised to minConfidence or more and did not decide. A surplus is negative.
+func (v *Voter) listMissingCounts(minConfidence Confidence) []int {
+	v.countInbox()
 	counts := make([]int, 0, 128)
 	for _, epoch := range v.epochs {
 		if epoch.isFrozen {
@@ -56,11 +75,8 @@ func (v *Voter) countMissingStatuses(minConfidence Confidence, percent int) (cou
 			}
 		}
 	}
-	if len(counts) == 0 {
-		return 0, false
-	}
 	slices.Sort(counts)
-	return counts[(percent*len(counts)-1)/100], true
+	return counts
 }
 
 // countBatchMissing includes the entries for which the batch would wait. Liars that support a batch
