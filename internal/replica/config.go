@@ -27,8 +27,8 @@ type Timing struct {
 const (
 	// minDefaultTick is just above the continental delays; see journal/tick.md.
 	minDefaultTick = 50 * time.Millisecond
-	// maxStatusesPerSecond lengthens the default tick of a large sample; see journal/traffic.md.
-	maxStatusesPerSecond = 3250
+	// maxStatusesPerSecond lengthens the default tick of a large sample; see journal/fast-path.md.
+	maxStatusesPerSecond = 2180
 )
 
 // GetDefaultTiming returns the timing of a network with samples of sampleSize.

@@ -78,7 +78,7 @@ func (r *Replica) logVotes() {
 // tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
 // just before them would raise nothing, and the batches would lose a whole tick. So on a slow or congested
 // network the rounds follow its delay, with fewer statuses; see journal/tick.md. Only a tick ends the wait without
-// the answers, because a status can be the first of many in a queue. If most of them are still under way after
+// the answers, because a status can be the first of many in a queue. If many of them are still under way after
 // a whole tick, as in a worldwide network, the round serves the batches of earlier rounds instead of waiting.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true

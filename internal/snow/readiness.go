@@ -13,28 +13,28 @@ const (
 	readyPercent = 80
 	// decisionPercent is higher, because the other batches then wait for the next Step. It leaves out a faulty lane.
 	decisionPercent = 85
-	// The batch at leadingPercent shows how many answers to the last Step have arrived. Most members are as far with it as this validator.
-	leadingPercent = 30
+	// The median batch shows how many answers to the last Step have arrived.
+	medianPercent = 50
 	// While over distantPercent of alpha are missing, the answers are not about to arrive.
-	distantPercent = 33
+	distantPercent = 20
 )
 
 // IsStepReady reports whether Step would now raise most of the batches that the last Step raised and did not decide,
-// or whether waiting would raise no more of them, because half of the answers beyond alpha have arrived too.
+// or whether waiting would raise no more of them, because a quarter of the answers beyond alpha have arrived too.
 //
 // A status adds at most one answer to a tally. So a false result holds, without a count, until enough have arrived.
 func (v *Voter) IsStepReady() bool {
 	if v.inbox.missingCount <= 0 {
 		parameters, counts := v.config.Parameters, v.listMissingCounts(Voted)
 		spareCount := parameters.SampleSize - parameters.SampleSize/5 - parameters.Alpha
-		v.inbox.missingCount = min(findPercentile(counts, readyPercent), findPercentile(counts, leadingPercent)+(spareCount+1)/2)
+		v.inbox.missingCount = min(findPercentile(counts, readyPercent), findPercentile(counts, medianPercent)+(spareCount+3)/4)
 	}
 	return v.inbox.missingCount <= 0
 }
 
-// AreAnswersDistant reports whether most answers to the last Step are still under way.
+// AreAnswersDistant reports whether many answers to the last Step are still under way.
 func (v *Voter) AreAnswersDistant() bool {
-	return 100*findPercentile(v.listMissingCounts(Voted), leadingPercent) > distantPercent*v.config.Parameters.Alpha
+	return 100*findPercentile(v.listMissingCounts(Voted), medianPercent) > distantPercent*v.config.Parameters.Alpha
 }
 
 // IsDecisionReady reports whether DecideBatches would now decide most of the batches that the last Step left
