@@ -29,11 +29,16 @@ func TestStepIsReadyOnceMostRisingBatchesCanRiseAgain(t *testing.T) {
 	}
 	f.Step()
 	expectReady(false, "no answer to the last step")
+	require.True(t, f.AreAnswersDistant())
 	f.countAnswers(testParameters.Alpha, batches[0], Voted)
 	f.countAnswers(testParameters.Alpha-1, batches[1], Voted)
 	expectReady(false, "1 of 3 batches ready")
 	f.countAnswers(testParameters.Alpha, batches[1], Voted)
-	expectReady(true, "2 of 3 batches ready")
+	expectReady(false, "2 of 3 batches ready")
+	require.False(t, f.AreAnswersDistant())
+	f.countAnswers(testParameters.SampleSize, batches[0], Voted)
+	f.countAnswers(testParameters.SampleSize, batches[1], Voted)
+	expectReady(true, "every answer, and a batch that they do not raise")
 	f.Step()
 	f.Step()
 	expectReady(true, "batches that the last step did not raise")
@@ -64,20 +69,10 @@ func TestStepIsReadyAtTheSameStatusAsWithAFullCount(t *testing.T) {
 					f.Step()
 				}
 			}
-			expected.countInbox()
-			risingCount, raisedCount := 0, 0
-			for _, batch := range expected.epochs[1].batches {
-				if batch.raisedTick == expected.tick && batch.confidence >= Voted {
-					if risingCount++; batch.tally.advanceConfidence(&testParameters, batch.confidence, true) > batch.confidence {
-						raisedCount++
-					} else if batch.confidence == testBeta {
-						risingCount--
-					}
-				}
-			}
-			if isReady := actual.IsStepReady(); isReady != (100*raisedCount >= readyPercent*risingCount) {
-				t.Fatalf("seed %d: IsStepReady() = %t with %d of %d batches ready", seed, isReady, raisedCount, risingCount)
-			} else if isReady && risingCount > 0 {
+			expected.inbox.resetBounds()
+			if isReady := actual.IsStepReady(); isReady != expected.IsStepReady() {
+				t.Fatalf("seed %d: IsStepReady() = %t with the missing counts %v", seed, isReady, expected.listMissingCounts(Voted))
+			} else if isReady && len(expected.listMissingCounts(Voted)) > 0 {
 				readyCount++
 			}
 		}
