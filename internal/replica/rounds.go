@@ -82,9 +82,8 @@ func (r *Replica) logVotes() {
 // a whole tick, as in a worldwide network, the round serves the batches of earlier rounds instead of waiting.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	tick := r.config.Timing.Tick
-	tickCount := (now.Sub(r.rounds.ranAt) + tick/4) / tick
-	if tickCount >= roundTimeoutTicks || r.voter.IsStepReady() || (tickCount > 0 && r.voter.AreAnswersDistant()) {
+	tick, elapsed := r.config.Timing.Tick, now.Sub(r.rounds.ranAt)
+	if elapsed >= roundTimeoutTicks*tick-tick/4 || r.voter.IsStepReady() || (elapsed >= tick-tick/4 && r.voter.AreAnswersDistant()) {
 		r.runRound(now)
 	}
 }
