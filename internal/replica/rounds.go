@@ -16,6 +16,8 @@ const (
 	statusTargetBytes = 380
 	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause.
 	roundTimeoutTicks = 2
+	// nearRoundTripPercent of a tick is the longest round trip to a member that is near.
+	nearRoundTripPercent = 130
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
 	minDecisionLead = 5 * time.Millisecond
 )
@@ -78,12 +80,11 @@ func (r *Replica) logVotes() {
 // tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
 // just before them would raise nothing, and the batches would lose a whole tick. So on a slow or congested
 // network the rounds follow its delay, with fewer statuses; see journal/tick.md. Only a tick ends the wait without
-// the answers, because a status can be the first of many in a queue. If many of them are still under way after
-// a whole tick, as in a worldwide network, the round serves the batches of earlier rounds instead of waiting.
+// the answers, because a status can be the first of many in a queue. If the sample is so distant that the
+// answers take about two ticks, each tick has a round, and the batches of different ticks take turns.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	tick, elapsed := r.config.Timing.Tick, now.Sub(r.rounds.ranAt)
-	if elapsed >= roundTimeoutTicks*tick-tick/4 || r.voter.IsStepReady() || (elapsed >= tick-tick/4 && r.voter.AreAnswersDistant()) {
+	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear(now) || r.voter.IsStepReady() {
 		r.runRound(now)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	quietRetryDivisor = 5
 	// ResponseTimeout is the time after which a sample member without a status counts as quiet.
 	ResponseTimeout = 1200 * time.Millisecond
+	// nearDuration outlasts a period of congestion, so that only the geography makes a sample distant.
+	nearDuration = 5 * time.Minute
 )
 
 // LeaseConfig holds the dependencies of Leases.
@@ -45,6 +47,7 @@ type Leases struct {
 	startedAt   time.Time
 	requestedAt time.Time
 	retryCount  int
+	nearUntil   time.Time
 
 	grants  []grant // by validator
 	lessees map[[2]uint64][]protocol.ValidatorIndex
@@ -56,6 +59,8 @@ type heldLease struct {
 	request      []byte
 	isGranted    []bool // by position
 	requestCount int
+	isNear       []bool // by position: the member has answered a request within the limit of HandleAck
+	nearCount    int
 }
 
 // grant is the result of a validator's lease requests for two consecutive periods, by period parity.
@@ -91,7 +96,7 @@ func (l *Leases) Advance(applied uint64) {
 		l.held = append(l.held, &heldLease{
 			period: period, sample: l.drawSample(output),
 			request:   append(wire.NewMessage(wire.KindLease, period), proof[:]...),
-			isGranted: make([]bool, l.config.Parameters.SampleSize),
+			isGranted: make([]bool, l.config.Parameters.SampleSize), isNear: make([]bool, l.config.Parameters.SampleSize),
 		})
 	}
 }
@@ -165,8 +170,9 @@ func (l *Leases) Renew(validator protocol.ValidatorIndex) {
 	}
 }
 
-// HandleAck processes a lease ack and returns the certificate number that it claims.
-func (l *Leases) HandleAck(from protocol.ValidatorIndex, message []byte) (certificateNumber uint64) {
+// HandleAck processes a lease ack and returns the certificate number that it claims. A member
+// that answers within nearRoundTrip is near.
+func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message []byte, nearRoundTrip time.Duration) (certificateNumber uint64) {
 	reader := wire.NewReader(message[1:])
 	certificateNumber, period, isGranted := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
 	if reader.Finish() != nil {
@@ -175,10 +181,19 @@ func (l *Leases) HandleAck(from protocol.ValidatorIndex, message []byte) (certif
 	for _, lease := range l.held {
 		if position, isMember := lease.sample.FindPosition(from); isMember && lease.period == period {
 			lease.isGranted[position] = isGranted
+			if !lease.isNear[position] && now.Sub(l.requestedAt) <= nearRoundTrip {
+				if lease.isNear[position], lease.nearCount = true, lease.nearCount+1; 2*lease.nearCount > l.config.Parameters.SampleSize*4/5 {
+					l.nearUntil = now.Add(nearDuration)
+				}
+			}
 		}
 	}
 	return certificateNumber
 }
+
+// IsSampleNear reports whether half of the honest members of a recent sample were near. A higher
+// quantile would depend on the queues of the moment.
+func (l *Leases) IsSampleNear(now time.Time) bool { return now.Before(l.nearUntil) }
 
 // HandleRequest grants a lease if its VRF proof shows that this validator is in the sample (R1).
 // It verifies at most one valid proof for each validator and period, and one invalid proof in PeriodEpochs checkpoints.

@@ -15,8 +15,6 @@ const (
 	decisionPercent = 85
 	// The median batch shows how many answers to the last Step have arrived.
 	medianPercent = 50
-	// While over distantPercent of alpha are missing, the answers are not about to arrive.
-	distantPercent = 20
 )
 
 // IsStepReady reports whether Step would now raise most of the batches that the last Step raised and did not decide,
@@ -30,11 +28,6 @@ func (v *Voter) IsStepReady() bool {
 		v.inbox.missingCount = min(findPercentile(counts, readyPercent), findPercentile(counts, medianPercent)+(spareCount+3)/4)
 	}
 	return v.inbox.missingCount <= 0
-}
-
-// AreAnswersDistant reports whether many answers to the last Step are still under way.
-func (v *Voter) AreAnswersDistant() bool {
-	return 100*findPercentile(v.listMissingCounts(Voted), medianPercent) > distantPercent*v.config.Parameters.Alpha
 }
 
 // IsDecisionReady reports whether DecideBatches would now decide most of the batches that the last Step left

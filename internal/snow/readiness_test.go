@@ -29,13 +29,11 @@ func TestStepIsReadyOnceMostRisingBatchesCanRiseAgain(t *testing.T) {
 	}
 	f.Step()
 	expectReady(false, "no answer to the last step")
-	require.True(t, f.AreAnswersDistant())
 	f.countAnswers(testParameters.Alpha, batches[0], Voted)
 	f.countAnswers(testParameters.Alpha-1, batches[1], Voted)
 	expectReady(false, "1 of 3 batches ready")
 	f.countAnswers(testParameters.Alpha, batches[1], Voted)
 	expectReady(false, "2 of 3 batches ready")
-	require.False(t, f.AreAnswersDistant())
 	f.countAnswers(testParameters.SampleSize, batches[0], Voted)
 	f.countAnswers(testParameters.SampleSize, batches[1], Voted)
 	expectReady(true, "every answer, and a batch that they do not raise")
