@@ -55,7 +55,12 @@ func (c *congestion) isActive(now time.Time) bool { return now.Before(c.endsAt) 
 
 // isCausedByLoad tells an overload from faulty batchers, which call for several lanes at once and for avoiding theirs.
 func (c *congestion) isCausedByLoad(now time.Time) bool {
-	return c.isActive(now) && now.Sub(c.lanesFullAt) < congestionHoldTime
+	return c.isActive(now) && c.wereLanesFull(now)
+}
+
+// wereLanesFull needs no payment of this gateway, which in a large network has too few to see a congestion.
+func (c *congestion) wereLanesFull(now time.Time) bool {
+	return now.Sub(c.lanesFullAt) < congestionHoldTime
 }
 
 // getOverdueTime returns the time without an entry after which a payment is overdue.

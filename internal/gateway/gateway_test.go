@@ -159,6 +159,25 @@ func TestRetryLeavesAndAvoidsAFailedLane(t *testing.T) {
 	}
 }
 
+func TestRetryThatWinsInFullLanesMarksNoBatcher(t *testing.T) {
+	for _, areLanesFull := range []bool{false, true} {
+		f := newFixture(t)
+		spend := f.createPayment(1)
+		f.submitPayment(spend)
+		home := int(f.takeRecipients(wire.KindForward)[0])
+		f.runFor(initialTimeout + 2*testTick)
+		if areLanesFull {
+			f.RecordEntries(100 * f.config.Genesis.MaxBatchPayments)
+			f.runFor(testTick)
+		}
+		f.decidePayment((home+1)%len(f.router.lanes), spend)
+		f.runFor(2 * suspectTime)
+		if isAvoided := f.router.isAvoided(f.now, home); isAvoided == areLanesFull {
+			t.Errorf("isAvoided is %t with areLanesFull %t", isAvoided, areLanesFull)
+		}
+	}
+}
+
 func TestThrottledLaneIsAvoidedForALimitedTime(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1)

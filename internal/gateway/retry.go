@@ -234,7 +234,7 @@ func (g *Gateway) finishRoute(now time.Time, finished *route, spend *lane.Paymen
 	if !finished.isLate && !finished.seenAt.IsZero() {
 		g.router.duplicateBudget.RecordOnTime(now)
 	}
-	if !finished.isLate || finished.retryCount == 0 || g.congestion.isCausedByLoad(now) { // A full lane is not a faulty one.
+	if !finished.isLate || finished.retryCount == 0 || g.congestion.wereLanesFull(now) { // A full lane is not a faulty one.
 		return
 	}
 	entries := g.listEntries(spend)

@@ -56,4 +56,13 @@ func (r *Replica) relayBatches(now time.Time) {
 	}
 }
 
+// countBytesBesideShard returns the size of a status that still shares a datagram with any one queued shard.
+func (r *Replica) countBytesBesideShard() int {
+	const frameBytes = 3
+	if r.sampleRoute == nil {
+		return r.config.MaxMessageBytes
+	}
+	return r.config.MaxMessageBytes - frameBytes - r.sampleRoute.GetLargestShardSize(r.config.MaxMessageBytes-statusTargetBytes/3)
+}
+
 func (r *Replica) holdsShards() bool { return r.sampleRoute != nil && r.sampleRoute.HoldsShards() }

@@ -173,7 +173,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindLease:
 		r.leases.HandleRequest(from, message, r.catchUp.highestNumber)
 	case wire.KindLeaseAck:
-		r.recordCertificateClaim(now, from, r.leases.HandleAck(now, from, message, r.config.Timing.Tick*nearRoundTripPercent/100))
+		r.recordCertificateClaim(now, from, r.leases.HandleAck(now, from, message))
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindLaneShard, wire.KindSampleShard:

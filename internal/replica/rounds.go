@@ -12,12 +12,10 @@ const (
 	// refreshInterval is the time between statuses that cover every lane. An idle validator sends only those.
 	// They are aligned to the wall clock, so that it sends and receives them in one wake-up.
 	refreshInterval = 400 * time.Millisecond
-	// statusTargetBytes is the size up to which a status takes copies. It leaves most of a datagram to a shard.
+	// statusTargetBytes is the size up to which a status takes copies. It is less if a shard needs the room.
 	statusTargetBytes = 380
 	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause.
 	roundTimeoutTicks = 2
-	// nearRoundTripPercent of a tick is the longest round trip to a member that is near.
-	nearRoundTripPercent = 130
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
 	minDecisionLead = 5 * time.Millisecond
 )
@@ -84,7 +82,7 @@ func (r *Replica) logVotes() {
 // answers take about two ticks, each tick has a round, and the batches of different ticks take turns.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear(now) || r.voter.IsStepReady() {
+	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear() || r.voter.IsStepReady() {
 		r.runRound(now)
 	}
 }
@@ -107,7 +105,7 @@ func (r *Replica) sendStatus(now time.Time) {
 	status := r.voter.BuildStatus(snow.StatusHeader{
 		Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
 		IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
-	}, statusTargetBytes)
+	}, min(statusTargetBytes, r.countBytesBesideShard()))
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
 	switch {
 	case isRefresh:

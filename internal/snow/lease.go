@@ -19,8 +19,10 @@ const (
 	quietRetryDivisor = 5
 	// ResponseTimeout is the time after which a sample member without a status counts as quiet.
 	ResponseTimeout = 1200 * time.Millisecond
-	// nearDuration outlasts a period of congestion, so that only the geography makes a sample distant.
-	nearDuration = 5 * time.Minute
+	// A sample is near if nearPercent of its members answer a lease within nearRoundTrip, which continental delays
+	// do with room for queues, and worldwide delays do not.
+	nearRoundTrip = 110 * time.Millisecond
+	nearPercent = 60
 )
 
 // LeaseConfig holds the dependencies of Leases.
@@ -47,7 +49,7 @@ type Leases struct {
 	startedAt   time.Time
 	requestedAt time.Time
 	retryCount  int
-	nearUntil   time.Time
+	wasNear bool
 
 	grants  []grant // by validator
 	lessees map[[2]uint64][]protocol.ValidatorIndex
@@ -59,7 +61,7 @@ type heldLease struct {
 	request      []byte
 	isGranted    []bool // by position
 	requestCount int
-	isNear       []bool // by position: the member has answered a request within the limit of HandleAck
+	isNear       []bool // by position: the member has answered a request within nearRoundTrip
 	nearCount    int
 }
 
@@ -170,9 +172,8 @@ func (l *Leases) Renew(validator protocol.ValidatorIndex) {
 	}
 }
 
-// HandleAck processes a lease ack and returns the certificate number that it claims. A member
-// that answers within nearRoundTrip is near.
-func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message []byte, nearRoundTrip time.Duration) (certificateNumber uint64) {
+// HandleAck processes a lease ack and returns the certificate number that it claims.
+func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message []byte) (certificateNumber uint64) {
 	reader := wire.NewReader(message[1:])
 	certificateNumber, period, isGranted := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
 	if reader.Finish() != nil {
@@ -182,18 +183,16 @@ func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message 
 		if position, isMember := lease.sample.FindPosition(from); isMember && lease.period == period {
 			lease.isGranted[position] = isGranted
 			if !lease.isNear[position] && now.Sub(l.requestedAt) <= nearRoundTrip {
-				if lease.isNear[position], lease.nearCount = true, lease.nearCount+1; 2*lease.nearCount > l.config.Parameters.SampleSize*4/5 {
-					l.nearUntil = now.Add(nearDuration)
-				}
+				lease.isNear[position], lease.nearCount = true, lease.nearCount+1
+				l.wasNear = l.wasNear || 100*lease.nearCount >= nearPercent*l.config.Parameters.SampleSize
 			}
 		}
 	}
 	return certificateNumber
 }
 
-// IsSampleNear reports whether half of the honest members of a recent sample were near. A higher
-// quantile would depend on the queues of the moment.
-func (l *Leases) IsSampleNear(now time.Time) bool { return now.Before(l.nearUntil) }
+// IsSampleNear reports whether any sample since the start was near. Congestion passes, and the geography does not.
+func (l *Leases) IsSampleNear() bool { return l.wasNear }
 
 // HandleRequest grants a lease if its VRF proof shows that this validator is in the sample (R1).
 // It verifies at most one valid proof for each validator and period, and one invalid proof in PeriodEpochs checkpoints.
