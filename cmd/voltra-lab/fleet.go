@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/lab/fleet"
+	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/load"
 )
 
@@ -140,15 +141,21 @@ func newFleetStartCommand() *cobra.Command {
 	isForeground := command.Flags().Bool("foreground", false, "supervise the validators in this process")
 	profilePath := command.Flags().String("cpu-profile", "", "write a CPU profile of the first local validator in the last measured period to `FILE`")
 	timeout := command.Flags().Duration("wait", 0, "wait this long for the local validators to vote, and exit 1 if they do not")
+	geographyName := command.Flags().String("geography", "none", "delays until the first phase; validators remember a near sample")
 	return runOnHost(command, func(host *fleet.Fleet, _ []string) error {
+		links, err := geography.Load(*geographyName)
+		if err != nil {
+			return cli.NewUsageError("--geography: %w", err)
+		}
 		executable, err := os.Executable()
 		switch {
 		case err != nil || len(host.ListLocalValidators()) == 0:
 		case *isForeground:
-			return host.Supervise(command.Context(), executable, *profilePath, newProgressLogger(command))
+			return host.Supervise(command.Context(), executable, *profilePath, links, newProgressLogger(command))
 		default:
 			err = host.Start(command.Context(), []string{
 				executable, "fleet", "start", "--foreground", "--dir", command.Flag("dir").Value.String(), "--cpu-profile", *profilePath,
+				"--geography", *geographyName,
 			})
 		}
 		if err != nil {

@@ -22,7 +22,7 @@ const (
 	// A sample is near if nearPercent of its members answer a lease within nearRoundTrip, which continental delays
 	// do with room for queues, and worldwide delays do not.
 	nearRoundTrip = 110 * time.Millisecond
-	nearPercent = 60
+	nearPercent   = 60
 )
 
 // LeaseConfig holds the dependencies of Leases.
@@ -49,7 +49,7 @@ type Leases struct {
 	startedAt   time.Time
 	requestedAt time.Time
 	retryCount  int
-	wasNear bool
+	wasNear     bool
 
 	grants  []grant // by validator
 	lessees map[[2]uint64][]protocol.ValidatorIndex

@@ -68,15 +68,15 @@ type supervisor struct {
 }
 
 // Supervise runs the local validators as `executable node` and follows the schedule, until ctx ends.
+// Until the first phase they emulate links.
 // If profilePath is set, the first local validator writes a CPU profile of each measured period there.
-func (f *Fleet) Supervise(ctx context.Context, executable, profilePath string, logger *slog.Logger) error {
+func (f *Fleet) Supervise(ctx context.Context, executable, profilePath string, links *geography.Geography, logger *slog.Logger) error {
 	lock, err := f.lockDirectory()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	// Until the first phase, the network has no emulated delay.
-	idle := labnode.Conditions{Seed: f.Seed, Geography: geography.NewNone(), Faulty: scenario.FaultyNone, Split: scenario.SplitEven}
+	idle := labnode.Conditions{Seed: f.Seed, Geography: links, Faulty: scenario.FaultyNone, Split: scenario.SplitEven}
 	if err := idle.Save(f.getPath(conditionsName)); err != nil {
 		return err
 	}
