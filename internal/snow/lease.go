@@ -123,10 +123,11 @@ func (l *Leases) getQuietLimit(now time.Time) int64 {
 	return (now.Sub(l.startedAt) - ResponseTimeout).Milliseconds()
 }
 
-// CountResponsive returns how many members of the open epoch's sample are not quiet.
+// CountResponsive returns how many members of the closing epoch's sample are not quiet. A new sample of the
+// open epoch has had no reason to send a status yet.
 func (l *Leases) CountResponsive(now time.Time) int {
 	count, limit := 0, l.getQuietLimit(now)
-	for _, member := range l.GetSample(l.applied + 2).Members {
+	for _, member := range l.GetSample(l.applied + 1).Members {
 		if l.heardAt[member] > limit {
 			count++
 		}

@@ -70,3 +70,16 @@ func TestInvalidProofIsForgottenAfterOnePeriod(t *testing.T) {
 		}
 	}
 }
+
+// A validator whose sample looks silent ends the closing epoch early, and an eighth of all get a new sample at each checkpoint.
+func TestNewSampleDoesNotLookSilent(t *testing.T) {
+	leases, _ := createLeases(0, PeriodEpochs-3)
+	now := time.Unix(10, 0)
+	for _, member := range leases.GetSample(PeriodEpochs - 1).Members {
+		leases.RecordStatus(now, member)
+	}
+	leases.Advance(PeriodEpochs - 2)
+	if count := leases.CountResponsive(now); count != testParameters.SampleSize {
+		t.Errorf("CountResponsive() = %d after the sample of the open epoch has changed, expected %d", count, testParameters.SampleSize)
+	}
+}
