@@ -12,7 +12,7 @@ import (
 )
 
 // A wait keeps a request open at waitFanout gateways. One collects attestations ahead of the outcome. The others only
-// report a final payment, and are asked for its attestations if the first has not delivered them within proofDelay.
+// report a final payment, and are asked for its attestations if none have arrived after proofDelay times their rank.
 // journal/payment-wait.md has the measurements.
 const (
 	waitFanout = 3
@@ -120,7 +120,7 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	count := min(waitFanout, len(gateways))
 	w := &saleWait{client: c, sale: sale, changed: make(chan struct{}, 1), reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:])}
 	for rank, gateway := range gateways[:count] {
-		go w.pollGateways(ctx, gateway, collector == nil || rank == 0, rank == 0)
+		go w.pollGateways(ctx, gateway, rank, collector == nil || c.config.TrustGateways)
 	}
 	return w
 }

@@ -20,16 +20,20 @@ type reportedPayment struct {
 	order        *failover.Order
 }
 
-// pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless isFirst, after each slice.
-func (w *saleWait) pollGateways(ctx context.Context, gateway int, isCollecting, isFirst bool) {
+// pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
+func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, isCollecting bool) {
+	delay := time.Duration(rank) * proofDelay
+	if isCollecting {
+		delay = 0
+	}
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
 	for minInterval := time.Duration(0); ctx.Err() == nil; {
 		startTime := time.Now()
-		hasProgress, err := w.askGateway(ctx, gateway, isCollecting || w.client.config.TrustGateways)
+		hasProgress, err := w.askGateway(ctx, gateway, delay)
 		if hasProgress || ctx.Err() != nil {
 			continue
 		}
-		if previous := gateway; err != nil || !isFirst {
+		if previous := gateway; err != nil || rank > 0 {
 			gateway = w.replaceGateway(gateway, err)
 			if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && gateway == previous {
 				minInterval = max(minInterval, min(failure.retryAfter, waitSlice))
@@ -63,19 +67,20 @@ func (w *saleWait) replaceGateway(previous int, err error) int {
 }
 
 // askGateway reports whether the gateway has named payments that were not known before, and all of them are verified now.
-func (w *saleWait) askGateway(ctx context.Context, gateway int, asksForProof bool) (hasProgress bool, err error) {
+// It asks for attestations at once if delay is 0, and otherwise that long after a report.
+func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Duration) (hasProgress bool, err error) {
 	requestContext, cancel := context.WithTimeout(ctx, waitSliceTimeout)
 	defer cancel()
-	reported, err := w.fetchPayments(requestContext, w.client.config.Gateways[gateway], asksForProof)
+	reported, err := w.fetchPayments(requestContext, w.client.config.Gateways[gateway], delay == 0)
 	if len(reported) == 0 {
 		return false, err
 	}
-	if !asksForProof {
+	if delay > 0 {
 		w.recordAnswer(gateway, reported, nil)
-		if sleepFor(ctx, proofDelay); len(w.listUnverified(reported)) == 0 {
+		if sleepFor(ctx, delay); len(w.listUnverified(reported)) == 0 {
 			return true, nil
 		}
-		return w.askGateway(ctx, gateway, true)
+		return w.askGateway(ctx, gateway, 0)
 	}
 	var verified []reportedPayment
 	for _, claim := range w.listUnverified(reported) {

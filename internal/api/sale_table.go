@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// appliedGenerationCount generations take 81 MiB and hold about 4.5 million payments, or 5 minutes of 15,000 a second.
+	// appliedGenerationCount generations take 81 MiB and hold over 4 million payments, or 5 minutes of 15,000 a second.
 	appliedGenerationCount = 72
 	// finalGenerationCount generations cover the time until a checkpoint applies a final payment.
 	finalGenerationCount = 6

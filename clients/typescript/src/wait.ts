@@ -19,7 +19,7 @@ export interface WatchOptions {
   /** Default 10,000. */
   timeoutMillis?: number;
   signal?: AbortSignal;
-  /** The number of open requests, by default 3. Fewer faulty gateways than that cannot delay the result. */
+  /** The number of open requests, by default 3. The result needs one honest gateway among them. */
   fanout?: number;
 }
 
@@ -69,7 +69,7 @@ export class SaleWait {
     if (signal?.aborted) completeWait();
     // All gateways are asked for attestations until one has been the first to deliver some.
     await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) =>
-      Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, !collector || rank === 0, rank === 0, pollSignal))));
+      Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, collector && !this.context.trustGateways ? rank * PROOF_DELAY_MILLIS : 0, rank === 0, pollSignal))));
     signal?.removeEventListener("abort", completeWait);
     clearTimeout(this.#confirmationTimer);
     if (this.#received.size === 0) throw new NoPaymentError(this.#failure);
@@ -77,13 +77,13 @@ export class SaleWait {
   }
 
   /** Keeps one request open. It changes the gateway after a failure and, unless isFirst, after each slice. */
-  async #pollGateways(gateway: string, isCollecting: boolean, isFirst: boolean, signal: AbortSignal): Promise<void> {
+  async #pollGateways(gateway: string, proofDelayMillis: number, isFirst: boolean, signal: AbortSignal): Promise<void> {
     // The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
     for (let minIntervalMillis = 0; !signal.aborted; ) {
       const startMillis = performance.now();
       let hasFailed = false;
       try {
-        if (await this.#askGateway(gateway, isCollecting || this.context.trustGateways, signal)) continue;
+        if (await this.#askGateway(gateway, proofDelayMillis, signal)) continue;
       } catch (error) {
         if (!signal.aborted) [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : (error as Error).message}`];
       }
@@ -96,15 +96,19 @@ export class SaleWait {
     }
   }
 
-  /** Reports whether the gateway has named payments that were not known before. It throws unless all of them are verified. */
-  async #askGateway(gateway: string, asksForProof: boolean, signal: AbortSignal): Promise<boolean> {
+  /**
+   * Reports whether the gateway has named payments that were not known before. It throws unless all of them are verified.
+   * It asks for attestations at once if proofDelayMillis is 0, and otherwise that long after a report.
+   */
+  async #askGateway(gateway: string, proofDelayMillis: number, signal: AbortSignal): Promise<boolean> {
+    const asksForProof = proofDelayMillis === 0;
     const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#fetchPayments(gateway, asksForProof, requestSignal));
     if (reported.length === 0) return false;
     this.#reports.set(gateway, reported);
     this.#checkCompletion();
     if (!asksForProof) {
-      await waitMillis(PROOF_DELAY_MILLIS, signal);
-      return this.#areVerified(reported) || this.#askGateway(gateway, true, signal);
+      await waitMillis(proofDelayMillis, signal);
+      return this.#areVerified(reported) || this.#askGateway(gateway, 0, signal);
     }
     for (const { attestations, ...claim } of reported) {
       if (this.#received.has(claim.paymentId)) continue;

@@ -44,19 +44,19 @@ export class SaleWait {
         signal?.addEventListener("abort", completeWait);
         if (signal?.aborted)
             completeWait();
-        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, !collector || rank === 0, rank === 0, pollSignal))));
+        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, collector && !this.context.trustGateways ? rank * PROOF_DELAY_MILLIS : 0, rank === 0, pollSignal))));
         signal?.removeEventListener("abort", completeWait);
         clearTimeout(this.#confirmationTimer);
         if (this.#received.size === 0)
             throw new NoPaymentError(this.#failure);
         return [...this.#received.values()];
     }
-    async #pollGateways(gateway, isCollecting, isFirst, signal) {
+    async #pollGateways(gateway, proofDelayMillis, isFirst, signal) {
         for (let minIntervalMillis = 0; !signal.aborted;) {
             const startMillis = performance.now();
             let hasFailed = false;
             try {
-                if (await this.#askGateway(gateway, isCollecting || this.context.trustGateways, signal))
+                if (await this.#askGateway(gateway, proofDelayMillis, signal))
                     continue;
             }
             catch (error) {
@@ -71,15 +71,16 @@ export class SaleWait {
             minIntervalMillis = MIN_POLL_INTERVAL_MILLIS;
         }
     }
-    async #askGateway(gateway, asksForProof, signal) {
+    async #askGateway(gateway, proofDelayMillis, signal) {
+        const asksForProof = proofDelayMillis === 0;
         const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#fetchPayments(gateway, asksForProof, requestSignal));
         if (reported.length === 0)
             return false;
         this.#reports.set(gateway, reported);
         this.#checkCompletion();
         if (!asksForProof) {
-            await waitMillis(PROOF_DELAY_MILLIS, signal);
-            return this.#areVerified(reported) || this.#askGateway(gateway, true, signal);
+            await waitMillis(proofDelayMillis, signal);
+            return this.#areVerified(reported) || this.#askGateway(gateway, 0, signal);
         }
         for (const { attestations, ...claim } of reported) {
             if (this.#received.has(claim.paymentId))

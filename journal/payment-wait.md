@@ -1,0 +1,85 @@
+# Waiting for a payment that a wallet submits
+
+## Problem
+
+A till shows a request, and the customer's wallet submits the payment to a gateway of its own. The till does not know the payment ID, which covers the payer and
+the sequence number. The only way to find the payment was to poll an archive, which took 3.5 to 4.6 s, and the terminal page waited for ever.
+The goal is a verified outcome within 300 ms of the customer's, at any validator, through a lying gateway, and for a wait that starts late.
+
+## What is matched
+
+The first design matched the payee and the reference. Anyone who sees the QR code could then fill the bounded answer with payments of 0.01 and hide the real one.
+With the amount in the key, each such payment pays the shop in full. The price is that an underpayment is not reported. The page shows it as unmatched money.
+
+The answer has only the payer, the sequence number and the expiry. The client must add its own three fields to compute the ID, so it cannot forget to compare them.
+That also replaces the signature, of which a batch keeps only half.
+
+A first version allowed 16 waits for one sale, to bound the work for a payment. But a lying gateway learns the sale from the till, and could have taken those 16
+at every honest gateway. All waits for a sale now share one entry and one channel, so they need no limit.
+
+## The index for late waits
+
+| Option | Bytes per payment | Why not |
+|---|---|---|
+| A third key in the history on disk | 4 in memory, 48 on disk | A new stored format. Not built |
+| The fields in memory | 104 and a table | 5 minutes at 15,000 a second would take over 470 MB |
+| A tag that names the checkpoint, and decode its bundle on a match | 4 | Any payer could make a query decode 30,000 payments. Not built |
+| **Tag, payer index, sequence number and expiry as varints** | About 16 | Chosen. It is lost at a restart |
+
+The history confirms each match by its ID, so a collision of tags gives no wrong answer. Payments are indexed when they are final, and again when they are applied, which covers
+those that this validator did not finalize by rounds. Entries that are only live are never indexed, because a faulty batcher can make any number of them.
+
+All of it runs on the goroutine that publishes outcomes. The event loop reads one atomic counter for each iteration with batches.
+`go test ./internal/api -run none -bench SaleTable`, on a busy Zen 5 virtual machine, with a full index and 1,000 open waits, three runs: 127 to 168 ns for a payment
+in all three passes, which is 0.25% of a core at 15,000 a second, and 13 to 15 us to open a wait.
+
+Real processes without waits: `voltra-lab bench --validators 5 --rate 15000 --seconds 10`, 100,000 wallets, continental, no faults, 1,472-byte datagrams, alternately
+on one 32-core machine that other work kept 49% to 82% busy.
+
+| Seed | p50 / p99 before | After |
+|---|---|---|
+| 1 | 272 / 309 ms | 273 / 312 ms |
+| 2 | 278 / 346 ms | 289 / 372 ms |
+| 3 | 1,791 / 9,031 ms | 272 / 310 ms |
+
+The other work decides these figures: the p99 follows the machine's load, and the third run before the change was starved. They rule out a large cost, and no more.
+
+## When to ask the attestors
+
+Simulator: `voltra-lab simulate --reduced --faulty mixed-basic` (256 validators with the load of 2,000, eight on a machine, 15,000 payments a second, a million wallets,
+continental, 1,472-byte datagrams). A temporary patch gave every attested payment a till at a second, honest gateway, which submitted an observation on seeing the payment in a batch
+(ahead) or as final (after). It left out the reporting gateways. The machines' queues were 91% busy in every run, so any traffic costs latency.
+
+| Seed | Tills | Datagrams/s of a machine | p99 of payments | Till after customer: p50 / p99 / max |
+|---|---|---|---|---|
+| 1 | None | 46,043 | 1,275 ms | |
+| 1 | **Ahead** | 50,099 | 1,372 ms | 2 / 56 / 144 ms |
+| 1 | After | 53,611 | 1,446 ms | 116 / 226 / 283 ms |
+| 3 | None | 55,941 | 1,454 ms | |
+| 3 | **Ahead** | 60,753 | 1,497 ms | 1 / 59 / 113 ms |
+| 4 | None | 46,910 | 1,312 ms | |
+| 4 | **Ahead** | 50,620 | 1,401 ms | 1 / 52 / 106 ms |
+
+The guess was that asking after the outcome would be the cheaper one, because it needs no matching of batches. It costs about twice the datagrams: its requests go out singly,
+and their answers do not share a message. It remains as the path of a late wait.
+
+The remaining 9% is the second collection itself. The till cannot reuse the customer's attestations, because the bound rests on an order that the verifier has drawn.
+
+## Lying gateways
+
+A gateway can stay silent, and nothing tells that from a customer who has not paid yet. So a hedge has no timer to start from, and the client needs several open requests.
+Collecting at all three would triple the 9%. Instead two only report, which costs no traffic between validators, and their report starts the timer.
+
+The delay of 120 ms lies between the p50 and the p99 of the attestation stage in the runs above (90 and 160 ms). So a share of honest waits collects twice, which was not simulated.
+The second reporter waits twice as long, so that few collect three times. When the collecting gateway turns silent, one wait takes the path "after" plus 120 ms and a terminal's round trip.
+That is 145 ms after the customer on a devnet, and by addition about 250 ms at the median and over 300 ms at the p99 in the saturated model. The next wait collects at the gateway that delivered.
+
+## The page
+
+All validators are behind the page's one origin, for which a browser opens six connections. So one tab at a time watches its shown sale, at two gateways. Polling every other open sale
+would never end. The page already compares the balance with its sales, so it searches them only when money is unmatched. That also covers payments made while the page was closed.
+
+## Open
+
+- A gateway takes 8 observations of one payment. A party that knows the sale and the till's gateways can occupy them, which delays the till until the receipt exists.
+- The index is not rebuilt from the checkpoint log at a start.
