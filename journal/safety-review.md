@@ -281,3 +281,67 @@ did not charge the declined one. The released CLI paid on that devnet and on a n
 - **The scenario `archive`, whose cap went from 1 to 3 MiB.** The first version was wrong: it required a refusal beyond the retention, where the API documents `forgotten`.
   The new one is as strict about the archive. It waits for the diagnosis `archive_gap`, so the logs must have been pruned. With the archive's lookups removed, it fails
   with 404 violations of `archive` and 1,255 of `durability`, so the history is pruned too. An archive still cannot prove an old refusal.
+
+# Review of the fast path, and of the traffic that liars can order
+
+The reviewer wrote none of the code. Simulated figures are single runs of `--reduced` at 15,000 payments/s with 1% double spends, continental, 1,472-byte datagrams and the earlier 60 ms tick.
+The machines were over 90% busy in all of them, so only the differences mean anything. The fixes below have had no second reviewer.
+
+## Rules and proofs
+
+Reading found no wrong answer and no panic. No new fuzzing was done, and the assembly was not read.
+
+| Question | Answer |
+|---|---|
+| Many forks before the salt | Each comparison of two different chains matches with probability 2^-96. Each receiver holds one chain, so an epoch has about 2^27 comparisons, and a match adds one false answer at one receiver |
+| Forks made after the salt, for a deferred section | The batcher can see every salt. But each has its own target and needs its own encryption, so the many salts share only the cost of the hash and the key schedule. One success still takes 2^96 encryptions. Keys are SHA-256 outputs, which excludes related keys |
+| A deferred section | It keeps its own salt, and is compared with the batch of its own length. A cut-off exception list gives no answer |
+| A sender restarts, and a receiver keeps its bound length | With an intact disk the chain was logged before the status. With a lost one the sender could take another fork, but it sends no status until the epochs in which it could have voted are applied |
+| Can a payer get an honest batcher banned? | No. Both equations are cofactored and have the same rules for keys, and a non-canonical S never reaches a batch |
+| Does a verdict depend on the group? | Only with probability 2^-126. One half-aggregate has weight 1, but all others and all whole signatures have random weights |
+| Is half a signature used as a whole one? | No. Gateways forward only submitted payments, the ledger uses it only to order equal IDs, and a half-aggregated commit certificate is rejected |
+| Half-aggregated reports and locks | The seed covers each key, digest and R. An empty list and a signer out of range fail |
+| Can faulty relays get honest ones ignored? | Only by a second preimage of a 9-byte node within one round. A faulty batcher can, in its own lane and epoch |
+
+The manual said that no signature can be recovered from a batch. That of a single payment is the response divided by z, which does no harm.
+
+## Findings
+
+| What liars order from each of 2,000 validators | Before | After | Evidence |
+|---|---|---|---|
+| Eligible batches, locks and proposals | Bursts of 1 MiB, then 4 MiB/s | 32 KiB/s | `TestFloodOfBatchRequestsGetsFewDatagramsAndDelaysNoFirstRequest`: 766 datagrams at once before |
+| Pulls of a 100 KB batch by 40 lessees. Each had one batch of any size per 500 ms | 8.0 MB/s | 0.18 MB/s | `TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee` |
+| Shards that decode to nothing. A lane was charged only for decoded batches, and one shard of any size left in each round | By calculation 1.5 MB/s of payload for each faulty lane | 0.5 MB/s | `TestLargeShardsAreRelayedAtTheRateOfTheirBatcher` |
+
+The first fix, at the 128 KiB/s of 256 validators, took `mixed` from 374 to 100 datagrams/s of eligible batches with seed 4, and the p99 from 1,742 to 1,676 ms, where `mixed-basic` had 1,534.
+With the second too, seed 2 went from 529 to 98 datagrams/s and from 2,014 to 1,825 ms. The 150 further shards a second that we expected in `mixed` were not there.
+With 35% cut off at 8,000 payments/s, the p50 / p99 went from 1,933 / 5,296 to 1,981 / 5,511 ms, and one of 79,697 payments timed out where none had.
+The third fix left the latency and the traffic unchanged without faults at 36,000 payments/s.
+
+- **A low rate alone would stop payments.** A faulty batcher can leave half of the validators without its eligible batches, and its lane earns bytes faster than
+  128 KiB/s would spread them. Each checkpoint would take longer than the last, until the honest lanes reach their 400 batches. So a forked lane and
+  a checkpoint with two view timeouts get the full rate. The silent share is no such signal: silent liars alone fill 24% of about one sample in twelve.
+- **One queue for pulls** was rejected on paper. A withholding batcher would fill it with honest requests, which would delay the repair of honest lanes.
+
+## Not fixed
+
+| Attack | Bound for each validator | Why it remains |
+|---|---|---|
+| Attestation requests for other gateways' entries | 32,000 outcomes/s, in up to three datagrams for each request. `mixed` adds about 110 KB/s | An attestor hears about seven times a second from each of the few honest gateways that use it, so a liar that asks once a second looks lighter. Batches would have to name each payment's gateway |
+| A faulty leader's envelope | About 1 MB relayed in each epoch that it leads | See [checkpoint traffic](checkpoint-traffic.md) |
+| Requests during a fork or a late checkpoint | 4 MiB/s | A fork costs the liars a batcher, and two view timeouts need two faulty leaders in a row |
+| A flooding batcher | 0.5 MB/s of payload, where an honest lane has 0.11 at the peak | The cap of 512 payments leaves room for bursts |
+| Bundles and certificates | Under 0.5 MB/s and 0.15 MB/s | Unchanged |
+
+The lab has no mode for the second and third findings.
+
+## Changed tests
+
+- **The flooder had become weaker.** Two thirds of the cap per 100 ms was 93% of what a lane earns, but the budget also has a second of slack in every epoch.
+  It now keeps a `lane.Budget` of its own and spends it. With 40 validators that raised the shard bytes by 15% and the open conflicts from 5,322 to 7,054, and left the p99 at 371 to 373 ms.
+  It still floods only one of the two live epochs.
+- **`TestMixedModeCombinesLiesAndRelaysNothingIntact`** asserts what it did with 2 lanes. It needs two faulty batchers for the rivals, and a liar without a lane for a corrupt shard.
+  The seed gives one faulty batcher with 10 lanes and four with 16, and with 50 lanes every liar has one. It now passes with 25, so that failure was not reproduced.
+- **The cap of 20 s on a slow fsync** applies only above `slow-disk,amount=1000`. Random faults reach 201, and the one test with 10,000 keeps its fsyncs of 10 to 30 s. Nothing was lost.
+- `TestBudgetIsRenewedOncePerPeriod` overdrew its budget, which now outlasts the period and has a test of its own. The flood test of checkpoint requests now
+  runs with 10 liars too, because with 400 the rate binds before the shares do.
