@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -15,10 +16,11 @@ type SampleConfig struct {
 	NetworkID                             payment.NetworkID
 	Self                                  protocol.ValidatorIndex
 	ValidatorCount, SampleSize, LaneCount int
-	// MaxRoundBytes limits the payload bytes of one lane whose shards leave together. One shard always does.
-	MaxRoundBytes int
-	Cache         protocol.Cache
-	Actions       *protocol.Actions
+	// RelayLimits paces the payload bytes of each batcher. A relay cannot tell whether a shard belongs to any batch.
+	RelayLimits peerbudget.Limits
+	GetTime     func() time.Time
+	Cache       protocol.Cache
+	Actions     *protocol.Actions
 	// ListSubscribers returns the validators that have this one in their sample of a live epoch.
 	ListSubscribers func(epoch uint64) []protocol.ValidatorIndex
 	// GetMembers returns that sample, of a subscriber or of Self. It returns the same slice for the same sample.
@@ -42,9 +44,10 @@ type SampleRoute struct {
 	tables                   [2]*relayTable // by parity of the rotation
 
 	// assignments holds the roles in the samples of Self and of the subscribers, by parity of the epoch.
-	assignments map[protocol.ValidatorIndex]*[2]assignment
-	lanes       map[laneKey]*sampleLane
-	queue       []sampleShard // the shards to relay
+	assignments  map[protocol.ValidatorIndex]*[2]assignment
+	lanes        map[laneKey]*sampleLane
+	queue        []sampleShard      // the shards to relay
+	relayedBytes *peerbudget.Budget // by batcher
 	deferredShards
 }
 
@@ -66,6 +69,7 @@ type sampleShard struct {
 	topic  Topic
 	layout layout
 	index  int
+	origin protocol.ValidatorIndex // set in the queue
 	// The slices alias message.
 	message, header, data, path []byte
 }
@@ -76,6 +80,7 @@ func NewSampleRoute(config SampleConfig) *SampleRoute {
 		config: config, maxDataCount: chooseMaxDataCount(config.SampleSize / config.LaneCount),
 		shardCount:  min(maxSampleShardCount, min(2, config.LaneCount)*config.ValidatorCount/config.LaneCount),
 		assignments: map[protocol.ValidatorIndex]*[2]assignment{}, lanes: map[laneKey]*sampleLane{}, deferredShards: newDeferredShards(),
+		relayedBytes: peerbudget.New(config.RelayLimits),
 	}
 }
 
@@ -175,6 +180,7 @@ func (r *SampleRoute) processShard(now, arrivalTime time.Time, from protocol.Val
 		}
 	case from == origin && slices.Contains(r.getTable(key.epoch).roles[r.config.Self][:], role) && !state.relayed.hasIndex(height):
 		state.relayed.addIndex(height)
+		s.origin = origin
 		r.queue = append(r.queue, s)
 	}
 }
@@ -184,13 +190,13 @@ func (r *SampleRoute) HoldsShards() bool { return len(r.queue) > 0 }
 
 // SendShards relays the queued shards. The caller invokes it right after it has queued a status, so that they share its datagrams.
 func (r *SampleRoute) SendShards() {
-	sentBytes := make(map[int]int, 2)
+	r.relayedBytes.Renew(r.config.GetTime())
 	r.queue = slices.DeleteFunc(r.queue, func(s sampleShard) bool {
-		laneIndex, size := s.topic.GetLane(), int(s.layout.payloadSize)
-		if sentBytes[laneIndex] += size; sentBytes[laneIndex] > max(size, r.config.MaxRoundBytes) {
+		if r.relayedBytes.GetAvailable(s.origin) == 0 {
 			return false
 		}
-		subscribers := r.config.ListSubscribers(s.topic.Epoch)
+		r.relayedBytes.Charge(s.origin, int(s.layout.payloadSize))
+		laneIndex, subscribers := s.topic.GetLane(), r.config.ListSubscribers(s.topic.Epoch)
 		receivers := make([]protocol.ValidatorIndex, 0, len(subscribers)*5/8)
 		for _, subscriber := range subscribers {
 			if r.getAssignment(subscriber, s.topic.Epoch).selfLane == laneIndex {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -18,6 +19,8 @@ const (
 	sampleLaneCount = 8
 	// testBatcher is the origin of every lane.
 	testBatcher = 0
+	// In each round a batcher can have testRoundBytes relayed, which is one batch of 9,000 bytes in each of a relay's two lanes.
+	testRoundBytes, testRoundInterval = 18_000, 100 * time.Millisecond
 )
 
 func drawMembers(random *rand.Rand, validatorCount, sampleSize int) (members []protocol.ValidatorIndex) {
@@ -39,6 +42,7 @@ type sampleNetwork struct {
 	samples    [][]protocol.ValidatorIndex
 	verdict    Verdict
 	genuine    []byte
+	roundCount int
 	// transmit returns the bytes that arrive from a relay, or nil for a loss.
 	transmit func(from protocol.ValidatorIndex, message []byte) []byte
 }
@@ -50,7 +54,8 @@ func newSampleNetwork(validatorCount, sampleSize int, genuine []byte) *sampleNet
 		v := &sampleValidator{}
 		v.SampleRoute = NewSampleRoute(SampleConfig{
 			NetworkID: payment.NetworkID{1}, Self: self, ValidatorCount: validatorCount, SampleSize: sampleSize, LaneCount: sampleLaneCount,
-			MaxRoundBytes: 20_000, Actions: &v.actions,
+			RelayLimits: peerbudget.Limits{Reserved: testRoundBytes, Period: testRoundInterval}, Actions: &v.actions,
+			GetTime:         func() time.Time { return testTime.Add(time.Duration(n.roundCount) * testRoundInterval) },
 			ListSubscribers: func(uint64) []protocol.ValidatorIndex { return v.subscribers },
 			GetMembers: func(validator protocol.ValidatorIndex, _ uint64) []protocol.ValidatorIndex {
 				return n.samples[validator]
@@ -81,6 +86,7 @@ func (n *sampleNetwork) sendFirstHop(from protocol.ValidatorIndex, topic Topic, 
 
 // runRound returns the most shards that one validator has sent to one subscriber.
 func (n *sampleNetwork) runRound() (maxShardCount int) {
+	n.roundCount++
 	for from, v := range n.validators {
 		v.SendShards()
 		counts := map[protocol.ValidatorIndex]int{}
@@ -193,6 +199,21 @@ func TestALaneBeyondItsRoundBytesWaits(t *testing.T) {
 	require.Equal(t, []int{2, 2, 1, 0}, []int{n.runRound(), n.runRound(), n.runRound(), n.runRound()})
 	genuineCount, _ := n.countDeliveries()
 	require.Equal(t, 5*199, genuineCount)
+}
+
+// A payload that no validator can decode is never charged to the budget of its lane.
+func TestLargeShardsAreRelayedAtTheRateOfTheirBatcher(t *testing.T) {
+	const roundsPerPayload, roundCount = 7, 28
+	n := newSampleNetwork(200, 119, nil)
+	n.transmit = func(protocol.ValidatorIndex, []byte) []byte { return nil }
+	for height := range uint32(24) {
+		n.sendFirstHop(testBatcher, Topic{Kind: TopicBatch, Epoch: 7, Index: height}, make([]byte, roundsPerPayload*testRoundBytes))
+	}
+	shardCount := 0
+	for range roundCount {
+		shardCount += n.runRound()
+	}
+	require.Equal(t, roundCount/roundsPerPayload, shardCount)
 }
 
 func TestDeferredShardsAreRelayedAfterACheckpoint(t *testing.T) {

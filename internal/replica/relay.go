@@ -4,24 +4,26 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// roundBatchCount full batches of a lane can leave with one status, because a round can take two ticks.
-const roundBatchCount = 2
+// A relay passes on relayedBatchCount full batches of a batcher in relayPeriod, which covers a round of two ticks.
+// That is half more than a lane earns, because an honest batcher also spends what its epoch earned before its first batch.
+const relayedBatchCount, relayPeriod = 3, 2 * lane.BudgetInterval
 
 func (r *Replica) buildSampleRoute() *broadcast.SampleRoute {
 	network := r.config.Genesis
 	return broadcast.NewSampleRoute(broadcast.SampleConfig{
 		NetworkID: network.NetworkID, Self: r.config.Self, Cache: r.config.Cache, Actions: &r.output.Actions,
 		ValidatorCount: len(network.Validators), SampleSize: network.Parameters.SampleSize, LaneCount: network.LaneCount,
-		MaxRoundBytes:   roundBatchCount * network.MaxBatchPayments * typicalPaymentBytes,
+		RelayLimits:     peerbudget.Limits{Reserved: relayedBatchCount * lane.Rules{MaxBatchPayments: network.MaxBatchPayments}.GetBudgetBytes(), Period: relayPeriod},
+		GetTime:         func() time.Time { return r.now },
 		ListSubscribers: func(epoch uint64) []protocol.ValidatorIndex { return r.leases.GetLessees(epoch, epoch) },
 		GetMembers:      r.leases.GetMembers, Authorize: r.authorizeRelayed, Deliver: r.deliverRelayed,
 	})
 }
-
-const typicalPaymentBytes = 96
 
 func (r *Replica) authorizeRelayed(topic broadcast.Topic, payloadSize int) (origin protocol.ValidatorIndex, verdict broadcast.Verdict) {
 	if epoch := r.findEpoch(topic.Epoch); epoch != nil {
