@@ -316,7 +316,8 @@ The manual said that no signature can be recovered from a batch. That of a singl
 The first fix, at the 128 KiB/s of 256 validators, took `mixed` from 374 to 100 datagrams/s of eligible batches with seed 4, and the p99 from 1,742 to 1,676 ms, where `mixed-basic` had 1,534.
 With the second too, seed 2 went from 529 to 98 datagrams/s and from 2,014 to 1,825 ms. The 150 further shards a second that we expected in `mixed` were not there.
 With 35% cut off at 8,000 payments/s, the p50 / p99 went from 1,933 / 5,296 to 1,981 / 5,511 ms, and one of 79,697 payments timed out where none had.
-The third fix left the latency and the traffic unchanged without faults at 36,000 payments/s.
+With all three, seed 2 and 8,000 payments/s, `private-forks` went from 1,314 to 240 datagrams/s and from a p99 of 1,570 to 1,254 ms, and `equivocate` from 1,183 to 1,098 ms.
+No run had a faulty batcher at the 32 KiB/s of 1,024 validators or more. The third fix left the latency and the traffic unchanged without faults at 36,000 payments/s.
 
 - **A low rate alone would stop payments.** A faulty batcher can leave half of the validators without its eligible batches, and its lane earns bytes faster than
   128 KiB/s would spread them. Each checkpoint would take longer than the last, until the honest lanes reach their 400 batches. So a forked lane and
