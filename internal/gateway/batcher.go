@@ -15,6 +15,9 @@ import (
 const (
 	// maxQueueTime drops a payment that its gateway has retried elsewhere by then.
 	maxQueueTime = 600 * time.Millisecond
+	// maxGapTime replaces it behind a sequence gap. It covers the failover of the predecessor's terminal,
+	// so that one batch takes all the payments that have waited for that one.
+	maxGapTime = 5 * time.Second
 	// maxReorderTime is how long a payment in its payer's window waits for the previous one. If that one
 	// landed in a later epoch, R5 would make this one need a second entry.
 	maxReorderTime = 120 * time.Millisecond
@@ -51,6 +54,8 @@ type queuedPayment struct {
 	// selectPayments sets priority, and distance to the number of the payer's earlier coins that are not final.
 	priority Priority
 	distance uint64
+	// isBehindGap tells that the latest Pack found no entry of an earlier coin.
+	isBehindGap bool
 	lane.Payment
 }
 
@@ -80,7 +85,7 @@ func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, mes
 	} else {
 		queued = new(queuedPayment)
 	}
-	queued.Payment, queued.gateway, queued.queuedAt = lane.NewPayment(b.config.Genesis.NetworkID, &signed), from, now
+	*queued = queuedPayment{Payment: lane.NewPayment(b.config.Genesis.NetworkID, &signed), gateway: from, queuedAt: now}
 	b.enqueuePayment(queued)
 }
 
@@ -123,9 +128,8 @@ func (b *Batcher) releasePayment(queued *queuedPayment) {
 
 // DropExpired removes the payments that have waited too long.
 func (b *Batcher) DropExpired(now time.Time) {
-	oldestKept := now.Add(-maxQueueTime)
 	for _, queued := range b.takeQueue() {
-		if b.hasForged[queued.gateway] || queued.queuedAt.Before(oldestKept) {
+		if age := now.Sub(queued.queuedAt); b.hasForged[queued.gateway] || age > maxGapTime || age > maxQueueTime && !queued.isBehindGap {
 			b.releasePayment(queued)
 		} else {
 			b.enqueuePayment(queued)
@@ -175,16 +179,18 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	b.sortQueue()
 	b.blocked = b.blocked[:0]
 	for _, next := range b.takeQueue() {
-		switch chain := b.chains.getChain(&next.Payment); {
-		case b.hasForged[next.gateway] || b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
+		chain := b.chains.getChain(&next.Payment)
+		hasMoved := next.isBehindGap && next.Sequence < chain.nextSequence // It has got an entry while it waited here.
+		switch next.isBehindGap = next.Sequence > chain.nextSequence; {
+		case hasMoved || b.hasForged[next.gateway] || b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
 			b.releasePayment(next)
 		case !chain.canEnter(&next.Payment) || !b.config.Tracker.IsDepositAllowed(&next.Payment):
 			b.blocked = append(b.blocked, next)
 		case len(b.selected) < limit:
-			chain.addEntry(&next.Payment, target.Lane)
+			chain.addEntry(&next.Payment, target.Lane, target.Epoch)
 			b.selectPayment(next)
 		default:
-			chain.addEntry(&next.Payment, target.Lane) // The payer's later payments keep their priority in the queue.
+			chain.addEntry(&next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
 			b.requeuePayment(next)
 		}
 	}
@@ -229,7 +235,7 @@ func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
 	b.entries = b.config.Voter.ListEntries(b.entries[:0], spend)
 	for _, entry := range b.entries {
 		isPacked := entry.IsDecided || entry.Lane == target.Lane
-		isUseless := entry.Epoch < target.Epoch && b.config.Tracker.IsBehindEarlierSpend(spend, entry.Epoch)
+		isUseless := entry.Epoch < target.Epoch && b.chains.getChain(spend).isMisordered(entry)
 		if entry.Payment.ID != spend.ID || (isPacked && !isUseless) {
 			return false
 		}

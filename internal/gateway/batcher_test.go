@@ -34,7 +34,7 @@ func (f batcherFixture) expectBatch(limit int, expected ...*lane.Payment) {
 	f.t.Helper()
 	f.now = f.now.Add(maxReorderTime + time.Millisecond)
 	var packed []lane.Payment
-	target := Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
+	target := Target{Epoch: f.state.GetHeader().Number + openEpoch, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
 	f.batcher.Pack(f.now, target, limit, func(_ time.Time, payments []lane.Payment) { packed = payments })
 	f.runJobs()
 	if !slices.EqualFunc(packed, expected, func(actual lane.Payment, expected *lane.Payment) bool { return actual.ID == expected.ID }) {

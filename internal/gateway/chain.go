@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/bits"
+	"slices"
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
@@ -25,6 +26,8 @@ type payerChain struct {
 	nextSequence, balance uint64
 	// lastLane is the lane of the last entry of the run, or -1.
 	lastLane int
+	// epoch is the earliest epoch in which the payments after epochSequence can apply (R5).
+	epoch, epochSequence uint64
 	// The following fields cover only the final payments.
 	finalSequence, finalBalance, recentSpendCount uint64
 }
@@ -46,10 +49,26 @@ func (c *payerChain) isNearRun(spend *lane.Payment) bool {
 	return spend.Sequence <= c.nextSequence+2*(c.nextSequence-c.finalSequence)
 }
 
+// isMisordered reports whether an earlier payment of the payer is in a later epoch than entry, so that the checkpoint leaves entry out.
+func (c *payerChain) isMisordered(entry snow.Entry) bool {
+	return entry.Epoch < c.epoch && entry.Payment.Sequence > c.epochSequence
+}
+
+// dropMisordered removes the misordered entries of a coin. It keeps all if the coin has rivals.
+func (c *payerChain) dropMisordered(entries []snow.Entry) []snow.Entry {
+	if slices.ContainsFunc(entries, func(entry snow.Entry) bool { return entry.Payment.ID != entries[0].Payment.ID }) {
+		return entries
+	}
+	return slices.DeleteFunc(entries, c.isMisordered)
+}
+
 // addEntry extends the run if spend is its next payment.
-func (c *payerChain) addEntry(spend *lane.Payment, laneIndex int) (isExtended bool) {
+func (c *payerChain) addEntry(spend *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
 	if spend.Sequence != c.nextSequence || spend.Amount > c.balance {
 		return false
+	}
+	if epoch > c.epoch {
+		c.epoch, c.epochSequence = epoch, spend.Sequence
 	}
 	c.nextSequence, c.balance, c.lastLane = c.nextSequence+1, c.balance-spend.Amount, laneIndex
 	return true
@@ -88,17 +107,22 @@ func (c *chainCache) getChain(spend *lane.Payment) *payerChain {
 	return &c.chains[index]
 }
 
+func (c *chainCache) getClosingEpoch() uint64 { return c.config.Ledger.GetHeader().Number + 1 }
+
 func (c *chainCache) computeChain(spend *lane.Payment) payerChain {
 	payer := c.config.Tracker.GetPayer(spend)
 	chain := payerChain{
 		nextSequence: payer.NextSequence, balance: payer.Balance, lastLane: -1,
 		finalSequence: payer.NextSequence, finalBalance: payer.Balance, recentSpendCount: c.config.Tracker.CountRecentSpends(spend),
 	}
+	if closingEpoch := c.getClosingEpoch(); c.config.Tracker.IsBehindEarlierSpend(spend, closingEpoch) {
+		chain.epoch, chain.epochSequence = closingEpoch+1, payer.NextSequence-1
+	}
 	for coin := *spend; ; {
 		coin.Sequence = chain.nextSequence
-		c.entries = c.config.Voter.ListEntries(c.entries[:0], &coin)
+		c.entries = chain.dropMisordered(c.config.Voter.ListEntries(c.entries[:0], &coin))
 		entry := findExpectedEntry(c.entries)
-		if entry == nil || !c.config.Tracker.IsDepositAllowed(entry.Payment) || !chain.addEntry(entry.Payment, entry.Lane) {
+		if entry == nil || !c.config.Tracker.IsDepositAllowed(entry.Payment) || !chain.addEntry(entry.Payment, entry.Lane, entry.Epoch) {
 			return chain
 		}
 	}

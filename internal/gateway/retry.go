@@ -62,6 +62,9 @@ func (r *route) markLate(laneIndex int) {
 func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalled bool) {
 	spend, current := tracked.watch.Payment, &tracked.route
 	entries := g.listEntries(spend)
+	if len(entries) > 0 && entries[0].Epoch == g.chains.getClosingEpoch() {
+		entries = g.chains.getChain(spend).dropMisordered(entries)
+	}
 	if len(entries) == 0 {
 		g.followMissingEntry(now, tracked)
 		return
@@ -92,14 +95,8 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 		current.confidence, current.progressedAt = best.Confidence, now
 	}
 	switch timeout := g.router.getTimeout() << min(current.retryCount, maxBackoffBits); {
-	case hasRival || isStalled:
+	case hasRival || isStalled || best.IsDecided:
 		// The rounds or the checkpoint settle it, and more entries would only hold the votes for longer.
-	case best.IsDecided:
-		isDue := current.retryCount == 0 || now.Sub(current.retriedAt) > timeout
-		if isDue && g.config.Tracker.IsBehindEarlierSpend(spend, best.Epoch) && g.canApply(spend) {
-			current.triedLanes, current.firstLane = 0, best.Lane
-			g.retryPayment(now, spend, current, 1)
-		}
 	case now.Sub(current.retriedAt) <= timeout:
 	case now.Sub(current.progressedAt) > timeout || now.Sub(current.seenAt) > decisionTimeouts*timeout:
 		current.triedLanes |= 1 << best.Lane
@@ -178,8 +175,8 @@ func (g *Gateway) startRoute(now time.Time, spend *lane.Payment, current *route)
 func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 	spend, current := tracked.watch.Payment, &tracked.route
 	chain := *g.chains.getChain(spend)
-	if !current.seenAt.IsZero() { // A checkpoint has left it out.
-		*current = route{startedAt: now, chainSequence: chain.nextSequence}
+	if !current.seenAt.IsZero() { // Its entry is left out or misordered, so no batcher holds it.
+		*current = route{startedAt: now}
 	}
 	current.isBehindGap, current.isLate = true, false
 	waitTime, timeout := now.Sub(current.retriedAt), g.router.getTimeout()

@@ -120,7 +120,7 @@ func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (sele
 		}
 	}
 	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
-		if len(selected) < min(maxBatchVoids, target.Rules.MaxBatchPayments) && b.chains.getChain(&queued.entry).addEntry(&queued.entry, target.Lane) {
+		if len(selected) < min(maxBatchVoids, target.Rules.MaxBatchPayments) && b.chains.getChain(&queued.entry).addEntry(&queued.entry, target.Lane, target.Epoch) {
 			selected = append(selected, queued)
 		}
 	}
