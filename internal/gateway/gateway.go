@@ -252,6 +252,15 @@ func (g *Gateway) AnswerSettled(now time.Time) {
 	}
 }
 
+// ExpireRequests makes every request due at the next Tick, so that its terminal tries another gateway. The payments stay tracked.
+func (g *Gateway) ExpireRequests(now time.Time) {
+	for _, tracked := range g.tracked {
+		for _, waiting := range tracked.requests {
+			waiting.deadline = now
+		}
+	}
+}
+
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	isBlocked := tracked.isCounted && tracked.priority == priorityBlocked
 	return tracked.hasOutcome || tracked.isObserved || now.Sub(tracked.submittedAt) > maxTrackingTime || isBlocked && now.Sub(tracked.prioritizedAt) > maxBlockedTime

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -120,3 +121,9 @@ func (r *Replica) getContactDuration() time.Duration {
 }
 
 func (r *Replica) hasContact() bool { return r.getContactDuration() > 0 }
+
+// isIsolated reports whether most of the sample has been silent for snow.ResponseTimeout, with no confirmation in that time.
+// The local state is still fresh enough to read, but a payment would wait here until the contact expires.
+func (r *Replica) isIsolated() bool {
+	return r.getContactDuration() < contactTimeout-snow.ResponseTimeout && 2*r.leases.CountResponsive(r.now) < r.config.Genesis.Parameters.SampleSize
+}

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -225,4 +227,17 @@ func TestConfirmedSampleNeedsNoPoll(t *testing.T) {
 		n.runTick()
 		require.True(t, n.replicas[0].isReady())
 	}
+}
+
+func TestIsolatedValidatorDeclinesPaymentsBeforeItsContactExpires(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	cutOff := n.replicas[4]
+	n.isLost = func(next delivery) bool { return (next.from == 4) != (next.to == 4) }
+	n.runFor(snow.ResponseTimeout + 2*testTiming.Tick)
+	require.True(t, cutOff.isReady())
+	require.False(t, n.replicas[0].isIsolated())
+	cutOff.Submit(n.now, gateway.Submission{Payment: &lane.Payment{}})
+	replies := cutOff.TakeOutput().Replies
+	require.Len(t, replies, 1)
+	require.Equal(t, gateway.DeclineNotReady, replies[0].Decline)
 }

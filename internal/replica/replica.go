@@ -229,6 +229,9 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickRestart(now)
 	r.tickContact(now)
 	r.updateFreshness()
+	if r.isIsolated() {
+		r.gateway.ExpireRequests(now)
+	}
 	if r.restart.isVoting {
 		r.tickRound(now)
 		r.tickBatcher(now)
@@ -263,7 +266,7 @@ func getTimeToNextMultiple(now time.Time, interval time.Duration) time.Duration 
 func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 	r.now = now
 	r.idle.recordRequest(now)
-	if !r.isReady() {
+	if !r.isReady() || r.isIsolated() {
 		r.output.Replies = append(r.output.Replies, gateway.Reply{
 			RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: gateway.DeclineNotReady,
 		})
