@@ -121,6 +121,9 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		}
 		next = getEarlier(next, a.hedgeTime)
 	}
+	if silenceTime, isPossible := a.getSilenceTime(now); isPossible && !now.Before(silenceTime) {
+		a.fanout = max(a.fanout, a.terminal.chooseSilenceFanout(a.tried[0].request.Gateway))
+	}
 	if a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
 		if best := int(a.terminal.ranking[0]); a.terminal.gateways[best].isProven && a.findTried(best) == nil {
@@ -130,7 +133,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		}
 	}
 	for a.inFlightCount < a.fanout {
-		gateway, readyTime, isFound := a.chooseGateway()
+		gateway, readyTime, isFound := a.chooseGateway(now)
 		if !isFound {
 			break
 		}
@@ -138,9 +141,11 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			next = getEarlier(next, readyTime)
 			break
 		}
-		if a.requestCount > 0 && !a.terminal.budget.TakeRequests(1) {
+		if a.requestCount > 0 && !a.terminal.budget.TakeRequests(1) && !a.takeReserve(now) {
 			// Without a budget, a payment has one request at a time, and one per maxRequestGap or overloadGap.
 			if a.inFlightCount > 0 {
+				a.demoteFailedGateways(now)
+				next = getEarlier(next, now.Add(retryDelay))
 				break
 			}
 			if readyTime = a.lastSendTime.Add(max(maxRequestGap, a.overloadGap)); readyTime.After(now) {
@@ -150,12 +155,24 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		}
 		requests = append(requests, a.startRequest(now, gateway))
 	}
+	if silenceTime, isPossible := a.getSilenceTime(now); isPossible && now.Before(silenceTime) {
+		next = getEarlier(next, silenceTime)
+	}
 	for index := range a.tried {
 		if a.tried[index].isInFlight {
 			next = getEarlier(next, a.tried[index].request.Timeout)
 		}
 	}
 	return requests, next
+}
+
+// getSilenceTime returns when an earlier payment makes this payment's only gateway silent.
+func (a *Attempt) getSilenceTime(now time.Time) (silenceTime time.Time, isPossible bool) {
+	if len(a.tried) != 1 || !a.tried[0].isInFlight || a.fanout > 1 {
+		return time.Time{}, false
+	}
+	oldest, isFound := a.terminal.findOldestUnanswered(now, a.tried[0].request.Gateway)
+	return oldest.Add(a.terminal.hedgeDelay), isFound && oldest.Before(a.tried[0].sendTime)
 }
 
 // awaitsOnlyUnproven reports whether the payment is overdue and waits only for gateways that have never delivered.
@@ -184,16 +201,22 @@ func (a *Attempt) hedgeRequest(now time.Time) {
 	a.hedgeInterval *= 2
 }
 
-// chooseGateway returns the best gateway that is untried, or else the idle one that is ready first.
-func (a *Attempt) chooseGateway() (gateway int, readyTime time.Time, isFound bool) {
-	if probed := int(a.terminal.ranking[a.probeRank]); len(a.tried) == 1 && a.findTried(probed) == nil {
+// chooseGateway returns the best gateway that is untried, if possible one that is not silent, or else the idle one that is ready first.
+func (a *Attempt) chooseGateway(now time.Time) (gateway int, readyTime time.Time, isFound bool) {
+	if probed := int(a.terminal.ranking[a.probeRank]); a.probeRank > 0 && len(a.tried) == 1 && a.findTried(probed) == nil {
 		return probed, time.Time{}, true
 	}
 	if len(a.tried) < maxTriedCount {
 		for _, candidate := range a.terminal.ranking {
-			if a.findTried(int(candidate)) == nil {
+			switch isUntried := a.findTried(int(candidate)) == nil; {
+			case isUntried && !a.terminal.isSilent(now, int(candidate)):
 				return int(candidate), time.Time{}, true
+			case isUntried && !isFound:
+				gateway, isFound = int(candidate), true
 			}
+		}
+		if isFound {
+			return gateway, time.Time{}, true
 		}
 	}
 	for index := range a.tried {
@@ -225,6 +248,7 @@ func (a *Attempt) startRequest(now time.Time, gateway int) Request {
 		tried = &a.tried[len(a.tried)-1]
 	}
 	tried.request, tried.sendTime, tried.isInFlight = request, now, true
+	a.terminal.recordRequest(now, gateway)
 	a.lastSendTime, a.overloadGap = now, 0
 	a.requestCount++
 	a.inFlightCount++
@@ -245,6 +269,7 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	if isCurrent {
 		tried.isInFlight = false
 		a.inFlightCount--
+		a.terminal.recordAnswer(request.Gateway, tried.sendTime)
 		a.rankGateway(now, tried, answer.Kind)
 	}
 	if a.verdict != VerdictOpen {
@@ -293,9 +318,13 @@ func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKin
 // rankGateways compares the other gateways with the one that delivered the outcome.
 func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 	a.verdict = VerdictVerified
+	if now.Sub(a.startTime) <= a.terminal.hedgeDelay {
+		a.terminal.lastPromptStartTime = getLater(a.terminal.lastPromptStartTime, a.startTime)
+	}
 	a.terminal.recordLatency(now, now.Sub(a.startTime))
 	if now.Sub(a.startTime) <= min(onTimeFactor*a.terminal.hedgeDelay, maxHedgeDelay) {
 		a.terminal.budget.RecordOnTime(now)
+		a.terminal.reserve.RecordOnTime(now)
 	}
 	latency := now.Sub(winner.sendTime)
 	lag := min(max(latency/3, minLag), maxLag)

@@ -71,6 +71,8 @@ type Config struct {
 type gatewayState struct {
 	isProven  bool // it has delivered a verified outcome since its last demotion
 	isOverdue bool // a request to it has needed a hedge since it last answered before one
+	// unanswered holds the send times of the requests after the latest one that it has answered, oldest first.
+	unanswered []time.Time
 }
 
 // lateRequest is a request that was in flight when another gateway delivered the outcome.
@@ -91,13 +93,16 @@ type Terminal struct {
 	ranking      []int32 // gateway indexes, best first; proven gateways precede all others
 	gateways     []gatewayState
 	lateRequests []lateRequest
-	budget       retrybudget.Budget
+	// reserve pays, once budget is empty, for leaving silent gateways. Only payments that are on time refill it.
+	budget, reserve retrybudget.Budget
 
 	paymentCount     uint64
 	lastVerifiedTime time.Time
-	latencies        [latencyWindowSize]time.Duration
-	latencyCount     int
-	hedgeDelay       time.Duration
+	// lastPromptStartTime is the start of the latest payment that finished within the hedge delay.
+	lastPromptStartTime time.Time
+	latencies           [latencyWindowSize]time.Duration
+	latencyCount        int
+	hedgeDelay          time.Duration
 }
 
 // NewTerminal returns a terminal that starts with the gateways ranked by index.
@@ -108,6 +113,7 @@ func NewTerminal(config Config) *Terminal {
 		gateways:   make([]gatewayState, config.GatewayCount),
 		hedgeDelay: initialHedgeDelay,
 		budget:     retrybudget.New(baseRequestBalance),
+		reserve:    retrybudget.New(baseRequestBalance),
 	}
 	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {

@@ -61,7 +61,8 @@ export class Attempt<T> {
         hedgeTime = now + hedgeInterval;
         hedgeInterval *= 2;
       }
-      const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline));
+      if (this.#getSilenceMillis() <= now) this.#fanout = ranking.chooseSilenceFanout([...this.#inFlight.keys()][0]!);
+      const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline), this.#getSilenceMillis());
       await new Promise<void>((resolve) => {
         const timer = setTimeout(resolve, Math.ceil(nextTime - now));
         this.#wake = () => (clearTimeout(timer), resolve());
@@ -73,6 +74,15 @@ export class Attempt<T> {
       for (const { controller } of this.#inFlight.values()) controller.abort();
     }
     return this.#verdict;
+  }
+
+  /** Returns when an earlier payment makes this payment's only gateway silent. */
+  #getSilenceMillis(): number {
+    const { ranking } = this.#options;
+    const [only] = this.#inFlight;
+    if (!only || this.#retryMillis.size > 1 || this.#fanout > 1) return Infinity;
+    const silenceMillis = ranking.getSilenceMillis(only[0]);
+    return silenceMillis < only[1].sendMillis + ranking.getHedgeDelayMillis() ? silenceMillis : Infinity;
   }
 
   /** Sends a payment that is overdue, and waits only for unproven gateways, to a proven one. Returns when to check again. */
@@ -95,12 +105,14 @@ export class Attempt<T> {
       const getReadyTime = (gateway: string) => this.#retryMillis.get(gateway) ?? (this.#retryMillis.size < MAX_TRIED_COUNT ? 0 : Infinity);
       const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
       if (idle.length === 0) break;
-      const gateway = idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
+      const responsive = idle.find((gateway) => getReadyTime(gateway) === 0 && this.#options.ranking.getSilenceMillis(gateway) > now);
+      const gateway = responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
       const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
       if (readyTime > now) return readyTime;
-      if (this.#requestCount > 0 && !this.#options.ranking.takeRequest()) {
+      if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
-        if (this.#inFlight.size > 0) break;
+        for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
+        if (this.#inFlight.size > 0) return now + RETRY_DELAY_MILLIS;
         const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, this.#overloadGapMillis);
         if (now < gapEnd) return gapEnd;
       }
@@ -122,7 +134,9 @@ export class Attempt<T> {
     const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
     this.#inFlight.set(gateway, request);
     this.#retryMillis.set(gateway, sendMillis);
+    ranking.recordRequest(gateway, sendMillis);
     const answer = await sendRequest(gateway, waitMillis, controller.signal);
+    ranking.recordAnswer(gateway, sendMillis);
     clearTimeout(request.timer);
     this.#inFlight.delete(gateway);
     const now = performance.now();

@@ -24,11 +24,17 @@ export class Ranking {
   /** The gateways that have delivered a verified outcome since their last demotion. */
   readonly #proven = new Set<string>();
   readonly #overdue = new Set<string>();
+  /** The send times of each gateway's requests after the latest one that it has answered, oldest first. */
+  readonly #unanswered = new Map<string, number[]>();
   readonly #latencies: number[] = [];
   #lastVerifiedMillis = 0;
+  /** The start of the latest payment that finished within the hedge delay. */
+  #lastPromptStartMillis = -Infinity;
   #paymentCount = 0;
   #lookupWindow = { second: 0, count: 0 };
   #requestBalance = MAX_REQUEST_BALANCE;
+  /** Pays, once #requestBalance is empty, for leaving silent gateways. Only payments that are on time refill it. */
+  #reserveBalance = MAX_REQUEST_BALANCE;
 
   constructor(gateways: string[]) {
     this.gateways = gateways;
@@ -67,9 +73,48 @@ export class Ranking {
   }
 
   recordLatency(latencyMillis: number): void {
-    if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS)) this.#addCredit(ON_TIME_CREDIT);
+    if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS)) {
+      this.#addCredit(ON_TIME_CREDIT);
+      this.#reserveBalance = Math.min(this.#reserveBalance + ON_TIME_CREDIT, MAX_REQUEST_BALANCE);
+    }
     this.#lastVerifiedMillis = performance.now();
+    if (latencyMillis <= this.getHedgeDelayMillis()) this.#lastPromptStartMillis = Math.max(this.#lastPromptStartMillis, this.#lastVerifiedMillis - latencyMillis);
     if (this.#latencies.push(latencyMillis) > LATENCY_WINDOW_SIZE) this.#latencies.shift();
+  }
+
+  recordRequest(gateway: string, sendMillis: number): void {
+    if (!this.#unanswered.has(gateway)) this.#unanswered.set(gateway, []);
+    this.#unanswered.get(gateway)!.push(sendMillis);
+  }
+
+  /** Notes that the request that was sent at sendMillis has ended. */
+  recordAnswer(gateway: string, sendMillis: number): void {
+    const unanswered = this.#unanswered.get(gateway) ?? [];
+    while (unanswered.length > 0 && unanswered[0]! <= sendMillis) unanswered.shift();
+  }
+
+  /** Returns when the gateway becomes silent: a request to it is older than the hedge delay, and no later one has an answer. */
+  getSilenceMillis(gateway: string): number {
+    const oldestMillis = this.#unanswered.get(gateway)?.[0];
+    return oldestMillis === undefined ? Infinity : oldestMillis + this.getHedgeDelayMillis();
+  }
+
+  /** Takes one request from the reserve if a payment waits only for silent gateways. */
+  takeReserve(awaitedGateways: string[], nowMillis: number): boolean {
+    if (this.#reserveBalance < 1 || awaitedGateways.length === 0) return false;
+    if (awaitedGateways.some((gateway) => this.getSilenceMillis(gateway) > nowMillis)) return false;
+    this.#reserveBalance--;
+    return true;
+  }
+
+  /** Adds two gateways, because the next one can have failed too, if the budget covers that for all waiting payments. */
+  chooseSilenceFanout(gateway: string): number {
+    return this.#requestBalance >= 2 * (this.#unanswered.get(gateway)?.length ?? 0) ? 3 : 2;
+  }
+
+  /** Demotes a silent gateway if a payment that started after sendMillis has finished within the hedge delay elsewhere. */
+  demoteIfFailed(gateway: string, sendMillis: number, nowMillis: number): void {
+    if (this.#lastPromptStartMillis > sendMillis && this.getSilenceMillis(gateway) <= nowMillis) this.demoteGateway(gateway);
   }
 
   /** While no gateway is proven, it also demotes this one, so that the next payments start at others. */
@@ -93,6 +138,7 @@ export class Ranking {
     this.#moveGateway(gateway, this.gateways.length);
     this.#proven.delete(gateway);
     this.#overdue.delete(gateway);
+    this.#unanswered.delete(gateway);
   }
 
   #addCredit(credit: number): void {

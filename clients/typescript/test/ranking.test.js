@@ -31,3 +31,16 @@ test("the first latency can only raise the hedge delay", () => {
     assert.equal(ranking.getHedgeDelayMillis(), expectedMillis);
   }
 });
+
+test("a gateway is silent only while no later request has an answer", () => {
+  const ranking = new Ranking(["first", "second"]);
+  for (const sendMillis of [0, 100, 200]) ranking.recordRequest("first", sendMillis);
+  assert.equal(ranking.getSilenceMillis("first"), 700);
+  ranking.recordAnswer("first", 100);
+  ranking.demoteIfFailed("first", -1000, 900);
+  ranking.recordLatency(0);
+  ranking.demoteIfFailed("first", -1000, 899);
+  assert.deepEqual(ranking.gateways, ["first", "second"]);
+  ranking.demoteIfFailed("first", -1000, 900);
+  assert.deepEqual(ranking.gateways, ["second", "first"]);
+});

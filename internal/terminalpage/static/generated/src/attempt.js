@@ -39,7 +39,9 @@ export class Attempt {
                 hedgeTime = now + hedgeInterval;
                 hedgeInterval *= 2;
             }
-            const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline));
+            if (this.#getSilenceMillis() <= now)
+                this.#fanout = ranking.chooseSilenceFanout([...this.#inFlight.keys()][0]);
+            const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline), this.#getSilenceMillis());
             await new Promise((resolve) => {
                 const timer = setTimeout(resolve, Math.ceil(nextTime - now));
                 this.#wake = () => (clearTimeout(timer), resolve());
@@ -52,6 +54,14 @@ export class Attempt {
                 controller.abort();
         }
         return this.#verdict;
+    }
+    #getSilenceMillis() {
+        const { ranking } = this.#options;
+        const [only] = this.#inFlight;
+        if (!only || this.#retryMillis.size > 1 || this.#fanout > 1)
+            return Infinity;
+        const silenceMillis = ranking.getSilenceMillis(only[0]);
+        return silenceMillis < only[1].sendMillis + ranking.getHedgeDelayMillis() ? silenceMillis : Infinity;
     }
     #moveIfStranded(now, deadline) {
         const { ranking } = this.#options;
@@ -72,13 +82,16 @@ export class Attempt {
             const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
             if (idle.length === 0)
                 break;
-            const gateway = idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
+            const responsive = idle.find((gateway) => getReadyTime(gateway) === 0 && this.#options.ranking.getSilenceMillis(gateway) > now);
+            const gateway = responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
             const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
             if (readyTime > now)
                 return readyTime;
-            if (this.#requestCount > 0 && !this.#options.ranking.takeRequest()) {
+            if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
+                for (const [awaited, { sendMillis }] of this.#inFlight)
+                    this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
                 if (this.#inFlight.size > 0)
-                    break;
+                    return now + RETRY_DELAY_MILLIS;
                 const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, this.#overloadGapMillis);
                 if (now < gapEnd)
                     return gapEnd;
@@ -100,7 +113,9 @@ export class Attempt {
         const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
         this.#inFlight.set(gateway, request);
         this.#retryMillis.set(gateway, sendMillis);
+        ranking.recordRequest(gateway, sendMillis);
         const answer = await sendRequest(gateway, waitMillis, controller.signal);
+        ranking.recordAnswer(gateway, sendMillis);
         clearTimeout(request.timer);
         this.#inFlight.delete(gateway);
         const now = performance.now();

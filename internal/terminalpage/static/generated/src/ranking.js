@@ -15,11 +15,14 @@ export class Ranking {
     gateways;
     #proven = new Set();
     #overdue = new Set();
+    #unanswered = new Map();
     #latencies = [];
     #lastVerifiedMillis = 0;
+    #lastPromptStartMillis = -Infinity;
     #paymentCount = 0;
     #lookupWindow = { second: 0, count: 0 };
     #requestBalance = MAX_REQUEST_BALANCE;
+    #reserveBalance = MAX_REQUEST_BALANCE;
     constructor(gateways) {
         this.gateways = gateways;
     }
@@ -52,11 +55,44 @@ export class Ranking {
         return Math.min(Math.max(delayMillis, 50), MAX_HEDGE_DELAY_MILLIS);
     }
     recordLatency(latencyMillis) {
-        if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS))
+        if (latencyMillis <= Math.min(ON_TIME_FACTOR * this.getHedgeDelayMillis(), MAX_HEDGE_DELAY_MILLIS)) {
             this.#addCredit(ON_TIME_CREDIT);
+            this.#reserveBalance = Math.min(this.#reserveBalance + ON_TIME_CREDIT, MAX_REQUEST_BALANCE);
+        }
         this.#lastVerifiedMillis = performance.now();
+        if (latencyMillis <= this.getHedgeDelayMillis())
+            this.#lastPromptStartMillis = Math.max(this.#lastPromptStartMillis, this.#lastVerifiedMillis - latencyMillis);
         if (this.#latencies.push(latencyMillis) > LATENCY_WINDOW_SIZE)
             this.#latencies.shift();
+    }
+    recordRequest(gateway, sendMillis) {
+        if (!this.#unanswered.has(gateway))
+            this.#unanswered.set(gateway, []);
+        this.#unanswered.get(gateway).push(sendMillis);
+    }
+    recordAnswer(gateway, sendMillis) {
+        const unanswered = this.#unanswered.get(gateway) ?? [];
+        while (unanswered.length > 0 && unanswered[0] <= sendMillis)
+            unanswered.shift();
+    }
+    getSilenceMillis(gateway) {
+        const oldestMillis = this.#unanswered.get(gateway)?.[0];
+        return oldestMillis === undefined ? Infinity : oldestMillis + this.getHedgeDelayMillis();
+    }
+    takeReserve(awaitedGateways, nowMillis) {
+        if (this.#reserveBalance < 1 || awaitedGateways.length === 0)
+            return false;
+        if (awaitedGateways.some((gateway) => this.getSilenceMillis(gateway) > nowMillis))
+            return false;
+        this.#reserveBalance--;
+        return true;
+    }
+    chooseSilenceFanout(gateway) {
+        return this.#requestBalance >= 2 * (this.#unanswered.get(gateway)?.length ?? 0) ? 3 : 2;
+    }
+    demoteIfFailed(gateway, sendMillis, nowMillis) {
+        if (this.#lastPromptStartMillis > sendMillis && this.getSilenceMillis(gateway) <= nowMillis)
+            this.demoteGateway(gateway);
     }
     markOverdue(gateway) {
         if (this.#proven.size === 0)
@@ -78,6 +114,7 @@ export class Ranking {
         this.#moveGateway(gateway, this.gateways.length);
         this.#proven.delete(gateway);
         this.#overdue.delete(gateway);
+        this.#unanswered.delete(gateway);
     }
     #addCredit(credit) {
         this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);

@@ -1,0 +1,63 @@
+package failover
+
+import "time"
+
+// A gateway is silent while a request to it is older than the hedge delay, and no later request has an answer.
+// One slow payment does not cause that, but a power loss does. All payments then leave that gateway at once.
+
+// maxSilenceTime is the longest timeout of a request. A host need not report one that ends after the verdict.
+const maxSilenceTime = maxWait + timeoutMargin
+
+func (t *Terminal) recordRequest(now time.Time, gateway int) {
+	t.gateways[gateway].unanswered = append(t.gateways[gateway].unanswered, now)
+}
+
+// recordAnswer notes that the request that was sent to gateway at sendTime has ended.
+func (t *Terminal) recordAnswer(gateway int, sendTime time.Time) {
+	state := &t.gateways[gateway]
+	for len(state.unanswered) > 0 && !state.unanswered[0].After(sendTime) {
+		state.unanswered = state.unanswered[1:]
+	}
+}
+
+func (t *Terminal) findOldestUnanswered(now time.Time, gateway int) (sendTime time.Time, isFound bool) {
+	t.recordAnswer(gateway, now.Add(-maxSilenceTime))
+	if unanswered := t.gateways[gateway].unanswered; len(unanswered) > 0 {
+		return unanswered[0], true
+	}
+	return time.Time{}, false
+}
+
+func (t *Terminal) isSilent(now time.Time, gateway int) bool {
+	oldest, isFound := t.findOldestUnanswered(now, gateway)
+	return isFound && now.Sub(oldest) >= t.hedgeDelay
+}
+
+// chooseSilenceFanout adds two gateways, because the next one can have failed too, if the budget covers that for all waiting payments.
+func (t *Terminal) chooseSilenceFanout(gateway int) int {
+	if t.budget.HasRequests((coldFanout - 1) * len(t.gateways[gateway].unanswered)) {
+		return coldFanout
+	}
+	return 2
+}
+
+// demoteFailedGateways demotes the silent gateways that the payment waits for, if a later payment has finished within the
+// hedge delay elsewhere. The network is then not the cause, and awaitsOnlyUnproven moves the payment without a budget.
+func (a *Attempt) demoteFailedGateways(now time.Time) {
+	for _, tried := range a.tried {
+		terminal, gateway := a.terminal, tried.request.Gateway
+		if tried.isInFlight && terminal.isSilent(now, gateway) && terminal.lastPromptStartTime.After(tried.sendTime) {
+			terminal.demoteGateway(gateway)
+		}
+	}
+}
+
+// takeReserve takes one request from the reserve if the payment waits only for silent gateways.
+func (a *Attempt) takeReserve(now time.Time) bool {
+	for _, tried := range a.tried {
+		if tried.isInFlight && !a.terminal.isSilent(now, tried.request.Gateway) {
+			return false
+		}
+	}
+	return a.inFlightCount > 0 && a.terminal.reserve.TakeRequests(1)
+}
