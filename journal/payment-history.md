@@ -45,4 +45,20 @@ A replay that passes an image checkpoint writes that image. Otherwise a validato
 more every time.
 
 Two runs of real validators at 15,000 payments/s gave no figures: other work saturated the machine and throughput collapsed.
-The figures in docs/storage.md are at 4,000 payments/s.
+The figures below are at 4,000 payments/s.
+
+## Restart and state sync of real processes
+
+Shared 32-core AMD EPYC virtual machine, 40 million wallets, commit 2704879. The two times until voting predate the providers and quotas of [catch-up.md](catch-up.md).
+
+| 8 honest validator processes, 4,000 payments/s, continental geography, 1,472-byte datagrams, one run | Result |
+|---|---|
+| Killed validator, 101 checkpoints after its image: from start to voting | 7.2 s, of which 2.0 s replay |
+| Validator with an empty disk: from start to voting | 12.3 s, of which 5.9 s download |
+| Image | 160 MB, written in 25.6 s |
+| p99 of the five 10 s windows that write an image; of the one that serves the sync; median of the others | 351 to 356; 357; 351 ms |
+| Resident memory per validator, with shared pages | 2.17 GiB |
+| `voltra checkpoint verify`, with the genesis keys cached | 0.8 s |
+
+Command: `voltra-lab bench --validators 8 --wallets 40000000 --rate 4000 --seconds 450 --timeout 5s --restart-count 2 --restart-at 385
+--downtime-seconds 3 --dir DIR`, with the data directory of one of the two killed validators deleted during the downtime.
