@@ -122,7 +122,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		next = getEarlier(next, a.hedgeTime)
 	}
 	if silenceTime, isPossible := a.getSilenceTime(now); isPossible && !now.Before(silenceTime) {
-		a.fanout = max(a.fanout, a.terminal.chooseSilenceFanout(a.tried[0].request.Gateway))
+		a.fanout = coldFanout // The next gateway can have failed too.
 	}
 	if a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.

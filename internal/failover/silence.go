@@ -33,14 +33,6 @@ func (t *Terminal) isSilent(now time.Time, gateway int) bool {
 	return isFound && now.Sub(oldest) >= t.hedgeDelay
 }
 
-// chooseSilenceFanout adds two gateways, because the next one can have failed too, if the budget covers that for all waiting payments.
-func (t *Terminal) chooseSilenceFanout(gateway int) int {
-	if t.budget.HasRequests((coldFanout - 1) * len(t.gateways[gateway].unanswered)) {
-		return coldFanout
-	}
-	return 2
-}
-
 // demoteFailedGateways demotes the silent gateways that the payment waits for, if a later payment has finished within the
 // hedge delay elsewhere. The network is then not the cause, and awaitsOnlyUnproven moves the payment without a budget.
 func (a *Attempt) demoteFailedGateways(now time.Time) {
@@ -52,12 +44,13 @@ func (a *Attempt) demoteFailedGateways(now time.Time) {
 	}
 }
 
-// takeReserve takes one request from the reserve if the payment waits only for silent gateways.
+// takeReserve takes one request from the reserve if the payment waits for a silent gateway, and for at most one other.
 func (a *Attempt) takeReserve(now time.Time) bool {
+	silentCount := 0
 	for _, tried := range a.tried {
-		if tried.isInFlight && !a.terminal.isSilent(now, tried.request.Gateway) {
-			return false
+		if tried.isInFlight && a.terminal.isSilent(now, tried.request.Gateway) {
+			silentCount++
 		}
 	}
-	return a.inFlightCount > 0 && a.terminal.reserve.TakeRequests(1)
+	return silentCount > 0 && a.inFlightCount-silentCount <= 1 && a.terminal.reserve.TakeRequests(1)
 }

@@ -16,6 +16,8 @@ export interface AttemptOptions<T> {
 }
 
 const MAX_FANOUT = 4;
+/** A payment leaves a silent gateway for two others, because the next one can have failed too. */
+const SILENCE_FANOUT = 3;
 const MAX_TRIED_COUNT = 16;
 const MAX_WAIT_MILLIS = 3000;
 const TIMEOUT_MARGIN_MILLIS = 1500;
@@ -61,7 +63,7 @@ export class Attempt<T> {
         hedgeTime = now + hedgeInterval;
         hedgeInterval *= 2;
       }
-      if (this.#getSilenceMillis() <= now) this.#fanout = ranking.chooseSilenceFanout([...this.#inFlight.keys()][0]!);
+      if (this.#getSilenceMillis() <= now) this.#fanout = SILENCE_FANOUT;
       const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline), this.#getSilenceMillis());
       await new Promise<void>((resolve) => {
         const timer = setTimeout(resolve, Math.ceil(nextTime - now));

@@ -99,17 +99,12 @@ export class Ranking {
     return oldestMillis === undefined ? Infinity : oldestMillis + this.getHedgeDelayMillis();
   }
 
-  /** Takes one request from the reserve if a payment waits only for silent gateways. */
+  /** Takes one request from the reserve if a payment waits for a silent gateway, and for at most one other. */
   takeReserve(awaitedGateways: string[], nowMillis: number): boolean {
-    if (this.#reserveBalance < 1 || awaitedGateways.length === 0) return false;
-    if (awaitedGateways.some((gateway) => this.getSilenceMillis(gateway) > nowMillis)) return false;
+    const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
+    if (this.#reserveBalance < 1 || silentCount === 0 || awaitedGateways.length - silentCount > 1) return false;
     this.#reserveBalance--;
     return true;
-  }
-
-  /** Adds two gateways, because the next one can have failed too, if the budget covers that for all waiting payments. */
-  chooseSilenceFanout(gateway: string): number {
-    return this.#requestBalance >= 2 * (this.#unanswered.get(gateway)?.length ?? 0) ? 3 : 2;
   }
 
   /** Demotes a silent gateway if a payment that started after sendMillis has finished within the hedge delay elsewhere. */

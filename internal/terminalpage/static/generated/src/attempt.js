@@ -1,4 +1,5 @@
 const MAX_FANOUT = 4;
+const SILENCE_FANOUT = 3;
 const MAX_TRIED_COUNT = 16;
 const MAX_WAIT_MILLIS = 3000;
 const TIMEOUT_MARGIN_MILLIS = 1500;
@@ -40,7 +41,7 @@ export class Attempt {
                 hedgeInterval *= 2;
             }
             if (this.#getSilenceMillis() <= now)
-                this.#fanout = ranking.chooseSilenceFanout([...this.#inFlight.keys()][0]);
+                this.#fanout = SILENCE_FANOUT;
             const nextTime = Math.min(deadline, hedgeTime, this.#moveIfStranded(now, deadline), this.#startRequests(now, deadline), this.#getSilenceMillis());
             await new Promise((resolve) => {
                 const timer = setTimeout(resolve, Math.ceil(nextTime - now));

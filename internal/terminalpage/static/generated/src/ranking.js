@@ -80,15 +80,11 @@ export class Ranking {
         return oldestMillis === undefined ? Infinity : oldestMillis + this.getHedgeDelayMillis();
     }
     takeReserve(awaitedGateways, nowMillis) {
-        if (this.#reserveBalance < 1 || awaitedGateways.length === 0)
-            return false;
-        if (awaitedGateways.some((gateway) => this.getSilenceMillis(gateway) > nowMillis))
+        const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
+        if (this.#reserveBalance < 1 || silentCount === 0 || awaitedGateways.length - silentCount > 1)
             return false;
         this.#reserveBalance--;
         return true;
-    }
-    chooseSilenceFanout(gateway) {
-        return this.#requestBalance >= 2 * (this.#unanswered.get(gateway)?.length ?? 0) ? 3 : 2;
     }
     demoteIfFailed(gateway, sendMillis, nowMillis) {
         if (this.#lastPromptStartMillis > sendMillis && this.getSilenceMillis(gateway) <= nowMillis)
