@@ -178,7 +178,7 @@ func FuzzHandleMessage(fuzz *testing.F) {
 	}
 	fuzz.Fuzz(func(t *testing.T, first, second []byte) {
 		node := startAlone(t, f, 0, chain[:1])
-		node.isFaulty = true // the input can forge signatures of plainKeyring
+		node.isFaulty = true // the input can forge signatures of keyringtest.PlainKeyring
 		node.deliverMessage(1, first)
 		node.deliverMessage(1, second)
 		if len(first) > 0 {

@@ -11,6 +11,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -22,44 +23,8 @@ const (
 	testWalletCount = 16
 )
 
-// plainKeyring signs by copying the digest and the signer, which keeps the tests fast.
-type plainKeyring struct {
-	protocol.Keyring
-	signer protocol.ValidatorIndex
-}
-
-func (k plainKeyring) Sign(digest protocol.Hash) (signature payment.Signature) {
-	binary.BigEndian.PutUint16(signature[copy(signature[:], digest[:]):], k.signer)
-	return signature
-}
-
-func (plainKeyring) Verify(signatures ...protocol.SignedDigest) bool {
-	return !slices.ContainsFunc(signatures, func(signed protocol.SignedDigest) bool {
-		return signed.Signature != plainKeyring{signer: signed.Signer}.Sign(signed.Digest)
-	})
-}
-
-// Aggregate returns a hash of the whole signatures.
-func (plainKeyring) Aggregate(signatures []protocol.SignedDigest) *protocol.Response {
-	hash := sha256.New()
-	for _, signed := range signatures {
-		hash.Write(signed.Signature[:])
-	}
-	return (*protocol.Response)(hash.Sum(nil))
-}
-
-func (k plainKeyring) VerifyAggregate(signatures []protocol.SignedDigest, response *protocol.Response) bool {
-	completed := slices.Clone(signatures)
-	for index := range completed {
-		signed := &completed[index]
-		expected := plainKeyring{signer: signed.Signer}.Sign(signed.Digest)
-		copy(signed.Signature[32:], expected[32:])
-	}
-	return k.Verify(completed...) && *k.Aggregate(completed) == *response
-}
-
 func getKeyring(signer int) protocol.Keyring {
-	return plainKeyring{signer: protocol.ValidatorIndex(signer)}
+	return keyringtest.PlainKeyring(signer)
 }
 
 var (

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -27,50 +27,6 @@ var (
 	testTiming      = GetDefaultTiming(5)
 	getTestAccounts = sync.OnceValue(func() *ledger.GenesisAccounts { return ledger.NewTestWalletAccounts(testWalletCount) })
 )
-
-// plainKeyring signs by copying the digest and the signer, so that a test can play any validator.
-type plainKeyring protocol.ValidatorIndex
-
-func (k plainKeyring) Sign(digest protocol.Hash) (signature payment.Signature) {
-	binary.BigEndian.PutUint16(signature[copy(signature[:], digest[:]):], uint16(k))
-	return signature
-}
-
-func (plainKeyring) Verify(signatures ...protocol.SignedDigest) bool {
-	return !slices.ContainsFunc(signatures, func(signed protocol.SignedDigest) bool {
-		return signed.Signature != plainKeyring(signed.Signer).Sign(signed.Digest)
-	})
-}
-
-// Aggregate returns a hash of the whole signatures.
-func (plainKeyring) Aggregate(signatures []protocol.SignedDigest) *protocol.Response {
-	hash := sha256.New()
-	for _, signed := range signatures {
-		hash.Write(signed.Signature[:])
-	}
-	return (*protocol.Response)(hash.Sum(nil))
-}
-
-func (k plainKeyring) VerifyAggregate(signatures []protocol.SignedDigest, response *protocol.Response) bool {
-	completed := slices.Clone(signatures)
-	for index := range completed {
-		signed := &completed[index]
-		expected := plainKeyring(signed.Signer).Sign(signed.Digest)
-		copy(signed.Signature[32:], expected[32:])
-	}
-	return k.Verify(completed...) && *k.Aggregate(completed) == *response
-}
-
-func (k plainKeyring) ProveVRF(input protocol.Hash) (proof protocol.VRFProof, output protocol.Hash) {
-	signature := k.Sign(input)
-	copy(proof[:], signature[:])
-	return proof, sha256.Sum256(proof[:])
-}
-
-func (plainKeyring) VerifyVRF(signer protocol.ValidatorIndex, input protocol.Hash, proof protocol.VRFProof) (protocol.Hash, bool) {
-	expected, output := plainKeyring(signer).ProveVRF(input)
-	return output, proof == expected
-}
 
 // testDisk implements Store, and holds the write-ahead log.
 type testDisk struct {
@@ -176,7 +132,7 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 	}
 	n.startCount++
 	restored, err := New(n.now, Config{
-		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: plainKeyring(index), Ledger: state, Store: disk,
+		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
 	})
@@ -293,7 +249,7 @@ func (n *testNetwork) sealBatch(machine *Replica, epochNumber uint64, laneIndex 
 	epoch := machine.findEpoch(epochNumber)
 	chain := &epoch.lanes[laneIndex].chain
 	header := lane.Header{Epoch: epochNumber, Lane: laneIndex, Height: len(chain.GetBatches()), PreviousHash: chain.GetHash()}
-	return lane.Seal(n.genesis.NetworkID, plainKeyring(epoch.batchers[laneIndex]), header, payments)
+	return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[laneIndex]), header, payments)
 }
 
 // deliverBatch hands a batch to one validator, as the broadcast does.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -137,7 +138,7 @@ func (n *testNetwork) deliverToMajority(batch *lane.Batch) {
 func TestOpposedVoidHoldsItsAccount(t *testing.T) {
 	n := startQuietNetwork(t)
 	unfunded, closing := n.signTransfer(1, 0, 0, 2*testBalance), n.replicas[0].epochs[0]
-	batch := lane.SealVoids(n.genesis.NetworkID, plainKeyring(closing.batchers[0]), getNextHeader(closing, 0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(closing.batchers[0]), getNextHeader(closing, 0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
 	n.deliverToMajority(batch)
 	n.deliverToAll(closing.number, 1, *n.signTransfer(2, 0, 1, 1))
 	n.deliverBatch(4, batch)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -24,7 +25,7 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 	}
 	for peer := protocol.ValidatorIndex(1); peer < validatorCount; peer++ {
 		period := snow.GetPeriod(peer, epochNumber)
-		proof, _ := plainKeyring(peer).ProveVRF(snow.ComputeSampleInput(n.genesis.NetworkID, period))
+		proof, _ := keyringtest.PlainKeyring(peer).ProveVRF(snow.ComputeSampleInput(n.genesis.NetworkID, period))
 		server.HandleMessage(n.now, peer, append(wire.NewMessage(wire.KindLease, period), proof[:]...))
 	}
 	lessees := slices.DeleteFunc(slices.Clone(server.leases.GetLessees(epochNumber, epochNumber)), func(peer protocol.ValidatorIndex) bool { return peer == 0 })

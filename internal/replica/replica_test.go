@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -156,7 +157,7 @@ func TestEpochUsesTheTimeOfTwoCheckpointsBefore(t *testing.T) {
 func TestBatchNeedsItsBatchersSignature(t *testing.T) {
 	n := startTestNetwork(t, 5, 1)
 	spend, machine := n.createPayment(1, 1), n.replicas[0]
-	forger := plainKeyring((machine.epochs[1].batchers[0] + 1) % 5)
+	forger := keyringtest.PlainKeyring((machine.epochs[1].batchers[0] + 1) % 5)
 	n.deliverBatch(0, lane.Seal(n.genesis.NetworkID, forger, n.sealBatch(machine, 3, 0).Header, []lane.Payment{*spend}))
 	if confidences := listConfidences(machine, spend); len(confidences) > 0 {
 		t.Fatalf("a forged batch has the confidences %v, expected none", confidences)
@@ -238,7 +239,7 @@ func TestReportOfContestedLaneKeepsItsLocksWithinTheBudget(t *testing.T) {
 		}
 	}
 	const overheadBytes = 128
-	message := checkpoint.ReportMessage{Report: checkpoint.SignReport(n.genesis, plainKeyring(0), 0, 1, report)}
+	message := checkpoint.ReportMessage{Report: checkpoint.SignReport(n.genesis, keyringtest.PlainKeyring(0), 0, 1, report)}
 	if size, limit := len(message.Encode()), checkpoint.ComputeBudget(n.genesis).LevelBytes+overheadBytes; size > limit || lockedCount == 0 {
 		t.Fatalf("the report has %d bytes and %d locked batches, expected at most %d bytes and some locks", size, lockedCount, limit)
 	}
@@ -301,7 +302,7 @@ func TestTwoRivalsInOneChainEndItsLaneInAnyOrderOfArrival(t *testing.T) {
 		for height := range batches {
 			spend := lane.Payment{ID: payment.ID{byte(height)}}
 			spend.Sequence = uint64(height / 2)
-			batches[height] = lane.Seal(n.genesis.NetworkID, plainKeyring(0), header, []lane.Payment{spend})
+			batches[height] = lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(0), header, []lane.Payment{spend})
 			header.Height, header.PreviousHash = height+1, batches[height].Hash
 		}
 		machine.addBatch(n.sealBatch(machine, 2, 1, batches[1].Payments...))

@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -66,7 +67,7 @@ func (n *testNetwork) expectOutcome(spend *lane.Payment, expected payment.Status
 
 // deliverVoids hands every validator a batch of voids, as a faulty batcher can, and returns the confidences of validator 0 in the first.
 func (n *testNetwork) deliverVoids(epoch *liveEpoch, laneIndex int, voids ...payment.Void) []snow.Confidence {
-	batch := lane.SealVoids(n.genesis.NetworkID, plainKeyring(epoch.batchers[laneIndex]), getNextHeader(epoch, laneIndex), voids)
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[laneIndex]), getNextHeader(epoch, laneIndex), voids)
 	for index := range n.replicas {
 		n.deliverBatch(index, batch)
 	}
