@@ -33,7 +33,7 @@ var (
 	errTooManyWaiting = newProblem(http.StatusTooManyRequests, "too_many_waiting", "the count of waiting requests is at this validator's limit")
 	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no room for more work")
 	errSaturated      = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator's processors are saturated").setRetryAfter(saturatedRetryAfterSeconds)
-	errNotReady       = newProblem(http.StatusServiceUnavailable, string(gateway.DeclineNotReady), "this validator is starting or catching up; /v1/status has the cause")
+	errNotReady       = newProblem(http.StatusServiceUnavailable, string(gateway.DeclineNotReady), "this validator is starting, catching up, or cannot confirm that its state is current; retry, or ask another validator")
 )
 
 var declineDetails = map[gateway.Decline]string{
