@@ -15,7 +15,8 @@ func runGatewayFailure(seed uint64, failedCount int, hasBudget bool) []time.Dura
 		for _, gateway := range m.terminal.GetBestGateways(failedCount) {
 			m.gateways[gateway] = stallAfter(0, 1, never)
 		}
-		for !hasBudget && (m.terminal.budget.TakeRequests(1) || m.terminal.reserve.TakeRequests(1)) {
+		for isDraining := !hasBudget; isDraining; {
+			isDraining = m.terminal.budget.TakeRequests(1) || m.terminal.reserve.TakeRequests(1)
 		}
 	})
 	m.runPayments(200, 100*time.Millisecond)
