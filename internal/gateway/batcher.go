@@ -18,7 +18,7 @@ const (
 	// maxGapTime replaces it behind a sequence gap. It covers the failover of the predecessor's terminal,
 	// so that one batch takes all the payments that have waited for that one.
 	maxGapTime = 5 * time.Second
-	// maxReorderTime is how long a payment in its payer's window waits for the previous one. If that one
+	// maxReorderTime is how long a payment in its payer's window or near its run waits for the previous one. If that one
 	// landed in a later epoch, R5 would make this one need a second entry.
 	maxReorderTime = 120 * time.Millisecond
 	// After each Pack, the queue holds maxQueuedBatches full batches, and guaranteedQueueLength payments for any gateway.
@@ -196,7 +196,8 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	}
 	for _, next := range b.blocked {
 		chain := b.chains.getChain(&next.Payment)
-		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.nextSequence && chain.isInWindow(&next.Payment)
+		isPermitted := chain.isInWindow(&next.Payment) || chain.isNearRun(&next.Payment) && next.Amount <= chain.balance
+		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.nextSequence && isPermitted
 		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && checkPayable(b.config.Tracker, &next.Payment, 0) == "" {
 			b.selectPayment(next)
 		} else {

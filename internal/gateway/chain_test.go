@@ -34,6 +34,15 @@ func TestBatcherDropsAPaymentThatGotAnEntryBehindAGap(t *testing.T) {
 	f.expectBatch(100)
 }
 
+func TestEachEntryOfTheRunPermitsTwoBehindAGap(t *testing.T) {
+	f := newBatcherFixture(t)
+	f.addEntry(1, f.createPayment(1), snow.Voted)
+	first, second := f.createPayment(1, setSequence(2)), f.createPayment(1, setSequence(3))
+	f.forwardPayments(1, first, second, f.createPayment(1, setSequence(4)))
+	f.expectBatch(100, first, second)
+	f.expectBatch(100)
+}
+
 // The checkpoint of the closing epoch will leave out sequences 1 and 2, because sequence 0 is in the open epoch.
 func TestMisorderedEntriesAreReplacedBeforeTheirCheckpoint(t *testing.T) {
 	f := newBatcherFixture(t)
