@@ -172,7 +172,7 @@ func (a *Attempt) getSilenceTime(now time.Time) (silenceTime time.Time, isPossib
 		return time.Time{}, false
 	}
 	oldest, isFound := a.terminal.findOldestUnanswered(now, a.tried[0].request.Gateway)
-	return oldest.Add(a.terminal.hedgeDelay), isFound && oldest.Before(a.tried[0].sendTime)
+	return a.terminal.computeSilenceTime(a.tried[0].request.Gateway, oldest), isFound && oldest.Before(a.tried[0].sendTime)
 }
 
 // awaitsOnlyUnproven reports whether the payment is overdue and waits only for gateways that have never delivered.
@@ -269,7 +269,7 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	if isCurrent {
 		tried.isInFlight = false
 		a.inFlightCount--
-		a.terminal.recordAnswer(request.Gateway, tried.sendTime)
+		a.terminal.recordAnswer(now, request.Gateway, tried.sendTime)
 		a.rankGateway(now, tried, answer.Kind)
 	}
 	if a.verdict != VerdictOpen {

@@ -2,8 +2,8 @@ package failover
 
 import "time"
 
-// A gateway is silent while a request to it is older than the hedge delay, and no later request has an answer.
-// One slow payment does not cause that, but a power loss does. All payments then leave that gateway at once.
+// A gateway is silent while a request to it is older than the hedge delay, no later request has an answer, and no answer has come
+// for half of that delay. Neither one slow payment nor a slow network causes that, but a power loss does. All payments then leave the gateway.
 
 // maxSilenceTime is the longest timeout of a request. A host need not report one that ends after the verdict.
 const maxSilenceTime = maxWait + timeoutMargin
@@ -13,7 +13,12 @@ func (t *Terminal) recordRequest(now time.Time, gateway int) {
 }
 
 // recordAnswer notes that the request that was sent to gateway at sendTime has ended.
-func (t *Terminal) recordAnswer(gateway int, sendTime time.Time) {
+func (t *Terminal) recordAnswer(now time.Time, gateway int, sendTime time.Time) {
+	t.gateways[gateway].answerTime = now
+	t.dropUnanswered(gateway, sendTime)
+}
+
+func (t *Terminal) dropUnanswered(gateway int, sendTime time.Time) {
 	state := &t.gateways[gateway]
 	for len(state.unanswered) > 0 && !state.unanswered[0].After(sendTime) {
 		state.unanswered = state.unanswered[1:]
@@ -21,7 +26,7 @@ func (t *Terminal) recordAnswer(gateway int, sendTime time.Time) {
 }
 
 func (t *Terminal) findOldestUnanswered(now time.Time, gateway int) (sendTime time.Time, isFound bool) {
-	t.recordAnswer(gateway, now.Add(-maxSilenceTime))
+	t.dropUnanswered(gateway, now.Add(-maxSilenceTime))
 	if unanswered := t.gateways[gateway].unanswered; len(unanswered) > 0 {
 		return unanswered[0], true
 	}
@@ -30,7 +35,11 @@ func (t *Terminal) findOldestUnanswered(now time.Time, gateway int) (sendTime ti
 
 func (t *Terminal) isSilent(now time.Time, gateway int) bool {
 	oldest, isFound := t.findOldestUnanswered(now, gateway)
-	return isFound && now.Sub(oldest) >= t.hedgeDelay
+	return isFound && !now.Before(t.computeSilenceTime(gateway, oldest))
+}
+
+func (t *Terminal) computeSilenceTime(gateway int, oldestSendTime time.Time) time.Time {
+	return getLater(oldestSendTime.Add(t.hedgeDelay), t.gateways[gateway].answerTime.Add(t.hedgeDelay/2))
 }
 
 // demoteFailedGateways demotes the silent gateways that the payment waits for, if a later payment has finished within the

@@ -27,8 +27,8 @@ func runGatewayFailure(seed uint64, failedCount int, hasBudget bool) []time.Dura
 func TestAllPaymentsLeaveASilentGateway(t *testing.T) {
 	for seed := range uint64(20) {
 		slowCount := len(slices.DeleteFunc(runGatewayFailure(seed, 1, true), func(latency time.Duration) bool { return latency < 1100*time.Millisecond }))
-		if slowCount > 3 {
-			t.Errorf("seed %d: %d payments take 1.1 s or more, expected at most 3", seed, slowCount)
+		if slowCount > 4 {
+			t.Errorf("seed %d: %d payments take 1.1 s or more, expected at most 4", seed, slowCount)
 		}
 	}
 }
@@ -49,7 +49,18 @@ func TestOneSlowPaymentDoesNotMakeAGatewaySilent(t *testing.T) {
 	if terminal.isSilent(dueTime.Add(-1), 0) || !terminal.isSilent(dueTime, 0) {
 		t.Error("the gateway does not become silent exactly at the hedge delay")
 	}
-	if terminal.recordAnswer(0, laterTime); terminal.isSilent(dueTime, 0) {
+	if terminal.recordAnswer(laterTime, 0, laterTime); terminal.isSilent(dueTime, 0) {
 		t.Error("the gateway is silent although it has answered a later request")
+	}
+}
+
+func TestAnswerToAnEarlierRequestDelaysTheSilence(t *testing.T) {
+	terminal := newModel(1, make([]behavior, 2)).terminal
+	terminal.recordRequest(startTime, 0)
+	terminal.recordRequest(startTime.Add(time.Millisecond), 0)
+	answerTime := startTime.Add(time.Second)
+	terminal.recordAnswer(answerTime, 0, startTime)
+	if dueTime := answerTime.Add(terminal.hedgeDelay / 2); terminal.isSilent(dueTime.Add(-1), 0) || !terminal.isSilent(dueTime, 0) {
+		t.Error("the gateway does not become silent exactly half of the hedge delay after its answer")
 	}
 }

@@ -73,6 +73,7 @@ type gatewayState struct {
 	isOverdue bool // a request to it has needed a hedge since it last answered before one
 	// unanswered holds the send times of the requests after the latest one that it has answered, oldest first.
 	unanswered []time.Time
+	answerTime time.Time // of its latest answer
 }
 
 // lateRequest is a request that was in flight when another gateway delivered the outcome.

@@ -26,6 +26,7 @@ export class Ranking {
   readonly #overdue = new Set<string>();
   /** The send times of each gateway's requests after the latest one that it has answered, oldest first. */
   readonly #unanswered = new Map<string, number[]>();
+  readonly #answerMillis = new Map<string, number>();
   readonly #latencies: number[] = [];
   #lastVerifiedMillis = 0;
   /** The start of the latest payment that finished within the hedge delay. */
@@ -88,15 +89,18 @@ export class Ranking {
   }
 
   /** Notes that the request that was sent at sendMillis has ended. */
-  recordAnswer(gateway: string, sendMillis: number): void {
+  recordAnswer(gateway: string, sendMillis: number, nowMillis: number): void {
+    this.#answerMillis.set(gateway, nowMillis);
     const unanswered = this.#unanswered.get(gateway) ?? [];
     while (unanswered.length > 0 && unanswered[0]! <= sendMillis) unanswered.shift();
   }
 
-  /** Returns when the gateway becomes silent: a request to it is older than the hedge delay, and no later one has an answer. */
+  /** Returns when the gateway becomes silent: a request to it is older than the hedge delay, no later one has an answer, and none has come for half of that delay. */
   getSilenceMillis(gateway: string): number {
     const oldestMillis = this.#unanswered.get(gateway)?.[0];
-    return oldestMillis === undefined ? Infinity : oldestMillis + this.getHedgeDelayMillis();
+    if (oldestMillis === undefined) return Infinity;
+    const delayMillis = this.getHedgeDelayMillis();
+    return Math.max(oldestMillis + delayMillis, (this.#answerMillis.get(gateway) ?? -Infinity) + delayMillis / 2);
   }
 
   /** Takes one request from the reserve if a payment waits for a silent gateway, and for at most one other. */

@@ -36,7 +36,7 @@ test("a gateway is silent only while no later request has an answer", () => {
   const ranking = new Ranking(["first", "second"]);
   for (const sendMillis of [0, 100, 200]) ranking.recordRequest("first", sendMillis);
   assert.equal(ranking.getSilenceMillis("first"), 700);
-  ranking.recordAnswer("first", 100);
+  ranking.recordAnswer("first", 100, 500);
   ranking.demoteIfFailed("first", -1000, 900);
   ranking.recordLatency(0);
   ranking.demoteIfFailed("first", -1000, 899);

@@ -116,7 +116,7 @@ export class Attempt {
         this.#retryMillis.set(gateway, sendMillis);
         ranking.recordRequest(gateway, sendMillis);
         const answer = await sendRequest(gateway, waitMillis, controller.signal);
-        ranking.recordAnswer(gateway, sendMillis);
+        ranking.recordAnswer(gateway, sendMillis, performance.now());
         clearTimeout(request.timer);
         this.#inFlight.delete(gateway);
         const now = performance.now();

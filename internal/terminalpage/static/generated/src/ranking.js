@@ -16,6 +16,7 @@ export class Ranking {
     #proven = new Set();
     #overdue = new Set();
     #unanswered = new Map();
+    #answerMillis = new Map();
     #latencies = [];
     #lastVerifiedMillis = 0;
     #lastPromptStartMillis = -Infinity;
@@ -70,14 +71,18 @@ export class Ranking {
             this.#unanswered.set(gateway, []);
         this.#unanswered.get(gateway).push(sendMillis);
     }
-    recordAnswer(gateway, sendMillis) {
+    recordAnswer(gateway, sendMillis, nowMillis) {
+        this.#answerMillis.set(gateway, nowMillis);
         const unanswered = this.#unanswered.get(gateway) ?? [];
         while (unanswered.length > 0 && unanswered[0] <= sendMillis)
             unanswered.shift();
     }
     getSilenceMillis(gateway) {
         const oldestMillis = this.#unanswered.get(gateway)?.[0];
-        return oldestMillis === undefined ? Infinity : oldestMillis + this.getHedgeDelayMillis();
+        if (oldestMillis === undefined)
+            return Infinity;
+        const delayMillis = this.getHedgeDelayMillis();
+        return Math.max(oldestMillis + delayMillis, (this.#answerMillis.get(gateway) ?? -Infinity) + delayMillis / 2);
     }
     takeReserve(awaitedGateways, nowMillis) {
         const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
