@@ -5,7 +5,7 @@ import "time"
 const (
 	// BudgetInterval is the time in which a lane earns the bytes of one full batch.
 	BudgetInterval = 100 * time.Millisecond
-	// budgetBytesPerPayment is the encoded size of a typical payment, 61 bytes, with a margin for the header and for new accounts.
+	// budgetBytesPerPayment is the encoded size of a typical payment, 61 bytes, with a margin for new accounts.
 	budgetBytesPerPayment = 66
 	// minCostDivisor makes every batch cost a share of a full one, which limits the batch rate.
 	minCostDivisor = 5
@@ -15,8 +15,8 @@ const (
 // GetMaxBatchSize returns the largest encoded size in bytes of a batch under these rules.
 func (r Rules) GetMaxBatchSize() int { return maxHeaderSize + r.MaxBatchPayments*MaxPaymentSize }
 
-// GetBudgetBytes returns the bytes that a lane earns in BudgetInterval.
-func (r Rules) GetBudgetBytes() int { return r.MaxBatchPayments * budgetBytesPerPayment }
+// GetBudgetBytes returns the encoded size of the full batch that a lane earns in BudgetInterval.
+func (r Rules) GetBudgetBytes() int { return maxHeaderSize + r.MaxBatchPayments*budgetBytesPerPayment }
 
 // Budget paces one lane in one epoch. A batcher stays within it, and validators neither relay nor
 // verify a broadcast beyond it. It has no effect on validity: repair fetches whatever the sample holds.
@@ -28,7 +28,7 @@ type Budget struct {
 
 // NewBudget returns a budget that starts to accrue at startedAt.
 func (r Rules) NewBudget(startedAt time.Time) Budget {
-	return Budget{startedAt: startedAt, fullBatchBytes: r.GetBudgetBytes()}
+	return Budget{startedAt: startedAt, fullBatchBytes: r.GetBudgetBytes() - maxHeaderSize}
 }
 
 // CountPayments returns how many typical payments the unspent budget covers.
@@ -42,6 +42,7 @@ func (b *Budget) countBytes(now time.Time) int {
 func (b *Budget) IsOverdrawn(now time.Time) bool { return b.countBytes(now) < 0 }
 
 // Charge spends the cost of one batch. A payment costs at least the typical size, so that small ones cannot exceed MaxBatchPayments.
+// The header is free, or it would take most of a small MaxBatchPayments. minCostDivisor bounds its bytes.
 func (b *Budget) Charge(batch *Sealed) {
-	b.spentBytes += max(len(batch.Encoded), batch.PaymentCount*budgetBytesPerPayment, b.fullBatchBytes/minCostDivisor)
+	b.spentBytes += max(len(batch.Encoded)-maxHeaderSize, batch.PaymentCount*budgetBytesPerPayment, b.fullBatchBytes/minCostDivisor)
 }

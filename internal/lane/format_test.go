@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/payment"
@@ -89,5 +90,21 @@ func TestBudgetCoversOneFullBatchPerInterval(t *testing.T) {
 		budget.Charge(Seal(testNetwork, testKeyring, Header{}, payments).Sealed)
 		require.False(t, budget.IsOverdrawn(startedAt.Add(BudgetInterval)), name)
 		require.Zero(t, budget.CountPayments(startedAt.Add(BudgetInterval)), name)
+	}
+}
+
+// With a small cap, the header is as large as several payments.
+func TestBudgetCarriesTheCapInSmallBatches(t *testing.T) {
+	const batchInterval, intervalCount = 60 * time.Millisecond, 100
+	for _, maxBatchPayments := range []int{4, 6, 40, 512} {
+		startedAt, sealedCount := time.Unix(1, 0), 0
+		budget := Rules{MaxBatchPayments: maxBatchPayments}.NewBudget(startedAt)
+		for elapsed := batchInterval; elapsed <= intervalCount*BudgetInterval; elapsed += batchInterval {
+			if count := min(budget.CountPayments(startedAt.Add(elapsed)), maxBatchPayments); count > 0 {
+				budget.Charge(Seal(testNetwork, testKeyring, Header{}, createTypicalPayments(count)).Sealed)
+				sealedCount += count
+			}
+		}
+		assert.InDelta(t, intervalCount*maxBatchPayments, sealedCount, float64(maxBatchPayments), "MaxBatchPayments is %d", maxBatchPayments)
 	}
 }
