@@ -165,7 +165,7 @@ all. The first pass dismissed one thread because its runs needed more than one c
 
 With 256 validators on 32 machines at 15,000/s with liars, two networks ran at once, one with this policy and one with two threads. The p99 was 1,407, 916 and 1,345 ms
 against 923, 748 and 1,383 ms, and the CPU 0.387, 0.373 and 0.386 against 0.361, 0.388 and 0.424 cores. One machine of the first was slow, so this is weak evidence, but latency
-comes first: a validator now gets the second thread above 0.25 core. Without change 8 and with this threshold, the final comparison has 0.53 to 0.56 core ([benchmarks](../docs/benchmarks.md#cost)),
+comes first: a validator now gets the second thread above 0.25 core. Without change 8 and with this threshold, the final comparison has 0.53 to 0.56 core ([benchmarks](earlier-benchmarks.md#cost)),
 and an idle devnet of 20 has 1.4 to 1.6% on B. The 0.93 to 1.00% of a4c8fd9 was on A, so the two are not comparable.
 
 **11.** The tracker compared keys through a pointer into an old batch (2% of the profile of 256), and one blocked entry made every final payment search the
@@ -191,7 +191,7 @@ network the gateway looks up the entries of every pending payment in every round
 
 The profile above was flat, so each part got its own entry: [status counting](status-counting.md), [work per payment](payment-pipeline.md), [wake-ups](wake-ups.md),
 [idle cost](idle-cost.md), [API cost](api-cost.md), [attestations](attestations.md) and [relay groups](broadcast.md#relay-groups). Their gains are from micro-benchmarks; on networks they were only measured together
-([benchmarks](../docs/benchmarks.md#cost)). On B, 34 validators at 15,000/s without faults then took 0.24 core, where 48 had taken 0.45 before. **That did not repeat:** later the same binary took 0.30, and the final one 0.30, 0.30 and 0.31, while the generator too needed a quarter more.
+([benchmarks](earlier-benchmarks.md#cost)). On B, 34 validators at 15,000/s without faults then took 0.24 core, where 48 had taken 0.45 before. **That did not repeat:** later the same binary took 0.30, and the final one 0.30, 0.30 and 0.31, while the generator too needed a quarter more.
 With 40 validators and a silent fifth, three runs took 0.38 to 0.39, at a p99 of 423 to 429 ms. So the target of 0.25 core is missed.
 
 ### 60,000 payments/s
@@ -209,7 +209,7 @@ Every run on separate machines, in order. All have Zen 5 cores, 8 million wallet
 | 64 | 4, 1 | | silent | 960 / 5,597, then 1,254 / 5,167 | 1.62, 1.95 | 0.45 |
 | 64 | 4, 1 | Huge pages for everything | silent | 456 / 1,577 | 1.28 | 0.42 |
 | 96 | 8, 2 | 16 million wallets | none, silent, mixed | lost | 1.05, 1.23, 1.56 | 0.39, 0.39, 0.47 |
-| 96 | 8, 2 | No relay group for large batches, and audits end before the next run | none, silent, mixed | [manual](../docs/benchmarks.md) | 1.00, 1.09, 1.27 | 0.39, 0.40, 0.49 |
+| 96 | 8, 2 | No relay group for large batches, and audits end before the next run | none, silent, mixed | [manual](earlier-benchmarks.md) | 1.00, 1.09, 1.27 | 0.39, 0.40, 0.49 |
 
 - **None of these differences is established.** Each is one run, and a later run on the same machines also finds their memory already backed by the host.
 - **The headroom was kept** although two earlier trials at a low load had shown nothing: at this rate the collector was 6% of the profile. Huge pages were not, for the reason above.
@@ -285,7 +285,7 @@ Not built: evicting the checkpoint log's pages after each append, and reusing th
 
 ### Against the baseline and the release
 
-Alternating runs on A, real processes, with the [manual's command](../docs/benchmarks.md#cost). An earlier series of the first pair had 0.64 to 0.67 core for the baseline, and 0.40 to 0.42 at 083f66d.
+Alternating runs on A, real processes, with the [manual's command](earlier-benchmarks.md#cost). An earlier series of the first pair had 0.64 to 0.67 core for the baseline, and 0.40 to 0.42 at 083f66d.
 In this one the vCPUs waited 2 to 52 s a run for the host, and the cores of ff85ab3 follow that wait.
 
 | Load | Commit | Cores | p99, ms |

@@ -1,6 +1,6 @@
 # The full size on separate machines
 
-The figures of the third attempt are in [docs/benchmarks.md](../docs/benchmarks.md), and the summaries of the first two in `results/earlier/`. This entry has how we got
+The figures of the third attempt are in [earlier-benchmarks.md](earlier-benchmarks.md), and the summaries of the first two in `results/earlier/`. This entry has how we got
 there. The first two attempts used 964 core-hours of machines: 50 before the first full run, 254 for that run, 588 for the second, and the rest for rehearsals and fault tests.
 The third used 985: 752 for the full run, 146 for the probe and rehearsals, and 87 for fault tests and 20-validator runs.
 
@@ -138,10 +138,29 @@ The same faults as before, and slow disks and partitions, in three runs. Each fa
 The simulator reproduced the first finding (10 validators, 15,000/s, 5% loss for 8 s). Our first fix restored only as many lanes as needed, and made the p99 during the loss worse, 3.4 against 1.1 s in the worst second. Restoring all lanes gave 2.6 s.
 The cause was underneath: parity for 1% loss failed, and a pulled batch needs all of its fragments. With parity for 5% in small networks, the p99 is 0.47 s.
 
-## Open
+## Open after the third attempt
 
 - **Shards are 4 of a validator's 5 MB/s.** Four lanes would cut that by a fifth, but all four batchers would be faulty 0.16% of the time. Not measured.
 - **A flooding batcher costs every validator a full lane,** and without fees a funded one can do the same. A faulty gateway that sends funded rivals to honest lanes is worse, and no lab mode does it.
 - **Overload of the processors, below the genesis caps, collapses the goodput** (20 validators at 50,000/s, 4.2 requests per payment). The `overload` scenarios only exceed the caps.
 - **Double spends fall to the checkpoint more often when rounds are slow:** 182 of 8,990 in `mixed-tick100`, which sets their p99.
 - **The worldwide geography at 2,000 simulated validators** did not finish within 10 minutes in two tries with this code, so it has only the real figures. Every payment had its outcome, and the run was waiting for checkpoint 5.
+
+## Fourth attempt
+
+With [the fast path](fast-path.md), 1,472-byte datagrams and the same layout. Three clusters and their rehearsals took 977 core-hours. The first two were trials;
+their summaries are in `results/earlier/exploratory/`. Phases are in their order, with p50 / p99 in ms and a tick of 90 ms unless stated.
+
+| Trial | Phases | Prediction of the reduced simulator |
+|---|---|---|
+| 1 | `losing-side` on the new network 3,039 / infinite; at tick 70: 1,255 / 1,730; at 80: 1,218 / 1,477; at 100: 1,017 / 1,360. `mixed-basic` 863 / 1,088. `mixed` 1,620 / 5,636. Worldwide `mixed-basic` 1,904 / 2,234 | `mixed-basic` 848 / 994, worldwide 1,638 / 1,855 |
+| 2, of 3038d23, after fixes to pacing and stalls | `mixed` on the new network 1,683 / 4,043; again 993 / 1,259; at tick 100: 909 / 1,113; at 80: 1,003 / 1,426. `losing-side` 840 / 1,016. `mixed-basic` 826 / 991 | `losing-side` 907 / 1,078 |
+| Final, of b192399 | [The manual](../docs/benchmarks.md#2000-validator-processes) | `mixed` 1,003 / 1,150, `mixed-basic` 952 / 1,112, worldwide `mixed` 2,200 / 2,603 |
+
+- **The simulator predicts `mixed-basic` and the medians, and misses the p99 of `mixed`** by a third, and by far more with a flooder. The faulty sets differ, and its runs are 3 s long.
+- **Both trials were slow in their first phase,** which had liars. The final schedules begin without faults. That avoids the effect; its cause was not found.
+- **`mixed` was worse in the final run than in the second trial,** 1.7 against 1.3 s. The machines, the faulty sets and a few commits differ, and we did not separate them.
+- **e5cc682 collapsed with 1,472-byte datagrams.** Without faults it had 1,628 / 2,282, against 796 to 871 / 930 to 1,193 now. Its 2.56 s with liars was with 4,400-byte datagrams.
+- **The ramp collapsed,** and its network had a `--peak-rate` of 30,000, so half of the ramp was above what the genesis was sized for.
+- **Power loss has no result.** It was the last phase: 50 machines lost power and restarted, and the machines' budget ended before the records were written.
+  The phases were also shortened to 12 to 24 s to fit that budget.

@@ -1,5 +1,7 @@
 # Ticks and batch intervals
 
+[fast-path.md](fast-path.md#pacing) has the later changes to the default tick, the readiness of a round, distant samples and sealing.
+
 Latency is rounds times the length of a round, and traffic is the sample size divided by the tick. The design listed six ways
 to cut latency. [round-count.md](round-count.md) has those that change the parameters, and
 [preference-rule.md](preference-rule.md) has voting at first sight. This entry has the timing.

@@ -5,7 +5,7 @@
 The budget of an honest validator is 4.7 MB/s and 5,500 datagrams/s each way, with shards of 4 KB, at a continental p50 / p99 of at most 500 / 700 ms. Only `silent` met it.
 
 A first attempt wrote the code of four options. Its measurements were lost in a shutdown of the machine, so every figure here is new.
-Unless a line says otherwise they are single runs of the [manual's command](../docs/benchmarks.md#2000-simulated-validators): the simulator, 2,000 validators, 1 million wallets,
+Unless a line says otherwise they are single runs of the [manual's command](earlier-benchmarks.md#2000-simulated-validators): the simulator, 2,000 validators, 1 million wallets,
 15,000 payments/s, 1% double spends, continental, 4,400-byte datagrams, seed 4, four faulty batchers. Traffic is datagrams/s and MB/s.
 
 **The earlier figures were too low.** They were the mean of all senders, and liars relay nothing. The released code (ff79f8b), counted for honest validators only:
@@ -74,7 +74,7 @@ That is the largest gain in bytes, and still over both budgets. By the code, it 
 
 ## Result
 
-The [manual](../docs/benchmarks.md#2000-simulated-validators) has all runs. Without faults and with `silent`, both budgets are met, for 16 ms more at the median and 20 to 27 ms more at p99.
+The [manual](earlier-benchmarks.md#2000-simulated-validators) has all runs. Without faults and with `silent`, both budgets are met, for 16 ms more at the median and 20 to 27 ms more at p99.
 `losing-side` meets them with some seeds and not with others: before the fix below, seeds 5, 6 and 7 sent 5,302, 5,368 and 5,395 datagrams/s and 5.06, 4.66 and 4.67 MB/s.
 With `--tick 50ms` it had 433 / 512 ms, 6,226 and 4.93, and no faults had 402 / 447 ms, 5,912 and 4.54. The unused seed 9 of `silent` had 471 / 563 ms, 4,723 and 4.20. `mixed` misses both, and is 54 ms slower at the median: the flooded lane is load beyond the 15,000 payments/s, and its batches are now too large for a relay group.
 

@@ -63,15 +63,15 @@ if __name__ == "__main__":
     latency_ticks = {250 * 2**power: f"{0.25 * 2**power:g} s" for power in range(7)}
     write_chart(
         "latency-distribution.svg",
-        "Latency at the terminal: 2,000 validator processes, and one run with 1,000",
+        "Latency at the terminal: 2,000 validator processes",
         ("Latency", latency_ticks, math.log),
         ("Share of payments that are slower", {1: "100%", 0.1: "10%", 0.01: "1%", 0.001: "0.1%"}, math.log),
-        {name: list(compute_slower_shares(load_summary(name))) for name in ["mixed-1000-validators", "no-faults", "mixed-10000", "mixed-tick100", "mixed", "mixed-worldwide"]},
+        {name: list(compute_slower_shares(load_summary(name))) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "mixed-worldwide", "mixed-released"]},
     )
     write_chart(
         "latency-over-time.svg",
         "p99 of each second through the faults: 2,000 validator processes",
-        ("Seconds into the run", {second: second for second in range(0, 61, 10)}, float),
+        ("Seconds into the run", {second: second for second in range(0, 25, 4)}, float),
         ("p99", latency_ticks, math.log),
-        {name: list_p99_by_second(load_summary(name)) for name in ["mixed", "mixed-tick100", "crash", "partition", "erase", "ramp"]},
+        {name: list_p99_by_second(load_summary(name)) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "crash", "partition"]},
     )
