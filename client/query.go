@@ -39,6 +39,7 @@ func queryGateways[T any](ctx context.Context, c *Client, fetch func(gateway str
 		defer close(answers)
 		ticker := time.NewTicker(queryHedgeDelay)
 		defer ticker.Stop()
+		canceled := ctx.Done()
 		for startedCount, finishedCount, allowedCount := 0, 0, queryFanout; ; {
 			for ; startedCount < min(allowedCount, len(gateways)) && (startedCount == 0 || ctx.Err() == nil); startedCount++ {
 				gateway := c.config.Gateways[gateways[startedCount]]
@@ -61,6 +62,8 @@ func queryGateways[T any](ctx context.Context, c *Client, fetch func(gateway str
 				}
 			case <-ticker.C:
 				allowedCount++
+			case <-canceled:
+				canceled = nil
 			}
 		}
 	}()
