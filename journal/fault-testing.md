@@ -126,3 +126,73 @@ In the last one every 503 over 1 s answered a request from during the pause; lat
 | `overload` | It does not time a 503 outside a surge, ignores other statuses of a surge, and passes the memory limit if `/metrics` never answers |
 | `recovery` | `random` does not record its restarts. Its longest time without a final payment was 15.6 s |
 | Receipts | They are sampled, a failed fetch is ignored, and their certificates are not verified |
+
+## Separate machines
+
+On separate machines, six recorders sent 15,000 payments/s in all to 20 validators with 16 million wallets, each on 4 cores with a
+1,500-byte MTU. Every recorder passed every promise in both runs. Resident memory stayed under 1.3 GiB.
+Each ran `voltra-lab promises record --rate 2500` with `--seconds 300`, or `--seconds 150 --faulty 3,4,10,12`, and then
+`voltra-lab promises check --clock-tolerance 100ms --max-resident-mib 2560` with that run's `--exempt` and `--restart-at` times.
+
+| Run | Fault | Worst window's p99 |
+|---|---|---|
+| 300 s at e144178, 4.7 million payments | Power loss on a fifth, with unsynced writes dropped | 757 ms |
+| | 5% loss, 10% reordered, 5% duplicated | 559 ms |
+| | A fifth has disks of 20 operations/s or 1 MiB/s | 921 ms |
+| | A fifth is cut off | 1,039 ms |
+| | An even partition for 5 s* | 7.8 s |
+| | Power loss on all during an image write*; final again 6.4 s after the restart | 12.0 s |
+| 150 s at bc9e49c, 2.4 million payments | A fifth lies, and 14 faults follow each other at random*: power loss, pause, one-way cut, bad links, slow disk | 908 ms |
+
+At ca07d5a, four such recorders ran for 140 s against 40 validators with 4 million wallets, two to a machine, so that batches took relays. All passed the safety promises.
+Three passed every promise. The fourth failed `latency` from its fifth second on, before any fault, on a machine whose host withheld a fifth of its processor time.
+
+| Fault | Worst window's p99 of the three |
+|---|---|
+| Power loss on a fifth | 677 ms |
+| 5% loss, 10% reordered, 5% duplicated | 519 ms |
+| Power loss on all*; final again 7.3 s after the restart | 14.5 s |
+
+## A header that took the lane's budget
+
+**Seen.** An independent long run at b192399 failed `latency` in `overload-10x`, and passed the 36 other scenarios that it had finished when it was stopped for the fix. The record shows
+40 to 70 final payments/s in the later part of the surge and about 90 after it, where the genesis caps give 180. Frequent payers needed 18 s for their backlog.
+
+**A wrong guess.** Nearly all late payments were those of frequent payers, and the handling of sequence gaps had changed minutes earlier. But the surge's payments have no gaps, and their rate had halved too.
+
+**Cause.** Half-aggregation lowered a payment's share of a lane's budget from 112 to 66 bytes, and raised the fixed part of a batch by 32 bytes to about 170. With `max_batch_payments` 6, a lane earns 238 bytes in a tick,
+and a batcher seals in every tick, so headers took most of the budget. With the default cap the margin of 5 bytes a payment covers the header, so no benchmark showed it.
+
+**Fix.** The first 192 bytes of a batch cost nothing. The least cost of a batch already limits a lane to five batches in 100 ms, so a flooder gains under 10 kB/s. The limits of relays and pulls grow by one header per batch.
+
+| `max_batch_payments` | Payments that the cap allows in 10 s | Sealed before the fix | After it |
+|---|---|---|---|
+| 4 | 400 | 198 | Within one batch of the cap, as `TestBudgetCarriesTheCapInSmallBatches` requires |
+| 6 | 600 | 183 | The same |
+| 40 | 4,000 | 3,875 | The same |
+
+| `overload-10x`, seed 1 | Surge payments final in their answer | p99 from 10 s after the surge |
+|---|---|---|
+| ff85ab3, before half-aggregation | 2,002 | 292 ms |
+| b192399, two runs | 903; 897 | **5.5 s; 10.4 s** |
+| e720c4b, with the fix, two runs | 2,621; 2,668 | 286 ms; 304 ms |
+
+The second run before the fix and the first after it were simultaneous.
+
+## The check of e720c4b
+
+All 46 scenarios passed in one run each, in four invocations with a load average of 20 to 70. The `sustained-*` scenarios ran for their default 30 s, not for 10 minutes.
+
+**Not explained.** The saturation scenarios pass, but are worse than at ff85ab3. Simulations or other scenarios ran on other cores meanwhile, and the two versions were not run alternately, so the cause can be the machine or the code.
+The capacity in `spam-processors` was 8,248 and 6,388 payments/s in two runs 14 minutes apart, which shows how much the machine varies.
+
+| `saturation-10`; `saturation-5` | ff85ab3 | e720c4b |
+|---|---|---|
+| Surge payments final in their answer | 55,000; 106,000 | 39,000; 82,000 |
+| p99 of a 429 | 224; 212 ms | 441; 481 ms |
+
+Their audits take 4 and 2.5 minutes, because every validator is asked for every rejected payment.
+
+**Partial samples.** Seeds 100 to 199 ran `voltra-lab simulate --wallets 4000 --rate 100 --double-spend-percent 5 --vouch-after 15s`, with 130, 136, 144, 150 or 200 validators, twelve `--faulty` modes and two to four `--random-faults`:
+42 seeds at 0169f71, 39 at b192399 and 19 at e720c4b. Batches travelled inside statuses in all of them. None had a violation in 170,000 compared roots, none needed an operator, and the slowest finalized a new payment 13.9 s after its faults.
+They check safety and convergence, not `latency` or `freshness`. Only six faults erased or restored disks, because those are drawn only without liars.
