@@ -164,3 +164,4 @@ their summaries are in `results/earlier/exploratory/`. Phases are in their order
 - **The ramp collapsed,** and its network had a `--peak-rate` of 30,000, so half of the ramp was above what the genesis was sized for.
 - **Power loss has no result.** It was the last phase: 50 machines lost power and restarted, and the machines' budget ended before the records were written.
   The phases were also shortened to 12 to 24 s to fit that budget.
+  A run with [160 validators](../docs/benchmarks.md#160-validator-processes) followed, for 7 core-hours.
