@@ -1,6 +1,6 @@
 # Benchmarks before the fast path
 
-These were the manual's figures before [batches moved into the statuses](../docs/fast-path.md). Their `mixed` is now `mixed-basic`.
+These were the manual's figures before [batches moved into the statuses](fast-path.md). Their `mixed` is now `mixed-basic`.
 
 Latency runs from a payment's scheduled time to its verified outcome at the terminal. Load is open loop, with skewed payers and
 payees, and a valid payment that never becomes final counts as infinitely slow. Each row is one run. The summaries are in
