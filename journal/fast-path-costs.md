@@ -82,3 +82,12 @@ Every payment became final. The 80 ms at 200 validators do not depend on the loa
 The simulator has no cost for processors here, so it shows none of the gain from fewer datagrams.
 
 A 30% partition and a cold terminal on a slow link were not compared.
+
+## Against the baseline
+
+Three alternating runs of `voltra-lab bench --seconds 5 --warm-up 3s --validators 20 --rate 8000` on a quiet host. Every payment became final.
+
+| Commit | p50, ms | p99, ms | Cores per validator | Datagrams/s |
+|---|---|---|---|---|
+| 69373b2, the [baseline](baseline.md) | 311 to 315 | 353 to 356 | 0.65 | 2,110 to 2,132 |
+| 0169f71 | 274 to 280 | 316 to 321 | 0.55 to 0.59 | 1,775 to 1,792 |
