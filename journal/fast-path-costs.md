@@ -59,7 +59,19 @@ taskset -c 0-11 voltra-lab bench --seconds 5 --warm-up 3s --audit-limit 5000 --r
 
 The first guess was that leaving silent gateways causes the collapse. It adds requests, but the commit before it collapsed too.
 On the second host, each stage after admission kept a p99 under 0.8 s, so the time is lost before admission or in the generator,
-which is starved too. This is not fixed. The next test is to give the generator its own cores.
+which is starved too.
+
+The same command then ran with the generator on 12 cores of its own, in alternating runs on an otherwise idle machine:
+
+| Validators' cores | Commit | Without an outcome, of 75,329 | p50, s | Requests per payment |
+|---|---|---|---|---|
+| 9 | e5cc682 | 33, 0, 99 | 0.9, 1.7, 4.4 | 2.0, 2.0, 2.4 |
+| 9 | f725561 | 46, 169, 1,925 | 5.1, 5.1, 5.4 | 2.8, 2.6, 2.9 |
+| 6 | e5cc682 | 40,422, and 1,649 declined | infinite | 3.7 |
+| 6 | f725561 | 31,438 | 13.0 | 3.9 |
+
+No run finalized nothing, so the starved generator probably caused the complete collapse. But with 9 cores the new version is slower in every pair,
+and its terminals send about 30% more requests. This is not fixed.
 
 ## Simulator
 
