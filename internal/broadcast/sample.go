@@ -188,6 +188,16 @@ func (r *SampleRoute) processShard(now, arrivalTime time.Time, from protocol.Val
 // HoldsShards reports whether SendShards has work.
 func (r *SampleRoute) HoldsShards() bool { return len(r.queue) > 0 }
 
+// GetLargestShardSize returns the size of the largest queued message of at most limit bytes, or 0.
+func (r *SampleRoute) GetLargestShardSize(limit int) (size int) {
+	for _, queued := range r.queue {
+		if len(queued.message) <= limit {
+			size = max(size, len(queued.message))
+		}
+	}
+	return size
+}
+
 // SendShards relays the queued shards. The caller invokes it right after it has queued a status, so that they share its datagrams.
 func (r *SampleRoute) SendShards() {
 	r.relayedBytes.Renew(r.config.GetTime())

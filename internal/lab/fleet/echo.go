@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/probe"
 )
@@ -129,14 +130,6 @@ type EchoSummary struct {
 	OffsetP99Millis float64 `json:"clock_offset_p99_ms"`
 }
 
-func findQuantile[T int | float64](values []T, percent int) T {
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[(len(values)-1)*percent/100]
-}
-
 // summarizeEchoes returns nil if no record covers the time from start to end.
 func summarizeEchoes(records []*echoRecord, start, end time.Time) *EchoSummary {
 	var medians, p87s, p99s []int
@@ -149,7 +142,7 @@ func summarizeEchoes(records []*echoRecord, start, end time.Time) *EchoSummary {
 		if record.Role != RoleValidator || len(roundTrips) == 0 {
 			continue
 		}
-		medians, p87s, p99s = append(medians, findQuantile(roundTrips, 50)), append(p87s, findQuantile(roundTrips, 87)), append(p99s, findQuantile(roundTrips, 99))
+		medians, p87s, p99s = append(medians, history.FindQuantile(roundTrips, 50)), append(p87s, history.FindQuantile(roundTrips, 87)), append(p99s, history.FindQuantile(roundTrips, 99))
 		var latest int64
 		for second := range record.OffsetMillis {
 			if second <= end.Unix() {
@@ -164,7 +157,7 @@ func summarizeEchoes(records []*echoRecord, start, end time.Time) *EchoSummary {
 		return nil
 	}
 	return &EchoSummary{
-		HostCount: len(medians), P50Millis: findQuantile(medians, 50), P87Millis: findQuantile(p87s, 50), P99Millis: findQuantile(p99s, 50),
-		SlowestP50Millis: slices.Max(medians), OffsetP50Millis: findQuantile(offsets, 50), OffsetP99Millis: findQuantile(offsets, 99),
+		HostCount: len(medians), P50Millis: history.FindQuantile(medians, 50), P87Millis: history.FindQuantile(p87s, 50), P99Millis: history.FindQuantile(p99s, 50),
+		SlowestP50Millis: slices.Max(medians), OffsetP50Millis: history.FindQuantile(offsets, 50), OffsetP99Millis: history.FindQuantile(offsets, 99),
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"slices"
@@ -213,4 +214,13 @@ func computeBucketLimit(latency Millis) Millis {
 		width = 500
 	}
 	return max(latency, Millis(math.Ceil(float64(latency)/width)*width))
+}
+
+// FindQuantile sorts values and returns the one at percent, with the index rounded down. It is zero if there are none.
+func FindQuantile[T cmp.Ordered](values []T, percent int) (quantile T) {
+	if len(values) == 0 {
+		return quantile
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)*percent/100]
 }

@@ -49,11 +49,6 @@ func (m *sharedMachine) sendEcho(target *sharedMachine, handleArrival func()) {
 	}})
 }
 
-func findQuantile(values []time.Duration, percent int) time.Duration {
-	slices.Sort(values)
-	return values[(len(values)-1)*percent/100]
-}
-
 // summarizeMachines runs at the end of the measured period. It returns nil without shared machines.
 func (s *simulation) summarizeMachines() *MachineSummary {
 	if len(s.machines) == 0 {
@@ -69,11 +64,11 @@ func (s *simulation) summarizeMachines() *MachineSummary {
 		summary.MaxBusyPercent = math.Max(summary.MaxBusyPercent, 100*next.load.busyTime.Seconds()/seconds)
 		summary.DropCount += next.load.dropCount
 		if len(next.roundTrips) > 0 {
-			p50s, p87s = append(p50s, findQuantile(next.roundTrips, 50)), append(p87s, findQuantile(next.roundTrips, 87))
+			p50s, p87s = append(p50s, history.FindQuantile(next.roundTrips, 50)), append(p87s, history.FindQuantile(next.roundTrips, 87))
 		}
 	}
 	if len(p50s) > 0 {
-		summary.EchoP50, summary.EchoP87 = history.ConvertToMillis(findQuantile(p50s, 50)), history.ConvertToMillis(findQuantile(p87s, 50))
+		summary.EchoP50, summary.EchoP87 = history.ConvertToMillis(history.FindQuantile(p50s, 50)), history.ConvertToMillis(history.FindQuantile(p87s, 50))
 		summary.SlowestEchoP50 = history.ConvertToMillis(slices.Max(p50s))
 	}
 	return summary
