@@ -9,7 +9,7 @@ import (
 // then waits for a checkpoint, and a leader is often down, so an early view change costs less than a timeout.
 const outageSilentShare = 0.24
 
-func (c *Coordinator) isOutage() bool { return c.config.GetSilentShare() >= outageSilentShare }
+func (c *Coordinator) isOutage() bool { return c.config.Sample.GetSilentShare() >= outageSilentShare }
 
 // skipAbsentLeader starts with view 1 in an outage, if the last proposal has a report of its leader and none of the leader of view 0.
 func (c *Coordinator) skipAbsentLeader(now time.Time) {

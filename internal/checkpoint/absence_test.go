@@ -27,7 +27,7 @@ func TestOnlyAnAbsentLeaderWithAPresentSuccessorIsSkipped(t *testing.T) {
 		if test.reporters != nil {
 			coordinator.config.PreviousBundle = &Bundle{Proposal: &Proposal{Reporters: test.reporters}}
 		}
-		coordinator.config.GetSilentShare = func() float64 { return test.silentShare }
+		coordinator.config.Sample = testSample{silentShare: test.silentShare}
 		coordinator.SubmitReport(n.now, Report{})
 		require.Equal(t, test.expectedView, coordinator.GetView(), name)
 	}
@@ -45,7 +45,7 @@ func TestTimeoutIsHalvedInAnOutageUntilAnEnvelopeArrives(t *testing.T) {
 	} {
 		n := newTestNetwork(t, newFixture(t, 5, 1), 1)
 		coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
-		coordinator.config.GetSilentShare = func() float64 { return test.silentShare }
+		coordinator.config.Sample = testSample{silentShare: test.silentShare}
 		coordinator.EnableVoting(n.now)
 		coordinator.SubmitReport(n.now, Report{})
 		coordinator.isEnvelopeSeen[0] = test.hasEnvelope

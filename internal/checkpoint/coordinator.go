@@ -29,6 +29,16 @@ type Lanes interface {
 	GetInvalidBatches() []*lane.Sealed
 }
 
+// Sample describes the peers with which this validator exchanges statuses. It is called on the event loop only.
+type Sample interface {
+	// GetSilentShare estimates the share of the validators that are down or unreachable.
+	GetSilentShare() float64
+	// IsResponsiveMember reports whether peer is in this validator's sample and has sent a status lately.
+	IsResponsiveMember(peer protocol.ValidatorIndex) bool
+	// IsSubscriber reports whether this validator is in the sample of peer.
+	IsSubscriber(peer protocol.ValidatorIndex) bool
+}
+
 // Config configures a Coordinator.
 type Config struct {
 	Genesis  *genesis.Genesis
@@ -44,9 +54,8 @@ type Config struct {
 	Requests       *RequestQueue
 	// EncodeBroadcast is broadcast.Broadcaster.EncodeForSilentShare. It is called inside jobs.
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte, silentShare float64) []protocol.Message
-	// GetSilentShare estimates the share of the validators that are down or unreachable.
-	GetSilentShare func() float64
-	ViewTimeout    time.Duration // of view 0
+	Sample          Sample
+	ViewTimeout     time.Duration // of view 0
 	// OnCertificate receives the verified certificate, once, also if it came through HandleCertificate.
 	OnCertificate func(now time.Time, certificate *agreement.Certificate)
 	// OnBundle is called once, after OnCertificate, when the proposal and its eligible batches are here.

@@ -227,6 +227,11 @@ func (c *Coordinator) fetchBatches(now time.Time, held *heldProposal, holders []
 		return true
 	}
 	if peerCount := held.fetch.beginAttempt(now, c.retryInterval); peerCount > 0 {
+		// A holder serves only its subscribers before urgentView. From then on, half of the attempts go to any holder.
+		members := slices.DeleteFunc(slices.Clone(holders), func(holder protocol.ValidatorIndex) bool { return !c.config.Sample.IsResponsiveMember(holder) })
+		if len(members) > 0 && (c.voter.GetTimerView() < urgentView || held.fetch.attemptCount%2 == 1) {
+			holders = members
+		}
 		// A peer whose queue is full of liars' requests answers only a first request at once, so many peers are asked for little.
 		for indexes := range slices.Chunk(missingIndexes, (len(missingIndexes)+maxBatchRequests-1)/maxBatchRequests) {
 			request := wire.NewMessage(KindEligibleRequest, c.epoch)

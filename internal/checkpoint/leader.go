@@ -191,7 +191,7 @@ func (c *Coordinator) broadcastCertificate(topicKind uint8, certificate *agreeme
 // parity, because too little can be what failed the earlier ones.
 func (c *Coordinator) broadcastPayload(topicKind uint8, view uint32, payload []byte, queue *[]protocol.Message) {
 	const sharePerView = 0.05
-	silentShare := c.config.GetSilentShare() + sharePerView*float64(view)
+	silentShare := c.config.Sample.GetSilentShare() + sharePerView*float64(view)
 	c.startJob(func() protocol.Completion {
 		messages := c.config.EncodeBroadcast(broadcast.Topic{Kind: topicKind, Epoch: c.epoch, Index: view}, payload, silentShare)
 		return func(time.Time) { *queue = append(*queue, messages...) }

@@ -110,12 +110,28 @@ func (n *testNetwork) requireBundles(timeout time.Duration) time.Duration {
 	return n.now.Sub(start)
 }
 
+// testSample implements Sample. Its members are also the subscribers, and nil stands for all validators.
+type testSample struct {
+	silentShare float64
+	members     []protocol.ValidatorIndex
+}
+
+func (s testSample) GetSilentShare() float64 { return s.silentShare }
+
+func (s testSample) IsResponsiveMember(peer protocol.ValidatorIndex) bool {
+	return s.IsSubscriber(peer)
+}
+
+func (s testSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
+	return s.members == nil || slices.Contains(s.members, peer)
+}
+
 func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator {
 	n := node.network
 	coordinator := NewCoordinator(Config{
 		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
 		Requests: NewRequestQueue(len(n.genesis.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
-		GetSilentShare: func() float64 { return 0 },
+		Sample: testSample{},
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.genesis.Validators)), int(node.self), int(node.self)+1)
 			return []protocol.Message{{To: others, Payload: append(wire.NewMessage(kindTestBroadcast, uint64(topic.Kind), uint64(topic.Index)), payload...)}}

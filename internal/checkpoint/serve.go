@@ -66,9 +66,23 @@ func (q *RequestQueue) CountWaiting() int {
 	return q.urgent.CountWaiting() + q.ordinary.CountWaiting()
 }
 
-// isUrgent reports whether the checkpoint can depend on many answers like that to next.
+// selectQueue returns nil for a request that is not served. Batches go only to subscribers unless the request is
+// urgent, so only the liars among those can order the batches of a forked lane at the full rate.
+func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, next request) *peerbudget.Queue[request] {
+	switch isForBatch := next.kind == KindEligibleRequest; {
+	case c.isUrgent(from, next):
+		return c.config.Requests.urgent
+	case isForBatch && !c.config.Sample.IsSubscriber(from):
+		return nil
+	case isForBatch && c.isForked(next.epoch, next.lane):
+		return c.config.Requests.urgent
+	}
+	return c.config.Requests.ordinary
+}
+
+// isUrgent reports whether the checkpoint is late, or whether the request is from or to one of its leaders.
 func (c *Coordinator) isUrgent(from protocol.ValidatorIndex, next request) bool {
-	if c.voter.GetTimerView() >= urgentView || (next.kind == KindEligibleRequest && c.isForked(next.epoch, next.lane)) {
+	if c.voter.GetTimerView() >= urgentView {
 		return true
 	}
 	for view := c.voter.GetView(); c.isInWindow(view); view++ {
@@ -87,9 +101,14 @@ func (c *Coordinator) isForked(epoch uint64, laneIndex int) bool {
 }
 
 // handleRequest queues a request for an envelope, a lock, a proposal, a chain or batches.
+//
+// A batch is charged when it is requested, whether or not it is sent. An honest peer spreads its requests over many
+// holders, and a peer that asks all the time has no share left when a fork or a late view opens the urgent queue.
 func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
 	g, queues := c.config.Genesis, c.config.Requests
-	queues.shares.Renew(now)
+	if queues.shares.Renew(now); queues.shares.GetAvailable(from) == 0 {
+		return
+	}
 	for range maxRequestBatches {
 		next := request{kind: kind, epoch: epoch}
 		switch kind {
@@ -101,14 +120,11 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 		if kind == KindProposalRequest || kind == KindEligibleRequest {
 			reader.ReadInto(next.hash[:])
 		}
-		if reader.HasFailed() || queues.shares.GetAvailable(from) == 0 {
+		if reader.HasFailed() {
 			break
 		}
-		if answer := c.findAnswer(next); answer.appendBody != nil {
-			queue := queues.ordinary
-			if c.isUrgent(from, next) {
-				queue = queues.urgent
-			}
+		answer := c.findAnswer(next)
+		if queue := c.selectQueue(from, next); queue != nil && answer.appendBody != nil && queues.shares.GetAvailable(from) > 0 {
 			// Only a request that competes with others waits for the next tick.
 			if queue.AddRequest(now, from, next, answer.maxBodyBytes); queue.CountWaiting() == 1 {
 				c.serveQueue(now, queue)
@@ -117,6 +133,7 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 		if kind != KindEligibleRequest {
 			break
 		}
+		queues.shares.Charge(from, max(answer.maxBodyBytes, requestCostBytes))
 	}
 }
 
@@ -130,7 +147,8 @@ func (c *Coordinator) serveQueue(now time.Time, queue *peerbudget.Queue[request]
 	shares := c.config.Requests.shares
 	for peer, next, isFound := queue.TakeRequest(now); isFound; peer, next, isFound = queue.TakeRequest(now) {
 		var message []byte
-		if answer := c.findAnswer(next); answer.appendBody != nil && shares.GetAvailable(peer) > 0 {
+		isCharged := next.kind == KindEligibleRequest
+		if answer := c.findAnswer(next); answer.appendBody != nil && (isCharged || shares.GetAvailable(peer) > 0) {
 			message = answer.appendBody(wire.NewMessage(answer.kind, next.epoch))
 			if answer.kind == KindEnvelope {
 				c.config.Actions.SendAfterSync(message, peer) // R4
@@ -138,7 +156,9 @@ func (c *Coordinator) serveQueue(now time.Time, queue *peerbudget.Queue[request]
 				c.config.Actions.Send(message, peer)
 			}
 		}
-		shares.Charge(peer, queue.ChargeAnswer(now, len(message)))
+		if chargedBytes := queue.ChargeAnswer(now, len(message)); !isCharged {
+			shares.Charge(peer, chargedBytes)
+		}
 	}
 }
 

@@ -31,7 +31,11 @@ func checkFloodOfBatchRequests(t *testing.T, faultyCount int) {
 		now, isChainRequested := start.Add(offset), offset%time.Second == 10*testTick
 		node.actions.Messages = nil
 		for peer := range protocol.ValidatorIndex(faultyCount) {
-			if c.HandleMessage(now, firstFaulty+peer, batchRequest); isChainRequested && int(peer) == faultyCount/2 {
+			// Requests use up a share, so the liars take turns and make it last for sharePeriod.
+			if turn := int(sharePeriod / 3 / testTick); int(offset/testTick)%turn == int(peer)*turn/faultyCount {
+				c.HandleMessage(now, firstFaulty+peer, batchRequest)
+			}
+			if isChainRequested && int(peer) == faultyCount/2 {
 				c.HandleMessage(now, leader, wire.NewMessage(KindChainRequest, testEpoch, 0, 1))
 			}
 		}
@@ -107,11 +111,8 @@ func TestLateCheckpointAndForkedLaneAreServedAtTheFullRate(t *testing.T) {
 		node := startAlone(t, f, 4, chain)
 		node.lanes.forkProofs = proofs
 		node.coordinator.AdvanceToView(node.network.now, view)
-		node.actions.Messages = nil
-		for peer := range protocol.ValidatorIndex(requesterCount) {
-			node.coordinator.HandleMessage(node.network.now, 100+peer, append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...))
-		}
-		return len(slices.DeleteFunc(node.actions.Messages, func(message protocol.Message) bool { return wire.Kind(message.Payload[0]) != KindEligible }))
+		request := append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...)
+		return countBatchAnswers(node, request, listValidators(100 + requesterCount)[100:]...)
 	}
 	require.Less(t, countAnswers(urgentView-1), requesterCount/2)
 	require.Equal(t, requesterCount, countAnswers(urgentView))
@@ -119,4 +120,53 @@ func TestLateCheckpointAndForkedLaneAreServedAtTheFullRate(t *testing.T) {
 	require.Equal(t, requesterCount, countAnswers(0, proof))
 	proof[0].Lane++
 	require.Less(t, countAnswers(0, proof), requesterCount/2)
+}
+
+func countBatchAnswers(node *testNode, request []byte, peers ...protocol.ValidatorIndex) int {
+	node.actions.Messages = nil
+	for _, peer := range peers {
+		node.coordinator.HandleMessage(node.network.now, peer, request)
+	}
+	return len(slices.DeleteFunc(node.actions.Messages, func(message protocol.Message) bool { return wire.Kind(message.Payload[0]) != KindEligible }))
+}
+
+func TestForkOpensTheFullRateOnlyToSubscribersWithAShare(t *testing.T) {
+	const subscriber, insistentSubscriber, other = 100, 101, 102
+	f := newFixture(t, 2000, 2)
+	chain := f.extendChain(nil, 0, 0, 150)
+	node := startAlone(t, f, 4, chain)
+	request := append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...)
+	node.coordinator.config.Sample = testSample{members: []protocol.ValidatorIndex{subscriber, insistentSubscriber}}
+	require.Less(t, countBatchAnswers(node, request, slices.Repeat([]protocol.ValidatorIndex{insistentSubscriber}, 100)...), 8)
+
+	node.lanes.forkProofs = []ForkProof{{chain[0].SignedHeader, chain[0].SignedHeader}}
+	require.Zero(t, countBatchAnswers(node, request, insistentSubscriber, other))
+	require.Equal(t, 1, countBatchAnswers(node, request, subscriber))
+	node.coordinator.AdvanceToView(node.network.now, urgentView)
+	require.Equal(t, 1, countBatchAnswers(node, request, other))
+}
+
+func TestBatchesAreRequestedFromMembersUntilTheUrgentView(t *testing.T) {
+	f := newFixture(t, 5, 2)
+	draft, chain := f.buildValidDraft()
+	node := startAlone(t, f, 4, chain[:1])
+	c := node.coordinator
+	c.config.Sample = testSample{members: []protocol.ValidatorIndex{2}}
+	node.deliverMessage(0, encodeEnvelopeMessage(Envelope{Proposal: draft.Encode()}))
+	now := node.network.now
+	listAskedPeers := func() (peers []protocol.ValidatorIndex) {
+		node.actions.Messages = nil
+		for range 4 {
+			now = now.Add(c.retryInterval)
+			c.fetchBatches(now, c.viewProposal, c.viewProposal.Reporters)
+		}
+		for _, message := range node.actions.Messages {
+			peers = append(peers, message.To...)
+		}
+		slices.Sort(peers)
+		return slices.Compact(peers)
+	}
+	require.Equal(t, []protocol.ValidatorIndex{2}, listAskedPeers())
+	c.AdvanceToView(now, urgentView)
+	require.Greater(t, len(listAskedPeers()), 1)
 }

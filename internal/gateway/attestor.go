@@ -112,7 +112,7 @@ func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, me
 }
 
 func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) > maxEntryRequestBytes {
+	if len(message) > maxEntryRequestBytes || !a.config.canNameEntries() {
 		return
 	}
 	a.entries.Renew(now)

@@ -25,7 +25,13 @@ const (
 	// Up to maxEarlyCount payments that still wait for an entry join those datagrams, and so need none later. A gateway
 	// with more of them has a due request in most ticks anyway.
 	maxEarlyCount = 8
+	// maxNamingValidatorCount is the size of the largest network whose requests name entries.
+	maxNamingValidatorCount = 8 * maxAskedCount
 )
+
+// canNameEntries is false where a request datagram rarely covers more than a few payments. Names would save no
+// datagram there, and would let a faulty gateway order answers of seven times the size of its requests.
+func (c *Config) canNameEntries() bool { return len(c.Genesis.Validators) <= maxNamingValidatorCount }
 
 // entryLocation names an entry. After a fork, it can name different payments at different validators.
 type entryLocation struct {
@@ -194,7 +200,7 @@ func (g *Gateway) sendFirstRequest(now time.Time, tracked *trackedPayment, attes
 	if attested.requestedAt, attested.isAskedAhead = now, !tracked.isContested; isMeasured {
 		g.selector.startMeasurement(now, tracked, attestors)
 	}
-	if tracked.isContested || !tracked.route.hasSeenEntry() {
+	if tracked.isContested || !tracked.route.hasSeenEntry() || !g.config.canNameEntries() {
 		g.config.Actions.SendAfterSync(encodeAttestationRequest(tracked.watch.Payment), attestors...)
 		return
 	}

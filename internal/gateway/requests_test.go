@@ -144,7 +144,7 @@ func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
 }
 
 func TestFaultyFifthOfALargeNetworkGetsFewAnswers(t *testing.T) {
-	const validatorCount, faultyCount = 2000, 400
+	const validatorCount, faultyCount = 750, 150
 	f := newFixture(t)
 	config, network := f.config, *f.config.Genesis
 	network.Validators, config.Genesis = make([]genesis.Validator, validatorCount), &network
@@ -158,7 +158,25 @@ func TestFaultyFifthOfALargeNetworkGetsFewAnswers(t *testing.T) {
 	faultyAnswerCount := len(attestor.due)
 	require.LessOrEqual(t, faultyAnswerCount, 2*maxEntriesPerPeriod*faultyCount/validatorCount)
 	attestor.HandleRequest(f.now, faultyCount, request)
+	attestor.HandleRequest(f.now, faultyCount, request)
 	require.Equal(t, maxEntriesPerPeriod/validatorCount, len(attestor.due)-faultyAnswerCount, "answers to an honest gateway")
+}
+
+func TestLargestNetworksRequestByPaymentAndAnswerNoNames(t *testing.T) {
+	f := newFixture(t)
+	attestor, spend := NewAttestor(f.config), f.createPayment(1)
+	f.submitPayment(spend, 4)
+	f.config.Genesis.Validators = make([]genesis.Validator, maxNamingValidatorCount+1)
+	f.addEntry(1, spend, snow.Voted)
+	f.runFor(testTick)
+	require.Equal(t, []protocol.Message{{To: []protocol.ValidatorIndex{4}, Payload: encodeAttestationRequest(spend)}}, f.actions.SyncedMessages)
+
+	f.actions.SyncedMessages = nil
+	f.decidePayment(0, f.createPayment(2))
+	attestor.HandleRequest(f.now, 5, encodeEntryRequest(entryLocation{epoch: openEpoch}))
+	require.Empty(t, f.takeAttestedOutcomes(attestor))
+	attestor.HandleRequest(f.now, 5, encodeAttestationRequest(f.createPayment(2)))
+	require.Len(t, f.takeAttestedOutcomes(attestor), 1)
 }
 
 // A faulty batcher can show an entry to the gateway alone, so that no attestor knows its name.

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
@@ -20,7 +21,7 @@ func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
 		Previous: r.header, Keys: config.Ledger, PreviousBundle: applied, Requests: r.serving.checkpointParts, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
-		EncodeBroadcast: r.broadcaster.EncodeForSilentShare, GetSilentShare: r.getSilentShare, ViewTimeout: config.Timing.ViewTimeout,
+		EncodeBroadcast: r.broadcaster.EncodeForSilentShare, Sample: closingSample{r}, ViewTimeout: config.Timing.ViewTimeout,
 		OnCertificate: r.recordCertificate,
 		OnBundle:      r.queueBundle,
 	})
@@ -29,9 +30,22 @@ func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	}
 }
 
-// getSilentShare returns the share of the sample that has sent no status lately.
-func (r *Replica) getSilentShare() float64 {
-	return 1 - float64(r.leases.CountResponsive(r.now))/float64(r.config.Genesis.Parameters.SampleSize)
+// closingSample implements checkpoint.Sample.
+type closingSample struct{ *Replica }
+
+func (s closingSample) GetSilentShare() float64 {
+	return 1 - float64(s.leases.CountResponsive(s.now))/float64(s.config.Genesis.Parameters.SampleSize)
+}
+
+func (s closingSample) IsResponsiveMember(peer protocol.ValidatorIndex) bool {
+	_, isMember := s.leases.GetSample(s.epochs[0].number).FindPosition(peer)
+	return isMember && !s.leases.IsQuiet(s.now, peer)
+}
+
+// IsSubscriber includes the applied epoch, which is still the closing one of a peer that lacks its batches.
+func (s closingSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
+	_, isLessee := slices.BinarySearch(s.leases.GetLessees(s.header.Number, s.epochs[0].number), peer)
+	return isLessee || s.config.Genesis.Parameters.SampleSize == len(s.peers)
 }
 
 func (r *Replica) tickCheckpoint(now time.Time) {

@@ -32,7 +32,7 @@ type pullQueues struct {
 
 func (r *Replica) newPullQueues() pullQueues {
 	rules, sampleSize := r.epochs[0].rules, r.config.Genesis.Parameters.SampleSize
-	withinRate, beyondRate := maxServedBytesPerSecond, r.getUploadShare(networkUnleasedBytesPerSecond)
+	withinRate, beyondRate := maxServedBytesPerSecond, r.getUploadShare(networkPulledBytesPerSecond)
 	if laneRate := rules.GetBudgetBytes() * int(time.Second/lane.BudgetInterval); sampleSize < len(r.peers) {
 		withinRate, beyondRate = laneRate*withinSharePercent/100, laneRate*beyondSharePercent/100
 	}

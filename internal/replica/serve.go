@@ -15,7 +15,8 @@ const (
 	// of a provider is a validator's share of a rate for the network, and at most maxServedBytesPerSecond.
 	networkServedBytesPerSecond   = 256 << 20
 	networkBackupBytesPerSecond   = 128 << 20
-	networkUnleasedBytesPerSecond = 32 << 20
+	networkUnleasedBytesPerSecond = 4 << 20
+	networkPulledBytesPerSecond   = 32 << 20
 	maxServedBytesPerSecond       = 12 << 20
 	// After an idle period, the upload of servedBurstDuration can be served at once, up to servedBurstBytes.
 	servedBurstDuration = 16 * time.Second

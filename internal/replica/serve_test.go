@@ -161,7 +161,7 @@ func TestCertificatesGoSlowlyToPeersWithoutALease(t *testing.T) {
 	s := newServerScript(t)
 	provided, others := s.splitPeers()
 	flood := func() { s.sendRequests(wire.KindCertificateRequest, 0, others[:400]...) }
-	require.Less(t, s.serveFor(time.Minute, flood)/60, 25_000)
+	require.Less(t, s.serveFor(time.Minute, flood)/60, 5_000)
 	s.serveFor(100*time.Millisecond, func() {
 		flood()
 		s.sendRequests(wire.KindCertificateRequest, 0, provided[0])

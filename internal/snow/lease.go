@@ -123,6 +123,11 @@ func (l *Leases) getQuietLimit(now time.Time) int64 {
 	return (now.Sub(l.startedAt) - ResponseTimeout).Milliseconds()
 }
 
+// IsQuiet reports whether validator has sent no status within ResponseTimeout.
+func (l *Leases) IsQuiet(now time.Time, validator protocol.ValidatorIndex) bool {
+	return l.heardAt[validator] <= l.getQuietLimit(now)
+}
+
 // CountResponsive returns how many members of the closing epoch's sample are not quiet. A new sample of the
 // open epoch has had no reason to send a status yet.
 func (l *Leases) CountResponsive(now time.Time) int {
