@@ -39,6 +39,8 @@ type liveEpoch struct {
 	ownBudget lane.Budget
 	// isBatching is true once this validator's batches have moved to this epoch.
 	isBatching bool
+	// heldLockRank is the highest rank of a checkpoint lock whose eligible batches are all in the chains.
+	heldLockRank uint32
 }
 
 type liveLane struct {

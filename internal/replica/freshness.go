@@ -10,15 +10,14 @@ import (
 
 // An account is current for a request if it reflects every payment that was final MaxReadAge earlier. That holds if
 // the statuses cover that time (snow.Voter.UpdateCoverage), and no entry that can be that old is open on the account.
+// Alpha members include one that has locked any decided entry, and one that has signed any certificate.
 //
-// A status carries its sender's clock. No two clocks are compared: the least difference between the arrival and that
-// clock stands for the path's delay, and any excess is time that the status spent in a queue or behind a pause.
+// A status carries its sender's clock. No two clocks are compared: a member reads its clock for a lease ack after the
+// request has left, which gives the earliest local time of that reading, and so of every later one.
 const (
 	// MaxReadAge is the age from which an account read or a decline reflects a final payment.
 	MaxReadAge = time.Second
-	// maxPathDelay bounds the delay of the fastest status of a member.
-	maxPathDelay = 200 * time.Millisecond
-	// The least difference rises by 1/clockDriftDivisor of the elapsed time, which exceeds the drift of two clocks.
+	// 1/clockDriftDivisor of the elapsed time exceeds the drift of two clocks.
 	clockDriftDivisor = 1024
 )
 
@@ -33,10 +32,9 @@ type freshnessState struct {
 }
 
 type memberClock struct {
-	nonce uint64 // of the member's start
-	// The fastest status arrived at fastestArrival with fastestClockMillis. fastestArrival is 0 before the first status.
-	fastestArrival     time.Duration
-	fastestClockMillis uint32
+	// The member's clock reached anchorMillis at anchorTime or later. anchorTime is 0 before its first lease ack.
+	anchorTime   time.Duration
+	anchorMillis uint32
 	// knownUntil is when the latest status was sent up to which no lock of the member can have been missed.
 	knownUntil time.Duration
 }
@@ -46,30 +44,45 @@ func (r *Replica) getClockMillis(now time.Time) uint32 {
 	return uint32(r.contact.origin.UnixMilli() + now.Sub(r.contact.origin).Milliseconds())
 }
 
-// estimateSendTime returns when a status with clockMillis would have arrived on the member's fastest path.
-func (c *memberClock) estimateSendTime(arrival time.Duration, clockMillis uint32) time.Duration {
-	elapsed := time.Duration(int32(clockMillis-c.fastestClockMillis)) * time.Millisecond
-	expected := c.fastestArrival + elapsed + elapsed/clockDriftDivisor
-	if c.fastestArrival == 0 || arrival < expected {
-		expected = arrival
+// getEarliestTime returns the earliest time at which the member's clock can have shown clockMillis.
+func (c *memberClock) getEarliestTime(clockMillis uint32) time.Duration {
+	if c.anchorTime == 0 {
+		return 0
 	}
-	if elapsed >= 0 || expected == arrival {
-		c.fastestArrival, c.fastestClockMillis = expected, clockMillis
+	elapsed := time.Duration(int32(clockMillis-c.anchorMillis)) * time.Millisecond
+	return c.anchorTime + elapsed - elapsed.Abs()/clockDriftDivisor
+}
+
+// recordLeaseAck keeps the latest bound of the member's clock, unless the ack's arrival disproves that.
+func (r *Replica) recordLeaseAck(now time.Time, from protocol.ValidatorIndex, ack snow.LeaseAck) {
+	member, requestedAt := &r.freshness.members[from], ack.RequestedAt.Sub(r.contact.origin)-time.Millisecond // The clock is rounded down.
+	if earliest := member.getEarliestTime(ack.ClockMillis); earliest < requestedAt || earliest > now.Sub(r.contact.origin) {
+		member.anchorTime, member.anchorMillis = requestedAt, ack.ClockMillis
 	}
-	return expected
+	r.recordCertificateClaim(now, from, ack.CertificateNumber)
 }
 
 func (r *Replica) recordStatusTime(now time.Time, from protocol.ValidatorIndex, header *snow.StatusHeader) {
 	member := &r.freshness.members[from]
-	if nonce := r.peers[from].nonce; member.nonce != nonce { // A clock can step at a restart.
-		member.nonce, member.fastestArrival = nonce, 0
-	}
-	sentAt := member.estimateSendTime(now.Sub(r.contact.origin), header.ClockMillis)
-	// Other statuses than a refresh omit what an earlier one has repeated, and a later checkpoint can hold any payment.
+	sentAt := min(member.getEarliestTime(header.ClockMillis), now.Sub(r.contact.origin))
+	// Other statuses than a refresh omit what an earlier one has repeated.
 	isComplete := header.IsRefresh || sentAt-member.knownUntil <= snow.RepeatTicks*r.config.Timing.Tick
-	if isComplete && header.HighestCertificate <= r.header.Number && sentAt > member.knownUntil {
+	if isComplete && sentAt > member.knownUntil && r.holdsCheckpointsOf(header) {
 		member.knownUntil, r.freshness.hasNews = sentAt, true
 	}
+}
+
+// holdsCheckpointsOf reports whether this validator holds the payments of every certificate that the sender of a status has signed.
+// A signer has a lock of the certificate's view or a later one, and all those locks are for one proposal (R9).
+func (r *Replica) holdsCheckpointsOf(header *snow.StatusHeader) bool {
+	if header.HighestCertificate != r.header.Number {
+		return header.HighestCertificate < r.header.Number
+	}
+	closing := r.epochs[0]
+	if rank := r.coordinator.GetLockRank(); rank > closing.heldLockRank && r.coordinator.HoldsLockedBatches() {
+		closing.heldLockRank = rank
+	}
+	return header.LockRank <= closing.heldLockRank
 }
 
 func (r *Replica) updateFreshness() {
@@ -80,7 +93,7 @@ func (r *Replica) updateFreshness() {
 
 // IsAccountCurrent implements Machine.
 func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Address) bool {
-	state, required := &r.freshness, requestedAt.Sub(r.contact.origin)-MaxReadAge+maxPathDelay
+	state, required := &r.freshness, requestedAt.Sub(r.contact.origin)-MaxReadAge
 	if state.coveredTime < required && state.hasNews {
 		r.updateFreshness()
 	}

@@ -56,27 +56,34 @@ func TestAccountIsCurrentOnlyWithEveryFinalPayment(t *testing.T) {
 
 func TestDelayedStatusesDoNotMakeAnAccountCurrent(t *testing.T) {
 	const delayTicks = 40
-	n := startTestNetwork(t, 5, 3)
-	queues := make([][]delivery, delayTicks)
-	n.isLost = func(next delivery) bool {
-		isDelayed := next.to == 4 && next.from != 4
-		if isDelayed {
-			queues[len(queues)-1] = append(queues[len(queues)-1], next)
-		}
-		return isDelayed
+	for name, isRestarted := range map[string]bool{"a new delay": false, "a delay since the start": true} {
+		t.Run(name, func(t *testing.T) {
+			n := startTestNetwork(t, 5, 3)
+			queues := make([][]delivery, delayTicks)
+			n.isLost = func(next delivery) bool {
+				isDelayed := next.to == 4 && next.from != 4
+				if isDelayed {
+					queues[len(queues)-1] = append(queues[len(queues)-1], next)
+				}
+				return isDelayed
+			}
+			deliverDue := func() {
+				for _, next := range queues[0] {
+					n.replicas[4].HandleMessage(n.now, next.from, next.payload)
+					n.drainOutput(4)
+				}
+				queues = append(queues[1:], nil)
+			}
+			if isRestarted {
+				n.startValidator(4)
+			}
+			for range 10 * delayTicks {
+				deliverDue()
+				n.runTick()
+			}
+			n.runAndCheckReads(4*time.Second, deliverDue)
+		})
 	}
-	deliverDue := func() {
-		for _, next := range queues[0] {
-			n.replicas[4].HandleMessage(n.now, next.from, next.payload)
-			n.drainOutput(4)
-		}
-		queues = append(queues[1:], nil)
-	}
-	for range 2 * delayTicks {
-		deliverDue()
-		n.runTick()
-	}
-	n.runAndCheckReads(4*time.Second, deliverDue)
 }
 
 func TestOpenEntryHoldsOnlyItsOwnAccounts(t *testing.T) {
@@ -191,4 +198,43 @@ func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 	n.runFor(MaxReadAge + refreshInterval)
 	require.Less(t, reader.header.Number, open)
 	require.True(t, reader.IsAccountCurrent(n.now, spend.Payee))
+}
+
+// Three votes make an entry eligible without any lock. The leader applies the checkpoint, and its certificate reaches nobody.
+func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T) {
+	n := startQuietNetwork(t)
+	closing, spend := n.replicas[0].epochs[0], n.createPayment(1, 100)
+	leader := int(checkpoint.NewLeaderOrder(n.genesis, n.replicas[0].header).GetLeader(0))
+	reader, batch := n.replicas[(leader+4)%5], n.sealBatch(n.replicas[0], closing.number, 0, *spend)
+	for offset := range 3 {
+		n.deliverBatch((leader+offset)%5, batch)
+	}
+	n.isLost = func(next delivery) bool {
+		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].catchUp.highestNumber >= closing.number
+		return kind == wire.KindBatch || kind == checkpoint.KindEligible && next.to == reader.config.Self ||
+			isCertified && int(next.from) == leader && next.to != next.from
+	}
+	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[leader], spend.Payer) })
+	for finalAt := n.now; n.now.Sub(finalAt) < 3*MaxReadAge; n.runTick() {
+		if n.now.Sub(finalAt) >= MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
+			require.True(t, hasSpent(reader, spend.Payer), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
+		}
+	}
+	n.isLost = nil
+	n.waitUntil("a current account", func() bool { return reader.IsAccountCurrent(n.now, spend.Payer) })
+	require.True(t, hasSpent(reader, spend.Payer))
+}
+
+func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
+	n := startQuietNetwork(t)
+	reader, spend := n.replicas[4], n.createPayment(1, 100)
+	n.deliverToAll(reader.epochs[0].number, 0, *spend)
+	n.isLost = func(next delivery) bool {
+		return wire.Kind(next.payload[0]) == checkpoint.KindVote && reader.coordinator.GetLockRank() > 0
+	}
+	n.waitUntil("a checkpoint lock", func() bool { return reader.coordinator.GetLockRank() > 0 })
+	for end := n.now.Add(3 * MaxReadAge); n.now.Before(end); n.runTick() {
+		require.True(t, reader.IsAccountCurrent(n.now, spend.Payer))
+	}
+	require.NotZero(t, reader.coordinator.GetLockRank())
 }

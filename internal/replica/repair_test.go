@@ -26,7 +26,7 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 	for peer := protocol.ValidatorIndex(1); peer < validatorCount; peer++ {
 		period := snow.GetPeriod(peer, epochNumber)
 		proof, _ := keyringtest.PlainKeyring(peer).ProveVRF(snow.ComputeSampleInput(n.genesis.NetworkID, period))
-		server.HandleMessage(n.now, peer, append(wire.NewMessage(wire.KindLease, period), proof[:]...))
+		server.HandleMessage(n.now, peer, wire.AppendUvarint(append(wire.NewMessage(wire.KindLease, period), proof[:]...), 0))
 	}
 	lessees := slices.DeleteFunc(slices.Clone(server.leases.GetLessees(epochNumber, epochNumber)), func(peer protocol.ValidatorIndex) bool { return peer == 0 })
 	liars, honest := lessees[:len(lessees)/5], lessees[len(lessees)/5:]

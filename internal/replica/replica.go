@@ -171,9 +171,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindStatus:
 		r.handleStatus(now, from, message)
 	case wire.KindLease:
-		r.leases.HandleRequest(from, message, r.catchUp.highestNumber)
+		r.leases.HandleRequest(from, message, r.catchUp.highestNumber, r.getClockMillis(now))
 	case wire.KindLeaseAck:
-		r.recordCertificateClaim(now, from, r.leases.HandleAck(now, from, message))
+		if ack, isValid := r.leases.HandleAck(now, from, message); isValid {
+			r.recordLeaseAck(now, from, ack)
+		}
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindLaneShard, wire.KindSampleShard:

@@ -106,8 +106,8 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	}
 	r.output.Send(reply, from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
-		peer.nonce = nonce
-		r.leases.Renew(from)
+		peer.nonce, r.freshness.members[from].anchorTime = nonce, 0 // A clock can step at a restart.
+		r.leases.Renew(r.now, from)
 	}
 }
 

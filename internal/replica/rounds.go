@@ -104,7 +104,7 @@ func (r *Replica) sendStatus(now time.Time) {
 	isRefresh := !now.Truncate(refreshInterval).Equal(r.rounds.refreshedAt.Truncate(refreshInterval))
 	status := r.voter.BuildStatus(snow.StatusHeader{
 		Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
-		IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
+		LockRank: r.coordinator.GetLockRank(), IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
 	}, min(statusTargetBytes, r.countBytesBesideShard()))
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
 	switch {

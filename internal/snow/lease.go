@@ -1,6 +1,7 @@
 package snow
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	leaseAheadEpochs = 4
 	// leaseRetryInterval paces requests to members that have not granted a lease or have gone quiet.
 	leaseRetryInterval = 400 * time.Millisecond
+	// maxLeaseRoundTrip is the longest round trip that ends the requests. A longer one says too little about the member's clock.
+	maxLeaseRoundTrip = 2 * leaseRetryInterval
 	// quietRetryDivisor slows the requests to members that stay quiet.
 	quietRetryDivisor = 5
 	// ResponseTimeout is the time after which a sample member without a status counts as quiet.
@@ -38,8 +41,8 @@ type LeaseConfig struct {
 // Leases draws this validator's samples, asks their members for statuses, and records
 // which validators have proven that this one is in their sample.
 //
-//	lease:     period, VRF proof
-//	lease ack: highest certificate number, period, whether the lease is granted
+//	lease:     period, VRF proof, time of the request
+//	lease ack: highest certificate number, period, whether the lease is granted, time of the request, clock of a status
 type Leases struct {
 	config  LeaseConfig
 	applied uint64
@@ -58,7 +61,7 @@ type Leases struct {
 type heldLease struct {
 	period       uint64
 	sample       *Sample
-	request      []byte
+	request      []byte // without its time
 	isGranted    []bool // by position
 	requestCount int
 	isNear       []bool // by position: the member has answered a request within nearRoundTrip
@@ -163,38 +166,51 @@ func (l *Leases) Tick(now time.Time) {
 		}
 		lease.requestCount++
 		if len(members) > 0 {
-			l.config.Actions.Send(lease.request, members...)
+			l.config.Actions.Send(l.encodeRequest(now, lease), members...)
 		}
 	}
+}
+
+func (l *Leases) encodeRequest(now time.Time, lease *heldLease) []byte {
+	return wire.AppendUvarint(slices.Clip(lease.request), uint64(max(now.Sub(l.startedAt).Milliseconds(), 0)))
 }
 
 // Renew requests every lease again from validator, which has restarted and lost its grants.
-func (l *Leases) Renew(validator protocol.ValidatorIndex) {
+func (l *Leases) Renew(now time.Time, validator protocol.ValidatorIndex) {
 	for _, lease := range l.held {
 		if position, isMember := lease.sample.FindPosition(validator); isMember {
 			lease.isGranted[position] = false
-			l.config.Actions.Send(lease.request, validator)
+			l.config.Actions.Send(l.encodeRequest(now, lease), validator)
 		}
 	}
 }
 
-// HandleAck processes a lease ack and returns the certificate number that it claims.
-func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message []byte) (certificateNumber uint64) {
+// LeaseAck holds the claims of a member. It has read ClockMillis, as in StatusHeader, at RequestedAt or later.
+type LeaseAck struct {
+	CertificateNumber uint64
+	RequestedAt       time.Time
+	ClockMillis       uint32
+}
+
+// HandleAck processes a lease ack.
+func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message []byte) (ack LeaseAck, isValid bool) {
 	reader := wire.NewReader(message[1:])
 	certificateNumber, period, isGranted := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
-	if reader.Finish() != nil {
-		return 0
+	requestedAt := l.startedAt.Add(time.Duration(reader.ReadInt(math.MaxInt64/int(time.Millisecond))) * time.Millisecond)
+	clockMillis := uint32(reader.ReadInt(math.MaxUint32))
+	if reader.Finish() != nil || requestedAt.After(now) {
+		return LeaseAck{}, false
 	}
 	for _, lease := range l.held {
 		if position, isMember := lease.sample.FindPosition(from); isMember && lease.period == period {
-			lease.isGranted[position] = isGranted
-			if !lease.isNear[position] && now.Sub(l.requestedAt) <= nearRoundTrip {
+			lease.isGranted[position] = isGranted && (lease.isGranted[position] || now.Sub(requestedAt) <= maxLeaseRoundTrip)
+			if !lease.isNear[position] && now.Sub(requestedAt) <= nearRoundTrip {
 				lease.isNear[position], lease.nearCount = true, lease.nearCount+1
 				l.wasNear = l.wasNear || 100*lease.nearCount >= nearPercent*l.config.Parameters.SampleSize
 			}
 		}
 	}
-	return certificateNumber
+	return LeaseAck{CertificateNumber: certificateNumber, RequestedAt: requestedAt, ClockMillis: clockMillis}, true
 }
 
 // IsSampleNear reports whether any sample since the start was near. Congestion passes, and the geography does not.
@@ -202,12 +218,12 @@ func (l *Leases) IsSampleNear() bool { return l.wasNear }
 
 // HandleRequest grants a lease if its VRF proof shows that this validator is in the sample (R1).
 // It verifies at most one valid proof for each validator and period, and one invalid proof in PeriodEpochs checkpoints.
-func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, certificateNumber uint64) {
+func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, certificateNumber uint64, clockMillis uint32) {
 	reader := wire.NewReader(message[1:])
 	period := reader.ReadUvarint()
 	var proof protocol.VRFProof
 	reader.ReadInto(proof[:])
-	state := &l.grants[from]
+	requestMillis, state := reader.ReadUvarint(), &l.grants[from]
 	if reader.Finish() != nil || l.applied < state.ignoredUntil {
 		return
 	}
@@ -225,7 +241,8 @@ func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, cer
 		}
 		clear(l.lessees)
 	}
-	l.config.Actions.Send(wire.AppendBool(wire.NewMessage(wire.KindLeaseAck, certificateNumber, period), state.coversPeriod(period)), from)
+	ack := wire.AppendBool(wire.NewMessage(wire.KindLeaseAck, certificateNumber, period), state.coversPeriod(period))
+	l.config.Actions.Send(wire.AppendUvarint(wire.AppendUvarint(ack, requestMillis), clockMillis), from)
 }
 
 func (g *grant) coversPeriod(period uint64) bool {

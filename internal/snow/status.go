@@ -7,7 +7,7 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// A status is its kind, three uvarints (the applied checkpoint, the highest certificate minus that,
+// A status is its kind, three uvarints (the applied checkpoint, the result of encodeProgress,
 // four times the view of the next checkpoint plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
 // the salt (12 bytes), and then one section for each lane that it covers:
 //
@@ -24,7 +24,9 @@ const (
 type StatusHeader struct {
 	Applied            uint64 // the live epochs are Applied+1 and Applied+2
 	HighestCertificate uint64
-	View               uint32
+	// LockRank is 1 plus the view of the sender's lock for checkpoint Applied+1, or 0. A later certificate replaces it.
+	LockRank uint32
+	View     uint32
 	// IsConfirmed means that other validators have recently confirmed Applied (R13).
 	IsConfirmed bool
 	// IsRefresh means that the status covers every lane.
@@ -33,6 +35,14 @@ type StatusHeader struct {
 	ClockMillis uint32
 	// Salt must be new and unpredictable in each status (R3).
 	Salt Salt
+}
+
+// encodeProgress returns twice the lead of HighestCertificate less 1 if it has a lead, and otherwise twice LockRank.
+func (h *StatusHeader) encodeProgress() uint64 {
+	if lead := h.HighestCertificate - h.Applied; lead > 0 {
+		return 2*lead - 1
+	}
+	return 2 * uint64(h.LockRank)
 }
 
 // LaneStatus is one section of a status.
@@ -60,7 +70,7 @@ func (s *Status) Encode() []byte {
 	if s.IsConfirmed {
 		flaggedView++
 	}
-	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.HighestCertificate-s.Applied, flaggedView)...)
+	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.encodeProgress(), flaggedView)...)
 	message = append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.Salt[:]...)
 	var claims []byte
 	for index := range s.Lanes {
@@ -89,13 +99,17 @@ type section struct {
 func readStatusHeader(reader *wire.Reader) StatusHeader {
 	const maxNumber = 1 << 60
 	applied := uint64(reader.ReadInt(maxNumber))
-	lead, flaggedView := uint64(reader.ReadInt(maxNumber)), reader.ReadUvarint()
+	progress, flaggedView := uint64(reader.ReadInt(maxNumber)), reader.ReadUvarint()
+	lead, lockRank := uint64(0), uint32(progress/2)
+	if progress%2 == 1 {
+		lead, lockRank = progress/2+1, 0
+	}
 	var clock [4]byte
 	var salt Salt
 	reader.ReadInto(clock[:])
 	reader.ReadInto(salt[:])
 	return StatusHeader{
-		Applied: applied, HighestCertificate: applied + lead, View: uint32(flaggedView >> 2),
+		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 2),
 		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), Salt: salt,
 	}
 }

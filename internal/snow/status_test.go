@@ -91,6 +91,11 @@ func TestStatusRoundTrips(t *testing.T) {
 	if decoded, err := DecodeStatus(status.Encode()); err != nil || !reflect.DeepEqual(decoded, status) {
 		t.Fatalf("the decoded status differs (error %v)", err)
 	}
+	size := len(status.Encode())
+	status.HighestCertificate, status.LockRank = status.Applied, 3
+	if decoded, err := DecodeStatus(status.Encode()); err != nil || !reflect.DeepEqual(decoded, status) || len(status.Encode()) != size {
+		t.Fatalf("the decoded status with a lock differs, or has another size than %d (error %v)", size, err)
+	}
 }
 
 func TestManyExceptionsFitWithoutLoweringOtherEntries(t *testing.T) {

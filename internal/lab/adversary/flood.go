@@ -61,7 +61,7 @@ func (l *Liar) floodPeers() {
 	}
 	noise[0] %= byte(wire.KindLastStateSync)
 	for _, payload := range [][]byte{
-		append(wire.NewMessage(wire.KindLease, applied.Number/8+1), make([]byte, len(protocol.VRFProof{}))...),
+		append(wire.NewMessage(wire.KindLease, applied.Number/8+1), make([]byte, len(protocol.VRFProof{})+1)...),
 		unfunded.AppendFields(wire.NewMessage(wire.KindAttestationRequest)),
 		wire.NewMessage(wire.KindBatchRequest, applied.Number+2, uint64(l.random.IntN(l.config.Genesis.LaneCount)), 0, 8),
 		wire.NewMessage(wire.KindProgressRequest, l.random.Uint64()),
