@@ -156,7 +156,7 @@ func Format(fileSystem vfs.FS, directory string) (err error) {
 		slices.Sort(names)
 		return fmt.Errorf("data directory %s is not formatted, because a validator has used it: it holds %s", directory, strings.Join(names, ", "))
 	}
-	if err := writeSealedMetadata(fileSystem, directory, &metadata{}); err != nil {
+	if err := writeSealedMetadata(fileSystem, directory, &metadata{}, closedSeal); err != nil {
 		return describeFailure(directory, err)
 	}
 	return nil
@@ -179,5 +179,5 @@ func Vouch(directory string) (err error) {
 		return fmt.Errorf("vouch for %s: %w", directory, err)
 	}
 	vouched.isStale, vouched.isVouched = false, true
-	return writeSealedMetadata(fileSystem, directory, &vouched)
+	return writeSealedMetadata(fileSystem, directory, &vouched, closedSeal)
 }

@@ -43,9 +43,11 @@ type opener struct {
 	imageNumber   uint64
 	metadataError error // non-nil if the metadata file is missing or damaged, or its seal does not match
 	isFormatted   bool
-	imageDamages  map[uint64]error // by checkpoint number
-	logDamages    []checkpointlog.Damage
-	walDamage     error
+	// oldestWriteNanos is the result of checkUnsealed.
+	oldestWriteNanos uint64
+	imageDamages     map[uint64]error // by checkpoint number
+	logDamages       []checkpointlog.Damage
+	walDamage        error
 }
 
 // Open locks the data directory, creating it if necessary, and recovers from it.
@@ -95,10 +97,15 @@ func (o *opener) checkIdentity() error {
 	default:
 		o.metadata = found
 	}
-	if o.metadata.sealNumber == 0 {
+	switch {
+	case o.metadataError != nil:
 		return nil
+	case o.metadata.sealNumber != 0:
+		o.metadataError = checkSeal(o.options.FS, o.options.Directory, o.metadata)
+	default:
+		o.oldestWriteNanos, o.metadataError = checkUnsealed(o.options.FS, o.options.Directory)
 	}
-	if o.metadataError = checkSeal(o.options.FS, o.options.Directory, o.metadata); errors.Is(o.metadataError, ErrCopied) {
+	if errors.Is(o.metadataError, ErrCopied) {
 		return nil
 	}
 	return o.metadataError
@@ -173,6 +180,9 @@ func (o *opener) listStaleCauses() []error {
 	case !o.isFormatted:
 		causes = append(causes, o.walDamage)
 	}
+	if age := time.Duration(o.oldestWriteNanos) - time.Duration(o.recovery.State.GetHeader().TimeMillis)*time.Millisecond; number > 0 && age > 0 {
+		causes = append(causes, fmt.Errorf("%w: its oldest file was written %s after the time of checkpoint %d", ErrCopied, age, number))
+	}
 	if nextLogNumber > number+1 {
 		causes = append(causes, fmt.Errorf("the log reaches checkpoint %d, but checkpoint %d cannot be replayed", nextLogNumber-1, number+1))
 	}
@@ -222,9 +232,10 @@ func (o *opener) repairFiles() error {
 		return err
 	}
 	// This is last, so that an interrupted first Open is not taken for damage, nor a repair for a restore.
-	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata); err != nil {
+	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata, openSeal); err != nil {
 		return err
 	}
+	o.isSealed = true
 	o.logMutex.Lock()
 	defer o.logMutex.Unlock()
 	o.storedNumber.Store(number)

@@ -53,7 +53,7 @@ func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
 	require.NoError(t, err)
 	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
 	header := recovery.State.GetHeader()
-	require.False(t, recovery.IsStale)
+	require.True(t, recovery.IsStale, "the extracted files are a copy")
 	require.Equal(t, "a6e3af26befbbd10630212697022010a557763e22467d91e93bd82609a6dd662", payment.Hash(header.ComputeRoot()).String())
 	_, _, isKnown := store.FindSpend(payment.Coin{Payer: recovery.State.GetKey(2)})
 	require.True(t, isKnown)

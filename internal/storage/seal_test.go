@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,6 +62,43 @@ func (d *realDirectory) requireStale(expected bool) *storage.Recovery {
 	return recovery
 }
 
+func (d *realDirectory) hasBirthTimes() bool {
+	output, err := exec.Command("stat", "-c", "%W", d.options.Directory).Output()
+	return err == nil && string(output) != "0\n"
+}
+
+// convertToVersion1 dates the metadata back to before the first checkpoint, because version 1 writes it once.
+func (d *realDirectory) convertToVersion1() {
+	encoded := append(append([]byte("VLTRDIR\x01"), d.chain.Genesis.NetworkID[:]...), 0, 0, 0)
+	encoded = binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
+	path := filepath.Join(d.options.Directory, "metadata")
+	require.NoError(d.t, os.WriteFile(path, encoded, 0o600))
+	require.NoError(d.t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	d.runShell("rm data/*.seal")
+}
+
+func TestRestoredVersion1DirectoryIsStale(t *testing.T) {
+	for name, script := range map[string]string{
+		"new files with old times":        "rm -r data; cp -Rp backup data",
+		"new files with new times":        "rm -r data; cp -R backup data",
+		"overwritten with old times":      "cp -Rp backup/. data",
+		"overwritten with new times":      "cp -R backup/. data",
+		"only changed files, as by rsync": "cp -Rp backup/wal backup/log backup/history data",
+		"restored, then chmod":            "rm -r data; cp -Rp backup data; chmod -R g+w data",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newRealDirectory(t)
+			d.runSession("")
+			d.convertToVersion1()
+			d.runShell("cp -Rp data backup; sleep 0.2; " + script)
+			d.requireStale(true)
+			require.NoError(t, storage.Vouch(d.options.Directory))
+			d.requireStale(false)
+		})
+	}
+}
+
 func TestRestoredDirectoryIsStale(t *testing.T) {
 	for name, script := range map[string]string{
 		"renamed copy":                    "rm -r data; mv backup data",
@@ -83,6 +121,44 @@ func TestRestoredDirectoryIsStale(t *testing.T) {
 	}
 }
 
+// A change of the owner or mode moves the change times as a restore does, and must not hide one.
+func TestRestoreFollowedByChmodIsStale(t *testing.T) {
+	for name, restore := range map[string]string{"new files": "rm -r data; cp -Rp backup data", "overwritten files": "cp -Rp backup/. data"} {
+		for _, backupTime := range []string{"formatted", "running", "stopped", "running before a crash"} {
+			t.Run(name+"/"+backupTime, func(t *testing.T) {
+				t.Parallel()
+				const backup = "cp -Rp data backup"
+				d := newRealDirectory(t)
+				switch backupTime {
+				case "formatted":
+					if !d.hasBirthTimes() {
+						t.Skip("the file system reports no birth times")
+					}
+					d.runShell(backup)
+					d.runSession("")
+				case "running":
+					d.runSession(backup)
+				case "stopped":
+					d.runSession("")
+					d.runShell(backup)
+					d.requireStale(false)
+				default: // The hard link keeps the seal that a crash would leave.
+					d.runSession(backup + "; mkdir kept; ln data/*.seal kept")
+					d.runShell("rm data/*.seal; mv kept/*.seal data")
+				}
+				d.runShell(restore + "; chmod -R g+w data")
+				d.requireStale(true)
+			})
+		}
+	}
+}
+
+func TestCloseDoesNotSealARestoreUnderARunningValidator(t *testing.T) {
+	d := newRealDirectory(t)
+	d.runSession("cp -Rp data backup; cp -Rp backup/. data")
+	d.requireStale(true)
+}
+
 func TestRestoredCopyOfFormattedDirectoryIsStale(t *testing.T) {
 	for _, script := range []string{"rm -r data; mv backup data", "cp -Rp backup/. data", "rm -r data/wal data/log data/history; cp -p backup/metadata data"} {
 		d := newRealDirectory(t)
@@ -98,6 +174,9 @@ func TestIntactDirectoryIsNotStale(t *testing.T) {
 	d.runShell("chmod -R g+w data")
 	d.runSession("cp -Rp data backup")
 	for _, script := range []string{"", "mv data moved; mv moved data", "sleep 0.2; chmod -R go-rwx data", ""} {
+		if strings.Contains(script, "chmod") && !d.hasBirthTimes() {
+			continue
+		}
 		d.runShell(script)
 		d.requireStale(false)
 	}
@@ -107,10 +186,8 @@ func TestIntactDirectoryIsNotStale(t *testing.T) {
 func TestVersion1DirectoryIsMigrated(t *testing.T) {
 	d := newRealDirectory(t)
 	d.runSession("")
-	encoded := append(append([]byte("VLTRDIR\x01"), d.chain.Genesis.NetworkID[:]...), 0, 0, 0)
-	encoded = binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
-	require.NoError(t, os.WriteFile(filepath.Join(d.options.Directory, "metadata"), encoded, 0o600))
-	d.runShell("rm data/*.seal")
+	d.convertToVersion1()
+	d.runShell("sleep 0.2; cp -Rp data unused; mv data moved; mv moved data")
 	recovery := d.requireStale(false)
 	d.chain.RequireRoot(t, recovery.State, 2)
 	require.NotEmpty(t, recovery.Records)

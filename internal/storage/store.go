@@ -99,6 +99,7 @@ type Store struct {
 
 	metadataMutex sync.Mutex
 	metadata      metadata
+	isSealed      bool // Open has written its seal
 
 	walMutex sync.Mutex
 	wal      *wal.Log
@@ -259,17 +260,25 @@ func (s *Store) GetDiskUsage() int64 {
 	return usage
 }
 
-// Close abandons an image that is being written and releases the directory. It syncs nothing.
+// Close abandons an image that is being written, closes the seal unless a write has failed, and releases
+// the directory. It syncs no record.
 func (s *Store) Close() error {
 	s.stopImageWriter()
 	for _, mutex := range []*sync.Mutex{&s.logMutex, &s.walMutex, &s.metadataMutex} {
 		mutex.Lock()
 		defer mutex.Unlock()
 	}
-	if previous := s.failure.Swap(&ErrClosed); previous == &ErrClosed {
+	previous := s.failure.Swap(&ErrClosed)
+	if previous == &ErrClosed {
 		return nil
 	}
 	var errs []error
+	if previous == nil && s.isSealed {
+		defer s.startWatchdog()()
+		if err := s.closeSeal(); err != nil {
+			s.options.Logger.Warn("the clean stop is not recorded, so the next start treats it as a crash", "error", err)
+		}
+	}
 	if s.wal != nil {
 		errs = append(errs, s.wal.Close())
 	}

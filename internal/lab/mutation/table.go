@@ -221,6 +221,11 @@ var mutations = []mutation{
 	{"R13 a copy has the original's seal", "storage/seal.go", "", "case actual != expected:", "case false:"},
 	{"R13 a missing seal is no copy", "storage/seal.go", "", "return fmt.Errorf(\"%w: %s is missing\", ErrCopied, path)", "return nil"},
 	{"R13 a restored write-ahead log is not detected", "storage/seal.go", "", "if actual.changeNanos > max(", "if false && actual.changeNanos > max("},
+	{"R13 an open seal survives chown", "storage/seal.go", "", "case string(content) != closedSeal:", "case false && string(content) != closedSeal:"},
+	{"R13 a recreated seal survives chown", "storage/seal.go", "", "case birthNanos > found.seal.modifyNanos:", "case false:"},
+	{"R13 a stop seals a restore", "storage/seal.go", "", "s.metadata); errors.Is(err, ErrCopied) {\n		return nil\n	} else if err != nil {", "s.metadata); err != nil && !errors.Is(err, ErrCopied) {"},
+	{"R13 a copy of version 1 with old times is not detected", "storage/seal.go", "", "checkWriteTimes(walFiles, newestWriteNanos)", "checkWriteTimes(nil, newestWriteNanos)"},
+	{"R13 a copy of version 1 with new times is not detected", "storage/open.go", "", "number > 0 && age > 0", "false"},
 	{"R13 a migrated log claims all reservations", "storage/open.go", "", "found.isVouched || found.sealNumber == 0", "found.isVouched"},
 	{"R13 damage sets no stale mark", "storage/open.go", "", "found.isStale || len(causes) > 0", "found.isStale"},
 

@@ -61,7 +61,7 @@ func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	}
 	var err error
 	c.Genesis, err = genesis.NewWithTestWallets(genesis.Options{
-		Validators: validators, TimeMillis: 1_800_000_000_000, ImageInterval: options.ImageInterval, PeakRate: 10 * options.PaymentCount,
+		Validators: validators, TimeMillis: 1_700_000_000_000, ImageInterval: options.ImageInterval, PeakRate: 10 * options.PaymentCount,
 	}, options.WalletCount)
 	require.NoError(t, err)
 	for index := range validators {
