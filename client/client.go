@@ -47,9 +47,10 @@ type Config struct {
 
 	// OnDeclined and OnContested, if not nil, are called at most once per submission, on its goroutine
 	// and before its outcome. Both report unverified claims: show them, and wait for the outcome.
-	// OnDeclined gets a decline, after which the client asks the network to refuse the payment.
+	// Setting either costs up to 20 lookups per second.
+	// OnDeclined gets the first decline, or a payment that waits for an earlier one of its payer.
 	OnDeclined func(Decline)
-	// OnContested gets a payment that has a rival. Setting it costs up to 20 lookups per second.
+	// OnContested gets a payment that has a rival.
 	OnContested func(payment.ID)
 }
 

@@ -209,6 +209,7 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 		case time.Now().Before(deadline) && request.Context().Err() == nil:
 			continue
 		default:
+			response.IsBehindGap = signed.Sequence > f.getAccount().NextSequence
 			writeJSON(writer, http.StatusAccepted, response)
 		}
 		return

@@ -8,17 +8,21 @@ import (
 )
 
 const (
-	// A submission waits for the outcome, so only a lookup can show a rival earlier.
+	// A submission waits for the outcome, so only a lookup can show a rival or a sequence gap earlier.
 	contestedPollInterval = 100 * time.Millisecond
 	// maxContestedPollRate limits the lookups per second of one Client.
 	maxContestedPollRate = 20
 )
 
+const codeEarlierPending = "earlier_payment_pending"
+
 // Decline is a gateway's unverified claim that a payment cannot be paid now. It is not an outcome.
 type Decline struct {
 	PaymentID payment.ID
-	Code      string // insufficient_funds, deposit_too_small or amount_too_large
-	Detail    string
+	// Code is earlier_payment_pending, or one after which the client asks the network to refuse the payment:
+	// insufficient_funds, deposit_too_small or amount_too_large.
+	Code   string
+	Detail string
 }
 
 // isVoidable reports whether code is a decline that a void with payment.AuthorityUnpayable makes irrevocable.
@@ -26,8 +30,8 @@ func isVoidable(code string) bool {
 	return code == "insufficient_funds" || code == "deposit_too_small" || code == "amount_too_large"
 }
 
-// pollContested looks the payment up at the gateway of the latest request until it has a rival or ctx ends.
-func (s *submission) pollContested(ctx context.Context) {
+// pollNotices looks the payment up at the gateway of the latest request until a notice is due or ctx ends.
+func (s *submission) pollNotices(ctx context.Context) {
 	c := s.client
 	ticker := time.NewTicker(contestedPollInterval)
 	defer ticker.Stop()
@@ -38,29 +42,30 @@ func (s *submission) pollContested(ctx context.Context) {
 			return
 		}
 		c.mutex.Lock()
-		gateway, isNeeded := c.config.Gateways[s.latestGateway], s.result.ContestedAt.IsZero() && s.decline == nil
+		gateway, isNeeded := c.config.Gateways[s.latestGateway], s.result.ContestedAt.IsZero() && s.decline == nil && !s.isBehindGap
 		c.mutex.Unlock()
 		if !isNeeded {
 			return
 		}
 		if c.contestedLimiter.Allow() {
-			go s.lookUpContested(ctx, gateway) // A gateway that stalls must not delay the lookups at the next one.
+			go s.lookUpNotices(ctx, gateway) // A gateway that stalls must not delay the lookups at the next one.
 		}
 	}
 }
 
-func (s *submission) lookUpContested(ctx context.Context, gateway string) {
-	if response, err := fetchJSON[payment.Response](ctx, s.client, gateway+"/v1/payments/"+s.id.String()); err == nil && response.IsContested {
+func (s *submission) lookUpNotices(ctx context.Context, gateway string) {
+	if response, err := fetchJSON[payment.Response](ctx, s.client, gateway+"/v1/payments/"+s.id.String()); err == nil && (response.IsContested || response.IsBehindGap) {
 		s.client.mutex.Lock()
 		defer s.client.mutex.Unlock()
-		s.recordContested()
+		s.recordNotices(&response)
 		s.wakeCaller()
 	}
 }
 
-// recordContested ignores a rival that can be the void of this submission. It requires the mutex.
-func (s *submission) recordContested() {
-	if s.result.ContestedAt.IsZero() && s.void == nil && s.decline == nil {
+// recordNotices ignores a rival that can be the void of this submission. It requires the mutex.
+func (s *submission) recordNotices(response *payment.Response) {
+	s.isBehindGap = s.isBehindGap || response.IsBehindGap && s.void == nil
+	if response.IsContested && s.result.ContestedAt.IsZero() && s.void == nil && s.decline == nil {
 		s.result.ContestedAt = time.Now()
 	}
 }
@@ -75,17 +80,24 @@ func (s *submission) deliverNotices(ctx context.Context) {
 	}
 	if decline := s.decline; decline != nil && !s.isDeclineDelivered {
 		s.isDeclineDelivered = true
-		c.runUnlocked(func() {
-			if s.onDeclined != nil {
-				s.onDeclined()
-			}
-			if c.config.OnDeclined != nil {
-				c.config.OnDeclined(*decline)
-			}
-		})
+		if s.onDeclined != nil {
+			c.runUnlocked(s.onDeclined)
+		}
+		s.reportDecline(*decline)
 		if ctx.Err() == nil {
 			close(s.voidAllowed)
 		}
+	}
+	if s.isBehindGap {
+		s.reportDecline(Decline{PaymentID: s.id, Code: codeEarlierPending, Detail: errBehindGap.Error()})
+	}
+}
+
+// reportDecline passes the first decline to Config.OnDeclined.
+func (s *submission) reportDecline(decline Decline) {
+	if c := s.client; !s.isDeclineReported && c.config.OnDeclined != nil {
+		s.isDeclineReported = true
+		c.runUnlocked(func() { c.config.OnDeclined(decline) })
 	}
 }
 

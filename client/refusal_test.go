@@ -291,3 +291,18 @@ func TestWalletRecoversFromAFalseReason(t *testing.T) {
 		requireSend(t, wallet, newRequest(1, 3), "final", 0)
 	})
 }
+
+func TestSequenceGapIsReportedAndIsNoRefusal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		c, signed := f.newClient(t, f.serveHonestly), f.signPayment(1, 1)
+		var codes []string
+		c.config.OnDeclined = func(decline Decline) { codes = append(codes, decline.Code) }
+		_, err := c.Submit(t.Context(), signed, ExpectAnySale())
+		requireOutcome(t, err, "unknown")
+		if requireErrorText(t, err, "waits for an earlier payment of the payer"); !slices.Equal(codes, []string{"earlier_payment_pending"}) {
+			t.Errorf("OnDeclined has received %v, expected earlier_payment_pending once", codes)
+		}
+		requireSubmit(t, c, *f.signPayment(0, 1), "final")
+		requireSubmit(t, c, *signed, "final")
+	})
+}

@@ -153,6 +153,8 @@ func describePending(response *payment.Response) error {
 		return errForgotten
 	case response.IsContested:
 		return errContested
+	case response.IsBehindGap:
+		return errBehindGap
 	default:
 		return errPending
 	}
@@ -165,9 +167,7 @@ func (s *submission) recordReply(request failover.Request, result *reply) bool {
 	defer c.mutex.Unlock()
 	now, gateway := time.Now(), c.config.Gateways[request.Gateway]
 	if s.attempt.GetVerdict() == failover.VerdictOpen {
-		if result.response.IsContested {
-			s.recordContested()
-		}
+		s.recordNotices(&result.response)
 		switch {
 		case result.answer.Kind == failover.AnswerVerified:
 			s.result.setOutcome(&result.response, result.evidence, gateway)
@@ -197,7 +197,8 @@ func rankCause(err error) int {
 		return 4
 	case errors.Is(err, ErrUnproven):
 		return 3
-	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
+	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errBehindGap),
+		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
 		return 2
 	case hasStatus, errors.Is(err, ErrWrongNetwork):
 		return 1

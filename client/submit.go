@@ -37,6 +37,7 @@ type Result struct {
 var (
 	errPending   = errors.New("the payment is pending")
 	errContested = errors.New("the payment is pending and has a rival")
+	errBehindGap = errors.New("the payment waits for an earlier payment of the payer, which its shop can submit and the payer can cancel")
 	errForgotten = errors.New("the coin is spent, and the gateway no longer knows by which payment")
 	errNoAnswer  = errors.New("no gateway answered in time")
 	errClosed    = errors.New("the client is closed")
@@ -60,6 +61,7 @@ type submission struct {
 	decliningGateways                        []int
 	voidAllowed                              chan struct{} // set with decline, and closed after its delivery
 	isDeclineDelivered, isContestedDelivered bool
+	isBehindGap, isDeclineReported           bool
 }
 
 // Submit sends a signed payment to the gateways, hedging and failing over with identical bytes, until
@@ -103,10 +105,10 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	s.attempt = c.terminal.Begin(now, deadline)
-	if c.config.OnContested != nil && s.void == nil {
+	if (c.config.OnContested != nil || c.config.OnDeclined != nil) && s.void == nil {
 		pollContext, cancel := context.WithCancel(ctx)
 		defer cancel()
-		go s.pollContested(pollContext)
+		go s.pollNotices(pollContext)
 	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -168,6 +170,9 @@ func (s *submission) getError() error {
 }
 
 func (s *submission) newUnknownError(cause error) error {
+	if s.isBehindGap && !errors.Is(cause, errBehindGap) {
+		cause = fmt.Errorf("%w; a gateway claims that %w", cause, errBehindGap)
+	}
 	if s.decline != nil {
 		cause = fmt.Errorf("a gateway claims %s, and the refusal is not verified: %w", s.decline.Code, cause)
 	}

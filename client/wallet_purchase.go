@@ -196,7 +196,7 @@ func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing 
 }
 
 func (w *Wallet) newBlockedError(entry *walletEntry, cause string) error {
-	return &DeclinedError{Code: "earlier_payment_pending", Detail: fmt.Sprintf("payment %s with sequence number %d %s", w.computeID(entry), entry.Signed.Sequence, cause)}
+	return &DeclinedError{Code: codeEarlierPending, Detail: fmt.Sprintf("payment %s with sequence number %d %s", w.computeID(entry), entry.Signed.Sequence, cause)}
 }
 
 // awaitAll releases the mutex while it waits.

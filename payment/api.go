@@ -15,6 +15,7 @@ type Response struct {
 	Reason       Reason `json:"reason,omitempty" doc:"conflict or expired, if the status is refused"`
 	Epoch        uint64 `json:"epoch,omitempty" doc:"Number of a checkpoint whose snapshot reflects the outcome"`
 	IsContested  bool   `json:"contested,omitempty" doc:"The pending payment has a known rival"`
+	IsBehindGap  bool   `json:"behind_gap,omitempty" doc:"The pending payment waits for an earlier sequence number of the payer"`
 	IsForgotten  bool   `json:"forgotten,omitempty" doc:"The coin is spent, and this validator does not know by which payment"`
 	Attestations []byte `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
 }
@@ -31,6 +32,9 @@ func (r *Response) AppendJSON(buffer []byte) []byte {
 	}
 	if r.IsContested {
 		buffer = append(buffer, `,"contested":true`...)
+	}
+	if r.IsBehindGap {
+		buffer = append(buffer, `,"behind_gap":true`...)
 	}
 	if r.IsForgotten {
 		buffer = append(buffer, `,"forgotten":true`...)

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -126,9 +124,6 @@ func newPaymentSubmitCommand() *cobra.Command {
 				}
 				start := time.Now()
 				result, err := session.Submit(session.ctx, &signed, expected)
-				if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown {
-					err = fmt.Errorf("%w%s", err, session.describeSequenceGap(command.Context(), &signed))
-				}
 				return printOutcome(command, &signed, result, err, start)
 			})
 		},
@@ -136,17 +131,6 @@ func newPaymentSubmitCommand() *cobra.Command {
 	flags.addFlags(command, 5*time.Second)
 	sale.addFlags(command)
 	return command
-}
-
-// describeSequenceGap returns a suffix for an unknown outcome, which is empty unless signed waits for an earlier payment.
-func (s clientSession) describeSequenceGap(ctx context.Context, signed *payment.Signed) string {
-	const accountTimeout = 500 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
-	defer cancel()
-	if account, err := s.GetAccount(ctx, signed.Payer); err == nil && account.NextSequence < signed.Sequence {
-		return fmt.Sprintf("; it has sequence number %d and waits for the payer's payment with %d, which the payer can cancel", signed.Sequence, account.NextSequence)
-	}
-	return ""
 }
 
 func newPaymentLookupCommand() *cobra.Command {

@@ -191,7 +191,7 @@ func checkSeries(f *payerFixture) {
 		paths = append(paths, f.signPayment(strconv.Itoa(index), f.createRequest("1"), "--keep-signed"))
 	}
 	f.requireOutput(cli.ExitRefused, "earlier_payment_pending", "payment", "send", f.createRequest("8"), "--key", f.key, "--keep-signed")
-	expectFailure(f.T, runVoltra(f.T, "payment", "submit", paths[1], "--timeout", "1s", "--genesis", f.network.GetManifest().GenesisPath, "--gateway", f.url), cli.ExitUnknown, "waits for the payer's payment with 0")
+	expectFailure(f.T, runVoltra(f.T, "payment", "submit", paths[1], "--timeout", "2s", "--genesis", f.network.GetManifest().GenesisPath, "--gateway", f.url), cli.ExitUnknown, "provisional (earlier_payment_pending)")
 	for _, path := range paths {
 		f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", path)
 	}

@@ -81,7 +81,7 @@ func (s *Server) findPayment(id payment.ID) (response payment.Response, isKnown 
 // findRecord reads the open submissions, the recent outcomes and the store in that order. A payment
 // enters each of them before it leaves the previous one, so a known payment is never missed.
 func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown bool) {
-	isOpen, isContested := s.submissions.findPayment(id)
+	response, isOpen := s.submissions.findPayment(id)
 	outcome, isRecent := s.outcomes.findOutcome(id)
 	if outcome.Status != payment.StatusPending {
 		return newResponse(outcome), true
@@ -89,7 +89,8 @@ func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown b
 	if epoch, isStored := s.config.Backend.FindPayment(id); isStored {
 		return newResponse(newFinalOutcome(id, epoch)), true
 	}
-	return payment.Response{PaymentID: id, IsContested: isContested, IsForgotten: isRecent}, isOpen || isRecent
+	response.IsForgotten = isRecent
+	return response, isOpen || isRecent
 }
 
 func (s *Server) limitWait(waitMillis int64) time.Duration {

@@ -28,8 +28,13 @@ type openPayment struct {
 	startTime       time.Time
 	submissionCount int
 	isContested     bool
+	isBehindGap     bool // by the latest reply
 	hasFollowUp     bool
 	isMeasured      bool
+}
+
+func (p *openPayment) recordObstacles(reply *gateway.Reply) {
+	p.isContested, p.isBehindGap = p.isContested || reply.IsContested, reply.IsBehindGap
 }
 
 // openSubmission is a submission that awaits its reply.
@@ -97,7 +102,7 @@ func (t *submissionTable) closeSubmission(now time.Time, reply *gateway.Reply, a
 		open.hasFollowUp = false
 		t.followUpCount--
 	}
-	open.isContested = open.isContested || reply.IsContested
+	open.recordObstacles(reply)
 	if reply.Outcome.Status == payment.StatusFinal && !open.isMeasured {
 		open.isMeasured, closed.finalityTime = true, age
 	}
@@ -118,20 +123,23 @@ func (t *submissionTable) closeSubmission(now time.Time, reply *gateway.Reply, a
 	return closed, true
 }
 
-// markContested records an interim reply.
-func (t *submissionTable) markContested(requestID uint64) {
+func (t *submissionTable) recordInterim(reply *gateway.Reply) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if submission, isOpen := t.submissions[requestID]; isOpen {
-		submission.payment.isContested = true
+	if submission, isOpen := t.submissions[reply.RequestID]; isOpen {
+		submission.payment.recordObstacles(reply)
 	}
 }
 
-func (t *submissionTable) findPayment(id payment.ID) (isOpen, isContested bool) {
+// findPayment returns the response about a pending payment.
+func (t *submissionTable) findPayment(id payment.ID) (response payment.Response, isOpen bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	open := t.payments[id]
-	return open != nil, open != nil && open.isContested
+	if open == nil {
+		return payment.Response{PaymentID: id}, false
+	}
+	return payment.Response{PaymentID: id, IsContested: open.isContested, IsBehindGap: open.isBehindGap}, true
 }
 
 func (t *submissionTable) listRequestIDs() []uint64 {
@@ -154,7 +162,7 @@ func (s *Server) PublishReplies(replies []gateway.Reply) {
 			continue
 		}
 		if reply.IsInterim {
-			s.submissions.markContested(reply.RequestID)
+			s.submissions.recordInterim(reply)
 			continue
 		}
 		if reply.Outcome.Status != payment.StatusPending || reply.IsForgotten {

@@ -150,7 +150,7 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	reply.Outcome.ID = submitted.ID
 	response := newResponse(reply.Outcome)
 	if response.Status == payment.StatusPending {
-		response.IsContested, response.IsForgotten = reply.IsContested, reply.IsForgotten
+		response.IsContested, response.IsBehindGap, response.IsForgotten = reply.IsContested, reply.IsBehindGap, reply.IsForgotten
 	} else {
 		response.Attestations = payment.EncodeAttestations(reply.Attestations)
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// AdmissionTimeout is how long a payment waits for a credit that other validators have already reported final.
 	AdmissionTimeout = time.Second
+	// gapReportDelay is how long a payment waits for a predecessor that is on its way through another gateway, before its terminal is told.
+	gapReportDelay = 500 * time.Millisecond
 	// MaxSequenceGap is the most payments that one payer can have in flight.
 	MaxSequenceGap = 1 << 14
 	// The room for payments of priorityBlocked is baseBlockedRoom, and blockedRoomPerPriority more for each level
@@ -141,6 +143,13 @@ func (g *Gateway) choosePriority(spend *lane.Payment, hasEntry bool) Priority {
 		return chain.getPriority(spend)
 	}
 	return priorityBlocked
+}
+
+// isBehindGap reports whether a payment has waited gapReportDelay, and an earlier coin of its payer still has no usable entry.
+func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
+	spend := tracked.watch.Payment
+	return tracked.isCounted && tracked.priority == priorityBlocked && now.Sub(tracked.times.startedAt) >= gapReportDelay &&
+		spend.Sequence > g.chains.getChain(spend).nextSequence
 }
 
 func (g *Gateway) hasRoomForBlocked(spend *lane.Payment) bool {

@@ -144,3 +144,17 @@ func TestOutdatedAccountCausesNoDecline(t *testing.T) {
 		}
 	}
 }
+
+func TestGapIsReportedOnceWhileTheRequestWaits(t *testing.T) {
+	f := newFixture(t)
+	f.submitPayment(f.createPayment(1, setSequence(1)))
+	f.addEntry(0, f.createPayment(2), snow.Voted)
+	f.submitPayment(f.createPayment(2, setSequence(1)))
+	if f.runFor(gapReportDelay - testTick); len(f.interims) > 0 {
+		t.Fatalf("interim replies before gapReportDelay: %+v", f.interims)
+	}
+	f.runFor(2 * gapReportDelay)
+	if f.expectNoReply(); len(f.interims) != 1 || !f.interims[0].IsBehindGap || f.interims[0].IsContested {
+		t.Errorf("interim replies are %+v, expected one for the payment whose predecessor has no entry", f.interims)
+	}
+}

@@ -102,11 +102,12 @@ type trackedPayment struct {
 }
 
 type request struct {
-	id         uint64
-	deadline   time.Time
-	attested   *collection // nil if the terminal requests no attestations, else &storage
-	knowsRival bool        // it has had its interim reply
-	storage    collection
+	id       uint64
+	deadline time.Time
+	attested *collection // nil if the terminal requests no attestations, else &storage
+	// knowsRival and knowsGap mean that it has had that interim reply.
+	knowsRival, knowsGap bool
+	storage              collection
 }
 
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
@@ -281,7 +282,7 @@ func (g *Gateway) listEntries(spend *lane.Payment) []snow.Entry {
 	return g.entries
 }
 
-// answerRequests replies to the requests that are complete or due, and tells the others of a rival.
+// answerRequests replies to the requests that are complete or due, and tells the others of a rival or a gap.
 func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 	if !tracked.admitBy.IsZero() {
 		return
@@ -292,6 +293,7 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 	tracked.requests = slices.DeleteFunc(tracked.requests, func(waiting *request) bool {
 		reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
 		isComplete := tracked.hasOutcome
+		reply.IsBehindGap = g.isBehindGap(now, tracked)
 		if tracked.hasOutcome {
 			reply.Outcome, reply.IsContested = tracked.outcome, false
 			reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
@@ -306,8 +308,8 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 			}
 			reply.Stages = tracked.takeStages(now)
 		} else if now.Before(waiting.deadline) {
-			if reply.IsContested && !waiting.knowsRival {
-				waiting.knowsRival, reply.IsInterim = true, true
+			if reply.IsContested && !waiting.knowsRival || reply.IsBehindGap && !waiting.knowsGap {
+				waiting.knowsRival, waiting.knowsGap, reply.IsInterim = waiting.knowsRival || reply.IsContested, waiting.knowsGap || reply.IsBehindGap, true
 				g.onReply(reply)
 			}
 			return false

@@ -25,7 +25,7 @@ func (g *Gateway) observePayment(now time.Time, submission Submission) {
 		g.byID[observed.ID], g.tracked = tracked, append(g.tracked, tracked)
 		g.config.Watcher.Start(&tracked.watch)
 	}
-	waiting := &request{id: submission.RequestID, deadline: submission.Deadline, knowsRival: true}
+	waiting := &request{id: submission.RequestID, deadline: submission.Deadline, knowsRival: true, knowsGap: true}
 	waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
 	tracked.requests = append(tracked.requests, waiting)
 	if tracked.hasOutcome { // A late wait does not wait for a tick as well.

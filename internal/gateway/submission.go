@@ -31,7 +31,9 @@ type Reply struct {
 	RequestID   uint64
 	Outcome     payment.Outcome
 	IsContested bool
-	// IsInterim marks a reply that only reports a rival. The request stays open, and gets at most one of these.
+	// IsBehindGap means that an earlier coin of the payer has no entry that can become final.
+	IsBehindGap bool
+	// IsInterim marks a reply that only reports a rival or a gap. The request stays open, and gets at most one for each.
 	IsInterim bool
 	// IsForgotten means that the coin is spent by a payment that is past retention.
 	IsForgotten bool

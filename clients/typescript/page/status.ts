@@ -15,6 +15,7 @@ const CAUSE_TEXTS: Record<string, string> = {
   unknown_payer: "The customer has insufficient funds.",
   deposit_too_small: "The amount is below the minimum of the shop's first payment.",
   sequence_too_far: "The customer's wallet is out of step with the network.",
+  earlier_payment_pending: "The customer's wallet has an earlier payment that no shop has submitted.",
   conflict: "The customer's wallet spent the same coin elsewhere.",
   expired: "The payment has expired.",
 };

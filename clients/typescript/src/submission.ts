@@ -47,6 +47,8 @@ type Outcome = Claim & { reason: string; gateway: string };
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 /** After these declines a void turns the decline into a refusal. */
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
+const GAP_CODE = "earlier_payment_pending";
+const GAP_REMARK = "; it waits for an earlier payment of the payer, which its shop can submit and the payer can cancel";
 const MIN_LOOKUP_INTERVAL_MILLIS = 100;
 const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
 const LOOKUP_TIMEOUT_MILLIS = 1000;
@@ -61,6 +63,8 @@ export class Submission {
   #declineCode = "";
   #clockRemark = "";
   #isContested = false;
+  #isBehindGap = false;
+  #isDeclineReported = false;
   #hasEnded = false;
   #lastGateway = "";
   #signatureCheck: Promise<boolean> | undefined;
@@ -77,13 +81,14 @@ export class Submission {
   async awaitResult(): Promise<Result> {
     const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
     const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
-    if (watch) void this.#watchForRival(watch.signal);
+    if (watch) void this.#pollNotices(watch.signal);
     const verdict = await new Attempt({ ranking, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
     this.#hasEnded = true;
     watch?.abort();
     const code = this.#declineCode;
     if (verdict.kind === "unknown") {
-      throw new OutcomeUnknownError(paymentId, `${verdict.detail}${code && `; a gateway declined it with ${code}`}${this.#clockRemark}`, code);
+      const remarks = `${code && `; a gateway declined it with ${code}`}${this.#isBehindGap ? GAP_REMARK : ""}${this.#clockRemark}`;
+      throw new OutcomeUnknownError(paymentId, verdict.detail + remarks, code || (this.#isBehindGap ? GAP_CODE : ""));
     }
     const { status, reason, epoch, gateway } = verdict.value;
     if (status === "final") {
@@ -104,22 +109,31 @@ export class Submission {
     return !this.#isContested && !this.cancellationBody && this.#voidRecipients.size === 0;
   }
 
-  #recordRival(body: JsonResponse["body"]): void {
+  #reportDecline(code: string): void {
+    if (!this.#isDeclineReported) this.#sendNotice({ paymentId: this.paymentId, kind: "declined", code });
+    this.#isDeclineReported = true;
+  }
+
+  #recordNotices(body: JsonResponse["body"]): void {
+    if (body.behind_gap === true) {
+      this.#isBehindGap = true;
+      this.#reportDecline(GAP_CODE);
+    }
     if (body.contested !== true || !this.#isWatching()) return;
     this.#isContested = true;
     this.#sendNotice({ paymentId: this.paymentId, kind: "contested" });
   }
 
-  /** A gateway holds a submission until its outcome, but a lookup shows a rival at once. */
-  async #watchForRival(signal: AbortSignal): Promise<void> {
+  /** A gateway holds a submission until its outcome, but a lookup shows a rival or a sequence gap at once. */
+  async #pollNotices(signal: AbortSignal): Promise<void> {
     for (let interval = MIN_LOOKUP_INTERVAL_MILLIS; ; interval = Math.min(1.25 * interval, MAX_LOOKUP_INTERVAL_MILLIS)) {
       await waitMillis(interval, signal);
-      if (signal.aborted || !this.#isWatching()) return;
+      if (signal.aborted || !this.#isWatching() || this.#isBehindGap) return;
       if (!this.context.ranking.takeLookup()) continue;
       // One lookup at a time: stalled ones would take the connections that a browser needs for hedges.
       const url = `${this.#lastGateway}/v1/payments/${this.paymentId}`;
       const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(url, lookupSignal)).catch(() => undefined);
-      if (response) this.#recordRival(response.body);
+      if (response) this.#recordNotices(response.body);
     }
   }
 
@@ -153,7 +167,7 @@ export class Submission {
     if (code === "expired") this.#recordClock(response);
     if (this.#declineCode) return;
     this.#declineCode = code;
-    this.#sendNotice({ paymentId: this.paymentId, kind: "declined", code });
+    this.#reportDecline(code);
   }
 
   /** A signer whose clock lags makes payments that have already expired. */
@@ -183,7 +197,7 @@ export class Submission {
     const { body } = response;
     const { status, epoch = 0, attestations = "" } = body;
     if (status === "pending") {
-      this.#recordRival(body);
+      this.#recordNotices(body);
       return { kind: "pending", detail: "the payment is pending" };
     }
     if (body.payment_id !== paymentId || (status !== "final" && status !== "refused") || typeof epoch !== "number" || typeof attestations !== "string") {

@@ -20,6 +20,7 @@ const behaviors = {
   toppedUp: (id, attestors, { route }) => (route === "voids" ? attestOutcome(id, "final", attestors) : behaviors.decline()),
   forgeRefusal: (id) => attestOutcome(id, "refused", [0, 1]),
   contested: (id, attestors, { method }) => (method === "GET" ? [202, { status: "pending", contested: true }] : behaviors.stall()),
+  behindGap: (id, attestors, { method }) => (method === "GET" ? [202, { status: "pending", behind_gap: true }] : behaviors.stall()),
   expired: () => [422, { code: "expired" }, { date: new Date(Date.now() + 600_000).toUTCString() }],
   invalidSignature: () => [400, { code: "invalid_signature" }],
   otherNetwork: (id) => (id ? behaviors.invalidSignature() : behaviors.account()),
@@ -99,6 +100,14 @@ describe("submitPayment", { concurrency: true }, () => {
     const onNotice = (notice) => (notices.push(notice), controller.abort());
     await assert.rejects(client.submitPayment(signed, sale, { onNotice, signal: controller.signal }), { name: "OutcomeUnknownError" });
     assert.deepEqual(notices, [{ paymentId, kind: "contested" }]);
+  });
+
+  test("reports a sequence gap, and sends no void for it", async (context) => {
+    const { client, voids } = await startClient(context, "behindGap");
+    const [controller, notices, code] = [new AbortController(), [], "earlier_payment_pending"];
+    const onNotice = (notice) => (notices.push(notice), controller.abort());
+    await assert.rejects(client.submitPayment(signed, sale, { onNotice, signal: controller.signal }), { name: "OutcomeUnknownError", code });
+    assert.deepEqual([notices, voids], [[{ paymentId, kind: "declined", code }], []]);
   });
 
   test("refuses a signature that is invalid here too", async (context) => {

@@ -7,6 +7,8 @@ import { formatPayment, hasValidSignature } from "./payment.js";
 import { formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
+const GAP_CODE = "earlier_payment_pending";
+const GAP_REMARK = "; it waits for an earlier payment of the payer, which its shop can submit and the payer can cancel";
 const MIN_LOOKUP_INTERVAL_MILLIS = 100;
 const MAX_LOOKUP_INTERVAL_MILLIS = 2000;
 const LOOKUP_TIMEOUT_MILLIS = 1000;
@@ -22,6 +24,8 @@ export class Submission {
     #declineCode = "";
     #clockRemark = "";
     #isContested = false;
+    #isBehindGap = false;
+    #isDeclineReported = false;
     #hasEnded = false;
     #lastGateway = "";
     #signatureCheck;
@@ -36,13 +40,14 @@ export class Submission {
         const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
-            void this.#watchForRival(watch.signal);
+            void this.#pollNotices(watch.signal);
         const verdict = await new Attempt({ ranking, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
         this.#hasEnded = true;
         watch?.abort();
         const code = this.#declineCode;
         if (verdict.kind === "unknown") {
-            throw new OutcomeUnknownError(paymentId, `${verdict.detail}${code && `; a gateway declined it with ${code}`}${this.#clockRemark}`, code);
+            const remarks = `${code && `; a gateway declined it with ${code}`}${this.#isBehindGap ? GAP_REMARK : ""}${this.#clockRemark}`;
+            throw new OutcomeUnknownError(paymentId, verdict.detail + remarks, code || (this.#isBehindGap ? GAP_CODE : ""));
         }
         const { status, reason, epoch, gateway } = verdict.value;
         if (status === "final") {
@@ -60,23 +65,32 @@ export class Submission {
     #isWatching() {
         return !this.#isContested && !this.cancellationBody && this.#voidRecipients.size === 0;
     }
-    #recordRival(body) {
+    #reportDecline(code) {
+        if (!this.#isDeclineReported)
+            this.#sendNotice({ paymentId: this.paymentId, kind: "declined", code });
+        this.#isDeclineReported = true;
+    }
+    #recordNotices(body) {
+        if (body.behind_gap === true) {
+            this.#isBehindGap = true;
+            this.#reportDecline(GAP_CODE);
+        }
         if (body.contested !== true || !this.#isWatching())
             return;
         this.#isContested = true;
         this.#sendNotice({ paymentId: this.paymentId, kind: "contested" });
     }
-    async #watchForRival(signal) {
+    async #pollNotices(signal) {
         for (let interval = MIN_LOOKUP_INTERVAL_MILLIS;; interval = Math.min(1.25 * interval, MAX_LOOKUP_INTERVAL_MILLIS)) {
             await waitMillis(interval, signal);
-            if (signal.aborted || !this.#isWatching())
+            if (signal.aborted || !this.#isWatching() || this.#isBehindGap)
                 return;
             if (!this.context.ranking.takeLookup())
                 continue;
             const url = `${this.#lastGateway}/v1/payments/${this.paymentId}`;
             const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(url, lookupSignal)).catch(() => undefined);
             if (response)
-                this.#recordRival(response.body);
+                this.#recordNotices(response.body);
         }
     }
     async #sendRequest(gateway, maxWaitMillis, signal) {
@@ -113,7 +127,7 @@ export class Submission {
         if (this.#declineCode)
             return;
         this.#declineCode = code;
-        this.#sendNotice({ paymentId: this.paymentId, kind: "declined", code });
+        this.#reportDecline(code);
     }
     #recordClock({ dateMillis }) {
         const lagSeconds = Math.round((dateMillis - Date.now()) / 1000);
@@ -138,7 +152,7 @@ export class Submission {
         const { body } = response;
         const { status, epoch = 0, attestations = "" } = body;
         if (status === "pending") {
-            this.#recordRival(body);
+            this.#recordNotices(body);
             return { kind: "pending", detail: "the payment is pending" };
         }
         if (body.payment_id !== paymentId || (status !== "final" && status !== "refused") || typeof epoch !== "number" || typeof attestations !== "string") {
