@@ -233,7 +233,9 @@ func (v *validator) sendReply(reply gateway.Reply) {
 		return
 	}
 	if reply.IsInterim { // as if the terminal looked the payment up at this moment
-		v.sendToTerminal(request, 0, request.sale.recordContested)
+		if reply.IsContested {
+			v.sendToTerminal(request, 0, request.sale.recordContested)
+		}
 		return
 	}
 	delete(v.process.requests, reply.RequestID)
