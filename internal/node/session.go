@@ -123,19 +123,21 @@ func buildTiming(configured config.Timing, sampleSize int) replica.Timing {
 func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error) {
 	n := s.node
 	configuration := replica.Config{
-		Genesis:         n.Genesis,
-		Self:            n.Self,
-		Keyring:         n.keyring,
-		Ledger:          recovery.State,
-		Store:           s.store,
-		Timing:          buildTiming(n.options.Config.Timing, n.Genesis.Parameters.SampleSize),
-		MaxMessageBytes: transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
-		Certificate:     recovery.Certificate,
-		IsStale:         recovery.IsStale,
-		IsVouched:       recovery.IsVouched,
-		RecoveredNumber: recovery.RecoveredNumber,
-		HasNoImage:      n.hasNoImage || n.archive != nil, // an image would leave a gap in the archive
-		Records:         recovery.Records,
+		Genesis:           n.Genesis,
+		Self:              n.Self,
+		Keyring:           n.keyring,
+		Ledger:            recovery.State,
+		Store:             s.store,
+		Timing:            buildTiming(n.options.Config.Timing, n.Genesis.Parameters.SampleSize),
+		MaxMessageBytes:   transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
+		Certificate:       recovery.Certificate,
+		IsStale:           recovery.IsStale,
+		IsVouched:         recovery.IsVouched,
+		RecoveredNumber:   recovery.RecoveredNumber,
+		Reservations:      recovery.Reservations,
+		HasStoppedCleanly: recovery.HasStoppedCleanly,
+		HasNoImage:        n.hasNoImage || n.archive != nil, // an image would leave a gap in the archive
+		Records:           recovery.Records,
 	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.
 	if n.options.EditTiming != nil {

@@ -60,6 +60,8 @@ type Store interface {
 	ReadCheckpoint(number uint64) (bundle []byte, isStored bool)
 	// SetStale stores the stale mark of R13, and Config.RecoveredNumber when it clears the mark. It is durable on return.
 	SetStale(isStale bool) error
+	// SaveReservations replaces Config.Reservations and clears Config.HasStoppedCleanly. It is durable on return.
+	SaveReservations(encoded []byte) error
 }
 
 // Config holds the dependencies of a Replica, and what its disk held at the start.
@@ -86,6 +88,9 @@ type Config struct {
 	IsVouched bool
 	// RecoveredNumber is the checkpoint at which the disk was last vouched for, migrated or cleared of a stale mark.
 	RecoveredNumber uint64
+	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that the same start then ended without a crash.
+	Reservations      []byte
+	HasStoppedCleanly bool
 	// HasNoImage means that state sync has just found no image, so that only the peers' logs remain.
 	HasNoImage bool
 	// Records is the write-ahead log.

@@ -39,6 +39,9 @@ type testDisk struct {
 	// staleMarkNumber is the number of stored checkpoints when the mark was last set.
 	staleMarkNumber int
 	recoveredNumber uint64
+	reservations    []byte
+	// hasSaved tells that the present start has saved reservations.
+	hasSaved, hasStoppedCleanly bool
 }
 
 func (d *testDisk) AppendCheckpoint(bundle, certificate []byte, _ *ledger.Transition) error {
@@ -62,11 +65,17 @@ func (d *testDisk) SetStale(isStale bool) error {
 	return nil
 }
 
+func (d *testDisk) SaveReservations(encoded []byte) error {
+	d.reservations, d.hasSaved, d.hasStoppedCleanly = encoded, true, false
+	return nil
+}
+
 func (*testDisk) FindSpend(payment.Coin) (payment.ID, uint64, bool) { return payment.ID{}, 0, false }
 
 // copyAfterPowerLoss returns a copy without the records that no output has waited for.
 func (d *testDisk) copyAfterPowerLoss() *testDisk {
 	copied := *d
+	copied.hasSaved = false
 	copied.bundles, copied.records = slices.Clone(d.bundles), slices.Clone(d.records[:d.syncedCount])
 	return &copied
 }
@@ -92,6 +101,8 @@ type testNetwork struct {
 	nextTicks     map[*Replica]time.Time
 	runsEveryTick bool
 	tickCount     int // of all replicas
+	// hasLongReservations gives a small network the reservations of a sampled one.
+	hasLongReservations bool
 }
 
 func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
@@ -135,8 +146,12 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
+		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly,
 	})
 	require.NoError(n.t, err)
+	if n.hasLongReservations {
+		require.NoError(n.t, restored.initializeLongReservations())
+	}
 	return restored
 }
 

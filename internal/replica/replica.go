@@ -103,7 +103,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.initializeContact(now)
 	r.freshness.members = make([]memberClock, len(r.peers))
 	r.startCheckpoint(now, nil)
-	r.initializeRestart(now, len(records) > 0)
+	if err := r.initializeRestart(now, len(records) > 0); err != nil {
+		return nil, err
+	}
 	if err := r.restoreRecords(records); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
 	}

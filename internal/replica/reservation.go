@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -13,11 +14,12 @@ import (
 // R13. A long downtime and a rollback leave the same disk. So a validator votes only in epochs that it has
 // *reserved* in the logs of quorum-1 others, and after a start their replies show up to which epoch it can have voted.
 //
-//	reservation:     last epoch, signature
-//	reservation ack: the last epoch that the sender has logged for the receiver
+//	reservation:     last epoch, start time, signature
+//	reservation ack: the last epoch and the start time that the sender has logged for the receiver
 //	record:          validator index, signature; the record's epoch is one above the last epoch
 //
-// That is two messages per peer and checkpoint, so only a network whose sample is all validators has reservations.
+// That is two messages per peer and checkpoint, so it serves a network whose sample is all validators.
+// long_reservation.go has the rules of the others.
 const (
 	reservationDomain = "voltra/reservation/1"
 	// reservedEpochCount epochs above the highest certificate are reserved: one more than are live, so that no checkpoint waits for acks.
@@ -31,15 +33,25 @@ const (
 // reservation has a signature that only its own validator verifies, when a peer shows it after a start.
 type reservation struct {
 	lastEpoch uint64
-	signature payment.Signature
+	// startMillis orders the starts of a validator with long reservations, and is 0 otherwise.
+	startMillis uint64
+	signature   payment.Signature
+}
+
+func (v *reservation) isLaterThan(other *reservation) bool {
+	return cmp.Or(cmp.Compare(v.lastEpoch, other.lastEpoch), cmp.Compare(v.startMillis, other.startMillis)) > 0
 }
 
 func (v *reservation) appendTo(message []byte) []byte {
-	return append(wire.AppendUvarint(message, v.lastEpoch), v.signature[:]...)
+	return append(wire.AppendUvarint(wire.AppendUvarint(message, v.lastEpoch), v.startMillis), v.signature[:]...)
+}
+
+func (v *reservation) encodeAck() []byte {
+	return wire.NewMessage(wire.KindReservationAck, v.lastEpoch, v.startMillis)
 }
 
 func readReservation(reader *wire.Reader) (read reservation) {
-	read.lastEpoch = reader.ReadUvarint()
+	read.lastEpoch, read.startMillis = reader.ReadUvarint(), reader.ReadUvarint()
 	reader.ReadInto(read.signature[:])
 	return read
 }
@@ -53,41 +65,47 @@ type reservationState struct {
 	ackedEpochs    []uint64
 	confirmedEpoch uint64
 	requestedAt    time.Time
-}
 
-func (r *Replica) hasReservations() bool {
-	parameters := &r.config.Genesis.Parameters
-	return parameters.SampleSize == parameters.ValidatorCount
+	long longReservationState
 }
 
 // isReserved reports whether this validator may vote with checkpoint number applied.
 func (r *Replica) isReserved(number uint64) bool {
-	return !r.hasReservations() || r.restart.reservations.confirmedEpoch >= number+liveEpochCount
+	return r.restart.reservations.confirmedEpoch >= number+liveEpochCount
 }
 
 // getReservedEpoch returns the last epoch that validator can have reserved here, unless that is below the applied checkpoint.
 func (r *Replica) getReservedEpoch(validator protocol.ValidatorIndex) uint64 {
-	return max(r.restart.reservations.logged[validator].lastEpoch, r.config.RecoveredNumber+lostEpochCount)
+	state, lostCount := &r.restart.reservations, uint64(lostEpochCount)
+	if state.long.isEnabled {
+		lostCount = r.countLongEpochs() // one above the last epoch of any lost reservation
+	}
+	return max(state.logged[validator].lastEpoch, r.config.RecoveredNumber+lostCount)
 }
 
 func (r *Replica) getOwnReservedEpoch() uint64 {
 	return r.restart.reservations.logged[r.config.Self].lastEpoch
 }
 
-func (r *Replica) computeReservationDigest(lastEpoch uint64) protocol.Hash {
-	return protocol.ComputeDigest(reservationDomain, r.config.Genesis.NetworkID, binary.BigEndian.AppendUint64(nil, lastEpoch))
+func (r *Replica) computeReservationDigest(signed *reservation) protocol.Hash {
+	content := binary.BigEndian.AppendUint64(nil, signed.lastEpoch)
+	if signed.startMillis != 0 {
+		content = binary.BigEndian.AppendUint64(content, signed.startMillis)
+	}
+	return protocol.ComputeDigest(reservationDomain, r.config.Genesis.NetworkID, content)
 }
 
-func (r *Replica) signReservation(lastEpoch uint64) reservation {
-	return reservation{lastEpoch, r.config.Keyring.Sign(r.computeReservationDigest(lastEpoch))}
+func (r *Replica) signReservation(signed reservation) reservation {
+	signed.signature = r.config.Keyring.Sign(r.computeReservationDigest(&signed))
+	return signed
 }
 
 // provesRollback reports whether a peer holds a reservation of this validator that the disk lacks.
 func (r *Replica) provesRollback(from protocol.ValidatorIndex, shown reservation) bool {
-	if shown.lastEpoch <= max(r.getOwnReservedEpoch(), r.restart.startNumber) || r.peers[from].isFaulty {
+	if !shown.isLaterThan(&r.restart.reservations.logged[r.config.Self]) || shown.lastEpoch <= r.restart.startNumber || r.peers[from].isFaulty {
 		return false
 	}
-	signed := protocol.SignedDigest{Signer: r.config.Self, Digest: r.computeReservationDigest(shown.lastEpoch), Signature: shown.signature}
+	signed := protocol.SignedDigest{Signer: r.config.Self, Digest: r.computeReservationDigest(&shown), Signature: shown.signature}
 	r.peers[from].isFaulty = !r.config.Keyring.Verify(signed)
 	return !r.peers[from].isFaulty
 }
@@ -112,14 +130,18 @@ func (r *Replica) restoreReservation(record protocol.Record) error {
 // tickReservation logs each reservation before it sends it, so no peer has a later one than an intact disk.
 // A follower reserves too, because its acks bind it as votes do.
 func (r *Replica) tickReservation(now time.Time) {
-	if !r.hasReservations() || !r.restart.canStore {
+	if !r.restart.canStore {
 		return
 	}
 	state, self := &r.restart.reservations, r.config.Self
+	if state.long.isEnabled {
+		r.tickLongReservation(now)
+		return
+	}
 	lastEpoch := max(r.catchUp.highestNumber+reservedEpochCount, r.getOwnReservedEpoch())
 	isNew := lastEpoch > r.getOwnReservedEpoch()
 	if isNew {
-		r.logReservation(self, r.signReservation(lastEpoch))
+		r.logReservation(self, r.signReservation(reservation{lastEpoch: lastEpoch}))
 	}
 	r.recordReservationAck(self, lastEpoch)
 	if !isNew && (state.confirmedEpoch >= lastEpoch || now.Sub(state.requestedAt) < reservationRetryInterval) {
@@ -139,19 +161,30 @@ func (r *Replica) tickReservation(now time.Time) {
 func (r *Replica) handleReservation(from protocol.ValidatorIndex, message []byte) {
 	state, reader := &r.restart.reservations, wire.NewReader(message[1:])
 	received := readReservation(&reader)
-	if reader.Finish() != nil || !r.hasReservations() || !r.restart.canStore || from == r.config.Self {
+	if reader.Finish() != nil || from == r.config.Self {
+		return
+	}
+	if state.long.isEnabled {
+		r.handleLongReservation(from, received)
+		return
+	}
+	if !r.restart.canStore || received.startMillis != 0 {
 		return
 	}
 	if received.lastEpoch > state.logged[from].lastEpoch && received.lastEpoch <= r.getOwnReservedEpoch()+1 {
 		r.logReservation(from, received)
 	}
-	r.output.SendAfterSync(wire.NewMessage(wire.KindReservationAck, state.logged[from].lastEpoch), from)
+	r.output.SendAfterSync(state.logged[from].encodeAck(), from)
 }
 
 func (r *Replica) handleReservationAck(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
-	if lastEpoch := reader.ReadUvarint(); reader.Finish() == nil && r.hasReservations() {
-		r.recordReservationAck(from, lastEpoch)
+	switch acked := (reservation{lastEpoch: reader.ReadUvarint(), startMillis: reader.ReadUvarint()}); {
+	case reader.Finish() != nil:
+	case r.restart.reservations.long.isEnabled:
+		r.recordLongAck(from, acked)
+	default:
+		r.recordReservationAck(from, acked.lastEpoch)
 	}
 }
 

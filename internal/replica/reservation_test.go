@@ -16,7 +16,7 @@ const scriptReservedEpoch = scriptStartNumber + reservedEpochCount
 // newLaggingScript returns a script of 7 validators whose network has stalled lag checkpoints after the start.
 func newLaggingScript(t *testing.T, lag uint64) *restartScript {
 	s := newRestartScript(t, 7)
-	s.machine.logReservation(0, s.machine.signReservation(scriptReservedEpoch))
+	s.machine.logReservation(0, s.machine.signReservation(reservation{lastEpoch: scriptReservedEpoch}))
 	s.drainOutput(0)
 	s.disks[0].syncedCount = len(s.disks[0].records)
 	s.machine = s.startValidator(0)
@@ -73,7 +73,7 @@ func TestOneSignedLaterReservationMakesADiskStale(t *testing.T) {
 		isForged, isStale bool
 	}{{scriptReservedEpoch, false, false}, {scriptReservedEpoch + 1, true, false}, {scriptReservedEpoch + 1, false, true}} {
 		s := newLaggingScript(t, 0)
-		shown := s.machine.signReservation(testCase.lastEpoch)
+		shown := s.machine.signReservation(reservation{lastEpoch: testCase.lastEpoch})
 		if testCase.isForged {
 			shown.signature[0] ^= 1
 		}

@@ -77,7 +77,7 @@ type replyCounts struct {
 	unreservedCount int
 }
 
-func (r *Replica) initializeRestart(now time.Time, hasRecords bool) {
+func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	r.restart = restartState{
 		nonce: r.random.Uint64(), startedAt: now, startNumber: r.header.Number, replies: make([]progressReply, len(r.peers)), hasNewReply: true,
 		queriedAt: now.Add(-firstQueryInterval), queryInterval: firstQueryInterval,
@@ -90,6 +90,10 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) {
 	if r.header.Number == 0 && !hasRecords {
 		r.lanes.firstOwnEpoch = firstBatchEpoch
 	}
+	if parameters := &r.config.Genesis.Parameters; parameters.SampleSize < parameters.ValidatorCount {
+		return r.initializeLongReservations()
+	}
+	return nil
 }
 
 func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []byte) {
@@ -204,8 +208,6 @@ func (r *Replica) evaluateStaleTest() (isStale, isComplete bool) {
 	switch {
 	case hasReplies && highestNumber <= state.startNumber+maxCurrentLag:
 		return false, true
-	case !r.hasReservations():
-		return true, hasReplies
 	case counts.unreservedCount >= r.countStaleTestReplies():
 		return false, true
 	}

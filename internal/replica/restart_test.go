@@ -35,7 +35,7 @@ func newRestartScript(t *testing.T, validatorCount int) *restartScript {
 	n.isLost = func(next delivery) bool {
 		if wire.Kind(next.payload[0]) == wire.KindReservation && int(next.to) <= s.ackCount {
 			reader := wire.NewReader(next.payload[1:])
-			n.queue = append(n.queue, delivery{from: next.to, payload: wire.NewMessage(wire.KindReservationAck, reader.ReadUvarint())})
+			n.queue = append(n.queue, delivery{from: next.to, payload: wire.NewMessage(wire.KindReservationAck, reader.ReadUvarint(), 0)})
 		}
 		return false
 	}

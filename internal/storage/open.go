@@ -29,8 +29,11 @@ type Recovery struct {
 	// IsStale is the stale mark. IsVouched reports that the operator ran Vouch since the last Open (R13).
 	IsStale, IsVouched bool
 	// RecoveredNumber is the stored checkpoint when the write-ahead log last became complete: by the end of a
-	// stale mark, by Vouch, or by the migration from version 1. It can lack reservations from before then.
+	// stale mark, by Vouch, or by a migration. It can lack reservations from before then.
 	RecoveredNumber uint64
+	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that Close followed it.
+	Reservations      []byte
+	HasStoppedCleanly bool
 	// Records are the records of the write-ahead log above that checkpoint. If IsStale is set, later ones can be missing.
 	Records []protocol.Record
 }
@@ -44,10 +47,12 @@ type opener struct {
 	metadataError error // non-nil if the metadata file is missing or damaged, or its seal does not match
 	isFormatted   bool
 	// oldestWriteNanos is the result of checkUnsealed.
-	oldestWriteNanos uint64
-	imageDamages     map[uint64]error // by checkpoint number
-	logDamages       []checkpointlog.Damage
-	walDamage        error
+	oldestWriteNanos   uint64
+	imageDamages       map[uint64]error // by checkpoint number
+	logDamages         []checkpointlog.Damage
+	lacksReservations  bool
+	reservationsDamage error
+	walDamage          error
 }
 
 // Open locks the data directory, creating it if necessary, and recovers from it.
@@ -66,7 +71,7 @@ func Open(options Options) (*Store, *Recovery, error) {
 	}}
 	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval = time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
-	for _, step := range []func() error{recovering.checkIdentity, recovering.readFiles, recovering.repairFiles} {
+	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readFiles, recovering.repairFiles} {
 		if err := step(); err != nil {
 			return nil, nil, errors.Join(describeFailure(options.Directory, err), store.Close())
 		}
@@ -171,7 +176,7 @@ func (o *opener) listStaleCauses() []error {
 	number := o.recovery.State.GetHeader().Number
 	nextLogNumber := o.log.GetNextNumber()
 	isEmpty := number == 0 && nextLogNumber == 0 && len(o.recovery.Records)+len(o.logDamages)+len(o.imageDamages) == 0
-	causes := []error{o.metadataError}
+	causes := []error{o.metadataError, o.reservationsDamage}
 	switch {
 	case isEmpty && errors.Is(o.metadataError, fs.ErrNotExist):
 		return []error{errNotFormatted}
@@ -213,7 +218,7 @@ func (o *opener) repairFiles() error {
 	}
 	found := o.metadata
 	o.metadata.isStale, o.metadata.isVouched = found.isStale || len(causes) > 0, false
-	if found.isVouched || found.sealNumber == 0 {
+	if found.isVouched || found.sealNumber == 0 || o.lacksReservations {
 		o.metadata.recoveredNumber = number
 	}
 	o.recovery.IsStale, o.recovery.IsVouched = o.metadata.isStale, found.isVouched && !o.metadata.isStale
@@ -225,6 +230,11 @@ func (o *opener) repairFiles() error {
 	}
 	for imageNumber := range o.imageDamages {
 		if err := o.images.removeImage(imageNumber); err != nil {
+			return err
+		}
+	}
+	if o.reservationsDamage != nil {
+		if err := o.writeReservations(false); err != nil {
 			return err
 		}
 	}

@@ -175,12 +175,18 @@ func checkUnsealed(fileSystem vfs.FS, directory string) (oldestWriteNanos uint64
 	return oldestWriteNanos, errors.Join(err, checkWriteTimes(walFiles, newestWriteNanos))
 }
 
-// closeSeal requires metadataMutex. It keeps a seal that does not match, so that the next Open finds the restore.
-func (s *Store) closeSeal() error {
+// recordCleanStop requires metadataMutex. It keeps a seal that does not match, so that the next Open finds the restore.
+func (s *Store) recordCleanStop() error {
 	if err := checkSeal(s.options.FS, s.options.Directory, s.metadata); errors.Is(err, ErrCopied) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	// R13: a start that has saved no reservation has not passed the stale test, so the disk can be an image of a running validator.
+	if s.hasSavedReservations {
+		if err := s.writeReservations(true); err != nil {
+			return err
+		}
 	}
 	return writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, closedSeal)
 }

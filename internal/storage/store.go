@@ -3,6 +3,7 @@
 //	lock       held by the one process that has the directory open
 //	metadata   the network ID, the validator index and the stale mark (R13)
 //	*.seal     a file whose identity shows that the directory is not a copy
+//	reservations   those of a sampled network (R13)
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
 //	history/   headers, certificates and payment IDs, for lookups
@@ -100,6 +101,9 @@ type Store struct {
 	metadataMutex sync.Mutex
 	metadata      metadata
 	isSealed      bool // Open has written its seal
+	// reservations is the argument of the last SaveReservations since Open, if hasSavedReservations is set.
+	reservations         []byte
+	hasSavedReservations bool
 
 	walMutex sync.Mutex
 	wal      *wal.Log
@@ -260,7 +264,7 @@ func (s *Store) GetDiskUsage() int64 {
 	return usage
 }
 
-// Close abandons an image that is being written, closes the seal unless a write has failed, and releases
+// Close abandons an image that is being written, records the clean stop unless a write has failed, and releases
 // the directory. It syncs no record.
 func (s *Store) Close() error {
 	s.stopImageWriter()
@@ -275,7 +279,7 @@ func (s *Store) Close() error {
 	var errs []error
 	if previous == nil && s.isSealed {
 		defer s.startWatchdog()()
-		if err := s.closeSeal(); err != nil {
+		if err := s.recordCleanStop(); err != nil {
 			s.options.Logger.Warn("the clean stop is not recorded, so the next start treats it as a crash", "error", err)
 		}
 	}

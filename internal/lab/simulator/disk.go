@@ -21,6 +21,8 @@ type disk struct {
 	unsyncedCount      int
 	isStale, isVouched bool
 	recoveredNumber    uint64
+	reservations       []byte
+	hasStoppedCleanly  bool
 }
 
 // copyDurable returns a copy of the disk without its unsynced records.
@@ -117,5 +119,11 @@ func (s memoryStore) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, 
 func (s memoryStore) SetStale(isStale bool) error {
 	s.owner.disk.setStale(isStale)
 	s.owner.process.jobCost += s.owner.drawSyncDuration()
+	return nil
+}
+
+func (s memoryStore) SaveReservations(encoded []byte) error {
+	s.owner.disk.reservations, s.owner.disk.hasStoppedCleanly, s.owner.process.hasSavedReservations = encoded, false, true
+	s.owner.process.jobCost += s.owner.drawSyncDuration() + s.owner.drawSyncDuration()
 	return nil
 }

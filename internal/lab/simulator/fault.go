@@ -13,6 +13,7 @@ type FaultKind string
 
 // Fault kinds.
 const (
+	FaultStop      FaultKind = "stop"      // stops the process cleanly, as SIGTERM does; then restarts it
 	FaultKill      FaultKind = "kill"      // ends the process and keeps all writes; then restarts it
 	FaultCrash     FaultKind = "crash"     // a power loss, which drops unsynced records; then restarts
 	FaultErase     FaultKind = "erase"     // a crash that empties the disk; then restarts
@@ -34,7 +35,7 @@ const (
 )
 
 // FaultKinds lists every kind.
-var FaultKinds = []FaultKind{FaultKill, FaultCrash, FaultErase, FaultBackup, FaultRestore, FaultRollback, FaultVouch, FaultPause, FaultSkew,
+var FaultKinds = []FaultKind{FaultStop, FaultKill, FaultCrash, FaultErase, FaultBackup, FaultRestore, FaultRollback, FaultVouch, FaultPause, FaultSkew,
 	FaultSlowDisk, FaultPartition, FaultPartitionHonest, FaultCutOut, FaultCutIn, FaultLoss, FaultDuplicate, FaultReorder}
 
 const (

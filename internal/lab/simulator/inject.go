@@ -120,6 +120,10 @@ func addCondition[T comparable](conditions *[]T, added T) (undo func() error) {
 
 func (v *validator) startFault(fault Fault) error {
 	switch fault.Kind {
+	case FaultStop:
+		v.disk.hasStoppedCleanly = v.disk.hasStoppedCleanly || v.process != nil && v.process.hasSavedReservations
+		v.stopProcess(false)
+		v.outageCount++
 	case FaultKill, FaultCrash, FaultErase, FaultRestore, FaultRollback:
 		v.stopProcess(fault.Kind != FaultKill)
 		v.outageCount++
@@ -151,7 +155,7 @@ func (v *validator) startFault(fault Fault) error {
 
 func (v *validator) endFault(fault Fault) error {
 	switch fault.Kind {
-	case FaultKill, FaultCrash, FaultErase, FaultRestore, FaultRollback:
+	case FaultStop, FaultKill, FaultCrash, FaultErase, FaultRestore, FaultRollback:
 		v.outageCount--
 		return v.startProcess()
 	case FaultPause:

@@ -59,7 +59,7 @@ type process struct {
 	workers [protocol.JobClassCount]worker
 	jobCost time.Duration // what the running job has spent in the Store
 
-	isSyncing bool
+	hasSavedReservations, isSyncing bool
 	// appendedCount and syncedCount count records since the start of the process.
 	appendedCount, syncedCount int
 	held                       []heldOutput
@@ -88,7 +88,7 @@ func (v *validator) startProcess() error {
 		Genesis: s.genesis, Self: v.index, Keyring: s.GetKeyring(v.index), Cache: s.cache, Ledger: started.ledger, Store: memoryStore{v},
 		Timing: s.timing, Preference: s.config.Preference, MaxMessageBytes: transport.GetMaxMessageBytes(s.plan.MaxDatagramBytes),
 		Certificate: v.disk.certificate, IsStale: v.disk.isStale, IsVouched: v.disk.isVouched, RecoveredNumber: v.disk.recoveredNumber,
-		Records: slices.Clone(v.disk.records),
+		Records: slices.Clone(v.disk.records), Reservations: v.disk.reservations, HasStoppedCleanly: v.disk.hasStoppedCleanly,
 	}
 	for offset := 0; offset < len(config.Seed); offset += 8 {
 		binary.LittleEndian.PutUint64(config.Seed[offset:], v.random.Uint64())

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// R13. In a sampled network a reservation for each checkpoint would cost too much, so one lasts for n/8 checkpoints,
+// and each start makes a new one. An old disk then passes the stale test in two cases:
+//
+//   - It was stopped cleanly, and no peer has a later reservation. So no later start has voted.
+//   - All reservations of its validator have ended.
+//
+// These reservations outlive the records of the write-ahead log, so the Store holds all of them in one file:
+//
+//	for each validator with a reservation: index, last epoch, start time, signature
+const (
+	// validatorsPerRenewalEpoch gives 8 datagrams a second at any size: n requests and n acks in n/8 checkpoints of 2 s.
+	validatorsPerRenewalEpoch, minRenewalPeriod = 8, 16
+	// renewalMarginCount epochs remain at a renewal. They outlast renewalSaveInterval even with back-to-back checkpoints.
+	renewalMarginCount = 24
+	// The file is written at most once per interval. Only a reservation of a new start is urgent.
+	startSaveInterval, renewalSaveInterval = 250 * time.Millisecond, 5 * time.Second
+	// requestPassDuration spreads the requests to all validators, and requestPassPause adds to the save interval between two passes.
+	requestPassDuration, requestPassPause = 500 * time.Millisecond, time.Second
+)
+
+type longReservationState struct {
+	isEnabled bool
+	// startMillis is that of this start's reservations, or 0 before the first.
+	startMillis uint64
+	// saved is this validator's newest durable reservation of this start, and ackCount counts the true elements of hasAcked.
+	saved    reservation
+	hasAcked []bool
+	ackCount int
+	// passPosition counts the validators asked since passStart, from this one on.
+	passStart    time.Time
+	passPosition int
+
+	// unacked validators, which isUnacked marks, get an ack after the next save.
+	unacked                     []protocol.ValidatorIndex
+	isUnacked                   []bool
+	isDirty, isUrgent, isSaving bool
+	savedAt                     time.Time
+}
+
+func getRenewalPeriod(parameters *params.Parameters) uint64 {
+	return uint64(max(minRenewalPeriod, (parameters.ValidatorCount+validatorsPerRenewalEpoch-1)/validatorsPerRenewalEpoch))
+}
+
+// countLongEpochs returns the number of epochs above the highest certificate that a new reservation covers.
+func (r *Replica) countLongEpochs() uint64 {
+	return getRenewalPeriod(&r.config.Genesis.Parameters) + renewalMarginCount
+}
+
+// initializeLongReservations sets startEpoch to the lowest last epoch of any later reservation if the disk has all its votes,
+// and otherwise leaves it 0, so that only the end of all reservations lets the disk pass.
+func (r *Replica) initializeLongReservations() error {
+	state := &r.restart.reservations
+	state.long = longReservationState{isEnabled: true, hasAcked: make([]bool, len(r.peers)), isUnacked: make([]bool, len(r.peers))}
+	if err := decodeReservations(r.config.Reservations, state.logged); err != nil {
+		return fmt.Errorf("restore the reservations: %w", err)
+	}
+	if r.config.Reservations = nil; r.config.HasStoppedCleanly {
+		state.startEpoch = max(r.getOwnReservedEpoch(), r.header.Number+r.countLongEpochs())
+	}
+	return nil
+}
+
+func encodeReservations(reservations []reservation) (encoded []byte) {
+	for index := range reservations {
+		if reservations[index].lastEpoch > 0 {
+			encoded = reservations[index].appendTo(wire.AppendUvarint(encoded, index))
+		}
+	}
+	return encoded
+}
+
+func decodeReservations(encoded []byte, reservations []reservation) error {
+	reader := wire.NewReader(encoded)
+	for range reservations {
+		if reader.CountRemaining() > 0 {
+			index := reader.ReadInt(len(reservations) - 1)
+			reservations[index] = readReservation(&reader)
+		}
+	}
+	return reader.Finish()
+}
+
+// tickLongReservation makes no reservation for a stale disk: only after the normal path is a new one later than all that it has lost.
+func (r *Replica) tickLongReservation(now time.Time) {
+	state := &r.restart.reservations.long
+	if !r.restart.isStale && (state.startMillis == 0 || r.isRenewalDue()) {
+		own := &r.restart.reservations.logged[r.config.Self]
+		if state.startMillis == 0 { // The clock only helps a disk that was vouched for although it lacks a reservation.
+			state.startMillis = max(own.startMillis+1, uint64(max(now.UnixMilli(), 0)))
+		}
+		*own = r.signReservation(reservation{lastEpoch: max(own.lastEpoch, r.catchUp.highestNumber+r.countLongEpochs()), startMillis: state.startMillis})
+		state.isDirty, state.isUrgent = true, true
+	}
+	r.saveReservations(now)
+	r.requestAcks(now)
+}
+
+// isRenewalDue holds once in each period, at a checkpoint that depends on the index, so that few validators renew at once.
+func (r *Replica) isRenewalDue() bool {
+	period, self := getRenewalPeriod(&r.config.Genesis.Parameters), uint64(r.config.Self)
+	return (r.catchUp.highestNumber+self)/period > (r.getOwnReservedEpoch()-r.countLongEpochs()+self)/period
+}
+
+// saveReservations precedes the request for each own reservation, and each ack.
+func (r *Replica) saveReservations(now time.Time) {
+	state, logged, interval := &r.restart.reservations.long, r.restart.reservations.logged, renewalSaveInterval
+	if state.isUrgent {
+		interval = startSaveInterval
+	}
+	if state.isSaving || !state.isDirty || now.Sub(state.savedAt) < interval {
+		return
+	}
+	own, acks := logged[r.config.Self], make([]protocol.Message, len(state.unacked))
+	for index, peer := range state.unacked {
+		acks[index] = protocol.Message{To: state.unacked[index : index+1], Payload: logged[peer].encodeAck()}
+		state.isUnacked[peer] = false
+	}
+	state.unacked, state.isDirty, state.isUrgent, state.isSaving = nil, false, false, true
+	store, encoded := r.config.Store, encodeReservations(logged)
+	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+		err := store.SaveReservations(encoded)
+		return func(now time.Time) {
+			if err != nil {
+				r.output.Fatal = fmt.Errorf("save the reservations: %w", err)
+				return
+			}
+			state.isSaving, state.savedAt = false, now
+			for _, ack := range acks {
+				r.output.SendAfterSync(ack.Payload, ack.To...)
+			}
+			if own != state.saved && state.startMillis != 0 && own.startMillis == state.startMillis {
+				clear(state.hasAcked)
+				state.saved, state.ackCount, state.passStart, state.passPosition = own, 0, now, 0
+				r.recordLongAck(r.config.Self, own)
+			}
+		}
+	})
+}
+
+// requestAcks sends the saved reservation to the validators that are due in this pass, until a quorum has acked it.
+func (r *Replica) requestAcks(now time.Time) {
+	reservations, state := &r.restart.reservations, &r.restart.reservations.long
+	if reservations.confirmedEpoch >= state.saved.lastEpoch {
+		return
+	}
+	saveInterval := renewalSaveInterval
+	if reservations.confirmedEpoch == 0 {
+		saveInterval = startSaveInterval
+	}
+	if now.Sub(state.passStart) >= requestPassDuration+saveInterval+requestPassPause && state.passPosition == len(r.peers) {
+		state.passStart, state.passPosition = now, 0
+	}
+	var targets []protocol.ValidatorIndex
+	dueCount := int(time.Duration(len(r.peers)) * min(now.Sub(state.passStart), requestPassDuration) / requestPassDuration)
+	for ; state.passPosition < dueCount; state.passPosition++ {
+		if peer := (int(r.config.Self) + state.passPosition) % len(r.peers); !state.hasAcked[peer] {
+			targets = append(targets, protocol.ValidatorIndex(peer))
+		}
+	}
+	if len(targets) > 0 {
+		r.output.SendAfterSync(state.saved.appendTo(wire.NewMessage(wire.KindReservation)), targets...)
+	}
+}
+
+// handleLongReservation accepts at most one epoch beyond a new one of its own. That bounds what a lost disk can have acked.
+func (r *Replica) handleLongReservation(from protocol.ValidatorIndex, received reservation) {
+	state, logged := &r.restart.reservations.long, &r.restart.reservations.logged[from]
+	if received.lastEpoch > r.catchUp.highestNumber+r.countLongEpochs()+1 {
+		return
+	}
+	if received.isLaterThan(logged) {
+		state.isUrgent = state.isUrgent || received.startMillis != logged.startMillis
+		*logged, state.isDirty = received, true
+	}
+	switch {
+	case !state.isDirty && !state.isSaving:
+		r.output.SendAfterSync(logged.encodeAck(), from)
+	case !state.isUnacked[from]:
+		state.unacked, state.isUnacked[from], state.isDirty = append(state.unacked, from), true, true
+	}
+}
+
+func (r *Replica) recordLongAck(from protocol.ValidatorIndex, acked reservation) {
+	state := &r.restart.reservations.long
+	if state.saved.lastEpoch == 0 || state.saved.isLaterThan(&acked) || state.hasAcked[from] {
+		return
+	}
+	state.hasAcked[from] = true
+	if state.ackCount++; state.ackCount == r.config.Genesis.Parameters.Quorum {
+		r.restart.reservations.confirmedEpoch = state.saved.lastEpoch
+		r.applyNextBundle()
+	}
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// startLongTestNetwork returns 7 validators with the long reservations of a sampled network, and a quorum of 5.
+func startLongTestNetwork(t *testing.T, checkpointNumber uint64) *testNetwork {
+	n := newTestNetwork(t, 7)
+	n.hasLongReservations = true
+	for index := range n.replicas {
+		n.startValidator(index)
+	}
+	n.waitForCheckpoint(0, checkpointNumber)
+	return n
+}
+
+// stopValidator is a clean stop, which syncs no record either.
+func (n *testNetwork) stopValidator(index int) {
+	disk := n.disks[index]
+	n.replicas[index], disk.hasStoppedCleanly = nil, disk.hasStoppedCleanly || disk.hasSaved
+}
+
+// requireHandover starts validator 0, stops the validators from quorum on 2 s later, and checks whether the rest resume.
+func (n *testNetwork) requireHandover(isExpectedStale bool) {
+	n.t.Helper()
+	machine := n.startValidator(0)
+	n.runFor(2 * time.Second)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	stalledNumber := n.replicas[1].header.Number
+	for end := n.now.Add(28 * time.Second); n.now.Before(end) && n.replicas[1].header.Number <= stalledNumber+1; {
+		n.runTick()
+	}
+	require.Equal(n.t, isExpectedStale, machine.restart.isStale, "%+v", machine.GetStatus())
+	require.Equal(n.t, isExpectedStale, n.replicas[1].header.Number <= stalledNumber+1, "%+v", machine.GetStatus())
+}
+
+func TestCleanlyStoppedDiskCompletesAQuorumInSampledNetwork(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, sampledValidatorCount, 2)
+	n.stopValidator(0)
+	n.waitForCheckpoint(1, 5)
+	n.requireHandover(false)
+}
+
+func TestOldDiskWithALongReservation(t *testing.T) {
+	const shortCount, longCount = 4, 2 * renewalMarginCount
+	runCheckpoints := func(n *testNetwork, count int) {
+		for range count {
+			n.waitForCheckpoint(1, n.replicas[1].header.Number+1)
+		}
+	}
+	restartAndRestore := func(n *testNetwork) {
+		n.stopValidator(0)
+		image := n.disks[0].copyAfterPowerLoss()
+		machine := n.startValidator(0)
+		n.waitUntil("validator 0 to vote", machine.isReady)
+		n.replicas[0], n.disks[0] = nil, image
+	}
+	for _, testCase := range []struct {
+		name      string
+		isStale   bool
+		runScript func(n *testNetwork)
+	}{
+		{"clean stop", false, func(n *testNetwork) { n.stopValidator(0); runCheckpoints(n, shortCount) }},
+		{"clean stop, then a start without peers and a crash", false, func(n *testNetwork) {
+			n.stopValidator(0)
+			runCheckpoints(n, shortCount)
+			n.startValidator(0).Tick(n.now)
+			n.drainOutput(0)
+		}},
+		{"crash before the reservation ends", true, func(n *testNetwork) { n.replicas[0] = nil; runCheckpoints(n, shortCount) }},
+		{"crash, and the reservation has ended", false, func(n *testNetwork) { n.replicas[0] = nil; runCheckpoints(n, longCount) }},
+		{"recent image of a running validator", true, func(n *testNetwork) {
+			image := n.disks[0].copyAfterPowerLoss()
+			runCheckpoints(n, shortCount)
+			n.disks[0] = image
+		}},
+		{"old image of a running validator", true, func(n *testNetwork) {
+			image := n.disks[0].copyAfterPowerLoss()
+			runCheckpoints(n, longCount)
+			n.disks[0] = image
+		}},
+		{"image of a stopped validator", true, restartAndRestore},
+		{"image of a stopped validator whose peers have all lost their reservations since", true, func(n *testNetwork) {
+			restartAndRestore(n)
+			for index := 1; index < len(n.replicas); index++ {
+				n.disks[index].reservations, n.disks[index].recoveredNumber = nil, n.replicas[index].header.Number
+				n.startValidator(index)
+			}
+			runCheckpoints(n, 1)
+		}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			n := startLongTestNetwork(t, 3)
+			testCase.runScript(n)
+			n.requireHandover(testCase.isStale)
+		})
+	}
+}
+
+// The two starts reserve the same epochs, because no checkpoint forms between them.
+func TestImageFromBeforeAStartInAStalledNetworkIsStale(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]).IsCheckpoint() }
+	restartValidator := func() {
+		n.waitUntil("validator 0 to vote", n.startValidator(0).isReady)
+		n.stopValidator(0)
+	}
+	n.stopValidator(0)
+	restartValidator()
+	image := n.disks[0].copyAfterPowerLoss()
+	restartValidator()
+	n.disks[0] = image
+	machine := n.startValidator(0)
+	n.runFor(time.Second)
+	require.True(t, machine.restart.isStale)
+}
+
+func TestEachStartNeedsAQuorumOfDurableLongReservations(t *testing.T) {
+	for ackCount := 3; ackCount <= 4; ackCount++ {
+		n := startLongTestNetwork(t, 3)
+		previousAck := n.replicas[0].restart.reservations.logged[0].encodeAck()
+		n.isLost = func(next delivery) bool {
+			switch wire.Kind(next.payload[0]) {
+			case wire.KindReservation:
+				require.Equal(t, n.replicas[next.from].restart.reservations.logged[next.from], n.readStoredReservation(next.from, next.from))
+			case wire.KindReservationAck:
+				require.Equal(t, next.payload, new(n.readStoredReservation(next.from, next.to)).encodeAck())
+			}
+			return wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && int(next.to) > ackCount
+		}
+		machine := n.startValidator(0)
+		n.runFor(time.Second)
+		machine.HandleMessage(n.now, 6, previousAck)
+		n.runFor(15 * time.Second)
+		require.Equal(t, ackCount == 4, machine.restart.isVoting, "%d acks", ackCount)
+	}
+}
+
+func (n *testNetwork) readStoredReservation(holder, validator protocol.ValidatorIndex) reservation {
+	stored := make([]reservation, len(n.replicas))
+	require.NoError(n.t, decodeReservations(n.disks[holder].reservations, stored))
+	return stored[validator]
+}
+
+func TestLongReservationOfAPeerIsBounded(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	machine := n.replicas[0]
+	limit := machine.catchUp.highestNumber + machine.countLongEpochs() + 1
+	for _, lastEpoch := range []uint64{limit, limit + 1, limit - 1} {
+		machine.HandleMessage(n.now, 6, (&reservation{lastEpoch: lastEpoch}).appendTo(wire.NewMessage(wire.KindReservation)))
+		require.Equal(t, limit, machine.restart.reservations.logged[6].lastEpoch)
+	}
+}
+
+func TestErasedValidatorReservesBeyondItsLostReservation(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	n.disks[0] = &testDisk{isStale: true}
+	machine := n.startValidator(0)
+	n.isLost = func(next delivery) bool {
+		require.False(t, wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && machine.restart.isStale)
+		return false
+	}
+	n.waitUntil("validator 0 to vote", machine.isReady)
+}
+
+func TestRenewalsCostAtMostEightDatagramsASecond(t *testing.T) {
+	for _, validatorCount := range []int{129, 500, 2000} {
+		t.Run(fmt.Sprint(validatorCount), func(t *testing.T) {
+			period := time.Duration(getRenewalPeriod(&params.Parameters{ValidatorCount: validatorCount})) * testTiming.EpochInterval
+			require.LessOrEqual(t, float64(2*(validatorCount-1))/period.Seconds(), 8.0)
+		})
+	}
+	n := startLongTestNetwork(t, 3)
+	messageCount, period := 0, getRenewalPeriod(&n.genesis.Parameters)
+	n.isLost = func(next delivery) bool {
+		if kind := wire.Kind(next.payload[0]); next.from == 0 && (kind == wire.KindReservation || kind == wire.KindReservationAck) {
+			messageCount++
+		}
+		return false
+	}
+	for number := range 4 * period {
+		startTime := n.now
+		n.waitForCheckpoint(0, number+4)
+		require.LessOrEqual(t, n.now.Sub(startTime), testTiming.EpochInterval, "no checkpoint waits for a renewal")
+	}
+	require.InDelta(t, 4*2*6, messageCount, 2*6)
+}

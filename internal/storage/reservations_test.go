@@ -1,0 +1,63 @@
+package storage_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/storagetest"
+)
+
+// newSampledDirectory returns a directory at checkpoint 2 that a version without long reservations has written.
+func newSampledDirectory(t *testing.T) *realDirectory {
+	d := newRealDirectory(t)
+	d.runSession("")
+	sampled := *d.options.Genesis
+	sampled.Parameters.SampleSize--
+	d.options.Genesis = &sampled
+	return d
+}
+
+func (d *realDirectory) saveReservations(content, script string) {
+	store, _ := storagetest.OpenStore(d.t, d.options)
+	require.NoError(d.t, store.SaveReservations([]byte(content)))
+	d.runShell(script)
+	require.NoError(d.t, store.Close())
+}
+
+func TestDirectoryWithoutReservationsIsMigrated(t *testing.T) {
+	t.Parallel()
+	d := newSampledDirectory(t)
+	recovery := d.requireStale(false)
+	require.EqualValues(t, 2, recovery.RecoveredNumber)
+	require.False(t, recovery.HasStoppedCleanly)
+	d.chain.RequireRoot(t, recovery.State, 2)
+}
+
+func TestOnlyAStartThatSavesReservationsStopsCleanly(t *testing.T) {
+	t.Parallel()
+	d := newSampledDirectory(t)
+	d.saveReservations("first", "cp data/reservations running")
+	for range 2 {
+		recovery := d.requireStale(false)
+		require.True(t, recovery.HasStoppedCleanly)
+		require.Equal(t, "first", string(recovery.Reservations))
+	}
+	d.runShell("cp running data/reservations") // as a crash leaves it
+	for range 2 {
+		require.False(t, d.requireStale(false).HasStoppedCleanly)
+	}
+}
+
+func TestDamagedReservationsMakeADiskStaleOnce(t *testing.T) {
+	t.Parallel()
+	d := newSampledDirectory(t)
+	d.saveReservations("first", "")
+	require.NoError(t, os.Truncate(filepath.Join(d.options.Directory, "reservations"), 15))
+	require.Empty(t, d.requireStale(true).Reservations)
+	require.NoError(t, storage.Vouch(d.options.Directory))
+	d.requireStale(false)
+}
