@@ -14,7 +14,7 @@ const (
 	// maxRequestBatches is the most batches in one request, and maxBatchRequests the most requests per attempt.
 	maxRequestBatches = 16
 	maxBatchRequests  = 16
-	// batchFetchDelay gives the broadcast time to deliver an eligible batch before it is requested.
+	// batchFetchDelay gives the broadcast time to deliver an eligible batch before it is requested. A frozen epoch takes none.
 	batchFetchDelay = 20 * time.Millisecond
 	// proposalFetchInterval does not grow with the validator count, because the signers share the requests.
 	proposalFetchInterval = 100 * time.Millisecond
@@ -204,7 +204,9 @@ func (c *Coordinator) handleProposal(from protocol.ValidatorIndex, encoded []byt
 func (c *Coordinator) fetchBatches(now time.Time, held *heldProposal, holders []protocol.ValidatorIndex) bool {
 	if held.missing == nil {
 		held.batches, held.missing = make([]*lane.Sealed, len(held.Eligible)), map[protocol.Hash]int{}
-		held.fetch.nextTime = now.Add(batchFetchDelay)
+		if c.report == nil {
+			held.fetch.nextTime = now.Add(batchFetchDelay)
+		}
 	} else if len(held.missing) == 0 {
 		return true
 	}

@@ -64,6 +64,8 @@ type Target struct {
 	Epoch uint64
 	Lane  int
 	Rules lane.Rules
+	// IsStalled tells that only checkpoints decide entries, so that a second one would only use up the lanes.
+	IsStalled bool
 }
 
 // NewBatcher returns a Batcher.
@@ -235,7 +237,7 @@ func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
 	}
 	b.entries = b.config.Voter.ListEntries(b.entries[:0], spend)
 	for _, entry := range b.entries {
-		isPacked := entry.IsDecided || entry.Lane == target.Lane
+		isPacked := entry.IsDecided || entry.Lane == target.Lane || target.IsStalled
 		isUseless := entry.Epoch < target.Epoch && b.chains.getChain(spend).isMisordered(entry)
 		if entry.Payment.ID != spend.ID || (isPacked && !isUseless) {
 			return false

@@ -15,7 +15,8 @@ import (
 // batcherFixture is the batcher of lane 0.
 type batcherFixture struct {
 	*fixture
-	batcher *Batcher
+	batcher   *Batcher
+	isStalled bool
 }
 
 func newBatcherFixture(t *testing.T) batcherFixture {
@@ -34,7 +35,7 @@ func (f batcherFixture) expectBatch(limit int, expected ...*lane.Payment) {
 	f.t.Helper()
 	f.now = f.now.Add(maxReorderTime + time.Millisecond)
 	var packed []lane.Payment
-	target := Target{Epoch: f.state.GetHeader().Number + openEpoch, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
+	target := Target{Epoch: f.state.GetHeader().Number + openEpoch, IsStalled: f.isStalled, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
 	f.batcher.Pack(f.now, target, limit, func(_ time.Time, payments []lane.Payment) { packed = payments })
 	f.runJobs()
 	if !slices.EqualFunc(packed, expected, func(actual lane.Payment, expected *lane.Payment) bool { return actual.ID == expected.ID }) {
@@ -82,6 +83,18 @@ func TestBatcherPacksNoPaymentBehindOpenRivals(t *testing.T) {
 	f.addEntry(2, f.createPayment(1, setAmount(2)), snow.Preferred)
 	f.forwardPayments(1, f.createPayment(1, setSequence(1)))
 	f.expectBatch(100)
+}
+
+func TestBatcherPacksNoSecondEntryWhileTheRoundsStall(t *testing.T) {
+	f := newBatcherFixture(t)
+	retried, other := f.createPayment(1), f.createPayment(2)
+	f.addEntry(1, retried, snow.Preferred)
+	f.isStalled = true
+	f.forwardPayments(1, retried, other)
+	f.expectBatch(100, other)
+	f.isStalled = false
+	f.forwardPayments(1, retried)
+	f.expectBatch(100, retried)
 }
 
 func TestEachRecentFinalPaymentPermitsOneEntryBehindAGap(t *testing.T) {

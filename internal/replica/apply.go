@@ -123,6 +123,7 @@ func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, tra
 	r.voter.Advance()
 	r.tracker.Advance()
 	r.watcher.HandleCheckpoint(transition)
+	r.recordCertifiedReport(bundle)
 	r.finishCatchUpStep()
 	r.coordinator.Close()
 	r.startCheckpoint(now, bundle)

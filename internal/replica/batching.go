@@ -62,7 +62,7 @@ func (r *Replica) sealBatch(now time.Time) {
 		return
 	}
 	r.voids.paymentEpoch = epoch.number
-	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
+	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules, IsStalled: r.rounds.isStalled}
 	r.batcher.Pack(now, target, limit, func(_ time.Time, payments []lane.Payment) {
 		header := getNextHeader(epoch, laneIndex)
 		r.lanes.wasBatchFull = len(payments) == epoch.rules.MaxBatchPayments

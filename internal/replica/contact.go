@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -17,6 +18,9 @@ import (
 // Confirmations from countCoveringReplies validators prove it. Asking that many is costly, so alpha of the sample
 // suffice if each is confirmed itself. Liars and a cut-off minority fill alpha of few samples, and those
 // validators fill still fewer, so the confirmations end within three steps; docs/promises.md has the limits.
+//
+// A certificate proves it too if its proposal holds this validator's report: a quorum has then voted on the next
+// checkpoint since that report was signed. So a majority whose samples are too small to confirm needs no poll.
 const (
 	// contactTimeout is how long a confirmation is valid. With maxTickDelay and 500 ms of network
 	// delay it gives the 5 s of the freshness promise.
@@ -33,9 +37,10 @@ const (
 type contactState struct {
 	origin              time.Time
 	tickedAt, resumedAt time.Duration
-	// confirmedAt is the latest time since which enough validators have confirmed, and sampleConfirmedAt that for the sample alone.
-	confirmedAt, sampleConfirmedAt time.Duration
-	peers                          []confirmationTimes
+	// confirmedAt is the latest time since which enough validators have confirmed. The others are that time for
+	// the sample alone, and for the signers of a certificate alone.
+	confirmedAt, sampleConfirmedAt, certifiedAt time.Duration
+	peers                                       []confirmationTimes
 	// pollPosition counts the validators asked so far, from this one on.
 	pollPosition int
 	sortBuffer   []time.Duration
@@ -68,6 +73,15 @@ func (r *Replica) recordConfirmation(now time.Time, from protocol.ValidatorIndex
 	}
 }
 
+// recordCertifiedReport processes the bundle of the closing epoch.
+func (r *Replica) recordCertifiedReport(bundle *checkpoint.Bundle) {
+	if _, isReporter := slices.BinarySearch(bundle.Proposal.Reporters, r.config.Self); isReporter && !r.rounds.reportedAt.IsZero() {
+		state := &r.contact
+		state.certifiedAt = r.rounds.reportedAt.Sub(state.origin)
+		state.confirmedAt = max(state.confirmedAt, state.certifiedAt)
+	}
+}
+
 func (r *Replica) tickContact(now time.Time) {
 	state, parameters := &r.contact, &r.config.Genesis.Parameters
 	previousTick := state.tickedAt
@@ -78,7 +92,8 @@ func (r *Replica) tickContact(now time.Time) {
 			return state.peers[members[index]].latestConfirmed
 		})
 		state.confirmedAt = max(state.confirmedAt, state.sampleConfirmedAt)
-		if state.tickedAt-state.sampleConfirmedAt < pollDelay {
+		// A poll that starts pollInterval before the end of a confirmation is complete by then.
+		if state.tickedAt-state.sampleConfirmedAt < pollDelay || state.tickedAt-state.certifiedAt < contactTimeout-pollInterval {
 			return
 		}
 		r.pollValidators(state.tickedAt - previousTick)
@@ -103,8 +118,9 @@ func (s *contactState) advanceTime(since *time.Duration, requiredCount, count in
 }
 
 // pollValidators asks the share of all validators for their progress that is due after elapsed.
+// An isolated validator cannot get enough replies, and the statuses tell it when the others are back.
 func (r *Replica) pollValidators(elapsed time.Duration) {
-	if !r.restart.isVoting || r.isBehind() {
+	if !r.restart.isVoting || r.isBehind() || r.isIsolated() {
 		return
 	}
 	targets := make([]protocol.ValidatorIndex, (time.Duration(len(r.peers))*min(elapsed, pollInterval)+pollInterval-1)/pollInterval)

@@ -229,6 +229,39 @@ func TestConfirmedSampleNeedsNoPoll(t *testing.T) {
 	}
 }
 
+// Too few members answer to confirm, and no poll gets a reply.
+func TestCertifiedReportConfirmsWithoutAPoll(t *testing.T) {
+	t.Parallel()
+	const unreported = 1
+	n := startTestNetwork(t, sampledValidatorCount, 3)
+	running := n.replicas[:n.genesis.Parameters.Quorum+2]
+	clear(n.replicas[len(running):])
+	pollCounts := make([]int, len(running))
+	n.isLost = func(next delivery) bool {
+		kind := wire.Kind(next.payload[0])
+		if kind == wire.KindProgressRequest {
+			pollCounts[next.from]++
+		}
+		return kind == wire.KindProgress || kind == checkpoint.KindReport && next.from == unreported
+	}
+	// Checkpoints follow each other as under load, once the views of stopped leaders are short.
+	for _, machine := range running {
+		timing := machine.config.Timing
+		timing.EpochInterval, timing.ViewTimeout = timing.Tick, 6*timing.Tick
+		machine.SetTiming(timing)
+	}
+	for end := n.now.Add(freshnessTimeout); n.now.Before(end); n.runTick() {
+		clear(pollCounts)
+	}
+	for number := running[0].header.Number + 2; running[0].header.Number < number; n.runTick() {
+		require.True(t, running[0].isReady())
+		require.False(t, running[unreported].isReady())
+	}
+	require.Less(t, running[0].getContactDuration(), contactTimeout-running[0].now.Sub(running[0].epochs[1].openedAt), "the confirmation dates from the report")
+	require.Zero(t, pollCounts[0])
+	require.Positive(t, pollCounts[unreported])
+}
+
 func TestIsolatedValidatorDeclinesPaymentsBeforeItsContactExpires(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
 	cutOff := n.replicas[4]

@@ -111,7 +111,7 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 		}
 	case rounds.waitingSince.IsZero():
 		rounds.waitingSince = now
-	case now.Sub(rounds.waitingSince) > stallTimeout:
+	case now.Sub(rounds.waitingSince) > stallTimeout, now.Sub(rounds.waitingSince) > snow.ResponseTimeout && r.coordinator.IsOutage():
 		rounds.isStalled = true
 	case now.Sub(rounds.votingSince) > snow.ResponseTimeout && r.leases.CountResponsive(now) < r.config.Genesis.Parameters.Alpha:
 		rounds.isStalled = true

@@ -79,10 +79,11 @@ func (r *Replica) logVotes() {
 // just before them would raise nothing, and the batches would lose a whole tick. So on a slow or congested
 // network the rounds follow its delay, with fewer statuses; see journal/tick.md. Only a tick ends the wait without
 // the answers, because a status can be the first of many in a queue. If the sample is so distant that the
-// answers take about two ticks, each tick has a round, and the batches of different ticks take turns.
+// answers take about two ticks, each tick has a round, and the batches of different ticks take turns. Stalled rounds
+// have no answers to wait for, and their statuses still carry the batches.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear() || r.voter.IsStepReady() {
+	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear() || r.rounds.isStalled || r.voter.IsStepReady() {
 		r.runRound(now)
 	}
 }

@@ -198,6 +198,8 @@ var mutations = []mutation{
 	{"R13 every status claims a confirmation", "replica/rounds.go", "", "IsConfirmed: r.hasContact()", "IsConfirmed: true"},
 	{"R13 a poll needs one reply less", "replica/contact.go", "", "&state.confirmedAt, requiredCount,", "&state.confirmedAt, requiredCount-1,"},
 	{"R13 a sample needs one confirmation less", "replica/contact.go", "", "&state.sampleConfirmedAt, parameters.Alpha,", "&state.sampleConfirmedAt, parameters.Alpha-1,"},
+	{"R13 a certificate without the own report confirms", "replica/contact.go", "", "isReporter && !r.rounds", "(isReporter || true) && !r.rounds"},
+	{"R13 a certificate confirms from its arrival", "replica/contact.go", "", "r.rounds.reportedAt.Sub(state.origin)", "r.now.Sub(state.origin)"},
 	{"R13 a buffered status confirms", "replica/contact.go", "", "elapsed-r.contact.resumedAt > maxTickDelay && ", ""},
 	{"R13 a restarted batcher can fork", "replica/restart.go", "", "firstOwnEpoch = r.epochs[1].number + 1", "firstOwnEpoch = r.epochs[1].number"},
 	{"R13 an oversized bundle gets no answer", "replica/serve.go", "", "len(header)+len(bundle) > maxServedBytes", "false"},
