@@ -8,15 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/payment"
 )
 
-// A wait keeps a request open at waitFanout gateways. One collects attestations ahead of the outcome. The others only
-// report a final payment, and are asked for its attestations if none have arrived after proofDelay times their rank.
-// journal/payment-wait.md has the measurements.
 const (
-	waitFanout = 3
-	proofDelay = 120 * time.Millisecond
 	// Each request waits for waitSlice, after which an unused gateway replaces a reporting one.
 	waitSlice        = 3 * time.Second
 	waitSliceTimeout = waitSlice + 2*time.Second
@@ -117,7 +113,7 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	if collector != nil {
 		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == *collector }), 0, *collector)
 	}
-	count := min(waitFanout, len(gateways))
+	count := min(failover.WaitFanout, len(gateways))
 	w := &saleWait{client: c, sale: sale, changed: make(chan struct{}, 1), reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:])}
 	for rank, gateway := range gateways[:count] {
 		go w.pollGateways(ctx, gateway, rank, collector == nil || c.config.TrustGateways)

@@ -22,7 +22,7 @@ type reportedPayment struct {
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
 func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, isCollecting bool) {
-	delay := time.Duration(rank) * proofDelay
+	delay := time.Duration(rank) * failover.ProofDelay
 	if isCollecting {
 		delay = 0
 	}

@@ -59,6 +59,7 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.IntVar(&options.seedCount, "seeds", 1, "run this many consecutive seeds in parallel and list those that fail")
 	flags.BoolVar(&config.UsesEd25519, "ed25519", false, "use real validator signatures and VRFs in place of a keyed hash")
 	flags.BoolVar(&config.DefersStatuses, "defer-statuses", false, "deliver statuses just before the receiver's next tick: faster, slightly less exact")
+	flags.BoolVar(&config.HasSilentCollector, "till-silent-gateway", false, "the first gateway of every wait of a till never answers")
 	flags.DurationVar(&config.SyncDuration, "fsync", config.SyncDuration, "mean duration of an fsync")
 	flags.Float64Var(&config.UplinkBytesPerSecond, "uplink-bytes", config.UplinkBytesPerSecond, "bytes per second that one validator can send")
 	flags.BoolVar(&options.isReduced, "reduced", false, "model 2,000 validators at 15,000 payments/s, 8 to a machine, with few validators; other flags override it")

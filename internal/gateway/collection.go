@@ -154,6 +154,12 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 		if tracked == nil {
 			continue
 		}
+		if attestor := tracked.shared.findUnanswered(from); attestor != nil {
+			if source == nil {
+				source = newSignedOutcomes(from, decoded)
+			}
+			attestor.answer.source, attestor.answer.leafIndex, tracked.shared.hasNewAnswer = source, int32(leafIndex), true
+		}
 		for _, waiting := range tracked.requests {
 			if waiting.attested == nil {
 				continue

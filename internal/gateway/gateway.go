@@ -77,7 +77,8 @@ type trackedPayment struct {
 	watch       finality.Watch
 	gateway     *Gateway
 	requests    []*request
-	submittedAt time.Time // of the latest submission
+	shared      *sharedObservations // nil unless requests had no room for an observation
+	submittedAt time.Time           // of the latest submission
 
 	// admitBy is the end of the admission check. It is zero once the payment is admitted.
 	admitBy time.Time
@@ -217,7 +218,9 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		}
 		g.requestAttestations(now, tracked)
 		g.answerRequests(now, tracked)
-		if len(tracked.requests) == 0 && g.isAbandoned(now, tracked) {
+		g.askSharedAttestors(now, tracked)
+		g.answerShared(now, tracked)
+		if len(tracked.requests) == 0 && tracked.shared == nil && g.isAbandoned(now, tracked) {
 			g.dropPayment(tracked)
 		}
 		return tracked.isDropped
@@ -249,6 +252,7 @@ func (g *Gateway) AnswerSettled(now time.Time) {
 	for _, tracked := range g.tracked {
 		if tracked.hasOutcome {
 			g.answerRequests(now, tracked)
+			g.answerShared(now, tracked)
 		}
 	}
 }
@@ -259,6 +263,7 @@ func (g *Gateway) ExpireRequests(now time.Time) {
 		for _, waiting := range tracked.requests {
 			waiting.deadline = now
 		}
+		g.endShared(tracked)
 	}
 }
 
@@ -272,6 +277,7 @@ func (g *Gateway) dropPayment(tracked *trackedPayment) {
 		return
 	}
 	tracked.isDropped = true
+	g.endShared(tracked)
 	g.releasePayment(tracked)
 	g.config.Watcher.Cancel(&tracked.watch)
 	delete(g.byID, tracked.watch.Payment.ID)

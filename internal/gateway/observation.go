@@ -5,9 +5,10 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 )
 
-// maxObservationsPerPayment leaves the other requests of a payment to its submissions.
+// maxObservationsPerPayment leaves the other requests of a payment to its submissions. Further ones are sharedObservations.
 const maxObservationsPerPayment = maxRequestsPerPayment / 2
 
 // observePayment handles a Submission with IsObservation. It collects the attestations of a payment that was
@@ -15,7 +16,7 @@ const maxObservationsPerPayment = maxRequestsPerPayment / 2
 func (g *Gateway) observePayment(now time.Time, submission Submission) {
 	observed := submission.Payment
 	tracked := g.byID[observed.ID]
-	if tracked == nil && len(g.byID) >= maxTrackedPayments || tracked != nil && len(tracked.requests) >= maxObservationsPerPayment {
+	if tracked == nil && len(g.byID) >= maxTrackedPayments {
 		g.onReply(Reply{RequestID: submission.RequestID, Decline: DeclineOverloaded})
 		return
 	}
@@ -27,6 +28,13 @@ func (g *Gateway) observePayment(now time.Time, submission Submission) {
 	}
 	waiting := &request{id: submission.RequestID, deadline: submission.Deadline, knowsRival: true, knowsGap: true}
 	waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
+	if len(tracked.requests) >= maxObservationsPerPayment {
+		if tracked.shared == nil {
+			tracked.shared = &sharedObservations{attestors: map[protocol.ValidatorIndex]*sharedAttestor{}}
+		}
+		tracked.shared.addRequest(waiting)
+		return
+	}
 	tracked.requests = append(tracked.requests, waiting)
 	if tracked.hasOutcome { // A late wait does not wait for a tick as well.
 		g.requestAttestations(now, tracked)

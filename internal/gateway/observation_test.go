@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -67,9 +68,54 @@ func TestSubmissionOfAnObservedPaymentIsForwardedWithItsSignature(t *testing.T) 
 	for range maxObservationsPerPayment + 1 {
 		f.observeUnsigned(signed, 10*time.Second)
 	}
-	require.Equal(t, DeclineOverloaded, f.takeOnlyReply().Decline)
 	f.submitPayment(signed)
 	f.expectNoReply()
 	require.Len(t, f.actions.Messages, 1)
 	require.Equal(t, EncodeForward(&signed.Signed), f.actions.Messages[0].Payload)
+}
+
+// Someone who knows the sale holds observations open with an attestor list that no threshold fits.
+func TestOpenObservationsDoNotDelayAnother(t *testing.T) {
+	const heldCount = 1000
+	for _, isLate := range []bool{false, true} {
+		f := newFixture(t)
+		observed := f.createPayment(1)
+		if f.addEntry(0, observed, snow.Preferred); isLate {
+			f.decidePayment(1, observed)
+		}
+		for index := range uint64(heldCount) {
+			f.Submit(f.now, Submission{RequestID: 2 + index, Payment: observed, Attestors: []protocol.ValidatorIndex{testAttestors[0]}, Deadline: f.now.Add(time.Second), IsObservation: true})
+		}
+		f.observeUnsigned(observed, time.Second)
+		f.runFor(testTick)
+		f.expectNoReply()
+		recipients := f.takeRecipients(wire.KindAttestationRequest)
+		require.Subset(t, recipients, testAttestors)
+		require.LessOrEqual(t, len(recipients), maxObservationsPerPayment+len(testAttestors))
+		if !isLate {
+			f.decidePayment(1, observed)
+		}
+		for _, attestor := range firstAttestors {
+			f.sendAttestation(attestor, attestor, payment.Outcome{ID: observed.ID, Status: payment.StatusFinal, Epoch: openEpoch})
+		}
+		f.runFor(testTick)
+		reply := f.takeOnlyReply()
+		require.EqualValues(t, 1, reply.RequestID)
+		require.Len(t, reply.Attestations, f.config.Genesis.Parameters.FaultyCount+1)
+		f.runFor(time.Second)
+		require.Len(t, f.replies, heldCount)
+		require.Zero(t, f.CountTracked())
+	}
+}
+
+func TestDeclinedSubmissionEndsSharedObservations(t *testing.T) {
+	f := newFixture(t)
+	unfunded := f.createPayment(1, func(fields *payment.Payment) { fields.Amount = 1 << 50 })
+	for range maxObservationsPerPayment + 1 {
+		f.observeUnsigned(unfunded, 5*time.Second)
+	}
+	f.submitPayment(unfunded)
+	f.runFor(6 * time.Second)
+	require.Len(t, f.replies, maxObservationsPerPayment+2)
+	require.Zero(t, f.CountTracked())
 }

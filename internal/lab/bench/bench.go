@@ -154,7 +154,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	host := faults.NewHost(network, validators, conditionsPath)
 	defer host.Close()
 	loadConfig := load.Config{
-		Network: clientNetwork, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout,
+		Network: clientNetwork, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout, Tills: b.plan.Tills,
 		GetAddress: wallets.GetKey, GatewayURLs: make([][]string, b.plan.TerminalCount),
 	}
 	for terminal := range loadConfig.GatewayURLs {

@@ -114,7 +114,7 @@ func (h *loadHost) sendPhase(ctx context.Context, phase ScheduledPhase, laterCou
 	}
 	sent, err := load.Run(ctx, load.Config{
 		Network: h.network, GetAddress: h.wallets.GetKey, GatewayURLs: h.chooseGatewayURLs(config), AccompliceURL: h.chooseAccompliceURL(phase), Links: phase.Links,
-		Source: source, Start: phase.GetStart(), Timeout: faults.ConvertSeconds(phase.TimeoutSeconds),
+		Source: source, Tills: phase.getTills(), Start: phase.GetStart(), Timeout: faults.ConvertSeconds(phase.TimeoutSeconds),
 	})
 	if err != nil {
 		return nil, err

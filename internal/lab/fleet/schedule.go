@@ -45,6 +45,8 @@ type Phase struct {
 	DoubleSpendPercent float64 `json:"double_spend_percent,omitempty"`
 	BusyPayerRate      float64 `json:"busy_payer_rate,omitempty"`
 	BusyPayeePercent   float64 `json:"busy_payee_percent,omitempty"`
+	TillPercent        float64 `json:"till_percent,omitempty"`
+	TillStartMillis    float64 `json:"till_start_ms,omitempty"`
 	TimeoutSeconds     float64 `json:"timeout_seconds"`
 
 	Geography           string              `json:"geography"`
@@ -110,7 +112,11 @@ func (p *Phase) validate(network Network) error {
 	case !isWithin(p.TimeoutSeconds, 1, maxPhaseSeconds) || !isWithin(p.TickMillis, 0, 10_000) || !isWithin(p.BatchIntervalMillis, 0, 10_000):
 		return fmt.Errorf("timeout_seconds is %g, tick_ms is %g and batch_interval_ms is %g; expected 1 to %d, and 0 to 10000", p.TimeoutSeconds, p.TickMillis, p.BatchIntervalMillis, maxPhaseSeconds)
 	}
-	return errors.Join(p.Faulty.Validate(), p.Split.Validate(), p.Validate(network.ValidatorCount, faults.ConvertSeconds(p.Seconds)))
+	return errors.Join(p.Faulty.Validate(), p.Split.Validate(), p.getTills().Validate(), p.Validate(network.ValidatorCount, faults.ConvertSeconds(p.Seconds)))
+}
+
+func (p *Phase) getTills() workload.Tills {
+	return workload.Tills{Percent: p.TillPercent, Start: faults.ConvertSeconds(p.TillStartMillis / 1000)}
 }
 
 // GetStart returns the start of the measured period.

@@ -19,7 +19,7 @@ import (
 //
 // A column has one signed varint per payment. Times are rounded up to milliseconds.
 const (
-	resultsVersion    = 1
+	resultsVersion    = 2
 	resultsHeaderSize = 5
 )
 
@@ -30,6 +30,8 @@ const (
 	columnContested
 	columnEpoch        // the difference from the previous payment
 	columnAppliedEpoch // 0 if unchecked, else 1 + (AppliedEpoch XOR Epoch)
+	columnTill
+	columnTillDelay
 	resultColumnCount
 )
 
@@ -60,6 +62,7 @@ func EncodeResults(payments []Payment) []byte {
 		values := [resultColumnCount]int64{
 			columnResult: int64(payment.Result), columnAudit: int64(payment.Audit), columnLatency: roundUpToMillis(payment.Latency),
 			columnContested: roundUpToMillis(payment.ContestedAfter), columnEpoch: int64(payment.Epoch) - previousEpoch,
+			columnTill: int64(payment.Till), columnTillDelay: roundUpToMillis(payment.TillDelay),
 		}
 		if previousEpoch = int64(payment.Epoch); payment.AppliedEpoch != 0 {
 			values[columnAppliedEpoch] = 1 + int64(payment.AppliedEpoch^payment.Epoch)
@@ -120,6 +123,11 @@ func (p *Payment) setColumn(column int, value int64, previousEpoch uint32) (isVa
 		p.Latency = time.Duration(value) * time.Millisecond
 	case columnContested:
 		p.ContestedAfter = time.Duration(value) * time.Millisecond
+	case columnTill:
+		p.Till = TillResult(value)
+		return 0 <= value && value <= int64(TillMissed)
+	case columnTillDelay:
+		p.TillDelay = time.Duration(value) * time.Millisecond
 	case columnEpoch:
 		p.Epoch = previousEpoch + uint32(value)
 		return true

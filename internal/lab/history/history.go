@@ -32,12 +32,33 @@ type Payment struct {
 	// Latency runs from Item.Offset to Result. ContestedAfter runs to the first contested answer, or is 0.
 	Latency        time.Duration
 	ContestedAfter time.Duration
+	// TillDelay is set by SetTillWait.
+	TillDelay time.Duration
+	Till      TillResult
 	// Epoch is the epoch that a final or refused outcome named.
 	Epoch uint32
 	// AppliedEpoch is the checkpoint that applied the payment, NotInSnapshot, or 0 if that was not checked.
 	AppliedEpoch uint32
 	Result       workload.Result
 	Audit        Audit
+}
+
+// TillResult is the result of a till's wait for a payment.
+type TillResult uint8
+
+// Results of a wait.
+const (
+	TillNone TillResult = iota // no till waited
+	TillVerified
+	TillMissed
+)
+
+// SetTillWait takes the times of a till's wait since Item.Offset, and requires Latency. The delay runs from the
+// customer's result, or from the start of the wait if that is later. It is 0 if the till was first.
+func (p *Payment) SetTillWait(start, end time.Duration, isVerified bool) {
+	if p.Till = TillMissed; isVerified {
+		p.Till, p.TillDelay = TillVerified, max(0, end-max(start, p.Latency))
+	}
 }
 
 // FindLastEpoch returns the highest epoch that an outcome named.

@@ -107,16 +107,18 @@ type Statistics struct {
 	IsLatencyPromiseMet bool      `json:"latency_promise_met"`
 	ConflictLatency     Quantiles `json:"conflict_latency_ms"`
 	// ContestedLatency runs until a terminal first saw `contested`, for the payments where one did.
-	ContestedLatency Quantiles  `json:"contested_latency_ms"`
-	Histogram        []Bucket   `json:"latency_histogram"`
-	Windows          []Interval `json:"windows"`
-	PerSecond        []Interval `json:"per_second"`
+	ContestedLatency Quantiles `json:"contested_latency_ms"`
+	// TillDelay covers the final payments for which a till waited; see Payment.SetTillWait. A missed one is infinite.
+	TillDelay Quantiles  `json:"till_delay_ms,omitzero"`
+	Histogram []Bucket   `json:"latency_histogram"`
+	Windows   []Interval `json:"windows"`
+	PerSecond []Interval `json:"per_second"`
 }
 
 // ComputeStatistics measures the payments whose offset is not negative.
 func (h *History) ComputeStatistics() Statistics {
 	var statistics Statistics
-	var contested, finalTimes []Millis
+	var contested, tillDelays, finalTimes []Millis
 	bySecond := make([][]Millis, max(1, int(math.Ceil(h.Duration.Seconds()))))
 	counts := [...]*int{
 		workload.ResultUnknown: &statistics.UnknownCount, workload.ResultFinal: &statistics.FinalCount,
@@ -134,6 +136,11 @@ func (h *History) ComputeStatistics() Statistics {
 			latency = ConvertToMillis(payment.Latency)
 			finalTimes = append(finalTimes, ConvertToMillis(payment.Offset+payment.Latency))
 		}
+		if payment.Till == TillVerified && payment.Result == workload.ResultFinal {
+			tillDelays = append(tillDelays, ConvertToMillis(payment.TillDelay))
+		} else if payment.Till == TillMissed && payment.Result == workload.ResultFinal {
+			tillDelays = append(tillDelays, Infinite)
+		}
 		if payment.ContestedAfter > 0 {
 			contested = append(contested, ConvertToMillis(payment.ContestedAfter))
 		}
@@ -146,7 +153,7 @@ func (h *History) ComputeStatistics() Statistics {
 		}
 	}
 	statistics.FinalPerSecond = computeFinalRate(finalTimes, h.Duration)
-	statistics.ContestedLatency = ComputeQuantiles(contested)
+	statistics.ContestedLatency, statistics.TillDelay = ComputeQuantiles(contested), ComputeQuantiles(tillDelays)
 	statistics.ConflictLatency = ComputeQuantiles(h.collectConflictLatencies())
 	statistics.describeLatency(bySecond)
 	return statistics

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -51,6 +52,7 @@ type Config struct {
 	AccompliceURL string
 	Links         *geography.Geography
 	Source        workload.Source
+	Tills         workload.Tills
 	// Start is the wall-clock time of offset 0.
 	Start   time.Time
 	Timeout time.Duration
@@ -112,6 +114,7 @@ type generator struct {
 	Config
 	link      *terminalLink
 	terminals []*terminal
+	tills     []*terminal // with the gateways of terminals, but clients of their own
 	payers    *dishonestPayers
 	// resultReported wakes the scheduler of a source that needs results.
 	resultReported chan struct{}
@@ -148,13 +151,19 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 			return nil, err
 		}
 		g.terminals = append(g.terminals, created)
+		if config.Tills.Percent > 0 {
+			if created, err = newTerminal(config.Network, urls, g.link); err != nil {
+				return nil, err
+			}
+			g.tills, g.result.signer.ReferencePrefix = append(g.tills, created), 1|rand.Uint64()
+		}
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.payers = startDishonestPayers(ctx, config.AccompliceURL)
 	context.AfterFunc(ctx, func() {
-		for _, created := range g.terminals {
+		for _, created := range slices.Concat(g.terminals, g.tills) {
 			created.Close()
 		}
 	})
@@ -275,11 +284,17 @@ func (g *generator) submitPayment(current *submission) *completion {
 		g.terminals[item.Terminal].unfunded.Store(current.id, endEarly)
 		defer g.terminals[item.Terminal].unfunded.Delete(current.id)
 	}
+	recordWait := func(*history.Payment) {}
+	if g.Tills.IsAwaited(&item) {
+		recordWait = g.startTill(current)
+	}
 	outcome, err := g.terminals[item.Terminal].Submit(ctx, &current.signed, client.ExpectAnySale())
 	scheduledTime := g.Start.Add(item.Offset)
-	return &completion{id: current.id, lag: lag, err: err, record: history.Payment{
+	completed := &completion{id: current.id, lag: lag, err: err, record: history.Payment{
 		Item: item, Latency: time.Since(scheduledTime), Epoch: uint32(outcome.Epoch), ContestedAfter: probe.getDelay(scheduledTime),
 	}}
+	recordWait(&completed.record)
+	return completed
 }
 
 func (g *generator) collectCompletions() {

@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"voltra.dev/voltra/internal/lab/geography"
+	"voltra.dev/voltra/internal/lab/workload"
 )
 
 // FaultyMode is what the faulty validators do.
@@ -96,6 +98,7 @@ type Options struct {
 	DoubleSpendPercent float64
 	BusyPayerRate      float64
 	BusyPayeePercent   float64
+	Tills              workload.Tills
 	Split              Split
 	TracePath          string
 	Geography          string
@@ -133,6 +136,8 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.DoubleSpendPercent, "double-spend-percent", o.DoubleSpendPercent, "share of the payments that get a rival at another shop")
 	flags.Float64Var(&o.BusyPayerRate, "busy-payer-rate", o.BusyPayerRate, "payments per second, out of --rate, that come from one payer")
 	flags.Float64Var(&o.BusyPayeePercent, "busy-payee-percent", o.BusyPayeePercent, "share of the payments that go to one payee")
+	flags.Float64Var(&o.Tills.Percent, "till-percent", o.Tills.Percent, "share of the payments for which a till also waits, at other gateways")
+	flags.DurationVar(&o.Tills.Start, "till-start", o.Tills.Start, "time from a payment to the start of its till's wait")
 	flags.StringVar((*string)(&o.Split), "split", string(o.Split), "how faulty batchers divide rivals: even or worst")
 	flags.StringVar(&o.TracePath, "trace", o.TracePath, "replay a CSV `FILE` with the header time_ms,payer,payee,amount,group")
 	flags.StringVar(&o.Geography, "geography", o.Geography, "continental, worldwide, none, or a geography `FILE`")
@@ -161,8 +166,5 @@ func (o *Options) validate() error {
 	case o.LaneCount < 0 || o.LaneCount > o.ValidatorCount:
 		return fmt.Errorf("--lanes is %d; expected 1 to %d", o.LaneCount, o.ValidatorCount)
 	}
-	if err := o.Faulty.Validate(); err != nil {
-		return err
-	}
-	return o.Split.Validate()
+	return cmp.Or(o.Faulty.Validate(), o.Split.Validate(), o.Tills.Validate())
 }

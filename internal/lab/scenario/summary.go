@@ -31,6 +31,8 @@ type Conditions struct {
 	DoubleSpendPercent float64        `json:"double_spend_percent"`
 	BusyPayerRate      float64        `json:"busy_payer_rate,omitempty"`
 	BusyPayeePercent   float64        `json:"busy_payee_percent,omitempty"`
+	TillPercent        float64        `json:"till_percent,omitempty"`
+	TillStart          history.Millis `json:"till_start_ms,omitempty"`
 	Trace              string         `json:"trace,omitempty"`
 	TerminalCount      int            `json:"terminal_count"`
 	DatagramBytes      int            `json:"datagram_bytes"`
@@ -54,6 +56,7 @@ func (p *Plan) Summarize(runner string, record *history.History) Summary {
 			Runner: runner, ValidatorCount: p.ValidatorCount, WalletCount: p.WalletCount, Faulty: p.Faulty, FaultyCount: len(p.FaultyValidators),
 			Split: p.Split, Geography: p.Links.Name, Rate: p.Rate, EndRate: p.EndRate, Seconds: p.Seconds, Seed: p.Seed,
 			DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent, Trace: p.TracePath,
+			TillPercent: p.Tills.Percent, TillStart: history.ConvertToMillis(p.Tills.Start),
 			TerminalCount: p.TerminalCount, DatagramBytes: p.MaxDatagramBytes, CoreCount: runtime.NumCPU(),
 			Tick: history.ConvertToMillis(p.Tick), BatchInterval: history.ConvertToMillis(p.BatchInterval), LaneCount: p.LaneCount,
 		},
@@ -90,6 +93,10 @@ func (s *Summary) FormatText() string {
 	}
 	if s.ContestedLatency.Count > 0 {
 		fmt.Fprintf(&text, "contested   seen by %d terminals after p50 %v, p99 %v\n", s.ContestedLatency.Count, s.ContestedLatency.P50, s.ContestedLatency.P99)
+	}
+	if delay := s.TillDelay; delay.Count > 0 {
+		fmt.Fprintf(&text, "tills       %d waits, each started %v after its payment, verified p50 %v, p90 %v, p99 %v, max %v after the customer or the start\n",
+			delay.Count, s.TillStart, delay.P50, delay.P90, delay.P99, delay.Max)
 	}
 	fmt.Fprintf(&text, "safety      %d violations; checked %d roots of %d checkpoints, %d outcomes, %d snapshot inclusions, %d accounts\n",
 		s.ViolationCount, s.ComparedRootCount, s.CheckpointCount, s.AuditedCount, s.SnapshotCheckedCount, s.AccountCheckedCount)

@@ -30,6 +30,8 @@ type Config struct {
 	// validators faster (journal/simulator.md). It is off because it hides the order of a status and a batch within
 	// one tick, and would mismeasure a replica that acts on statuses between ticks. Turn it on for large sweeps.
 	DefersStatuses bool
+	// HasSilentCollector makes the gateway that each wait of a till asks for attestations ignore that request.
+	HasSilentCollector bool
 	// SyncDuration is the mean time of an fsync. One in a hundred takes ten times as long.
 	SyncDuration time.Duration
 	// UplinkBytesPerSecond limits what one validator sends.

@@ -76,6 +76,7 @@ func (v *validator) handleOutput() {
 	v.disk.records = append(v.disk.records, output.Records...)
 	v.disk.unsyncedCount += len(output.Records)
 	running.appendedCount += len(output.Records)
+	v.matchOutput(output)
 	for _, transition := range output.Applied {
 		v.disk.dropRecordsThrough(transition.Header.Number)
 		if !v.isByzantine {
@@ -114,6 +115,7 @@ func (v *validator) releaseOutput(unsynced []protocol.Message, held heldOutput) 
 	if !v.isByzantine {
 		for _, finalized := range held.finalized {
 			v.shard.observeOutcome(v.index, finalized.Payment, payment.StatusFinal, finalized.Epoch)
+			v.matchTillRequests(finalized.Payment, true)
 		}
 	}
 }

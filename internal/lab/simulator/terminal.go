@@ -23,6 +23,7 @@ type terminal struct {
 	random   *rand.Rand
 	gateways []protocol.ValidatorIndex
 	policy   *failover.Terminal
+	till     *till // nil until a payment is awaited
 }
 
 // sale is one payment at one terminal.
@@ -36,6 +37,7 @@ type sale struct {
 	pollStep   step // of the earliest pending poll, or 0
 	outcome    payment.Outcome
 	isReported bool
+	till       *tillWait // nil unless a till waits for the payment
 	// isAttested is false for the background load of a reduced run, which trusts honest gateways and no others.
 	isAttested bool
 }
@@ -66,6 +68,9 @@ func (s *shard) startSale(item workload.Item) {
 	now := s.getTime()
 	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, attempt: owner.policy.Begin(now, now.Add(item.LimitTimeout(s.plan.Timeout)))}
 	started.isAttested = s.isAttested(&item)
+	if started.isAttested && item.Index != probeIndex && s.plan.Tills.IsAwaited(&item) {
+		started.scheduleTill()
+	}
 	started.pollAttempt()
 }
 
@@ -121,11 +126,22 @@ func (s *sale) reportResult(verdict failover.Verdict) {
 		s.record.Result, name = workload.ResultRefused, "refused"
 	}
 	home := s.terminal.shard
-	home.results = append(home.results, terminalResult{s.record, s.payment.ID})
+	s.storeResult()
 	if home.config.EventLog != nil {
 		home.logEvent("payment %d (%x, wallet %d, sequence %d, group %d) is %s in epoch %d after %v", s.record.Index, s.payment.ID[:4],
 			s.record.Payer, s.record.Sequence, s.record.Group, name, s.record.Epoch, s.record.Latency.Round(time.Millisecond))
 	}
+}
+
+// storeResult ends the sale once both the customer and the till have a result.
+func (s *sale) storeResult() {
+	if !s.isReported || s.till != nil && !s.till.isEnded {
+		return
+	}
+	if s.till != nil {
+		s.record.SetTillWait(s.till.startOffset-s.record.Offset, s.till.endOffset-s.record.Offset, s.till.isVerified)
+	}
+	s.terminal.shard.results = append(s.terminal.shard.results, terminalResult{s.record, s.payment.ID})
 }
 
 func (r *terminalRequest) handleReply(reply gateway.Reply) {

@@ -65,6 +65,7 @@ type process struct {
 	held                       []heldOutput
 
 	requests      map[uint64]*terminalRequest
+	tills         tillRequests
 	lastRequestID uint64
 	streamEnds    map[protocol.ValidatorIndex]time.Duration // when the last stream message to a peer arrives
 	loggedStatus  replica.Status
@@ -225,6 +226,9 @@ func (v *validator) receiveRequest(request *terminalRequest) {
 }
 
 func (v *validator) sendReply(reply gateway.Reply) {
+	if v.sendTillReply(reply) {
+		return
+	}
 	request := v.process.requests[reply.RequestID]
 	if request == nil {
 		if !v.isByzantine {

@@ -21,7 +21,9 @@ type Signer struct {
 	start      time.Time
 	deriveSeed func(wallet uint64) [32]byte
 	getAddress func(wallet uint32) payment.Address
-	addresses  [keyCacheSize]atomic.Pointer[cachedAddress] // direct-mapped
+	// ReferencePrefix starts each reference. With a random one, the sales of different runs differ.
+	ReferencePrefix uint64
+	addresses       [keyCacheSize]atomic.Pointer[cachedAddress] // direct-mapped
 }
 
 type cachedAddress struct {
@@ -60,6 +62,7 @@ func (s *Signer) BuildPayment(item Item) payment.Payment {
 		Payer: s.GetAddress(item.Payer), Sequence: item.Sequence, Payee: s.GetAddress(item.Payee), Amount: item.Amount,
 		ExpiresAt: uint64(s.start.Add(item.Offset + Lifetime).Unix()),
 	}
+	binary.BigEndian.PutUint64(fields.Reference[:], s.ReferencePrefix)
 	binary.BigEndian.PutUint32(fields.Reference[12:], item.Index)
 	return fields
 }

@@ -1,0 +1,11 @@
+package failover
+
+import "time"
+
+// A wait for a sale keeps a request open at WaitFanout gateways. One collects attestations ahead of the outcome. The others only
+// report a final payment, and are asked for its attestations if none have arrived after ProofDelay times their rank.
+// journal/payment-wait.md has the measurements.
+const (
+	WaitFanout = 3
+	ProofDelay = 120 * time.Millisecond
+)

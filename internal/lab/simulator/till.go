@@ -1,0 +1,186 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/replica"
+	"voltra.dev/voltra/payment"
+)
+
+// till models client.WatchPayments, and tillRequest the handler of GET /v1/sales. A faulty or silent gateway never
+// answers. The model leaves out the change of gateways after 3 s, and the fallback to a receipt.
+type till struct {
+	// gateways starts with the one that was first to deliver attestations, if hasCollector is set.
+	gateways     []protocol.ValidatorIndex
+	hasCollector bool
+}
+
+// tillWait is a till's wait for the payment of a sale. It runs on the shard of that sale.
+type tillWait struct {
+	sale  *sale
+	order *failover.Order
+	// startOffset and endOffset are offsets of the run.
+	startOffset, endOffset time.Duration
+	isEnded, isVerified    bool
+}
+
+// tillRequest has no attestors if it only asks for a report.
+type tillRequest struct {
+	wait       *tillWait
+	gateway    protocol.ValidatorIndex
+	attestors  []protocol.ValidatorIndex
+	proofDelay time.Duration
+}
+
+// tillRequests holds the open requests of one process.
+type tillRequests struct {
+	byPayment   map[payment.ID][]*tillRequest
+	byRequestID map[uint64]*tillRequest
+}
+
+func (s *sale) scheduleTill() {
+	owner, home := s.terminal, s.terminal.shard
+	if owner.till == nil { // It is at the site of the terminal, and has gateways of its own.
+		siteCount := len(home.plan.Links.Sites)
+		owner.till = &till{gateways: scenario.ChooseGateways(home.plan.Seed, home.plan.TerminalCount*siteCount+int(s.record.Terminal), len(home.validators), siteCount)}
+	}
+	wait := &tillWait{sale: s}
+	s.till = wait
+	home.scheduleCall(roundToSteps(home.plan.Tills.Start), wait.startRequests)
+	home.scheduleCall(roundToSteps(home.plan.Tills.Start+home.plan.Timeout), func() { wait.endWait(false) })
+}
+
+func (w *tillWait) startRequests() {
+	owner, home := w.sale.terminal, w.sale.terminal.shard
+	w.startOffset, w.order = home.GetOffset(), owner.policy.GetOrder(home.getTime())
+	for rank, index := range owner.till.gateways[:min(failover.WaitFanout, len(owner.till.gateways))] {
+		switch {
+		case rank == 0 && home.config.HasSilentCollector:
+		case owner.till.hasCollector:
+			w.sendRequest(index, time.Duration(rank)*failover.ProofDelay)
+		default:
+			w.sendRequest(index, 0)
+		}
+	}
+}
+
+func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay time.Duration) {
+	owner, home := w.sale.terminal, w.sale.terminal.shard
+	target, request := home.validators[index], &tillRequest{wait: w, gateway: index, proofDelay: proofDelay}
+	if proofDelay == 0 {
+		_, attestorCount := params.ChooseAttestorCount(len(home.validators))
+		request.attestors = w.order.GetPrefix(attestorCount)
+	}
+	packet := event{call: func() { target.receiveTillRequest(request) }, to: index}
+	if target.machine != nil {
+		packet.stage, packet.size = stageReceiverQueue, getStreamSize(terminalRequestBytes)
+	}
+	home.sendEvent(target.shard, roundToSteps(home.plan.Links.DrawTerminalDelay(owner.random)), packet)
+}
+
+func (w *tillWait) endWait(isVerified bool) {
+	if !w.isEnded {
+		w.isEnded, w.isVerified, w.endOffset = true, isVerified, w.sale.terminal.shard.GetOffset()
+		w.sale.storeResult()
+	}
+}
+
+func (r *tillRequest) handleReport() {
+	r.wait.sale.terminal.shard.scheduleCall(roundToSteps(r.proofDelay), func() {
+		if !r.wait.isEnded {
+			r.wait.sendRequest(r.gateway, 0)
+		}
+	})
+}
+
+func (r *tillRequest) handleProof(reply gateway.Reply) {
+	wait, owner := r.wait, r.wait.sale.terminal
+	outcome := payment.Outcome{ID: wait.sale.payment.ID, Status: payment.StatusFinal, Epoch: reply.Outcome.Epoch}
+	if wait.isEnded || failover.VerifyAttestations(&owner.shard.verifier, wait.order, outcome, reply.Attestations) != nil {
+		return
+	}
+	others := slices.DeleteFunc(owner.till.gateways, func(index protocol.ValidatorIndex) bool { return index == r.gateway })
+	owner.till.gateways, owner.till.hasCollector = slices.Insert(others, 0, r.gateway), true
+	wait.endWait(true)
+}
+
+func (v *validator) receiveTillRequest(request *tillRequest) {
+	running, awaited := v.process, request.wait.sale.payment
+	if running == nil || running.isPaused || v.isByzantine {
+		return
+	}
+	if running.tills.byPayment == nil {
+		running.tills = tillRequests{byPayment: map[payment.ID][]*tillRequest{}, byRequestID: map[uint64]*tillRequest{}}
+	}
+	if payer, _ := running.machine.GetAccount(awaited.Payer); payer.NextSequence > awaited.Sequence {
+		v.serveTillRequest(request)
+	} else {
+		running.tills.byPayment[awaited.ID] = append(running.tills.byPayment[awaited.ID], request)
+	}
+}
+
+func (v *validator) matchOutput(output *replica.Output) {
+	if len(v.process.tills.byPayment) == 0 {
+		return
+	}
+	for _, batch := range output.Batches {
+		for index := range batch.Payments {
+			v.matchTillRequests(&batch.Payments[index], false)
+		}
+	}
+	for _, transition := range output.Applied {
+		for _, applied := range transition.Applied {
+			v.matchTillRequests(applied, true)
+		}
+	}
+}
+
+// matchTillRequests serves the requests that wait for matched. A live payment is not reported.
+func (v *validator) matchTillRequests(matched *lane.Payment, isFinal bool) {
+	open := v.process.tills.byPayment
+	if len(open[matched.ID]) == 0 {
+		return
+	}
+	open[matched.ID] = slices.DeleteFunc(open[matched.ID], func(request *tillRequest) bool {
+		isServed := isFinal || len(request.attestors) > 0
+		if isServed { // The Output is still in use, so the Machine gets the observation later.
+			v.scheduleCall(0, func() { v.serveTillRequest(request) })
+		}
+		return isServed
+	})
+	if len(open[matched.ID]) == 0 {
+		delete(open, matched.ID)
+	}
+}
+
+func (v *validator) serveTillRequest(request *tillRequest) {
+	running, target := v.process, request.wait.sale
+	if len(request.attestors) == 0 {
+		v.sendToTerminal(&terminalRequest{sale: target}, 0, request.handleReport)
+		return
+	}
+	running.lastRequestID++
+	running.tills.byRequestID[running.lastRequestID] = request
+	v.markTouched()
+	now := v.getClock()
+	running.machine.Submit(now, gateway.Submission{
+		RequestID: running.lastRequestID, Payment: target.payment, Attestors: request.attestors, Deadline: now.Add(v.shard.plan.Timeout), IsObservation: true,
+	})
+}
+
+// sendTillReply reports whether reply answers an observation.
+func (v *validator) sendTillReply(reply gateway.Reply) bool {
+	request := v.process.tills.byRequestID[reply.RequestID]
+	if request != nil && !reply.IsInterim {
+		delete(v.process.tills.byRequestID, reply.RequestID)
+		v.sendToTerminal(&terminalRequest{sale: request.wait.sale}, len(reply.Attestations), func() { request.handleProof(reply) })
+	}
+	return request != nil
+}

@@ -1,0 +1,29 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lab/history"
+	"voltra.dev/voltra/internal/lab/workload"
+)
+
+func TestTillVerifiesWithin300MillisOfTheCustomer(t *testing.T) {
+	for name, editConfig := range map[string]func(*Config){
+		"early start":    func(*Config) {},
+		"late start":     func(config *Config) { config.Tills.Start = 3 * time.Second },
+		"silent gateway": func(config *Config) { config.HasSilentCollector = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := GetSmallConfig(1, 10)
+			config.Tills, config.DoubleSpendPercent = workload.Tills{Percent: 50}, 0
+			editConfig(&config)
+			result := runSuccessfully(t, config)
+			require.InDelta(t, result.FinalCount/2, result.TillDelay.Count, 1)
+			require.LessOrEqual(t, result.TillDelay.Max, history.Millis(300))
+		})
+	}
+}
