@@ -10,6 +10,8 @@ import (
 const (
 	// A submission waits for the outcome, so only a lookup can show a rival or a sequence gap earlier.
 	contestedPollInterval = 100 * time.Millisecond
+	// gapPollInterval replaces it without Config.OnContested. It exceeds the usual latency, so most payments cost no lookup.
+	gapPollInterval = 2 * time.Second
 	// maxContestedPollRate limits the lookups per second of one Client.
 	maxContestedPollRate = 20
 )
@@ -33,7 +35,11 @@ func isVoidable(code string) bool {
 // pollNotices looks the payment up at the gateway of the latest request until a notice is due or ctx ends.
 func (s *submission) pollNotices(ctx context.Context) {
 	c := s.client
-	ticker := time.NewTicker(contestedPollInterval)
+	interval := contestedPollInterval
+	if c.config.OnContested == nil {
+		interval = gapPollInterval
+	}
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
 		select {

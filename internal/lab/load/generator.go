@@ -146,13 +146,13 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	g.result.Report.ErrorCounts = map[string]int{}
 	for _, urls := range config.GatewayURLs {
-		created, err := newTerminal(config.Network, urls, g.link)
+		created, err := newTerminal(config.Network, urls, g.link, config.Source.NeedsResults())
 		if err != nil {
 			return nil, err
 		}
 		g.terminals = append(g.terminals, created)
 		if config.Tills.Percent > 0 {
-			if created, err = newTerminal(config.Network, urls, g.link); err != nil {
+			if created, err = newTerminal(config.Network, urls, g.link, config.Source.NeedsResults()); err != nil {
 				return nil, err
 			}
 			g.tills, g.result.signer.ReferencePrefix = append(g.tills, created), 1|rand.Uint64()

@@ -65,9 +65,14 @@ type terminal struct {
 	unfunded sync.Map
 }
 
-func newTerminal(network *client.Network, gatewayURLs []string, link *terminalLink) (_ *terminal, err error) {
+// newTerminal sets client.Config.OnDeclined only with hasUnfundedRows, because that makes the SDK look up slow payments.
+func newTerminal(network *client.Network, gatewayURLs []string, link *terminalLink, hasUnfundedRows bool) (_ *terminal, err error) {
 	t := &terminal{link: link}
-	t.Client, err = client.New(client.Config{Network: network, Gateways: gatewayURLs, HTTPClient: &http.Client{Transport: t}, OnDeclined: t.endUnfunded})
+	config := client.Config{Network: network, Gateways: gatewayURLs, HTTPClient: &http.Client{Transport: t}}
+	if hasUnfundedRows {
+		config.OnDeclined = t.endUnfunded
+	}
+	t.Client, err = client.New(config)
 	return t, err
 }
 
