@@ -46,15 +46,29 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 	}
 	isOpen := s.recordReply(request, &result)
 
-	// The receipt is the fallback when too few attestors answer.
-	if isOpen && result.answer.Kind == failover.AnswerUnproven && result.response.Status == payment.StatusFinal {
-		if proof, err := c.fetchReceipt(ctx, gateway, s.id); err == nil {
-			s.recordReply(request, &reply{
-				answer: failover.Answer{Kind: failover.AnswerVerified}, evidence: EvidenceReceipt,
-				response: payment.Response{Status: payment.StatusFinal, Epoch: proof.Epoch},
-			})
+	if isOpen && result.answer.Kind == failover.AnswerUnproven {
+		if proven, isProven := s.proveByReceipt(ctx, gateway, &result.response); isProven {
+			s.recordReply(request, &reply{answer: failover.Answer{Kind: failover.AnswerVerified}, evidence: EvidenceReceipt, response: proven})
 		}
 	}
+}
+
+// proveByReceipt is the fallback when too few attestors answer. A refusal needs the receipt of a rival.
+func (s *submission) proveByReceipt(ctx context.Context, gateway string, claim *payment.Response) (proven payment.Response, isProven bool) {
+	id, proven := s.id, payment.Response{Status: claim.Status}
+	if claim.Status != payment.StatusFinal {
+		if claim.Rival == nil {
+			return proven, false
+		}
+		var err error
+		if id, err = claim.Rival.ComputeID(s.client.config.Network.GetID(), &s.signed.Payment); err != nil {
+			return proven, false
+		}
+		proven.Reason = payment.ReasonConflict
+	}
+	proof, err := s.client.fetchReceipt(ctx, gateway, id)
+	proven.Epoch = proof.Epoch
+	return proven, err == nil
 }
 
 func (s *submission) postBody(ctx context.Context, request failover.Request, path string, body []byte) reply {

@@ -45,7 +45,7 @@ func TestVectors(t *testing.T) {
 		"version": 1, "genesis": f.genesis, "payments": buildPaymentVectors(t, f), "invalid_payments": buildInvalidPaymentVectors(t, signed),
 		"amounts": buildAmountVectors(t), "invalid_requests": buildInvalidRequestVectors(t), "attestations": buildAttestationVectors(t, f, signed),
 		"attestor_counts": attestorCounts, "attestors": object{"validators": attestors, "parameter": payment.EncodeAttestors(attestors)},
-		"receipt": object{"payment": signed, "receipt": f.buildReceipt(signed.ComputeID(f.GetID()), f.quorum)}, "voids": buildVoidVectors(t, f.GetID()),
+		"receipt": object{"payment": signed, "receipt": f.buildReceipt(signed.ComputeID(f.GetID()), f.quorum), "rivals": buildRivalVectors(f, signed)}, "voids": buildVoidVectors(t, f.GetID()),
 	}, "", "  ")), '\n')
 	if *updateVectors {
 		requireValue(0, os.WriteFile(vectorsPath, encoded, 0o644))

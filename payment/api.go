@@ -3,12 +3,14 @@ package payment
 import (
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
+	"errors"
 	"strconv"
 	"time"
 )
 
 // Response is the body of POST /v1/payments and GET /v1/payments/{payment_id}.
-// Only Attestations is evidence; the other fields are claims of the gateway.
+// Only Attestations and the receipt of Rival are evidence; the other fields are claims of the gateway.
 type Response struct {
 	PaymentID    ID     `json:"payment_id" doc:"SHA-256 of the signed bytes, in hex"`
 	Status       Status `json:"status" doc:"pending, final or refused; final and refused are irrevocable"`
@@ -18,6 +20,35 @@ type Response struct {
 	IsBehindGap  bool   `json:"behind_gap,omitempty" doc:"The pending payment waits for an earlier sequence number of the payer"`
 	IsForgotten  bool   `json:"forgotten,omitempty" doc:"The coin is spent, and this validator does not know by which payment"`
 	Attestations []byte `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
+	Rival        *Rival `json:"rival,omitempty" doc:"From an archive, for a refusal without attestations. The receipt of this rival is the proof"`
+}
+
+// Rival is the final payment or void that has spent the coin of a refused payment. The client adds its own payer
+// and sequence number, computes the ID, and needs the receipt of that ID.
+type Rival struct {
+	Payee     Address   `json:"payee"`
+	Amount    uint64    `json:"amount,string" doc:"Minor units; 0 for a void"`
+	ExpiresAt string    `json:"expires_at" format:"date-time"`
+	Reference Reference `json:"reference"`
+	PaymentID ID        `json:"payment_id"`
+}
+
+// NewRival returns the Rival of a payment or a void entry.
+func NewRival(network NetworkID, spend *Payment) *Rival {
+	return &Rival{Payee: spend.Payee, Amount: spend.Amount, ExpiresAt: FormatTime(spend.ExpiresAt), Reference: spend.Reference, PaymentID: spend.ComputeID(network)}
+}
+
+// ComputeID returns the ID whose receipt proves that refused can never be final. It does not read r.PaymentID.
+func (r *Rival) ComputeID(network NetworkID, refused *Payment) (ID, error) {
+	expiresAt, err := ParseTime(r.ExpiresAt)
+	if err != nil {
+		return ID{}, &FieldError{"expires_at", err}
+	}
+	spend := Payment{Payer: refused.Payer, Sequence: refused.Sequence, Payee: r.Payee, Amount: r.Amount, ExpiresAt: expiresAt, Reference: r.Reference}
+	if spend == *refused {
+		return ID{}, errors.New("the rival is the payment itself")
+	}
+	return spend.ComputeID(network), nil
 }
 
 // AppendJSON appends what encoding/json makes of r, without reflection.
@@ -41,6 +72,10 @@ func (r *Response) AppendJSON(buffer []byte) []byte {
 	}
 	if len(r.Attestations) > 0 {
 		buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"attestations":"`...), r.Attestations), '"')
+	}
+	if r.Rival != nil {
+		encoded, _ := json.Marshal(r.Rival) // No field of it can fail to encode.
+		buffer = append(append(buffer, `,"rival":`...), encoded...)
 	}
 	return append(buffer, '}')
 }

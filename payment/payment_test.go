@@ -174,7 +174,7 @@ func BenchmarkCodec(b *testing.B) {
 }
 
 func TestResponseJSONMatchesEncodingJSON(t *testing.T) {
-	full := Response{PaymentID: ID{1}, Status: StatusRefused, Reason: ReasonExpired, Epoch: 1 << 63, IsContested: true, IsBehindGap: true, IsForgotten: true, Attestations: []byte{0xfb, 0xff}}
+	full := Response{PaymentID: ID{1}, Status: StatusRefused, Reason: ReasonExpired, Epoch: 1 << 63, IsContested: true, IsBehindGap: true, IsForgotten: true, Attestations: []byte{0xfb, 0xff}, Rival: &Rival{}}
 	for field, value := range reflect.ValueOf(full).Fields() {
 		if value.IsZero() {
 			t.Errorf("the example lacks the field %s", field.Name)

@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/lab/bench"
 	"voltra.dev/voltra/internal/lab/fleet"
+	"voltra.dev/voltra/internal/lab/history"
 )
 
 // mainVariable makes the test binary act as voltra-lab, for the commands and the validators that they start.
@@ -101,7 +102,7 @@ func findFreePorts(t *testing.T, count int) int {
 func TestFleetOnLoopback(t *testing.T) {
 	t.Parallel()
 	const hosts = "127.0.0.1 east validator\n127.0.0.1 west validator\n127.0.0.1 east load\n127.0.0.1 west load\n"
-	const phases = `[{"name":"silent","faulty":"silent","rate":40,"double_spend_percent":10,"warm_up_seconds":0,"seconds":2,"drain_seconds":0,"recovery_seconds":12}]`
+	const phases = `[{"name":"silent","faulty":"silent","rate":40,"double_spend_percent":10,"till_percent":50,"warm_up_seconds":0,"seconds":2,"drain_seconds":0,"recovery_seconds":12}]`
 	directory, basePort := t.TempDir(), findFreePorts(t, 10)
 	runOnAllHosts := func(input string, getArguments func(index int) string) {
 		var group sync.WaitGroup
@@ -124,7 +125,7 @@ func TestFleetOnLoopback(t *testing.T) {
 	runOnAllHosts("", func(int) string { return "stop" })
 	summaries := decodeOutput[[]fleet.Summary](t, runLab(t, cli.ExitSuccess, "", "fleet", "merge", "--json", directory))
 	if summary := summaries[0]; summary.FaultyCount != 1 || summary.FinalCount == 0 || summary.RefusedCount == 0 || summary.Latency.InfiniteCount != 0 ||
-		summary.AuditedCount < summary.SubmittedCount || summary.ComparedRootCount < 4 || summary.RSSBytes == 0 {
+		summary.AuditedCount < summary.SubmittedCount || summary.ComparedRootCount < 4 || summary.RSSBytes == 0 || summary.TillDelay.Count == 0 || summary.TillDelay.Max == history.Infinite {
 		t.Fatalf("summary:\n%s", summary.FormatText())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -115,6 +116,36 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 	}
 	s.config.Logger.Error("an archive query failed", "error", err)
 	return nil, newProblem(http.StatusInternalServerError, "archive_failed", "the archive cannot read its database; the validator's log has the cause")
+}
+
+// findArchivedOutcome replaces outcome if the archive knows what has spent the coin, which the attestors can have forgotten.
+// It returns the rival of a refused payment. The proof is the receipt of the payment or of that rival.
+func (s *Server) findArchivedOutcome(ctx context.Context, submitted *lane.Payment, outcome *payment.Outcome) (rival *payment.Rival) {
+	if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
+		*outcome = newFinalOutcome(submitted.ID, epoch)
+		return nil
+	}
+	release, isAcquired := s.archive.proofs.acquirePermit(ctx, submitted.Payer)
+	if !isAcquired {
+		return nil
+	}
+	defer release()
+	s.archive.mutex.RLock()
+	defer s.archive.mutex.RUnlock()
+	if s.archive.archive == nil {
+		return nil
+	}
+	spend, epoch, isKnown := s.archive.archive.FindSpend(submitted.GetCoin())
+	switch {
+	case !isKnown:
+		return nil
+	case spend == submitted.Payment: // The index by ID is still being migrated.
+		*outcome = newFinalOutcome(submitted.ID, epoch)
+		return nil
+	}
+	*outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
+	s.outcomes.recordOutcome(*outcome)
+	return payment.NewRival(s.config.NetworkID, &spend)
 }
 
 func (s *Server) getArchiveCoverage(context.Context, *struct{}) (*bodyOutput[statement.Coverage], *problem) {

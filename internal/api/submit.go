@@ -142,17 +142,17 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	if reply.Decline != "" {
 		return nil, s.chooseDecline(&reply)
 	}
-	if reply.IsForgotten { // An archive knows the payment beyond the retention. Its receipt is the proof.
-		if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
-			reply.Outcome = newFinalOutcome(submitted.ID, epoch)
-		}
-	}
 	reply.Outcome.ID = submitted.ID
+	var rival *payment.Rival
+	isUnattested := reply.Outcome.Reason == payment.ReasonConflict && len(input.attestors) > 0 && reply.Attestations == nil
+	if reply.IsForgotten || isUnattested {
+		rival = s.findArchivedOutcome(ctx, &submitted, &reply.Outcome)
+	}
 	response := newResponse(reply.Outcome)
 	if response.Status == payment.StatusPending {
 		response.IsContested, response.IsBehindGap, response.IsForgotten = reply.IsContested, reply.IsBehindGap, reply.IsForgotten
 	} else {
-		response.Attestations = payment.EncodeAttestations(reply.Attestations)
+		response.Attestations, response.Rival = payment.EncodeAttestations(reply.Attestations), rival
 	}
 	s.metrics.countSubmission(response.Status)
 	return newPaymentOutput(response), nil

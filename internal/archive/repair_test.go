@@ -63,8 +63,12 @@ func (a *testArchive) requireComplete(t *testing.T, last uint64) {
 			header, certificate, _ := a.GetCertifiedHeader(epoch)
 			_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier, applied.ID, new(receipt.Build(applied.ID, header, certificate, index, path)))
 			require.NoError(t, err)
+			spend, epoch, isKnown := a.FindSpend(applied.GetCoin())
+			require.Equal(t, []any{applied.Payment, number, true}, []any{spend, epoch, isKnown})
 		}
 	}
+	_, _, isSpent := a.FindSpend(payment.Coin{Payer: a.chain.State.GetKey(0), Sequence: 1 << 40})
+	require.False(t, isSpent)
 	similar := a.chain.Checkpoints[1].Applied[0].ID
 	similar[31] ^= 1
 	_, isKnown := a.FindPayment(similar)
@@ -87,6 +91,8 @@ func TestGapsAreFilledFromLogsAndFromArchives(t *testing.T) {
 		test.peerLog.chain = source.chain
 		require.NoError(t, first.FillGaps(t.Context(), peerFunc(test.peerLog.ReadCheckpoint)))
 		require.Equal(t, test.expectedGaps, first.GetHealth().Gaps)
+		_, _, isSpendKnown := first.FindSpend(source.chain.Checkpoints[7].Applied[0].GetCoin())
+		require.Equal(t, len(test.expectedGaps) == 0, isSpendKnown)
 	}
 	first.requireComplete(t, 11)
 

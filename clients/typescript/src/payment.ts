@@ -38,7 +38,7 @@ function encodeInteger(value: bigint, minimum: bigint, field: string): Bytes {
   return encodeUint64(value);
 }
 
-function encodeFields(payment: Payment): Bytes {
+function encodeFields(payment: Payment, minAmount = 1n): Bytes {
   if (!Number.isInteger(payment.expiresAt) || payment.expiresAt < 0 || payment.expiresAt > MAX_EXPIRES_AT) {
     throw new RangeError(`expiresAt must be whole Unix seconds from 0 to ${MAX_EXPIRES_AT}`);
   }
@@ -46,7 +46,7 @@ function encodeFields(payment: Payment): Bytes {
     decodeAddress(payment.payer),
     encodeInteger(payment.sequence, 0n, "sequence"),
     decodeAddress(payment.payee),
-    encodeInteger(payment.amount, 1n, "amount"),
+    encodeInteger(payment.amount, minAmount, "amount"),
     encodeUint64(BigInt(payment.expiresAt)),
     decodeHex(payment.reference, 16, "reference"),
   );
@@ -60,6 +60,14 @@ export function encodePayment(networkId: string, payment: Payment): Bytes {
 /** Returns the payment ID in hex. */
 export async function computePaymentId(networkId: string, payment: Payment): Promise<string> {
   return encodeHex(await computeHash(encodePayment(networkId, payment)));
+}
+
+/** Returns the ID of the payment or void that a response names as the rival of refused. It throws a RangeError if that is malformed. */
+export async function computeRivalId(networkId: string, refused: Payment, rival: Record<string, unknown>): Promise<string> {
+  const spend = { ...refused, payee: `${rival.payee}`, amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}` };
+  const rivalId = encodeHex(await computeHash(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(spend, 0n)));
+  if (rivalId === (await computePaymentId(networkId, refused))) throw new RangeError("the rival is the payment itself");
+  return rivalId;
 }
 
 /** Checks the payer's signature as a validator does. It takes milliseconds. */

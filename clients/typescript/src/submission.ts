@@ -4,9 +4,10 @@ import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
 import { type JsonResponse, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Claim, Network } from "./network.js";
-import { type SignedPayment, formatPayment, hasValidSignature } from "./payment.js";
+import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
 import type { Ranking } from "./ranking.js";
+import { type Receipt, verifyInclusion } from "./receipt.js";
 import { formatUnpayableVoid } from "./void.js";
 
 /** A gateway's unproven report about a pending payment. The payment can still become final. */
@@ -147,7 +148,7 @@ export class Submission {
       const response = await fetchJson(url, signal, voidBody ?? formatPayment(this.signed));
       const { status, body, retryAfterMillis } = response;
       const code = sanitizeCode(body.code);
-      if (status === 200 || status === 202) return await this.#verifyClaim(response, gateway);
+      if (status === 200 || status === 202) return await this.#verifyClaim(response, gateway, signal);
       if (code === "invalid_signature") return await this.#explainInvalidSignature(gateway, signal);
       if (!code || (status !== 422 && status !== 400)) {
         return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis };
@@ -192,7 +193,7 @@ export class Submission {
     return { kind: "verified", value: { paymentId, status: "refused", epoch: 0, reason: this.#declineCode, gateway } };
   }
 
-  async #verifyClaim(response: JsonResponse, gateway: string): Promise<Answer<Outcome>> {
+  async #verifyClaim(response: JsonResponse, gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
     const { paymentId, context: { network, order, trustGateways } } = this;
     const { body } = response;
     const { status, epoch = 0, attestations = "" } = body;
@@ -208,6 +209,18 @@ export class Submission {
     if (trustGateways || (await network.verifyAttestations(order, value, decodeAttestations(decodeBase64(attestations))))) {
       return { kind: "verified", value };
     }
-    return { kind: "failed", detail: `the claim of status ${status} failed verification` };
+    const proven = attestations ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+    return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
+  }
+
+  /** An archive has no attestations of an old outcome. A refusal needs the receipt of a rival. It throws unless claim is proven. */
+  async #proveByReceipt(claim: Outcome, rival: unknown, signal: AbortSignal): Promise<Outcome> {
+    const { network } = this.context;
+    const isFinal = claim.status === "final";
+    const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...(rival as object) });
+    const { body } = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(`${claim.gateway}/v1/payments/${provenId}/receipt`, lookupSignal));
+    const receipt = body as unknown as Receipt;
+    await verifyInclusion(network, provenId, receipt);
+    return { ...claim, epoch: receipt.epoch, reason: isFinal ? "" : "conflict" };
   }
 }

@@ -54,6 +54,26 @@ test("a lookup waits for a valid receipt, past faulty gateways", async (context)
   await assert.rejects(createClient("forge").lookUpPayment(receipt.payment_id, { timeoutMillis: 700 }), { name: "OutcomeUnknownError" });
 });
 
+test("a submission accepts an old outcome with the receipt of the payment or of a rival", async (context) => {
+  let answer;
+  const server = createServer((request, response) => response.end(JSON.stringify(request.url.endsWith("/receipt") ? answer.receipt : answer.claim))).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => (server.closeAllConnections(), server.close()));
+  const submitPayment = (status, rival, servedReceipt) => {
+    answer = { claim: { payment_id: receipt.payment_id, status, epoch: 1, rival }, receipt: servedReceipt };
+    return new Client({ network, gateways: [`http://127.0.0.1:${server.address().port}`] }).submitPayment(payment, payment, { timeoutMillis: 1000 });
+  };
+  assert.equal((await submitPayment("final", undefined, receipt)).epoch, receipt.epoch);
+  for (const vector of vectors.receipt.rivals) {
+    const expected = vector.refuses ? { name: "RefusedError", reason: "conflict" } : { name: "OutcomeUnknownError" };
+    await assert.rejects(submitPayment("refused", vector.rival, vector.receipt), expected);
+  }
+  const [first, second] = vectors.receipt.rivals;
+  await assert.rejects(submitPayment("refused", first.rival, second.receipt), { name: "OutcomeUnknownError" });
+  await assert.rejects(submitPayment("refused", undefined, receipt), { name: "OutcomeUnknownError" });
+  await assert.rejects(submitPayment("final", undefined, first.receipt), { name: "OutcomeUnknownError" });
+});
+
 test("ZIP-215 accepts an R of small order, which OpenSSL rejects, but no such key and no unreduced S", async () => {
   const groupOrder = 2n ** 252n + 27742317777372353535851937790883648493n;
   const encodeInteger = (value) => Buffer.from(value.toString(16).padStart(64, "0"), "hex").reverse();

@@ -13,17 +13,24 @@ function encodeInteger(value, minimum, field) {
     }
     return encodeUint64(value);
 }
-function encodeFields(payment) {
+function encodeFields(payment, minAmount = 1n) {
     if (!Number.isInteger(payment.expiresAt) || payment.expiresAt < 0 || payment.expiresAt > MAX_EXPIRES_AT) {
         throw new RangeError(`expiresAt must be whole Unix seconds from 0 to ${MAX_EXPIRES_AT}`);
     }
-    return concatenateBytes(decodeAddress(payment.payer), encodeInteger(payment.sequence, 0n, "sequence"), decodeAddress(payment.payee), encodeInteger(payment.amount, 1n, "amount"), encodeUint64(BigInt(payment.expiresAt)), decodeHex(payment.reference, 16, "reference"));
+    return concatenateBytes(decodeAddress(payment.payer), encodeInteger(payment.sequence, 0n, "sequence"), decodeAddress(payment.payee), encodeInteger(payment.amount, minAmount, "amount"), encodeUint64(BigInt(payment.expiresAt)), decodeHex(payment.reference, 16, "reference"));
 }
 export function encodePayment(networkId, payment) {
     return concatenateBytes(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(payment));
 }
 export async function computePaymentId(networkId, payment) {
     return encodeHex(await computeHash(encodePayment(networkId, payment)));
+}
+export async function computeRivalId(networkId, refused, rival) {
+    const spend = { ...refused, payee: `${rival.payee}`, amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}` };
+    const rivalId = encodeHex(await computeHash(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(spend, 0n)));
+    if (rivalId === (await computePaymentId(networkId, refused)))
+        throw new RangeError("the rival is the payment itself");
+    return rivalId;
 }
 export async function hasValidSignature(networkId, signed) {
     return verifyByZip215(decodeAddress(signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));

@@ -3,7 +3,8 @@ import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./att
 import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
-import { formatPayment, hasValidSignature } from "./payment.js";
+import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
+import { verifyInclusion } from "./receipt.js";
 import { formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
@@ -104,7 +105,7 @@ export class Submission {
             const { status, body, retryAfterMillis } = response;
             const code = sanitizeCode(body.code);
             if (status === 200 || status === 202)
-                return await this.#verifyClaim(response, gateway);
+                return await this.#verifyClaim(response, gateway, signal);
             if (code === "invalid_signature")
                 return await this.#explainInvalidSignature(gateway, signal);
             if (!code || (status !== 422 && status !== 400)) {
@@ -147,7 +148,7 @@ export class Submission {
         this.#declineCode = "invalid_signature";
         return { kind: "verified", value: { paymentId, status: "refused", epoch: 0, reason: this.#declineCode, gateway } };
     }
-    async #verifyClaim(response, gateway) {
+    async #verifyClaim(response, gateway, signal) {
         const { paymentId, context: { network, order, trustGateways } } = this;
         const { body } = response;
         const { status, epoch = 0, attestations = "" } = body;
@@ -164,6 +165,16 @@ export class Submission {
         if (trustGateways || (await network.verifyAttestations(order, value, decodeAttestations(decodeBase64(attestations))))) {
             return { kind: "verified", value };
         }
-        return { kind: "failed", detail: `the claim of status ${status} failed verification` };
+        const proven = attestations ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+        return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
+    }
+    async #proveByReceipt(claim, rival, signal) {
+        const { network } = this.context;
+        const isFinal = claim.status === "final";
+        const provenId = isFinal ? this.paymentId : await computeRivalId(network.id, this.signed, { ...rival });
+        const { body } = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(`${claim.gateway}/v1/payments/${provenId}/receipt`, lookupSignal));
+        const receipt = body;
+        await verifyInclusion(network, provenId, receipt);
+        return { ...claim, epoch: receipt.epoch, reason: isFinal ? "" : "conflict" };
     }
 }

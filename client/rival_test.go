@@ -1,0 +1,57 @@
+package client
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
+)
+
+func TestRefusalNeedsTheReceiptOfARival(t *testing.T) {
+	f := newFakeNetwork(t, 10)
+	signed, otherCoin := f.signPayment(0, 350), f.signPayment(1, 200)
+	for name, testCase := range map[string]struct {
+		rival       payment.Payment
+		signerCount int
+		isRefused   bool
+	}{
+		"rival":              {f.signPayment(0, 200).Payment, f.quorum, true},
+		"void":               {signed.GetVoidEntry(), f.quorum, true},
+		"no quorum":          {signed.GetVoidEntry(), f.quorum - 1, false},
+		"the payment itself": {signed.Payment, f.quorum, false},
+		"another coin":       {otherCoin.Payment, f.quorum, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				rival := payment.NewRival(f.GetID(), &testCase.rival)
+				c := f.newClient(t, func(writer http.ResponseWriter, request *http.Request) {
+					if strings.HasSuffix(request.URL.Path, "/receipt") {
+						writeJSON(writer, http.StatusOK, f.buildReceipt(rival.PaymentID, testCase.signerCount))
+						return
+					}
+					writeJSON(writer, http.StatusOK, payment.Response{PaymentID: signed.ComputeID(f.GetID()), Status: payment.StatusRefused, Reason: payment.ReasonExpired, Rival: rival})
+				})
+				result, err := c.Submit(t.Context(), signed, ExpectAnySale())
+				if !testCase.isRefused {
+					require.ErrorAs(t, err, new(*OutcomeUnknownError))
+					return
+				}
+				require.ErrorAs(t, err, new(*RefusedError))
+				require.Equal(t, []any{payment.ReasonConflict, EvidenceReceipt, uint64(fakeEpoch)}, []any{result.Reason, result.Evidence, result.Epoch})
+			})
+		})
+	}
+}
+
+// buildRivalVectors returns payments of one coin with their receipts. All but the last prove that signed is refused.
+func buildRivalVectors(f *fakeNetwork, signed *payment.Signed) (vectors []object) {
+	for _, fields := range []payment.Payment{f.signPayment(0, 200).Payment, signed.GetVoidEntry(), signed.Payment} {
+		rival := payment.NewRival(f.GetID(), &fields)
+		vectors = append(vectors, object{"rival": rival, "receipt": f.buildReceipt(rival.PaymentID, f.quorum), "refuses": fields != signed.Payment})
+	}
+	return vectors
+}

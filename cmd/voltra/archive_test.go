@@ -1,0 +1,56 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/payment"
+)
+
+func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	f := startNetworkFixture(t, devnet.Options{
+		WalletCount: 10, Genesis: genesis.Options{ImageInterval: 8}, EditConfig: enableDevnetArchive,
+		GetCommand: func(_ int, configPath string) []string { return []string{executable, fastNodeCommandName, configPath} },
+	})
+	f.hasShortEpochs = true
+	finalBody, _, _ := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
+	rivalBody, rivalID := f.signPayment(0, newTestPayment(0, 2, 350))
+	voided, _ := deriveWalletKey(3).Sign(f.Genesis.NetworkID, newTestPayment(0, 1, 1<<50))
+	voidBody, err := json.Marshal(payment.NewUnpayableVoid(&voided))
+	require.NoError(t, err)
+	var refusal paymentAnswer
+	f.sendRequest("POST", f.urls[1]+"/v1/voids?wait_ms=30000", voidBody, &refusal)
+	require.Equal(t, "refused", refusal.Status)
+
+	// A start without the history knows only the payments after its newest image.
+	f.waitUntilArchived(refusal.Epoch + 24)
+	indexes := []int{0, 1, 2, 3, 4}
+	f.KillValidators(indexes...)
+	for _, validator := range f.GetManifest().Validators {
+		require.NoError(t, os.RemoveAll(filepath.Join(validator.DataDirectory, "history")))
+	}
+	f.restartValidators(indexes...)
+	require.Equal(t, "pending", f.postPayment(1, rivalBody, 5000).Status)
+
+	for _, testCase := range []struct {
+		body     []byte
+		exitCode int
+	}{{finalBody, cli.ExitSuccess}, {rivalBody, cli.ExitRefused}, {voided.AppendJSON(nil), cli.ExitRefused}} {
+		path := filepath.Join(t.TempDir(), "payment.json")
+		require.NoError(t, os.WriteFile(path, testCase.body, 0o600))
+		result := runVoltra(t, "payment", "submit", path, "--json", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[1], "--gateway", f.urls[0])
+		require.Equal(t, testCase.exitCode, result.exitCode, "%+v", result)
+		require.Contains(t, result.stdout, `"evidence": "receipt"`)
+	}
+	require.Equal(t, "refused", f.getPayment(0, rivalID, 0).Status)
+}
