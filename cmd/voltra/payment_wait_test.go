@@ -3,10 +3,13 @@ package main
 import (
 	"encoding/json"
 	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/payment"
 )
 
 func checkWait(f *payerFixture) {
@@ -38,4 +41,19 @@ func checkWait(f *payerFixture) {
 		}
 		return len(late.Payments) == 2
 	})
+}
+
+func TestLateWaitFindsAPaymentAtARestartedValidator(t *testing.T) {
+	t.Parallel()
+	f := startNetworkFixture(t, devnet.Options{WalletCount: 10})
+	sale := newTestPayment(0, 1, 350)
+	sale.Reference = payment.Reference{7}
+	_, id, epoch := f.finalizePayment(1, 0, sale)
+	waitUntil(t, "validator 0 has applied the payment", func() bool { return f.getStatus(0).Checkpoint >= epoch })
+	f.KillValidators(0)
+	f.restartValidators(0)
+	request := payment.Request{Payee: sale.Payee, Amount: sale.Amount, Reference: sale.Reference, ExpiresAt: sale.ExpiresAt}
+	result := runVoltra(t, "payment", "wait", request.FormatURI(), "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
+	require.Zero(t, result.exitCode, "%+v", result)
+	require.Contains(t, result.stdout, id.String())
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,13 +53,16 @@ type saleTable struct {
 	mutex           sync.Mutex
 	waits           map[sale]*saleWait
 	finals, applied saleIndex
-	keys            lane.KeySource // nil while no replica runs
+	// restored holds the payments from before the start, newest first. It has the generations that applied leaves free.
+	restored saleIndex
+	keys     lane.KeySource // nil while no replica runs
 }
 
 func newSaleTable() *saleTable {
 	return &saleTable{
 		seed: maphash.MakeSeed(), waits: map[sale]*saleWait{},
 		finals: saleIndex{maxGenerationCount: finalGenerationCount}, applied: saleIndex{maxGenerationCount: appliedGenerationCount},
+		restored: saleIndex{maxGenerationCount: math.MaxInt},
 	}
 }
 
@@ -72,6 +76,7 @@ func (t *saleTable) addWait(awaited sale) *saleWait {
 		t.waits[awaited] = wait
 		t.addIndexedMatches(wait, awaited, &t.finals)
 		t.addIndexedMatches(wait, awaited, &t.applied)
+		t.addIndexedMatches(wait, awaited, &t.restored)
 	}
 	wait.requestCount++
 	t.waitCount.Add(1)
@@ -148,13 +153,27 @@ func (t *saleTable) recordFinals(block []finality.Finalized) {
 	}
 }
 
-// recordApplied also covers the payments that this validator has not finalized by rounds.
-func (t *saleTable) recordApplied(block []*lane.Payment) {
+// recordApplied also covers the payments that this validator has not finalized by rounds. index is applied or restored.
+func (t *saleTable) recordApplied(block []*lane.Payment, index *saleIndex) (isRestoredComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, applied := range block {
-		t.matchPayment(applied, &t.applied)
+		t.matchPayment(applied, index)
 	}
+	generations := t.restored.generations
+	keptCount := min(len(generations), t.applied.maxGenerationCount-len(t.applied.generations))
+	t.restored.generations = slices.Delete(generations, keptCount, len(generations))
+	return keptCount == len(generations)
+}
+
+// RestoreSales indexes the payments of a checkpoint that precedes all indexed ones. It reports whether there was room for all.
+func (s *Server) RestoreSales(applied []*lane.Payment) bool {
+	for block := range lane.PrefetchBlocks(applied) {
+		if !s.sales.recordApplied(block, &s.sales.restored) {
+			return false
+		}
+	}
+	return true
 }
 
 // SetAccountKeys selects the source of account keys, or none. It returns once no request uses the previous one.

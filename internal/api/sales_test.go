@@ -164,7 +164,7 @@ func BenchmarkSaleTable(b *testing.B) {
 		pointers[index], finals[index].Payment = created, created
 	}
 	for range 50 {
-		table.recordApplied(pointers)
+		table.recordApplied(pointers, &table.applied)
 	}
 	for index := range uint64(1000) {
 		table.addWait(sale{amount: index})
@@ -174,7 +174,7 @@ func BenchmarkSaleTable(b *testing.B) {
 			offset := start % len(payments)
 			table.recordLive(payments[offset:][:finalBlockLength])
 			table.recordFinals(finals[offset:][:finalBlockLength])
-			table.recordApplied(pointers[offset:][:finalBlockLength])
+			table.recordApplied(pointers[offset:][:finalBlockLength], &table.applied)
 		}
 	})
 	b.Run("wait", func(b *testing.B) {
@@ -183,4 +183,17 @@ func BenchmarkSaleTable(b *testing.B) {
 			table.removeWait(awaited, table.addWait(awaited))
 		}
 	})
+}
+
+func TestRestoredPaymentsGiveWayToNewerOnes(t *testing.T) {
+	f := newSaleFixture()
+	f.sales.applied.maxGenerationCount = 2
+	newest, oldest := newSalePayment(1, testSale), newSalePayment(2, testSale)
+	f.storedEpoch[newest.ID], f.storedEpoch[oldest.ID] = 4, 3
+	filler := slices.Repeat([]*lane.Payment{newSalePayment(4, sale{reference: payment.Reference{1}, amount: 1})}, generationBytes/10)
+	require.True(t, f.RestoreSales(slices.Concat([]*lane.Payment{newest}, filler, []*lane.Payment{oldest})))
+	require.ElementsMatch(t, []payment.ID{newest.ID, oldest.ID}, f.listSalePayments(t, testSalePath))
+	require.False(t, f.RestoreSales(filler))
+	f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 5}, Applied: filler[:1]})
+	require.Equal(t, []payment.ID{newest.ID}, f.listSalePayments(t, testSalePath))
 }

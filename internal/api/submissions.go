@@ -195,7 +195,7 @@ func (s *Server) PublishApplied(transition *ledger.Transition) {
 	hasWaiters := true
 	for block := range lane.PrefetchBlocks(transition.Applied) {
 		hasWaiters = hasWaiters && s.outcomes.wakeApplied(block, transition.Header.Number)
-		s.sales.recordApplied(block)
+		s.sales.recordApplied(block, &s.sales.applied)
 	}
 }
 

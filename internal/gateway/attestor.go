@@ -32,6 +32,8 @@ const (
 	maxSharedEntries     = 1 << 13
 	// missingEntryTicks is how long a named entry can take to arrive.
 	missingEntryTicks = 8
+	// lateAnswerInterval bounds the signatures for requests that arrive after the outcome.
+	lateAnswerInterval = 10 * time.Millisecond
 )
 
 // Attestor signs the outcomes that gateways ask for.
@@ -41,6 +43,7 @@ type Attestor struct {
 	missingEntries   *peerbudget.Budget // counts missing
 	queue            []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
 	nextExpiry       time.Time
+	lateAnswerAt     time.Time
 	missing          []missingEntry
 	found            []*lane.Payment // scratch space
 	// due holds the unsent outcomes. dueGateways lists their gateways, and dueCounts counts them by gateway.
@@ -209,6 +212,15 @@ func (a *Attestor) expireWatches(now time.Time) {
 		}
 		return queued.activeCount == 0
 	})
+}
+
+// TakeLateAnswer reports whether the caller is to call SendOutcomes ahead of the next round, because a request has arrived after its outcome.
+func (a *Attestor) TakeLateAnswer(now time.Time) bool {
+	if len(a.due) == 0 || now.Sub(a.lateAnswerAt).Abs() < lateAnswerInterval {
+		return false
+	}
+	a.lateAnswerAt = now
+	return true
 }
 
 // SendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.

@@ -58,6 +58,7 @@ type Gateway struct {
 	chains     chainCache // reset at each tick
 	controller admissionController
 	congestion congestion
+	lateness   latenessMeter
 	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
 	hasForged     []bool
 	verifiedRoots rootCache
@@ -193,6 +194,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.tickCount, g.tickedAt = g.tickCount+1, now
 	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
 	g.chains.resetChains()
+	g.lateness.overdueCount = 0
 	overdueCount, overdueTime := 0, g.congestion.getOverdueTime(g.router.getTimeout())
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
@@ -216,6 +218,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 				overdueCount++
 			}
 		}
+		g.measureLateness(now, tracked)
 		g.requestAttestations(now, tracked)
 		g.answerRequests(now, tracked)
 		g.askSharedAttestors(now, tracked)

@@ -22,6 +22,8 @@ type stageTimes struct {
 	startedAt, seenAt, outcomeAt time.Time
 	// isMeasurable is false if another gateway's forward made the first entry, and after takeStages.
 	isMeasurable bool
+	// isLatenessOpen tells that a tick has seen the payment pending, and isLatenessDone that it is counted or exempt.
+	isLatenessOpen, isLatenessDone bool
 }
 
 // takeStages returns the stages of a payment whose reply is complete at now, at most once.

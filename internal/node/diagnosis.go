@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	codeHealthy    = "healthy"
-	codeIsolated   = "isolated"
-	codeOverloaded = "overloaded"
+	codeHealthy      = "healthy"
+	codeIsolated     = "isolated"
+	codeOverloaded   = "overloaded"
+	codeSlowPayments = "slow_payments"
 
 	// maxClockOffset is well above the time from a checkpoint's reports to its application, which the offset includes.
 	maxClockOffset   = 15 * time.Second
@@ -83,10 +84,16 @@ var overloadDiagnoses = [...]api.Diagnosis{
 	},
 }
 
+func diagnoseLateness(lateness gateway.Lateness) api.Diagnosis {
+	return api.Diagnosis{Fault: api.FaultNetwork, Code: codeSlowPayments, Message: fmt.Sprintf(
+		"%d of this validator's %d payments of the last %s had no outcome within %s, expected at most 1%%; the metric voltra_finality_seconds has their times",
+		lateness.LateCount, lateness.PaymentCount, gateway.LatenessWindow, gateway.PromisedLatency)}
+}
+
 // CompareWithPeers corrects a validator's own diagnosis with the statuses of other validators,
 // which reach the caller by another path than the validator's transport.
 func CompareWithPeers(own *api.Status, peers []*api.Status) api.Diagnosis {
-	if own.Diagnosis.Fault == api.FaultNone || own.Diagnosis.Code == codeOverloaded || len(peers) == 0 {
+	if own.Diagnosis.Fault == api.FaultNone || own.Diagnosis.Code == codeOverloaded || own.Diagnosis.Code == codeSlowPayments || len(peers) == 0 {
 		return own.Diagnosis
 	}
 	healthyCount, stalledCount, otherVersion := 0, 0, 0

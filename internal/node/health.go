@@ -173,6 +173,9 @@ func (h *health) getStatus(now time.Time) api.Status {
 			status.Diagnosis = diagnosis
 		}
 	}
+	if lateness := current.Lateness; status.Diagnosis.Fault == api.FaultNone && 100*lateness.LateCount > lateness.PaymentCount {
+		status.Diagnosis = diagnoseLateness(lateness)
+	}
 	if opened := h.archive.Load(); opened != nil && status.Diagnosis.Fault == api.FaultNone {
 		if diagnosis, hasFault := diagnoseArchive(opened.GetHealth(), current.Checkpoint); hasFault {
 			status.Diagnosis = diagnosis

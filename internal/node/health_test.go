@@ -35,3 +35,15 @@ func TestValidatorThatDeclinesPaymentsIsNotHealthy(t *testing.T) {
 		require.Equal(t, codeHealthy, h.getStatus(now.Add(overloadWindow)).Diagnosis.Code)
 	}
 }
+
+func TestValidatorWithSlowPaymentsIsNotHealthy(t *testing.T) {
+	for lateCount, expectedCode := range []string{codeHealthy, codeHealthy, codeSlowPayments} {
+		now := time.Now()
+		h := newHealth(now, &Identity{Genesis: &genesis.Genesis{}}, slog.New(slog.DiscardHandler))
+		h.getReport = func() transport.Report { return transport.Report{Paths: make([]transport.PathReport, 1)} }
+		h.setStatus(now, replica.Status{
+			State: replica.StateVoting, IsReady: true, ContactDuration: time.Minute, Lateness: gateway.Lateness{PaymentCount: 100, LateCount: lateCount},
+		})
+		require.Equal(t, expectedCode, h.getStatus(now).Diagnosis.Code)
+	}
+}

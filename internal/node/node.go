@@ -68,6 +68,8 @@ type node struct {
 	queries     chan api.AccountQuery
 	// hasNoImage is set while the last state sync found no image.
 	hasNoImage bool
+	// unindexedNumber is the newest checkpoint that startSaleRestore has yet to index, or nil before its first call.
+	unindexedNumber *uint64
 
 	// result receives the first of the sessions' result and a write timeout.
 	result chan error

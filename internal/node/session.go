@@ -92,6 +92,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 	defer func() { s.state = nil }()
 	n.server.SetAccountKeys(s.state)
 	defer n.server.SetAccountKeys(nil)
+	defer s.startSaleRestore(ctx)()
 	n.health.recordReplicaStart(time.Now(), s.state.GetHeader())
 	machine, err := s.newMachine(recovery)
 	*recovery = storage.Recovery{}

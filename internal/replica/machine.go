@@ -92,6 +92,7 @@ type Status struct {
 
 	PendingEntryCount, OpenConflictCount, TrackedPaymentCount int
 	Conflicts                                                 snow.ConflictCounts
+	Lateness                                                  gateway.Lateness
 	// StatusBytes is the size of the latest status.
 	StatusBytes      int
 	OldestPendingAge time.Duration

@@ -281,6 +281,10 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
+	if r.restart.isVoting && r.attestor.TakeLateAnswer(r.now) {
+		r.logVotes()
+		r.attestor.SendOutcomes()
+	}
 	r.moveNextTick()
 	r.output.moveTo(&r.taken)
 	return &r.taken
@@ -307,7 +311,7 @@ func (r *Replica) GetStatus() Status {
 		State: StateVoting, IsReady: r.isReady(), IsStale: r.restart.isStale, Detail: r.describeRestart(),
 		Checkpoint: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(),
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
-		TrackedPaymentCount: r.gateway.CountTracked(), StatusBytes: r.rounds.statusBytes,
+		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.config.Genesis.Parameters.SampleSize),
 		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),

@@ -3,7 +3,11 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"path/filepath"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/segment"
@@ -28,4 +32,16 @@ func FuzzDecodeMetadata(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A restore can reuse the inode number and set the modification time, but not the birth time.
+func TestSealThatIsYoungerThanItsModificationTimeIsACopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "seal")
+	require.NoError(t, disk.WriteFile(vfs.Default, path, []byte(closedSeal)))
+	birthNanos := readBirthNanos(path)
+	if birthNanos == 0 {
+		t.Skip("the file system reports no birth times")
+	}
+	require.NoError(t, checkAccessChange(vfs.Default, path, metadata{seal: fileIdentity{modifyNanos: birthNanos}}))
+	require.ErrorIs(t, checkAccessChange(vfs.Default, path, metadata{seal: fileIdentity{modifyNanos: birthNanos - 1}}), ErrCopied)
 }

@@ -202,16 +202,13 @@ func (h *History) loadTree(number uint64, paymentCount int) (merkle.Tree, error)
 			return cached.tree, nil
 		}
 	}
-	rows, err := h.log.ReadPart(number, layout{paymentCount: paymentCount}.getRowOffset(0), paymentCount*rowSize)
+	ids, err := h.readIDs(number, paymentCount)
 	if err != nil {
 		return merkle.Tree{}, err
 	}
-	leaves := make([][32]byte, 0, paymentCount)
-	for row := range slices.Chunk(rows, rowSize) {
-		if _, err := verifyChecksum(row, number); err != nil {
-			return merkle.Tree{}, err
-		}
-		leaves = append(leaves, merkle.HashLeaf(row[:len(payment.ID{})]))
+	leaves := make([][32]byte, len(ids))
+	for index := range ids {
+		leaves[index] = merkle.HashLeaf(ids[index][:])
 	}
 	if len(h.trees) == maxCachedTrees {
 		h.trees = slices.Delete(h.trees, 0, 1)
@@ -219,6 +216,33 @@ func (h *History) loadTree(number uint64, paymentCount int) (merkle.Tree, error)
 	tree := merkle.Build(leaves)
 	h.trees = append(h.trees, cachedTree{number: number, tree: tree})
 	return tree, nil
+}
+
+func (h *History) readIDs(number uint64, paymentCount int) ([]payment.ID, error) {
+	rows, err := h.log.ReadPart(number, layout{paymentCount: paymentCount}.getRowOffset(0), paymentCount*rowSize)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]payment.ID, 0, paymentCount)
+	for row := range slices.Chunk(rows, rowSize) {
+		if _, err := verifyChecksum(row, number); err != nil {
+			return nil, err
+		}
+		ids = append(ids, payment.ID(row))
+	}
+	return ids, nil
+}
+
+// ListPaymentIDs returns the IDs of the payments that checkpoint number applied.
+func (h *History) ListPaymentIDs(number uint64) (ids []payment.ID, isKnown bool) {
+	found, err := h.readLayout(number)
+	if err == nil {
+		ids, err = h.readIDs(number, found.paymentCount)
+	}
+	if err != nil {
+		h.reportReadError(err)
+	}
+	return ids, err == nil
 }
 
 // GetSummary returns the header and the certificate of checkpoint number.

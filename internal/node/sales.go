@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// startSaleRestore indexes the stored checkpoints from before the start of the process, newest first, so that
+// a late wait finds their payments. It uses at most half a core, until the returned function is called.
+func (s *session) startSaleRestore(ctx context.Context) (stop func()) {
+	n, keys := s.node, s.state
+	if n.unindexedNumber == nil {
+		n.unindexedNumber = new(keys.GetHeader().Number)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var restorer sync.WaitGroup
+	restorer.Go(func() {
+		for number := n.unindexedNumber; *number > 0 && ctx.Err() == nil; {
+			startTime := time.Now()
+			applied, isStored := s.store.ReadApplied(*number, keys)
+			if *number--; !isStored || !n.server.RestoreSales(applied) {
+				*number = 0
+			}
+			select {
+			case <-time.After(time.Since(startTime)):
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() {
+		cancel()
+		restorer.Wait()
+	}
+}
