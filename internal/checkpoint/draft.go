@@ -17,9 +17,9 @@ import (
 
 const (
 	// The version of a proposal is baseVersion, plus accusingFlag if it ends with an
-	// invalid batch, plus aggregatedFlag if its reports' signatures are half-aggregated.
-	baseVersion, accusingFlag, aggregatedFlag = 1, 1, 2
-	maxVersion                                = baseVersion + accusingFlag + aggregatedFlag
+	// invalid batch, plus aggregatedFlag if its reports' signatures are half-aggregated, plus balancingFlag for BalancesLanes.
+	baseVersion, accusingFlag, aggregatedFlag, balancingFlag = 1, 1, 2, 4
+	maxVersion                                               = baseVersion + accusingFlag + aggregatedFlag + balancingFlag
 
 	maxHeaderCount   = 1 << 20
 	maxHeaderSize    = 1 + 3 + 32 + 3 // lane, parent distance, body hash, payment count
@@ -39,6 +39,8 @@ type Draft struct {
 	InvalidBatch *lane.Sealed // or nil
 	// Response is nil unless the signatures of Reports are half-aggregated.
 	Response *protocol.Response
+	// BalancesLanes makes the checkpoint replace the batchers of unbalanced lanes (R12).
+	BalancesLanes bool
 }
 
 // AggregateSignatures sets Response. Reports must have their whole signatures.
@@ -137,6 +139,9 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 	encoded := append(wire.AppendUvarint([]byte{baseVersion}, d.Epoch), d.PreviousRoot[:]...)
 	encoded = wire.AppendBytes(wire.AppendUvarint(encoded, len(table)), getCompressor().EncodeAll(table, nil))
 	encoded = appendForkProofs(encoded, d.ForkProofs)
+	if d.BalancesLanes {
+		encoded[0] += balancingFlag
+	}
 	if d.Response != nil {
 		encoded[0] += aggregatedFlag
 		encoded = append(encoded, d.Response[:]...)
@@ -172,6 +177,7 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	draft.Reports = readReports(g, &tableReader)
 	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(g))
 	flags := version - baseVersion
+	draft.BalancesLanes = flags&balancingFlag != 0
 	if flags&aggregatedFlag != 0 {
 		draft.Response = agreement.ReadResponse(&reader)
 	}

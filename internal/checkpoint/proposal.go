@@ -25,6 +25,7 @@ type Proposal struct {
 	MedianClockMillis uint64
 	ForkProofs        []ForkProof
 	InvalidBatch      *lane.Sealed
+	BalancesLanes     bool
 	Tally
 }
 
@@ -97,7 +98,9 @@ func recountDraft(g *genesis.Genesis, draft *Draft) (*Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	proposal := &Proposal{Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch, Tally: tally}
+	proposal := &Proposal{
+		Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch, BalancesLanes: draft.BalancesLanes, Tally: tally,
+	}
 	clocks := make([]uint64, len(draft.Reports))
 	for index, report := range draft.Reports {
 		proposal.Reporters, clocks[index] = append(proposal.Reporters, report.Signer), report.ClockMillis

@@ -100,6 +100,11 @@ func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Prop
 			next[laneIndex], candidates = chooseCandidate(append(candidates, batcher), proposal.Reporters)
 		}
 	}
+	for _, laneIndex := range listUnbalancedLanes(g, proposal) {
+		if batcher := current[laneIndex]; next[laneIndex] == batcher && previous.Schedule.Batchers[0][laneIndex] == batcher {
+			next[laneIndex] = chooseSubstitute(g, proposal, laneIndex, batcher, slices.Concat(current, next, schedule.Banned))
+		}
+	}
 	schedule.Batchers = [2][]protocol.ValidatorIndex{current, next}
 
 	candidates = slices.DeleteFunc(shuffleValidators(g, leaderOrderDomain, proposal.Epoch+1), isBanned)
@@ -113,5 +118,9 @@ func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Prop
 
 // isTermStart reports whether a new term of the lane starts with epoch. Terms are staggered by lane.
 func isTermStart(g *genesis.Genesis, laneIndex int, epoch uint64) bool {
-	return epoch%uint64(g.TermEpochs) == uint64(laneIndex*g.TermEpochs/g.LaneCount)
+	return epoch%uint64(g.TermEpochs) == getTermOffset(g, laneIndex)
+}
+
+func getTermOffset(g *genesis.Genesis, laneIndex int) uint64 {
+	return uint64(laneIndex * g.TermEpochs / g.LaneCount)
 }

@@ -151,6 +151,7 @@ var mutations = []mutation{
 	{"R12 an archive takes an extract with other payments", "archive/repair.go", "", ".GetRoot() != header.PaymentsRoot {", ".GetRoot() != header.PaymentsRoot && false {"},
 	{"R12 the root omits the schedule", "ledger/header.go", "", "h.Encode()...))", "h.Encode()[:headerFixedSize]...))"},
 	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
+	{"R12 a stored proposal balances the lanes", "checkpoint/balance.go", "", "!proposal.BalancesLanes || ", ""},
 
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
 	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "if state.coveredTime >= required && ", "if "},

@@ -1,0 +1,62 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// Gateways avoid a batcher that censors, stalls or has stopped, so its lane has far fewer entries than the others.
+// A flooder's lane has far more. These constants are part of the snapshot function (R12); see journal/lane-balance.md.
+const (
+	substituteOrderDomain = "voltra/substitute-order/1"
+	// A lane is unbalanced if its eligible entries differ from the median lane's by a factor of over unbalancedPercent/100.
+	unbalancedPercent = 150
+	// minBalancedEntries is the least median at which chance does not cause such a difference.
+	minBalancedEntries = 1000
+	// substituteCount limits the replacements in one term. Anyone can unbalance a lane with payments,
+	// and without a limit could repeat that until every batcher is faulty.
+	substituteCount = 2
+)
+
+// listUnbalancedLanes returns none unless proposal.BalancesLanes is set.
+func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []int) {
+	entryCounts := make([]int, g.LaneCount)
+	for index := range proposal.Eligible {
+		batch := &proposal.Eligible[index]
+		entryCounts[batch.Lane] += batch.PaymentCount
+		for _, isEligible := range batch.IsEligible {
+			if !isEligible {
+				entryCounts[batch.Lane]--
+			}
+		}
+	}
+	median := slices.Sorted(slices.Values(entryCounts))[g.LaneCount/2]
+	if !proposal.BalancesLanes || median < minBalancedEntries {
+		return nil
+	}
+	for laneIndex, count := range entryCounts {
+		if 100*max(count, median) > unbalancedPercent*min(count, median) {
+			laneIndexes = append(laneIndexes, laneIndex)
+		}
+	}
+	return laneIndexes
+}
+
+// chooseSubstitute returns the batcher of the lane two epochs after the proposal. The lane's term has a fixed list of
+// substitutes. The result is the first one after batcher that is a reporter and not in excluded, or else batcher.
+func chooseSubstitute(g *genesis.Genesis, proposal *Proposal, laneIndex int, batcher protocol.ValidatorIndex, excluded []protocol.ValidatorIndex) protocol.ValidatorIndex {
+	termEpochs := uint64(g.TermEpochs)
+	order := shuffleValidators(g, substituteOrderDomain, (proposal.Epoch+2+termEpochs-getTermOffset(g, laneIndex))/termEpochs)
+	var substitutes [substituteCount]protocol.ValidatorIndex
+	for rank := range substitutes {
+		substitutes[rank] = order[(laneIndex*substituteCount+rank)%len(order)]
+	}
+	for _, substitute := range substitutes[slices.Index(substitutes[:], batcher)+1:] {
+		if _, isReporter := slices.BinarySearch(proposal.Reporters, substitute); isReporter && !slices.Contains(excluded, substitute) {
+			return substitute
+		}
+	}
+	return batcher
+}
