@@ -46,11 +46,16 @@ After `Sign(A)` and `Sign(B)`, either A's shop has given up and B must not wait,
 | Always cancel A, or sign B as its rival | No series |
 | Always keep A | B is blocked until A expires |
 | Let the holder of B void the earlier coin | A faulty validator could then cancel any pipelined payment |
-| Attach the payer's void of A to B, for B's shop to send if B is stuck | Serves both cases, but changes the document that shops parse and shows A to B's shop. Not built; it is the way to close the remaining gap |
+| Attach the payer's void of A to B, for B's shop to send if B is stuck | Serves both cases, but changes the document that shops parse and shows A to B's shop. Not built: a shop that posts the file unchanged hands the void to a validator, and released shops reject the extra field |
+| Let B apply before A | Without an order, two validators could each finalize one of two payments that together overdraw the account |
+| The wallet watches B, and cancels A once B is stuck | A command or an offline phone is gone by then, and it breaks a series whose shops submit out of order |
 | Cancel A unless the previous `Sign` was under 5 s ago | Chosen |
 
 The 5 s run from the latest `Sign`, so a long series survives. A customer who retries after a till's timeout of 5 s is past them.
 The costs: a purchase signed within 5 s of an abandoned one is unknown until the next purchase, and a slow series needs `KeepSigned`.
+
+No choice serves both. After `Sign(A)`, `Sign(B)` and the submission of B, an abandoned sale needs an outcome of B within 5 s, and a series needs both to be final
+if A is submitted after that. The gateway now reports the gap after 500 ms, so that B's till knows the cause. `payment submit` used to read the account after its timeout for that.
 
 A payment that the wallet itself sent with an unknown outcome is still resubmitted. Cancelling it would silently drop the payments of programs that follow the manual.
 

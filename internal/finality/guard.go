@@ -14,8 +14,9 @@ const targetLifetime = 8
 // VoidGuard enforces R14: it selects the voids with payment.AuthorityUnpayable that get no vote of this validator.
 // It also opposes the new entries of an unpayable target, with which a faulty batcher could keep its void from ever getting a vote.
 type VoidGuard struct {
-	tracker *Tracker
-	credits [2]creditSet // by the parity of the epoch
+	tracker    *Tracker
+	canWitness func() bool
+	credits    [2]creditSet // by the parity of the epoch
 	// horizons holds, by target, the last epoch with a live credit when this validator first saw a void of the target.
 	horizons map[payment.ID]uint64
 	// targets holds the targets that were unpayable when a void arrived. targetPayers covers their payers.
@@ -31,14 +32,18 @@ type voidTarget struct {
 // creditSet holds the payees of one epoch's entries, decided or not. It reads a batch only once a void needs it.
 type creditSet struct {
 	epoch   uint64
-	unread  []*lane.Batch
-	indexes []uint64 // bit set of account indexes
-	keys    map[payment.Address]bool
+	batches []*lane.Batch
+	// indexes and keys cover the first readCount batches, and byPayee the first listedCount.
+	readCount, listedCount int
+	indexes                []uint64 // bit set of account indexes
+	keys                   map[payment.Address]bool
+	byPayee                map[payment.Address][]*lane.Payment
 }
 
-// NewVoidGuard returns a VoidGuard that must see every batch of the voter, in the same order.
-func NewVoidGuard(tracker *Tracker) *VoidGuard {
-	return &VoidGuard{tracker: tracker, horizons: map[payment.ID]uint64{}, targets: map[payment.ID]voidTarget{}}
+// NewVoidGuard returns a VoidGuard that must see every batch of the voter, in the same order. canWitness reports
+// whether the samples are complete, and those batches hold every payment of a checkpoint that this validator can have signed.
+func NewVoidGuard(tracker *Tracker, canWitness func() bool) *VoidGuard {
+	return &VoidGuard{tracker: tracker, canWitness: canWitness, horizons: map[payment.ID]uint64{}, targets: map[payment.ID]voidTarget{}}
 }
 
 // AddBatch records the credits of a batch of a live epoch, and returns the ascending indexes of the entries
@@ -50,7 +55,7 @@ func (g *VoidGuard) AddBatch(batch *lane.Batch, isVoting bool) (opposed []int) {
 		*credits = creditSet{epoch: batch.Epoch}
 		g.forgetTargets(applied)
 	}
-	credits.unread = append(credits.unread, batch)
+	credits.batches = append(credits.batches, batch)
 	for index := 0; len(g.targets) > 0 && index < len(batch.Payments); index++ {
 		if entry := &batch.Payments[index]; g.targetPayers.mayHaveAddress(&entry.Payer) && g.targets[entry.ID].epoch > 0 && g.tracker.IsUnpayable(entry) {
 			opposed = append(opposed, index)
@@ -64,14 +69,30 @@ func (g *VoidGuard) AddBatch(batch *lane.Batch, isVoting bool) (opposed []int) {
 			g.targets[void.TargetID] = voidTarget{payer: target.Payer, epoch: batch.Epoch}
 			g.targetPayers.addAddress(&target.Payer)
 		}
-		// In the open epoch, a checkpoint that this validator has not applied can hold a credit that it never saw.
-		if void.Authority == payment.AuthorityUnpayable &&
-			(!isVoting || !isUnpayable || g.getHorizon(void.TargetID, target, applied) > applied || batch.Epoch != applied+1) {
+		if void.Authority == payment.AuthorityUnpayable && (!isVoting || !isUnpayable || g.canMissCredit(void, target, batch.Epoch, applied)) {
 			opposed = append(opposed, void.Index)
 		}
 	}
 	slices.Sort(opposed)
 	return opposed
+}
+
+// canMissCredit reports whether the voters of a void in epoch could each overlook another final credit.
+func (g *VoidGuard) canMissCredit(void *lane.Void, target *lane.Payment, epoch, applied uint64) bool {
+	if witness, isWitnessed := lane.GetWitness(&void.Void); isWitnessed {
+		return epoch != applied+2 || !g.matchesWitness(witness, target) // All voters must start from one snapshot.
+	}
+	// In the open epoch, a checkpoint that this validator has not applied can hold a credit that it never saw.
+	return g.getHorizon(void.TargetID, target, applied) > applied || epoch != applied+1
+}
+
+// listCreditedAccounts returns the accounts whose credits can make target payable.
+func (g *VoidGuard) listCreditedAccounts(target *lane.Payment) []accountRef {
+	accounts := []accountRef{g.tracker.resolvePayer(target)}
+	if payee := g.tracker.resolvePayee(target); payee.index == lane.NoIndex && target.Amount < g.tracker.minFirstDeposit {
+		accounts = append(accounts, payee)
+	}
+	return accounts
 }
 
 func (g *VoidGuard) forgetTargets(applied uint64) {
@@ -87,9 +108,8 @@ func (g *VoidGuard) forgetTargets(applied uint64) {
 func (g *VoidGuard) getHorizon(id payment.ID, target *lane.Payment, applied uint64) uint64 {
 	horizon, isKnown := g.horizons[id]
 	if !isKnown {
-		horizon = g.findLastCredit(g.tracker.resolvePayer(target), applied)
-		if payee := g.tracker.resolvePayee(target); payee.index == lane.NoIndex && target.Amount < g.tracker.minFirstDeposit {
-			horizon = max(horizon, g.findLastCredit(payee, applied))
+		for _, account := range g.listCreditedAccounts(target) {
+			horizon = max(horizon, g.findLastCredit(account, applied))
 		}
 		if horizon > applied {
 			g.horizons[id] = horizon
@@ -109,14 +129,14 @@ func (g *VoidGuard) findLastCredit(account accountRef, applied uint64) uint64 {
 }
 
 func (c *creditSet) hasPayee(account accountRef) bool {
-	for _, batch := range c.unread {
+	for _, batch := range c.batches[c.readCount:] {
 		for index := range batch.Payments {
 			if entry := &batch.Payments[index]; !entry.IsVoid() {
 				c.addPayee(entry)
 			}
 		}
 	}
-	c.unread = nil
+	c.readCount = len(c.batches)
 	word := int(account.index / 64)
 	return c.keys[*account.key] || (word < len(c.indexes) && c.indexes[word]&(1<<(account.index%64)) != 0)
 }

@@ -9,6 +9,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+func newTestGuard(f *fixture) *VoidGuard { return NewVoidGuard(f.Tracker, func() bool { return true }) }
+
 func createBatch(epoch uint64, payments ...lane.Payment) *lane.Batch {
 	return &lane.Batch{Sealed: &lane.Sealed{SignedHeader: lane.SignedHeader{Header: lane.Header{Epoch: epoch}}}, Payments: payments}
 }
@@ -25,7 +27,7 @@ func isOpposed(guard *VoidGuard, epoch uint64, target *lane.Payment) bool {
 
 func TestGuardSupportsOnlyAnUnpayableTargetInTheClosingEpoch(t *testing.T) {
 	f := newFixture(t)
-	guard, funded, unfunded := NewVoidGuard(f.Tracker), f.createPayment(0, 0, 1, balance), f.createPayment(0, 0, 1, balance+1)
+	guard, funded, unfunded := newTestGuard(f), f.createPayment(0, 0, 1, balance), f.createPayment(0, 0, 1, balance+1)
 	require.False(t, isOpposed(guard, 1, unfunded))
 	require.False(t, isOpposed(guard, 1, unfunded), "the first void counts as a credit")
 	require.False(t, isOpposed(guard, 1, f.createPayment(0, 0, walletCount, 1)), "a first deposit below the minimum")
@@ -42,7 +44,7 @@ func TestGuardWaitsForTheCheckpointOfEveryLiveCredit(t *testing.T) {
 	for _, creditAmount := range []uint64{20, 21} { // by index and by key
 		for creditEpoch := uint64(1); creditEpoch <= 2; creditEpoch++ {
 			f := newFixture(t)
-			guard, unfunded := NewVoidGuard(f.Tracker), f.createPayment(0, 0, 1, 2*balance)
+			guard, unfunded := newTestGuard(f), f.createPayment(0, 0, 1, 2*balance)
 			guard.AddBatch(createBatch(creditEpoch, *f.createPayment(1, 0, 0, creditAmount)), true)
 			for closing := uint64(1); closing <= 3; closing++ {
 				require.Equal(t, closing <= creditEpoch, isOpposed(guard, closing, unfunded), "closing epoch %d, credit in %d", closing, creditEpoch)
@@ -56,7 +58,7 @@ func TestGuardWaitsForTheCheckpointOfEveryLiveCredit(t *testing.T) {
 
 func TestGuardOpposesATargetOnlyWhileItIsUnpayable(t *testing.T) {
 	f := newFixture(t)
-	guard, target := NewVoidGuard(f.Tracker), f.createPayment(0, 0, 1, balance+1)
+	guard, target := newTestGuard(f), f.createPayment(0, 0, 1, balance+1)
 	batch := createBatch(2, *f.createPayment(0, 0, 1, balance+2), *target)
 	require.Empty(t, guard.AddBatch(batch, true))
 	guard.AddBatch(createVoidBatch(1, target, payment.AuthorityPayer), true)
@@ -67,7 +69,58 @@ func TestGuardOpposesATargetOnlyWhileItIsUnpayable(t *testing.T) {
 
 func TestGuardWaitsForACreditThatCanCreateThePayee(t *testing.T) {
 	f := newFixture(t)
-	guard := NewVoidGuard(f.Tracker)
+	guard := newTestGuard(f)
 	guard.AddBatch(createBatch(2, *f.createPayment(1, 0, walletCount, 100)), true)
 	require.True(t, isOpposed(guard, 1, f.createPayment(0, 0, walletCount, 1)))
+}
+
+func createWitnessedBatch(epoch uint64, void payment.Void) *lane.Batch {
+	batch := createBatch(epoch, lane.NewVoidEntry(payment.NetworkID{}, &void.Target.Payment))
+	batch.Voids = []lane.Void{{Void: void}}
+	return batch
+}
+
+// The target needs both credits, and each validator has at most one of them.
+func TestWitnessedVoidNeedsExactlyTheCreditsOfItsWitness(t *testing.T) {
+	type validator struct {
+		*fixture
+		guard *VoidGuard
+	}
+	createValidator := func(epoch uint64, creditPayers ...int) validator {
+		f := newFixture(t)
+		created := validator{f, newTestGuard(f)}
+		for _, payer := range creditPayers {
+			credit := f.createPayment(payer, 0, 0, 20)
+			created.guard.AddBatch(createBatch(epoch, *credit), true)
+			f.AddDecided(epoch, credit)
+		}
+		return created
+	}
+	batcher := createValidator(1, 1)
+	void := payment.NewUnpayableVoid(&batcher.createPayment(0, 0, 1, balance+40).Signed)
+	require.True(t, batcher.guard.AddWitness(&void))
+	batch := createWitnessedBatch(2, void)
+	require.Empty(t, createValidator(1, 1).guard.AddBatch(batch, true))
+	require.Empty(t, createValidator(2, 1).guard.AddBatch(batch, true))
+	require.NotEmpty(t, createValidator(1, 1).guard.AddBatch(batch, false), "a follower")
+	require.NotEmpty(t, createValidator(1, 2).guard.AddBatch(batch, true), "another credit")
+	require.NotEmpty(t, createValidator(1, 1, 2).guard.AddBatch(batch, true), "a funded target")
+
+	pending := createValidator(1)
+	pending.guard.AddBatch(createBatch(1, *pending.createPayment(1, 0, 0, 20)), true)
+	require.NotEmpty(t, pending.guard.AddBatch(batch, true), "a credit that is not final here")
+
+	// The checkpoint has removed this validator's credit from the live epochs.
+	ahead := createValidator(1, 2)
+	require.True(t, createValidator(1).guard.AddWitness(&void))
+	ahead.applyCheckpoint(0, ahead.createPayment(2, 0, 0, 20))
+	require.NotEmpty(t, ahead.guard.AddBatch(createWitnessedBatch(2, void), true), "the closing epoch")
+}
+
+func TestWitnessCoversACreditThatCanCreateThePayee(t *testing.T) {
+	f := newFixture(t)
+	guard, void := newTestGuard(f), payment.NewUnpayableVoid(&f.createPayment(0, 0, walletCount, 1).Signed)
+	require.True(t, guard.AddWitness(&void))
+	guard.AddBatch(createBatch(2, *f.createPayment(1, 0, walletCount, 100)), true)
+	require.NotEmpty(t, guard.AddBatch(createWitnessedBatch(2, void), true))
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
@@ -20,17 +21,23 @@ const (
 	maxQueuedVoids = 2048
 )
 
-// VoidBatcher queues forwarded voids, and selects those of a batch in the closing epoch (R14).
+// VoidBatcher queues forwarded voids, and selects those of a batch.
 type VoidBatcher struct {
-	config    Config
-	queue     []*queuedVoid
-	quota     *peerbudget.Budget // counts queue
-	hasForged []bool             // by gateway: it has forwarded an invalid signature
-	chains    chainCache
-	// packed holds the last void of each coin in this validator's chain of packedEpoch. The voter does not list an opposed one.
-	packed      map[payment.Coin]*queuedVoid
-	packedEpoch uint64
+	config      Config
+	payments    *Batcher
+	guard       *finality.VoidGuard
+	queue       []*queuedVoid
+	quota       *peerbudget.Budget // counts queue
+	hasForged   []bool             // by gateway: it has forwarded an invalid signature
+	chains      chainCache
+	packed      [2]packedVoids // by the parity of the epoch
 	isVerifying bool
+}
+
+// packedVoids holds the last void of each coin in this validator's chain of epoch. The voter does not list an opposed one.
+type packedVoids struct {
+	epoch  uint64
+	byCoin map[payment.Coin]*queuedVoid
 }
 
 type queuedVoid struct {
@@ -41,11 +48,11 @@ type queuedVoid struct {
 	priority Priority
 }
 
-// NewVoidBatcher returns a VoidBatcher.
-func NewVoidBatcher(config Config) *VoidBatcher {
+// NewVoidBatcher returns a VoidBatcher that shares its chains with payments.
+func NewVoidBatcher(config Config, payments *Batcher, guard *finality.VoidGuard) *VoidBatcher {
 	return &VoidBatcher{
-		config: config, quota: peerbudget.New(peerbudget.Limits{Reserved: guaranteedQueueLength, Shared: maxQueuedVoids}),
-		hasForged: make([]bool, len(config.Genesis.Validators)), chains: newChainCache(config), packed: map[payment.Coin]*queuedVoid{},
+		config: config, payments: payments, guard: guard, quota: peerbudget.New(peerbudget.Limits{Reserved: guaranteedQueueLength, Shared: maxQueuedVoids}),
+		hasForged: make([]bool, len(config.Genesis.Validators)), chains: newChainCache(config),
 	}
 }
 
@@ -77,9 +84,9 @@ func (b *VoidBatcher) HasWork() bool { return len(b.queue) > 0 && !b.isVerifying
 
 // Pack selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
 func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payment.Void)) {
-	if b.packedEpoch != target.Epoch {
-		b.packedEpoch = target.Epoch
-		clear(b.packed)
+	packed := &b.packed[target.Epoch%2]
+	if packed.epoch != target.Epoch {
+		*packed = packedVoids{epoch: target.Epoch, byCoin: map[payment.Coin]*queuedVoid{}}
 	}
 	selected := b.selectVoids(target, b.queue)
 	if len(selected) == 0 {
@@ -100,7 +107,10 @@ func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payme
 			b.isVerifying = false
 			var voids []payment.Void
 			for _, queued := range b.selectVoids(target, selected) { // Rivals can have arrived during the job.
-				voids, b.packed[queued.entry.GetCoin()] = append(voids, queued.Void), queued
+				void := queued.Void
+				if !b.needsWitness(target, queued) || b.guard.AddWitness(&void) {
+					voids, packed.byCoin[queued.entry.GetCoin()] = append(voids, void), queued
+				}
 			}
 			if len(voids) > 0 {
 				seal(now, voids)
@@ -120,7 +130,9 @@ func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (sele
 		}
 	}
 	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
-		if len(selected) < min(maxBatchVoids, target.Rules.MaxBatchPayments) && b.chains.getChain(&queued.entry).addEntry(&queued.entry, target.Lane, target.Epoch) {
+		chain := b.chains.getChain(&queued.entry)
+		if len(selected) < min(maxBatchVoids, target.Rules.MaxBatchPayments) && chain.canEnter(&queued.entry) && chain.epoch <= target.Epoch { // R5
+			chain.addEntry(&queued.entry, target.Lane, target.Epoch)
 			selected = append(selected, queued)
 		}
 	}
@@ -133,22 +145,32 @@ func compareVoids(first, second *queuedVoid) int {
 		slices.Compare(first.entry.ID[:], second.entry.ID[:]))
 }
 
+// needsWitness reports whether R14 permits a vote for the void in the target's epoch only with a witness.
+func (b *VoidBatcher) needsWitness(target Target, queued *queuedVoid) bool {
+	return queued.Authority == payment.AuthorityUnpayable && target.Epoch > b.chains.getClosingEpoch()
+}
+
 // needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
 func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	entry, tracker := &queued.entry, b.config.Tracker
-	if earlier := b.packed[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
+	if earlier := b.packed[target.Epoch%2].byCoin[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
 		return false
 	}
 	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
 		return false
 	}
+	if void := queued.Void; b.needsWitness(target, queued) && !b.guard.AddWitness(&void) {
+		return false
+	}
 	// Validators end a lane that holds two rivals.
 	entries := b.config.Voter.ListEntries(nil, entry)
 	isInChain := func(live snow.Entry) bool { return live.Epoch == target.Epoch && live.Lane == target.Lane }
-	if mustWaitForEntries(tracker, &queued.Void, entries) || slices.ContainsFunc(entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) {
+	if slices.ContainsFunc(entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
+		return false
+	}
+	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(tracker, &queued.Void, entries, target.Epoch > b.chains.getClosingEpoch()) {
 		return false
 	}
 	// The payee of the entry is the payer, so IsDepositAllowed tells whether that has an account.
-	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowed(entry) &&
-		!tracker.IsBehindEarlierSpend(entry, target.Epoch)
+	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowed(entry)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// voidForwardInterval is under half of maxQueueTime, so that two batchers hold a void when their closing epoch takes it.
 	voidForwardInterval = 250 * time.Millisecond
+	// voidRetryTimeouts is the age of an undecided entry, in timeouts of the router, from which its void is forwarded again.
+	voidRetryTimeouts = 2
 	// maxVoidGap is how many earlier coins of the payer can lack an entry while the gateway forwards a void.
 	maxVoidGap = 16
 
@@ -25,7 +27,8 @@ type trackedVoid struct {
 	*payment.Void
 	entry       lane.Payment
 	forwardedAt time.Time
-	triedLanes  uint64 // bit set
+	enteredAt   time.Time // when its live entry was first seen or last retried, or zero
+	triedLanes  uint64    // bit set
 }
 
 // checkVoid returns why a void of spend cannot get an entry. An expired payment needs none for its outcome.
@@ -73,7 +76,7 @@ func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {
 	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) || g.isExpired(now, spend)
 }
 
-// followVoid forwards the void to one lane after another until it has an entry.
+// followVoid forwards the void to one lane after another, while it has no entry or that entry stalls.
 func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 	void := tracked.void
 	if tracked.admitBy = (time.Time{}); tracked.isReserved {
@@ -84,9 +87,18 @@ func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 		return
 	}
 	void.forwardedAt = now
-	next := g.chains.getChain(&void.entry).nextSequence
-	if void.entry.Sequence < next || void.entry.Sequence-next > maxVoidGap || mustWaitForEntries(g.config.Tracker, void.Void, g.listEntries(&void.entry)) {
+	next, entries := g.chains.getChain(&void.entry).nextSequence, g.listEntries(&void.entry)
+	if !slices.ContainsFunc(entries, func(entry snow.Entry) bool { return entry.Payment.ID == void.entry.ID }) {
+		void.enteredAt = time.Time{}
+	} else if void.enteredAt.IsZero() {
+		void.enteredAt = now
+	}
+	isRetry := !void.enteredAt.IsZero() && now.Sub(void.enteredAt) > voidRetryTimeouts*g.router.getTimeout()
+	if void.entry.Sequence > next+maxVoidGap || mustWaitForEntries(g.config.Tracker, void.Void, entries, isRetry) {
 		return
+	}
+	if isRetry {
+		void.enteredAt = now
 	}
 	if void.triedLanes == 1<<len(g.router.lanes)-1 {
 		void.triedLanes = 0
@@ -97,9 +109,12 @@ func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 }
 
 // mustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
-// target cannot, and the entry of the void makes the validators oppose further ones.
-func mustWaitForEntries(tracker *finality.Tracker, void *payment.Void, entries []snow.Entry) bool {
+// target cannot, and the entry of the void makes the validators oppose further ones. A retry ignores the undecided entries of the void itself.
+func mustWaitForEntries(tracker *finality.Tracker, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
 	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
+		if entry.Payment.Payment == void.Target.GetVoidEntry() {
+			return !isRetry || entry.IsDecided
+		}
 		return entry.Payment.Payment != void.Target.Payment || !tracker.IsUnpayable(entry.Payment)
 	})
 }

@@ -73,7 +73,7 @@ func TestVoidOfAnExpiredPaymentWaitsForTheRefusal(t *testing.T) {
 
 func TestVoidBatcherPacksOnlyVoidsThatCanApply(t *testing.T) {
 	f := newFixture(t)
-	batcher, target := NewVoidBatcher(f.config), Target{Epoch: 1, Rules: lane.Rules{MaxBatchPayments: 100}}
+	batcher, target := NewVoidBatcher(f.config, NewBatcher(f.config), nil), Target{Epoch: 1, Rules: lane.Rules{MaxBatchPayments: 100}}
 	pack := func(voids ...payment.Void) (packed []payment.Void) {
 		for index := range voids {
 			batcher.HandleForward(f.now, 1, EncodeVoidForward(&voids[index]))
@@ -94,4 +94,18 @@ func TestVoidBatcherPacksOnlyVoidsThatCanApply(t *testing.T) {
 	// The voter has not listed the first void, as if it opposed it. Another expiry would be a rival in the same chain.
 	require.Empty(t, pack(first, f.signPayerVoid(1, f.createPayment(1))))
 	require.Len(t, pack(first, f.signPayerVoid(1, unfunded)), 1)
+}
+
+// Validators end a lane that holds two rivals.
+func TestVoidBatcherSkipsACoinThatThePaymentBatcherIsVerifying(t *testing.T) {
+	f := newFixture(t)
+	payments, spend := NewBatcher(f.config), f.createPayment(1)
+	voids, void := NewVoidBatcher(f.config, payments, nil), f.signPayerVoid(1, spend)
+	target, entryCount := Target{Epoch: 2, Rules: lane.Rules{MaxBatchPayments: 100}}, 0
+	voids.HandleForward(f.now, 1, EncodeVoidForward(&void))
+	payments.HandleForward(f.now, 1, EncodeForward(&spend.Signed))
+	voids.Pack(target, func(_ time.Time, selected []payment.Void) { entryCount += len(selected) })
+	payments.Pack(f.now, target, 1, func(_ time.Time, selected []lane.Payment) { entryCount += len(selected) })
+	f.runJobs()
+	require.Equal(t, 1, entryCount)
 }

@@ -11,6 +11,22 @@ import (
 // maxVoidTailSize is what a void adds to the size of its target: the amount of 0, the authority and the proof.
 const maxVoidTailSize = 1 + 1 + len(payment.Void{}.Proof)
 
+// witnessedAuthority replaces payment.AuthorityUnpayable in the encoding of a void that has a Witness.
+const witnessedAuthority = 4
+
+// Witness names the credits that a batcher held when it found the target of a void unpayable (R14).
+// It takes the place of the proof, so only a batch carries it.
+type Witness [32]byte
+
+// GetWitness returns the witness of a void, if it has one.
+func GetWitness(void *payment.Void) (witness Witness, isWitnessed bool) {
+	witness = Witness(void.Proof[:])
+	return witness, void.Authority == payment.AuthorityUnpayable && witness != Witness{}
+}
+
+// SetWitness requires a void with payment.AuthorityUnpayable.
+func SetWitness(void *payment.Void, witness Witness) { copy(void.Proof[:], witness[:]) }
+
 // Void is the authorization of the entry Batch.Payments[Index].
 type Void struct {
 	payment.Void
@@ -46,14 +62,21 @@ func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Heade
 
 // appendVoidTail appends the target's amount as a uvarint, the authority as one byte, and the proof of that authority.
 func appendVoidTail(body []byte, void *payment.Void) []byte {
-	body = append(binary.AppendUvarint(body, void.Target.Amount), byte(void.Authority))
-	return append(body, void.Proof[:void.Authority.GetProofSize()]...)
+	body = binary.AppendUvarint(body, void.Target.Amount)
+	if witness, isWitnessed := GetWitness(void); isWitnessed {
+		return append(append(body, witnessedAuthority), witness[:]...)
+	}
+	return append(append(body, byte(void.Authority)), void.Proof[:void.Authority.GetProofSize()]...)
 }
 
 func readVoidTail(reader *wire.Reader, index int) Void {
 	void := Void{Index: index}
 	void.Target.Amount, void.Authority = reader.ReadUvarint(), payment.Authority(reader.ReadUint8())
-	reader.ReadInto(void.Proof[:void.Authority.GetProofSize()])
+	proofSize := void.Authority.GetProofSize()
+	if void.Authority == witnessedAuthority {
+		void.Authority, proofSize = payment.AuthorityUnpayable, len(Witness{})
+	}
+	reader.ReadInto(void.Proof[:proofSize])
 	return void
 }
 

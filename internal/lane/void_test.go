@@ -25,7 +25,9 @@ func createVoids(t *testing.T) []payment.Void {
 }
 
 func TestSealVoidsRoundTrips(t *testing.T) {
-	for _, void := range createVoids(t) {
+	witnessed := createVoids(t)[payment.AuthorityUnpayable]
+	SetWitness(&witnessed, Witness{1, 31: 2})
+	for _, void := range append(createVoids(t), witnessed) {
 		sealed := SealVoids(testNetwork, testKeyring, Header{}, []payment.Void{void, void})
 		batch, err := verifyEncoded(sealed.Encoded)
 		require.NoError(t, err)
@@ -41,7 +43,7 @@ func TestVerifyRejectsUnauthorizedVoids(t *testing.T) {
 		"another payment": func(void *payment.Void) { void.Target.Amount-- },
 		"another coin":    func(void *payment.Void) { void.Target.Sequence-- },
 		"signature":       func(void *payment.Void) { void.Target.Signature[0] ^= 1 },
-		"authority":       func(void *payment.Void) { void.Authority = payment.AuthoritySecret + 1 },
+		"authority":       func(void *payment.Void) { void.Authority = witnessedAuthority + 1 },
 		"proof":           func(void *payment.Void) { void.Proof[0] ^= 1 },
 	}
 	for _, valid := range createVoids(t) {

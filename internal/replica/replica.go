@@ -125,7 +125,7 @@ func (r *Replica) composePackages(now time.Time) {
 		NetworkID: network.NetworkID, Parameters: &network.Parameters, Self: config.Self,
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
-	guard := finality.NewVoidGuard(r.tracker)
+	r.voids.guard = finality.NewVoidGuard(r.tracker, r.canWitness)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &network.Parameters, LaneCount: network.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
@@ -133,7 +133,7 @@ func (r *Replica) composePackages(now time.Time) {
 			r.tracker.PrefetchDecided(epoch, payments)
 			r.watcher.PrefetchFinal(payments)
 		},
-		ListOpposed:     func(batch *lane.Batch) []int { return guard.AddBatch(batch, r.restart.isVoting) },
+		ListOpposed:     func(batch *lane.Batch) []int { return r.voids.guard.AddBatch(batch, r.restart.isVoting) },
 		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{
@@ -142,7 +142,7 @@ func (r *Replica) composePackages(now time.Time) {
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
-	r.voids.batcher = gateway.NewVoidBatcher(shared)
+	r.voids.batcher = gateway.NewVoidBatcher(shared, r.batcher, r.voids.guard)
 	if broadcast.UsesSamples(len(network.Validators), network.Parameters.SampleSize, network.LaneCount) {
 		r.sampleRoute = r.buildSampleRoute()
 	}

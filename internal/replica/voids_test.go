@@ -8,12 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -220,4 +222,93 @@ func TestRaceOfPaymentAndVoidHasOneOutcome(t *testing.T) {
 	}
 	require.Equal(t, 8, statusCounts[payment.StatusFinal]+statusCounts[payment.StatusRefused])
 	require.Len(t, statusCounts, 2)
+}
+
+// blockCheckpoints drops every report, as a series of faulty leaders does, and waits for the freeze.
+func (n *testNetwork) blockCheckpoints() {
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == checkpoint.KindReport }
+	n.runFor(testTiming.EpochInterval)
+}
+
+func TestRefusalNeedsNoCheckpoint(t *testing.T) {
+	n := startTestNetwork(t, 5, 2)
+	n.blockCheckpoints()
+	for _, spend := range []*lane.Payment{n.signTransfer(2, 0, 1, 7), n.signTransfer(1, 0, 2, 5)} {
+		n.submitPayment(0, spend)
+		n.expectOutcome(spend, payment.StatusFinal, time.Second)
+	}
+	cancelled, unfunded := n.signTransfer(1, 1, 2, 5), n.signTransfer(1, 2, 2, testBalance+3)
+	void, err := payment.NewSecretVoid(&cancelled.Signed, testSecret)
+	require.NoError(t, err)
+	n.submitVoid(0, void)
+	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)
+	n.submitVoid(1, payment.NewUnpayableVoid(&unfunded.Signed))
+	n.expectOutcome(unfunded, payment.StatusRefused, time.Second)
+	require.EqualValues(t, 2, n.replicas[0].header.Number)
+}
+
+func TestVoidInAStalledLaneIsRetried(t *testing.T) {
+	n := startTestNetwork(t, 5, 2)
+	n.blockCheckpoints()
+	cancelled, open := n.signTransfer(1, 0, 2, 5), n.replicas[0].epochs[1]
+	void, err := payment.NewSecretVoid(&cancelled.Signed, testSecret)
+	require.NoError(t, err)
+	n.isLost = func(next delivery) bool {
+		kind := wire.Kind(next.payload[0])
+		return kind == checkpoint.KindReport || kind == wire.KindBatch || kind == wire.KindShard && next.from == open.batchers[0]
+	}
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(open.batchers[0]), getNextHeader(open, 0), []payment.Void{void})
+	gatewayIndex := int(open.batchers[1])
+	n.deliverBatch(gatewayIndex, batch)
+	n.submitVoid(gatewayIndex, void)
+	n.expectOutcome(cancelled, payment.StatusRefused, 2*time.Second)
+}
+
+// R14: a validator that signs a checkpoint with a fetched batch has a credit that its witness would not cover.
+func TestLockOnAFetchedBatchOpposesAWitnessedVoid(t *testing.T) {
+	n := startQuietNetwork(t)
+	closing, credit := n.replicas[0].epochs[0], n.signTransfer(2, 0, 1, 1)
+	void, signer := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 0, testBalance+1).Signed), n.replicas[4]
+	require.True(t, signer.voids.guard.AddWitness(&void))
+	batch := n.sealBatch(signer, closing.number, 0, *credit)
+	for index := range 3 {
+		n.deliverBatch(index, batch)
+	}
+	n.isLost = func(next delivery) bool {
+		kind := wire.Kind(next.payload[0])
+		return kind == wire.KindBatch || kind == checkpoint.KindVote && signer.coordinator.GetLockRank() > 0
+	}
+	n.waitUntil("a checkpoint lock", func() bool { return signer.coordinator.GetLockRank() > 0 })
+	n.deliverVoids(signer.epochs[1], 0, void)
+	require.Empty(t, listConfidences(signer, lane.NewVoidTarget(&void)))
+}
+
+func TestPartialSampleTakesNoWitnessedVoid(t *testing.T) {
+	for validatorCount, expected := range map[int]bool{128: true, 129: false} {
+		n := newTestNetwork(t, validatorCount)
+		void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 0, testBalance+1).Signed)
+		require.Equal(t, expected, n.startValidator(0).voids.guard.AddWitness(&void), "%d validators", validatorCount)
+	}
+}
+
+// A wallet that takes a decline for a refusal signs a rival of the declined payment. A faulty batcher voids the declined one.
+func TestFundedRivalOfAVoidedPaymentIsPaidOrRefused(t *testing.T) {
+	statuses := map[payment.Status]bool{}
+	for delayTicks := range 6 {
+		n := startTestNetwork(t, 5, 2)
+		n.runFor(300 * time.Millisecond)
+		declined, rival, next := n.signTransfer(1, 0, 2, testBalance+1), n.signTransfer(1, 0, 3, 5), n.signTransfer(1, 1, 3, 7)
+		n.submitPayment(0, rival)
+		n.runFor(time.Duration(delayTicks) * testTiming.Tick)
+		n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&declined.Signed))
+		reply := n.waitForReply(rival)
+		require.NotEmpty(t, reply.Attestations)
+		statuses[reply.Outcome.Status] = true
+		n.submitPayment(0, next)
+		n.expectOutcome(next, payment.StatusFinal, 5*time.Second)
+		n.waitForCheckpoint(0, n.replicas[0].header.Number+2)
+		expectedDebit := map[payment.Status]uint64{payment.StatusFinal: 12, payment.StatusRefused: 7}[reply.Outcome.Status]
+		require.Equal(t, testBalance-expectedDebit, n.replicas[0].config.Ledger.GetAccount(1).Balance)
+	}
+	require.Equal(t, map[payment.Status]bool{payment.StatusFinal: true, payment.StatusRefused: true}, statuses)
 }
