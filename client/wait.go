@@ -12,13 +12,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const (
-	// Each request waits for waitSlice, after which an unused gateway replaces a reporting one.
-	waitSlice        = 3 * time.Second
-	waitSliceTimeout = waitSlice + 2*time.Second
-	// confirmationTimeout is how long WaitForPayments waits for a second gateway, which can know a further payment.
-	confirmationTimeout = 200 * time.Millisecond
-)
+// confirmationTimeout is how long WaitForPayments waits for a second gateway, which can know a further payment.
+const confirmationTimeout = 200 * time.Millisecond
 
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
 var ErrNoPayment = errors.New("no payment of the sale was verified in time")

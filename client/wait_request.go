@@ -36,7 +36,7 @@ func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, isCollec
 		if previous := gateway; err != nil || rank > 0 {
 			gateway = w.replaceGateway(gateway, err)
 			if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && gateway == previous {
-				minInterval = max(minInterval, min(failure.retryAfter, waitSlice))
+				minInterval = max(minInterval, min(failure.retryAfter, failover.WaitSlice))
 			}
 		}
 		sleepFor(ctx, minInterval-time.Since(startTime))
@@ -69,7 +69,7 @@ func (w *saleWait) replaceGateway(previous int, err error) int {
 // askGateway reports whether the gateway has named payments that were not known before, and all of them are verified now.
 // It asks for attestations at once if delay is 0, and otherwise that long after a report.
 func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Duration) (hasProgress bool, err error) {
-	requestContext, cancel := context.WithTimeout(ctx, waitSliceTimeout)
+	requestContext, cancel := context.WithTimeout(ctx, failover.WaitSliceTimeout)
 	defer cancel()
 	reported, err := w.fetchPayments(requestContext, w.client.config.Gateways[gateway], delay == 0)
 	if len(reported) == 0 {
@@ -120,7 +120,7 @@ func (w *saleWait) fetchPayments(ctx context.Context, baseURL string, asksForPro
 	c.mutex.Lock()
 	order := c.terminal.GetOrder(time.Now())
 	c.mutex.Unlock()
-	target := fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d&wait_ms=%d", baseURL, w.sale.payee, w.sale.reference, w.sale.amount, waitSlice.Milliseconds())
+	target := fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d&wait_ms=%d", baseURL, w.sale.payee, w.sale.reference, w.sale.amount, failover.WaitSlice.Milliseconds())
 	if asksForProof && !c.config.TrustGateways {
 		_, attestorCount := params.ChooseAttestorCount(c.config.Network.validatorCount)
 		target += "&attestors=" + payment.EncodeAttestors(order.GetPrefix(attestorCount))

@@ -34,7 +34,7 @@ func newPaymentWaitCommand() *cobra.Command {
 		Short: "Wait for the payments of a request, whoever submits them",
 		Long: "Wait until a payment with the payee, amount and reference of the request URI is final, verify it, and print\n" +
 			"all that are final by then. More than one means that the request was paid repeatedly. The wait can start late:\n" +
-			"a validator finds the payments since its start, up to about the last 4 million.\n\n" +
+			"a validator finds about the last 4 million payments, as far as its checkpoint log reaches.\n\n" +
 			"Exit codes: 0 paid, 4 no payment was verified in time, which does not prove that there is none.",
 		Example: "  voltra payment wait \"$(voltra payment request --payee $(voltra key show shop.key) --amount 3.50 --png request.png)\"",
 		Args:    cobra.ExactArgs(1),

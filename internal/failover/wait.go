@@ -8,4 +8,7 @@ import "time"
 const (
 	WaitFanout = 3
 	ProofDelay = 120 * time.Millisecond
+	// Each request waits for WaitSlice, after which an unused gateway replaces a reporting one. WaitSliceTimeout replaces a silent one.
+	WaitSlice        = 3 * time.Second
+	WaitSliceTimeout = WaitSlice + 2*time.Second
 )

@@ -15,7 +15,7 @@ import (
 )
 
 // till models client.WatchPayments, and tillRequest the handler of GET /v1/sales. A faulty or silent gateway never
-// answers. The model leaves out the change of gateways after 3 s, and the fallback to a receipt.
+// answers. The model changes gateways only once, after a timeout, and has no fallback to a receipt.
 type till struct {
 	// gateways starts with the one that was first to deliver attestations, if hasCollector is set.
 	gateways     []protocol.ValidatorIndex
@@ -69,6 +69,11 @@ func (w *tillWait) startRequests() {
 			w.sendRequest(index, 0)
 		}
 	}
+	home.scheduleCall(roundToSteps(failover.WaitSliceTimeout), func() {
+		for rank := failover.WaitFanout; rank < min(2*failover.WaitFanout, len(owner.till.gateways)) && !w.isEnded; rank++ {
+			w.sendRequest(owner.till.gateways[rank], 0)
+		}
+	})
 }
 
 func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay time.Duration) {
