@@ -31,7 +31,18 @@ Cost of that table and of the index by ID, in `BenchmarkPeakLoad` with 40 millio
 | Disk per payment | 95 bytes | 133 bytes |
 | CPU per payment | 21 µs | 21 µs |
 
-An old refusal is not answered. Its proof would be the rival's fields and receipt, which no SDK verifies yet.
+## Old refusals
+
+A refused payment is in no checkpoint, so its proof is the receipt of what spent its coin. The response omits the payer and the sequence number of that rival.
+The client must add its own to compute the ID, so it cannot forget to compare the coin. It only has to check that the rival is not the payment itself.
+
+| Finding the spender of a coin | Verdict |
+|---|---|
+| A table by coin | One read, but a new stored format and another row for every payment. Not built |
+| Scan or bisect the payer's rows | They include its credits, so one request could read millions. Not built |
+| **Bisect the payer's sequence number in the snapshots, then read one checkpoint's rows** | Chosen. About 25 chunk reads for two years of checkpoints, in the queue of the balance proofs |
+
+The TypeScript SDK had no fallback to a receipt at all, so it could not verify an old final payment either.
 
 ## A full disk
 

@@ -104,6 +104,6 @@ The poll also starts the recursion, at the genesis and after a pause of the whol
 `TestConfirmedSampleNeedsNoPoll` failed in its first form, in which a fifth could receive but not send, and now crashes that fifth instead. The expectation was wrong: validators that nobody hears
 lose their confirmations and must poll. In that setup with 150 validators, they send 440 requests in 100 ticks and the others none.
 
-## Open
+## Long downtimes
 
-Above 128 validators, a downtime of two checkpoints still makes a sound disk stale. [disk-identity.md](disk-identity.md) has the solution for smaller networks.
+[disk-identity.md](disk-identity.md) tells them from old disks.
