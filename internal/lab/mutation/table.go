@@ -153,6 +153,7 @@ var mutations = []mutation{
 	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
 	{"R12 a stored proposal balances the lanes", "checkpoint/balance.go", "", "!proposal.BalancesLanes || ", ""},
 
+	{"R6 a payment is its own rival", "../payment/api.go", "../client", "if spend == *refused {", "if false {"},
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
 	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "if state.coveredTime >= required && ", "if "},
 	{"R13 a read ignores open entries", "replica/freshness.go", "", "return isUncertain", "return isUncertain && false"},
