@@ -109,6 +109,7 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 	if queues.shares.Renew(now); queues.shares.GetAvailable(from) == 0 {
 		return
 	}
+	named := make([]request, 0, maxRequestBatches)
 	for range maxRequestBatches {
 		next := request{kind: kind, epoch: epoch}
 		switch kind {
@@ -124,7 +125,8 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 			break
 		}
 		answer := c.findAnswer(next)
-		if queue := c.selectQueue(from, next); queue != nil && answer.appendBody != nil && queues.shares.GetAvailable(from) > 0 {
+		isServed := answer.appendBody != nil && queues.shares.GetAvailable(from) > 0 && !slices.Contains(named, next)
+		if queue := c.selectQueue(from, next); queue != nil && isServed {
 			// Only a request that competes with others waits for the next tick.
 			if queue.AddRequest(now, from, next, answer.maxBodyBytes); queue.CountWaiting() == 1 {
 				c.serveQueue(now, queue)
@@ -133,6 +135,7 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 		if kind != KindEligibleRequest {
 			break
 		}
+		named = append(named, next)
 		queues.shares.Charge(from, max(answer.maxBodyBytes, requestCostBytes))
 	}
 }

@@ -141,7 +141,8 @@ func TestForkOpensTheFullRateOnlyToSubscribersWithAShare(t *testing.T) {
 
 	node.lanes.forkProofs = []ForkProof{{chain[0].SignedHeader, chain[0].SignedHeader}}
 	require.Zero(t, countBatchAnswers(node, request, insistentSubscriber, other))
-	require.Equal(t, 1, countBatchAnswers(node, request, subscriber))
+	item := request[len(wire.NewMessage(KindEligibleRequest, testEpoch)):]
+	require.Equal(t, 1, countBatchAnswers(node, slices.Concat(request, item, item), subscriber), "answers for one batch that is named three times")
 	node.coordinator.AdvanceToView(node.network.now, urgentView)
 	require.Equal(t, 1, countBatchAnswers(node, request, other))
 }
