@@ -73,14 +73,14 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	if hasEntry || decline == "" && !isLive {
 		priority = g.choosePriority(spend, hasEntry)
 	}
-	if isFirstAttempt && !isLive {
+	if isFirstAttempt {
 		overload = g.controller.checkLimit(priority)
 	}
 	lacksRoom := isFirstAttempt && !hasEntry && priority == priorityBlocked && !g.hasRoomForBlocked(spend)
 	switch {
-	case isLive && !lacksRoom:
+	case isLive && !lacksRoom && overload == OverloadNone:
 		decline = "" // the coin is being voted on, so the answer is an outcome
-	case isLive:
+	case isLive: // Under overload this is mostly a hedge, whose attestations would cost as much as a new payment.
 		decline = DeclineOverloaded
 	case spend.Amount > g.config.Ledger.GetHeader().TotalSupply:
 		decline, overload = DeclineAmountTooLarge, OverloadNone
@@ -154,7 +154,7 @@ func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
 
 func (g *Gateway) hasRoomForBlocked(spend *lane.Payment) bool {
 	room := baseBlockedRoom + blockedRoomPerPriority*int(g.chains.getChain(spend).getPriority(spend))
-	return g.payers[spend.Payer].blockedCount < room-g.controller.pendingCounts[priorityBlocked]
+	return g.payers[spend.Payer].blockedCount < room-g.controller.queuedCounts[priorityBlocked]
 }
 
 // setPriority counts the payment as pending with priority.
@@ -167,11 +167,20 @@ func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority P
 	g.changeCounts(tracked, 1)
 }
 
+// recordEntry notes whether the payment's coin has a live entry.
+func (g *Gateway) recordEntry(tracked *trackedPayment, hasEntry bool) {
+	if tracked.hasEntry != hasEntry {
+		g.changeCounts(tracked, -1)
+		tracked.hasEntry = hasEntry
+		g.changeCounts(tracked, 1)
+	}
+}
+
 func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
-	if !tracked.isCounted {
+	if !tracked.isCounted || tracked.hasEntry && tracked.priority != priorityBlocked {
 		return
 	}
-	g.controller.pendingCounts[tracked.priority] += change
+	g.controller.queuedCounts[tracked.priority] += change
 	if tracked.priority == priorityBlocked {
 		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.blockedCount += change })
 	}

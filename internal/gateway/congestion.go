@@ -8,15 +8,23 @@ import (
 	"voltra.dev/voltra/internal/lane"
 )
 
-// Congestion is a queue delay in front of the lanes. It lowers the admission limit, and paces the retries.
+// Congestion is a queue delay in front of the lanes or on the links. It lowers the admission limit, and paces the retries.
 const (
-	// Congestion starts when over 1/overdueDivisor of the pending payments, and more than minOverdueCount, are overdue.
+	// Congestion starts when 1/overdueDivisor of the pending payments are overdue, and minOverdueCount more.
+	// That margin covers chance at a gateway of a large network, which has about ten.
 	overdueDivisor  = 4
-	minOverdueCount = 8
-	// A payment is overdue after overdueTimeouts timeouts without an entry.
-	// One timeout suffices while the lanes carry fullLaneShare of the genesis caps, which is above the peak load.
-	overdueTimeouts = 3
-	fullLaneShare   = 2.0 / 3
+	minOverdueCount = 3
+	// A payment is overdue after overdueTime without an entry. A limit that followed the measured delays would rise with
+	// the queue. Distance needs no longer one, because it slows the rounds too, and so keeps the overdue share low.
+	overdueTime = 400 * time.Millisecond
+	// The lanes are full while they carry fullLaneShare of the genesis caps, which is above the peak load.
+	fullLaneShare = 2.0 / 3
+	// The genesis caps are twice the peak load.
+	peakLaneShare = 1.0 / 2
+	// The lanes are also full if the statuses of too many members wait in queues. Above the peak load, maxLateShare protects
+	// the slowest validators. Up to it, the limit is maxFaultyLateShare, which the faulty ones cannot reach. Below half
+	// of it, the cause is a fault that declines would not relieve, such as slow disks.
+	maxLateShare, maxFaultyLateShare = 1.0 / 10, 1.0 / 3
 	// maxLaneUtilization is the share of their caps up to which avoiding other lanes may fill the remaining ones.
 	maxLaneUtilization = 0.85
 	// Congestion ends congestionHoldTime after its last sign.
@@ -63,23 +71,20 @@ func (c *congestion) wereLanesFull(now time.Time) bool {
 	return now.Sub(c.lanesFullAt) < congestionHoldTime
 }
 
-// getOverdueTime returns the time without an entry after which a payment is overdue.
-func (c *congestion) getOverdueTime(timeout time.Duration) time.Duration {
-	if c.areLanesFull {
-		return timeout
-	}
-	return overdueTimeouts * timeout
-}
-
 // recordTick takes the counts of the pending payments that are not blocked, and reports whether they have a queue delay.
-func (c *congestion) recordTick(now time.Time, elapsed time.Duration, network *genesis.Genesis, pendingCount, overdueCount int) (hasLaneDelay bool) {
-	capacity := float64(network.LaneCount) * getLaneCapacity(network)
-	if c.areLanesFull = c.recentLaneEntryCount >= fullLaneShare*capacity; c.areLanesFull {
+func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Config, pendingCount, overdueCount int) (hasLaneDelay bool) {
+	laneShare := c.recentLaneEntryCount / (float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis))
+	maxShare := maxFaultyLateShare
+	if laneShare >= peakLaneShare {
+		maxShare = maxLateShare
+	}
+	areLinksFull := laneShare >= peakLaneShare/2 && config.MeasureLateShare(now) > maxShare
+	if c.areLanesFull = areLinksFull || laneShare >= fullLaneShare; c.areLanesFull {
 		c.lanesFullAt = now
 	}
 	decay := 1 - min(1, elapsed.Seconds()/rateWindow.Seconds())
 	c.recentLaneEntryCount, c.recentFinalCount = decay*c.recentLaneEntryCount, decay*c.recentFinalCount
-	if hasLaneDelay = overdueCount > minOverdueCount && overdueCount > pendingCount/overdueDivisor; hasLaneDelay {
+	if hasLaneDelay = areLinksFull || overdueCount > minOverdueCount+pendingCount/overdueDivisor; hasLaneDelay {
 		c.endsAt = now.Add(congestionHoldTime)
 	}
 	return hasLaneDelay

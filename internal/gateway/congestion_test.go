@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -44,19 +47,73 @@ func TestBacklogIsRetriedWithoutBackoff(t *testing.T) {
 	}
 }
 
-func TestFullLanesStartCongestionAfterOneTimeout(t *testing.T) {
-	for _, areLanesFull := range []bool{false, true} {
+func TestOverdueTimeDoesNotFollowTheMeasuredDelay(t *testing.T) {
+	f := newFixture(t)
+	f.router.medianDelay = maxTimeout / 2
+	f.submitBacklog(2 * minOverdueCount)
+	f.runFor(overdueTime)
+	if limit := f.controller.limit; limit != maxTrackedPayments {
+		t.Fatalf("the limit is %g before a payment is overdue, expected %d", limit, maxTrackedPayments)
+	}
+	if f.runFor(testTick); !f.isNewPaymentDeclined() {
+		t.Error("a payment is admitted behind overdue ones")
+	}
+}
+
+func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
+	for _, test := range []struct {
+		peakShare, lateShare float64
+		isDeclined           bool
+	}{{0.4, 1, false}, {0.9, 0.3, false}, {0.9, 0.4, true}, {1.2, 0.1, false}, {1.2, 0.2, true}} {
 		f := newFixture(t)
-		f.submitBacklog(4 * minOverdueCount)
-		for range initialTimeout/testTick + 2 {
-			if areLanesFull {
-				f.RecordEntries(testLaneCount * f.config.Genesis.MaxBatchPayments)
+		f.submitBacklog(minOverdueCount)
+		f.lateShare = test.lateShare
+		f.congestion.recentLaneEntryCount = test.peakShare * peakLaneShare * testLaneCount * getLaneCapacity(f.config.Genesis)
+		if f.runFor(testTick); f.isNewPaymentDeclined() != test.isDeclined {
+			t.Errorf("isDeclined is %t in the case %+v", !test.isDeclined, test)
+		}
+	}
+}
+
+func TestEntryFreesItsShareOfTheLimit(t *testing.T) {
+	f := newFixture(t)
+	backlog := f.submitBacklog(2 * minOverdueCount)
+	f.runFor(time.Second)
+	hedged := f.createPayment(testWalletCount - 2)
+	f.addEntry(1, hedged, snow.Voted)
+	if f.submitPayment(hedged); f.takeOnlyReply().Decline != DeclineOverloaded {
+		t.Error("a payment that has an entry through another gateway is admitted beyond the limit")
+	}
+	for _, spend := range backlog {
+		f.addEntry(0, spend, snow.Voted)
+	}
+	if f.runFor(testTick); f.isNewPaymentDeclined() {
+		t.Error("a payment is declined although all others have entries")
+	}
+}
+
+func TestFullLanesGetNoSecondEntryOfASlowPayment(t *testing.T) {
+	f := newFixture(t)
+	f.submitBacklog(2 * minOverdueCount)
+	f.runWithFullLanes(time.Second)
+	f.controller.limit = maxTrackedPayments
+	f.takeRecipients(wire.KindForward)
+	spend := f.createPayment(testWalletCount - 1)
+	f.submitPayment(spend)
+	listBatchers := func(duration time.Duration) (batchers []protocol.ValidatorIndex) {
+		f.runWithFullLanes(duration)
+		for _, message := range f.actions.Messages {
+			if bytes.Equal(message.Payload, EncodeForward(&spend.Signed)) {
+				batchers = append(batchers, message.To...)
 			}
-			f.runFor(testTick)
 		}
-		if isDeclined := f.isNewPaymentDeclined(); isDeclined != areLanesFull {
-			t.Errorf("areLanesFull is %t, and isDeclined is %t", areLanesFull, isDeclined)
-		}
+		return batchers
+	}
+	if batchers := listBatchers(maxTimeout); len(batchers) < 2 || len(slices.Compact(batchers)) != 1 {
+		t.Fatalf("the payment went to the batchers %v, expected one batcher repeatedly", batchers)
+	}
+	if batchers := listBatchers(congestedRetryInterval); len(slices.Compact(batchers)) != 2 {
+		t.Errorf("the payment went to the batchers %v, expected a second one in case the first censors it", batchers)
 	}
 }
 

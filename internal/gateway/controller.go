@@ -11,9 +11,13 @@ const (
 	// of its own. A tick counts for at most maxTickWeight, so that one pause is no overload.
 	maxTickWeight       = 100 * time.Millisecond
 	standingBacklogTime = 200 * time.Millisecond
-	// The limit changes by a factor of e in decreaseTime with a queue delay, and in increaseTime without one.
-	decreaseTime = time.Second
-	increaseTime = 2 * time.Second
+	// The limit changes at a relative rate per second that starts at these values. Without a change of direction, it grows with the square
+	// of the time, to twice as much after accelerationTime. So the limit moves little near the capacity, and quickly far from it.
+	decreaseRate, increaseRate = 0.2, 0.06
+	accelerationTime           = 2 * time.Second
+	maxTrendTime               = 20 * time.Second
+	// unusedSpeedup shortens accelerationTime while less than half of the limit is used, as after an overload.
+	unusedSpeedup = 4
 )
 
 // Overload names the queue whose delay has lowered the admission limit.
@@ -28,39 +32,42 @@ const (
 
 // minLimits are the lowest limits. That of the processors is about 150 payments/s, or 3% of a core.
 // Declining those would not relieve a validator that other work has saturated.
-var minLimits = [...]float64{OverloadLanes: 4, OverloadProcessors: 64}
+var minLimits = [...]float64{OverloadLanes: 2, OverloadProcessors: 16}
 
-// admissionController limits the pending payments of a gateway. The limit falls while they queue for the lanes or for the
-// processors, and otherwise rises. Slow rounds alone, as in a partition, are no queue delay.
+// admissionController limits the queued payments of a gateway: those that wait for an entry. Entries arrive evenly and
+// outcomes in bursts, so a limit on all pending payments would admit in bursts too. The limit falls while there is a queue
+// delay in the lanes, on the links or for the processors, and otherwise rises. Slow rounds alone, as in a partition, are none.
 type admissionController struct {
 	limit float64
 	// overload is the cause of the last decrease.
 	overload Overload
-	// pendingCounts are the admitted payments without an outcome, by priority.
-	pendingCounts [priorityCount]int
+	// queuedCounts is by priority. It includes blocked payments that have an entry.
+	queuedCounts [priorityCount]int
 	// hasBacklog is Submission.HasBacklog of the latest submission since the last tick.
 	hasBacklog  bool
 	backlogTime time.Duration
+	// trendTime is how long the limit has risen, or if negative how long it has fallen.
+	trendTime time.Duration
 }
 
-// countPending returns the pending payments of at least the given priority, except the blocked ones.
-func (c *admissionController) countPending(lowest Priority) (count int) {
-	for _, pendingCount := range c.pendingCounts[max(lowest, priorityBlocked+1):] {
-		count += pendingCount
+// countQueued returns the queued payments of at least the given priority.
+func (c *admissionController) countQueued(lowest Priority) (count int) {
+	for _, queuedCount := range c.queuedCounts[lowest:] {
+		count += queuedCount
 	}
 	return count
 }
 
 // checkLimit returns OverloadNone if a payment is within the limit. Payments of a lower priority do not count against it.
 func (c *admissionController) checkLimit(priority Priority) Overload {
-	if float64(c.countPending(priority)) < c.limit {
+	if float64(c.countQueued(priority)) < c.limit {
 		return OverloadNone
 	}
 	return c.overload
 }
 
-// adjustLimit is called at each tick, elapsed after the previous one.
-func (c *admissionController) adjustLimit(elapsed time.Duration, hasLaneDelay bool) {
+// adjustLimit is called at each tick, elapsed after the previous one. queuedCount excludes the blocked payments.
+func (c *admissionController) adjustLimit(elapsed time.Duration, queuedCount int, hasLaneDelay bool) {
 	if c.hasBacklog {
 		c.backlogTime = min(c.backlogTime+min(elapsed, maxTickWeight), standingBacklogTime)
 	} else {
@@ -69,17 +76,27 @@ func (c *admissionController) adjustLimit(elapsed time.Duration, hasLaneDelay bo
 	c.hasBacklog = false
 	switch {
 	case c.backlogTime == standingBacklogTime:
-		c.decreaseLimit(elapsed, OverloadProcessors)
+		c.decreaseLimit(elapsed, queuedCount, OverloadProcessors)
 	case hasLaneDelay:
-		c.decreaseLimit(elapsed, OverloadLanes)
+		c.decreaseLimit(elapsed, queuedCount, OverloadLanes)
 	default:
-		c.limit = min(c.limit*math.Exp(elapsed.Seconds()/increaseTime.Seconds()), maxTrackedPayments)
+		step := elapsed
+		if float64(queuedCount) < c.limit/2 {
+			step *= unusedSpeedup
+		}
+		c.trendTime = min(max(c.trendTime, 0)+step, maxTrendTime)
+		c.limit = min(c.limit*c.computeFactor(elapsed, increaseRate), maxTrackedPayments)
 	}
 }
 
-// decreaseLimit stops at half of the pending payments. A lower limit would not drain them sooner, and would outlast an outage.
-func (c *admissionController) decreaseLimit(elapsed time.Duration, overload Overload) {
-	pendingCount := float64(c.countPending(priorityBlocked))
-	decreased := min(c.limit, pendingCount) * math.Exp(-elapsed.Seconds()/decreaseTime.Seconds())
-	c.limit, c.overload = min(c.limit, max(decreased, pendingCount/2, minLimits[overload])), overload
+// decreaseLimit stops at half of the queued payments. A lower limit would not drain them sooner, and would outlast an outage.
+func (c *admissionController) decreaseLimit(elapsed time.Duration, queuedCount int, overload Overload) {
+	c.trendTime = max(min(c.trendTime, 0)-elapsed, -maxTrendTime)
+	decreased := min(c.limit, float64(queuedCount)) / c.computeFactor(elapsed, decreaseRate)
+	c.limit, c.overload = min(c.limit, max(decreased, float64(queuedCount)/2, minLimits[overload])), overload
+}
+
+func (c *admissionController) computeFactor(elapsed time.Duration, initialRate float64) float64 {
+	trend := c.trendTime.Seconds() / accelerationTime.Seconds()
+	return math.Exp(elapsed.Seconds() * initialRate * (1 + trend*trend))
 }

@@ -7,7 +7,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 )
 
-// queueModel is a server with a FIFO queue behind a fixed latency. Work that waits for over a tick is a backlog.
+// queueModel is a server with a FIFO queue, whose entries appear after a fixed latency. Work that waits for over a tick is a backlog.
 type queueModel struct {
 	admissionController
 	capacityPerTick int
@@ -27,15 +27,16 @@ func (m *queueModel) runLoad(rate int, duration time.Duration) (finalRate, decli
 				declinedCount++
 				continue
 			}
-			m.pendingCounts[priority]++
+			m.queuedCounts[priority]++
 			m.queuedCount++
 		}
+		queuedCount := m.countQueued(priority)
 		servedCount, finalCount := min(m.queuedCount, m.capacityPerTick), m.inLatency[0]
 		copy(m.inLatency[:], m.inLatency[1:])
 		m.inLatency[len(m.inLatency)-1], m.queuedCount = servedCount, m.queuedCount-servedCount
-		m.pendingCounts[priority] -= finalCount
+		m.queuedCounts[priority] -= finalCount
 		finalRate, maxQueuedCount, m.hasBacklog = finalRate+finalCount, max(maxQueuedCount, m.queuedCount), m.queuedCount > m.capacityPerTick
-		m.adjustLimit(testTick, false)
+		m.adjustLimit(testTick, queuedCount, false)
 	}
 	return finalRate / int(duration/time.Second), declinedCount, maxQueuedCount
 }
@@ -57,10 +58,10 @@ func TestControllerKeepsGoodputAtCapacityAndRecovers(t *testing.T) {
 
 func TestPausesAndScatteredBacklogsLowerNoLimit(t *testing.T) {
 	controller := admissionController{limit: maxTrackedPayments, hasBacklog: true}
-	controller.adjustLimit(time.Second, false)
+	controller.adjustLimit(time.Second, 0, false)
 	for tick := range 1000 {
 		controller.hasBacklog = tick%4 == 3
-		if controller.adjustLimit(testTick, false); controller.limit != maxTrackedPayments {
+		if controller.adjustLimit(testTick, 0, false); controller.limit != maxTrackedPayments {
 			t.Fatalf("the limit is %g at tick %d, expected %d", controller.limit, tick, maxTrackedPayments)
 		}
 	}
@@ -68,13 +69,13 @@ func TestPausesAndScatteredBacklogsLowerNoLimit(t *testing.T) {
 
 func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	controller := admissionController{limit: maxTrackedPayments}
-	controller.pendingCounts[1] = int(minLimits[OverloadProcessors]) - 1
+	controller.queuedCounts[1] = int(minLimits[OverloadProcessors]) - 1
 	for range 1000 {
 		controller.hasBacklog = true
-		controller.adjustLimit(testTick, false)
+		controller.adjustLimit(testTick, controller.queuedCounts[1], false)
 	}
 	below := controller.checkLimit(1)
-	controller.pendingCounts[1]++
+	controller.queuedCounts[1]++
 	if at := controller.checkLimit(1); below != OverloadNone || at != OverloadProcessors {
 		t.Errorf("the overload is %d below the lowest limit and %d at it, expected none and the processors", below, at)
 	}

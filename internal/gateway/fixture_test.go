@@ -40,6 +40,7 @@ type fixture struct {
 	interims []Reply
 	// outdatedAddress is the one account that is not current.
 	outdatedAddress payment.Address
+	lateShare       float64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -60,6 +61,7 @@ func newFixture(t *testing.T) *fixture {
 	f.state = ledger.NewState(network, ledger.NewTestWalletAccounts(testWalletCount))
 	config := Config{Genesis: network, Keyring: f.keyrings[0], Actions: &f.actions, Ledger: f.state, MaxMessageBytes: 1400}
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
+	config.MeasureLateShare = func(time.Time) float64 { return f.lateShare }
 	config.Tracker = finality.NewTracker(f.state, testFirstDeposit, func(final finality.Finalized) { config.Watcher.HandleFinal(final) })
 	config.Watcher = finality.NewWatcher(config.Tracker, f, &f.actions)
 	config.Voter = snow.NewVoter(snow.Config{

@@ -120,7 +120,7 @@ func TestPaymentsThatCannotApplyLeaveRoomForOthers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.submitCopies(f.createPayment(1), edit)
-			if count := f.controller.countPending(priorityBlocked); count > 1 {
+			if count := f.controller.countQueued(priorityBlocked + 1); count > 1 {
 				t.Errorf("%d payments count against the admission limit, expected at most 1", count)
 			}
 			f.submitPayment(f.createPayment(2, setSequence(1)))

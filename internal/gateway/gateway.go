@@ -42,6 +42,8 @@ type Config struct {
 	MaxMessageBytes int
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
+	// MeasureLateShare returns the share of the sample whose statuses pass a standing queue.
+	MeasureLateShare func(now time.Time) float64
 }
 
 // Gateway tracks the payments that terminals have submitted to this validator.
@@ -83,10 +85,11 @@ type trackedPayment struct {
 
 	// admitBy is the end of the admission check. It is zero once the payment is admitted.
 	admitBy time.Time
-	// isCounted tells that admissionController counts the payment, with priority since prioritizedAt.
+	// isCounted tells that the payment is pending, with priority since prioritizedAt.
 	isCounted     bool
 	priority      Priority
 	prioritizedAt time.Time
+	hasEntry      bool // of its coin
 	isReserved    bool
 	isDropped     bool
 	isObserved    bool // it has no signature; see observePayment
@@ -195,7 +198,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
 	g.chains.resetChains()
 	g.lateness.overdueCount = 0
-	overdueCount, overdueTime := 0, g.congestion.getOverdueTime(g.router.getTimeout())
+	queuedCount, pendingCount, overdueCount := g.controller.countQueued(priorityBlocked+1), 0, 0
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
@@ -214,8 +217,10 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			tracked.admitBy = tracked.times.startedAt.Add(AdmissionTimeout)
 		default:
 			g.followEntries(now, tracked, isStalled)
-			if tracked.priority != priorityBlocked && tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > overdueTime {
-				overdueCount++
+			if tracked.priority != priorityBlocked {
+				if pendingCount++; tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > overdueTime {
+					overdueCount++
+				}
 			}
 		}
 		g.measureLateness(now, tracked)
@@ -230,8 +235,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	})
 	g.sendFirstRequests(now)
 	g.selector.finishMeasurements(now)
-	hasLaneDelay := g.congestion.recordTick(now, elapsed, g.config.Genesis, g.controller.countPending(priorityBlocked), overdueCount)
-	g.controller.adjustLimit(elapsed, hasLaneDelay)
+	hasLaneDelay := g.congestion.recordTick(now, elapsed, &g.config, pendingCount, overdueCount)
+	g.controller.adjustLimit(elapsed, queuedCount, hasLaneDelay)
 	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Genesis))
 }
 

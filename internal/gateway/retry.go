@@ -65,7 +65,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 	if len(entries) > 0 && entries[0].Epoch == g.chains.getClosingEpoch() {
 		entries = g.chains.getChain(spend).dropMisordered(entries)
 	}
-	if len(entries) == 0 {
+	if g.recordEntry(tracked, len(entries) > 0); len(entries) == 0 {
 		g.followMissingEntry(now, tracked)
 		return
 	}
@@ -95,7 +95,7 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 		current.confidence, current.progressedAt = best.Confidence, now
 	}
 	switch timeout := g.router.getTimeout() << min(current.retryCount, maxBackoffBits); {
-	case hasRival || isStalled || best.IsDecided:
+	case hasRival || isStalled || best.IsDecided || g.congestion.isCausedByLoad(now):
 		// The rounds or the checkpoint settle it, and more entries would only hold the votes for longer.
 	case now.Sub(current.retriedAt) <= timeout:
 	case now.Sub(current.progressedAt) > timeout || now.Sub(current.seenAt) > decisionTimeouts*timeout:
@@ -139,6 +139,10 @@ func (g *Gateway) followMissingEntry(now time.Time, tracked *trackedPayment) {
 	case wasLeftOut || current.isBehindGap:
 		g.setPriority(now, tracked, g.chains.getChain(spend).getPriority(spend))
 		g.startRoute(now, spend, current)
+	case isOverloaded && now.Sub(current.retriedAt) > timeout && now.Sub(current.startedAt) < maxTimeout:
+		// The entry can still be on its way. Its batcher packs no second one, and another batcher would.
+		current.retriedAt = now
+		g.forwardPayment(spend, current, current.firstLane)
 	case now.Sub(current.retriedAt) > timeout:
 		g.setPriority(now, tracked, g.chains.getChain(spend).getPriority(spend))
 		if current.retryCount == 0 && !isOverloaded {

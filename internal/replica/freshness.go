@@ -37,6 +37,7 @@ type memberClock struct {
 	anchorMillis uint32
 	// knownUntil is when the latest status was sent up to which no lock of the member can have been missed.
 	knownUntil time.Duration
+	late       lateStatuses
 }
 
 // getClockMillis returns the clock of a status, which starts at the wall clock and does not step.
@@ -65,6 +66,7 @@ func (r *Replica) recordLeaseAck(now time.Time, from protocol.ValidatorIndex, ac
 func (r *Replica) recordStatusTime(now time.Time, from protocol.ValidatorIndex, header *snow.StatusHeader) {
 	member := &r.freshness.members[from]
 	sentAt := min(member.getEarliestTime(header.ClockMillis), now.Sub(r.contact.origin))
+	r.recordStatusAge(member, sentAt, now.Sub(r.contact.origin))
 	// Other statuses than a refresh omit what an earlier one has repeated.
 	isComplete := header.IsRefresh || sentAt-member.knownUntil <= snow.RepeatTicks*r.config.Timing.Tick
 	if isComplete && sentAt > member.knownUntil && r.holdsCheckpointsOf(header) {

@@ -138,7 +138,7 @@ func (r *Replica) composePackages(now time.Time) {
 	}, r.header.Number)
 	shared := gateway.Config{
 		Genesis: network, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
-		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent,
+		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)

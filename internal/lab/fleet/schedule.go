@@ -103,8 +103,8 @@ func (p *Phase) validate(network Network) error {
 		return fmt.Errorf("warm_up_seconds is %g and seconds is %g; expected 0 to %g, and 1 to %d", p.WarmUpSeconds, p.Seconds, scenario.MaxWarmUp.Seconds(), maxPhaseSeconds)
 	case !isWithin(p.DrainSeconds, 0, maxPhaseSeconds) || !isWithin(p.RecoverySeconds, minRecoverySeconds, maxPhaseSeconds):
 		return fmt.Errorf("drain_seconds is %g and recovery_seconds is %g; expected at least 0 and %d, and at most %d", p.DrainSeconds, p.RecoverySeconds, minRecoverySeconds, maxPhaseSeconds)
-	case !isWithin(p.Rate, 0, float64(network.PeakRate)) || !isWithin(p.EndRate, 0, 2*float64(network.PeakRate)) || p.Rate == 0 && p.EndRate > 0:
-		return fmt.Errorf("rate is %g and ramp_to is %g; expected 0 to the --peak-rate of %d (twice that for ramp_to), and a positive rate for a ramp", p.Rate, p.EndRate, network.PeakRate)
+	case !isWithin(p.Rate, 0, float64(network.PeakRate)) || !isWithin(p.EndRate, 0, 4*float64(network.PeakRate)) || p.Rate == 0 && p.EndRate > 0:
+		return fmt.Errorf("rate is %g and ramp_to is %g; expected 0 to the --peak-rate of %d (four times that for ramp_to), and a positive rate for a ramp", p.Rate, p.EndRate, network.PeakRate)
 	case !isWithin(p.DoubleSpendPercent, 0, 100) || !isWithin(p.BusyPayeePercent, 0, 100):
 		return fmt.Errorf("double_spend_percent is %g and busy_payee_percent is %g; expected 0 to 100", p.DoubleSpendPercent, p.BusyPayeePercent)
 	case !isWithin(p.BusyPayerRate, 0, min(p.Rate/2, workload.MaxBusyPayerRate)) || p.BusyPayerRate > 0 && p.EndRate > 0:

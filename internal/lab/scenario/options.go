@@ -107,9 +107,11 @@ type Options struct {
 	Timeout time.Duration
 
 	// Zero selects the default of the product for each of these.
-	Tick             time.Duration
-	BatchInterval    time.Duration
-	LaneCount        int
+	Tick          time.Duration
+	BatchInterval time.Duration
+	LaneCount     int
+	// PeakRate sizes the caps of the genesis. A Plan replaces 0 with the highest rate of the load.
+	PeakRate         int
 	MaxDatagramBytes int
 }
 
@@ -145,6 +147,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Timeout, "timeout", o.Timeout, "how long a terminal waits for an outcome")
 	flags.DurationVar(&o.Tick, "tick", o.Tick, "interval between statuses (default: that of a validator)")
 	flags.DurationVar(&o.BatchInterval, "batch-interval", o.BatchInterval, "interval between the batches of a lane (default: that of a validator)")
+	flags.IntVar(&o.PeakRate, "peak-rate", o.PeakRate, "payments per second for which the genesis is sized (default: the highest rate of the load)")
 	flags.IntVar(&o.LaneCount, "lanes", o.LaneCount, "lanes per epoch (default: 8, or the validator count if lower)")
 	flags.IntVar(&o.MaxDatagramBytes, "datagram-bytes", o.MaxDatagramBytes, "largest UDP payload")
 }
@@ -163,6 +166,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--warm-up is %v; expected 0 to %v", o.WarmUp, MaxWarmUp)
 	case o.Timeout <= 0 || o.Tick < 0 || o.BatchInterval < 0:
 		return fmt.Errorf("--timeout is %v, --tick is %v and --batch-interval is %v; expected positive durations", o.Timeout, o.Tick, o.BatchInterval)
+	case o.PeakRate < 0:
+		return fmt.Errorf("--peak-rate is %d; expected at least 1", o.PeakRate)
 	case o.LaneCount < 0 || o.LaneCount > o.ValidatorCount:
 		return fmt.Errorf("--lanes is %d; expected 1 to %d", o.LaneCount, o.ValidatorCount)
 	}

@@ -36,10 +36,8 @@ type Plan struct {
 	Source workload.Source
 	// GenesisWalletCount is WalletCount, plus the wallets of the warm-up before a trace.
 	GenesisWalletCount int
-	// PeakRate sizes the caps of the genesis.
-	PeakRate      int
-	TerminalCount int
-	Duration      time.Duration
+	TerminalCount      int
+	Duration           time.Duration
 	// FaultyValidators is ascending, and empty in mode none.
 	FaultyValidators []protocol.ValidatorIndex
 	// CrashOffset is when the faulty validators crash in mode crash.
@@ -80,7 +78,7 @@ func (p *Plan) generateWorkload() (err error) {
 	p.WalletCount = cmp.Or(p.WalletCount, defaultWalletCount)
 	p.GenesisWalletCount = p.WalletCount
 	p.Duration = time.Duration(p.Seconds * float64(time.Second))
-	p.PeakRate = int(math.Ceil(max(p.Rate, p.EndRate) * (1 + p.DoubleSpendPercent/100)))
+	p.PeakRate = cmp.Or(p.PeakRate, int(math.Ceil(max(p.Rate, p.EndRate)*(1+p.DoubleSpendPercent/100))))
 	p.TerminalCount = workload.CountTerminals(max(p.Rate, p.EndRate))
 	p.Source, err = workload.NewRetail(workload.RetailConfig{
 		Seed: p.Seed, WalletCount: p.WalletCount, Rate: p.Rate, EndRate: p.EndRate, WarmUp: p.WarmUp, Duration: p.Duration,
@@ -113,7 +111,7 @@ func (p *Plan) loadTrace() error {
 	p.TerminalCount = workload.CountTerminals(p.Rate)
 	// Each terminal makes a few payments in the warm-up, even before a sparse trace.
 	warmUpRate := max(p.Rate, float64(p.TerminalCount))
-	p.PeakRate = max(trace.ComputePeakRate(), int(warmUpRate))
+	p.PeakRate = cmp.Or(p.PeakRate, max(trace.ComputePeakRate(), int(warmUpRate)))
 	warmUp, err := workload.NewRetail(workload.RetailConfig{
 		Seed: p.Seed, FirstWallet: p.WalletCount, WalletCount: warmUpWalletCount, Rate: warmUpRate, WarmUp: p.WarmUp,
 		TerminalCount: p.TerminalCount, SiteCount: len(p.Links.Sites),
