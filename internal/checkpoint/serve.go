@@ -67,14 +67,14 @@ func (q *RequestQueue) CountWaiting() int {
 }
 
 // selectQueue returns nil for a request that is not served. Batches go only to subscribers unless the request is
-// urgent, so only the liars among those can order the batches of a forked lane at the full rate.
+// urgent. Many validators lack batches after a fork or in an outage, and only the liars among the subscribers then get the full rate too.
 func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, next request) *peerbudget.Queue[request] {
 	switch isForBatch := next.kind == KindEligibleRequest; {
 	case c.isUrgent(from, next):
 		return c.config.Requests.urgent
 	case isForBatch && !c.config.Sample.IsSubscriber(from):
 		return nil
-	case isForBatch && c.isForked(next.epoch, next.lane):
+	case isForBatch && (c.IsOutage() || c.isForked(next.epoch, next.lane)):
 		return c.config.Requests.urgent
 	}
 	return c.config.Requests.ordinary

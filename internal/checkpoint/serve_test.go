@@ -103,13 +103,14 @@ func TestFloodOfBatchRequestsGetsFewDatagramsAndDelaysNoFirstRequest(t *testing.
 	}
 }
 
-func TestLateCheckpointAndForkedLaneAreServedAtTheFullRate(t *testing.T) {
+func TestLateCheckpointForkedLaneAndOutageAreServedAtTheFullRate(t *testing.T) {
 	const requesterCount = 50
 	f := newFixture(t, 2000, 2)
 	chain := f.extendChain(nil, 0, 0, 150)
+	var sample testSample
 	countAnswers := func(view uint32, proofs ...ForkProof) int {
 		node := startAlone(t, f, 4, chain)
-		node.lanes.forkProofs = proofs
+		node.lanes.forkProofs, node.coordinator.config.Sample = proofs, sample
 		node.coordinator.AdvanceToView(node.network.now, view)
 		request := append(wire.NewMessage(KindEligibleRequest, testEpoch, 0, 0), chain[0].Hash[:]...)
 		return countBatchAnswers(node, request, listValidators(100 + requesterCount)[100:]...)
@@ -120,6 +121,8 @@ func TestLateCheckpointAndForkedLaneAreServedAtTheFullRate(t *testing.T) {
 	require.Equal(t, requesterCount, countAnswers(0, proof))
 	proof[0].Lane++
 	require.Less(t, countAnswers(0, proof), requesterCount/2)
+	sample.silentShare = outageSilentShare
+	require.Equal(t, requesterCount, countAnswers(0))
 }
 
 func countBatchAnswers(node *testNode, request []byte, peers ...protocol.ValidatorIndex) int {
