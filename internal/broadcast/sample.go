@@ -89,6 +89,12 @@ func (r *SampleRoute) getLayout(payloadSize int) layout {
 	return layout{payloadSize: uint32(payloadSize), stripeCount: 1, dataCount: uint8(dataCount), parityCount: uint8(r.shardCount - dataCount), isCauchy: true}
 }
 
+// CountPayloadBytes returns the size of the largest batch whose shard messages have at most messageBytes.
+func (r *SampleRoute) CountPayloadBytes(messageBytes int) int {
+	const prefixBytes = 1 + 3 + 3 + 3 + 1 // kind, epoch, topic index, payload size and shard index
+	return max(0, messageBytes-prefixBytes-getTreeDepth(r.shardCount)*nodeBytes) * r.maxDataCount
+}
+
 func (r *SampleRoute) getTable(epoch uint64) *relayTable {
 	rotation, config := epoch/rotationEpochs, &r.config
 	table := &r.tables[rotation%2]

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -66,6 +67,8 @@ type Target struct {
 	Rules lane.Rules
 	// IsStalled tells that only checkpoints decide entries, so that a second one would only use up the lanes.
 	IsStalled bool
+	// FitCount, if set, returns how many of availableCount payments the batch takes. The newest others wait for the next one.
+	FitCount func(availableCount int) int
 }
 
 // NewBatcher returns a Batcher.
@@ -149,6 +152,9 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 		seal(now, nil)
 		return
 	}
+	if target.FitCount != nil {
+		b.deferNewest(target.FitCount(len(b.selected)))
+	}
 	b.isVerifying = true
 	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
 		forgers := b.findForgers()
@@ -206,6 +212,32 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 			b.requeuePayment(next)
 		}
 	}
+}
+
+// deferNewest returns all but the oldest keptCount of b.selected to the queue, and with each the later payments of its payer.
+func (b *Batcher) deferNewest(keptCount int) {
+	if keptCount >= len(b.selected) {
+		return
+	}
+	byAge := slices.SortedStableFunc(slices.Values(b.selected), func(first, second *queuedPayment) int { return first.queuedAt.Compare(second.queuedAt) })
+	firstDeferred := map[payment.Address]uint64{} // the sequence number, by payer
+	for _, queued := range byAge[keptCount:] {
+		if sequence, isKnown := firstDeferred[queued.Payer]; !isKnown || queued.Sequence < sequence {
+			firstDeferred[queued.Payer] = queued.Sequence
+		}
+	}
+	// A payer whose payments arrive in reverse order could otherwise empty the batch.
+	if sequence, isKnown := firstDeferred[byAge[0].Payer]; isKnown && sequence < byAge[0].Sequence {
+		firstDeferred[byAge[0].Payer] = byAge[0].Sequence + 1
+	}
+	b.selected = slices.DeleteFunc(b.selected, func(queued *queuedPayment) bool {
+		sequence, isKnown := firstDeferred[queued.Payer]
+		isDeferred := isKnown && queued.Sequence >= sequence
+		if isDeferred {
+			b.enqueuePayment(queued)
+		}
+		return isDeferred
+	})
 }
 
 // sortQueue puts each payer's payments in the order of their sequence numbers, and otherwise keeps the order within one priority.

@@ -17,6 +17,7 @@ type batcherFixture struct {
 	*fixture
 	batcher   *Batcher
 	isStalled bool
+	fitCount  func(int) int
 }
 
 func newBatcherFixture(t *testing.T) batcherFixture {
@@ -35,7 +36,7 @@ func (f batcherFixture) expectBatch(limit int, expected ...*lane.Payment) {
 	f.t.Helper()
 	f.now = f.now.Add(maxReorderTime + time.Millisecond)
 	var packed []lane.Payment
-	target := Target{Epoch: f.state.GetHeader().Number + openEpoch, IsStalled: f.isStalled, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
+	target := Target{Epoch: f.state.GetHeader().Number + openEpoch, IsStalled: f.isStalled, FitCount: f.fitCount, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.now.UnixMilli())}}
 	f.batcher.Pack(f.now, target, limit, func(_ time.Time, payments []lane.Payment) { packed = payments })
 	f.runJobs()
 	if !slices.EqualFunc(packed, expected, func(actual lane.Payment, expected *lane.Payment) bool { return actual.ID == expected.ID }) {
@@ -136,4 +137,17 @@ func TestFullQueueKeepsOtherGatewaysAndHighPriorities(t *testing.T) {
 	if length := len(f.batcher.queue); length > limit {
 		t.Fatalf("%d payments are queued after a batch, expected at most %d", length, limit)
 	}
+}
+
+func TestBatcherDefersTheNewestPaymentsThatDoNotFit(t *testing.T) {
+	f := newBatcherFixture(t)
+	spends := []*lane.Payment{f.createPayment(1), f.createPayment(2, setSequence(1)), f.createPayment(2)}
+	for _, spend := range spends {
+		f.now = f.now.Add(time.Millisecond)
+		f.forwardPayments(1, spend)
+	}
+	f.fitCount = func(availableCount int) int { return availableCount - 1 }
+	f.expectBatch(100, spends[0]) // The second oldest follows the newest in its payer's sequence.
+	f.fitCount = nil
+	f.expectBatch(100, spends[2], spends[1])
 }

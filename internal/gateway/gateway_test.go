@@ -182,8 +182,8 @@ func TestThrottledLaneIsAvoidedForALimitedTime(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1)
 	homeLane := f.router.chooseLane(f.now, spend, 0)
-	f.RecordThrottling(f.now, homeLane)
-	if during, after := f.router.chooseLane(f.now, spend, 0), f.router.chooseLane(f.now.Add(throttledTime), spend, 0); during == homeLane || after != homeLane {
+	f.RecordImpairment(f.now, homeLane)
+	if during, after := f.router.chooseLane(f.now, spend, 0), f.router.chooseLane(f.now.Add(impairedTime), spend, 0); during == homeLane || after != homeLane {
 		t.Fatalf("the payment goes to lane %d and later to lane %d, expected another lane and then lane %d", during, after, homeLane)
 	}
 }
@@ -191,7 +191,7 @@ func TestThrottledLaneIsAvoidedForALimitedTime(t *testing.T) {
 func TestThrottlingLeavesHalfOfTheLanesInUse(t *testing.T) {
 	f := newFixture(t)
 	for laneIndex := range f.router.lanes {
-		f.RecordThrottling(f.now, laneIndex)
+		f.RecordImpairment(f.now, laneIndex)
 		if isAvoided := f.router.isAvoided(f.now, laneIndex); isAvoided != (2*laneIndex < len(f.router.lanes)) {
 			t.Errorf("lane %d of %d has isAvoided %t", laneIndex, len(f.router.lanes), isAvoided)
 		}

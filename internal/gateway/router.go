@@ -20,8 +20,8 @@ const (
 	// it is avoided for avoidTime, which is about a term, or until its batcher changes.
 	suspectTime = 2 * time.Second
 	avoidTime   = time.Minute
-	// throttledTime spans two epochs, because the rivals of a lane can come in one burst per epoch.
-	throttledTime = 5 * time.Second
+	// impairedTime spans two epochs, because the rivals of a lane can come in one burst per epoch.
+	impairedTime = 5 * time.Second
 
 	// A batcher seals an empty batch once the other lanes have had idleRounds batches each.
 	// So a lane without a batch in silentRounds such rounds has an unresponsive batcher.
@@ -68,22 +68,26 @@ func (g *Gateway) SetBatchers(batchers []protocol.ValidatorIndex) {
 	}
 }
 
+// ResetLane forgets the faults of a lane. The caller invokes it when a batcher has left the live epochs, because its last batches
+// can impair the lane of its successor.
+func (g *Gateway) ResetLane(laneIndex int) { g.router.lanes[laneIndex].avoidedUntil = time.Time{} }
+
 // RecordBatch notes that a chain of the lane has grown.
 func (g *Gateway) RecordBatch(laneIndex int) {
 	g.router.batchCount++
 	g.router.lanes[laneIndex].lastBatch = g.router.batchCount
 }
 
-// RecordThrottling avoids a lane whose batches wait for room in the statuses. All gateways see that in the
-// same tick, so none has to learn it from a slow payment of its own. Double spenders can throttle honest lanes
+// RecordImpairment avoids a lane whose batches do not rise with the others. All gateways see that in the
+// same round, so none has to learn it from a slow payment of its own. Double spenders can impair honest lanes
 // too, so it leaves half of the lanes in use, which carry the peak load.
-func (g *Gateway) RecordThrottling(now time.Time, laneIndex int) {
+func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 	remainingCount := g.router.countUsedLanes(now)
 	if !g.router.isAvoided(now, laneIndex) {
 		remainingCount--
 	}
 	if 2*remainingCount >= len(g.router.lanes) {
-		g.router.avoidLane(laneIndex, now.Add(throttledTime))
+		g.router.avoidLane(laneIndex, now.Add(impairedTime))
 	}
 }
 

@@ -117,6 +117,12 @@ func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, tra
 	r.config.Ledger.Commit(transition)
 	r.header = transition.Header
 	r.output.Applied = append(r.output.Applied, transition)
+	for laneIndex, batcher := range r.epochs[0].batchers {
+		if batcher != r.epochs[1].batchers[laneIndex] {
+			r.voter.ResetLane(laneIndex)
+			r.gateway.ResetLane(laneIndex)
+		}
+	}
 	r.epochs = [2]*liveEpoch{r.epochs[1], r.newEpoch(now, 1)}
 	r.logBatches()
 	r.leases.Advance(r.header.Number)

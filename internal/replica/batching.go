@@ -63,6 +63,9 @@ func (r *Replica) sealBatch(now time.Time) {
 	}
 	r.voids.paymentEpoch = epoch.number
 	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules, IsStalled: r.rounds.isStalled}
+	if r.sampleRoute != nil {
+		target.FitCount = r.fitBatch
+	}
 	r.batcher.Pack(now, target, limit, func(_ time.Time, payments []lane.Payment) {
 		header := getNextHeader(epoch, laneIndex)
 		r.lanes.wasBatchFull = len(payments) == epoch.rules.MaxBatchPayments
@@ -73,7 +76,7 @@ func (r *Replica) sealBatch(now time.Time) {
 		}
 		batch := lane.Seal(epoch.rules.NetworkID, r.config.Keyring, header, payments)
 		epoch.ownBudget.Charge(batch.Sealed)
-		r.lanes.packedTick = tickCount
+		r.lanes.packedTick, r.lanes.paymentBytes = tickCount, float64(len(batch.Encoded))/float64(max(len(payments), 1))
 		r.output.Messages = append(r.output.Messages, r.EncodeBatch(batch)...)
 		r.addBatch(batch)
 	})

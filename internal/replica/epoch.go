@@ -78,8 +78,8 @@ func (r *Replica) findEpoch(number uint64) *liveEpoch {
 func (r *Replica) tickEpoch(now time.Time) {
 	progress := r.voter.GetProgress()
 	r.detectStall(now, progress)
-	for _, laneIndex := range r.voter.GetThrottledLanes() {
-		r.gateway.RecordThrottling(now, laneIndex)
+	for _, laneIndex := range r.voter.ListImpairedLanes() {
+		r.gateway.RecordImpairment(now, laneIndex)
 	}
 	closing := r.epochs[0]
 	if r.coordinator.HasReport() || r.catchUp.highestNumber >= closing.number {

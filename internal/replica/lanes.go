@@ -23,7 +23,9 @@ type laneState struct {
 	// firstOwnEpoch is the first epoch in which this start may seal batches.
 	firstOwnEpoch uint64
 	packedTick    int
-	wasBatchFull  bool // the last own one
+	// wasBatchFull and paymentBytes, the encoded size per payment, describe the last own batch.
+	wasBatchFull bool
+	paymentBytes float64
 	// expectedBatches counts, by peer, the batches that it may still send in answer to requests.
 	expectedBatches map[protocol.ValidatorIndex]int
 }

@@ -14,8 +14,10 @@ const (
 	refreshInterval = 400 * time.Millisecond
 	// statusTargetBytes is the size up to which a status takes copies. It is less if a shard needs the room.
 	statusTargetBytes = 380
-	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause.
-	roundTimeoutTicks = 2
+	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause. With a partial sample
+	// a round without its answers would only add to the congestion, so there the timeout exceeds the delays of the geography.
+	roundTimeoutTicks                     = 2
+	nearRoundTimeout, distantRoundTimeout = 160 * time.Millisecond, 320 * time.Millisecond
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
 	minDecisionLead = 5 * time.Millisecond
 )
@@ -76,15 +78,29 @@ func (r *Replica) logVotes() {
 }
 
 // tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
-// just before them would raise nothing, and the batches would lose a whole tick. So on a slow or congested
-// network the rounds follow its delay, with fewer statuses; see journal/tick.md. Only a tick ends the wait without
-// the answers, because a status can be the first of many in a queue. If the sample is so distant that the
-// answers take about two ticks, each tick has a round, and the batches of different ticks take turns. Stalled rounds
-// have no answers to wait for, and their statuses still carry the batches.
+// just before them would raise nothing, and the batches would lose a whole round. So on a slow or congested
+// network the rounds follow its delay, with fewer statuses; see journal/round-pacing.md. Only a tick ends the wait without
+// the answers, because a status can be the first of many in a queue.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	if tick := r.config.Timing.Tick; now.Sub(r.rounds.ranAt) >= roundTimeoutTicks*tick-tick/4 || !r.leases.IsSampleNear() || r.rounds.isStalled || r.voter.IsStepReady() {
+	if now.Sub(r.rounds.ranAt) >= r.getRoundTimeout() || r.voter.IsStepReady() {
 		r.runRound(now)
+	}
+}
+
+func (r *Replica) getRoundTimeout() time.Duration {
+	tick := r.config.Timing.Tick
+	switch timeout, isNear := roundTimeoutTicks*tick-tick/4, r.leases.IsSampleNear(); {
+	case r.rounds.isStalled: // There are no answers to wait for, and the statuses still carry the batches.
+		return 0
+	case r.sampleRoute != nil && isNear:
+		return max(timeout, nearRoundTimeout)
+	case r.sampleRoute != nil:
+		return max(timeout, distantRoundTimeout)
+	case isNear:
+		return timeout
+	default: // The answers take several ticks, and statuses are cheap. So the batches of different ticks take turns.
+		return 0
 	}
 }
 

@@ -61,7 +61,7 @@ func (v *Voter) isActive(batch *batchState) bool {
 // Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits the inactive
 // batches that have exceptions. A lane with too many exceptions has its newest batches omitted, which slows that
 // lane alone. A refresh covers every lane. Copies, which only repair losses, fill a status up to targetBytes:
-// chain hashes that were sent before, and in a refresh the omitted inactive batches.
+// chain hashes that were sent before, decisions whose last round was sent, and in a refresh the omitted inactive batches.
 func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
 	isRefresh := header.IsRefresh
 	var sections []LaneStatus
@@ -95,7 +95,7 @@ func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
 		v.encoded = encodeClaims(v.encoded, section.Claims)
 		freeBytes -= sectionBytes + len(v.encoded)
 	}
-	if isRefresh {
+	if v.requiredStatusBytes = targetBytes - freeBytes; isRefresh {
 		freeBytes = max(freeBytes, minRefreshBytes)
 	}
 	status := &Status{StatusHeader: header, Lanes: sections}
@@ -118,7 +118,15 @@ func (v *Voter) includeActive(laneIndex int, listed *laneExceptions, shareBytes 
 			return
 		}
 		*next.claim, freeBits = next.batch.getClaim(), freeBits-next.bitCount
+		next.batch.hasAnnouncedLastRound = v.isInLastRound(next.batch)
 	}
+}
+
+// isInLastRound reports whether the claim of batch lets a receiver decide every entry that this validator supports.
+func (v *Voter) isInLastRound(batch *batchState) bool {
+	return batch.confidence >= v.beta-1 && !slices.ContainsFunc(batch.entries, func(entry *entryState) bool {
+		return entry.confidence != None && entry.confidence < v.beta-1
+	})
 }
 
 // includeCopies spends freeBytes on the copies that are due, those that have waited longest first. A copy that does not fit
@@ -145,13 +153,18 @@ func (v *Voter) includeCopies(status *Status, chains []*laneState, lanes []laneE
 		if inactive := lanes[(v.tick+turn)%len(lanes)].inactive; turn/len(lanes) < len(inactive) {
 			next := inactive[turn/len(lanes)]
 			*next.claim, freeBits = next.batch.getClaim(), freeBits-next.bitCount-runBits
-			next.batch.refreshCount, next.batch.refreshedTick = next.batch.refreshCount+1, v.tick
+			if next.batch.refreshedTick = v.tick; !v.isActive(next.batch) {
+				next.batch.refreshCount++
+			}
 		}
 	}
 }
 
-// GetThrottledLanes returns the lanes whose newest batches the last status omitted. The next status overwrites the result.
-func (v *Voter) GetThrottledLanes() []int { return v.throttledLanes }
+// ResetLane forgets that a lane was flooded. The caller invokes it when the batcher has left the live epochs.
+func (v *Voter) ResetLane(laneIndex int) { v.floodedUntil[laneIndex] = 0 }
+
+// GetRequiredStatusBytes returns the size of the last status without its copies.
+func (v *Voter) GetRequiredStatusBytes() int { return v.requiredStatusBytes }
 
 // buildClaims returns a claim for each batch of chain. Those with exceptions are None, and added to listed if they are due.
 func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExceptions) []Claim {
@@ -165,6 +178,8 @@ func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExcept
 			if isActive || isRefresh || height == 0 || claims[height-1].Confidence == batch.confidence {
 				claim.Confidence = batch.confidence
 			}
+		case isActive && batch.hasAnnouncedLastRound && v.isClosed(batch): // Only a receiver that has lost that status needs this one.
+			listed.inactive, batch.refreshCount = append(listed.inactive, v.measureClaim(batch, claim)), 0
 		case isActive:
 			next := v.measureClaim(batch, claim)
 			listed.active, listed.activeBits, batch.refreshCount = append(listed.active, next), listed.activeBits+next.bitCount, 0

@@ -36,7 +36,7 @@ func TestOnlyAMajorityOfLanesRaisesTheLimitOnExceptions(t *testing.T) {
 		if count, expected := countClaimedBatches(sections[1]), (8*step.limitBytes+claimBits-1)/claimBits; count != expected {
 			t.Errorf("with %d full lanes, lane 1 has claims on %d batches, expected %d", step.laneIndex, count, expected)
 		}
-		if throttled, expected := f.GetThrottledLanes(), []int{1, 2}[:step.laneIndex]; !slices.Equal(throttled, expected) {
+		if throttled, expected := f.throttledLanes, []int{1, 2}[:step.laneIndex]; !slices.Equal(throttled, expected) {
 			t.Errorf("lanes %v are throttled, expected %v", throttled, expected)
 		}
 		if count := countClaimedBatches(sections[0]); count != 1 {
@@ -59,12 +59,12 @@ func TestFloodedLaneClaimsOneLargeBatchAtATimeUntilTheFloodHasEnded(t *testing.T
 	}
 	f.addLosingBatch(0, paymentCount)
 	f.addLosingBatch(0, paymentCount)
-	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != 1 || !slices.Equal(f.GetThrottledLanes(), []int{0}) {
-		t.Fatalf("a refresh in the last flooded tick has claims on %d batches and throttles lanes %v, expected 1 and lane 0", count, f.GetThrottledLanes())
+	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != 1 || !slices.Equal(f.throttledLanes, []int{0}) {
+		t.Fatalf("a refresh in the last flooded tick has claims on %d batches and throttles lanes %v, expected 1 and lane 0", count, f.throttledLanes)
 	}
 	f.Step()
-	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != len(f.epochs[1].batches) || len(f.GetThrottledLanes()) > 0 {
-		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected every batch and no lane", count, f.GetThrottledLanes())
+	if count := countClaimedBatches(f.BuildStatus(StatusHeader{IsRefresh: true}, 900).Lanes[0]); count != len(f.epochs[1].batches) || len(f.throttledLanes) > 0 {
+		t.Fatalf("the next refresh has claims on %d batches and throttles lanes %v, expected every batch and no lane", count, f.throttledLanes)
 	}
 }
 
@@ -144,6 +144,24 @@ func TestGrowingLanesTakeTurnsWithTheirHashes(t *testing.T) {
 		f.Step()
 		if sections := f.BuildStatus(StatusHeader{}, 900).Lanes; sections[0].OmitsHash == sections[1].OmitsHash {
 			t.Fatalf("in tick %d both lanes have OmitsHash %t", tick, sections[0].OmitsHash)
+		}
+	}
+}
+
+func TestDecisionNeedsNoRoomOnceItsLastRoundIsSent(t *testing.T) {
+	for _, sendsLastRound := range []bool{false, true} {
+		f := newFixture(t)
+		f.addLosingBatch(0, 2)
+		batch, loser := f.epochs[1].batches[0].Batch, Exception{Index: 1, Confidence: None}
+		if f.deliverAnswers(10, batch, testBeta-2, loser); sendsLastRound {
+			f.BuildStatus(StatusHeader{}, 0)
+		}
+		f.deliverAnswers(10, batch, testBeta-1, loser)
+		if isOmitted := f.BuildStatus(StatusHeader{}, 0).Lanes[0].Claims[0].Confidence == None; isOmitted != sendsLastRound {
+			t.Fatalf("with sendsLastRound %t, a status without room has isOmitted %t", sendsLastRound, isOmitted)
+		}
+		if confidence := f.BuildStatus(StatusHeader{}, 900).Lanes[0].Claims[0].Confidence; confidence != testBeta {
+			t.Fatalf("a status with room claims confidence %d, expected %d", confidence, testBeta)
 		}
 	}
 }

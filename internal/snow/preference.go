@@ -46,3 +46,41 @@ func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 	}
 	return preferred
 }
+
+// The first vote for an entry without a known rival needs only uncontestedPercent of the sample, unless over
+// hiddenBatchPercent hold a batch that this validator lacks. That batch can have a rival, as in an even split.
+const uncontestedPercent, hiddenBatchPercent = 51, 25
+
+// computeFirstVoteCount returns how many members must prefer an entry without a known rival before it gets a vote.
+// Safety assumes nothing about this step (R3). With alpha, the members that decode a batch one round late would cost it a round.
+func (v *Voter) computeFirstVoteCount() int {
+	parameters := v.config.Parameters
+	if parameters.SampleSize == parameters.ValidatorCount {
+		return parameters.Alpha
+	}
+	for _, epoch := range v.epochs {
+		for index := range epoch.lanes {
+			if !epoch.isFrozen && 100*epoch.lanes[index].countMembersAhead() > hiddenBatchPercent*parameters.SampleSize {
+				return parameters.Alpha
+			}
+		}
+	}
+	return parameters.SampleSize*uncontestedPercent/100 + 1
+}
+
+func (l *laneState) countMembersAhead() (count int) {
+	for position := range l.members {
+		if int(l.members[position].claimedLength) > len(l.batches) {
+			count++
+		}
+	}
+	return count
+}
+
+// advanceUncontested is advanceConfidence for a batch or an entry without a known rival.
+func (v *Voter) advanceUncontested(counted *tally, mine Confidence, mayRise bool) Confidence {
+	if mayRise && mine == Preferred && counted.countAtLeast(Preferred) >= v.firstVoteCount {
+		mine = Voted
+	}
+	return counted.advanceConfidence(v.config.Parameters, mine, mayRise)
+}

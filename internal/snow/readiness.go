@@ -9,23 +9,24 @@ import (
 
 // These affect only the timing of the rounds; journal/tick.md has the measurements.
 const (
-	// readyPercent is over half, or two groups of batches would take turns and each get every second round.
-	readyPercent = 80
-	// decisionPercent is higher, because the other batches then wait for the next Step. It leaves out a faulty lane.
+	// sparePercent is the share of the honest answers beyond alpha after which a batch that cannot rise is left behind.
+	sparePercent = 35
+	// decisionPercent leaves out a faulty lane. The other batches wait for the next Step.
 	decisionPercent = 85
 	// The median batch shows how many answers to the last Step have arrived.
 	medianPercent = 50
 )
 
-// IsStepReady reports whether Step would now raise most of the batches that the last Step raised and did not decide,
-// or whether waiting would raise no more of them, because a quarter of the answers beyond alpha have arrived too.
+// IsStepReady reports whether Step would now raise every batch that the last Step raised and did not decide, or whether
+// so many answers have arrived that waiting would not help. A batch that a few validators leave behind lacks their
+// answers in the next round, so that more leave it behind, until it has lost a whole round.
 //
 // A status adds at most one answer to a tally. So a false result holds, without a count, until enough have arrived.
 func (v *Voter) IsStepReady() bool {
 	if v.inbox.missingCount <= 0 {
 		parameters, counts := v.config.Parameters, v.listMissingCounts(Voted)
 		spareCount := parameters.SampleSize - parameters.SampleSize/5 - parameters.Alpha
-		v.inbox.missingCount = min(findPercentile(counts, readyPercent), findPercentile(counts, medianPercent)+(spareCount+3)/4)
+		v.inbox.missingCount = min(findPercentile(counts, 100), findPercentile(counts, medianPercent)+(spareCount*sparePercent+99)/100)
 	}
 	return v.inbox.missingCount <= 0
 }

@@ -11,7 +11,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-func TestStepIsReadyOnceMostRisingBatchesCanRiseAgain(t *testing.T) {
+func TestStepIsReadyOnceAllRisingBatchesCanRiseAgain(t *testing.T) {
 	f := newFixture(t)
 	expectReady := func(expected bool, state string) {
 		t.Helper()

@@ -23,6 +23,7 @@ func (v *Voter) Step() {
 	v.countInbox()
 	v.inbox.resetBounds()
 	v.tick++
+	v.firstVoteCount = v.computeFirstVoteCount()
 	for _, epoch := range v.epochs {
 		for index := range epoch.lanes {
 			chain := &epoch.lanes[index]
@@ -87,13 +88,13 @@ func (v *Voter) stepBatch(batch *batchState) {
 	if v.isClosed(batch) {
 		return
 	}
-	parameters, mayRise := v.config.Parameters, !batch.epoch.isFrozen
+	mayRise := !batch.epoch.isFrozen
 	if mayRise && v.config.Preference.VotesAtFirstSight {
 		v.voteWithoutRivals(batch)
 	}
 	next := batch.confidence
 	if next < v.beta {
-		next = v.limitRise(batch, next, batch.tally.advanceConfidence(parameters, next, mayRise))
+		next = v.limitRise(batch, next, v.advanceUncontested(&batch.tally, next, mayRise))
 	}
 	laggingCount, slowest := 0, next
 	for _, entry := range batch.entries {
@@ -101,7 +102,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 			continue
 		}
 		current := max(entry.confidence, Preferred)
-		v.setConfidence(batch, entry, v.limitRise(batch, current, entry.tally.advanceConfidence(parameters, current, mayRise)))
+		v.setConfidence(batch, entry, v.limitRise(batch, current, v.advanceUncontested(&entry.tally, current, mayRise)))
 		if entry.confidence < next {
 			laggingCount, slowest = laggingCount+1, min(slowest, entry.confidence)
 		}
@@ -143,6 +144,8 @@ func (v *Voter) setConfidence(batch *batchState, entry *entryState, confidence C
 	if confidence == entry.confidence {
 		return
 	}
+	// An entry that did not rise with the others, or an adoption against the vote, is news.
+	batch.hasAnnouncedLastRound = batch.hasAnnouncedLastRound && entry.confidence == v.beta-1
 	entry.confidence = confidence
 	entry.requestStep()
 	v.markChanged(batch)

@@ -9,10 +9,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-func TestEachRoundNeedsAlphaMembersThatKeptUp(t *testing.T) {
+func TestEachRoundAfterTheVoteNeedsAlphaMembersThatKeptUp(t *testing.T) {
 	f := newFixture(t)
 	batch := f.addBatch(openEpoch, 0, createPayment(1, 1))
-	for confidence := range Confidence(testBeta) {
+	f.deliverAnswers(testParameters.Alpha, batch, Preferred)
+	for confidence := Voted; confidence < testBeta; confidence++ {
 		f.deliverAnswers(testParameters.Alpha-1, batch, confidence)
 		f.expectConfidence(batch, 0, confidence)
 		f.deliverAnswers(testParameters.Alpha, batch, confidence)

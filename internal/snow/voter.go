@@ -47,16 +47,18 @@ type Voter struct {
 	inbox     inbox
 	tick      int // number of calls of Step
 
-	coveredTime time.Duration // the last result of UpdateCoverage
+	firstVoteCount int           // the result of computeFirstVoteCount in the latest Step
+	coveredTime    time.Duration // the last result of UpdateCoverage
 
-	decidedBatchCount int
-	decidedAddedTick  int // the latest addedTick of a decided batch
-	conflictCounts    ConflictCounts
-	throttledLanes    []int
-	floodedUntil      []int       // by lane: a tick
-	exceptions        []Exception // scratch space
-	runs              []run       // scratch space
-	encoded           []byte      // scratch space
+	decidedBatchCount   int
+	decidedAddedTick    int // the latest addedTick of a decided batch
+	conflictCounts      ConflictCounts
+	throttledLanes      []int // whose newest batches the last status omitted
+	requiredStatusBytes int
+	floodedUntil        []int       // by lane: a tick
+	exceptions          []Exception // scratch space
+	runs                []run       // scratch space
+	encoded             []byte      // scratch space
 }
 
 type epochState struct {
@@ -108,8 +110,10 @@ type batchState struct {
 	undecidedUntil time.Duration
 	hasOpposed     bool // one of its entries has isOpposed
 	isUnlogged     bool
-	refreshCount   int // refreshes since the batch was last active
-	refreshedTick  int // of the latest refresh that listed its exceptions
+	// hasAnnouncedLastRound is the result of isInLastRound for the latest status that had to list its exceptions.
+	hasAnnouncedLastRound bool
+	refreshCount          int // refreshes since the batch was last active
+	refreshedTick         int // of the latest refresh that listed its exceptions
 	// lockBytes bounds the size in a report of the entries whose lock differs from the batch's.
 	lockBytes  int
 	hasNewLock bool

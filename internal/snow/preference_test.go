@@ -1,0 +1,52 @@
+package snow
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// majorityCount is the least number of members over uncontestedPercent of the test sample. It is below alpha.
+const majorityCount = 6
+
+func TestFirstVoteWithoutARivalNeedsAMajority(t *testing.T) {
+	f := newFixture(t)
+	batch := f.addBatch(openEpoch, 0, createPayment(1, 1))
+	f.deliverAnswers(majorityCount-1, batch, Preferred)
+	f.expectConfidence(batch, 0, Preferred)
+	f.deliverAnswers(majorityCount, batch, Preferred)
+	f.expectConfidence(batch, 0, Voted)
+	f.deliverAnswers(majorityCount, batch, Voted)
+	f.expectConfidence(batch, 0, Voted)
+}
+
+func TestFirstVoteNeedsAlphaWhileMembersHoldAnUnknownBatch(t *testing.T) {
+	f := newFixture(t)
+	batch, unknown := f.addBatch(openEpoch, 0, createPayment(1, 1)), f.createBatch(openEpoch, 1, createPayment(1, 0))
+	f.countAnswers(3, unknown, Preferred)
+	f.deliverAnswers(testParameters.Alpha-1, batch, Preferred)
+	f.expectConfidence(batch, 0, Preferred)
+	f.deliverAnswers(testParameters.Alpha, batch, Preferred)
+	f.expectConfidence(batch, 0, Voted)
+}
+
+func TestFirstVoteForAContestedEntryNeedsAlpha(t *testing.T) {
+	f := newFixture(t)
+	batch := f.addBatch(openEpoch, 0, createPayment(1, 0), createPayment(2, 0))
+	f.addBatch(openEpoch, 1, createPayment(1, 1))
+	f.deliverAnswers(testParameters.Alpha-1, batch, Preferred)
+	f.expectConfidence(batch, 0, Preferred)
+	f.expectConfidence(batch, 1, Voted)
+}
+
+func TestOvertakenBatchImpairsItsLane(t *testing.T) {
+	f := newFixture(t)
+	f.addBatch(openEpoch, 1, createPayment(1, 0))
+	f.Step()
+	later := f.addBatch(openEpoch, 0, createPayment(2, 0))
+	for confidence := range Confidence(overtakenLead) {
+		require.Empty(t, f.ListImpairedLanes(), "with a lead of %d", confidence)
+		f.deliverAnswers(testParameters.Alpha, later, confidence)
+	}
+	require.Equal(t, []int{1}, f.ListImpairedLanes())
+}
