@@ -87,7 +87,7 @@ var mutations = []mutation{
 	{"R6 an attestor's key can have torsion", "keyring/keyring.go", "gateway", "!k.hasPrimeOrder[signed.Signer].Load()", "false"},
 	{"R6 a pending payment is attested", "gateway/attestor.go", "", "if outcome.Status != payment.StatusPending {", "if true {"},
 
-	{"R7 the freeze stops no batch", "snow/round.go", "", "v.config.Parameters, !batch.epoch.isFrozen", "v.config.Parameters, true"},
+	{"R7 the freeze stops no batch", "snow/round.go", "", "mayRise := !batch.epoch.isFrozen", "mayRise := true"},
 	{"R7 the freeze stops no rival", "snow/round.go", "", "mayRise := !epoch.isFrozen && ", "mayRise := "},
 	{"R7 the freeze votes for every rival", "snow/round.go", "", "			if supported != nil && supported.ID == entry.getPayment().ID {", "			if supported != nil {"},
 	{"R7 a certificate leaves adoption", "snow/round.go", "", "epoch.isFrozen, epoch.isCertified = true, true", "epoch.isFrozen = true"},
