@@ -79,7 +79,39 @@ That is 145 ms after the customer on a devnet, and by addition about 250 ms at t
 All validators are behind the page's one origin, for which a browser opens six connections. So one tab at a time watches its shown sale, at two gateways. Polling every other open sale
 would never end. The page already compares the balance with its sales, so it searches them only when money is unmatched. That also covers payments made while the page was closed.
 
-## Open
+## Others who wait for the same sale
 
-- A gateway takes 8 observations of one payment. A party that knows the sale and the till's gateways can occupy them, which delays the till until the receipt exists.
-- The index is not rebuilt from the checkpoint log at a start.
+A gateway took 8 observations of one payment. Whoever knew the sale could hold them with an attestor list that meets no threshold, and the till then waited for the receipt.
+
+| Option | Verdict |
+|---|---|
+| A share for each client address | 400 lying gateways have 400 addresses |
+| No limit | Each answer is compared with each observation, and each observation causes its own answers, so the work is quadratic |
+| **Beyond the limit, share one request to each attestor, and evaluate once a tick** | Chosen. The work is linear, and a till among them loses at most a tick |
+
+## The index after a start
+
+The replay at a start covers only the checkpoints after the newest image, which can be none. So a goroutine decodes the log from the newest checkpoint backwards, at half a core,
+and keeps the entries that the history lists as applied. They use the generations that new payments leave free, so the memory limit is unchanged.
+
+## The tills of the lab
+
+The simulator now has a model of the client and of the handler, in place of the temporary patch. All rows are `voltra-lab simulate --reduced`, seed 1, one run each.
+Without tills, a machine has 49,000 datagrams a second and the p99 of payments is 0.98 s.
+
+| Change | Tills | Till's delay: p50 / p99 | Datagrams/s | p99 of payments |
+|---|---|---|---|---|
+| None | 100% | 0 / 54 ms | 57,337 | 1,076 ms |
+| | 20%, 2 s late | 222 / 333 ms | 56,936 | 1,100 ms |
+| | 100%, 2 s late | 276 / 430 ms | 77,061 | 1,339 ms |
+| | 20%, silent collector | 276 / 401 ms | 56,040 | 1,046 ms |
+| **Attestors answer late requests at once** | 100% | 0 / 52 ms | 58,126 | 1,088 ms |
+| | 20%, 2 s late | 176 / 282 ms | 55,979 | 1,037 ms |
+| | 100%, 2 s late | 240 / 392 ms | 83,681 | 1,406 ms |
+| | 20%, silent collector | 242 / 375 ms | 56,396 | 1,040 ms |
+| That, and a proof delay of 50 ms | 100% | 0 / 60 ms | 71,189 | 1,327 ms |
+| | 20%, silent collector | 178 / 292 ms | 57,064 | 1,052 ms |
+
+The shorter proof delay meets the 300 ms for the one wait at which a collector turns silent. But most honest waits then collect twice, which costs every payment 240 ms. It stays at 120 ms.
+
+A first run with liars showed waits that never ended. That was the model: its change of gateways indexed a list that other waits had reordered.

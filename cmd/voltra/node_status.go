@@ -67,7 +67,7 @@ func newLocalClient(settings *config.API) (*http.Client, error) {
 	if settings.TLSCertificatePath != "" {
 		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificatePath, settings.TLSKeyPath)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("api.tls_certificate_path %s and api.tls_key_path %s: %w", settings.TLSCertificatePath, settings.TLSKeyPath, err)
 		}
 		transport.TLSClientConfig = &tls.Config{
 			InsecureSkipVerify: true, // VerifyConnection replaces the check of the chain and the name.

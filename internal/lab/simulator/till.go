@@ -60,7 +60,8 @@ func (s *sale) scheduleTill() {
 func (w *tillWait) startRequests() {
 	owner, home := w.sale.terminal, w.sale.terminal.shard
 	w.startOffset, w.order = home.GetOffset(), owner.policy.GetOrder(home.getTime())
-	for rank, index := range owner.till.gateways[:min(failover.WaitFanout, len(owner.till.gateways))] {
+	gateways := slices.Clone(owner.till.gateways) // Other waits reorder them.
+	for rank, index := range gateways[:min(failover.WaitFanout, len(gateways))] {
 		switch {
 		case rank == 0 && home.config.HasSilentCollector:
 		case owner.till.hasCollector:
@@ -70,8 +71,8 @@ func (w *tillWait) startRequests() {
 		}
 	}
 	home.scheduleCall(roundToSteps(failover.WaitSliceTimeout), func() {
-		for rank := failover.WaitFanout; rank < min(2*failover.WaitFanout, len(owner.till.gateways)) && !w.isEnded; rank++ {
-			w.sendRequest(owner.till.gateways[rank], 0)
+		for rank := failover.WaitFanout; rank < min(2*failover.WaitFanout, len(gateways)) && !w.isEnded; rank++ {
+			w.sendRequest(gateways[rank], 0)
 		}
 	})
 }
