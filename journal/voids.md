@@ -62,10 +62,11 @@ was frozen meanwhile, so no void had an entry, and 8 of 10 payers missed the 5 s
 | Vote if an account read would be current | Not built. It rests R14 on clocks, and in a partial sample two credits can each be hidden from 498 validators |
 | For partial samples, decide an entry without effect first, and vote for the void only after that | Not built. It is sound, because a decision needs 942 honest voters where eligibility needs 659. It doubles the rounds of a refusal, and needs a third kind of entry |
 
-Afterwards `sales` passed with two seeds of two (10 validators, real processes on a shared machine). The slowest refusal of nine payers took 1.3 to 2.2 s, where it had taken 2.1 to over 5 s.
-The tenth took 4.6 s in both runs. It lists the liars first, and its first sale among them is an unfunded one.
+Nine payers then took 1.3 to 2.2 s at most, and the tenth 4.6 s twice and over 5 s once. The first guess was its failover, because it lists the liars first. A log of its requests
+showed honest gateways that held its void for 4 s. The attack `gap-forwards` uses the same wallet, and the liars' batchers packed its payments to itself, which counted as credits.
+They no longer do. `sales` then passed with three seeds of three, and the slowest of 450 refusals took 2.0 s (10 validators, real processes on a shared machine).
 
-No design gives 5 s against every liar. A faulty batcher can pack the unfunded payment before its void, and those votes last until their checkpoint.
+No design gives 5 s against every liar. A faulty batcher can pack the unfunded payment before its void, or an unfunded credit to its payer, and those entries last until their checkpoint.
 
 ## A funded rival of a voided payment
 

@@ -128,10 +128,13 @@ func (g *VoidGuard) findLastCredit(account accountRef, applied uint64) uint64 {
 	return 0
 }
 
+// isCredit is false for a void and for any other payment to the payer itself, which raises no balance and creates no account.
+func isCredit(entry *lane.Payment) bool { return entry.Payee != entry.Payer }
+
 func (c *creditSet) hasPayee(account accountRef) bool {
 	for _, batch := range c.batches[c.readCount:] {
 		for index := range batch.Payments {
-			if entry := &batch.Payments[index]; !entry.IsVoid() {
+			if entry := &batch.Payments[index]; isCredit(entry) {
 				c.addPayee(entry)
 			}
 		}

@@ -124,3 +124,11 @@ func TestWitnessCoversACreditThatCanCreateThePayee(t *testing.T) {
 	guard.AddBatch(createBatch(2, *f.createPayment(1, 0, walletCount, 100)), true)
 	require.NotEmpty(t, guard.AddBatch(createWitnessedBatch(2, void), true))
 }
+
+func TestPaymentToItselfIsNoCredit(t *testing.T) {
+	f := newFixture(t)
+	guard, unfunded := newTestGuard(f), f.createPayment(0, 0, 1, balance+1)
+	guard.AddBatch(createBatch(2, *f.createPayment(0, 9, 0, 1)), true)
+	require.True(t, guard.AddWitness(new(payment.NewUnpayableVoid(&unfunded.Signed))))
+	require.False(t, isOpposed(guard, 1, unfunded))
+}

@@ -66,7 +66,7 @@ func (c *creditSet) listCredits(account accountRef) []*lane.Payment {
 	}
 	for _, batch := range c.batches[c.listedCount:] {
 		for index := range batch.Payments {
-			if entry := &batch.Payments[index]; !entry.IsVoid() {
+			if entry := &batch.Payments[index]; isCredit(entry) {
 				c.byPayee[entry.Payee] = append(c.byPayee[entry.Payee], entry)
 			}
 		}

@@ -276,9 +276,11 @@ func TestLockOnAFetchedBatchOpposesAWitnessedVoid(t *testing.T) {
 	}
 	n.isLost = func(next delivery) bool {
 		kind := wire.Kind(next.payload[0])
-		return kind == wire.KindBatch || kind == checkpoint.KindVote && signer.coordinator.GetLockRank() > 0
+		return kind == wire.KindBatch || kind == checkpoint.KindVote && n.replicas[next.from].coordinator.GetLockRank() > 0
 	}
 	n.waitUntil("a checkpoint lock", func() bool { return signer.coordinator.GetLockRank() > 0 })
+	require.Same(t, closing, n.replicas[0].epochs[0])
+	require.Len(t, signer.epochs[0].lanes[0].chain.GetBatches(), batch.Height)
 	n.deliverVoids(signer.epochs[1], 0, void)
 	require.Empty(t, listConfidences(signer, lane.NewVoidTarget(&void)))
 }
