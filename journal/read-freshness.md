@@ -38,6 +38,23 @@ that the old rule assumed. A read waits above 1,000 ms, and fails above 1,600 ms
 | 200, `mixed`, continental | 245 ms | 86 ms | 2.3% | 2.5% |
 | 200, `mixed`, worldwide | 251 ms | 211 ms | 2.3% | 2.1% |
 
+## Locks on a fork
+
+Most statuses omit the chain hash. A reader that had an empty fork of a batch, and lost the few statuses with the hash, took the members' locks for locks on its own batch
+(`TestLocksWithoutAChainHashDoNotMakeAnAccountCurrent`). Requiring that all of a member's locks are bound would never hold under load, because some lane always has a newer one.
+So a member now counts as of the last time whose locks have all been bound since. A chain hash in every status would need no such lag, and statuses have no room for it.
+
+That is free under load. An idle network repeats a lost hash only in a refresh, so some reads wait. The same measure, 7 to 30 s, one seed each:
+
+| Validators, faults, payments/s | p99 before | After | Over 1,000 ms after | Over 1,600 ms before | After |
+|---|---|---|---|---|---|
+| 200, a fifth silent, 300 | 432 ms | 433 ms | 0 | 0 | 0 |
+| 130, `mixed`, 200 | 835 ms | 1,635 ms | 1.1% | 0.9% | 1.0% |
+| 20, `mixed`, 300 | 83 ms | 923 ms | 0.8% | 0 | 0 |
+| 20, a fifth silent and 5% loss, 1,000 | 341 ms | 391 ms | 0 | 0 | 0 |
+| The same, 2 | 447 ms | 1,214 ms | 9.8% | 0 | 0 |
+| 200, a fifth silent, worldwide, 2 | 607 ms | 1,367 ms | 4.8% | 0 | 0.3% |
+
 ## Costs
 
 - A double spend that is open for over 800 ms holds the reads of both shops until it is settled. Counting the locks of each entry would free some of them; not built.

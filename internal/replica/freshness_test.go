@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -237,4 +239,27 @@ func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
 		require.True(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	}
 	require.NotZero(t, reader.coordinator.GetLockRank())
+}
+
+// The reader has an empty fork of the batch, and loses every status whose chain hash would show that.
+func TestLocksWithoutAChainHashDoNotMakeAnAccountCurrent(t *testing.T) {
+	n := startQuietNetwork(t)
+	n.runFor(refreshInterval)
+	reader, spend := n.replicas[4], n.createPayment(1, 100)
+	closing := reader.epochs[0].number
+	require.NotEqual(t, reader.config.Self, reader.epochs[0].batchers[0])
+	n.deliverToMajority(n.sealBatch(reader, closing, 0, *spend))
+	n.deliverBatch(4, n.sealBatch(reader, closing, 0))
+	n.isLost = func(next delivery) bool {
+		status, err := snow.DecodeStatus(next.payload)
+		return wire.Kind(next.payload[0]) == checkpoint.KindReport || err == nil && next.to == 4 && next.from != 4 &&
+			slices.ContainsFunc(status.Lanes, func(section snow.LaneStatus) bool {
+				return section.Epoch == closing && section.Lane == 0 && !section.OmitsHash
+			})
+	}
+	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[0], spend.Payer) })
+	n.runFor(MaxReadAge)
+	for end := n.now.Add(2 * MaxReadAge); n.now.Before(end); n.runTick() {
+		require.False(t, reader.IsAccountCurrent(n.now, spend.Payer))
+	}
 }

@@ -36,8 +36,10 @@ type memberState struct {
 	claimedLength uint16
 	// forkLength is the length at which the member's chain hash differed, or 0.
 	forkLength uint16
-	// lockedLength ends at the last batch that the member has locked while its chain was longer or a fork.
+	// lockedLength ends at the last batch that the member has locked before a chain hash bound it.
 	lockedLength uint16
+	// awaitedLength is lockedLength at memberCoverage.awaitedTime.
+	awaitedLength uint16
 	// groupIndex is the member's latest group in laneState.groups, or 0.
 	groupIndex uint16
 	// costlyPassCount is for the tick whose low byte is costlyTick.
@@ -57,7 +59,7 @@ func (v *Voter) groupSections(status queuedStatus, reader wire.Reader) {
 		if position, isMember := epoch.sample.FindPosition(status.from); isMember {
 			chain := &epoch.lanes[parsed.lane]
 			chain.groupSection(position, &parsed)
-			if member := &chain.members[position]; parsed.length > len(chain.batches) || member.forkLength != 0 {
+			if member := &chain.members[position]; parsed.length > int(member.boundLength) {
 				v.recordLocks(member, &parsed, status.isRefresh)
 			}
 		}

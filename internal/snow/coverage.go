@@ -25,12 +25,29 @@ func (v *Voter) recordLocks(member *memberState, parsed *section, isRefresh bool
 	}
 }
 
-// holdsLocksOf reports whether this validator has every batch that the member at position has locked.
-func (e *epochState) holdsLocksOf(position int) bool {
+// memberCoverage follows one member's locks. Only a chain hash shows that a lock is on this validator's batch and not on a
+// fork, and that can come some statuses later. Under load there is always a newer lock, so the two times lag behind.
+type memberCoverage struct {
+	// This validator holds every batch that the member had locked at heldTime, and awaits the chain hashes for awaitedTime.
+	heldTime, awaitedTime time.Duration
+}
+
+// advanceCoverage returns the heldTime of the member at position, whose counted statuses show all its locks up to knownUntil.
+func (e *epochState) advanceCoverage(position int, knownUntil time.Duration) time.Duration {
+	coverage := &e.coverage[position]
+	for coverage.heldTime < knownUntil && e.isAwaitedBound(position) {
+		coverage.heldTime, coverage.awaitedTime = coverage.awaitedTime, knownUntil
+		for index := range e.lanes {
+			member := &e.lanes[index].members[position]
+			member.awaitedLength = member.lockedLength
+		}
+	}
+	return coverage.heldTime
+}
+
+func (e *epochState) isAwaitedBound(position int) bool {
 	for index := range e.lanes {
-		chain := &e.lanes[index]
-		member := &chain.members[position]
-		if int(member.lockedLength) > len(chain.batches) || (member.forkLength != 0 && member.lockedLength > member.boundLength) {
+		if member := &e.lanes[index].members[position]; member.awaitedLength > member.boundLength {
 			return false
 		}
 	}
@@ -46,8 +63,8 @@ func (v *Voter) UpdateCoverage(getKnownUntil func(protocol.ValidatorIndex) time.
 	for index, epoch := range v.epochs {
 		times := storage[:0]
 		for position, member := range epoch.sample.Members {
-			if knownUntil := getKnownUntil(member); knownUntil > v.coveredTime && epoch.holdsLocksOf(position) {
-				times = append(times, knownUntil)
+			if heldTime := epoch.advanceCoverage(position, getKnownUntil(member)); heldTime > v.coveredTime {
+				times = append(times, heldTime)
 			}
 		}
 		if len(times) < v.config.Parameters.Alpha {

@@ -65,7 +65,8 @@ type epochState struct {
 	number     uint64
 	sample     *Sample
 	lanes      []laneState
-	batches    []*batchState // in order of arrival
+	coverage   []memberCoverage // by position in the sample
+	batches    []*batchState    // in order of arrival
 	firstIndex hashindex.Index
 	firsts     []location // the first entry of each coin
 	// isFrozen leaves only adoption, and isCertified nothing (R7).
@@ -139,6 +140,7 @@ func NewVoter(config Config, applied uint64) *Voter {
 
 func (v *Voter) newEpoch(number uint64) *epochState {
 	epoch := &epochState{number: number, sample: v.config.GetSample(number), lanes: make([]laneState, v.config.LaneCount)}
+	epoch.coverage = make([]memberCoverage, len(epoch.sample.Members))
 	for index := range epoch.lanes {
 		epoch.lanes[index].members = make([]memberState, len(epoch.sample.Members))
 	}
