@@ -61,7 +61,6 @@ func (r *Replica) sealBatch(now time.Time) {
 	if limit <= 0 {
 		return
 	}
-	r.voids.paymentEpoch = epoch.number
 	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules, IsStalled: r.rounds.isStalled}
 	if r.sampleRoute != nil {
 		target.FitCount = r.fitBatch

@@ -17,8 +17,6 @@ type voidState struct {
 	guard    *finality.VoidGuard
 	batcher  *gateway.VoidBatcher
 	packedAt time.Time
-	// paymentEpoch is the epoch of the latest batch of payments.
-	paymentEpoch uint64
 }
 
 // canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.
