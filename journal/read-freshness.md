@@ -55,6 +55,9 @@ That is free under load. An idle network repeats a lost hash only in a refresh, 
 | The same, 2 | 447 ms | 1,214 ms | 9.8% | 0 | 0 |
 | 200, a fifth silent, worldwide, 2 | 607 ms | 1,367 ms | 4.8% | 0 | 0.3% |
 
+On an idle devnet of 20 validators, 300 reads had a p99 of 106 ms and no 503. An idle validator that was paused for 1.5 s now refuses reads for about another second, where it
+used to answer at once, probably because it waits for those repetitions.
+
 ## Costs
 
 - A double spend that is open for over 800 ms holds the reads of both shops until it is settled. Counting the locks of each entry would free some of them; not built.

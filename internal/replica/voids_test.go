@@ -268,7 +268,8 @@ func TestVoidInAStalledLaneIsRetried(t *testing.T) {
 func TestLockOnAFetchedBatchOpposesAWitnessedVoid(t *testing.T) {
 	n := startQuietNetwork(t)
 	closing, credit := n.replicas[0].epochs[0], n.signTransfer(2, 0, 1, 1)
-	void, signer := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 0, testBalance+1).Signed), n.replicas[4]
+	target, signer := n.signTransfer(1, 0, 0, testBalance+1), n.replicas[4]
+	void := payment.NewUnpayableVoid(&target.Signed)
 	require.True(t, signer.voids.guard.AddWitness(&void))
 	batch := n.sealBatch(signer, closing.number, 0, *credit)
 	for index := range 3 {
@@ -282,7 +283,7 @@ func TestLockOnAFetchedBatchOpposesAWitnessedVoid(t *testing.T) {
 	require.Same(t, closing, n.replicas[0].epochs[0])
 	require.Len(t, signer.epochs[0].lanes[0].chain.GetBatches(), batch.Height)
 	n.deliverVoids(signer.epochs[1], 0, void)
-	require.Empty(t, listConfidences(signer, lane.NewVoidTarget(&void)))
+	require.Empty(t, listConfidences(signer, target))
 }
 
 func TestPartialSampleTakesNoWitnessedVoid(t *testing.T) {
