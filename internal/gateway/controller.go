@@ -18,6 +18,8 @@ const (
 	maxTrendTime               = 20 * time.Second
 	// unusedSpeedup shortens accelerationTime while less than half of the limit is used, as after an overload.
 	unusedSpeedup = 4
+	// usageWindow is the time constant of admissionController.usage.
+	usageWindow = time.Second
 )
 
 // Overload names the queue whose delay has lowered the admission limit.
@@ -39,6 +41,8 @@ var minLimits = [...]float64{OverloadLanes: 2, OverloadProcessors: 16}
 // delay in the lanes, on the links or for the processors, and otherwise rises. Slow rounds alone, as in a partition, are none.
 type admissionController struct {
 	limit float64
+	// usage is the moving mean of the queued payments. The count of one tick falls to zero while a backlog holds up the submissions.
+	usage float64
 	// overload is the cause of the last decrease.
 	overload Overload
 	// queuedCounts is by priority. It includes blocked payments that have an entry.
@@ -74,14 +78,15 @@ func (c *admissionController) adjustLimit(elapsed time.Duration, queuedCount int
 		c.backlogTime = max(c.backlogTime-elapsed/2, 0)
 	}
 	c.hasBacklog = false
+	c.usage += (float64(queuedCount) - c.usage) * min(elapsed.Seconds()/usageWindow.Seconds(), 1)
 	switch {
 	case c.backlogTime == standingBacklogTime:
-		c.decreaseLimit(elapsed, queuedCount, OverloadProcessors)
+		c.decreaseLimit(elapsed, OverloadProcessors)
 	case hasLaneDelay:
-		c.decreaseLimit(elapsed, queuedCount, OverloadLanes)
+		c.decreaseLimit(elapsed, OverloadLanes)
 	default:
 		step := elapsed
-		if float64(queuedCount) < c.limit/2 {
+		if c.usage < c.limit/2 {
 			step *= unusedSpeedup
 		}
 		c.trendTime = min(max(c.trendTime, 0)+step, maxTrendTime)
@@ -89,11 +94,11 @@ func (c *admissionController) adjustLimit(elapsed time.Duration, queuedCount int
 	}
 }
 
-// decreaseLimit stops at half of the queued payments. A lower limit would not drain them sooner, and would outlast an outage.
-func (c *admissionController) decreaseLimit(elapsed time.Duration, queuedCount int, overload Overload) {
+// decreaseLimit stops at half of the usage. A lower limit would not drain them sooner, and would outlast an outage.
+func (c *admissionController) decreaseLimit(elapsed time.Duration, overload Overload) {
 	c.trendTime = max(min(c.trendTime, 0)-elapsed, -maxTrendTime)
-	decreased := min(c.limit, float64(queuedCount)) / c.computeFactor(elapsed, decreaseRate)
-	c.limit, c.overload = min(c.limit, max(decreased, float64(queuedCount)/2, minLimits[overload])), overload
+	decreased := min(c.limit, c.usage) / c.computeFactor(elapsed, decreaseRate)
+	c.limit, c.overload = min(c.limit, max(decreased, c.usage/2, minLimits[overload])), overload
 }
 
 func (c *admissionController) computeFactor(elapsed time.Duration, initialRate float64) float64 {
