@@ -40,13 +40,14 @@ type Batcher struct {
 	spare       []*queuedPayment
 	hasForged   []bool // by gateway: it has forwarded an invalid signature
 	isVerifying bool
+	packCount   int
 	// The job of Pack owns selected and items while isVerifying is set.
 	selected      []*queuedPayment
 	selectedCoins hashindex.Index // of selected
 	items         []edverify.Item
 	// The following fields are scratch space.
-	entries []snow.Entry
-	blocked []*queuedPayment
+	entries          []snow.Entry
+	blocked, skipped []*queuedPayment
 }
 
 type queuedPayment struct {
@@ -184,6 +185,8 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 // selectPayments fills b.selected by priority with payments that can become final. A payment that lacks funds or an earlier
 // sequence number stays queued, because this validator can be a tick behind the gateway and forwards can be reordered.
 func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
+	b.chains.resetChains()
+	b.skipInactive(now)
 	b.sortQueue()
 	b.blocked = b.blocked[:0]
 	for _, next := range b.takeQueue() {
@@ -210,6 +213,26 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 			b.selectPayment(next)
 		} else {
 			b.requeuePayment(next)
+		}
+	}
+	for _, next := range b.skipped {
+		b.requeuePayment(next)
+	}
+}
+
+// skipInactive moves the payments that need no check from the queue to b.skipped.
+func (b *Batcher) skipInactive(now time.Time) {
+	b.packCount, b.skipped = b.packCount+1, b.skipped[:0]
+	for _, queued := range b.queue { // One batch takes a missing payment and those that have waited for it.
+		if !queued.isBehindGap && b.chains.getChain(&queued.Payment).canEnter(&queued.Payment) {
+			b.config.Activity.recordEntry(now, &queued.Payment)
+		}
+	}
+	for _, queued := range b.takeQueue() {
+		if queued.isBehindGap && b.config.Activity.canSkip(now, b.packCount, &queued.Payment, queued.queuedAt) {
+			b.skipped = append(b.skipped, queued)
+		} else {
+			b.enqueuePayment(queued)
 		}
 	}
 }
@@ -242,7 +265,6 @@ func (b *Batcher) deferNewest(keptCount int) {
 
 // sortQueue puts each payer's payments in the order of their sequence numbers, and otherwise keeps the order within one priority.
 func (b *Batcher) sortQueue() {
-	b.chains.resetChains()
 	for _, queued := range b.queue {
 		chain := b.chains.getChain(&queued.Payment)
 		queued.priority, queued.distance = chain.getPriority(&queued.Payment), max(queued.Sequence, chain.finalSequence)-chain.finalSequence

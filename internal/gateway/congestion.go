@@ -43,8 +43,13 @@ type congestion struct {
 	recentLaneEntryCount, recentFinalCount float64
 }
 
-// RecordEntries notes the payment count of a new batch of any lane.
-func (g *Gateway) RecordEntries(count int) { g.congestion.recentLaneEntryCount += float64(count) }
+// RecordEntries notes the payments of a new batch of any lane.
+func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
+	g.congestion.recentLaneEntryCount += float64(len(payments))
+	for index := range payments {
+		g.config.Activity.recordEntry(now, &payments[index])
+	}
+}
 
 // RecordFinal notes that a payment of any gateway has become final.
 func (g *Gateway) RecordFinal() { g.congestion.recentFinalCount++ }

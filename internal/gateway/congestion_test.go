@@ -120,7 +120,7 @@ func TestFullLanesGetNoSecondEntryOfASlowPayment(t *testing.T) {
 // runWithFullLanes is runFor while other gateways' payments fill the lanes.
 func (f *fixture) runWithFullLanes(duration time.Duration) {
 	for range duration / testTick {
-		f.RecordEntries(testLaneCount * f.config.Genesis.MaxBatchPayments)
+		f.RecordEntries(f.now, make([]lane.Payment, testLaneCount*f.config.Genesis.MaxBatchPayments))
 		f.runFor(testTick)
 	}
 }
@@ -146,7 +146,7 @@ func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 	if reply := f.takeOnlyReply(); reply.Decline != DeclineInsufficientFunds {
 		t.Errorf("the decline is %q, expected %q", reply.Decline, DeclineInsufficientFunds)
 	}
-	if !f.isNewPaymentDeclined() {
-		t.Error("a new payment is admitted, so the gateway was not congested")
+	if f.controller.checkLimit(priorityBlocked) == OverloadNone {
+		t.Error("a new blocked payment is within the limit, so the gateway was not congested")
 	}
 }

@@ -62,6 +62,7 @@ func newFixture(t *testing.T) *fixture {
 	config := Config{Genesis: network, Keyring: f.keyrings[0], Actions: &f.actions, Ledger: f.state, MaxMessageBytes: 1400}
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
 	config.MeasureLateShare = func(time.Time) float64 { return f.lateShare }
+	config.Activity = &PayerActivity{}
 	config.Tracker = finality.NewTracker(f.state, testFirstDeposit, func(final finality.Finalized) { config.Watcher.HandleFinal(final) })
 	config.Watcher = finality.NewWatcher(config.Tracker, f, &f.actions)
 	config.Voter = snow.NewVoter(snow.Config{
@@ -126,6 +127,7 @@ func (f *fixture) runFor(duration time.Duration) {
 func (f *fixture) addEntry(laneIndex int, spend *lane.Payment, confidence snow.Confidence) {
 	header := lane.Header{Epoch: f.state.GetHeader().Number + openEpoch, Lane: laneIndex, Height: f.heights[laneIndex]}
 	f.heights[laneIndex]++
+	f.config.Activity.recordEntry(f.now, spend)
 	f.config.Voter.RestoreBatch(lane.Seal(f.config.Genesis.NetworkID, f.keyrings[laneIndex], header, []lane.Payment{*spend}), snow.Claim{Confidence: confidence})
 }
 

@@ -39,6 +39,7 @@ type Config struct {
 	Voter           *snow.Voter
 	Tracker         *finality.Tracker
 	Watcher         *finality.Watcher
+	Activity        *PayerActivity
 	MaxMessageBytes int
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
@@ -212,6 +213,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			g.followVoid(now, tracked)
 		case !tracked.admitBy.IsZero():
 			g.admitPayment(now, tracked, false)
+		case tracked.priority == priorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
+			g.config.Activity.canSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
 		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
 			g.releasePayment(tracked)
 			tracked.admitBy = tracked.times.startedAt.Add(AdmissionTimeout)
@@ -307,7 +310,7 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 	tracked.requests = slices.DeleteFunc(tracked.requests, func(waiting *request) bool {
 		reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
 		isComplete := tracked.hasOutcome
-		reply.IsBehindGap = g.isBehindGap(now, tracked)
+		reply.IsBehindGap = waiting.knowsGap && !isComplete && now.Before(waiting.deadline) || g.isBehindGap(now, tracked)
 		if tracked.hasOutcome {
 			reply.Outcome, reply.IsContested = tracked.outcome, false
 			reply.IsForgotten = tracked.outcome.Status == payment.StatusPending

@@ -167,7 +167,7 @@ func TestRetryThatWinsInFullLanesMarksNoBatcher(t *testing.T) {
 		home := int(f.takeRecipients(wire.KindForward)[0])
 		f.runFor(initialTimeout + 2*testTick)
 		if areLanesFull {
-			f.RecordEntries(100 * f.config.Genesis.MaxBatchPayments)
+			f.RecordEntries(f.now, make([]lane.Payment, 100*f.config.Genesis.MaxBatchPayments))
 			f.runFor(testTick)
 		}
 		f.decidePayment((home+1)%len(f.router.lanes), spend)

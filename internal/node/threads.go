@@ -14,8 +14,8 @@ const (
 	minDefaultProcs, maxDefaultProcs = 2, 4
 
 	usageInterval = 250 * time.Millisecond
-	// A validator is idle from when its usage falls below idleCores until it exceeds activeCores.
-	idleCores, activeCores = 0.03, 0.05
+	// A validator is idle from when its usage falls below idleCores until it exceeds activeCores. Its jobs are then too short to delay a round.
+	idleCores, activeCores = 0.2, 0.25
 )
 
 // threadPolicy runs Go code on one thread while the validator is idle, because with more each handoff between

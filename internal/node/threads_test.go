@@ -12,7 +12,7 @@ func TestOnlyAnIdleValidatorHasOneThread(t *testing.T) {
 	for _, step := range []struct {
 		cores    float64
 		expected int
-	}{{1, 4}, {0.3, 4}, {0.04, 4}, {0.01, 1}, {0.04, 1}, {0.06, 4}, {0.01, 1}} {
+	}{{1, 4}, {0.3, 4}, {0.22, 4}, {0.19, 1}, {0.22, 1}, {0.26, 4}, {0.01, 1}} {
 		if policy.recordUsage(step.cores) {
 			policy.applyCount()
 		}

@@ -148,7 +148,7 @@ func (r *Replica) addBatch(batch *lane.Batch) {
 		r.voter.AddBatch(linked)
 		r.output.Batches = append(r.output.Batches, linked)
 		r.gateway.RecordBatch(linked.Lane)
-		r.gateway.RecordEntries(len(linked.Payments))
+		r.gateway.RecordEntries(r.now, linked.Payments)
 		// Every holder of this chain ends it at the same batch, whatever the order of arrival.
 		if r.voter.HoldsRivals(epoch.number, batch.Lane) {
 			live.isEnded = true

@@ -137,7 +137,8 @@ func (r *Replica) composePackages(now time.Time) {
 		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{
-		Genesis: network, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
+		Activity: &gateway.PayerActivity{},
+		Genesis:  network, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
 		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
