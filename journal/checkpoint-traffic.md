@@ -100,3 +100,33 @@ Reduced, 15,000/s, down for 8 s. Catch-up raised the p99 of one second from abou
 The gateways' own stages stay below 0.8 s each. After a power loss, a dead gateway does not refuse connections, so a fifth of the terminals need a hedge, about 1.1 s.
 Those that took up to 10 s mostly had two or more dead gateways near the top of their list, and probably used up their hedge budget. Hedging past overdue gateways changed nothing
 with 80 validators, where that tail did not appear either.
+
+## The cut at 15,000 payments/s
+
+**Problem.** With 2,000 real validators, the p99 of a second was 3.5 to 6.2 s from 5 s after the cut. A trace of a reduced run showed four causes.
+
+- Epochs held up to half more entries than payments. Gateways retried and terminals hedged, and the lanes that remained were full, so batchers dropped forwards.
+- Rounds waited two ticks for answers that could not come, and so did the shards.
+- 137 of 196 members are 70%, so half of the majority still had alpha members, and took 2 s to see the stall.
+- The other half had no confirmed sample, and polled every validator: 780 requests and 405 replies a second in the real run.
+
+Each row below removes one change from the result. Reduced, seed 1, one run each; p99 in ms of the attested payments that start in one second.
+
+| Without | Third second after the cut | Fifth | Worst from 5 s | Datagrams/s |
+|---|---|---|---|---|
+| Nothing | 2,683 | 1,976 | 1,993 | 2,829 |
+| No second entry while the rounds stall | 4,037 | 2,994 | 2,100 | 3,140 |
+| A stall after 1.2 s with a quarter of the sample silent | 3,777 | 2,201 | 2,105 | 2,943 |
+| A round in every tick | 3,125 | 2,101 | 2,108 | 2,759 |
+| [Substitutes](lane-balance.md) for unbalanced lanes | 3,061 | 2,104 | 2,146 | 2,868 |
+| No delay before a frozen validator requests a batch | 2,579 | 2,039 | 2,019 | 2,819 |
+
+Before all of them, the worst second from 5 s had 4,547 ms with this seed and 3,456 ms with seed 2. Seeds 2 and 3 now have 1,886 and 2,023 ms.
+The last row is within the noise. So was asking three reporters at once for a chain that the leader lacks, which we did not keep.
+
+**The polls.** A certificate whose proposal holds a validator's own report proves that a quorum has voted since that report, which is what a poll shows. The minority
+no longer polls either, which delays the first readiness of a new network by about 0.6 s. Poll replies in a reduced run fell from 35 to 15 a second with the first change alone.
+Polls grow with the validator count, so a reduced run shows an eighth of their cost.
+
+**What remains.** A payment can wait for two checkpoints of about 0.85 s, of which 0.27 s are the grace period. With 2,000 real validators a checkpoint takes longer,
+so we expect a p99 above 2 s there. The statuses stay, because they carry the batches.

@@ -80,6 +80,35 @@ All had no violation, and no unknown payment. The warm-up of 10 s includes the f
 `TestFloodAndDuplicatesKeepTrafficBounded` permits a ratio of 1.2. It was 1.19 at the start and 1.21 after these and other changes. 86% of the traffic was one bundle that
 the liars requested again and again, and duplicated requests added copies. A provider now sends no peer the same bundle twice within 500 ms.
 
+## What liars ordered from 2,000 real validators
+
+**Problem.** In the last three seconds of one `mixed` run, the median rose from 0.9 to 1.4 s. Honest validators had sent 8 MB of checkpoint batches each, and had requested none.
+That is the share of 120 KB for each of the 67 liars that ask all the time. So a fork had opened the urgent queue, and they had drawn their shares at once.
+Gateways that repeat attestation requests drew about 70 further datagrams a second.
+
+A unit experiment repeats the first pattern, with 2,000 validators, a batch of 33 KB, and a fork after 27 s:
+
+| Bytes of batches | First 10 s | Next 17 s | 3 s after the fork |
+|---|---|---|---|
+| Before | 367 KB | 567 KB | 5,765 KB |
+| A request uses up the share, served or not, and a repeated batch gets one answer | 400 KB | 67 KB | 0 |
+| Also only subscribers are served | 200 KB | 0 | 0 |
+
+The first change stops only liars that ask all the time. The second is a bound: liars that wait for a fork get 39 shares of a validator instead of 400.
+
+The other figures are from the simulator with 800 validators, `mixed`, 1,500 payments/s and seed 2, in the first seconds of the attack:
+
+| Change | Traffic of one validator | Before | After |
+|---|---|---|---|
+| Above 768 validators, attestation requests hold payments, and names get no answer | Attestations and their requests | 216 datagrams/s, 94 KB/s | 163 datagrams/s, 44 KB/s |
+| An eighth of the rate of certificates for peers without a lease | Certificates | 35 KB/s | 18 KB/s |
+| The two changes above | Checkpoint batches | 43 KB/s | 10 KB/s |
+
+Liars can still request attestations with payments, but an answer is then about as large as its request. We rejected a limit on the gateways that can name one entry,
+because liars could use it up for an honest payment. A small budget for each gateway would also have hit a busy shop, whose terminal keeps its attestors for an hour.
+
+Bundles remain at about 22 KB/s with 2,000 validators. A provider could demand a recent probe or refuse the newest checkpoint. Either would stop the lab's flooder and no liar that knows the rule.
+
 ## Open
 
 - A leader verifies one accusation at a time, so liars with false ones can crowd out a true one for an epoch. Its own copy still counts.
