@@ -82,7 +82,7 @@ type Log struct {
 
 // Runtime configures the Go runtime.
 type Runtime struct {
-	MaxProcs     int    `toml:"max_procs" comment:"Threads that run Go code. 0 selects 1 while the validator is idle, and up to 4 under load."`
+	MaxProcs     int    `toml:"max_procs" comment:"Threads that run Go code. 0 selects 1 to 4 by the load."`
 	PprofAddress string `toml:"pprof_address" comment:"A loopback address that serves /debug/pprof. Empty disables it."`
 }
 

@@ -138,7 +138,7 @@ func (f *fixture) countForwards(spend *lane.Payment) (count int) {
 
 func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 	f := newFixture(t)
-	f.submitBacklog(16 * minOverdueCount)
+	f.submitBacklog(testWalletCount - 2)
 	f.runWithFullLanes(initialTimeout / 2)
 	unfunded := f.createPayment(testWalletCount-2, setAmount(genesis.TestWalletBalance+1))
 	f.submitPayment(unfunded)
@@ -146,7 +146,7 @@ func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 	if reply := f.takeOnlyReply(); reply.Decline != DeclineInsufficientFunds {
 		t.Errorf("the decline is %q, expected %q", reply.Decline, DeclineInsufficientFunds)
 	}
-	if f.controller.checkLimit(priorityBlocked) == OverloadNone {
-		t.Error("a new blocked payment is within the limit, so the gateway was not congested")
+	if !f.isNewPaymentDeclined() {
+		t.Error("a new payment is admitted, so the gateway was not congested")
 	}
 }

@@ -64,6 +64,9 @@ func (c *admissionController) countQueued(lowest Priority) (count int) {
 
 // checkLimit returns OverloadNone if a payment is within the limit. Payments of a lower priority do not count against it.
 func (c *admissionController) checkLimit(priority Priority) Overload {
+	if c.overload == OverloadLanes { // Blocked payments take processor time, and no room in the lanes.
+		priority = max(priority, priorityBlocked+1)
+	}
 	if float64(c.countQueued(priority)) < c.limit {
 		return OverloadNone
 	}

@@ -173,6 +173,7 @@ func (n *node) listenForValidators() (*transport.Transport, error) {
 		Peers:            peers,
 		ListenAddress:    n.options.Config.Transport.ListenAddress,
 		MaxDatagramBytes: n.options.Config.Transport.MaxDatagramBytes,
+		ReadInterval:     chooseWakeUps(n.Genesis).readInterval,
 		Link:             n.options.Link,
 		OnStatusesSent:   n.metrics.delays.recordStatusesSent,
 		Logger:           n.logger,

@@ -40,7 +40,7 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("load the genesis accounts: %w", err)
 	}
-	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs) // after accountfile.Open, which can use every core
+	n.threads = newThreadPolicy(configuration.Runtime.MaxProcs, chooseWakeUps(n.Genesis).twoThreadCores) // after accountfile.Open, which can use every core
 	tuneCollector()
 	closeArchive, err := n.openArchive(accounts)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"voltra.dev/voltra/internal/genesis"
 )
 
 const (
@@ -14,17 +16,34 @@ const (
 	minDefaultProcs, maxDefaultProcs = 2, 4
 
 	usageInterval = 250 * time.Millisecond
-	// A validator is idle from when its usage falls below idleCores until it exceeds activeCores. Its jobs are then too short to delay a round.
-	idleCores, activeCores = 0.2, 0.25
+	// One thread serves up to oneThreadCores, where jobs are too short to delay a round.
+	oneThreadCores = 0.25
+	// The count falls again at returnShare of the usage at which it rose.
+	returnShare = 0.8
 )
 
-// threadPolicy runs Go code on one thread while the validator is idle, because with more each handoff between
-// goroutines wakes a thread. Under load one thread would delay the rounds; see journal/process-delay.md.
+// wakeUps trades processor time against the delay inside the process; see journal/process-delay.md.
+type wakeUps struct {
+	readInterval time.Duration
+	// twoThreadCores is the usage up to which minDefaultProcs threads serve.
+	twoThreadCores float64
+}
+
+// chooseWakeUps saves a quarter of the processor time if the sample is the whole network, whose rounds fit a tick with room to spare.
+func chooseWakeUps(network *genesis.Genesis) wakeUps {
+	if network.Parameters.SampleSize == network.Parameters.ValidatorCount {
+		return wakeUps{readInterval: 3 * time.Millisecond, twoThreadCores: 1.1}
+	}
+	return wakeUps{readInterval: time.Millisecond}
+}
+
+// threadPolicy runs Go code on as few threads as the usage permits, because with more each handoff between goroutines wakes one.
 type threadPolicy struct {
 	// maxCount is 0 if the operator has fixed the count.
-	maxCount int
-	setCount func(int) int
-	isIdle   atomic.Bool
+	maxCount       int
+	twoThreadCores float64
+	setCount       func(int) int
+	count          atomic.Int64
 
 	// The event loop owns these two fields.
 	sampleTime time.Time
@@ -35,11 +54,12 @@ type threadPolicy struct {
 }
 
 // newThreadPolicy sets the highest count. maxProcs and the environment variable GOMAXPROCS fix it.
-func newThreadPolicy(maxProcs int) *threadPolicy {
-	policy := &threadPolicy{setCount: runtime.GOMAXPROCS}
+func newThreadPolicy(maxProcs int, twoThreadCores float64) *threadPolicy {
+	policy := &threadPolicy{setCount: runtime.GOMAXPROCS, twoThreadCores: twoThreadCores}
 	if maxProcs == 0 && os.Getenv("GOMAXPROCS") == "" {
 		maxProcs = min(max(runtime.GOMAXPROCS(0), minDefaultProcs), maxDefaultProcs)
 		policy.maxCount = maxProcs
+		policy.count.Store(int64(maxProcs))
 	}
 	runtime.GOMAXPROCS(maxProcs)
 	return policy
@@ -61,14 +81,25 @@ func (p *threadPolicy) sampleUsage(now time.Time) {
 }
 
 func (p *threadPolicy) recordUsage(cores float64) (needsApply bool) {
-	isIdle := p.maxCount > 0 && (cores < idleCores || p.isIdle.Load() && cores <= activeCores)
-	return p.isIdle.Swap(isIdle) != isIdle
+	count := min(max(int(p.count.Load()), p.chooseCount(cores)), p.chooseCount(cores/returnShare))
+	return p.count.Swap(int64(count)) != int64(count)
+}
+
+func (p *threadPolicy) chooseCount(cores float64) int {
+	switch {
+	case cores <= oneThreadCores:
+		return min(1, p.maxCount)
+	case cores <= p.twoThreadCores:
+		return min(minDefaultProcs, p.maxCount)
+	default:
+		return p.maxCount
+	}
 }
 
 // restoreMaxCount is called when the event loop has ended.
 func (p *threadPolicy) restoreMaxCount() {
 	p.sampleTime = time.Time{}
-	if p.isIdle.Swap(false) {
+	if p.count.Swap(int64(p.maxCount)) != int64(p.maxCount) {
 		p.applyCount()
 	}
 }
@@ -76,9 +107,5 @@ func (p *threadPolicy) restoreMaxCount() {
 func (p *threadPolicy) applyCount() {
 	p.applyMutex.Lock()
 	defer p.applyMutex.Unlock()
-	if p.isIdle.Load() {
-		p.setCount(1)
-	} else {
-		p.setCount(p.maxCount)
-	}
+	p.setCount(int(p.count.Load()))
 }

@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyAnIdleValidatorHasOneThread(t *testing.T) {
+func TestThreadCountFollowsTheUsage(t *testing.T) {
 	count := 4
-	policy := &threadPolicy{maxCount: count, setCount: func(next int) int { count = next; return 0 }}
+	policy := &threadPolicy{maxCount: count, twoThreadCores: 1.1, setCount: func(next int) int { count = next; return 0 }}
 	for _, step := range []struct {
 		cores    float64
 		expected int
-	}{{1, 4}, {0.3, 4}, {0.22, 4}, {0.19, 1}, {0.22, 1}, {0.26, 4}, {0.01, 1}} {
+	}{{1.2, 4}, {1, 4}, {0.8, 2}, {1, 2}, {0.22, 2}, {0.19, 1}, {0.22, 1}, {0.26, 2}, {2, 4}, {0.01, 1}} {
 		if policy.recordUsage(step.cores) {
 			policy.applyCount()
 		}

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// drainInterval is the time between reads under load. A wake-up costs more CPU than ten datagrams.
-	drainInterval = time.Millisecond
+	defaultReadInterval = time.Millisecond
 	// maxReadsPerBatch bounds the delay and size of one batch of Receive during a flood.
 	maxReadsPerBatch = 8
 	readBatchSize    = 32
@@ -52,7 +51,7 @@ func (r *receiver) run() {
 		packetCount, isDrained := 0, false
 		for readCount := 0; readCount < maxReadsPerBatch && !isDrained; readCount++ {
 			packets, err := r.socket.readBatch(readCount == 0)
-			if err != nil && sleepUnlessDone(r.lifetime, drainInterval) {
+			if err != nil && sleepUnlessDone(r.lifetime, r.config.ReadInterval) {
 				r.config.Logger.Debug("datagram receive failed", "error", err)
 			}
 			if readCount == 0 {
@@ -72,16 +71,16 @@ func (r *receiver) run() {
 			}
 		}
 		// Sleep only if the next datagram is likely to arrive meanwhile; otherwise block in the read.
-		if canBatchReads && isDrained && packetCount > 0 && r.now-waitStartTime < drainInterval/2 {
+		if canBatchReads && isDrained && packetCount > 0 && r.now-waitStartTime < r.config.ReadInterval/2 {
 			r.waitForNextSlot()
 		}
 		waitStartTime = r.getUptime()
 	}
 }
 
-// waitForNextSlot waits for at most drainInterval, which also bounds the delay of Close.
+// waitForNextSlot waits for at most Config.ReadInterval, which also bounds the delay of Close.
 func (r *receiver) waitForNextSlot() {
-	deadline := r.getUptime().Truncate(drainInterval) + drainInterval
+	deadline := r.getUptime().Truncate(r.config.ReadInterval) + r.config.ReadInterval
 	r.receiveTimer.setDeadline(deadline)
 	for r.getUptime() < deadline {
 		<-r.receiveTimer.expired

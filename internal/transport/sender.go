@@ -64,7 +64,7 @@ func newSender(t *Transport) *sender {
 	s := &sender{Transport: t, wake: make(chan struct{}, 1), outboxes: make([][classCount]outbox, len(t.peers)),
 		lastMessageID: uint16(rand.Uint32()), storage: make([]byte, 0, maxBatchBytes)}
 	if t.config.Link != nil {
-		s.wheel = &delayWheel{}
+		s.wheel = &delayWheel{slotDuration: t.config.ReadInterval}
 	}
 	return s
 }

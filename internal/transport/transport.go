@@ -8,6 +8,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type Config struct {
 	// MaxDatagramBytes limits outbound UDP payloads. Zero selects DefaultDatagramBytes.
 	// Peers can use different values. Probes lower it for each path that needs it.
 	MaxDatagramBytes int
+	// ReadInterval is the time between reads under load, by default 1 ms. A wake-up costs more CPU than ten datagrams.
+	ReadInterval time.Duration
 	// Link is nil in production.
 	Link Link
 	// OnStatusesSent is optional. The sender goroutine calls it when the last queued status has passed to the socket or to Link.
@@ -125,6 +128,7 @@ func Listen(config Config) (*Transport, error) {
 }
 
 func completeConfig(config *Config) error {
+	config.ReadInterval = cmp.Or(config.ReadInterval, defaultReadInterval)
 	if len(config.Peers) > 1<<16 || int(config.Self) >= len(config.Peers) {
 		return fmt.Errorf("transport: expected Self (%d) < len(Peers) (%d) <= 65536", config.Self, len(config.Peers))
 	}

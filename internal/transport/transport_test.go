@@ -208,7 +208,7 @@ func TestLinkDelaysDatagramsAndStreams(t *testing.T) {
 		startTime := time.Now()
 		sendPayloads(first, 1, createPayload(kind, 5000))
 		receiveMessages(t, second, 1)
-		if elapsed := time.Since(startTime); elapsed < delay-wheelSlotDuration/2 {
+		if elapsed := time.Since(startTime); elapsed < delay-defaultReadInterval/2 {
 			t.Errorf("kind %d arrived after %v, expected at least %v", kind, elapsed, delay)
 		}
 	}

@@ -3,8 +3,7 @@ package transport
 import "time"
 
 const (
-	wheelSlotDuration = drainInterval // one wake-up serves the receiver and the wheel
-	wheelSlotCount    = 12288         // longer delays are shortened to about 12 s
+	wheelSlotCount    = 12288 // longer delays are shortened to that many slots
 	maxWheelBytes     = 128 << 20
 	wheelChunkBytes   = 16 << 10
 	maxFreeWheelSlots = 256
@@ -16,12 +15,13 @@ type wheelSlot struct {
 	chunk     []byte // backs the most recent datagrams
 }
 
-// delayWheel delays datagrams for link emulation, rounded to the nearest wheelSlotDuration.
+// delayWheel delays datagrams for link emulation, rounded to the nearest slotDuration.
 type delayWheel struct {
-	slots       [wheelSlotCount]*wheelSlot
-	freeSlots   []*wheelSlot
-	nextTick    int64 // the first tick that is not released
-	queuedBytes int
+	slotDuration time.Duration // Config.ReadInterval, so that one wake-up serves the receiver and the wheel
+	slots        [wheelSlotCount]*wheelSlot
+	freeSlots    []*wheelSlot
+	nextTick     int64 // the first tick that is not released
+	queuedBytes  int
 }
 
 // addDatagram copies delayed into the wheel, unless the wheel is full.
@@ -30,9 +30,9 @@ func (w *delayWheel) addDatagram(now, delay time.Duration, delayed datagram) boo
 		return false
 	}
 	if w.queuedBytes == 0 {
-		w.nextTick = int64(now / wheelSlotDuration)
+		w.nextTick = int64(now / w.slotDuration)
 	}
-	tick := min(max(int64((now+delay+wheelSlotDuration/2)/wheelSlotDuration), w.nextTick), w.nextTick+wheelSlotCount-1)
+	tick := min(max(int64((now+delay+w.slotDuration/2)/w.slotDuration), w.nextTick), w.nextTick+wheelSlotCount-1)
 	slot := w.slots[tick%wheelSlotCount]
 	if slot == nil {
 		if last := len(w.freeSlots) - 1; last >= 0 {
@@ -54,7 +54,7 @@ func (w *delayWheel) addDatagram(now, delay time.Duration, delayed datagram) boo
 
 // releaseDue passes the datagrams that are due to write, which must not retain them.
 func (w *delayWheel) releaseDue(now time.Duration, write func([]datagram)) {
-	for ; w.queuedBytes > 0 && w.nextTick <= int64(now/wheelSlotDuration); w.nextTick++ {
+	for ; w.queuedBytes > 0 && w.nextTick <= int64(now/w.slotDuration); w.nextTick++ {
 		slot := w.slots[w.nextTick%wheelSlotCount]
 		if slot == nil {
 			continue
@@ -78,5 +78,5 @@ func (w *delayWheel) findNextRelease() time.Duration {
 	for w.slots[tick%wheelSlotCount] == nil && tick < w.nextTick+wheelSlotCount {
 		tick++
 	}
-	return time.Duration(tick) * wheelSlotDuration
+	return time.Duration(tick) * w.slotDuration
 }
