@@ -20,7 +20,10 @@ const (
 	substituteCount = 2
 )
 
-// listUnbalancedLanes returns none unless proposal.BalancesLanes is set.
+// canBalanceLanes holds with a partial sample: each lane then has its own relays, and an unused lane overfills the datagrams of the others.
+func canBalanceLanes(g *genesis.Genesis) bool { return g.Parameters.SampleSize < len(g.Validators) }
+
+// listUnbalancedLanes returns none unless proposal.BalancesLanes is set and canBalanceLanes holds.
 func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []int) {
 	entryCounts := make([]int, g.LaneCount)
 	for index := range proposal.Eligible {
@@ -33,7 +36,7 @@ func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []
 		}
 	}
 	median := slices.Sorted(slices.Values(entryCounts))[g.LaneCount/2]
-	if !proposal.BalancesLanes || median < minBalancedEntries {
+	if !proposal.BalancesLanes || !canBalanceLanes(g) || median < minBalancedEntries {
 		return nil
 	}
 	for laneIndex, count := range entryCounts {

@@ -34,6 +34,11 @@ func TestOnlyLanesFarFromABusyMedianAreUnbalanced(t *testing.T) {
 	require.Empty(t, listUnbalancedLanes(f.genesis, proposal), "a stored proposal of an earlier version keeps its snapshot")
 }
 
+func TestFaultyLeaderCannotBalanceTheLanesOfASmallNetwork(t *testing.T) {
+	f := newFixture(t, 128, 2)
+	require.Empty(t, listUnbalancedLanes(f.genesis, f.buildLoadedProposal(0, 1800)))
+}
+
 func TestUnbalancedLaneGetsTwoSubstitutesInATerm(t *testing.T) {
 	const unbalancedLane, termCount = 3, 3
 	f := newFixture(t, 2000, 8)

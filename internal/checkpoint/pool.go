@@ -140,8 +140,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		proposal, err := recountDraft(g, draft)
 		if err == nil {
 			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
-			// With a partial sample, each lane has its own relays, and an unused lane overfills the datagrams of the others.
-			draft.BalancesLanes = g.Parameters.SampleSize < len(g.Validators)
+			draft.BalancesLanes = canBalanceLanes(g)
 			draft.AggregateSignatures(g.NetworkID, c.config.Keyring)
 			// Decoding gives the leader exactly the Proposal that every other validator computes.
 			proposal, err = DecodeProposal(g, c.config.Cache, draft.encodeWithBatchIfItFits(g, invalidBatch))
