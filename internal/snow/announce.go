@@ -26,10 +26,11 @@ const (
 	floodedLaneBytes = 24
 	// minRefreshBytes is what a refresh spends on copies even if the rest of it exceeds the target size.
 	minRefreshBytes = 4 * ChainHashSize
-	// A claim with exceptions adds about runBits to the runs. The other two are the usual sizes of a header and a section's prefix.
-	runBits      = 8
-	headerBytes  = 22
-	sectionBytes = 3
+	// A claim with exceptions adds about runBits to the runs. The others are the usual sizes of a header and of a section's fields.
+	runBits             = 8
+	headerBytes         = 22
+	sectionBytes        = 3
+	lockCorrectionBytes = 2
 )
 
 // listedClaim is the claim of a batch with exceptions, and its position in a status.
@@ -56,6 +57,11 @@ func (v *Voter) isActive(batch *batchState) bool {
 	}
 }
 
+// needsSection also holds for a batch whose claim is no longer repeated, because reads rely on the repetition of its lock.
+func (v *Voter) needsSection(batch *batchState) bool {
+	return v.isActive(batch) || (v.tick-batch.changedTick <= RepeatTicks && len(batch.Payments) > 0)
+}
+
 // BuildStatus returns this tick's status, with header. The caller sends it, because later ones build on it.
 //
 // Receivers keep earlier answers, so a status covers only the lanes with an active batch, and omits the inactive
@@ -70,7 +76,7 @@ func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
 	for _, epoch := range v.epochs {
 		for laneIndex := range epoch.lanes {
 			chain := &epoch.lanes[laneIndex]
-			if epoch.isCertified || len(chain.batches) == 0 || (!isRefresh && !slices.ContainsFunc(chain.batches, v.isActive)) {
+			if epoch.isCertified || len(chain.batches) == 0 || (!isRefresh && !slices.ContainsFunc(chain.batches, v.needsSection)) {
 				continue
 			}
 			claims := v.buildClaims(chain, isRefresh, &lanes[laneIndex])
@@ -93,13 +99,18 @@ func (v *Voter) BuildStatus(header StatusHeader, targetBytes int) *Status {
 			freeBytes -= ChainHashSize
 		}
 		v.encoded = encodeClaims(v.encoded, section.Claims)
-		freeBytes -= sectionBytes + len(v.encoded)
+		if freeBytes -= sectionBytes + len(v.encoded); v.computeLockCorrection(chain, section.Claims) != 0 {
+			freeBytes -= lockCorrectionBytes
+		}
 	}
 	if v.requiredStatusBytes = targetBytes - freeBytes; isRefresh {
 		freeBytes = max(freeBytes, minRefreshBytes)
 	}
 	status := &Status{StatusHeader: header, Lanes: sections}
 	v.includeCopies(status, chains, lanes, freeBytes)
+	for index, chain := range chains {
+		sections[index].LockCorrection = v.computeLockCorrection(chain, sections[index].Claims)
+	}
 	return status
 }
 

@@ -72,9 +72,11 @@ func TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff(t *testing.T)
 	f := newFixture(t)
 	f.addLosingBatch(0, 2)
 	f.deliverAnswers(10, f.epochs[1].batches[0].Batch, testBeta, Exception{Index: 1, Confidence: None})
-	for age := range exceptionRepeatTicks + 2 {
-		if isListed := len(f.BuildStatus(StatusHeader{}, 900).Lanes) > 0; isListed != (age <= exceptionRepeatTicks) {
-			t.Fatalf("%d ticks after the decision, the batch has isListed %t", age, isListed)
+	for age := range RepeatTicks + 2 {
+		sections := f.BuildStatus(StatusHeader{}, 900).Lanes
+		hasSection := len(sections) > 0
+		if isListed := hasSection && sections[0].Claims[0].Confidence != None; isListed != (age <= exceptionRepeatTicks) || hasSection != (age <= RepeatTicks) {
+			t.Fatalf("%d ticks after the decision, the batch has isListed %t and hasSection %t", age, isListed, hasSection)
 		}
 		f.Step()
 	}

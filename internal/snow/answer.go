@@ -52,15 +52,17 @@ func (v *Voter) groupSections(status queuedStatus, reader wire.Reader) {
 	for remaining := len(v.epochs) * v.config.LaneCount; remaining > 0 && reader.CountRemaining() > 0; remaining-- {
 		parsed.read(&reader, status.applied)
 		epoch := v.findEpoch(parsed.epoch)
-		if reader.HasFailed() || epoch == nil || epoch.isCertified || parsed.lane >= len(epoch.lanes) {
+		if reader.HasFailed() || epoch == nil || parsed.lane >= len(epoch.lanes) {
 			continue
 		}
 		// R1: only the epoch's sample counts.
 		if position, isMember := epoch.sample.FindPosition(status.from); isMember {
 			chain := &epoch.lanes[parsed.lane]
-			chain.groupSection(position, &parsed)
+			if !epoch.isCertified { // Its locks still matter to reads until its checkpoint is applied.
+				chain.groupSection(position, &parsed)
+			}
 			if member := &chain.members[position]; parsed.length > int(member.boundLength) {
-				v.recordLocks(member, &parsed, status.isRefresh)
+				v.recordLocks(member, &parsed)
 			}
 		}
 	}

@@ -13,16 +13,37 @@ import (
 // So if this validator holds every batch that alpha members had locked at some time, it holds every entry that was
 // decided by then: that time is *covered*. Times are durations since an origin that the caller chooses.
 
-// recordLocks notes the longest chain in which a section can hide a lock. In a refresh, a batch
-// without a claim can be a decided one whose exceptions did not fit.
-func (v *Voter) recordLocks(member *memberState, parsed *section, isRefresh bool) {
-	reader := newBitReader(parsed.claims)
+// recordLocks notes the chain length up to the last entry that the sender of a section has locked.
+func (v *Voter) recordLocks(member *memberState, parsed *section) {
+	reader, claimedLength := newBitReader(parsed.claims), 0
 	v.runs = reader.readRuns(v.runs[:0], parsed.length)
 	for _, next := range v.runs {
-		if int(next.confidence) >= v.config.Parameters.LockConfidence || (isRefresh && next.confidence == None) {
-			member.lockedLength = max(member.lockedLength, uint16(min(next.end, parsed.length)))
+		if v.isLock(next.confidence) {
+			claimedLength = min(next.end, parsed.length)
 		}
 	}
+	member.lockedLength = uint16(max(int(member.lockedLength), min(claimedLength+parsed.lockCorrection, parsed.length)))
+}
+
+// computeLockCorrection returns LaneStatus.LockCorrection for claims about chain.
+func (v *Voter) computeLockCorrection(chain *laneState, claims []Claim) int {
+	lockedLength, claimedLength := len(claims), len(claims)
+	for lockedLength > 0 && !v.hasLock(chain.batches[lockedLength-1]) {
+		lockedLength--
+	}
+	for claimedLength > 0 && !v.isLock(claims[claimedLength-1].Confidence) {
+		claimedLength--
+	}
+	return lockedLength - claimedLength
+}
+
+func (v *Voter) isLock(confidence Confidence) bool {
+	return int(confidence) >= v.config.Parameters.LockConfidence
+}
+
+func (v *Voter) hasLock(batch *batchState) bool {
+	return (v.isLock(batch.confidence) && len(batch.Payments) > 0) ||
+		slices.ContainsFunc(batch.entries, func(entry *entryState) bool { return v.isLock(entry.confidence) })
 }
 
 // memberCoverage follows one member's locks. Only a chain hash shows that a lock is on this validator's batch and not on a

@@ -27,11 +27,10 @@ type inbox struct {
 func (i *inbox) resetBounds() { i.missingCount, i.decisionMissingCount = 0, 0 }
 
 type queuedStatus struct {
-	applied   uint64
-	end       int // in inbox.sections
-	from      protocol.ValidatorIndex
-	isRefresh bool
-	salt      Salt
+	applied uint64
+	end     int // in inbox.sections
+	from    protocol.ValidatorIndex
+	salt    Salt
 }
 
 // CountStatus makes the answers in a status message part of every later tally, and returns its header.
@@ -44,7 +43,7 @@ func (v *Voter) CountStatus(from protocol.ValidatorIndex, message []byte) (Statu
 	}
 	if inbox := &v.inbox; reader.CountRemaining() > 0 {
 		inbox.sections = append(inbox.sections, reader.ReadRemaining()...)
-		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from, isRefresh: header.IsRefresh, salt: header.Salt})
+		inbox.statuses = append(inbox.statuses, queuedStatus{applied: header.Applied, end: len(inbox.sections), from: from, salt: header.Salt})
 		inbox.missingCount, inbox.decisionMissingCount = inbox.missingCount-1, inbox.decisionMissingCount-1
 		if len(inbox.sections) >= maxInboxBytes || len(inbox.statuses) == maxInboxStatusCount {
 			v.countInbox()

@@ -12,6 +12,7 @@ import (
 // the salt (12 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
+//	uvarints  0 and the zigzag-encoded LockCorrection, unless that is 0
 //	uvarint   the chain length, at least 1
 //	12 bytes  the salted chain hash at that length, unless it is omitted
 //	bytes     the claims, as claims.go describes
@@ -53,6 +54,9 @@ type LaneStatus struct {
 	// OmitsHash leaves the claims bound by the sender's earlier chain hashes only.
 	OmitsHash bool
 	Claims    []Claim // one for each batch of the chain
+	// LockCorrection is the chain length up to the sender's last locked entry, less that up to the last of Claims
+	// with the lock confidence. They differ because of omitted claims, exceptions and empty batches.
+	LockCorrection int
 }
 
 // Status is a validator's answer to every lease.
@@ -79,7 +83,10 @@ func (s *Status) Encode() []byte {
 		if section.OmitsHash {
 			tag, chainHash = tag|omitsHashFlag, nil
 		}
-		message = append(wire.AppendUvarint(append(message, tag), len(section.Claims)), chainHash...)
+		if message = append(message, tag); section.LockCorrection != 0 {
+			message = binary.AppendVarint(append(message, 0), int64(section.LockCorrection))
+		}
+		message = append(wire.AppendUvarint(message, len(section.Claims)), chainHash...)
 		claims = encodeClaims(claims, section.Claims)
 		message = wire.AppendBytes(message, claims)
 	}
@@ -94,6 +101,8 @@ type section struct {
 	chainHash []byte // nil if it is omitted
 	salt      Salt   // of the status
 	claims    []byte
+
+	lockCorrection int
 }
 
 func readStatusHeader(reader *wire.Reader) StatusHeader {
@@ -117,8 +126,11 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 func (s *section) read(reader *wire.Reader, applied uint64) {
 	tag := reader.ReadUint8()
 	s.epoch, s.lane, s.chainHash = applied+1+uint64(tag/openEpochFlag), int(tag%omitsHashFlag), nil
-	if s.length = reader.ReadInt(lane.MaxHeight); s.length == 0 {
-		reader.Fail()
+	if s.length, s.lockCorrection = reader.ReadInt(lane.MaxHeight), 0; s.length == 0 {
+		zigzag := reader.ReadInt(2 * lane.MaxHeight)
+		if s.lockCorrection, s.length = zigzag>>1^-(zigzag&1), reader.ReadInt(lane.MaxHeight); zigzag == 0 || s.length == 0 {
+			reader.Fail()
+		}
 	}
 	if tag&omitsHashFlag == 0 {
 		s.chainHash = reader.ReadFixed(ChainHashSize)
@@ -138,7 +150,7 @@ func DecodeStatus(message []byte) (*Status, error) {
 		if parsed.read(&reader, status.Applied); reader.HasFailed() || len(status.Lanes) == 2*lane.MaxLaneCount {
 			return nil, wire.ErrMalformed
 		}
-		decoded := LaneStatus{Epoch: parsed.epoch, Lane: parsed.lane, OmitsHash: parsed.chainHash == nil}
+		decoded := LaneStatus{Epoch: parsed.epoch, Lane: parsed.lane, OmitsHash: parsed.chainHash == nil, LockCorrection: parsed.lockCorrection}
 		copy(decoded.ChainHash[:], parsed.chainHash)
 		var isValid bool
 		if decoded.Claims, isValid = decodeClaims(parsed.claims, parsed.length); !isValid {
