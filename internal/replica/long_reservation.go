@@ -17,7 +17,7 @@ import (
 //
 // These reservations outlive the records of the write-ahead log, so the Store holds all of them in one file:
 //
-//	for each validator with a reservation: index, last epoch, start time, signature
+//	lostEpoch; for each validator with a reservation: index, last epoch, start time, signature
 const (
 	// validatorsPerRenewalEpoch gives 8 datagrams a second at any size: n requests and n acks in n/8 checkpoints of 2 s.
 	validatorsPerRenewalEpoch, minRenewalPeriod = 8, 16
@@ -31,6 +31,8 @@ const (
 
 type longReservationState struct {
 	isEnabled bool
+	// lostEpoch is above every reservation that this validator can have acked before a rollback that the stale test missed.
+	lostEpoch uint64
 	// startMillis is that of this start's reservations, or 0 before the first.
 	startMillis uint64
 	// saved is this validator's newest durable reservation of this start, and ackCount counts the true elements of hasAcked.
@@ -62,7 +64,8 @@ func (r *Replica) countLongEpochs() uint64 {
 func (r *Replica) initializeLongReservations() error {
 	state := &r.restart.reservations
 	state.long = longReservationState{isEnabled: true, hasAcked: make([]bool, len(r.peers)), isUnacked: make([]bool, len(r.peers))}
-	if err := decodeReservations(r.config.Reservations, state.logged); err != nil {
+	var err error
+	if state.long.lostEpoch, err = decodeReservations(r.config.Reservations, state.logged); err != nil {
 		return fmt.Errorf("restore the reservations: %w", err)
 	}
 	if r.config.Reservations = nil; r.config.HasStoppedCleanly {
@@ -71,7 +74,16 @@ func (r *Replica) initializeLongReservations() error {
 	return nil
 }
 
-func encodeReservations(reservations []reservation) (encoded []byte) {
+// claimLostAcks runs when a disk passes the stale test. After a crash it can be an image that lacks the last acks of that start.
+// Their highest certificate was within that start's reservation, and at most one above the present one.
+func (r *Replica) claimLostAcks() {
+	if state, ownEpoch := &r.restart.reservations.long, r.getOwnReservedEpoch(); state.isEnabled && !r.config.HasStoppedCleanly && ownEpoch > 0 {
+		state.lostEpoch = max(state.lostEpoch, min(ownEpoch, r.catchUp.highestNumber+1)+r.countLongEpochs()+2)
+	}
+}
+
+func encodeReservations(lostEpoch uint64, reservations []reservation) []byte {
+	encoded := wire.AppendUvarint(nil, lostEpoch)
 	for index := range reservations {
 		if reservations[index].lastEpoch > 0 {
 			encoded = reservations[index].appendTo(wire.AppendUvarint(encoded, index))
@@ -80,15 +92,18 @@ func encodeReservations(reservations []reservation) (encoded []byte) {
 	return encoded
 }
 
-func decodeReservations(encoded []byte, reservations []reservation) error {
+func decodeReservations(encoded []byte, reservations []reservation) (lostEpoch uint64, _ error) {
 	reader := wire.NewReader(encoded)
+	if len(encoded) > 0 {
+		lostEpoch = reader.ReadUvarint()
+	}
 	for range reservations {
 		if reader.CountRemaining() > 0 {
 			index := reader.ReadInt(len(reservations) - 1)
 			reservations[index] = readReservation(&reader)
 		}
 	}
-	return reader.Finish()
+	return lostEpoch, reader.Finish()
 }
 
 // tickLongReservation makes no reservation for a stale disk: only after the normal path is a new one later than all that it has lost.
@@ -127,7 +142,7 @@ func (r *Replica) saveReservations(now time.Time) {
 		state.isUnacked[peer] = false
 	}
 	state.unacked, state.isDirty, state.isUrgent, state.isSaving = nil, false, false, true
-	store, encoded := r.config.Store, encodeReservations(logged)
+	store, encoded := r.config.Store, encodeReservations(state.lostEpoch, logged)
 	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		err := store.SaveReservations(encoded)
 		return func(now time.Time) {
@@ -174,9 +189,10 @@ func (r *Replica) requestAcks(now time.Time) {
 }
 
 // handleLongReservation accepts at most one epoch beyond a new one of its own. That bounds what a lost disk can have acked.
+// A stale disk acks nothing: it makes no reservation, so no peer could show this start to an image that replaces the disk.
 func (r *Replica) handleLongReservation(from protocol.ValidatorIndex, received reservation) {
 	state, logged := &r.restart.reservations.long, &r.restart.reservations.logged[from]
-	if received.lastEpoch > r.catchUp.highestNumber+r.countLongEpochs()+1 {
+	if r.restart.isStale || received.lastEpoch > r.catchUp.highestNumber+r.countLongEpochs()+1 {
 		return
 	}
 	if received.isLaterThan(logged) {

@@ -148,7 +148,8 @@ func TestEachStartNeedsAQuorumOfDurableLongReservations(t *testing.T) {
 
 func (n *testNetwork) readStoredReservation(holder, validator protocol.ValidatorIndex) reservation {
 	stored := make([]reservation, len(n.replicas))
-	require.NoError(n.t, decodeReservations(n.disks[holder].reservations, stored))
+	_, err := decodeReservations(n.disks[holder].reservations, stored)
+	require.NoError(n.t, err)
 	return stored[validator]
 }
 
@@ -194,4 +195,61 @@ func TestRenewalsCostAtMostEightDatagramsASecond(t *testing.T) {
 		require.LessOrEqual(t, n.now.Sub(startTime), testTiming.EpochInterval, "no checkpoint waits for a renewal")
 	}
 	require.InDelta(t, 4*2*6, messageCount, 2*6)
+}
+
+// Validator 1 acks a reservation of validator 0 and is rolled back. If it then passes the stale test, its replies must not
+// let a rolled-back validator 0 pass as well.
+func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isStopped          bool
+		lagCheckpointCount uint64
+	}{
+		"image of a running validator, at once":                        {},
+		"image of a running validator, after its reservation ends":     {lagCheckpointCount: renewalMarginCount + 6},
+		"image of a stopped validator, after a start on an empty disk": {isStopped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startLongTestNetwork(t, 3)
+			for n.replicas[1].header.Number < 27 {
+				n.waitForCheckpoint(1, n.replicas[1].header.Number+1)
+			}
+			if testCase.isStopped {
+				n.stopValidator(1)
+			}
+			image := n.disks[1].copyAfterPowerLoss()
+			if testCase.isStopped {
+				n.disks[1] = &testDisk{isStale: true}
+				n.startValidator(1)
+				n.runFor(time.Second)
+			}
+			var ackedEpoch uint64
+			n.isLost = func(next delivery) bool {
+				if wire.Kind(next.payload[0]) == wire.KindReservationAck && next.from == 1 && next.to == 0 {
+					ackedEpoch = new(wire.NewReader(next.payload[1:])).ReadUvarint()
+				}
+				return false
+			}
+			n.stopValidator(0)
+			n.startValidator(0)
+			n.runFor(time.Second)
+			require.True(t, ackedEpoch > 0 || testCase.isStopped)
+			n.replicas[1], n.disks[1] = nil, image
+			n.isLost = func(next delivery) bool {
+				return wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && next.to == 1
+			}
+			for range testCase.lagCheckpointCount {
+				n.waitForCheckpoint(2, n.replicas[2].header.Number+1)
+			}
+			for range 2 { // The claim outlasts a clean stop.
+				machine := n.startValidator(1)
+				n.runFor(time.Second)
+				require.True(t, machine.restart.canStore && !machine.restart.isStale, "%+v", machine.GetStatus())
+				require.True(t, ackedEpoch == 0 || ackedEpoch >= machine.catchUp.highestNumber, "the reservation is live")
+				require.Greater(t, machine.getReservedEpoch(0), ackedEpoch)
+				n.waitUntil("validator 1 to vote", machine.isReady)
+				n.stopValidator(1)
+			}
+		})
+	}
 }

@@ -80,7 +80,7 @@ func (r *Replica) getReservedEpoch(validator protocol.ValidatorIndex) uint64 {
 	if state.long.isEnabled {
 		lostCount = r.countLongEpochs() // one above the last epoch of any lost reservation
 	}
-	return max(state.logged[validator].lastEpoch, r.config.RecoveredNumber+lostCount)
+	return max(state.logged[validator].lastEpoch, r.config.RecoveredNumber+lostCount, state.long.lostEpoch)
 }
 
 func (r *Replica) getOwnReservedEpoch() uint64 {

@@ -184,6 +184,7 @@ func (r *Replica) tickFollower(now time.Time) {
 			r.writeStaleMark(true)
 			return
 		}
+		r.claimLostAcks()
 		state.canStore = true
 		r.applyNextBundle()
 	}

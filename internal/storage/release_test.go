@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,9 +52,11 @@ func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
 	require.NoError(t, err)
 	network, err := genesis.Decode(encoded)
 	require.NoError(t, err)
+	// That release wrote the metadata before its first checkpoint. With the time of the extraction, the directory is a copy.
+	require.NoError(t, os.Chtimes(filepath.Join(directory, "data", "metadata"), time.Time{}, time.Unix(1, 0)))
 	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
 	header := recovery.State.GetHeader()
-	require.True(t, recovery.IsStale, "the extracted files are a copy")
+	require.False(t, recovery.IsStale)
 	require.Equal(t, "a6e3af26befbbd10630212697022010a557763e22467d91e93bd82609a6dd662", payment.Hash(header.ComputeRoot()).String())
 	_, _, isKnown := store.FindSpend(payment.Coin{Payer: recovery.State.GetKey(2)})
 	require.True(t, isKnown)
