@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -24,7 +25,8 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 	})
 	f.hasShortEpochs = true
 	finalBody, _, _ := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
-	rivalBody, rivalID := f.signPayment(0, newTestPayment(0, 2, 350))
+	rivalBody, rivalID := f.signPayment(0, newTestPayment(0, 1, 351))
+	otherPayee, _ := deriveWalletKey(0).Sign(f.Genesis.NetworkID, newTestPayment(0, 2, 350))
 	voided, _ := deriveWalletKey(3).Sign(f.Genesis.NetworkID, newTestPayment(0, 1, 1<<50))
 	voidBody, err := json.Marshal(payment.NewUnpayableVoid(&voided))
 	require.NoError(t, err)
@@ -53,4 +55,17 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 		require.Contains(t, result.stdout, `"evidence": "receipt"`)
 	}
 	require.Equal(t, "refused", f.getPayment(0, rivalID, 0).Status)
+
+	// Only the payer learns of its payment to another payee.
+	var response payment.Response
+	require.Equal(t, http.StatusAccepted, f.sendRequest("POST", f.urls[0]+"/v1/payments?wait_ms=5000", otherPayee.AppendJSON(nil), &response))
+	require.Equal(t, payment.Response{PaymentID: otherPayee.ComputeID(f.Genesis.NetworkID), IsForgotten: true}, response)
+	path := filepath.Join(t.TempDir(), "payment.json")
+	require.NoError(t, os.WriteFile(path, otherPayee.AppendJSON(nil), 0o600))
+	for wallet, exitCode := range map[string]int{"0": cli.ExitRefused, "2": cli.ExitUnknown} {
+		keyPath := filepath.Join(t.TempDir(), "wallet.key")
+		require.Zero(t, runVoltra(t, "key", "create", keyPath, "--test-wallet", wallet).exitCode)
+		result := runVoltra(t, "payment", "cancel", path, "--key", keyPath, "--timeout", "3s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
+		require.Equal(t, exitCode, result.exitCode, "wallet %s: %+v", wallet, result)
+	}
 }

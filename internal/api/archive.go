@@ -120,7 +120,8 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 
 // findArchivedOutcome replaces outcome if the archive knows what has spent the coin, which the attestors can have forgotten.
 // It returns the rival of a refused payment. The proof is the receipt of the payment or of that rival.
-func (s *Server) findArchivedOutcome(ctx context.Context, submitted *lane.Payment, outcome *payment.Outcome) (rival *payment.Rival) {
+// A rival is a row of the payer's history, so one to a third party is shown only for a void that the payer has signed.
+func (s *Server) findArchivedOutcome(ctx context.Context, submitted *lane.Payment, void *payment.Void, outcome *payment.Outcome) (rival *payment.Rival) {
 	if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
 		*outcome = newFinalOutcome(submitted.ID, epoch)
 		return nil
@@ -141,6 +142,8 @@ func (s *Server) findArchivedOutcome(ctx context.Context, submitted *lane.Paymen
 		return nil
 	case spend == submitted.Payment: // The index by ID is still being migrated.
 		*outcome = newFinalOutcome(submitted.ID, epoch)
+		return nil
+	case !spend.IsVoid() && spend.Payee != submitted.Payee && (void == nil || void.Authority != payment.AuthorityPayer):
 		return nil
 	}
 	*outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}

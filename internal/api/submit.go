@@ -146,7 +146,7 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	var rival *payment.Rival
 	isUnattested := reply.Outcome.Reason == payment.ReasonConflict && len(input.attestors) > 0 && reply.Attestations == nil
 	if reply.IsForgotten || isUnattested {
-		rival = s.findArchivedOutcome(ctx, &submitted, &reply.Outcome)
+		rival = s.findArchivedOutcome(ctx, &submitted, input.void, &reply.Outcome)
 	}
 	response := newResponse(reply.Outcome)
 	if response.Status == payment.StatusPending {
