@@ -46,6 +46,9 @@ type queuedVoid struct {
 	gateway  protocol.ValidatorIndex
 	queuedAt time.Time
 	priority Priority
+	// hasWitness is computed once, because a faulty gateway can fill the queue with voids that are never selected.
+	// An honest one forwards its void again.
+	hasWitness, isWitnessChecked bool
 }
 
 // NewVoidBatcher returns a VoidBatcher that shares its chains with payments.
@@ -106,7 +109,10 @@ func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payme
 			}
 			b.isVerifying = false
 			var voids []payment.Void
-			for _, queued := range b.selectVoids(target, selected) { // Rivals can have arrived during the job.
+			for _, queued := range selected {
+				queued.isWitnessChecked = false
+			}
+			for _, queued := range b.selectVoids(target, selected) { // Rivals and credits can have arrived during the job.
 				void := queued.Void
 				if !b.needsWitness(target, queued) || b.guard.AddWitness(&void) {
 					voids, packed.byCoin[queued.entry.GetCoin()] = append(voids, void), queued
@@ -150,6 +156,13 @@ func (b *VoidBatcher) needsWitness(target Target, queued *queuedVoid) bool {
 	return queued.Authority == payment.AuthorityUnpayable && target.Epoch > b.chains.getClosingEpoch()
 }
 
+func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
+	if void := queued.Void; !queued.isWitnessChecked {
+		queued.hasWitness, queued.isWitnessChecked = b.guard.AddWitness(&void), true
+	}
+	return queued.hasWitness
+}
+
 // needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
 func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	entry, tracker := &queued.entry, b.config.Tracker
@@ -159,7 +172,7 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
 		return false
 	}
-	if void := queued.Void; b.needsWitness(target, queued) && !b.guard.AddWitness(&void) {
+	if b.needsWitness(target, queued) && !b.checkWitness(queued) {
 		return false
 	}
 	// Validators end a lane that holds two rivals.

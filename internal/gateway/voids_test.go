@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
@@ -108,4 +109,20 @@ func TestVoidBatcherSkipsACoinThatThePaymentBatcherIsVerifying(t *testing.T) {
 	payments.Pack(f.now, target, 1, func(_ time.Time, selected []lane.Payment) { entryCount += len(selected) })
 	f.runJobs()
 	require.Equal(t, 1, entryCount)
+}
+
+// A witness costs up to 64 lookups and a hash, and a void that is not selected has no signature check.
+func TestVoidBatcherComputesOneWitnessForAVoidThatWaits(t *testing.T) {
+	for _, canWitness := range []bool{false, true} {
+		f, witnessCount := newFixture(t), 0
+		guard := finality.NewVoidGuard(f.config.Tracker, func() bool { witnessCount++; return canWitness })
+		batcher := NewVoidBatcher(f.config, NewBatcher(f.config), guard)
+		void := payment.NewUnpayableVoid(&f.createPayment(1, setSequence(100)).Signed)
+		void.Target.Amount = genesis.TestWalletBalance + 1
+		batcher.HandleForward(f.now, 1, EncodeVoidForward(&void))
+		for range 10 {
+			batcher.Pack(Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 100}}, nil)
+		}
+		require.Equal(t, 1, witnessCount)
+	}
 }
