@@ -151,6 +151,7 @@ var mutations = []mutation{
 	{"R12 an archive takes an extract with other payments", "archive/repair.go", "", ".GetRoot() != header.PaymentsRoot {", ".GetRoot() != header.PaymentsRoot && false {"},
 	{"R12 the root omits the schedule", "ledger/header.go", "", "h.Encode()...))", "h.Encode()[:headerFixedSize]...))"},
 	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
+	{"R12 a leader balances the lanes of a small network", "checkpoint/balance.go", "", "!canBalanceLanes(g) || ", ""},
 	{"R12 a stored proposal balances the lanes", "checkpoint/balance.go", "", "!proposal.BalancesLanes || ", ""},
 
 	{"R6 a payment is its own rival", "../payment/api.go", "../client", "if spend == *refused {", "if false {"},
@@ -165,6 +166,9 @@ var mutations = []mutation{
 	{"R13 a read ignores the batches of a checkpoint lock", "replica/freshness.go", "", " && r.coordinator.HoldsLockedBatches()", ""},
 	{"R13 a read ignores missing batches", "snow/coverage.go", "replica", " && e.isAwaitedBound(position)", ""},
 	{"R13 a read trusts a lock without a chain hash", "snow/answer.go", "replica", "parsed.length > int(member.boundLength) {", "parsed.length > len(chain.batches) || member.forkLength != 0 {"},
+	{"R13 a read ignores the locks that claims omit", "snow/coverage.go", "", "claimedLength+parsed.lockCorrection", "claimedLength"},
+	{"R13 a lock with exceptions is repeated once", "snow/announce.go", "", "chain.batches, v.needsSection)", "chain.batches, v.isActive)"},
+	{"R13 a read ignores the locks of a certified epoch", "snow/answer.go", "", "epoch == nil || ", "epoch == nil || epoch.isCertified || "},
 	{"R13 a read ignores an opposed entry", "snow/coverage.go", "replica", " || batch.entries[position].isOpposed", ""},
 	{"R13 a read ignores a payable blocked entry", "finality/dependents.go", "replica", " && !t.IsUnpayable(spend) {", " && false {"},
 	{"R13 a read ignores an entry behind a later spend", "finality/tracker.go", "replica", "return spend.Sequence >= payer.NextSequence+laterSpendCount", "return false"},
