@@ -24,7 +24,7 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 2
+	metadataVersion  = 3 // It has the fields of version 2, whose logs hold no witness and no proposal version above 4.
 	walName          = "wal"
 	logName          = "log"
 	maxMetadataBytes = 4096
@@ -78,14 +78,14 @@ func decodeMetadata(encoded []byte) (metadata, error) {
 	}
 	reader := wire.NewReader(encoded[len(metadataMagic):end])
 	version := reader.ReadUint8()
-	if version != 1 && version != metadataVersion {
+	if version < 1 || version > metadataVersion {
 		return metadata{}, fmt.Errorf("data directory: %w %d, expected 1 to %d", disk.ErrVersion, version, metadataVersion)
 	}
 	var decoded metadata
 	reader.ReadInto(decoded.network[:])
 	decoded.self = protocol.ValidatorIndex(reader.ReadInt(1<<16 - 1))
 	decoded.isStale, decoded.isVouched = reader.ReadBool(), reader.ReadBool()
-	if version == metadataVersion {
+	if version >= 2 {
 		for _, field := range decoded.listVersion2Fields() {
 			*field = reader.ReadUvarint()
 		}

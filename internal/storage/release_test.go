@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/internal/wire"
@@ -76,4 +78,36 @@ func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
 		}
 	}
 	require.Contains(t, loggedIDs, "915f7fe73bd5b5e91f0c7f061f147bd169f91f92df42bc43ba4c3d65294953d7")
+}
+
+// A release whose voids have no witness wrote the directory. Its log holds a cancellation and an unfunded payment's void. It was killed just
+// after a cancellation in epoch 6 and a final payment in epoch 7. The expected root is the answer of another validator of that release.
+func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
+	directory := extractFiles(t, "../../testdata/data-directory-version-2.tar.gz")
+	encoded, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
+	require.NoError(t, err)
+	network, err := genesis.Decode(encoded)
+	require.NoError(t, err)
+	require.NoError(t, storage.Vouch(filepath.Join(directory, "data")), "the extracted files are a copy")
+	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
+	require.False(t, recovery.IsStale)
+	require.Equal(t, "49fb2c422abaa6aefd143be446575d5aee90b60cd887d2e3210215ad421e6dac", payment.Hash(recovery.State.GetHeader().ComputeRoot()).String())
+	for _, voidedPayer := range []uint32{1, 2} {
+		require.Equal(t, ledger.Account{Balance: genesis.TestWalletBalance, NextSequence: 1}, recovery.State.GetAccount(voidedPayer))
+	}
+
+	restored, err := replica.New(time.Unix(1, 0), replica.Config{
+		Genesis: network, Keyring: keyringtest.PlainKeyring(0), Ledger: recovery.State, Store: store, Timing: replica.GetDefaultTiming(network.Parameters.SampleSize),
+		MaxMessageBytes: 1400, Certificate: recovery.Certificate, Records: recovery.Records,
+	})
+	require.NoError(t, err)
+	for wallet, expected := range map[uint32]ledger.Account{0: {Balance: genesis.TestWalletBalance - 500, NextSequence: 2}, 3: {Balance: genesis.TestWalletBalance, NextSequence: 1}} {
+		account, _ := restored.GetAccount(recovery.State.GetKey(wallet))
+		require.Equal(t, expected, account, "the write-ahead log has a decision about wallet %d", wallet)
+	}
+
+	// That release takes a witness or a later proposal version for damage, and would truncate the log.
+	migrated, err := os.ReadFile(filepath.Join(directory, "data", "metadata"))
+	require.NoError(t, err)
+	require.Equal(t, "VLTRDIR\x03", string(migrated[:8]))
 }
