@@ -181,7 +181,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 			status.Diagnosis = diagnosis
 		}
 	}
-	if !isStarting {
+	if !isStarting && current.State != replica.StateSyncing { // A validator that is behind gets no statuses.
 		limitFaultMargin(&status, h.identity.Genesis.Parameters)
 	}
 	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
 )
@@ -45,5 +48,20 @@ func TestValidatorWithSlowPaymentsIsNotHealthy(t *testing.T) {
 			State: replica.StateVoting, IsReady: true, ContactDuration: time.Minute, Lateness: gateway.Lateness{PaymentCount: 100, LateCount: lateCount},
 		})
 		require.Equal(t, expectedCode, h.getStatus(now).Diagnosis.Code)
+	}
+}
+
+// A validator that is far behind gets no statuses, which says nothing about the others.
+func TestSyncingValidatorTakesItsFaultMarginFromProbes(t *testing.T) {
+	for state, expectedMargin := range map[replica.State]int{replica.StateSyncing: 1, replica.StateFollowing: -4} {
+		now := time.Now()
+		network := &genesis.Genesis{Parameters: params.Parameters{ValidatorCount: 5, SampleSize: 5, Quorum: 4}}
+		h := newHealth(now, &Identity{Genesis: network}, slog.New(slog.DiscardHandler))
+		h.getReport = func() transport.Report {
+			return transport.Report{Paths: slices.Repeat([]transport.PathReport{{IsAnswering: true}}, 5)}
+		}
+		h.recordReplicaStart(now.Add(time.Second), &ledger.Header{})
+		h.setStatus(now.Add(time.Minute), replica.Status{State: state, ContactDuration: time.Minute})
+		require.Equal(t, expectedMargin, h.getStatus(now.Add(time.Minute)).Connectivity.FaultMargin, state)
 	}
 }
