@@ -346,3 +346,65 @@ The lab has no mode for the second and third findings.
 - **The cap of 20 s on a slow fsync** applies only above `slow-disk,amount=1000`. Random faults reach 201, and the one test with 10,000 keeps its fsyncs of 10 to 30 s. Nothing was lost.
 - `TestBudgetIsRenewedOncePerPeriod` overdrew its budget, which now outlasts the period and has a test of its own. The flood test of checkpoint requests now
   runs with 10 liars too, because with 400 the rate binds before the shares do.
+
+# Review of long reservations, old refusals, late waits and the hosts
+
+The reviewer wrote none of 728099d, 313cb17, 39ddf44, b6ddf3a, 9b2e1e5 and 0d27c55. Real processes are five validators on one shared machine.
+
+## Findings
+
+Each had a failing test before its fix.
+
+| Finding | Fix |
+|---|---|
+| **An image that passed the stale test lacked reservations that it had acked.** It reported epoch 56 after an ack of 67, in three ways: a recent image, an image whose own reservation had ended, and a cleanly stopped image that replaced an erased disk. None needs a lost message. The test by lag had marked the second stale, and a second rolled-back disk in all three | A disk that passes after a crash claims all that it can have acked, and saves the claim. A stale disk acks nothing |
+| **An archive showed a shop the customer's next purchase**: payee, amount and reference, for an expired payment whose sequence number was used again. Validators show a client only the balance, and an archive otherwise needs the account's signature | The rival is named if it is a void or has the same payee, or for a cancellation by the payer |
+| A validator that could not catch up reported a fault margin of -4 in a network with a margin of 0 | A syncing validator counts probes only |
+
+Doubling the stale period after a crash would also have closed the second way, but it stalls more networks and leaves the first open. The chosen fix has a cost too:
+a cleanly stopped validator cannot count the replies of peers that have crashed since, which matters only near a bare quorum. And a shop gets no proof of a refusal whose rival paid another shop.
+A proof without the rival's fields would need all payment IDs of the checkpoint and two balances of the payer.
+
+## Not closed
+
+- A start acks before its own reservation has a quorum, or a restart of all would deadlock. If that reservation reaches nobody who replies later, an earlier image passes without those acks.
+  Harm needs f liars, two images and a chosen schedule. Those sufficed for the test by lag too, because an image answers before its own test has ended.
+  No rule can close it and also resume a bare quorum with two returned disks: they cannot tell that from having formed a quorum with the liars and the silent validators.
+- The same holds for an image whose later reservation is known only to validators that have lost their files since.
+- A faulty peer can announce a new start every 250 ms, and so order four writes of the reservations a second: 640 kB/s at 2,000 validators, by calculation.
+- A lookup of an old rival reads a chunk of accounts for each step of a bisection. Two run at a time, in the queue of the balance proofs, and many funded accounts can lengthen that queue.
+
+## Released data
+
+On ext4 with birth times, for each of the two releases:
+
+| Procedure | Result |
+|---|---|
+| `chown`, a run of the release, `mv`, and the upgrade in place | Intact |
+| Then a clean stop and `chown` | Intact |
+| `chown` between the release's last stop and the upgrade, on all five | **All stale, and the network waits.** After `vouch --disk-is-current` no payment was missing |
+
+The second release had promised that `chown` is harmless, and the systemd unit runs it when it is first installed. Without birth times the same holds for a directory of the present version.
+That cannot be told from a restore over the old files, so the manual's steps for systemd now say when to install the unit.
+
+## Measured
+
+| What | Result |
+|---|---|
+| A start of 2,000 validators, in the replica's test network without delays | All vote after 650 ms. Each sends 1,999 reservations, at most 200 a tick, and 1,999 acks, at most 1,000 at once. The stale test already sends 8,068 datagrams, 2,011 at once |
+| The index of sales from 4.8 million stored payments, 4 million wallets, 2 cores, three runs | 4.3 to 4.7 s of work, so about 9 s with its pauses; 52 MiB kept and 2.1 GiB of garbage. Reading and decoding take 92% |
+| One peer repeats a late attestation request 10,000 times in a second | 99 signings and 396 messages. Each waits for the log (R4), so it can cost an fdatasync |
+| 200 payments that expire within a second, to provoke `slow_payments` | None took 2 s, and the validator stayed healthy |
+| The TypeScript SDK against a real archive beyond the retention | Final, refused by a rival, refused by a void and cancelled by the payer, each verified within 100 ms |
+| A till's delay after the customer | -20 to 31 ms for the command. In TypeScript, at most 128 ms through a gateway that stalls, hides or forges, and 18 ms for a late wait |
+| Four unreachable records beside the reachable one, for every name | Ready after 13 s; 25 s after two addresses change at once |
+| Two of five disks erased, then the manual's procedure | The earlier payment is kept, and a new one is final after 0.6 s |
+
+The diagnosis named blocked outbound UDP, blocked inbound TCP, one cut pair and a small MTU. Blocked inbound UDP, and blocked outbound UDP from the start, are only `isolated`.
+Blocked TCP stays `healthy` until a validator needs it.
+
+## Changed tests
+
+- **`TestReleasedDirectoryReplaysToTheSameRoot` had become weaker.** It expected the stale mark, because extracted files are a copy, and so accepted any damage too. It now dates the metadata back and expects an intact disk again.
+- The tests of `chown` skip without birth times, as on the test machine's root file system. All pass on ext4 with 256-byte inodes.
+- `TestArchiveProvesOutcomesBeyondTheRetention` now proves the refusal with a rival of the same payee, and requires that one of another payee is shown to the payer only.
