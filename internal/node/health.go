@@ -181,7 +181,11 @@ func (h *health) getStatus(now time.Time) api.Status {
 			status.Diagnosis = diagnosis
 		}
 	}
-	if !isStarting && current.State != replica.StateSyncing { // A validator that is behind gets no statuses.
+	switch {
+	case isStarting:
+	case current.State == replica.StateSyncing: // It gets no statuses, so it discounts only itself.
+		status.Connectivity.FaultMargin--
+	default:
 		limitFaultMargin(&status, h.identity.Genesis.Parameters)
 	}
 	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)

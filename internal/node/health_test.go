@@ -53,7 +53,7 @@ func TestValidatorWithSlowPaymentsIsNotHealthy(t *testing.T) {
 
 // A validator that is far behind gets no statuses, which says nothing about the others.
 func TestSyncingValidatorTakesItsFaultMarginFromProbes(t *testing.T) {
-	for state, expectedMargin := range map[replica.State]int{replica.StateSyncing: 1, replica.StateFollowing: -4} {
+	for state, expectedMargin := range map[replica.State]int{replica.StateSyncing: 0, replica.StateFollowing: -4} {
 		now := time.Now()
 		network := &genesis.Genesis{Parameters: params.Parameters{ValidatorCount: 5, SampleSize: 5, Quorum: 4}}
 		h := newHealth(now, &Identity{Genesis: network}, slog.New(slog.DiscardHandler))
