@@ -14,11 +14,14 @@ import (
 
 // A leader that gets no chain from the reporters of private forks has no quorum of reports.
 func TestFloodOfBatchRequestsDelaysNoChainAndGetsOnlyItsShare(t *testing.T) {
-	t.Run("limited by the shares", func(t *testing.T) { checkFloodOfBatchRequests(t, 10) })
-	t.Run("limited by the rate", func(t *testing.T) { checkFloodOfBatchRequests(t, 400) })
+	t.Run("limited by the shares", func(t *testing.T) { checkFloodOfBatchRequests(t, 10, true) })
+	t.Run("limited by the rate", func(t *testing.T) { checkFloodOfBatchRequests(t, 400, true) })
+	t.Run("few liars in every tick", func(t *testing.T) { checkFloodOfBatchRequests(t, 10, false) })
+	t.Run("all liars in every tick", func(t *testing.T) { checkFloodOfBatchRequests(t, 400, false) })
 }
 
-func checkFloodOfBatchRequests(t *testing.T, faultyCount int) {
+// Requests use up a share, so liars that take turns make it last for sharePeriod and get the most.
+func checkFloodOfBatchRequests(t *testing.T, faultyCount int, takesTurns bool) {
 	const validatorCount, firstFaulty = 2000, 100
 	f := newFixture(t, validatorCount, 2)
 	chain := f.extendChain(nil, 0, 0, 500)
@@ -31,8 +34,7 @@ func checkFloodOfBatchRequests(t *testing.T, faultyCount int) {
 		now, isChainRequested := start.Add(offset), offset%time.Second == 10*testTick
 		node.actions.Messages = nil
 		for peer := range protocol.ValidatorIndex(faultyCount) {
-			// Requests use up a share, so the liars take turns and make it last for sharePeriod.
-			if turn := int(sharePeriod / 3 / testTick); int(offset/testTick)%turn == int(peer)*turn/faultyCount {
+			if turn := int(sharePeriod / 3 / testTick); !takesTurns || int(offset/testTick)%turn == int(peer)*turn/faultyCount {
 				c.HandleMessage(now, firstFaulty+peer, batchRequest)
 			}
 			if isChainRequested && int(peer) == faultyCount/2 {
@@ -49,7 +51,9 @@ func checkFloodOfBatchRequests(t *testing.T, faultyCount int) {
 		}
 	}
 	shareBytes := servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount
-	require.Greater(t, faultyBytes, min(faultyCount*shareBytes, minOrdinaryBytesPerSecond*int(sharePeriod/time.Second)))
+	if require.Positive(t, faultyBytes); takesTurns {
+		require.Greater(t, faultyBytes, min(faultyCount*shareBytes, minOrdinaryBytesPerSecond*int(sharePeriod/time.Second)))
+	}
 	require.LessOrEqual(t, faultyBytes, faultyCount*(shareBytes+len(chain[0].Encoded)))
 }
 

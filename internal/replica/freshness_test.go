@@ -58,7 +58,10 @@ func TestAccountIsCurrentOnlyWithEveryFinalPayment(t *testing.T) {
 
 func TestDelayedStatusesDoNotMakeAnAccountCurrent(t *testing.T) {
 	const delayTicks = 40
-	for name, isRestarted := range map[string]bool{"a new delay": false, "a delay since the start": true} {
+	for name, test := range map[string]struct {
+		isRestarted bool
+		leadTicks   int
+	}{"a new delay": {false, 2 * delayTicks}, "a lasting delay": {false, 10 * delayTicks}, "a delay since the start": {true, 10 * delayTicks}} {
 		t.Run(name, func(t *testing.T) {
 			n := startTestNetwork(t, 5, 3)
 			queues := make([][]delivery, delayTicks)
@@ -76,10 +79,10 @@ func TestDelayedStatusesDoNotMakeAnAccountCurrent(t *testing.T) {
 				}
 				queues = append(queues[1:], nil)
 			}
-			if isRestarted {
+			if test.isRestarted {
 				n.startValidator(4)
 			}
-			for range 10 * delayTicks {
+			for range test.leadTicks {
 				deliverDue()
 				n.runTick()
 			}

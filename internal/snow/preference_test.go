@@ -20,6 +20,16 @@ func TestFirstVoteWithoutARivalNeedsAMajority(t *testing.T) {
 	f.expectConfidence(batch, 0, Voted)
 }
 
+func TestFirstVoteWithACompleteSampleNeedsAlpha(t *testing.T) {
+	f, complete := newFixture(t), testParameters
+	complete.ValidatorCount, f.config.Parameters = complete.SampleSize, &complete
+	batch := f.addBatch(openEpoch, 0, createPayment(1, 1))
+	f.deliverAnswers(complete.Alpha-1, batch, Preferred)
+	f.expectConfidence(batch, 0, Preferred)
+	f.deliverAnswers(complete.Alpha, batch, Preferred)
+	f.expectConfidence(batch, 0, Voted)
+}
+
 func TestFirstVoteNeedsAlphaWhileMembersHoldAnUnknownBatch(t *testing.T) {
 	f := newFixture(t)
 	batch, unknown := f.addBatch(openEpoch, 0, createPayment(1, 1)), f.createBatch(openEpoch, 1, createPayment(1, 0))
