@@ -197,6 +197,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	elapsed := min(max(now.Sub(g.tickedAt), 0), time.Second)
 	g.tickCount, g.tickedAt = g.tickCount+1, now
 	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
+	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
 	g.chains.resetChains()
 	g.lateness.overdueCount = 0
 	queuedCount, pendingCount, overdueCount := g.controller.countQueued(priorityBlocked+1), 0, 0

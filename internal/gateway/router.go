@@ -39,9 +39,11 @@ const (
 
 // router chooses lanes, and learns which batchers to avoid.
 type router struct {
-	lanes           []laneHealth
-	batchCount      int
-	medianDelay     time.Duration
+	lanes       []laneHealth
+	batchCount  int
+	medianDelay time.Duration
+	// slowTickCount is the number of further ticks with a doubled timeout.
+	slowTickCount   int
 	retryBudget     float64
 	duplicateBudget retrybudget.Budget
 }
@@ -90,6 +92,10 @@ func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 		g.router.avoidLane(laneIndex, now.Add(impairedTime))
 	}
 }
+
+// RecordRoundTimeout notes that a round has not got its answers. All lanes are then late, and retries would add to the backlog.
+// So the timeouts double until the payments that are in flight can have an outcome.
+func (g *Gateway) RecordRoundTimeout() { g.router.slowTickCount = g.config.Genesis.Parameters.Beta + 3 }
 
 // IsLaneIdle reports whether the lane's batcher must seal a batch to show that it is running.
 func (g *Gateway) IsLaneIdle(laneIndex int) bool {
@@ -158,7 +164,7 @@ func (r *router) chooseLane(now time.Time, spend *lane.Payment, triedLanes uint6
 }
 
 func (r *router) getTimeout() time.Duration {
-	return min(max(2*r.medianDelay, minTimeout), maxTimeout)
+	return min(max(2*r.medianDelay, minTimeout)<<min(r.slowTickCount, 1), maxTimeout)
 }
 
 // recordDelay moves the estimate of the median one step toward delay.

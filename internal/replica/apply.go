@@ -16,7 +16,11 @@ import (
 func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 	config := &r.config
 	r.lanes.expectedBatches = map[protocol.ValidatorIndex]int{}
-	r.gateway.SetBatchers(r.epochs[1].batchers)
+	if r.sampleRoute == nil || applied == nil || r.rounds.isStalled || !r.restart.isVoting {
+		r.gateway.SetBatchers(r.epochs[1].batchers)
+	} else {
+		r.gateway.SetBatchers(r.epochs[0].batchers) // until selectBatchEpoch leaves that epoch
+	}
 	r.voter.MarkCertified(r.catchUp.highestNumber)
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
@@ -50,6 +54,7 @@ func (s closingSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
 
 func (r *Replica) tickCheckpoint(now time.Time) {
 	r.coordinator.Tick(now)
+	r.applyNextBundle()
 	// The shards of a leader that was ahead of the timer view can be accepted now.
 	if view := r.coordinator.GetView(); view != r.rounds.view {
 		r.rounds.view = view
@@ -68,9 +73,31 @@ func (r *Replica) handleCheckpointMessage(now time.Time, from protocol.Validator
 func (r *Replica) queueBundle(now time.Time, bundle *checkpoint.Bundle) {
 	r.recordCertificate(now, bundle.Certificate)
 	if number := bundle.Certificate.Epoch; number > r.header.Number {
+		if r.catchUp.bundles[number] == nil && number == r.header.Number+1 {
+			r.catchUp.applyDelay = r.drawApplyDelay(bundle)
+		}
 		r.catchUp.bundles[number] = bundle
 		r.applyNextBundle()
 	}
+}
+
+// Validators that execute a large checkpoint at the same time all answer late, more so if they share machines. A few late members
+// cost a round nothing. So each waits for a random time, and the batchers stay in the closing epoch meanwhile; see journal/round-pacing.md.
+const (
+	applyDelayPerPayment = 16 * time.Microsecond
+	// maxApplyDelay and the execution fit the time for which batchers can stay.
+	minApplyDelay, maxApplyDelay = 100 * time.Millisecond, 450 * time.Millisecond
+)
+
+func (r *Replica) drawApplyDelay(bundle *checkpoint.Bundle) time.Duration {
+	var limit time.Duration
+	for _, batch := range bundle.Batches {
+		limit += time.Duration(batch.PaymentCount) * applyDelayPerPayment
+	}
+	if r.sampleRoute == nil || !r.restart.isVoting || r.rounds.isStalled || limit < minApplyDelay {
+		return 0
+	}
+	return time.Duration(r.random.Int64N(int64(min(limit, maxApplyDelay, r.getGracePeriod()/3))))
 }
 
 // applyNextBundle executes and stores the next checkpoint in a job, off the voting path.
@@ -78,6 +105,9 @@ func (r *Replica) applyNextBundle() {
 	bundle := r.catchUp.bundles[r.header.Number+1]
 	// R13: nothing fetched is stored before the result of the stale test is durable.
 	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore {
+		return
+	}
+	if r.catchUp.highestNumber == r.header.Number+1 && r.now.Sub(r.catchUp.certifiedAt).Abs() < r.catchUp.applyDelay {
 		return
 	}
 	if r.restart.isVoting && !r.isReserved(r.header.Number+1) { // R13: the checkpoint opens an epoch
@@ -124,6 +154,7 @@ func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, tra
 		}
 	}
 	r.epochs = [2]*liveEpoch{r.epochs[1], r.newEpoch(now, 1)}
+	r.epochs[1].openedAt, r.catchUp.applyDelay = now.Add(-r.catchUp.applyDelay), 0 // The grace period ends at the same time everywhere.
 	r.logBatches()
 	r.leases.Advance(r.header.Number)
 	r.voter.Advance()

@@ -23,19 +23,25 @@ func (r *Replica) tickBatcher(now time.Time) {
 
 // selectBatchEpoch returns the epoch of this validator's next batch. A faulty leader can give a checkpoint to
 // only a part of the validators, and until the others have pulled it, only the closing epoch has enough voters.
+// In a large network the validators apply it at different times anyway, so there gateways and new batchers wait too.
 // Liars that report an old checkpoint cost nothing: half of the grace period remains for the last batches.
 func (r *Replica) selectBatchEpoch(now time.Time) *liveEpoch {
 	closing, open := r.epochs[0], r.epochs[1]
 	if age := now.Sub(open.openedAt); !open.isBatching && age >= switchDelay {
 		canStay := age < r.getGracePeriod()/2 && !r.rounds.isStalled && !r.voter.IsFrozen(closing.number) &&
-			closing.number >= r.lanes.firstOwnEpoch && slices.Contains(closing.batchers, r.config.Self)
-		open.isBatching = !canStay || !r.isSampleBehind()
+			closing.number >= r.lanes.firstOwnEpoch && (r.sampleRoute != nil || slices.Contains(closing.batchers, r.config.Self))
+		if open.isBatching = !canStay || !r.isSampleBehind(); open.isBatching {
+			r.gateway.SetBatchers(open.batchers)
+		}
 	}
 	if open.isBatching {
 		return open
 	}
 	return closing
 }
+
+// IsBatchingOpenEpoch reports whether an honest batcher in this state has left the closing epoch.
+func (r *Replica) IsBatchingOpenEpoch() bool { return r.epochs[1].isBatching }
 
 // isSampleBehind reports whether the members that have not opened the open epoch use up over a quarter of the rounds' slack.
 func (r *Replica) isSampleBehind() bool {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
 )
 
 func TestRelayedBatchWaitsForARoundUnlessTheLastWasFull(t *testing.T) {
@@ -63,4 +65,34 @@ func TestBatcherStaysInTheClosingEpochWhileItsSampleIsBehind(t *testing.T) {
 			require.Equal(t, expected, batcher.selectBatchEpoch(now).number, "a batcher never returns to the closing epoch")
 		})
 	}
+}
+
+func TestLargeNetworkHandsOverALaneOnceTheSampleHasOpenedTheEpoch(t *testing.T) {
+	n := startTestNetwork(t, 10, 3)
+	r := n.replicas[0]
+	closing, open := r.epochs[0], r.epochs[1]
+	r.sampleRoute, closing.batchers, open.isBatching = r.buildSampleRoute(), nil, false
+	for _, applied := range []uint64{r.header.Number - 1, r.header.Number} {
+		for index := range r.peers {
+			r.peers[index].applied = applied
+		}
+		require.Equal(t, applied+2, r.selectBatchEpoch(open.openedAt.Add(switchDelay)).number)
+	}
+}
+
+func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
+	r := startTestNetwork(t, 5, 2).replicas[0]
+	drawLongestDelay := func(paymentCount int) (longest time.Duration) {
+		bundle := &checkpoint.Bundle{Batches: []*lane.Sealed{{SignedHeader: lane.SignedHeader{Header: lane.Header{PaymentCount: paymentCount}}}}}
+		for range 100 {
+			longest = max(longest, r.drawApplyDelay(bundle))
+		}
+		return longest
+	}
+	require.Zero(t, drawLongestDelay(30_000))
+	r.sampleRoute = r.buildSampleRoute()
+	require.Zero(t, drawLongestDelay(1000))
+	require.InDelta(t, maxApplyDelay, drawLongestDelay(100_000), float64(maxApplyDelay/10))
+	r.rounds.isStalled = true
+	require.Zero(t, drawLongestDelay(30_000))
 }

@@ -42,6 +42,7 @@ type catchUpState struct {
 	bundles         map[uint64]*checkpoint.Bundle
 	pulls           map[uint64]*bundlePull
 	isApplying      bool
+	applyDelay      time.Duration // from certifiedAt
 	isAwaitingImage bool
 	clockOffset     time.Duration
 

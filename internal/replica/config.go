@@ -27,8 +27,8 @@ type Timing struct {
 const (
 	// minDefaultTick is just above the continental delays; see journal/tick.md.
 	minDefaultTick = 50 * time.Millisecond
-	// maxStatusesPerSecond lengthens the default tick of a large sample; see journal/fast-path.md.
-	maxStatusesPerSecond = 2180
+	// maxStatusesPerSecond lengthens the default tick of a large sample; see journal/round-pacing.md.
+	maxStatusesPerSecond = 2450
 )
 
 // GetDefaultTiming returns the timing of a network with samples of sampleSize.

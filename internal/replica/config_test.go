@@ -8,7 +8,7 @@ import (
 )
 
 func TestDefaultTickGrowsWithALargeSample(t *testing.T) {
-	for sampleSize, expectedMillis := range map[int]time.Duration{1: 50, 110: 50, 111: 51, 196: 90, 208: 95} {
+	for sampleSize, expectedMillis := range map[int]time.Duration{1: 50, 123: 50, 124: 51, 196: 80, 208: 85} {
 		timing := GetDefaultTiming(sampleSize)
 		require.Equal(t, expectedMillis*time.Millisecond, timing.Tick, "sampleSize %d", sampleSize)
 		require.Equal(t, timing.Tick, timing.BatchInterval, "sampleSize %d", sampleSize)

@@ -18,6 +18,8 @@ const (
 	// a round without its answers would only add to the congestion, so there the timeout exceeds the delays of the geography.
 	roundTimeoutTicks                     = 2
 	nearRoundTimeout, distantRoundTimeout = 160 * time.Millisecond, 320 * time.Millisecond
+	// stragglerTimeout is how long a round waits for the other batches once half can rise. A faulty lane costs each round that much.
+	stragglerTimeout = 22 * time.Millisecond
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
 	minDecisionLead = 5 * time.Millisecond
 )
@@ -25,12 +27,14 @@ const (
 type roundState struct {
 	isPermitted bool // a tick has passed since ranAt
 	// mayDecide permits one call of decideBatches after each round.
-	mayDecide   bool
-	ranAt       time.Time
-	refreshedAt time.Time
-	statusBytes int
-	view        uint32 // of the checkpoint, at the last tick
-	hasHighView bool   // a status has named a view above this validator's
+	mayDecide bool
+	ranAt     time.Time
+	// medianReadyAt is when half of the batches of the permitted round became ready, or zero.
+	medianReadyAt time.Time
+	refreshedAt   time.Time
+	statusBytes   int
+	view          uint32 // of the checkpoint, at the last tick
+	hasHighView   bool   // a status has named a view above this validator's
 
 	decidedBatchCount int
 	// waitingSince is when a batch first waited after the latest decision, or zero.
@@ -55,7 +59,7 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 	}
 	r.recordCertificateClaim(now, from, header.HighestCertificate)
 	switch rounds := &r.rounds; {
-	case rounds.isPermitted && r.voter.IsStepReady():
+	case rounds.isPermitted && r.isRoundReady(now):
 		r.runRound(now)
 	case !rounds.isPermitted && rounds.mayDecide && r.idle.regularTick.Sub(now) >= minDecisionLead && r.voter.IsDecisionReady():
 		r.decideBatches(now)
@@ -83,9 +87,25 @@ func (r *Replica) logVotes() {
 // the answers, because a status can be the first of many in a queue.
 func (r *Replica) tickRound(now time.Time) {
 	r.rounds.isPermitted = true
-	if now.Sub(r.rounds.ranAt) >= r.getRoundTimeout() || r.voter.IsStepReady() {
+	if timeout := r.getRoundTimeout(); r.isRoundReady(now) || timeout == 0 {
+		r.runRound(now)
+	} else if now.Sub(r.rounds.ranAt) >= timeout {
+		if r.sampleRoute != nil {
+			r.gateway.RecordRoundTimeout()
+		}
 		r.runRound(now)
 	}
+}
+
+func (r *Replica) isRoundReady(now time.Time) bool {
+	if r.voter.IsStepReady() {
+		return true
+	}
+	rounds := &r.rounds
+	if rounds.medianReadyAt.IsZero() && r.voter.IsMedianReady() {
+		rounds.medianReadyAt = now
+	}
+	return !rounds.medianReadyAt.IsZero() && now.Sub(rounds.medianReadyAt) >= stragglerTimeout
 }
 
 func (r *Replica) getRoundTimeout() time.Duration {
@@ -106,7 +126,7 @@ func (r *Replica) getRoundTimeout() time.Duration {
 
 func (r *Replica) runRound(now time.Time) {
 	rounds := &r.rounds
-	rounds.isPermitted, rounds.mayDecide, rounds.ranAt = false, true, now
+	rounds.isPermitted, rounds.mayDecide, rounds.ranAt, rounds.medianReadyAt = false, true, now, time.Time{}
 	r.voter.Step()
 	r.tickEpoch(now)
 	r.logVotes()

@@ -2,6 +2,7 @@ package snow
 
 import (
 	"bytes"
+	"slices"
 
 	"voltra.dev/voltra/internal/lane"
 )
@@ -24,7 +25,7 @@ func GetDefaultPreference() PreferenceRule {
 }
 
 // choosePreference returns the rival to prefer among the coin's entries that can still rise, or nil.
-// It follows cast votes, then a large majority, and otherwise the lowest payment ID.
+// It follows cast votes, then a large majority or an entry that is far ahead, and otherwise the lowest payment ID.
 func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 	sampleSize, rule := v.config.Parameters.SampleSize, v.config.Preference
 	var preferred *lane.Payment
@@ -36,7 +37,7 @@ func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 		score := 0
 		if voteCount := entry.state.tally.countAtLeast(Voted); 100*voteCount > rule.VotedPercent*sampleSize {
 			score = 1 + voteCount
-		} else if 100*entry.state.tally.countAtLeast(Preferred) > rule.PreferredPercent*sampleSize {
+		} else if 100*entry.state.tally.countAtLeast(Preferred) > rule.PreferredPercent*sampleSize || v.isFarAhead(coin, entry) {
 			score = 1
 		}
 		rival := entry.getPayment()
@@ -71,6 +72,31 @@ func (v *Voter) computeFirstVoteCount() int {
 func (l *laneState) countMembersAhead() (count int) {
 	for position := range l.members {
 		if int(l.members[position].claimedLength) > len(l.batches) {
+			count++
+		}
+	}
+	return count
+}
+
+// isFarAhead reports whether validators that lack the rivals of entry can have voted for it by computeFirstVoteCount.
+// The others must then prefer it too, or the votes divide. The margin covers the differences between their samples.
+func (v *Voter) isFarAhead(coin *coinState, entry coinEntry) bool {
+	const marginPercent = 8
+	parameters := v.config.Parameters
+	if parameters.SampleSize == parameters.ValidatorCount ||
+		100*entry.state.tally.countAtLeast(Preferred) <= (uncontestedPercent-marginPercent)*parameters.SampleSize {
+		return false
+	}
+	return !slices.ContainsFunc(coin.entries, func(rival coinEntry) bool {
+		return !rival.state.isClosed && rival.getPayment().ID != entry.getPayment().ID &&
+			100*rival.batch.countHolders() > (hiddenBatchPercent+marginPercent)*parameters.SampleSize
+	})
+}
+
+// countHolders includes the members that claimed the open batch before this validator had it.
+func (b *batchState) countHolders() (count int) {
+	for position, member := range b.epoch.lanes[b.Lane].members {
+		if b.answers.confidences[position] != None || int(member.claimedLength) > b.Height {
 			count++
 		}
 	}

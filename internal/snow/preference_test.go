@@ -60,3 +60,16 @@ func TestOvertakenBatchImpairsItsLane(t *testing.T) {
 	}
 	require.Equal(t, []int{1}, f.ListImpairedLanes())
 }
+
+func TestEntryThatOthersCanHaveVotedForIsPreferredToALowerRival(t *testing.T) {
+	for holderCount, expected := range map[int]Confidence{3: Preferred, 4: None} {
+		f := newFixture(t)
+		first, rival := f.addBatch(openEpoch, 0, createPayment(1, 1)), f.createBatch(openEpoch, 1, createPayment(1, 0))
+		f.countAnswers(majorityCount-1, first, Preferred)
+		f.countAnswers(holderCount, rival, Preferred)
+		f.countInbox()
+		f.AddBatch(rival)
+		f.Step()
+		f.expectConfidence(first, 0, expected)
+	}
+}

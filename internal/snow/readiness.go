@@ -10,7 +10,7 @@ import (
 // These affect only the timing of the rounds; journal/tick.md has the measurements.
 const (
 	// sparePercent is the share of the honest answers beyond alpha after which a batch that cannot rise is left behind.
-	sparePercent = 35
+	sparePercent = 75
 	// decisionPercent leaves out a faulty lane. The other batches wait for the next Step.
 	decisionPercent = 85
 	// The median batch shows how many answers to the last Step have arrived.
@@ -24,11 +24,24 @@ const (
 // A status adds at most one answer to a tally. So a false result holds, without a count, until enough have arrived.
 func (v *Voter) IsStepReady() bool {
 	if v.inbox.missingCount <= 0 {
-		parameters, counts := v.config.Parameters, v.listMissingCounts(Voted)
-		spareCount := parameters.SampleSize - parameters.SampleSize/5 - parameters.Alpha
-		v.inbox.missingCount = min(findPercentile(counts, 100), findPercentile(counts, medianPercent)+(spareCount*sparePercent+99)/100)
+		v.countMissingStatuses()
 	}
 	return v.inbox.missingCount <= 0
+}
+
+// IsMedianReady reports whether Step would now raise at least half of those batches.
+func (v *Voter) IsMedianReady() bool {
+	if v.inbox.missingCount <= max(v.medianLead, 0) {
+		v.countMissingStatuses()
+	}
+	return v.inbox.missingCount <= v.medianLead
+}
+
+func (v *Voter) countMissingStatuses() {
+	parameters, counts := v.config.Parameters, v.listMissingCounts(Voted)
+	medianCount, spareCount := findPercentile(counts, medianPercent), parameters.SampleSize-parameters.SampleSize/5-parameters.Alpha
+	v.medianLead = min(findPercentile(counts, 100)-medianCount, (spareCount*sparePercent+99)/100)
+	v.inbox.missingCount = medianCount + v.medianLead
 }
 
 // IsDecisionReady reports whether DecideBatches would now decide most of the batches that the last Step left

@@ -128,6 +128,7 @@ func TestFreezeCastsPreferencesAndLeavesOnlyAdoption(t *testing.T) {
 func TestPreferenceFollowsVotesThenTheLowestID(t *testing.T) {
 	f := newFixture(t)
 	high, low := f.addBatch(openEpoch, 0, createPayment(1, 2)), f.addBatch(openEpoch, 1, createPayment(1, 1))
+	f.countAnswers(4, low, Preferred)
 	f.deliverAnswers(6, high, Preferred)
 	f.expectConfidence(low, 0, Preferred)
 	f.expectConfidence(high, 0, None)

@@ -47,6 +47,7 @@ type Voter struct {
 	inbox     inbox
 	tick      int // number of calls of Step
 
+	medianLead     int           // by how much inbox.missingCount exceeds the same bound for the median batch
 	firstVoteCount int           // the result of computeFirstVoteCount in the latest Step
 	coveredTime    time.Duration // the last result of UpdateCoverage
 

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// switchDelay matches that of an honest batcher.
-	switchDelay = 150 * time.Millisecond
 	// budgetLead is the part of the validators' budget slack that a flooder spends. The rest covers those that open an epoch after it.
 	budgetLead = 700 * time.Millisecond
 	// forkHeight is the height at which an equivocating batcher forks, once gateways have seen its lane work.
@@ -84,7 +82,7 @@ func (l *Liar) driveLane(now time.Time) {
 	if driver.openEpoch != applied.Number+2 {
 		driver.openEpoch, driver.openedAt = applied.Number+2, now
 	}
-	if now.Sub(driver.openedAt) >= switchDelay && driver.tip.Epoch != driver.openEpoch {
+	if l.IsBatchingOpenEpoch() && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
 		driver.isForked, driver.isAttacked, driver.accountCount = false, false, applied.AccountCount
 		driver.budget = checkpoint.GetLaneRules(l.config.Genesis, applied, 1).NewBudget(driver.openedAt.Add(-budgetLead))
