@@ -100,6 +100,21 @@ func (r *Replica) drawApplyDelay(bundle *checkpoint.Bundle) time.Duration {
 	return time.Duration(r.random.Int64N(int64(min(limit, maxApplyDelay, r.getGracePeriod()/3))))
 }
 
+// isSampleAhead reports whether alpha members have applied the next checkpoint, so that this validator got it late.
+func (r *Replica) isSampleAhead() bool {
+	return r.countMembersAt(r.header.Number+1) >= r.config.Genesis.Parameters.Alpha
+}
+
+// countMembersAt returns how many other members of the open epoch's sample have applied exactly checkpoint number.
+func (r *Replica) countMembersAt(number uint64) (count int) {
+	for _, member := range r.leases.GetSample(r.epochs[1].number).Members {
+		if member != r.config.Self && r.peers[member].applied == number {
+			count++
+		}
+	}
+	return count
+}
+
 // applyNextBundle executes and stores the next checkpoint in a job, off the voting path.
 func (r *Replica) applyNextBundle() {
 	bundle := r.catchUp.bundles[r.header.Number+1]
@@ -107,8 +122,11 @@ func (r *Replica) applyNextBundle() {
 	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore {
 		return
 	}
-	if r.catchUp.highestNumber == r.header.Number+1 && r.now.Sub(r.catchUp.certifiedAt).Abs() < r.catchUp.applyDelay {
-		return
+	if age := r.now.Sub(r.catchUp.certifiedAt).Abs(); age < r.catchUp.applyDelay {
+		if r.catchUp.highestNumber == r.header.Number+1 && !r.isSampleAhead() {
+			return
+		}
+		r.catchUp.applyDelay = age
 	}
 	if r.restart.isVoting && !r.isReserved(r.header.Number+1) { // R13: the checkpoint opens an epoch
 		return

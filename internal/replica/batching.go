@@ -45,13 +45,8 @@ func (r *Replica) IsBatchingOpenEpoch() bool { return r.epochs[1].isBatching }
 
 // isSampleBehind reports whether the members that have not opened the open epoch use up over a quarter of the rounds' slack.
 func (r *Replica) isSampleBehind() bool {
-	members, behindCount := r.leases.GetSample(r.epochs[1].number).Members, 0
-	for _, member := range members {
-		if member != r.config.Self && r.peers[member].applied+1 == r.header.Number {
-			behindCount++
-		}
-	}
-	return 4*behindCount > len(members)-r.config.Genesis.Parameters.Alpha
+	parameters := &r.config.Genesis.Parameters
+	return 4*r.countMembersAt(r.header.Number-1) > parameters.SampleSize-parameters.Alpha
 }
 
 // sealBatch seals the next batch of this validator's lane, if it has one and the batch interval has passed.

@@ -96,3 +96,18 @@ func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
 	r.rounds.isStalled = true
 	require.Zero(t, drawLongestDelay(30_000))
 }
+
+func TestExecutionDelayEndsOnceTheSampleHasApplied(t *testing.T) {
+	r := startTestNetwork(t, 5, 2).replicas[0]
+	next, state := r.header.Number+1, &r.catchUp
+	r.restart.isVoting = false // A voter would also wait for a reservation.
+	state.bundles[next], state.highestNumber, state.certifiedAt, state.applyDelay = &checkpoint.Bundle{}, next, r.now, maxApplyDelay
+	r.applyNextBundle()
+	require.False(t, state.isApplying)
+	for index := range r.peers {
+		r.peers[index].applied = next
+	}
+	r.applyNextBundle()
+	require.True(t, state.isApplying)
+	require.Zero(t, state.applyDelay)
+}
