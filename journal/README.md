@@ -4,7 +4,7 @@ One entry for each key decision: the problem, the options with their numbers, wh
 
 | Topic | Entries |
 |---|---|
-| Voting | [The voting rule](voting-rule.md), [parameters](parameters.md), [round count](round-count.md), [test of the bound](bound-test.md), [preference between rivals](preference-rule.md), [the fast path](fast-path.md), [ticks](tick.md), [status size](status-size.md), [status counting](status-counting.md) |
+| Voting | [The voting rule](voting-rule.md), [parameters](parameters.md), [round count](round-count.md), [test of the bound](bound-test.md), [preference between rivals](preference-rule.md), [the fast path](fast-path.md), [round pacing](round-pacing.md), [ticks](tick.md), [status size](status-size.md), [status counting](status-counting.md) |
 | Checkpoints | [Agreement](checkpoint-agreement.md), [proposal size](proposal-size.md), [traffic](checkpoint-traffic.md), [unbalanced lanes](lane-balance.md), [restart](restart.md), [old disks](disk-identity.md), [catch-up](catch-up.md) |
 | Network | [Transport](transport.md), [path probing](path-probing.md), [fair limits](fair-limits.md), [broadcast](broadcast.md), [traffic](traffic.md), [budgets of peers](peer-budgets.md) |
 | State | [Account tree](account-tree.md), [current reads](read-freshness.md), [payment history](payment-history.md), [damage detection](storage-damage-detection.md), [statement proofs](statement-proofs.md), [archive repair](archive-repair.md) |

@@ -29,7 +29,7 @@ Its cost is that a subscriber cannot move away from silent members, and pulls th
 | Seal once a round, not once a tick | 0 to 50 better, since a relay has one shard for each status however long the round takes |
 | Rounds that never wait for answers | p99 1,257 to 1,289, against 975 to 1,145 |
 
-**Open.** A status and its shard fit one datagram only while the lanes are about equally loaded. When gateways avoid a faulty lane, or a flooder fills one, the rest overflows into
+**Overflow,** since reduced by [fitted batches](round-pacing.md#fitted-batches) and [substitutes](lane-balance.md). A status and its shard fit one datagram only while the lanes are about equally loaded. When gateways avoid a faulty lane, or a flooder fills one, the rest overflows into
 a second datagram. `mixed` sends 3,500 to 4,600 datagrams/s at full size, and `mixed-basic` 3,300.
 
 ## Pacing
@@ -42,8 +42,8 @@ a second datagram. `mixed` sends 3,500 to 4,600 datagrams/s at full size, and `m
 |---|---|---|---|---|
 | p99 | 1,078 | 1,087 | 1,112 | 1,210 |
 
-A shorter tick sends more datagrams, and the queue that they cause costs more than the tick saves. The default at 2,000 validators is 90 ms.
-**The real machines may prefer 100 ms:** it had the lowest p99 of its series in both trial runs. Those were single phases, in a fixed order on a network that was still warming up, so we kept 90. It is the first thing to measure again.
+A shorter tick sends more datagrams, and the queue that they cause costs more than the tick saves. The default at 2,000 validators was then 90 ms; [round-pacing.md](round-pacing.md) replaces it and the rules below.
+**The real machines may prefer 100 ms:** it had the lowest p99 of its series in both trial runs. Those were single phases, in a fixed order on a network that was still warming up, so we kept 90.
 
 | Change to the readiness of a round | p99 |
 |---|---|
