@@ -2,7 +2,7 @@ package snow
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 
 	"voltra.dev/voltra/internal/lane"
 )
@@ -29,6 +29,7 @@ func GetDefaultPreference() PreferenceRule {
 func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 	sampleSize, rule := v.config.Parameters.SampleSize, v.config.Preference
 	var preferred *lane.Payment
+	var held heldPayments
 	bestScore := -1
 	for _, entry := range coin.entries {
 		if entry.state.isClosed || entry.batch.epoch.isFrozen {
@@ -37,7 +38,7 @@ func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 		score := 0
 		if voteCount := entry.state.tally.countAtLeast(Voted); 100*voteCount > rule.VotedPercent*sampleSize {
 			score = 1 + voteCount
-		} else if 100*entry.state.tally.countAtLeast(Preferred) > rule.PreferredPercent*sampleSize || v.isFarAhead(coin, entry) {
+		} else if 100*entry.state.tally.countAtLeast(Preferred) > rule.PreferredPercent*sampleSize || v.isFarAhead(coin, entry, &held) {
 			score = 1
 		}
 		rival := entry.getPayment()
@@ -78,19 +79,47 @@ func (l *laneState) countMembersAhead() (count int) {
 	return count
 }
 
+// heldPayments describes the payments of a coin that have an open entry in a batch that over hiddenBatchPercent
+// plus marginPercent of the sample hold. It is computed once, because a faulty batcher can pack a payment any number of times.
+type heldPayments struct {
+	isKnown, hasRivals bool
+	first              *lane.Payment // or nil
+}
+
+// marginPercent covers the differences between the samples of two validators.
+const marginPercent = 8
+
 // isFarAhead reports whether validators that lack the rivals of entry can have voted for it by computeFirstVoteCount.
-// The others must then prefer it too, or the votes divide. The margin covers the differences between their samples.
-func (v *Voter) isFarAhead(coin *coinState, entry coinEntry) bool {
-	const marginPercent = 8
+// The others must then prefer it too, or the votes divide.
+func (v *Voter) isFarAhead(coin *coinState, entry coinEntry, held *heldPayments) bool {
 	parameters := v.config.Parameters
 	if parameters.SampleSize == parameters.ValidatorCount ||
 		100*entry.state.tally.countAtLeast(Preferred) <= (uncontestedPercent-marginPercent)*parameters.SampleSize {
 		return false
 	}
-	return !slices.ContainsFunc(coin.entries, func(rival coinEntry) bool {
-		return !rival.state.isClosed && rival.getPayment().ID != entry.getPayment().ID &&
-			100*rival.batch.countHolders() > (hiddenBatchPercent+marginPercent)*parameters.SampleSize
-	})
+	if !held.isKnown {
+		*held = v.findHeldPayments(coin)
+	}
+	return !held.hasRivals && (held.first == nil || held.first.ID == entry.getPayment().ID)
+}
+
+func (v *Voter) findHeldPayments(coin *coinState) heldPayments {
+	held := heldPayments{isKnown: true}
+	var counted *batchState
+	var isHeld bool // the result for counted
+	for _, entry := range coin.entries {
+		if entry.state.isClosed {
+			continue
+		}
+		if entry.batch != counted {
+			counted, isHeld = entry.batch, 100*entry.batch.countHolders() > (hiddenBatchPercent+marginPercent)*v.config.Parameters.SampleSize
+		}
+		if isHeld {
+			held.first = cmp.Or(held.first, entry.getPayment())
+			held.hasRivals = held.hasRivals || held.first.ID != entry.getPayment().ID
+		}
+	}
+	return held
 }
 
 // countHolders includes the members that claimed the open batch before this validator had it.

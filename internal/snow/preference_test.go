@@ -1,9 +1,12 @@
 package snow
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lane"
 )
 
 // majorityCount is the least number of members over uncontestedPercent of the test sample. It is below alpha.
@@ -71,5 +74,17 @@ func TestEntryThatOthersCanHaveVotedForIsPreferredToALowerRival(t *testing.T) {
 		f.AddBatch(rival)
 		f.Step()
 		f.expectConfidence(first, 0, expected)
+	}
+}
+
+// A faulty batcher can pack one payment any number of times.
+func BenchmarkPreferenceAmongRepeatedEntries(b *testing.B) {
+	const entryCount = 4096
+	f := newFixture(b)
+	first := f.addBatch(openEpoch, 0, slices.Repeat([]lane.Payment{createPayment(1, 1)}, entryCount)...)
+	f.addBatch(openEpoch, 1, slices.Repeat([]lane.Payment{createPayment(1, 0)}, entryCount)...)
+	f.deliverAnswers(majorityCount-1, first, Preferred)
+	for b.Loop() {
+		require.Equal(b, first.Payments[0].ID, f.choosePreference(f.conflicts[0]).ID)
 	}
 }
