@@ -62,7 +62,9 @@ func (r *Replica) sealBatch(now time.Time) {
 	if limit <= 0 {
 		return
 	}
-	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules, IsStalled: r.rounds.isStalled}
+	target := gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
+	// Without an outage, the stall can be a batch that a faulty batcher has given only to the other batchers.
+	target.IsStalled = r.rounds.isStalled && r.coordinator.IsOutage()
 	if r.sampleRoute != nil {
 		target.FitCount = r.fitBatch
 	}

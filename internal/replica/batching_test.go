@@ -9,6 +9,8 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 func TestRelayedBatchWaitsForARoundUnlessTheLastWasFull(t *testing.T) {
@@ -110,4 +112,20 @@ func TestExecutionDelayEndsOnceTheSampleHasApplied(t *testing.T) {
 	r.applyNextBundle()
 	require.True(t, state.isApplying)
 	require.Zero(t, state.applyDelay)
+}
+
+// In an idle network, a batch that only one validator holds looks like stalled rounds to it.
+func TestFaultyBatcherCannotStopRetriesInAnIdleNetwork(t *testing.T) {
+	n := startTestNetwork(t, 5, 2)
+	n.blockCheckpoints()
+	open, spend := n.replicas[0].epochs[1], n.createPayment(1, 100)
+	n.isLost = func(next delivery) bool {
+		kind := wire.Kind(next.payload[0])
+		return kind == checkpoint.KindReport || kind == wire.KindBatch || kind == wire.KindForward && next.to == open.batchers[0]
+	}
+	honest := int(open.batchers[1])
+	n.deliverBatch(honest, n.sealBatch(n.replicas[honest], open.number, 0, *spend))
+	n.waitUntil("stalled rounds", func() bool { return n.replicas[honest].rounds.isStalled })
+	n.submitPayment((honest+1)%5, spend)
+	n.expectOutcome(spend, payment.StatusFinal, 2*time.Second)
 }
