@@ -94,3 +94,70 @@ The run at 21,000 payments/s was tried only there, and neither version finished 
 Each of those had used up its backoff behind the gap, so the backlog drained at about 400/s in idle lanes.
 The backoff now ends for a payment within its payer's window. After a run of 7 minutes, the backlog of about 5,500 then drained at up to 1,251/s, but with a tail of 200 to 400/s,
 and the p99 from 10 s after the load was 3.6 s. So the scenario still fails at that length; the goodput was 1,497 to 1,803/s. The cause of the tail was not examined.
+
+## Saturated links
+
+This and the following sections replace the count of [pending payments](#one-controller), and its lowest limits.
+
+**Problem.** With 2,000 real validators, a ramp collapsed near 29,000 payments/s. The genesis caps allowed 60,000. A payment was overdue after three timeouts, and the
+timeout followed the measured delay, so the threshold rose with the queue to 6 s. `voltra-lab simulate --reduced --rate 50000` collapsed too: no checkpoint formed for over 10 s.
+
+Every second of the real ramp had payments without an outcome, the first too. The records show why: one of the six load machines stalled, with a median lag of 3 s, and lost
+nearly all its payments from the start. The other five lost none in the first seven seconds. So the network probably carried less than 29,000/s at the collapse.
+
+Single reduced simulations, continental, 1,472-byte datagrams, no faults, a terminal timeout of 5 s. *Slow links* is `--kilobyte-cost 7us --rate 28000 --wallets 400000`, which runs faster.
+*Default links* is `--rate 50000`. Rows are cumulative, and from the third on the genesis is for 14,000 or 30,000/s.
+
+| Version | Slow links | Default links |
+|---|---|---|
+| A fixed overdue time of 400 ms, and hedges count against the limit | Collapse; the limit never fell | Still stalled after 10 s, and stopped |
+| Also a limit when 30% of the sample's statuses are 300 ms old | The slowest quarter of the machines kept queues of 0.4 to 0.8 s | |
+| 10% and 250 ms above the peak rate; retries go to the same lane | 20,200 final/s; entries swung between 7,000 and 40,000/s | 36,700 final/s |
+| The limit counts only payments without an entry | 19,000/s; entries between 16,000 and 31,000/s | 32,000/s |
+| The limit moves slowly at first | | 33,300/s |
+
+**Wrong guess: that the delay until the entry shows a saturated link.** A batch needs the faster half of its relays, and a round 70% of the sample. Entries took 0.6 s while rounds took 3 s.
+A gateway on a fast machine also sees less delay than others, and terminals move there, so the least sensitive gateway sets the load.
+
+**Wrong guess: that a count of pending payments clocks itself evenly.** Slow rounds decide many batches at once, the terminals' retries refill the limit in one tick, and that burst slows the rounds again.
+Counting only the payments without an entry removed most of the swing. It did not raise the goodput of these short runs, which start with a step. It was kept for the even load.
+
+A status's age comes from the bound that account reads already keep, so it needs no lowest observed delay, which a member that is drawn during an overload would not have.
+A tenth of the sample is within the liars' reach, so that threshold applies only above the peak rate. Pacing at the batchers was rejected on paper, as a second controller.
+
+With the final code, and other changes to the rounds:
+
+| `simulate --reduced` | Final/s | Latency |
+|---|---|---|
+| `--rate 30000` | All | p50 1,198 ms, p99 1,475 ms |
+| `--rate 45000 --peak-rate 25000`, 16 s | 30,000 | Admitted payments: 680 ms to the entry (p99 1,590), 670 to the outcome (880), 130 to the attestations (200) |
+| `--rate 25000 --ramp-to 60000 --peak-rate 30000`, 18 s, a few commits earlier | 36,700 | Every second's p99 was 2.0 to 2.1 s up to 38,000/s, with twice the terminals, all cold |
+
+A reduced run gives each gateway eight times the payments of one among 2,000, so it does not test limits of about ten. No real run at that size is in this entry.
+
+## Saturated processors again
+
+**Blocked payments were the largest cost.** A declined payment blocks its payer's later ones. With 5 validators on 2 cores at 8,000/s, `perf` put 22% of the time in the batchers'
+selection and 20% in the gateways' ticks, which looked at every blocked payment in every tick. Skipping those whose payer has no recent entry left 8% and 10%.
+While the processors are the cause, blocked payments also count against the limit.
+
+| Also tried | Result |
+|---|---|
+| Blocked payments count against the limit of full lanes too | The backlog began to drain 8 s after the load, against 4 s. Not kept |
+| Lowering the limit to the count of one tick | The throttle empties the queue during a backlog, and the limit fell from 2,058 to 16 in a second. It now follows a mean |
+| Backlog thresholds of 50, 75 and 100 ms in place of 10, 25 and 50 | 6,600 to 8,200 final/s against 7,800 to 8,400, and twice the p99; one noisy pair. Not kept |
+| A throttle that passes 7% more than is admitted, in place of 15% | 73 to 89% of the capacity after the first 10 s, against 72 to 81%, in three alternating runs. Within the spread; not kept |
+
+## Results
+
+Five real validators at three times the capacity, one run each on the shared machine.
+
+| Scenario | Capacity | Final per second, by 10 s | Honest p99 |
+|---|---|---|---|
+| `sustained-lanes`, 10 minutes | 1,489 | 1,379 to 1,530 | **2.4 s** from 10 s after the load |
+| `sustained-processors`, 10 minutes | 5,738 | **3,856** to 7,378, median 5,336; 13 of 60 windows under 80% | 248 ms from 10 s after the load |
+| `spam-gap`, `spam-lanes`, `spam-processors`, 30 s | | | At most 274, 386 and 848 ms throughout |
+
+Both misses remain. The shared machine's speed varied about twofold, so the median of 93% is no result. On an idle one, three runs of 30 s had 59 to 69% in the first 10 s, and 72 to 81% afterwards.
+By one profile, the rejections in the HTTP/2 filter take about a tenth of the processors.
+In the lanes, frequent payers have the lower priority for all ten minutes. Their backlog needs about 8 s of full lanes, after about 4 s for their terminals to send the missing payments again.

@@ -103,3 +103,30 @@ Three alternating runs of `voltra-lab bench --seconds 5 --warm-up 3s --validator
 |---|---|---|---|---|
 | 69373b2, the [baseline](baseline.md) | 311 to 315 | 353 to 356 | 0.65 | 2,110 to 2,132 |
 | 0169f71 | 274 to 280 | 316 to 321 | 0.55 to 0.59 | 1,775 to 1,792 |
+
+## The cause of the CPU time
+
+It was the wake-ups of [process-delay.md](process-delay.md). In profiles of 10 validators at 6,000/s, the Go scheduler rose from 0.29 to 0.52 core and the transport from 0.45 to 0.58; verification rose by 0.03.
+Simultaneous pairs of 8 real validators at 4,000/s on the same 10 cores, one run each:
+
+| One network | Cores per validator | The other | Cores per validator | p99, ms |
+|---|---|---|---|---|
+| 4 threads, reads every 1 ms | 0.42 | e5cc682 | 0.30 | 326, 338 |
+| The same | 0.39 | 2 threads | 0.36 | 327, 333 |
+| The same | 0.40 | 1 thread | 0.30 | 323, 341 |
+| The same | 0.40 | Reads every 3 ms | 0.34 | 326, 332 |
+| 1 thread, reads every 3 ms | 0.27 | e5cc682 | 0.28 | 330, 327 |
+
+A network whose sample is every validator now reads every 3 ms, and has two threads up to 1.1 cores. Every validator has one thread below 0.25 core. Larger networks keep the
+short delays, on which their rounds depend. One thread up to 0.45 core was not restored: a checkpoint job at a low priority would hold the only thread.
+
+Three alternating runs with 20 validators on a separate machine. The host disturbed two of the old passes and one of the new ones; these are the others.
+
+| Load | e5cc682 | Now |
+|---|---|---|
+| 1,000/s: cores per validator | 0.148 | 0.148, 0.149 |
+| 15,000/s with `mixed-basic` on 18 cores: cores; p99 in ms | 0.65; 354 | 0.71, 0.66; 391, 375 |
+| The same on 9 cores: p50 in s; without an outcome; requests per payment | 8.5; 2,575; 2.9 | 7.8, 7.5; 12,668, 18,837; 3.2, 3.3 |
+
+The disturbed passes on 9 cores left 7,400 and 32,517 payments without an outcome in the old version, and 44,531 in the new one. So overloaded processors still seem to finalize fewer payments
+than with e5cc682, although [blocked payments](admission.md#saturated-processors-again) now cost less.
