@@ -408,3 +408,87 @@ Blocked TCP stays `healthy` until a validator needs it.
 - **`TestReleasedDirectoryReplaysToTheSameRoot` had become weaker.** It expected the stale mark, because extracted files are a copy, and so accepted any damage too. It now dates the metadata back and expects an intact disk again.
 - The tests of `chown` skip without birth times, as on the test machine's root file system. All pass on ext4 with 256-byte inodes.
 - `TestArchiveProvesOutcomesBeyondTheRetention` now proves the refusal with a rival of the same payee, and requires that one of another payee is shown to the payer only.
+
+# Review of witnesses, reads, substitutes and the round pacing
+
+The reviewer wrote none of ddc43f0, fefb63a, be2aca1, ba62014, e44b9fe, c560615, c08c4f3, d7ff83c and 53e1ddf.
+
+## Findings
+
+Each had a failing test before its fix, except the quadratic preference, which has a benchmark.
+
+| Finding | Fix |
+|---|---|
+| **A rollback to 8f14f22 lost final payments.** The directory still had version 2, so that binary took a witness for damage. Five real validators all truncated their logs from checkpoint 15 to 11 | Version 3. That binary now refuses the directory, and the new one resumes it. A fixture of 8f14f22 with voids tests the replay, the write-ahead log and the version |
+| **Reads missed locks in three ways**: a status omitted a decision for lack of room, so that one lost status hid it; a contested entry was locked in an unlocked batch; statuses that arrived after the certificate counted without their sections. A validator that lacked the batch then called its accounts current | A section states the height of the last lock where the claims imply another one, in 2 bytes, and stays for `RepeatTicks` rounds. A certified epoch still records locks |
+| An empty batch counted as a lock, so a faulty batcher could give one to too few members for a pull, and stop their subscribers' reads | The same field |
+| **A faulty batcher could censor a payment in an idle network.** A batch that only the other batchers hold looks like stalled rounds to them, and they packed no second entry | That needs an outage too |
+| `isFarAhead` was quadratic in a coin's entries: 571 ms a round with 4,096 entries of each rival | The holders are counted once: 0.4 ms |
+| One gateway's unsigned voids took 32 ms of each tick from a batcher, for witnesses of voids that were never selected | One witness for each queued void. 5 ms a tick remain for the scan of a full queue |
+| A faulty leader could choose proposal version 7 in a small network, and so replace honest batchers | The rule needs a partial sample |
+
+Treating every omitted claim as a lock would have needed no field, but any fork would then stop the reads. The field costs little: in one reduced run with `losing-side`,
+statuses went from 0.841 to 0.846 MB/s and the p99 from 1,019 to 1,025 ms.
+
+We found no counterexample to the argument for witnesses, to the confirmation by an own report, or to the replay of old bundles. A report is logged with its freeze, so a restart cannot date it anew.
+The version of a proposal is inside its hash, so a lock keeps it across an upgrade. Neither the bound, R14 nor the reads use the step from 0 to 1.
+The scenarios `short`, `sales` and `liars` pass after the fixes.
+
+## Double spends
+
+Simulator, 200 validators, continental, 100 payments/s for 6 s, 15% double spends, seed 4 with two faulty batchers: 117 coins in each single run.
+A cell has the p99 in ms with a lag of 50 and of 200 ms. The default tick was 55 ms, and is 50 ms from d7ff83c on.
+
+| Liars | Split | Before c08c4f3 | After it | After d7ff83c |
+|---|---|---|---|---|
+| `echo` | 35% | 544, 682 | 543, 681 | 498, 665 |
+| | 40% | 542, 696 | 542, 694 | 498, 662 |
+| | 50% | 542, 704 | 542, 738 | 503, 692 |
+| | 57% | 603, 749 | 602, 797 | 561, 706 |
+| | 62% | 2,317, 4,032 | 2,261, 4,041 | 2,298, 2,267 |
+| `losing-side` | 35% | 541, 751 | 541, 739 | 571, 648 |
+| | 40% | 541, 736 | 543, 755 | 579, 694 |
+| | 50% | 543, 799 | 543, 794 | 549, 785 |
+| | 57% | 583, 798 | 600, 802 | **1,877, 1,776** |
+| | 62% | 2,274, 5,593 | 2,162, 1,794 | 1,967, 3,128 |
+
+Runs of 16 s with the even split, a lag of 200 ms and seeds 4, 5 and 7 went from 745, 713 and 973 ms to 678, 658 and 731 ms with `echo`.
+With `losing-side` they went from 759, 773 and 816 ms to 791, **1,344** and 806 ms. So **the even split is worse in one seed**, where 3 coins need a checkpoint.
+
+| `losing-side`: p99 in ms (coins that a checkpoint settled) | 57%, 50 ms | 57%, 200 ms | 50%, 200 ms, seed 5 |
+|---|---|---|---|
+| After d7ff83c | 1,877 (11) | 1,776 (3) | 1,344 (3) |
+| Without `isFarAhead` | 619 (8) | 813 (1) | 798 (1) |
+| With the readiness rule of c08c4f3 | 548 (0) | 1,606 (4) | 804 (0) |
+| With alpha for the first vote, and no `isFarAhead` | 571 (0) | 738 (1) | 764 (0) |
+
+The early first vote thus widens the range of splits that divide the votes. The review left it unchanged, because only the real network shows what it gains.
+
+## Silence and loss
+
+Simulator, 300 validators, 500 payments/s for 12 s, seeds 1 and 2. Every payment was final.
+
+| p99 in ms | Before c08c4f3 | After it |
+|---|---|---|
+| 22% killed | 619, 580 | 625, 555 |
+| 5% loss | 595, 596 | 597, 594 |
+| A fifth silent, and 5% loss | 700, 683 | **1,005, 1,081** |
+
+With both, the spare answers never came, and rounds waited for the last batch. The straggler timeout of d7ff83c ends that: in runs of 4 s, the p99 was 687 ms before, 899 ms after c08c4f3 and 660 ms with it.
+
+## Not closed
+
+These follow from the code, and have no test.
+
+- In a real outage, a faulty batcher can still keep the others from packing a payment, for up to its term.
+- A member whose clock steps forward at a restart can have its delayed statuses dated too late, if its progress request and its lease ack are both lost.
+- A lease ack names no start. A delayed one that answers the reader's previous start can date statuses too late, by at most its delay.
+- Once rounds take over three ticks, only refreshes count for reads. That and the delay before an execution make reads wait longer; the share of 503 above 128 validators is not measured.
+
+## Changed tests
+
+- The flood of batch requests had changed from a request in every tick to one in 20 s for each liar. Both now run.
+- The test of delayed statuses read after 400 ticks of delay instead of 80. Both now run.
+- No test required alpha for the first vote with a complete sample any more. One does now.
+- The test of a faulty fifth's attestation requests moved from 2,000 to 750 validators, and the test of the lowest ID gives that rival four holders. Both follow the new rules, which have tests of their own.
+- The review changed one test: the section of a decided batch with exceptions now stays for two more rounds. The test requires exactly that, and still that the claim ends after one.
