@@ -129,11 +129,22 @@ func (w *saleWait) fetchPayments(ctx context.Context, baseURL string, asksForPro
 	if len(known) > 0 {
 		target += "&known=" + strings.Join(known, ",")
 	}
+	// A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if err := c.checkNetwork(ctx, baseURL); errors.Is(err, ErrWrongNetwork) {
+			cancel(err)
+		}
+	}()
 	response, err := fetchJSON[payment.SaleResponse](ctx, c, target)
+	if cause := context.Cause(ctx); errors.Is(cause, ErrWrongNetwork) {
+		return nil, cause
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(response.Payments) == 0 { // A gateway of another network never has one.
+	if len(response.Payments) == 0 { // The answer can precede that check.
 		return nil, c.checkNetwork(ctx, baseURL)
 	}
 	for _, claim := range response.Payments[:min(len(response.Payments), payment.MaxSalePayments)] {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -75,6 +76,17 @@ func (f *saleFixture) requirePayments(t *testing.T, received []ReceivedPayment, 
 		require.Equal(t, getSalePayment(sequence, 350), received[sequence].Payment)
 		require.Equal(t, EvidenceAttestations, received[sequence].Evidence)
 	}
+}
+
+func TestShortWaitNamesAGatewayOfAnotherNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		other := &saleFixture{fakeNetwork: newFakeNetwork(t, 11)}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := newSaleFixture(t).newClient(t, other.serveSale(0, 350)).WaitForPayments(ctx, waitedSale)
+		require.ErrorIs(t, err, ErrNoPayment)
+		require.ErrorIs(t, err, ErrWrongNetwork)
+	})
 }
 
 func TestWaitIsQuickThroughFaultyGateways(t *testing.T) {

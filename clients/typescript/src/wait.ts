@@ -154,11 +154,14 @@ export class SaleWait {
     let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${SLICE_MILLIS}`;
     if (asksForProof && !trustGateways) url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
     if (known.length > 0) url += `&known=${known.join(",")}`;
-    const { status, body } = await fetchJson(url, signal);
+    // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
+    const checkedNetwork = networkCheck.findMismatch(gateway, signal).catch(() => undefined).then((mismatch) => {
+      if (mismatch) throw new Error(mismatch);
+    });
+    const response = fetchJson(url, signal);
+    const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
     if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
-    // A gateway of another network never has a payment.
-    const mismatch = body.payments.length === 0 && (await networkCheck.findMismatch(gateway, signal));
-    if (mismatch) throw new Error(mismatch);
+    if (body.payments.length === 0) await checkedNetwork;
     return Promise.all(body.payments.slice(0, MAX_SALE_PAYMENTS).map(async (claim): Promise<ReportedPayment> => {
       const { payer, sequence, expires_at, epoch, attestations = "" } = claim ?? {};
       if ([payer, expires_at, attestations].some((text) => typeof text !== "string") || !Number.isSafeInteger(epoch)) throw new Error("the response is malformed");

@@ -13,6 +13,7 @@ async function startClient(context, names) {
   const server = createServer(async (request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://localhost");
     const [, , name, , route] = pathname.split("/");
+    if (name === "otherNetwork" && route === "status") return void response.end(JSON.stringify({ network_id: "00" }));
     if (!behaviors[name]) return;
     if (route !== "sales") return void response.writeHead(route === "status" ? 200 : 404).end(JSON.stringify({ network_id: network.id }));
     const [[sequences, amount], payments] = [behaviors[name], []];
@@ -50,6 +51,11 @@ test("a wait returns all payments of an answer, and later waits ask one gateway 
   const earlierCount = proofRequests.length;
   assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
   assert.deepEqual([...new Set(proofRequests.slice(earlierCount))], ["honest"]);
+});
+
+test("a wait that is shorter than one request names a gateway of another network", async (context) => {
+  const { client } = await startClient(context, ["otherNetwork"]);
+  await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 2000 }), { name: "NoPaymentError", message: /serves the network 00/ });
 });
 
 test("a wait accepts no forgery, and no sale without a reference", async (context) => {
