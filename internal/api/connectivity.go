@@ -10,7 +10,9 @@ type Connectivity struct {
 	SmallPaths         PeerSet `json:"small_paths" doc:"Peers whose path needs datagrams below transport.max_datagram_bytes"`
 	MinDatagramBytes   int     `json:"min_datagram_bytes" doc:"The datagram size of the smallest path"`
 	LacksInboundTCP    bool    `json:"lacks_inbound_tcp" doc:"Peers have announced checkpoints for catch-up, and no TCP data has ever arrived"`
+	Blocked            string  `json:"blocked,omitempty" enum:"inbound_udp,outbound_udp,inbound_tcp,outbound_tcp" doc:"The traffic that a periodic check of up to 8 peers has found not to pass"`
 	ReceiveBufferBytes int     `json:"receive_buffer_bytes" doc:"The UDP receive buffer that the system has granted"`
+	SendBufferBytes    int     `json:"send_buffer_bytes" doc:"The UDP send buffer that the system has granted"`
 }
 
 // maxListedPeers bounds the size of a Status.

@@ -17,6 +17,7 @@ const recentWindow = 3 * time.Second
 // assessConnectivity combines the transport's probes with isHeard, which reports a message within recentWindow.
 func assessConnectivity(report transport.Report, self, quorum int, isHeard func(index int) bool) api.Connectivity {
 	result := api.Connectivity{MinDatagramBytes: report.MaxDatagramBytes, LacksInboundTCP: report.IsInboundStreamMissing, ReceiveBufferBytes: report.ReceiveBufferBytes}
+	result.Blocked, result.SendBufferBytes = string(report.Blocked), report.SendBufferBytes
 	for index, path := range report.Paths {
 		switch {
 		case index == self:
@@ -51,20 +52,23 @@ func limitFaultMargin(status *api.Status, parameters params.Parameters) {
 }
 
 // diagnoseConnectivity finds traffic that passes only in part. The peers concerned must outnumber those that
-// the network tolerates, so that faulty peers cannot make a validator blame itself.
+// the network tolerates, so that faulty peers cannot make a validator blame itself, or be the random ones of a stream check.
 func diagnoseConnectivity(status *api.Status, quorum int) (diagnosis api.Diagnosis, hasFault bool) {
 	paths, toleratedCount := &status.Connectivity, status.ValidatorCount-quorum
-	switch {
-	case paths.InboundOnly.Count > toleratedCount:
+	switch blocked := transport.BlockedTraffic(paths.Blocked); {
+	case blocked == transport.InboundUDP:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "inbound_udp_blocked",
+			Message: "TCP reaches the peers, but no UDP arrives here; open this validator's port for inbound UDP, and check that the peers' genesis has its address; outbound UDP can be blocked too"}, true
+	case blocked == transport.OutboundUDP, paths.InboundOnly.Count > toleratedCount:
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "outbound_udp_blocked",
 			Message: "UDP arrives here, but UDP from this validator does not reach its peers; check the outbound firewall and the routes"}, true
 	case paths.BlackHoles.Count > toleratedCount:
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "large_datagrams_lost",
 			Message: "small datagrams reach the peers and large ones do not; this validator is lowering their size"}, true
-	case paths.LacksInboundTCP && status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
+	case blocked == transport.InboundTCP, paths.LacksInboundTCP && status.HighestCertificate > status.Checkpoint+maxCheckpointLag:
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "inbound_tcp_blocked",
-			Message: "UDP passes, but no TCP data arrives, so this validator cannot catch up; open its port for TCP too"}, true
-	case paths.WithoutTCP.Count > toleratedCount:
+			Message: "UDP passes, but no TCP connection arrives, so this validator cannot catch up when it is behind; open its port for TCP too"}, true
+	case blocked == transport.OutboundTCP, paths.WithoutTCP.Count > toleratedCount:
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "outbound_tcp_blocked",
 			Message: "UDP passes, but TCP connections to peers fail, so nobody can catch up from this validator; check the outbound firewall"}, true
 	}
@@ -89,9 +93,18 @@ func describeConnectivity(paths *api.Connectivity) string {
 	addPeers("large datagrams are lost to peers", paths.BlackHoles)
 	addPeers("outbound TCP fails to peers", paths.WithoutTCP)
 	addPeers(fmt.Sprintf("datagrams are reduced to as little as %d bytes for peers", paths.MinDatagramBytes), paths.SmallPaths)
-	if paths.ReceiveBufferBytes < transport.SocketBufferBytes {
-		fmt.Fprintf(&text, "; the system caps the UDP receive buffer at %d bytes, so bursts can be lost; set net.core.rmem_max and wmem_max to %d",
-			paths.ReceiveBufferBytes, transport.SocketBufferBytes)
+	if description, isCapped := describeBuffers(paths.ReceiveBufferBytes, paths.SendBufferBytes); isCapped {
+		text.WriteString("; " + description)
 	}
 	return text.String()
+}
+
+// describeBuffers names a socket buffer that the system has capped, and the remedy.
+func describeBuffers(receiveBytes, sendBytes int) (description string, isCapped bool) {
+	name, grantedBytes := "receive", receiveBytes
+	if receiveBytes >= transport.SocketBufferBytes {
+		name, grantedBytes = "send", sendBytes
+	}
+	return fmt.Sprintf("the system caps the UDP %s buffer at %d bytes, so bursts can be lost; set net.core.rmem_max and wmem_max to %d",
+		name, grantedBytes, transport.SocketBufferBytes), grantedBytes < transport.SocketBufferBytes
 }

@@ -43,6 +43,23 @@ func TestDiagnosisNamesTheTrafficThatDoesNotPass(t *testing.T) {
 	require.Equal(t, "inbound_tcp_blocked", lagging.Diagnosis.Code)
 }
 
+func TestDiagnosisNamesTheResultOfTheStreamCheck(t *testing.T) {
+	for blocked, heardPeerCount := range map[transport.BlockedTraffic]int{transport.InboundUDP: 0, transport.OutboundUDP: 0, transport.InboundTCP: 9, transport.OutboundTCP: 9} {
+		status := newDiagnosedStatus(func(status *api.Status) {
+			status.HeardPeerCount, status.Connectivity = heardPeerCount, assessConnectivity(transport.Report{Blocked: blocked}, 0, 7, nil)
+		})
+		require.Equal(t, string(blocked)+"_blocked", status.Diagnosis.Code)
+	}
+	require.Contains(t, newDiagnosedStatus(isolateValidator).Diagnosis.Message, "inbound or outbound UDP")
+}
+
+func TestDiagnosisNamesACappedSendBuffer(t *testing.T) {
+	report := transport.Report{ReceiveBufferBytes: transport.SocketBufferBytes, SendBufferBytes: 212992}
+	require.Contains(t, describeConnectivity(new(assessConnectivity(report, 0, 7, nil))), "send buffer at 212992 bytes")
+	report.SendBufferBytes = transport.SocketBufferBytes
+	require.NotContains(t, describeConnectivity(new(assessConnectivity(report, 0, 7, nil))), "buffer")
+}
+
 func TestFaultMarginDiscountsValidatorsThatDoNotVote(t *testing.T) {
 	for _, test := range []struct {
 		sampleSize   int

@@ -39,9 +39,9 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	switch {
 	case isStarting && !status.IsReady:
 		return report(api.FaultValidator, "starting", "this validator is starting: %s", status.Detail)
-	case status.ValidatorCount > 1 && status.HeardPeerCount == 0:
+	case status.ValidatorCount > 1 && status.HeardPeerCount == 0 && status.Connectivity.Blocked == "":
 		return report(api.FaultValidator, codeIsolated,
-			"no other validator is heard; check that the UDP and TCP port is open, that the genesis has this machine's address, and that the others run network %s with wire version %d",
+			"no other validator is heard: inbound or outbound UDP is blocked, possibly with TCP, or an address in the genesis is wrong, or the others do not run network %s with wire version %d",
 			status.NetworkID, status.WireVersion)
 	case isTrafficPartial:
 		return partialDiagnosis

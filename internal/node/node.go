@@ -108,6 +108,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer stopServers()
 	n.logger.Info("validator started", "network_id", n.Genesis.NetworkID, "validator_count", len(n.Genesis.Validators),
 		"address", n.Genesis.Validators[n.Self].Address, "api_url", options.Config.API.GetLocalURL(), "pid", os.Getpid())
+	report := n.transport.GetReport()
+	if description, isCapped := describeBuffers(report.ReceiveBufferBytes, report.SendBufferBytes); isCapped {
+		n.logger.Info(description)
+	}
 
 	// A session that is blocked on its disk never returns, so the process must end without it.
 	go func() { n.reportResult(n.runSessions(ctx)) }()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/wire"
@@ -27,24 +28,64 @@ type Report struct {
 	Paths []PathReport
 	// MaxDatagramBytes is the configured size.
 	MaxDatagramBytes int
-	// ReceiveBufferBytes is what the system granted of SocketBufferBytes.
-	ReceiveBufferBytes int
+	// ReceiveBufferBytes and SendBufferBytes are what the system granted of SocketBufferBytes.
+	ReceiveBufferBytes, SendBufferBytes int
 	// IsInboundStreamMissing means that peers have announced bundles, and no stream has ever delivered a byte.
 	IsInboundStreamMissing bool
+	// Blocked is the traffic that the stream checks have found not to pass.
+	Blocked BlockedTraffic
+}
+
+// BlockedTraffic is a protocol and a direction, or empty.
+type BlockedTraffic string
+
+// The values of BlockedTraffic. InboundUDP leaves open whether outbound UDP passes.
+const (
+	InboundUDP  BlockedTraffic = "inbound_udp"
+	OutboundUDP BlockedTraffic = "outbound_udp"
+	InboundTCP  BlockedTraffic = "inbound_tcp"
+	OutboundTCP BlockedTraffic = "outbound_tcp"
+)
+
+func (p *peer) isAnswering() bool { return p.current.Load() != nil && !p.isUnanswered.Load() }
+
+// findBlockedTraffic takes whether any peer answers over UDP. If none does, a stream proves that a peer runs this network.
+func (t *Transport) findBlockedTraffic(now time.Duration, hasAnsweringPeer bool) BlockedTraffic {
+	// A peer with a session sends probes, and one without sends initiations.
+	maxSilence := maxEagerRetryInterval + minCheckInterval
+	if t.counters.sessionCount.Load() > 0 {
+		maxSilence = 2 * minCheckInterval
+	}
+	result, arrivalTime := t.checker.result.Load(), time.Duration(t.prober.arrivalTime.Load())
+	switch {
+	case hasAnsweringPeer && result.outboundFailureCount >= minFailedCheckCount:
+		return OutboundTCP
+	case hasAnsweringPeer && result.inboundFailureCount >= minFailedCheckCount:
+		return InboundTCP
+	case hasAnsweringPeer || !result.isIsolated || !result.hasConnected:
+		return ""
+	case now-arrivalTime > maxSilence:
+		return InboundUDP
+	case arrivalTime > 0:
+		return OutboundUDP
+	}
+	return ""
 }
 
 // GetReport returns the current state of all paths.
 func (t *Transport) GetReport() Report {
-	report, now := Report{Paths: make([]PathReport, len(t.peers)), MaxDatagramBytes: t.config.MaxDatagramBytes, ReceiveBufferBytes: t.socket.receiveBufferBytes}, t.getUptime()
+	report, now := Report{Paths: make([]PathReport, len(t.peers)), MaxDatagramBytes: t.config.MaxDatagramBytes}, t.getUptime()
+	report.ReceiveBufferBytes, report.SendBufferBytes = t.socket.receiveBufferBytes, t.socket.sendBufferBytes
 	report.IsInboundStreamMissing = t.counters.received[wire.KindBundleNotice].count.Load() > 1 && t.counters.receivedStreamBytes.Load() == 0
 	for index := range t.peers {
 		remote, path := &t.peers[index], &report.Paths[index]
 		if remote.current.Load() != nil {
-			path.DatagramBytes, path.IsAnswering = t.getDatagramBytes(remote), !remote.isUnanswered.Load()
+			path.DatagramBytes, path.IsAnswering = t.getDatagramBytes(remote), remote.isAnswering()
 		}
 		path.IsLosingLargeDatagrams = remote.isLosingLargeDatagrams.Load()
 		path.HasStreamFailure = now < time.Duration(remote.streamFailureEnd.Load())
 	}
+	report.Blocked = t.findBlockedTraffic(now, slices.ContainsFunc(report.Paths, func(path PathReport) bool { return path.IsAnswering }))
 	return report
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -51,6 +52,10 @@ type prober struct {
 	cursor          int
 	extraCheckCount int
 	extraChecks     tokenBucket
+
+	// datagramCount is the number of received datagrams at the last tick, and arrivalTime the uptime of the last tick at which it rose.
+	datagramCount uint64
+	arrivalTime   atomic.Int64
 }
 
 func newProber(t *Transport) *prober {
@@ -77,6 +82,7 @@ func (p *prober) run() {
 			p.handleEvent(p.getUptime(), event)
 		case <-ticker.C:
 			p.handleTick(p.getUptime())
+			p.recordArrivals(p.getUptime())
 		}
 	}
 }
@@ -92,6 +98,13 @@ func (p *prober) handleTick(now time.Duration) {
 		if now-p.paths[p.cursor].checkTime >= minCheckInterval && p.startCheck(now, &p.peers[p.cursor]) {
 			remainingCount--
 		}
+	}
+}
+
+func (p *prober) recordArrivals(now time.Duration) {
+	if count := p.counters.receivedDatagrams.count.Load(); count != p.datagramCount {
+		p.datagramCount = count
+		p.arrivalTime.Store(int64(now))
 	}
 }
 

@@ -38,6 +38,7 @@ type datagramSocket struct {
 	isIPv6             bool
 	waiter             *readWaiter
 	receiveBufferBytes int
+	sendBufferBytes    int
 
 	readStorage []byte // an anonymous mapping: only the pages that datagrams touch become resident
 	readHeaders [readBatchSize]multiMessageHeader
@@ -77,6 +78,8 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 	// Linux reports twice the granted size.
 	doubledBytes, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	s.receiveBufferBytes = doubledBytes / 2
+	doubledBytes, _ = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF)
+	s.sendBufferBytes = doubledBytes / 2
 	// The kernel neither fragments nor trusts ICMP, so probes measure the path. An IPv6 socket also carries IPv4.
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	if s.isIPv6 {

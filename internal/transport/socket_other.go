@@ -19,7 +19,7 @@ type datagramSocket struct {
 	readStorage [readBufferBytes]byte
 	packets     [1][]byte
 
-	receiveBufferBytes int
+	receiveBufferBytes, sendBufferBytes int
 }
 
 func listenDatagrams(address string) (*datagramSocket, error) {
@@ -31,7 +31,7 @@ func listenDatagrams(address string) (*datagramSocket, error) {
 	// BSD kernels refuse a size over their limit instead of capping it.
 	for size := SocketBufferBytes; size >= readBufferBytes; size /= 2 {
 		if s.connection.SetReadBuffer(size) == nil && s.connection.SetWriteBuffer(size) == nil {
-			s.receiveBufferBytes = size
+			s.receiveBufferBytes, s.sendBufferBytes = size, size
 			break
 		}
 	}

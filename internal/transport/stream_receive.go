@@ -22,7 +22,8 @@ const (
 func countMaxUnconfirmedStreams(peerCount int) int { return min(256+peerCount, 1024) }
 
 // CountMaxStreams returns the most TCP connections, and so file descriptors, that a transport holds.
-func CountMaxStreams(peerCount int) int { return 2*peerCount + countMaxUnconfirmedStreams(peerCount) }
+// A peer has a stream in each direction, and a reverse dial.
+func CountMaxStreams(peerCount int) int { return 3*peerCount + countMaxUnconfirmedStreams(peerCount) }
 
 // inboundStream is the receive state of one peer, guarded by streams.mutex. It outlives connections.
 type inboundStream struct {
@@ -56,7 +57,10 @@ func (r *streamReader) readMessageSize() (int, error) {
 		return 0, err
 	}
 	size := binary.BigEndian.Uint32(encoded[:])
-	if size == 0 || size > MaxPayloadBytes {
+	if size == 0 {
+		return 0, errDialRequest
+	}
+	if size > MaxPayloadBytes {
 		return 0, errInvalidStream
 	}
 	return int(size), nil
@@ -94,6 +98,7 @@ func (s *streams) serveInbound(connection net.Conn) error {
 	size := 0
 	remote, reader, err := s.acceptStream(connection)
 	if err == nil {
+		signalChannel(s.checker.inboundHandshakes)
 		size, err = reader.readMessageSize()
 	}
 	s.mutex.Lock()
@@ -107,6 +112,11 @@ func (s *streams) serveInbound(connection net.Conn) error {
 		stream.cancel = cancel
 	}
 	s.mutex.Unlock()
+	if errors.Is(err, errDialRequest) {
+		cancel()
+		s.checker.dialBack(remote)
+		return io.EOF
+	}
 
 	for err == nil {
 		if err = s.receiveMessage(lifetime, connection, remote, reader, size); err != nil {

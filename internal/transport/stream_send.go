@@ -155,7 +155,7 @@ func (s *streams) serveOutbound(remote *peer, stream *outboundStream) {
 		}
 		if err != nil && s.getUptime()-message.dueTime < streamTimeout {
 			writer.closeConnection()
-			writer, err = s.dialStream(remote)
+			writer, err = s.dialStream(s.lifetime, remote)
 			if s.recordDial(remote, err); err == nil {
 				err = writer.writeMessage(message.payload, &s.counters)
 			}
@@ -189,14 +189,15 @@ func (s *streams) chooseDialAddress(remote *peer) string {
 	return s.config.Peers[remote.index].Address
 }
 
-func (s *streams) dialStream(remote *peer) (*streamWriter, error) {
+// dialStream opens a stream, which is closed when lifetime ends.
+func (s *streams) dialStream(lifetime context.Context, remote *peer) (*streamWriter, error) {
 	dialer := net.Dialer{Timeout: streamTimeout, Control: configureStream}
-	connection, err := dialer.DialContext(s.lifetime, "tcp", s.chooseDialAddress(remote))
+	connection, err := dialer.DialContext(lifetime, "tcp", s.chooseDialAddress(remote))
 	if err != nil {
 		return nil, err
 	}
 	writer := &streamWriter{connection: connection}
-	stopClosing := context.AfterFunc(s.lifetime, writer.closeConnection)
+	stopClosing := context.AfterFunc(lifetime, writer.closeConnection)
 	if writer.session, err = s.initiateStream(remote, connection); err != nil {
 		stopClosing()
 		writer.closeConnection()

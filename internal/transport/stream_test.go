@@ -12,7 +12,7 @@ import (
 
 func openStream(t *testing.T, from *Transport, to protocol.ValidatorIndex) *streamWriter {
 	t.Helper()
-	writer, err := from.streams.dialStream(&from.peers[to])
+	writer, err := from.streams.dialStream(from.lifetime, &from.peers[to])
 	if err != nil {
 		t.Fatal(err)
 	}

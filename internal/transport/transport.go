@@ -3,7 +3,7 @@
 // Outbound: Send -> sender goroutine (per-peer queues, statuses first, coalescing, fragmentation,
 // AES-GCM, link emulation) -> sendmmsg. Inbound: recvmmsg -> receiver goroutine (AES-GCM, replay
 // window, rate limits, reassembly) -> Receive. A third goroutine runs the Noise handshakes, and a fourth
-// probes the paths. Bulk messages use one TCP stream per peer and direction.
+// probes the paths. Bulk messages use one TCP stream per peer and direction, and a fifth goroutine checks that TCP passes.
 // docs/formats/transport.md has the byte formats.
 package transport
 
@@ -82,6 +82,7 @@ type Transport struct {
 	handshaker *handshaker
 	prober     *prober
 	streams    *streams
+	checker    *streamChecker
 
 	receiveTimer, wheelTimer *slotTimer
 
@@ -119,9 +120,11 @@ func Listen(config Config) (*Transport, error) {
 		t.peers[index].index = protocol.ValidatorIndex(index)
 	}
 	t.sender, t.handshaker, t.prober, t.streams = newSender(t), newHandshaker(t), newProber(t), newStreams(t, listener)
+	t.checker = newStreamChecker(t)
 	t.goroutines.Go(t.sender.run)
 	t.goroutines.Go(t.handshaker.run)
 	t.goroutines.Go(t.prober.run)
+	t.goroutines.Go(t.checker.run)
 	t.goroutines.Go(newReceiver(t).run)
 	t.goroutines.Go(t.streams.acceptConnections)
 	return t, nil
