@@ -196,3 +196,23 @@ Their audits take 4 and 2.5 minutes, because every validator is asked for every 
 **Partial samples.** Seeds 100 to 199 ran `voltra-lab simulate --wallets 4000 --rate 100 --double-spend-percent 5 --vouch-after 15s`, with 130, 136, 144, 150 or 200 validators, twelve `--faulty` modes and two to four `--random-faults`:
 42 seeds at 0169f71, 39 at b192399 and 19 at e720c4b. Batches travelled inside statuses in all of them. None had a violation in 170,000 compared roots, none needed an operator, and the slowest finalized a new payment 13.9 s after its faults.
 They check safety and convergence, not `latency` or `freshness`. Only six faults erased or restored disks, because those are drawn only without liars.
+
+### Figures of that check
+
+The scenarios had 1.6 million payments in all. The figures are from single runs of real processes with the default flags, up to seven at a time on 32 cores of a
+shared AMD EPYC.
+
+| Figure | Value |
+|---|---|
+| Worst window's p99, SIGKILL of a fifth | 419 ms |
+| The same, SIGSTOP or partition of a fifth | 1,041 ms |
+| The same, a fifth lies | 1,028 ms |
+| The same, 5% loss with reordering and duplication | 449 ms |
+| The same, `spam-processors` | 1,306 ms |
+| Longest time without a final payment, all batchers killed; paused | 1.8 s; 0.7 s |
+| From the restart of all validators to a new final payment | 2.2 s at most |
+| The same, from the return of a fifth that the quorum needs | 10.7 s at most |
+| Largest resident memory, `saturation-5` | 281 MiB |
+| p99 of a 429 in `saturation-10`; `saturation-5` | 441 ms; 481 ms |
+| Their surge payments that were final in the answer | 39,000 of 445,000; 82,000 of 519,000 |
+| Worst window's p99 of the payments that were repeated during those surges | 21 s |

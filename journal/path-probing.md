@@ -47,6 +47,33 @@ The old binary fails only when a burst fills a datagram, so single runs of it mi
 On a virtual clock (`prober_test.go`), 2,000 sound paths need one probe each and then 5 a second, a local black hole is
 found on all of them within 30 s, and 5%, 30% and 100% loss for 1,000 s never lower the size.
 
+## Which traffic is blocked
+
+Probes need a session, and a session needs UDP in both directions. So blocked inbound UDP, and outbound UDP that was blocked from the start, were only `isolated`.
+Blocked TCP was `healthy` until a validator fell behind, when it could no longer catch up.
+
+| Option | Verdict |
+|---|---|
+| List the possible causes in the message | Kept for `isolated`, but it finds no blocked TCP |
+| Take arriving initiations as proof that outbound UDP is blocked | After a restart the peers send data of their old session instead, which peers of another wire version do too |
+| Dial each peer, and count failures against the fault tolerance | 800 dials at 2,000 validators, and nothing about inbound TCP |
+| Expect the peers' own checks to arrive | They are random, so certainty takes a quarter of an hour |
+| **Dial one random peer a minute, which dials back; up to 8 after a failure** | Chosen. The handshake also proves that the peer runs this network, which leaves UDP as the cause of an isolation |
+
+Five real validators in network namespaces, with an nftables rule that drops one validator's traffic. One run each; seconds until the diagnosis names the part:
+
+| Blocked | From the start | While running | Before a restart |
+|---|---|---|---|
+| Inbound UDP | 19 | 10 | 19 |
+| Outbound UDP | 11 | 5 | 11 |
+| Inbound TCP | 46 | 94 | not run |
+| Outbound TCP | 45 | 95 | not run |
+
+The other four stayed healthy, and the diagnosis cleared within 11 s of the rule's removal. Unrelated datagrams to the port count as arrivals, and can make blocked inbound UDP look outbound.
+A validator that hears no UDP cannot tell whether its own passes.
+
+Without `CAP_NET_ADMIN` and with `net.core.rmem_max` at 4 MiB, the status named the capped buffer. The log did not, because it shows only changes of the code, so a start now logs it.
+
 ## Limits
 
 A path in the middle of a 2,000-validator network that shrinks without affecting others is found only by the sweep.

@@ -115,3 +115,35 @@ Without tills, a machine has 49,000 datagrams a second and the p99 of payments i
 The shorter proof delay meets the 300 ms for the one wait at which a collector turns silent. But most honest waits then collect twice, which costs every payment 240 ms. It stays at 120 ms.
 
 A first run with liars showed waits that never ended. That was the model: its change of gateways indexed a list that other waits had reordered.
+
+## Delay of a till
+
+The next table has the median and the largest time from the customer's verified outcome to the till's, or from the start of a late wait. It is from
+`voltra devnet --validators 20` on a busy shared 32-core machine, with 20 payments in each cell, or 8 in the last row.
+
+| Wait | HTTP | Go | TypeScript | `payment wait` |
+|---|---|---|---|---|
+| Open before the payment | -4 / -2 ms | -3 / -1 ms | 0 / 18 ms | 0 / 5 ms |
+| The first gateway stalls | | -2 / 47 ms | 1 / 10 ms | 1 / 9 ms |
+| The first gateway forges | | -2 / 1 ms | 1 / 6 ms | 1 / 9 ms |
+| Starts 20 ms after the customer's outcome | 23 / 27 ms | 25 / 30 ms | 29 / 39 ms | 34 / 81 ms |
+| The collecting gateway turns silent | | 145 / 148 ms | 146 / 157 ms | |
+
+The last table is from the [reduced simulation](../docs/simulator.md) of 2,000 validators at 15,000 payments/s, continental, with links that are 87% busy without any wait.
+Each row is one run of `voltra-lab simulate --reduced` with the given flags. The target is 300 ms.
+
+| Waits | Flags | p50 / p99 of the till's delay | More datagrams |
+|---|---|---|---|
+| For every payment | `--till-percent 100` | 0 / 52 ms | 19% |
+| The same, with a faulty fifth | and `--faulty mixed` | 0 / 63 ms | |
+| For a fifth, starting 2 s late | `--till-percent 20 --till-start 2s` | 176 / 282 ms | 15% |
+| The same, with a faulty fifth | and `--faulty mixed` | 196 / 310 ms | |
+| For every payment, starting 2 s late | `--till-percent 100 --till-start 2s` | 240 / 392 ms | 71% |
+| For a fifth, and each time the collecting gateway is silent | `--till-percent 20 --till-silent-gateway` | 242 / 375 ms | 15% |
+
+A wait for every payment adds 0.1 s to the p99 of payments. These runs predate the round pacing.
+
+## A gateway of another network
+
+Both SDKs checked a gateway's network only after an empty answer, which saved a request when the payment came first. That answer takes 3 s, so a shorter wait ended without a cause.
+The check now runs beside the request, and ends it on a mismatch. It costs one request for each gateway a minute. Against five real validators, `payment wait --timeout 300ms` names both network IDs.

@@ -45,3 +45,18 @@ in one format.
   would take them back. The tail is written again first, since after a failed fsync the kernel can mark unwritten pages clean.
 - Wrong guess: pruning at the end of a start is enough for a full disk. Replay writes the history entry that the full disk had
   refused, so a lowered cap never got its turn. Pruning now also runs before the replay.
+
+## Disks that return EIO
+
+Real validators, one run each. The first three rows shut down an ext4 loop device under the process, and the others inject the error into system calls on the existing files.
+
+| Fault | Data directory | Archive |
+|---|---|---|
+| All I/O fails while running | Exit 1 with the path, within 7 s | The same |
+| All I/O fails at the start | Exit 1 with the path | The same |
+| The next start, on the remounted disk | Intact, and votes after 4 s | Healthy, without a gap |
+| Only fsync fails | Exit 1 with the path | Exit 1 with the directory |
+| Only reads fail, at the start | Marked stale, then exit 1 with the path | Exit 1 with the path |
+| Only reads fail, while running | It votes on, logs the path, and serves no such data | Not reached: a query was answered without an error |
+
+None hung, so nothing changed.
