@@ -53,7 +53,7 @@ type Transport struct {
 
 // Timing trades latency for traffic. It never affects safety.
 type Timing struct {
-	TickMillis          int `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds. 0 selects 50, or up to 95 for the sample of a large network."`
+	TickMillis          int `toml:"tick_ms" comment:"Longer intervals save traffic and add latency. All validators of a network should use the same values.\nThe interval between voting rounds. 0 selects 50, or up to about 85 for the sample of a large network."`
 	BatchIntervalMillis int `toml:"batch_interval_ms" comment:"The interval between the batches of a lane. It is rounded to whole ticks. 0 selects the default of tick_ms."`
 }
 
