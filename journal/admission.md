@@ -161,3 +161,10 @@ Five real validators at three times the capacity, one run each on the shared mac
 Both misses remain. The shared machine's speed varied about twofold, so the median of 93% is no result. On an idle one, three runs of 30 s had 59 to 69% in the first 10 s, and 72 to 81% afterwards.
 By one profile, the rejections in the HTTP/2 filter take about a tenth of the processors.
 In the lanes, frequent payers have the lower priority for all ten minutes. Their backlog needs about 8 s of full lanes, after about 4 s for their terminals to send the missing payments again.
+
+The filter still stays. The saturation scenarios with their audits, one run each; a cell has the p99 of status 429 and the surge payments that were final in their answer:
+
+| Version | `saturation-10` | `saturation-5` |
+|---|---|---|
+| With the filter | Passes: 329 ms; 34,319 | Passes: 367 ms; 65,014 |
+| The filter passes every request on | Fails: 163,212 unanswered; 10,863 | Fails: 164,750 unanswered; 20,435 |
