@@ -14,14 +14,15 @@ const (
 	// That margin covers chance at a gateway of a large network, which has about ten.
 	overdueDivisor  = 4
 	minOverdueCount = 3
-	// A payment is overdue after overdueTime without an entry. A limit that followed the measured delays would rise with
-	// the queue. Distance needs no longer one, because it slows the rounds too, and so keeps the overdue share low.
-	overdueTime = 400 * time.Millisecond
+	// While the lanes are full, a payment is overdue after overdueTime without an entry: a limit that followed the measured delays would
+	// rise with the queue. Otherwise it has overdueTimeouts timeouts, because a decline also blocks the payer's later payments.
+	overdueTime     = 400 * time.Millisecond
+	overdueTimeouts = 3
 	// The lanes are full while they carry fullLaneShare of the genesis caps, which is above the peak load.
 	fullLaneShare = 2.0 / 3
 	// The genesis caps are twice the peak load.
 	peakLaneShare = 1.0 / 2
-	// The lanes are also full if the statuses of too many members wait in queues. Above the peak load, maxLateShare protects
+	// The lanes are also full if the statuses of too many members wait in queues. Above the peak rate of final payments, maxLateShare protects
 	// the slowest validators. Up to it, the limit is maxFaultyLateShare, which the faulty ones cannot reach. Below half
 	// of it, the cause is a fault that declines would not relieve, such as slow disks.
 	maxLateShare, maxFaultyLateShare = 1.0 / 10, 1.0 / 3
@@ -76,11 +77,19 @@ func (c *congestion) wereLanesFull(now time.Time) bool {
 	return now.Sub(c.lanesFullAt) < congestionHoldTime
 }
 
+// getOverdueTime returns the time without an entry after which a payment is overdue.
+func (c *congestion) getOverdueTime(now time.Time, timeout time.Duration) time.Duration {
+	if c.wereLanesFull(now) {
+		return overdueTime
+	}
+	return overdueTimeouts * timeout
+}
+
 // recordTick takes the counts of the pending payments that are not blocked, and reports whether they have a queue delay.
 func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Config, pendingCount, overdueCount int) (hasLaneDelay bool) {
-	laneShare := c.recentLaneEntryCount / (float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis))
-	maxShare := maxFaultyLateShare
-	if laneShare >= peakLaneShare {
+	capacity := float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis)
+	laneShare, maxShare := c.recentLaneEntryCount/capacity, maxFaultyLateShare
+	if c.recentFinalCount >= peakLaneShare*capacity {
 		maxShare = maxLateShare
 	}
 	areLinksFull := laneShare >= peakLaneShare/2 && config.MeasureLateShare(now) > maxShare

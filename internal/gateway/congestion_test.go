@@ -47,28 +47,37 @@ func TestBacklogIsRetriedWithoutBackoff(t *testing.T) {
 	}
 }
 
-func TestOverdueTimeDoesNotFollowTheMeasuredDelay(t *testing.T) {
+func TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay(t *testing.T) {
 	f := newFixture(t)
 	f.router.medianDelay = maxTimeout / 2
 	f.submitBacklog(2 * minOverdueCount)
-	f.runFor(overdueTime)
+	f.runWithFullLanes(overdueTime)
 	if limit := f.controller.limit; limit != maxTrackedPayments {
 		t.Fatalf("the limit is %g before a payment is overdue, expected %d", limit, maxTrackedPayments)
 	}
-	if f.runFor(testTick); !f.isNewPaymentDeclined() {
+	if f.runWithFullLanes(testTick); !f.isNewPaymentDeclined() {
 		t.Error("a payment is admitted behind overdue ones")
+	}
+}
+
+func TestSlowEntriesBelowThePeakLoadCauseNoDecline(t *testing.T) {
+	f := newFixture(t)
+	f.submitBacklog(2 * minOverdueCount)
+	if f.runFor(2 * overdueTime); f.isNewPaymentDeclined() {
+		t.Errorf("a payment is declined although the lanes have room and the others have waited for only %v", 2*overdueTime)
 	}
 }
 
 func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
 	for _, test := range []struct {
-		peakShare, lateShare float64
-		isDeclined           bool
-	}{{0.4, 1, false}, {0.9, 0.3, false}, {0.9, 0.4, true}, {1.2, 0.1, false}, {1.2, 0.2, true}} {
+		entryShare, finalShare, lateShare float64 // the first two are of the peak rate
+		isDeclined                        bool
+	}{{0.4, 0.4, 1, false}, {0.9, 0.9, 0.3, false}, {0.9, 0.9, 0.4, true}, {1.2, 1.2, 0.1, false}, {1.2, 1.2, 0.2, true}, {1.2, 0.9, 0.2, false}} {
 		f := newFixture(t)
 		f.submitBacklog(minOverdueCount)
 		f.lateShare = test.lateShare
-		f.congestion.recentLaneEntryCount = test.peakShare * peakLaneShare * testLaneCount * getLaneCapacity(f.config.Genesis)
+		peakCount := peakLaneShare * testLaneCount * getLaneCapacity(f.config.Genesis)
+		f.congestion.recentLaneEntryCount, f.congestion.recentFinalCount = test.entryShare*peakCount, test.finalShare*peakCount
 		if f.runFor(testTick); f.isNewPaymentDeclined() != test.isDeclined {
 			t.Errorf("isDeclined is %t in the case %+v", !test.isDeclined, test)
 		}
@@ -78,7 +87,7 @@ func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
 func TestEntryFreesItsShareOfTheLimit(t *testing.T) {
 	f := newFixture(t)
 	backlog := f.submitBacklog(2 * minOverdueCount)
-	f.runFor(time.Second)
+	f.runFor(overdueTimeouts*initialTimeout + 2*testTick)
 	hedged := f.createPayment(testWalletCount - 2)
 	f.addEntry(1, hedged, snow.Voted)
 	if f.submitPayment(hedged); f.takeOnlyReply().Decline != DeclineOverloaded {

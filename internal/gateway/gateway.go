@@ -201,6 +201,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.chains.resetChains()
 	g.lateness.overdueCount = 0
 	queuedCount, pendingCount, overdueCount := g.controller.countQueued(priorityBlocked+1), 0, 0
+	maxQueuedTime := g.congestion.getOverdueTime(now, g.router.getTimeout())
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
@@ -222,7 +223,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		default:
 			g.followEntries(now, tracked, isStalled)
 			if tracked.priority != priorityBlocked {
-				if pendingCount++; tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > overdueTime {
+				if pendingCount++; tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > maxQueuedTime {
 					overdueCount++
 				}
 			}

@@ -109,7 +109,7 @@ func TestGatewayWithoutLanesShedsLoadAndRecovers(t *testing.T) {
 		backlog = append(backlog, f.createPayment(wallet))
 		f.submitPayment(backlog[wallet])
 	}
-	f.runFor(overdueTime + 2*testTick)
+	f.runFor(overdueTimeouts*maxTimeout + testTick)
 	f.submitPayment(f.createPayment(testWalletCount - 1))
 	if reply := f.takeOnlyReply(); reply.Decline != DeclineOverloaded {
 		t.Fatalf("the reply is %+v, expected overloaded", reply)
