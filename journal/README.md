@@ -10,4 +10,4 @@ One entry for each key decision: the problem, the options with their numbers, wh
 | State | [Account tree](account-tree.md), [current reads](read-freshness.md), [payment history](payment-history.md), [damage detection](storage-damage-detection.md), [statement proofs](statement-proofs.md), [archive repair](archive-repair.md) |
 | Terminals | [Gateway failover](gateway-failover.md), [silent gateways](silent-gateways.md), [voids](voids.md), [wallet](wallet.md), [overload](overload.md), [admission](admission.md), [client cost](client-cost.md), [API cost](api-cost.md), [attestations](attestations.md), [the terminal's proof](terminal-proof.md), [strict attestations](strict-attestations.md), [terminal page](terminal-page.md), [waiting for a payment](payment-wait.md) |
 | Cost | [Baseline](baseline.md), [CPU](cpu.md), [batch verifier](batch-verifier.md), [half-aggregation](half-aggregation.md), [work per payment](payment-pipeline.md), [event loop](event-loop.md), [wake-ups](wake-ups.md), [process delay](process-delay.md), [idle cost](idle-cost.md), [costs of the fast path](fast-path-costs.md) |
-| Testing | [Simulator](simulator.md), [load generator](load-generator.md), [fault testing](fault-testing.md), [safety review](safety-review.md), [full size](full-scale.md), [earlier benchmarks](earlier-benchmarks.md) |
+| Testing | [Simulator](simulator.md), [load generator](load-generator.md), [fault testing](fault-testing.md), [safety review](safety-review.md), [full size](full-scale.md), benchmarks [before](earlier-benchmarks.md) and [with the first fast path](first-fast-path-benchmarks.md) |

@@ -168,3 +168,16 @@ The filter still stays. The saturation scenarios with their audits, one run each
 |---|---|---|
 | With the filter | Passes: 329 ms; 34,319 | Passes: 367 ms; 65,014 |
 | The filter passes every request on | Fails: 163,212 unanswered; 10,863 | Fails: 164,750 unanswered; 20,435 |
+
+## Declines at the peak load
+
+The [real run](full-scale.md#fifth-attempt) did not confirm the simulator. The ramp's p99 passed 2 s at 23,000/s, and the rounds then finalized about 15,000/s. At 15,000/s with a flooder, gateways declined half a million submissions.
+
+The fixed overdue time now applies only while the lanes or links are full, and three timeouts otherwise. Final payments, not entries, select the sensitive limit for links.
+
+| Reduced simulation | Before | After |
+|---|---|---|
+| 15,000/s with `mixed` and `--datagram-cost 7us`: declines; p99 | 80; 1,613 ms | 0; 1,614 ms |
+| `--rate 45000 --peak-rate 25000`, 6 s: final per second | 27,996 | 27,952 |
+
+Neither reproduces the real collapse, so they show only that the change removes those declines and keeps the protection. No real run at that size has it.

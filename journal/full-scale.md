@@ -155,7 +155,7 @@ their summaries are in `results/earlier/exploratory/`. Phases are in their order
 |---|---|---|
 | 1 | `losing-side` on the new network 3,039 / infinite; at tick 70: 1,255 / 1,730; at 80: 1,218 / 1,477; at 100: 1,017 / 1,360. `mixed-basic` 863 / 1,088. `mixed` 1,620 / 5,636. Worldwide `mixed-basic` 1,904 / 2,234 | `mixed-basic` 848 / 994, worldwide 1,638 / 1,855 |
 | 2, of 3038d23, after fixes to pacing and stalls | `mixed` on the new network 1,683 / 4,043; again 993 / 1,259; at tick 100: 909 / 1,113; at 80: 1,003 / 1,426. `losing-side` 840 / 1,016. `mixed-basic` 826 / 991 | `losing-side` 907 / 1,078 |
-| Final, of b192399 | [The manual](../docs/benchmarks.md#2000-validator-processes) | `mixed` 1,003 / 1,150, `mixed-basic` 952 / 1,112, worldwide `mixed` 2,200 / 2,603 |
+| Final, of b192399 | [Its figures](first-fast-path-benchmarks.md) | `mixed` 1,003 / 1,150, `mixed-basic` 952 / 1,112, worldwide `mixed` 2,200 / 2,603 |
 
 - **The simulator predicts `mixed-basic` and the medians, and misses the p99 of `mixed`** by a third, and by far more with a flooder. The faulty sets differ, and its runs are 3 s long.
 - **Both trials were slow in their first phase,** which had liars. The final schedules begin without faults. That avoids the effect; its cause was not found.
@@ -164,4 +164,41 @@ their summaries are in `results/earlier/exploratory/`. Phases are in their order
 - **The ramp collapsed,** and its network had a `--peak-rate` of 30,000, so half of the ramp was above what the genesis was sized for.
 - **Power loss has no result.** It was the last phase: 50 machines lost power and restarted, and the machines' budget ended before the records were written.
   The phases were also shortened to 12 to 24 s to fit that budget.
-  A run with [160 validators](../docs/benchmarks.md#160-validator-processes) followed, for 7 core-hours.
+  A run with [160 validators](first-fast-path-benchmarks.md#160-validator-processes) followed, for 7 core-hours.
+
+## Fifth attempt
+
+With [the new round pacing](round-pacing.md), on the same layout. A trial took 256 core-hours and the final run 421. Figures are p50 / p99 in ms.
+
+The trial ran on one network, with a build of ef6b2a5 that logged 30 validators' rounds. Its phases were 8 to 11 s long, and its summaries are `results/earlier/exploratory/run-3-*`.
+No faulty batcher held a lane in the five phases whose logs we read.
+
+| Phase, in order | Result |
+|---|---|
+| Worldwide, without faults; `mixed` | 1,476 / 1,807; 1,723 / 2,070 |
+| `mixed` at a tick of 80, 90, 70 and 60 ms | 897 / 1,202, 846 / 1,090, 884 / 1,108, 905 / 1,112 |
+| `mixed` with the old pacing, at 90 ms | 845 / 1,043 |
+| `mixed` at 80 ms, waiting for 15% and 55% of the spare answers | 962 / 1,212, 820 / 1,009 |
+| `mixed-basic` at 80 ms | 784 / 961 |
+| 400 crash | 967 / 1,957 |
+
+The final run was of 8b93da2. [The manual](../docs/benchmarks.md#2000-validator-processes) has all of it. The predictions were made before it, with other seeds and so other batchers.
+
+| Run | Reduced simulator | Real | [Fourth attempt](first-fast-path-benchmarks.md) |
+|---|---|---|---|
+| `mixed-1` | 886 / 1,039 | 928 / 1,251 | 1,109 / 1,754 |
+| `mixed-2` | 960 / 1,159 | 896 / 1,117 | 957 / 1,686 |
+| With a flooder | 1,032 / 1,346 | 4,260 / infinite | 1,458 / 6,958 |
+| `mixed-basic` | 880 / 1,031 | 898 / 1,234 | 859 / 1,086 |
+| Worldwide | 1,624 / 1,939 | 1,789 / 3,334 | 2,069 / 2,957 |
+
+- **The final run was slower than the trial.** Its echo had a p99 of 128 to 133 ms with liars, against 95 to 110. The machines and the code both differ, so we cannot say whether the delay before executing a checkpoint helped.
+- **The flooder run was worse than in the fourth attempt.** Gateways answered 531,089 submissions with 429, and the rounds finalized 10,800 payments/s. A payment was overdue after a fixed 400 ms, and entries took 760 at the median.
+  The flooder's entries and the duplicates could also select the sensitive limit for late statuses. Both rules were new, and tuned for loads above the peak. They now apply only there ([admission.md](admission.md#declines-at-the-peak-load)).
+  The liars had also started only 3 s earlier, instead of 10.
+- **The congested state does not need declines.** `tills` had 1,875, and the same rounds of 137 ms. Its shards had 31% more bytes, terminals sent 2.3 requests per payment, and three batchers got three times the forwards of two others.
+  So slow lanes are avoided, the rest overflow, and duplicates add to that. We do not know whether the tills or a new faulty batcher started it, because the records do not name the batchers. **This is the next thing to fix.**
+- **No simulation reproduced it:** neither 2,000 validators with a flooder (p99 under 1.6 s in each of four seconds), nor reduced runs with half more cost per datagram and the retry budgets of 2,000 gateways (1,312 / 1,613).
+- **Worldwide,** the p99 of a second was 1.9 to 2.8 s, but 3.7 to 5.0 s in three seconds during slow checkpoints. Gateways declined 144 submissions in that run.
+- **A crash stalls some machines 2.0 s later.** In the trial, the echo's 87th percentile was 392 ms in that second, and the final run has the same peak. Linux reports freed memory to the hypervisor after 2 s, and the killed validators share
+  machines with live ones. That is a guess. Power loss, which takes whole machines, had no such peak.

@@ -38,6 +38,9 @@ voted for the first at 51%. Those that had both saw under 65%, and preferred the
 
 They now apply the same test with a margin of 8% of the sample (`isFarAhead`). Reduced, of 1,360 conflicts: 5 were not decided by rounds with the old rule, 11 with the early vote alone, and 0 with both.
 
+**It still costs some splits.** With 200 validators, two faulty batchers and `losing-side`, the review found a p99 of 1.8 s at a 57% split, where alpha for the first vote gives 0.6 to 0.7 s. An even split with a lag of 200 ms took 1,344 against 764 ms
+in one seed of three. The worst split, at 62%, fell from 2.3 to 5.6 s to 1.8 to 4.0 s ([safety-review.md](safety-review.md)). We kept the rule for its gain against liars that withhold their preferences.
+
 ## Fitted batches
 
 A status and a shard that exceed 1,472 bytes cost 24 more datagrams per validator and round. Slower rounds make larger batches, so that too is a stable state.
@@ -53,7 +56,7 @@ A new batcher also inherited its predecessor's marks, so its lane stayed empty f
 ## Checkpoints
 
 In the trial, the median latency followed the epochs: 710 ms at the gateway, and 770 to 820 for payments in flight during an execution. The broadcasts before it did not show. All eight validators of a machine execute at once.
-Each now waits for a random time of up to 450 ms. The simulator has no cost for processors, and shows only that this is harmless: 935 / 1,136 against 931 / 1,125.
+Each now waits for a random time of up to 450 ms. The simulator has no cost for processors, and shows only that this is harmless: 935 / 1,136 against 931 / 1,125. No real run has measured it by itself.
 It delays the outcomes that only a checkpoint settles by as much.
 
 A 600 ms stall of some machines took 3 s to drain, because every gateway retried in two lanes. A gateway now doubles its timeouts after a round without answers. That was not measured by itself.

@@ -66,12 +66,12 @@ if __name__ == "__main__":
         "Latency at the terminal: 2,000 validator processes",
         ("Latency", latency_ticks, math.log),
         ("Share of payments that are slower", {1: "100%", 0.1: "10%", 0.01: "1%", 0.001: "0.1%"}, math.log),
-        {name: list(compute_slower_shares(load_summary(name))) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "mixed-worldwide", "mixed-released"]},
+        {name: list(compute_slower_shares(load_summary(name))) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "mixed-worldwide"]},
     )
     write_chart(
         "latency-over-time.svg",
         "p99 of each second through the faults: 2,000 validator processes",
-        ("Seconds into the run", {second: second for second in range(0, 25, 4)}, float),
+        ("Seconds into the run", {second: second for second in range(0, 26, 5)}, float),
         ("p99", latency_ticks, math.log),
-        {name: list_p99_by_second(load_summary(name)) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "crash", "partition"]},
+        {name: list_p99_by_second(load_summary(name)) for name in ["mixed-basic", "mixed-1", "mixed-2", "mixed-3", "crash", "partition", "power-loss"]},
     )
