@@ -216,3 +216,68 @@ shared AMD EPYC.
 | p99 of a 429 in `saturation-10`; `saturation-5` | 441 ms; 481 ms |
 | Their surge payments that were final in the answer | 39,000 of 445,000; 82,000 of 519,000 |
 | Worst window's p99 of the payments that were repeated during those surges | 21 s |
+
+## The check of wire version 5
+
+Someone who had written none of the code ran this check at 8b93da2. The recorder, the checker and the scenarios are unchanged since 8f14f22. The text of two promises is narrower:
+`recovery` names the limits of long reservations, and `next-purchase` has three cases in which a refusal waits, where it had one.
+
+| Check | Result |
+|---|---|
+| 46 scenarios, seed 1, 1.6 million payments. 41 ran seven at a time with a load average of up to 69, and five alone with 5 to 17. `sustained-*` ran for 30 s | All passed |
+| Simulator, 7 validators, seeds 1 to 100, five random faults | None failed |
+| Simulator, 140 validators, 50 payments/s, seeds 300 to 309, three random faults, seven with a faulty fifth | No violation in 16,072 compared roots. A new payment was final within 9.6 s of the faults |
+
+`sustained-processors` passed narrowly, with 81% of its capacity in the last window. The saturation scenarios finalized 18,642 and 55,675 surge payments in their answer, against 39,000 and 82,000
+at e720c4b. The versions were not run alternately, so that is still not explained.
+
+### After the change to admission
+
+ee800ce changed when a payment is overdue, so 11 scenarios ran again. To save time they ran in three groups on 12, 10 and 10 cores, beside simulations that were not confined. That was a mistake: the load average was 60, and three failed.
+
+| Scenario | With that load | Evidence in the record | Control |
+|---|---|---|---|
+| `saturation-5` | **`overload`**: 107,896 unanswered | First requests left up to 9 s late, and 212,000 of 519,000 were generated | Alone on 20 cores, load average 26: passed, with 429s in 533 ms |
+| `saturation-10` | **`overload`**: 41,674 unanswered; **`latency`**: 14.8 s | First requests left up to 8 s late. Afterwards only 300 payments/s were final, on two cores that the simulations could use too | Alone, load average 15: passed, with 429s in 291 ms |
+| `pause-all` | **`latency`**: 2.4 s | The backlog drained until 38 s, against 30 s, and validators answered 2,173 times with 429 | Three simultaneous pairs of both versions: 294 to 299 ms before the change, and 295 to 305 ms after it |
+
+The controls point to the machine. The old version did not run under that load, so they do not exclude that the new one recovers more slowly there.
+
+### 160 validators on 20 machines
+
+The machines had 6 cores and 8 validators each, and four recorders had 4 cores each. The network had 2 million wallets, the continental geography and a 1,500-byte MTU, and ran 8b93da2.
+Both runs were checked with `--clock-tolerance 100ms --max-resident-mib 2560`. Faults marked * were exempt from 2 s before them to 10 s after the restart.
+All safety promises held, with 711,000 final payments and 880,000 account reads. No disk was stale in 256 starts after a power loss. It cost 20.8 core-hours.
+
+**5,000 payments/s for 115 s.** A fifth of the machines lost power at 14 s, another fifth was cut off at 48 s, and all lost power* at 78 s. All four records failed `latency`, `overload` and `progress`.
+First requests left over a second late before any fault, and later over 10 s late. The recorders used all their cores and up to 11 GiB, and retried until the drain ended.
+So they were too small, but the validators' machines were at 97% too, and the run cannot tell the two apart. After the restart of all, each recorder had a new final payment within 12.1 s.
+
+**1,500 payments/s for 104 s.** The 32 validators that later lie were declared faulty for the whole record.
+
+| From | Fault | Worst window's p99 |
+|---|---|---|
+| 9 s | Power loss on a fifth of the machines for 10 s | 1,087 ms, in the first window |
+| 34 s | Another fifth is cut off for 10 s | 1,178 ms |
+| 54 s | 32 validators lie in mode `mixed` | 1,170 ms |
+| 76 s | The same, and power loss on a fifth of the machines for 8 s* | 37 s |
+| 94 s | The liars only | **19.5 s** |
+
+The last power loss left 100 honest validators, where the quorum is 97. One more checkpoint formed, and the next did not for 19 s. The restarted validators had intact disks, and opened them in about 2 s.
+The normal path of R13 needs three more checkpoints, so they waited for the 10 s of the stalled path. They voted 12 to 13 s after the restart, and the checkpoint followed in under 3 s.
+The backlog then took 12 s, in which validators reported `saturated`, and the recorders were up to 2.4 s late. The 429s with a p99 of 2.4 to 4 s are from that time.
+
+So `recovery` held, and `latency` does not hold from 10 s after such a restart. The scenarios miss this, because they count those 10 s from the first vote. That time was after the end of this load.
+
+**Not explained** is why the 100 formed no checkpoint. R8 can need more reports than that, and 38% of the validators were down or lying; the logs show neither. The simulator, with the same faults at 100 payments/s,
+did not stall: one seed had a p99 of 3.3 s, and a second kept finalizing until its run timed out. **Not fixed:** a shorter wait weakens the protection against rolled-back disks, and needs its own review.
+
+**A wrong diagnosis, also open.** All 32 restarted validators then reported `clock_skew` of 16 to 18 s for some seconds. The offset is the time of the own report less the median of all reports, and theirs came that much later.
+
+### Reviews
+
+| Change | Finding |
+|---|---|
+| 94edaff, the claim of lost acks | No defect. Each ack is saved in one file with the own reservation and the claim, and its three mutations are detected. The second limit in [safety.md](../docs/safety.md#long-reservations) names a start, but a renewal has the same short interval before a quorum holds it |
+| `TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff` | As strict: the claim still ends after `exceptionRepeatTicks`, and the test now also requires when the section ends |
+| ee800ce and its tests | No defect. Two tests wait longer because the rule changed: a gateway whose lanes are not full declines after 0.75 to 6 s instead of 0.4 s |
