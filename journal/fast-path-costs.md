@@ -130,3 +130,21 @@ Three alternating runs with 20 validators on a separate machine. The host distur
 
 The disturbed passes on 9 cores left 7,400 and 32,517 payments without an outcome in the old version, and 44,531 in the new one. So overloaded processors still seem to finalize fewer payments
 than with e5cc682, although [blocked payments](admission.md#saturated-processors-again) now cost less.
+
+## After the new round pacing
+
+Three alternating runs of the [real cases](#real-processes) with 8f14f22 and 95d6cdc. The host disturbed the second pass of each, and the table omits it: the old version then had a p50 of 5 s or more in three cases, and the new one in one.
+[The manual](../docs/benchmarks.md#smaller-networks-and-uneven-load) has all the new figures.
+
+| Case | p99, ms, old | New | Cores, old | New |
+|---|---|---|---|---|
+| 5 validators, 1,000/s | 293, 292 | 296, 295 | 0.22, 0.21 | 0.15, 0.15 |
+| 1,000/s | 314, 323 | 321, 320 | 0.25, 0.23 | 0.14, 0.14 |
+| A busy payer | 340, 337 | 508, 340 | 0.37, 0.32 | 0.26, 0.23 |
+| Chains | 320, 314 | 319, 317 | 0.24, 0.24 | 0.14, 0.14 |
+| Ramp to 30,000/s | 370, 330 | 679, 356 | 1.22, 1.10 | 0.92, 0.96 |
+| `mixed-basic` | 355, 338 | 369, 341 | 0.93, 0.82 | 0.68, 0.68 |
+| A busy payee | 327, 325 | 336, 334 | 0.79, 0.75 | 0.63, 0.65 |
+| A fifth crashes | 419, 387 | 362, 422 | 0.76, 0.82 | 0.64, 0.66 |
+
+Processor time fell by 13 to 42%, and the median rose by up to 8 ms. With 200 simulated validators, the p99 fell from 445 to 415 ms; e5cc682 had 365.

@@ -190,8 +190,9 @@ func (r *Replica) finishCatchUpStep() {
 	delete(state.bundles, r.header.Number)
 	delete(state.pulls, r.header.Number)
 	// The checkpoint's time is the median of the reports' clocks. A validator whose clock is
-	// right has reported at about that time, however long the agreement then took.
-	if reportedAt := r.rounds.reportedAt; !reportedAt.IsZero() {
-		state.clockOffset, r.rounds.reportedAt = reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis))), time.Time{}
+	// right has reported at about that time, however long the agreement then took, unless it began to vote during the grace period or later.
+	if reportedAt := r.rounds.reportedAt; !reportedAt.IsZero() && !r.rounds.votingSince.After(r.epochs[0].openedAt) {
+		state.clockOffset = reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis)))
 	}
+	r.rounds.reportedAt = time.Time{}
 }

@@ -67,3 +67,16 @@ func TestEveryStatusHasANewSalt(t *testing.T) {
 	n.runFor(2 * time.Second)
 	require.Greater(t, len(statusesBySalt), 10)
 }
+
+func TestLateReportAfterARestartIsNoClockOffset(t *testing.T) {
+	const delay = 20 * time.Second
+	for _, hasRestarted := range []bool{false, true} {
+		r := startTestNetwork(t, 5, 2).replicas[0]
+		r.catchUp.clockOffset, r.rounds.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
+		if hasRestarted {
+			r.rounds.votingSince = r.rounds.reportedAt
+		}
+		r.finishCatchUpStep()
+		require.Equal(t, hasRestarted, r.GetStatus().ClockOffset != delay)
+	}
+}
