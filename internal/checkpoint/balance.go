@@ -21,7 +21,7 @@ const (
 )
 
 // canBalanceLanes holds with a partial sample: each lane then has its own relays, and an unused lane overfills the datagrams of the others.
-func canBalanceLanes(g *genesis.Genesis) bool { return g.Parameters.SampleSize < len(g.Validators) }
+func canBalanceLanes(g *genesis.Genesis) bool { return !g.Parameters.IsSampleComplete() }
 
 // listUnbalancedLanes returns none unless proposal.BalancesLanes is set and canBalanceLanes holds.
 func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []int) {

@@ -138,7 +138,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 // addEarlyRequests does nothing if the sample is the whole network, because every request then shares the datagram of a status.
 func (g *Gateway) addEarlyRequests(tracked *trackedPayment) {
 	parameters, forwarded := &g.config.Genesis.Parameters, &tracked.route
-	if parameters.SampleSize == parameters.ValidatorCount || len(g.early) > maxEarlyCount || !forwarded.isQueued() || forwarded.isBehindGap {
+	if parameters.IsSampleComplete() || len(g.early) > maxEarlyCount || !forwarded.isQueued() || forwarded.isBehindGap {
 		return
 	}
 	for _, waiting := range tracked.requests {

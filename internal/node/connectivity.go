@@ -45,7 +45,7 @@ func assessConnectivity(report transport.Report, self, quorum int, isHeard func(
 // limitFaultMargin discounts the validators that are reachable but send no statuses, such as those with stale disks.
 // Only a sample of all validators shows their number.
 func limitFaultMargin(status *api.Status, parameters params.Parameters) {
-	if parameters.SampleSize == parameters.ValidatorCount {
+	if parameters.IsSampleComplete() {
 		votingCount := int(math.Round(status.SampleResponseRate * float64(parameters.SampleSize)))
 		status.Connectivity.FaultMargin = min(status.Connectivity.FaultMargin, votingCount-parameters.Quorum)
 	}

@@ -31,7 +31,7 @@ type wakeUps struct {
 
 // chooseWakeUps saves a quarter of the processor time if the sample is the whole network, whose rounds fit a tick with room to spare.
 func chooseWakeUps(network *genesis.Genesis) wakeUps {
-	if network.Parameters.SampleSize == network.Parameters.ValidatorCount {
+	if network.Parameters.IsSampleComplete() {
 		return wakeUps{readInterval: 3 * time.Millisecond, twoThreadCores: 1.1}
 	}
 	return wakeUps{readInterval: time.Millisecond}

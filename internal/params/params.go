@@ -44,6 +44,9 @@ type Parameters struct {
 	ExcludeReports int `json:"exclude_reports"`
 }
 
+// IsSampleComplete reports whether every sample is the whole network.
+func (p Parameters) IsSampleComplete() bool { return p.SampleSize == p.ValidatorCount }
+
 // CountHonest returns n - f.
 func (p Parameters) CountHonest() int { return p.ValidatorCount - p.FaultyCount }
 

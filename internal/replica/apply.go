@@ -49,7 +49,7 @@ func (s closingSample) IsResponsiveMember(peer protocol.ValidatorIndex) bool {
 // IsSubscriber includes the applied epoch, which is still the closing one of a peer that lacks its batches.
 func (s closingSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
 	_, isLessee := slices.BinarySearch(s.leases.GetLessees(s.header.Number, s.epochs[0].number), peer)
-	return isLessee || s.config.Genesis.Parameters.SampleSize == len(s.peers)
+	return isLessee || s.config.Genesis.Parameters.IsSampleComplete()
 }
 
 func (r *Replica) tickCheckpoint(now time.Time) {

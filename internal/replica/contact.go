@@ -86,7 +86,7 @@ func (r *Replica) tickContact(now time.Time) {
 	state, parameters := &r.contact, &r.config.Genesis.Parameters
 	previousTick := state.tickedAt
 	state.tickedAt = r.detectPause(now)
-	if parameters.SampleSize < parameters.ValidatorCount {
+	if !parameters.IsSampleComplete() {
 		members := r.leases.GetSample(r.epochs[1].number).Members
 		state.advanceTime(&state.sampleConfirmedAt, parameters.Alpha, len(members), func(index int) time.Duration {
 			return state.peers[members[index]].latestConfirmed

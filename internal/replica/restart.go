@@ -90,7 +90,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	if r.header.Number == 0 && !hasRecords {
 		r.lanes.firstOwnEpoch = firstBatchEpoch
 	}
-	if parameters := &r.config.Genesis.Parameters; parameters.SampleSize < parameters.ValidatorCount {
+	if !r.config.Genesis.Parameters.IsSampleComplete() {
 		return r.initializeLongReservations()
 	}
 	return nil

@@ -22,7 +22,7 @@ type voidState struct {
 // canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.
 func (r *Replica) canWitness() bool {
 	parameters := &r.config.Genesis.Parameters
-	isSampleComplete := parameters.SampleSize == parameters.ValidatorCount && parameters.Alpha <= parameters.Quorum
+	isSampleComplete := parameters.IsSampleComplete() && parameters.Alpha <= parameters.Quorum
 	return isSampleComplete && (r.coordinator.GetLockRank() == 0 || r.coordinator.HoldsLockedBatches())
 }
 

@@ -57,7 +57,7 @@ const uncontestedPercent, hiddenBatchPercent = 51, 25
 // Safety assumes nothing about this step (R3). With alpha, the members that decode a batch one round late would cost it a round.
 func (v *Voter) computeFirstVoteCount() int {
 	parameters := v.config.Parameters
-	if parameters.SampleSize == parameters.ValidatorCount {
+	if parameters.IsSampleComplete() {
 		return parameters.Alpha
 	}
 	for _, epoch := range v.epochs {
@@ -93,7 +93,7 @@ const marginPercent = 8
 // The others must then prefer it too, or the votes divide.
 func (v *Voter) isFarAhead(coin *coinState, entry coinEntry, held *heldPayments) bool {
 	parameters := v.config.Parameters
-	if parameters.SampleSize == parameters.ValidatorCount ||
+	if parameters.IsSampleComplete() ||
 		100*entry.state.tally.countAtLeast(Preferred) <= (uncontestedPercent-marginPercent)*parameters.SampleSize {
 		return false
 	}

@@ -39,7 +39,7 @@ func (s *Store) writeReservations(hasStoppedCleanly bool) error {
 
 // readReservations treats a missing file as that of a version without long reservations.
 func (o *opener) readReservations() error {
-	if parameters := &o.options.Genesis.Parameters; parameters.SampleSize == parameters.ValidatorCount {
+	if o.options.Genesis.Parameters.IsSampleComplete() {
 		return nil
 	}
 	const headerSize = len(reservationsMagic) + 2

@@ -270,7 +270,7 @@ var mutations = []mutation{
 	{"R14 a witness omits the closing epoch", "finality/witness.go", "", "credits.epoch > applied {", "credits.epoch > applied+1 {"},
 	{"R14 a witness omits the open epoch", "finality/witness.go", "", "credits.epoch > applied {", "credits.epoch == applied+1 {"},
 	{"R14 the closing epoch takes a witness", "finality/guard.go", "", "epoch != applied+2 || ", ""},
-	{"R14 a partial sample takes a witness", "replica/voids.go", "", "parameters.SampleSize == parameters.ValidatorCount && ", ""},
+	{"R14 a partial sample takes a witness", "replica/voids.go", "", "parameters.IsSampleComplete() && ", ""},
 	{"R14 a witness ignores a checkpoint lock", "replica/voids.go", "", "r.coordinator.GetLockRank() == 0 ||", "true ||"},
 	{"R14 an unpayable target keeps getting votes", "finality/guard.go", "replica", "opposed = append(opposed, index)", "_ = index"},
 	{"R14 an opposed void gets a vote", "snow/voter.go", "replica", "v.withdrawEntry(state, index) // It", "// It"},
