@@ -25,7 +25,7 @@ The first step was the weakest, because decoding spreads a batch's arrival over 
 | The share of spare answers: 15%, 35%, 55% | Trial: 962 / 1,212, 897 / 1,202, 820 / 1,009 |
 | 75%, but at most 22 ms after the median batch is ready | Model, with one slow faulty lane: 981 / 1,362 with the share alone, and 838 / 973 with a limit of 25 ms. A validator with few honest members never gets that many answers |
 | Tick of 60, 70, 80, 90 ms, at 35% | Trial: 905 / 1,112, 884 / 1,108, 897 / 1,202, 846 / 1,090. Below 85 ms the rounds followed the network, so the tick hardly matters. We chose 80, which 55% could keep up with |
-| Rounds wait in a distant sample too | Model: 1,741 / 1,890 to 1,626 / 1,857, with half the statuses. Real, with all other changes: 2,069 / 2,957 to 1,723 / 2,070 |
+| Rounds wait in a distant sample too | Model: 1,741 / 1,890 to 1,626 / 1,857, with half the statuses. Real, with all other changes: 2,069 / 2,957 to 1,723 / 2,070 in the trial, and 1,789 / 3,334 in the final run |
 
 **Wrong guess: a shorter timeout bounds the damage.** A round that times out raises nothing and adds a status to the queue. In the model, 30 ms after the tick gave two rounds for every step (1,143 / 1,275 against 921 / 1,101).
 
@@ -53,6 +53,8 @@ A status and a shard that exceed 1,472 bytes cost 24 more datagrams per validato
 
 A new batcher also inherited its predecessor's marks, so its lane stayed empty for four more epochs. They are now cleared.
 
+The lab's lying batchers now change epochs when an honest batcher would. That makes them slightly milder than in earlier runs.
+
 ## Checkpoints
 
 In the trial, the median latency followed the epochs: 710 ms at the gateway, and 770 to 820 for payments in flight during an execution. The broadcasts before it did not show. All eight validators of a machine execute at once.
@@ -67,6 +69,7 @@ A 600 ms stall of some machines took 3 s to drain, because every gateway retried
 |---|---|
 | Sealing when 40 answers are still missing, so that a slow batcher's shards catch the relays' round | Reduced: 953 / 1,153 against 963 / 1,149 |
 | Sealing 65 ms before the tick | Model: 18 ms off the median, none off the p99 |
+| Sealing 35, 50 or 65 ms after the round | Model: the p99 within about 30 ms either way |
 | 12 shards to decode instead of 13 | Model: within 25 ms either way |
 | Pacing a lane at twice the median lane | The default genesis cap is about that at peak load, and one busy payer needs it |
 | Voting at first sight if nearly all shards have arrived | Faulty relays choose who sees that, so a faulty batcher could divide the votes of any double spend |
