@@ -41,9 +41,10 @@ type Batcher struct {
 	hasForged   []bool // by gateway: it has forwarded an invalid signature
 	isVerifying bool
 	packCount   int
+	packedVoids [2]packedVoids // by the parity of the epoch; the VoidBatcher fills it
 	// The job of Pack owns selected and items while isVerifying is set.
 	selected      []*queuedPayment
-	selectedCoins hashindex.Index // of selected
+	selectedCoins hashindex.Index // holds indexes into selected, so only selectPayment and takeSelected change either
 	items         []edverify.Item
 	// The following fields are scratch space.
 	entries          []snow.Entry
@@ -172,11 +173,10 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 			for _, gateway := range forgers {
 				b.hasForged[gateway] = true
 			}
-			for _, selected := range b.selected {
+			for _, selected := range b.takeSelected() {
 				b.releasePayment(selected)
 			}
-			b.selected, b.isVerifying = b.selected[:0], false
-			b.selectedCoins.Reset()
+			b.isVerifying = false
 			seal(now, payments)
 		}
 	})
@@ -253,14 +253,20 @@ func (b *Batcher) deferNewest(keptCount int) {
 	if sequence, isKnown := firstDeferred[byAge[0].Payer]; isKnown && sequence < byAge[0].Sequence {
 		firstDeferred[byAge[0].Payer] = byAge[0].Sequence + 1
 	}
-	b.selected = slices.DeleteFunc(b.selected, func(queued *queuedPayment) bool {
-		sequence, isKnown := firstDeferred[queued.Payer]
-		isDeferred := isKnown && queued.Sequence >= sequence
-		if isDeferred {
+	for _, queued := range b.takeSelected() {
+		if sequence, isKnown := firstDeferred[queued.Payer]; isKnown && queued.Sequence >= sequence {
 			b.enqueuePayment(queued)
+		} else {
+			b.selectPayment(queued)
 		}
-		return isDeferred
-	})
+	}
+}
+
+// takeSelected empties b.selected and its index. The result shares its memory, so each selectPayment must follow the read of an element.
+func (b *Batcher) takeSelected() (taken []*queuedPayment) {
+	taken, b.selected = b.selected, b.selected[:0]
+	b.selectedCoins.Reset()
+	return taken
 }
 
 // sortQueue puts each payer's payments in the order of their sequence numbers, and otherwise keeps the order within one priority.
@@ -287,6 +293,9 @@ func (b *Batcher) isCoinSelected(spend *lane.Payment) bool {
 // needsEntry is false for a payment that is expired, spent, a rival of a live entry, or already packed.
 func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
 	if lane.IsExpired(spend.ExpiresAt, target.Rules.TimeMillis) {
+		return false
+	}
+	if packed := &b.packedVoids[target.Epoch%2]; packed.epoch == target.Epoch && packed.byCoin[spend.GetCoin()] != nil {
 		return false
 	}
 	b.entries = b.config.Voter.ListEntries(b.entries[:0], spend)

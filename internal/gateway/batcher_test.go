@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
@@ -150,4 +153,59 @@ func TestBatcherDefersTheNewestPaymentsThatDoNotFit(t *testing.T) {
 	f.expectBatch(100, spends[0]) // The second oldest follows the newest in its payer's sequence.
 	f.fitCount = nil
 	f.expectBatch(100, spends[2], spends[1])
+}
+
+// Validators end a lane that holds a payment and its void.
+func TestVoidsSkipExactlyTheCoinsOfAShortenedBatch(t *testing.T) {
+	const paymentCount = 6
+	for keptCount := 1; keptCount < paymentCount; keptCount++ {
+		for _, isOldestFirst := range []bool{true, false} {
+			f := newBatcherFixture(t)
+			voids := NewVoidBatcher(f.config, f.batcher, nil)
+			for index := range uint64(paymentCount) {
+				balanceBits := 2 + index // The balance sets the order of the batch.
+				if isOldestFirst {
+					balanceBits = 2 + paymentCount - index
+				}
+				f.decidePayment(1, f.createPayment(1+index, setAmount(genesis.TestWalletBalance-1<<balanceBits)))
+				spend := f.createPayment(1+index, setSequence(1))
+				void := f.signPayerVoid(1+index, spend)
+				f.now = f.now.Add(time.Millisecond)
+				f.forwardPayments(1, spend)
+				voids.HandleForward(f.now, 1, EncodeVoidForward(&void))
+			}
+			target := Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 100}, FitCount: func(int) int { return keptCount }}
+			entryCounts := map[payment.Address]int{}
+			f.batcher.Pack(f.now, target, paymentCount, func(_ time.Time, packed []lane.Payment) {
+				require.Len(t, packed, keptCount)
+				for index := range packed {
+					entryCounts[packed[index].Payer]++
+				}
+			})
+			voids.Pack(target, func(_ time.Time, packed []payment.Void) {
+				for index := range packed {
+					entryCounts[packed[index].Target.Payer]++
+				}
+			})
+			slices.Reverse(f.actions.Jobs) // The job of the voids ends first.
+			f.runJobs()
+			require.Equal(t, slices.Repeat([]int{1}, paymentCount), slices.Collect(maps.Values(entryCounts)))
+		}
+	}
+}
+
+// The batcher's own voter does not list a void that it opposes, but other validators can.
+func TestBatcherPacksNoRivalOfAnOpposedVoidInItsChain(t *testing.T) {
+	f := newBatcherFixture(t)
+	voids, spend := NewVoidBatcher(f.config, f.batcher, nil), f.createPayment(1)
+	void, voidCount := f.signPayerVoid(1, spend), 0
+	voids.HandleForward(f.now, 1, EncodeVoidForward(&void))
+	voids.Pack(Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 100}}, func(_ time.Time, packed []payment.Void) { voidCount = len(packed) })
+	f.runJobs()
+	require.Equal(t, 1, voidCount)
+	f.forwardPayments(1, spend)
+	f.expectBatch(100)
+	f.applyCheckpoint()
+	f.forwardPayments(1, spend)
+	f.expectBatch(100, spend)
 }

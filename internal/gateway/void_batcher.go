@@ -30,7 +30,6 @@ type VoidBatcher struct {
 	quota       *peerbudget.Budget // counts queue
 	hasForged   []bool             // by gateway: it has forwarded an invalid signature
 	chains      chainCache
-	packed      [2]packedVoids // by the parity of the epoch
 	isVerifying bool
 }
 
@@ -87,7 +86,7 @@ func (b *VoidBatcher) HasWork() bool { return len(b.queue) > 0 && !b.isVerifying
 
 // Pack selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
 func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payment.Void)) {
-	packed := &b.packed[target.Epoch%2]
+	packed := &b.payments.packedVoids[target.Epoch%2]
 	if packed.epoch != target.Epoch {
 		*packed = packedVoids{epoch: target.Epoch, byCoin: map[payment.Coin]*queuedVoid{}}
 	}
@@ -166,7 +165,7 @@ func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
 // needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
 func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	entry, tracker := &queued.entry, b.config.Tracker
-	if earlier := b.packed[target.Epoch%2].byCoin[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
+	if earlier := b.payments.packedVoids[target.Epoch%2].byCoin[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
 		return false
 	}
 	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {

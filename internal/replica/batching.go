@@ -84,10 +84,11 @@ func (r *Replica) sealBatch(now time.Time) {
 	})
 }
 
-// canExtendChain reports whether this validator may add a batch to its lane of epoch.
+// canExtendChain reports whether this validator may add a batch to its lane of epoch. It is false whenever addBatch
+// would drop that batch, because the next one would then have the same height, which is a fork.
 func (r *Replica) canExtendChain(epoch *liveEpoch, laneIndex int) bool {
 	return r.findEpoch(epoch.number) != nil && epoch.number >= r.lanes.firstOwnEpoch && !r.voter.IsFrozen(epoch.number) &&
-		len(epoch.lanes[laneIndex].chain.GetBatches()) < epoch.rules.MaxEpochBatches
+		!r.voter.HoldsRivals(epoch.number, laneIndex) && len(epoch.lanes[laneIndex].chain.GetBatches()) < epoch.rules.MaxEpochBatches
 }
 
 func getNextHeader(epoch *liveEpoch, laneIndex int) lane.Header {
