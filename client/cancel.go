@@ -19,27 +19,35 @@ func NewReference() (payment.Reference, payment.Secret) {
 // returns like Submit: a *RefusedError means that the payment is cancelled for ever, and nil means
 // that it became final first. After an *OutcomeUnknownError, repeat the call.
 //
+// A shop passes its sale as expected. Without it, nil does not mean that the sale is paid: the payer
+// chooses the payee and the amount. If the payment differs, the error is ErrSaleMismatch and nothing is sent.
+//
 // The outcome stays unknown while an earlier sequence number of the payer is unspent. A payer that
 // has a Wallet calls Wallet.Cancel instead.
-func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key *payment.Key) (Result, error) {
+func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key *payment.Key, expected ...Sale) (Result, error) {
 	void, err := key.SignVoid(c.config.Network.GetID(), signed)
 	if err != nil {
 		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
 	}
-	return c.submitVoid(ctx, signed, &void)
+	return c.submitVoid(ctx, signed, &void, expected)
 }
 
 // CancelWithSecret is CancelWithKey for a terminal without a key. secret is from NewReference.
-func (c *Client) CancelWithSecret(ctx context.Context, signed *payment.Signed, secret payment.Secret) (Result, error) {
+func (c *Client) CancelWithSecret(ctx context.Context, signed *payment.Signed, secret payment.Secret, expected ...Sale) (Result, error) {
 	void, err := payment.NewSecretVoid(signed, secret)
 	if err != nil {
 		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
 	}
-	return c.submitVoid(ctx, signed, &void)
+	return c.submitVoid(ctx, signed, &void, expected)
 }
 
-func (c *Client) submitVoid(ctx context.Context, signed *payment.Signed, void *payment.Void) (Result, error) {
+func (c *Client) submitVoid(ctx context.Context, signed *payment.Signed, void *payment.Void, expected []Sale) (Result, error) {
 	s := c.newSubmission(signed)
+	for _, sale := range expected {
+		if err := sale.checkPayment(&signed.Payment); err != nil {
+			return s.result, err
+		}
+	}
 	s.void = void
 	return s.runUntilOutcome(ctx, ExpectAnySale())
 }

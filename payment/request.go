@@ -27,8 +27,9 @@ func (r Request) FormatURI() string {
 }
 
 // ParseRequest is the inverse of Request.FormatURI. Each parameter must occur once, and no other.
+// It ignores surrounding white space, which a scanner can add.
 func ParseRequest(uri string) (Request, error) {
-	request, err := parseRequest(uri)
+	request, err := parseRequest(strings.TrimSpace(uri))
 	if err != nil {
 		return Request{}, fmt.Errorf("payment request: %w", err)
 	}

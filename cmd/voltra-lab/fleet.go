@@ -153,10 +153,13 @@ func newFleetStartCommand() *cobra.Command {
 		case *isForeground:
 			return host.Supervise(command.Context(), executable, *profilePath, links, newProgressLogger(command))
 		default:
-			err = host.Start(command.Context(), []string{
-				executable, "fleet", "start", "--foreground", "--dir", command.Flag("dir").Value.String(), "--cpu-profile", *profilePath,
-				"--geography", *geographyName,
-			})
+			arguments := []string{executable, "fleet", "start", "--foreground"}
+			for _, name := range []string{"dir", "cpu-profile", "geography"} {
+				if value := command.Flag(name).Value.String(); value != "" {
+					arguments = append(arguments, "--"+name, value)
+				}
+			}
+			err = host.Start(command.Context(), arguments)
 		}
 		if err != nil {
 			return err

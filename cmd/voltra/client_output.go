@@ -79,12 +79,16 @@ func describePayment(fields *payment.Payment) string {
 // printOutcome prints the result of the SDK and returns its error with the matching exit code.
 func printOutcome(command *cobra.Command, signed *payment.Signed, result client.Result, err error, start time.Time) error {
 	if report, hasOutcome := newOutcomeReport(signed, result, err, start); hasOutcome {
-		// The exit code must state the outcome even if stdout is broken.
-		if printError := cli.Print(command, report, report.formatText()); printError != nil {
-			command.PrintErrln(printError)
-		}
+		printResult(command, report, report.formatText())
 	}
 	return addExitCode(err)
+}
+
+// printResult reports a broken stdout only on stderr, because the exit code must state the outcome.
+func printResult(command *cobra.Command, value any, text string) {
+	if err := cli.Print(command, value, text); err != nil {
+		command.PrintErrln(err)
+	}
 }
 
 func addExitCode(err error) error {
@@ -127,13 +131,13 @@ func writeJSONFile(path string, value any) error {
 	return createOutputFile(path, append(encoded, '\n'))
 }
 
-// writeDocument writes value as JSON to stdout, or to path if that is set.
-func writeDocument(command *cobra.Command, path string, value any) error {
+// writeDocument writes value, which is about the payment with these fields, as JSON to stdout, or to path if that is set.
+func writeDocument(command *cobra.Command, path string, value any, fields *payment.Payment) error {
 	if path != "" {
 		if err := writeJSONFile(path, value); err != nil {
 			return err
 		}
-		return cli.Print(command, value, "wrote "+path)
+		return cli.Print(command, value, "wrote "+path+": "+describePayment(fields))
 	}
 	encoded, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {

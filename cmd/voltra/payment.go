@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -9,14 +10,15 @@ import (
 	"golang.org/x/term"
 
 	"voltra.dev/voltra/client"
-	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/qr"
 	"voltra.dev/voltra/payment"
 )
 
-const exitCodeHelp = "\n\nExit codes: 0 final, 3 not paid and never will be, 4 outcome unknown, 5 verification failed.\n" +
+const exitCodeHelp = "\n\nExit codes: 0 final, 3 this payment is refused for ever, 4 outcome unknown, 5 verification failed.\n" +
 	"After 4 or 5 the payment can still be final: repeat it, and do not sign another."
+
+const saleMismatchHelp = "\nExit code 5 with \"does not match the sale\" means that nothing was sent: reject the payment."
 
 func newPaymentCommand() *cobra.Command {
 	command := &cobra.Command{Use: "payment", Short: "Request, wait for, send, submit, cancel and look up payments"}
@@ -59,7 +61,7 @@ func newPaymentRequestCommand() *cobra.Command {
 				request.Reference, secret = client.NewReference()
 			}
 			if secretPath != "" {
-				if err := atomicfile.Create(secretPath, 0o600, fmt.Appendf(nil, "%x\n", secret[:])); err != nil {
+				if err := createSecretFile(secretPath, secret, request); err != nil {
 					return err
 				}
 			}
@@ -109,7 +111,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 		Short: "Submit a signed payment and verify its outcome",
 		Long: "Submit the signed payment in FILE (- for stdin) and verify its outcome. Repeating the command\n" +
 			"debits the payer once. With --request or --payee, the payment must also match that sale.\n" +
-			"A rival or a gateway's decline is reported on stderr at once; an unfunded payment is then refused." + exitCodeHelp,
+			"A rival or a gateway's decline is reported on stderr at once; an unfunded payment is then refused." + exitCodeHelp + saleMismatchHelp,
 		Example: "  voltra payment submit payment.json --genesis genesis.json --gateway URL --gateway URL --request URI",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -135,19 +137,30 @@ func newPaymentSubmitCommand() *cobra.Command {
 
 func newPaymentLookupCommand() *cobra.Command {
 	var flags clientFlags
+	var sale saleFlags
 	command := &cobra.Command{
 		Use:     "lookup PAYMENT_ID",
 		Aliases: []string{"status", "get"},
 		Short:   "Look up a payment by its ID",
 		Long: "Look up a payment by its ID. A final payment is verified by its receipt, which exists a few seconds\n" +
-			"after finality. A refusal has no receipt, so it counts as unknown; 'payment submit' verifies it." + exitCodeHelp,
+			"after finality. An ID cannot verify a refusal, so that counts as unknown; 'payment submit' verifies it.\n" +
+			"An ID does not show the payee or the amount. With --request or --payee, the payment must be\n" +
+			"among those that 'payment wait' finds for that sale, and is printed as there.\n\n" +
+			"Exit codes: 0 final, 4 pending, refused or not found, 5 verification failed. Only with --trust-gateway, 3 refused.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := payment.ParseID(arguments[0])
 			if err != nil {
 				return cli.ExitError{Code: cli.ExitUsage, Err: err}
 			}
+			expected, err := sale.parseSale()
+			if err != nil {
+				return err
+			}
 			return flags.runSession(command, func(session clientSession) error {
+				if expected != client.ExpectAnySale() {
+					return lookUpInSale(command, session, id, expected)
+				}
 				start := time.Now()
 				result, err := session.LookUp(session.ctx, id)
 				return printOutcome(command, nil, result, err, start)
@@ -155,5 +168,27 @@ func newPaymentLookupCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command, receiptTimeout)
+	sale.addFlags(command)
 	return command
+}
+
+// lookUpInSale succeeds only if id is a verified final payment of the sale.
+func lookUpInSale(command *cobra.Command, session clientSession, id payment.ID, sale client.Sale) error {
+	ctx, cancel := context.WithCancel(session.ctx)
+	defer cancel()
+	start, isFound := time.Now(), false
+	err := session.WatchPayments(ctx, sale, func(received client.ReceivedPayment) {
+		if received.PaymentID == id {
+			isFound = true
+			printReceived(command, start, received)
+			cancel()
+		}
+	})
+	if isFound {
+		return nil
+	}
+	if err == nil {
+		err = fmt.Errorf("the sale has only other payments than %s", id)
+	}
+	return printOutcome(command, nil, client.Result{}, &client.OutcomeUnknownError{PaymentID: id, Cause: err}, start)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
-	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -18,17 +16,23 @@ const cancelExitCodeHelp = "\n\nExit codes: 3 cancelled for ever, 0 final before
 
 func newPaymentCancelCommand() *cobra.Command {
 	var flags clientFlags
+	var sale saleFlags
 	var keyPath, secretPath string
 	command := &cobra.Command{
 		Use:   "cancel FILE (--key FILE | --secret FILE)",
 		Short: "Cancel a signed payment, and verify whether it is refused or final",
 		Long: "Cancel the signed payment in FILE (- for stdin), with the key of its payee or payer, or with the\n" +
-			"secret from 'payment request --secret'. A payer can also use 'wallet cancel'." + cancelExitCodeHelp,
-		Example: "  voltra payment cancel payment.json --devnet DIR --key shop.key",
+			"secret from 'payment request --secret'. A payer with a wallet file uses 'wallet cancel' instead.\n" +
+			"The payment must match the sale of --request or --payee, or else the request in the secret file." + cancelExitCodeHelp + saleMismatchHelp,
+		Example: "  voltra payment cancel payment.json --devnet DIR --key shop.key --request URI",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if (keyPath == "") == (secretPath == "") {
 				return cli.NewUsageError("exactly one of --key and --secret is required")
+			}
+			expected, err := sale.parseSale()
+			if err != nil {
+				return err
 			}
 			return flags.runSession(command, func(session clientSession) error {
 				signed, err := session.readPayment(command, arguments[0])
@@ -36,41 +40,45 @@ func newPaymentCancelCommand() *cobra.Command {
 					return err
 				}
 				start := time.Now()
-				result, err := session.cancelPayment(&signed, keyPath, secretPath)
+				result, err := session.cancelPayment(&signed, expected, keyPath, secretPath)
 				return printOutcome(command, &signed, result, err, start)
 			})
 		},
 	}
 	flags.addFlags(command, client.DefaultTimeout)
+	sale.addFlags(command)
 	command.Flags().StringVar(&keyPath, "key", "", "key file of the payee or the payer")
 	command.Flags().StringVar(&secretPath, "secret", "", "file that 'payment request --secret' wrote")
 	return command
 }
 
-func (s clientSession) cancelPayment(signed *payment.Signed, keyPath, secretPath string) (client.Result, error) {
+func (s clientSession) cancelPayment(signed *payment.Signed, expected client.Sale, keyPath, secretPath string) (client.Result, error) {
 	if keyPath != "" {
 		seed, err := client.LoadKeyFile(keyPath)
 		if err != nil {
 			return client.Result{}, err
 		}
-		return s.CancelWithKey(s.ctx, signed, payment.NewKey(seed))
+		return s.CancelWithKey(s.ctx, signed, payment.NewKey(seed), expected)
 	}
-	const maxSecretFileBytes = 256
-	content, err := inputfile.ReadFile(secretPath, maxSecretFileBytes)
+	secret, request, err := readSecretFile(secretPath)
 	if err != nil {
 		return client.Result{}, err
 	}
-	var secret payment.Secret
-	if secret.UnmarshalText(bytes.TrimSpace(content)) != nil { // That error could quote a key.
-		return client.Result{}, fmt.Errorf("%s does not hold a secret of 64 hex digits", secretPath)
+	if request != nil && expected == client.ExpectAnySale() {
+		expected = client.ExpectRequest(*request)
 	}
-	return s.CancelWithSecret(s.ctx, signed, secret)
+	result, err := s.CancelWithSecret(s.ctx, signed, secret, expected)
+	if err == nil && expected == client.ExpectAnySale() {
+		return client.Result{}, cli.ExitError{Code: cli.ExitVerificationFailed, Err: fmt.Errorf(
+			"a payment of %s is final, but %s does not name the sale; pass --request to check it", describePayment(&signed.Payment), secretPath)}
+	}
+	return result, err
 }
 
 func newWalletCancelCommand() *cobra.Command {
 	command := newWalletSubcommand("cancel [PAYMENT_ID...]", "Cancel these, or all of them; exits with the highest exit code of these", cobra.ArbitraryArgs, cancelPayments)
 	command.Long = "Cancel the pending payments with these IDs, or all pending payments. The exit code is the highest of theirs,\n" +
-		"and 0 without any." + cancelExitCodeHelp
+		"and 0 without any. The wallet never signs the request of a cancelled payment again." + cancelExitCodeHelp
 	return command
 }
 

@@ -91,8 +91,5 @@ func printReceived(command *cobra.Command, start time.Time, payments ...client.R
 	result := struct {
 		Payments []receivedReport `json:"payments"`
 	}{reports}
-	// The exit code must state the outcome even if stdout is broken.
-	if err := cli.Print(command, result, strings.Join(texts, "\n")); err != nil {
-		command.PrintErrln(err)
-	}
+	printResult(command, result, strings.Join(texts, "\n"))
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/payment"
 )
 
@@ -27,12 +26,18 @@ func newReceiptCommand() *cobra.Command {
 
 func newReceiptFetchCommand() *cobra.Command {
 	var flags clientFlags
+	var sale saleFlags
 	var outputPath string
 	command := &cobra.Command{
 		Use:   "fetch PAYMENT_FILE",
 		Short: "Wait for the receipt of a signed payment, verify it and print it with the payment",
+		Long:  "Wait for the receipt of a signed payment, verify it and print it with the payment. With --request\nor --payee, the payment must also match that sale, or the exit code is 5.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			expected, err := sale.parseSale()
+			if err != nil {
+				return err
+			}
 			if err := checkOutputPath(outputPath); err != nil {
 				return err
 			}
@@ -42,14 +47,18 @@ func newReceiptFetchCommand() *cobra.Command {
 					return err
 				}
 				proof, err := session.FetchReceipt(session.ctx, signed.ComputeID(session.network.GetID()))
+				if err == nil {
+					_, err = session.network.VerifyReceipt(&signed.Payment, &proof, expected)
+				}
 				if err != nil {
 					return addExitCode(err)
 				}
-				return writeDocument(command, outputPath, receiptFile{&signed, &proof})
+				return writeDocument(command, outputPath, receiptFile{&signed, &proof}, &signed.Payment)
 			})
 		},
 	}
 	flags.addFlags(command, receiptTimeout)
+	sale.addFlags(command)
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "write the receipt to this new file")
 	return command
 }
@@ -85,10 +94,11 @@ func newReceiptVerifyCommand() *cobra.Command {
 			if err != nil {
 				return addExitCode(err)
 			}
-			return cli.Print(command, map[string]any{
+			printResult(command, map[string]any{
 				"status": payment.StatusFinal, "verified": true, "payment_id": file.Receipt.PaymentID, "payment": file.Payment, "checkpoint": checkpoint,
 			}, fmt.Sprintf("final: %s\n  payer       %s\n  reference   %s\n  payment ID  %s\n  checkpoint  %d, snapshot root %s",
 				describePayment(&file.Payment.Payment), file.Payment.Payer, file.Payment.Reference, file.Receipt.PaymentID, checkpoint.Number, checkpoint.SnapshotRoot))
+			return nil
 		},
 	}
 	flags.addNetworkFlags(command)

@@ -88,6 +88,7 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 	if err == nil && f.sale.uri == "" {
 		request.ExpiresAt, err = computeExpiry(f.lifetime)
 	}
+	request.ExpiresAt = max(request.ExpiresAt, 1) // For the wallet, 0 is not in the past but selects a default.
 	if err = cmp.Or(err, checkOutputPath(f.outputPath)); err != nil {
 		return err
 	}
@@ -105,7 +106,8 @@ func newPaymentSendCommand() *cobra.Command {
 			"--reference, is paid once by this wallet file, which remembers it for 31 days after its expiry.\n" +
 			"The ledger does not compare references: a second device with the same key and its own wallet\n" +
 			"file can pay the same request again, and can get this device's pending payments refused.\n\n" +
-			"Earlier payments from 'payment sign' that no shop has submitted are cancelled first." + exitCodeHelp,
+			"Earlier payments from 'payment sign' that no shop has submitted are cancelled first." + exitCodeHelp +
+			"\nExit code 3 with the status declined means that nothing was signed: fix the named cause and repeat.",
 		Example: "  voltra payment send --devnet DIR --key customer.key --payee ADDRESS --amount 3.50\n" +
 			"  voltra payment send --devnet DIR --key customer.key 'voltra:vlt1...?amount=3.50&...'",
 		Args: cobra.MaximumNArgs(1),
@@ -165,7 +167,7 @@ func newPaymentSignCommand() *cobra.Command {
 				if pending := wallet.ListPending(); len(pending) > 0 && pending[0].Sequence < signed.Sequence {
 					command.PrintErrln("this payment becomes final only after the earlier ones in 'voltra wallet list'; 'voltra wallet cancel' cancels them")
 				}
-				return writeDocument(command, flags.outputPath, signed)
+				return writeDocument(command, flags.outputPath, signed, &signed.Payment)
 			})
 		},
 	}
@@ -177,7 +179,7 @@ func newWalletCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wallet", Short: "Manage the payments of a key whose outcome is unknown"}
 	command.AddCommand(
 		newWalletSubcommand("list", "List the payments whose outcome is unknown", cobra.NoArgs, listPendingPayments),
-		newWalletSubcommand("resume", "Submit them again and verify their outcomes; exits with the highest exit code of these", cobra.NoArgs, resumePayments),
+		newWalletSubcommand("resume", "Submit them again, or finish their cancellation, and verify their outcomes; exits with the highest exit code of these", cobra.NoArgs, resumePayments),
 		newWalletCancelCommand(),
 		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one whose coin is spent and whose outcome no gateway knows", cobra.ExactArgs(1), discardPayment),
 	)
@@ -225,11 +227,11 @@ func printSettlements(command *cobra.Command, settlements []client.Settlement, s
 			worst = coded
 		}
 	}
-	err := cli.Print(command, reports, cmp.Or(strings.Join(lines, "\n"), "no pending payments"))
+	printResult(command, reports, cmp.Or(strings.Join(lines, "\n"), "no pending payments"))
 	if worst.Code != cli.ExitSuccess {
 		return worst
 	}
-	return err
+	return nil
 }
 
 func discardPayment(command *cobra.Command, session clientSession, wallet *client.Wallet) error {

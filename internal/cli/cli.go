@@ -58,6 +58,8 @@ func Execute(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	// A write to a closed stdout or stderr then returns EPIPE. Child processes would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	if root.PersistentFlags().Lookup(jsonFlag) == nil {
 		root.PersistentFlags().Bool(jsonFlag, false, "print the result as JSON")
@@ -88,6 +90,7 @@ func Execute(root *cobra.Command) int {
 // It also makes command groups reject unknown subcommands, which cobra does only for the root.
 func instrumentCommands(command *cobra.Command, hasStarted *bool) {
 	if run := command.RunE; run != nil {
+		rejectEmptyValues(command)
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*hasStarted = true
 			return run(command, arguments)
