@@ -7,6 +7,8 @@ import (
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/keyfile"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/storage"
 )
@@ -53,8 +55,9 @@ func newNodeFormatCommand() *cobra.Command {
 		Short: "Prepare an empty data directory for the start of a new network",
 		Long: `Prepare an empty data directory for the start of a new network.
 
-'voltra node init' does this too. Use this command if that directory was removed or
-copied before the network started, or if the key is reused with a new genesis.
+'voltra node init' does this too, for the key that it creates. Use this command if that
+directory was removed or copied before the network started, or if a key is reused with a
+new genesis. The directory is formatted for the key of the configuration only.
 If the validator has run on the directory since, first set storage.data_directory to a new path.
 
 Never run it to replace a lost disk: start the validator on an empty directory, which
@@ -72,7 +75,11 @@ recovers from the others. Formatted directories can start the chain a second tim
 			return err
 		}
 		directory := configuration.Storage.DataDirectory
-		if err := storage.Format(nil, directory); err != nil {
+		seed, err := keyfile.Load(configuration.KeyPath)
+		if err != nil {
+			return fmt.Errorf("key_path: %w", err)
+		}
+		if err := storage.Format(nil, directory, keyring.DerivePublicKey(seed)); err != nil {
 			return err
 		}
 		return cli.Print(command, map[string]any{"data_directory": directory, "formatted": true}, fmt.Sprintf("Formatted %s.", directory))

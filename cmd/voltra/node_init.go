@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/storage"
 )
@@ -100,11 +102,12 @@ func createNodeFiles(directory, name, address string, configuration *config.Conf
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	if err := storage.Format(nil, dataDirectory); err != nil {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // It never returns an error.
+	if err := storage.Format(nil, dataDirectory, keyring.DerivePublicKey(seed)); err != nil {
 		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	seed, err := keyfile.Create(result.KeyPath)
-	if err != nil {
+	if err := keyfile.Write(result.KeyPath, seed); err != nil {
 		return nil, err
 	}
 	result.Descriptor = node.NewDescriptor(name, address, seed)

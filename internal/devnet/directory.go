@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/storage"
 )
@@ -124,14 +125,15 @@ func (d *Devnet) createValidatorFiles(index int, configuration *config.Config) (
 	if err != nil {
 		return seed, err
 	}
-	if err := storage.Format(nil, loaded.Storage.DataDirectory); err != nil {
+	keyPath := d.getValidatorPath(index, configuration.KeyPath)
+	loadKey := keyfile.Create
+	if _, err := os.Stat(keyPath); err == nil {
+		loadKey = keyfile.Load
+	}
+	if seed, err = loadKey(keyPath); err != nil {
 		return seed, err
 	}
-	keyPath := d.getValidatorPath(index, configuration.KeyPath)
-	if _, err := os.Stat(keyPath); err == nil {
-		return keyfile.Load(keyPath)
-	}
-	return keyfile.Create(keyPath)
+	return seed, storage.Format(nil, loaded.Storage.DataDirectory, keyring.DerivePublicKey(seed))
 }
 
 func (d *Devnet) loadNetwork(options *Options) (err error) {

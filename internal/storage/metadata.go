@@ -16,6 +16,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/segment"
+	"voltra.dev/voltra/internal/storage/wal"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -24,7 +25,7 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 3 // It has the fields of version 2, whose logs hold no witness and no proposal version above 4.
+	metadataVersion  = 4
 	walName          = "wal"
 	logName          = "log"
 	maxMetadataBytes = 4096
@@ -38,6 +39,8 @@ var ErrWrongIdentity = errors.New("the data directory belongs to another network
 
 // metadata is the identity of the directory and its R13 marks.
 type metadata struct {
+	// version is that of the file that was read. encode always writes metadataVersion.
+	version            uint8
 	network            payment.NetworkID
 	self               protocol.ValidatorIndex
 	isStale, isVouched bool
@@ -46,6 +49,13 @@ type metadata struct {
 	// sealNumber is 0 in version 1, which has no seal.
 	sealNumber uint64
 	seal       fileIdentity
+
+	// The following fields are zero before version 4.
+	sealBirthNanos uint64
+	// walEnd is a position up to which the write-ahead log is durable.
+	walEnd wal.Position
+	// formattedKey is the public key that was passed to Format.
+	formattedKey [32]byte
 }
 
 // isFormatted reports whether Format wrote m, and no Open has bound it to a network since.
@@ -67,6 +77,8 @@ func (m metadata) encode() []byte {
 	for _, field := range m.listVersion2Fields() {
 		encoded = wire.AppendUvarint(encoded, *field)
 	}
+	encoded = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(encoded, m.sealBirthNanos), m.walEnd.Sequence), uint64(m.walEnd.Offset))
+	encoded = append(encoded, m.formattedKey[:]...)
 	return binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
 }
 
@@ -81,7 +93,7 @@ func decodeMetadata(encoded []byte) (metadata, error) {
 	if version < 1 || version > metadataVersion {
 		return metadata{}, fmt.Errorf("data directory: %w %d, expected 1 to %d", disk.ErrVersion, version, metadataVersion)
 	}
-	var decoded metadata
+	decoded := metadata{version: version}
 	reader.ReadInto(decoded.network[:])
 	decoded.self = protocol.ValidatorIndex(reader.ReadInt(1<<16 - 1))
 	decoded.isStale, decoded.isVouched = reader.ReadBool(), reader.ReadBool()
@@ -89,6 +101,10 @@ func decodeMetadata(encoded []byte) (metadata, error) {
 		for _, field := range decoded.listVersion2Fields() {
 			*field = reader.ReadUvarint()
 		}
+	}
+	if version >= 4 {
+		decoded.sealBirthNanos, decoded.walEnd.Sequence, decoded.walEnd.Offset = reader.ReadUvarint(), reader.ReadUvarint(), int64(reader.ReadUvarint())
+		reader.ReadInto(decoded.formattedKey[:])
 	}
 	if err := reader.Finish(); err != nil {
 		return metadata{}, fmt.Errorf("metadata file: %w: %w", err, disk.ErrDamaged)
@@ -119,8 +135,10 @@ func lockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	return lock, err
 }
 
-// SetStale durably sets or clears the stale mark (R13).
+// SetStale durably sets or clears the stale mark (R13). It replaces the seal, so that a restore of the earlier metadata is detected.
 func (s *Store) SetStale(isStale bool) error {
+	s.walMutex.Lock()
+	defer s.walMutex.Unlock()
 	s.metadataMutex.Lock()
 	defer s.metadataMutex.Unlock()
 	return s.runWrite(func() error {
@@ -130,13 +148,13 @@ func (s *Store) SetStale(isStale bool) error {
 		if s.metadata.isStale = isStale; !isStale {
 			s.metadata.recoveredNumber = s.storedNumber.Load()
 		}
-		return writeMetadata(s.options.FS, s.options.Directory, s.metadata)
+		return writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, openSeal)
 	})
 }
 
-// Format prepares the data directory of a validator that has never voted. Any other directory without votes
+// Format prepares the data directory for publicKey, which has never voted. Any other directory without votes
 // can have lost them, so only a formatted one can start a chain (R13). A nil fileSystem selects the default.
-func Format(fileSystem vfs.FS, directory string) (err error) {
+func Format(fileSystem vfs.FS, directory string, publicKey [32]byte) (err error) {
 	if fileSystem == nil {
 		fileSystem = getDefaultFileSystem()
 	}
@@ -156,7 +174,7 @@ func Format(fileSystem vfs.FS, directory string) (err error) {
 		slices.Sort(names)
 		return fmt.Errorf("data directory %s is not formatted, because a validator has used it: it holds %s", directory, strings.Join(names, ", "))
 	}
-	if err := writeSealedMetadata(fileSystem, directory, &metadata{}, closedSeal); err != nil {
+	if err := writeSealedMetadata(fileSystem, directory, &metadata{formattedKey: publicKey}, closedSeal); err != nil {
 		return describeFailure(directory, err)
 	}
 	return nil

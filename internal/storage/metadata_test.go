@@ -27,6 +27,7 @@ func FuzzDecodeMetadata(f *testing.F) {
 	f.Add(metadata{self: 1999, isStale: true}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeMetadata(encoded); err == nil {
+			decoded.version = metadataVersion
 			if again, err := decodeMetadata(decoded.encode()); err != nil || again != decoded {
 				t.Fatalf("the round trip of %+v gives %+v, %v", decoded, again, err)
 			}
@@ -44,4 +45,14 @@ func TestSealThatIsYoungerThanItsModificationTimeIsACopy(t *testing.T) {
 	}
 	require.NoError(t, checkAccessChange(vfs.Default, path, metadata{seal: fileIdentity{modifyNanos: birthNanos}}))
 	require.ErrorIs(t, checkAccessChange(vfs.Default, path, metadata{seal: fileIdentity{modifyNanos: birthNanos - 1}}), ErrCopied)
+}
+
+func TestClosedSealOnAReusedInodeIsACopy(t *testing.T) {
+	directory, found := t.TempDir(), metadata{}
+	require.NoError(t, writeSealedMetadata(vfs.Default, directory, &found, closedSeal))
+	require.NoError(t, checkSeal(vfs.Default, directory, found, found.walEnd))
+	found.seal.changeNanos--
+	for _, found.sealBirthNanos = range []uint64{0, 1} {
+		require.ErrorIs(t, checkSeal(vfs.Default, directory, found, found.walEnd), ErrCopied)
+	}
 }

@@ -18,7 +18,11 @@ import (
 	"voltra.dev/voltra/internal/storage/wal"
 )
 
-var errNotFormatted = errors.New("the data directory is empty, and 'voltra node init' has not formatted it")
+var (
+	errNotFormatted        = errors.New("the data directory is empty, and 'voltra node init' has not formatted it for this key")
+	errFormattedWithoutKey = errors.New("an earlier version has formatted it without naming a key. If this key has never voted in this network, " +
+		"run 'voltra node format --new-network'; otherwise set storage.data_directory to a new path")
+)
 
 // Recovery is what Open recovered.
 type Recovery struct {
@@ -71,7 +75,7 @@ func Open(options Options) (*Store, *Recovery, error) {
 	}}
 	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval = time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
-	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readFiles, recovering.repairFiles} {
+	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
 		if err := step(); err != nil {
 			return nil, nil, errors.Join(describeFailure(options.Directory, err), store.Close())
 		}
@@ -93,9 +97,14 @@ func (o *opener) checkIdentity() error {
 		o.metadata, o.metadataError = expected, err
 	case err != nil:
 		return err
+	case found.isFormatted() && found.version < 4:
+		return errFormattedWithoutKey
 	case found.isFormatted():
 		o.metadata, o.isFormatted = found, true
 		o.metadata.network, o.metadata.self = expected.network, expected.self
+		if found.formattedKey != o.options.Genesis.Validators[o.options.Self].PublicKey { // R13: this key can have voted
+			o.metadataError = fmt.Errorf("%w: it was formatted for the public key %x", errNotFormatted, found.formattedKey)
+		}
 	case found.network != expected.network || found.self != expected.self:
 		return fmt.Errorf("%w: it was written by validator %d of network %x, and this is validator %d of network %x",
 			ErrWrongIdentity, found.self, found.network[:], expected.self, expected.network[:])
@@ -103,14 +112,31 @@ func (o *opener) checkIdentity() error {
 		o.metadata = found
 	}
 	switch {
-	case o.metadataError != nil:
+	case o.metadataError != nil || o.metadata.version >= 4:
 		return nil
 	case o.metadata.sealNumber != 0:
-		o.metadataError = checkSeal(o.options.FS, o.options.Directory, o.metadata)
+		o.metadataError = checkVersion2Seal(o.options.FS, o.options.Directory, o.metadata)
 	default:
 		o.oldestWriteNanos, o.metadataError = checkUnsealed(o.options.FS, o.options.Directory)
 	}
 	if errors.Is(o.metadataError, ErrCopied) {
+		return nil
+	}
+	return o.metadataError
+}
+
+// detectRestore compares the write-ahead log with the seal and with the reservations file.
+func (o *opener) detectRestore() error {
+	if expected := o.wal.GetReservationsGeneration(); o.reservationsGeneration < expected {
+		o.reservationsDamage = errors.Join(o.reservationsDamage,
+			fmt.Errorf("%w: the file %s has generation %d, expected at least %d", ErrCopied, reservationsName, o.reservationsGeneration, expected))
+		o.reservationsGeneration, o.recovery.HasStoppedCleanly = expected, false
+	}
+	if o.metadataError != nil || o.metadata.version < 4 {
+		return nil
+	}
+	o.metadataError = checkSeal(o.options.FS, o.options.Directory, o.metadata, o.wal.GetEnd())
+	if errors.Is(o.metadataError, ErrCopied) || errors.Is(o.metadataError, disk.ErrDamaged) {
 		return nil
 	}
 	return o.metadataError
@@ -241,6 +267,7 @@ func (o *opener) repairFiles() error {
 	if err := o.resumeLogs(number); err != nil {
 		return err
 	}
+	o.metadata.walEnd = o.wal.GetEnd()
 	// This is last, so that an interrupted first Open is not taken for damage, nor a repair for a restore.
 	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata, openSeal); err != nil {
 		return err
@@ -257,8 +284,14 @@ func (o *opener) resumeLogs(number uint64) error {
 	if err := o.log.Resume(number + 1); err != nil {
 		return err
 	}
+	var err error
 	if o.walDamage != nil {
-		return o.wal.Rebuild(o.recovery.Records)
+		err = o.wal.Rebuild(o.recovery.Records)
+	} else {
+		err = o.wal.Resume()
 	}
-	return o.wal.Resume()
+	if err != nil {
+		return err
+	}
+	return o.wal.SetReservationsGeneration(o.reservationsGeneration)
 }

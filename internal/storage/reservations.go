@@ -14,11 +14,11 @@ import (
 
 // The file of the long reservations (R13) is replaced atomically:
 //
-//	magic, version, has stopped cleanly (1), the replica's encoding, checksum (4)
+//	magic, version, has stopped cleanly (1), generation (4; not in version 1), the replica's encoding, checksum (4)
 const (
 	reservationsName    = "reservations"
 	reservationsMagic   = "VLTRRSV"
-	reservationsVersion = 1
+	reservationsVersion = 2
 	// maxReservationsBytes holds those of 65,536 validators.
 	maxReservationsBytes = 8 << 20
 )
@@ -26,13 +26,22 @@ const (
 // SaveReservations durably replaces Recovery.Reservations, and clears Recovery.HasStoppedCleanly until Close.
 func (s *Store) SaveReservations(encoded []byte) error {
 	s.metadataMutex.Lock()
-	defer s.metadataMutex.Unlock()
 	s.reservations, s.hasSavedReservations = encoded, true
-	return s.runWrite(func() error { return s.writeReservations(false) })
+	err := s.runWrite(func() error { return s.writeReservations(false) })
+	generation := s.reservationsGeneration
+	s.metadataMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	s.walMutex.Lock() // only now, so that no vote waits for the file
+	defer s.walMutex.Unlock()
+	return s.runWrite(func() error { return s.wal.SetReservationsGeneration(generation) })
 }
 
 func (s *Store) writeReservations(hasStoppedCleanly bool) error {
-	content := append(wire.AppendBool(append([]byte(reservationsMagic), reservationsVersion), hasStoppedCleanly), s.reservations...)
+	s.reservationsGeneration++
+	content := wire.AppendBool(append([]byte(reservationsMagic), reservationsVersion), hasStoppedCleanly)
+	content = append(binary.LittleEndian.AppendUint32(content, uint32(s.reservationsGeneration)), s.reservations...)
 	content = binary.LittleEndian.AppendUint32(content, segment.ComputeChecksum(0, content))
 	return disk.WriteFile(s.options.FS, s.options.FS.PathJoin(s.options.Directory, reservationsName), content)
 }
@@ -53,10 +62,16 @@ func (o *opener) readReservations() error {
 	case end < headerSize || string(content[:len(reservationsMagic)]) != reservationsMagic ||
 		binary.LittleEndian.Uint32(content[end:]) != segment.ComputeChecksum(0, content[:end]):
 		o.reservationsDamage = fmt.Errorf("%s is unreadable or has a checksum mismatch: %w", path, disk.ErrDamaged)
-	case content[headerSize-2] != reservationsVersion:
-		return fmt.Errorf("%s: %w %d, expected %d", path, disk.ErrVersion, content[headerSize-2], reservationsVersion)
-	default:
+	case content[headerSize-2] == 1:
+		o.reservationsGeneration = 1
 		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, content[headerSize:end]
+	case content[headerSize-2] != reservationsVersion:
+		return fmt.Errorf("%s: %w %d, expected 1 to %d", path, disk.ErrVersion, content[headerSize-2], reservationsVersion)
+	case end < headerSize+4:
+		o.reservationsDamage = fmt.Errorf("%s has no generation: %w", path, disk.ErrDamaged)
+	default:
+		o.reservationsGeneration = uint64(binary.LittleEndian.Uint32(content[headerSize:]))
+		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, content[headerSize+4:end]
 	}
 	return nil
 }

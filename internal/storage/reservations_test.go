@@ -21,10 +21,9 @@ func newSampledDirectory(t *testing.T) *realDirectory {
 	return d
 }
 
-func (d *realDirectory) saveReservations(content, script string) {
+func (d *realDirectory) saveReservations(content string) {
 	store, _ := storagetest.OpenStore(d.t, d.options)
 	require.NoError(d.t, store.SaveReservations([]byte(content)))
-	d.runShell(script)
 	require.NoError(d.t, store.Close())
 }
 
@@ -40,13 +39,15 @@ func TestDirectoryWithoutReservationsIsMigrated(t *testing.T) {
 func TestOnlyAStartThatSavesReservationsStopsCleanly(t *testing.T) {
 	t.Parallel()
 	d := newSampledDirectory(t)
-	d.saveReservations("first", "cp data/reservations running")
+	d.saveReservations("first")
 	for range 2 {
 		recovery := d.requireStale(false)
 		require.True(t, recovery.HasStoppedCleanly)
 		require.Equal(t, "first", string(recovery.Reservations))
 	}
-	d.runShell("cp running data/reservations") // as a crash leaves it
+	store, _ := storagetest.OpenStore(t, d.options)
+	require.NoError(t, store.SaveReservations([]byte("second")))
+	require.NoError(t, store.CloseAsCrashed())
 	for range 2 {
 		require.False(t, d.requireStale(false).HasStoppedCleanly)
 	}
@@ -55,7 +56,7 @@ func TestOnlyAStartThatSavesReservationsStopsCleanly(t *testing.T) {
 func TestDamagedReservationsMakeADiskStaleOnce(t *testing.T) {
 	t.Parallel()
 	d := newSampledDirectory(t)
-	d.saveReservations("first", "")
+	d.saveReservations("first")
 	require.NoError(t, os.Truncate(filepath.Join(d.options.Directory, "reservations"), 15))
 	require.Empty(t, d.requireStale(true).Reservations)
 	require.NoError(t, storage.Vouch(d.options.Directory))

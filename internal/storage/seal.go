@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"syscall"
 	"time"
 
@@ -11,20 +12,30 @@ import (
 	"golang.org/x/sys/unix"
 
 	"voltra.dev/voltra/internal/storage/disk"
+	"voltra.dev/voltra/internal/storage/wal"
 )
 
-// R13: a copy of a data directory has the same bytes as the original, but no program can give a file the
-// original's change time. So each Open creates a *seal*, a file that is never written again, and the
-// metadata holds its inode number and change time. A block device image or a file system snapshot keeps both.
+// R13: a copy of a data directory has the same bytes as the original, so a *seal* binds the directory to what the
+// file system records about one file. A block device image or a file system snapshot keeps all of that.
 //
-// chown and chmod move the change times as a restore does. So Close replaces the seal by a *closed* one, which the next
-// Open removes before it writes. A closed seal that has existed since its creation shows that no later state was stored.
+// While a validator runs, the modification time of its *open* seal encodes the durable end of the write-ahead log.
+// A restore of that log does one of three things to the seal, and each shows:
+//
+//   - It skips the seal, whose position is then beyond the log.
+//   - It writes the seal, whose time is then the present, which is beyond every position.
+//   - It sets the modification times back, which leaves later change times.
+//
+// Close replaces the seal by a *closed* one, which the next Open invalidates before any vote. No program can give
+// a copy the original's birth time or change time. So the original closed seal shows that no later state was stored,
+// and the metadata holds the end of the log. The times of the other files do not matter then.
 const (
 	sealSuffix = ".seal"
 	openSeal   = metadataMagic
 	closedSeal = metadataMagic + "\x01"
 	// maxWriteSkew is the most by which a write, or the rename that follows it, moves the change time past the modification time.
 	maxWriteSkew = 100 * time.Millisecond
+	// positionBaseSeconds is the Unix time that encodes the zero position. It is in 2001, which every file system can store.
+	positionBaseSeconds = 1_000_000_000
 )
 
 // ErrCopied reports a data directory whose files are not those that the validator last wrote.
@@ -41,6 +52,8 @@ type fileAccess struct{ userID, groupID, mode uint64 }
 func (i *fileIdentity) listFields() []*uint64 {
 	return []*uint64{&i.inode, &i.changeNanos, &i.modifyNanos, &i.access.userID, &i.access.groupID, &i.access.mode}
 }
+
+func (i *fileIdentity) isOnDisk() bool { return i.inode != 0 }
 
 func readFileIdentity(fileSystem vfs.FS, path string) (fileIdentity, error) {
 	info, err := fileSystem.Stat(path)
@@ -64,24 +77,59 @@ func getSealPath(fileSystem vfs.FS, directory string, number uint64) string {
 	return fileSystem.PathJoin(directory, disk.FormatNumberedName(number, sealSuffix))
 }
 
+// encodePosition preserves the order of positions. A file system with coarse times rounds the result down.
+func encodePosition(position wal.Position) time.Time {
+	return time.Unix(positionBaseSeconds+int64(position.Sequence), min(position.Offset, int64(time.Second)-1))
+}
+
+// writeSeal creates the seal at path. It uses no rename, whose replay after a power loss moves the change time on Btrfs.
+func writeSeal(fileSystem vfs.FS, path, content string, position wal.Position) (err error) {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if _, err := file.WriteAt([]byte(content), 0); err != nil {
+		return err
+	}
+	identity, err := readFileIdentity(fileSystem, path)
+	if err == nil && content == openSeal && identity.isOnDisk() {
+		err = os.Chtimes(path, time.Time{}, encodePosition(position))
+	}
+	return errors.Join(err, file.Sync(), disk.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
+// removeSeal first invalidates a seal that has another hard link, which keeps its inode and birth time.
+func removeSeal(fileSystem vfs.FS, path string) error {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return err
+	}
+	if status, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk && status.Nlink > 1 {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return fileSystem.Remove(path)
+}
+
 // writeSealedMetadata creates the next seal, stores it in written, writes that, and removes all other seals.
 // After a crash at any point, the metadata on disk matches a seal if it did before.
 func writeSealedMetadata(fileSystem vfs.FS, directory string, written *metadata, content string) (err error) {
 	written.sealNumber++
 	path := getSealPath(fileSystem, directory, written.sealNumber)
-	if err := disk.WriteFile(fileSystem, path, []byte(content)); err != nil {
-		return err
-	}
-	// The rename has moved the change time, and only an fsync of the file itself makes that durable everywhere.
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	if err := writeSeal(fileSystem, path, content, written.walEnd); err != nil {
 		return err
 	}
 	if written.seal, err = readFileIdentity(fileSystem, path); err != nil {
 		return err
+	}
+	if written.version = metadataVersion; written.seal.isOnDisk() {
+		written.sealBirthNanos = readBirthNanos(path)
 	}
 	if err := writeMetadata(fileSystem, directory, *written); err != nil {
 		return err
@@ -89,48 +137,67 @@ func writeSealedMetadata(fileSystem vfs.FS, directory string, written *metadata,
 	numbers, err := disk.ListNumbers(fileSystem, directory, sealSuffix)
 	for _, number := range numbers {
 		if number != written.sealNumber {
-			err = errors.Join(err, fileSystem.Remove(getSealPath(fileSystem, directory, number)))
+			err = errors.Join(err, removeSeal(fileSystem, getSealPath(fileSystem, directory, number)))
 		}
 	}
-	return err
+	return errors.Join(err, disk.SyncDirectory(fileSystem, directory))
 }
 
-// checkSeal returns ErrCopied if another program has replaced or overwritten the seal or the write-ahead log.
-func checkSeal(fileSystem vfs.FS, directory string, found metadata) error {
-	path, expected := getSealPath(fileSystem, directory, found.sealNumber), found.seal
-	actual, err := readFileIdentity(fileSystem, path)
-	switch {
+// advanceSeal records that the whole write-ahead log is durable. It requires walMutex. A power loss can only lower the position.
+func (s *Store) advanceSeal() error {
+	if s.metadata.walEnd = s.wal.GetEnd(); !s.metadata.seal.isOnDisk() {
+		return nil
+	}
+	return os.Chtimes(getSealPath(s.options.FS, s.options.Directory, s.metadata.sealNumber), time.Time{}, encodePosition(s.metadata.walEnd))
+}
+
+// checkSeal returns ErrCopied if the seal is not the original, or if a write-ahead log that ends at walEnd is not the newest.
+func checkSeal(fileSystem vfs.FS, directory string, found metadata, walEnd wal.Position) error {
+	path := getSealPath(fileSystem, directory, found.sealNumber)
+	actual, statError := readFileIdentity(fileSystem, path)
+	content, readError := disk.ReadFile(fileSystem, path, int64(len(closedSeal)))
+	switch err := errors.Join(statError, readError); {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %s is missing", ErrCopied, path)
+	case errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: %w", err, disk.ErrDamaged)
 	case err != nil:
 		return err
-	case actual.inode == expected.inode && actual.modifyNanos == expected.modifyNanos && actual.access != expected.access:
-		return checkAccessChange(fileSystem, path, found)
-	case actual != expected:
-		return fmt.Errorf("%w: %s has inode %d and change time %d ns, expected %d and %d ns",
-			ErrCopied, path, actual.inode, actual.changeNanos, expected.inode, expected.changeNanos)
-	}
-	walFiles, err := readWALIdentities(fileSystem, directory)
-	return errors.Join(err, checkWriteTimes(walFiles, expected.changeNanos))
-}
-
-// checkAccessChange returns ErrCopied unless the new owner or mode of the seal at path cannot hide a restore.
-func checkAccessChange(fileSystem vfs.FS, path string, found metadata) error {
-	content, err := disk.ReadFile(fileSystem, path, int64(len(closedSeal)))
-	birthNanos := readBirthNanos(path)
-	switch {
-	case err != nil:
-		return err
-	case birthNanos > found.seal.modifyNanos:
-		return fmt.Errorf("%w: %s was created %s after its modification time", ErrCopied, path, time.Duration(birthNanos-found.seal.modifyNanos))
-	case found.isFormatted():
-		return nil
+	case actual.inode != found.seal.inode:
+		return fmt.Errorf("%w: %s has inode %d, expected %d", ErrCopied, path, actual.inode, found.seal.inode)
+	case encodePosition(walEnd).Before(encodePosition(found.walEnd)):
+		return fmt.Errorf("%w, or damaged: the write-ahead log ends at %+v, expected at least %+v", ErrCopied, walEnd, found.walEnd)
+	case string(content) == openSeal:
+		return checkOpenSeal(fileSystem, directory, found, actual, walEnd)
 	case string(content) != closedSeal:
-		return fmt.Errorf("%w, or its owner or mode changed without a clean stop before: %s is not closed", ErrCopied, path)
-	case birthNanos == 0:
-		return fmt.Errorf("%w, or its owner or mode changed: the file system reports no birth time of %s", ErrCopied, path)
+		return fmt.Errorf("%w, or damaged: %s has the content %q", ErrCopied, path, content)
+	case actual.changeNanos == found.seal.changeNanos:
+		return nil
+	case found.sealBirthNanos == 0:
+		return fmt.Errorf("%w, or its attributes changed: %s has a new change time, and the file system reports no birth time", ErrCopied, path)
+	case readBirthNanos(path) != found.sealBirthNanos:
+		return fmt.Errorf("%w: %s has the birth time %d ns, expected %d ns", ErrCopied, path, readBirthNanos(path), found.sealBirthNanos)
 	}
 	return nil
+}
+
+func checkOpenSeal(fileSystem vfs.FS, directory string, found metadata, actual fileIdentity, walEnd wal.Position) error {
+	if actual.modifyNanos > uint64(encodePosition(walEnd).UnixNano()) || actual.modifyNanos < found.seal.modifyNanos {
+		return fmt.Errorf("%w: the write-ahead log ends at %+v, which does not match the seal's modification time of %d ns", ErrCopied, walEnd, actual.modifyNanos)
+	}
+	walFiles, err := readWALIdentities(fileSystem, directory)
+	// If no program can have set the seal back, the other change times are irrelevant. A log replay of Btrfs can move them.
+	if err != nil || actual.changeNanos <= max(found.seal.changeNanos, findNewestWriteNanos(walFiles)+uint64(maxWriteSkew)) {
+		return err
+	}
+	return checkWriteTimes(walFiles, found.seal.changeNanos)
+}
+
+func findNewestWriteNanos(files map[string]fileIdentity) (newestNanos uint64) {
+	for _, file := range files {
+		newestNanos = max(newestNanos, file.modifyNanos)
+	}
+	return newestNanos
 }
 
 // readWALIdentities returns the files of the write-ahead log by their paths.
@@ -154,34 +221,15 @@ func readWALIdentities(fileSystem vfs.FS, directory string) (map[string]fileIden
 func checkWriteTimes(files map[string]fileIdentity, sinceNanos uint64) error {
 	for path, actual := range files {
 		if actual.changeNanos > max(sinceNanos, actual.modifyNanos+uint64(maxWriteSkew)) {
-			return fmt.Errorf("%w: %s was changed %s after its last write", ErrCopied, path, time.Duration(actual.changeNanos-actual.modifyNanos))
+			return fmt.Errorf("%w, or its attributes changed after a crash: %s was changed %s after its last write", ErrCopied, path, time.Duration(actual.changeNanos-actual.modifyNanos))
 		}
 	}
 	return nil
 }
 
-// checkUnsealed is checkSeal for version 1. A copy with new modification times shows only in oldestWriteNanos,
-// which is then later than the newest checkpoint. The original has unused log slots or metadata from before it.
-func checkUnsealed(fileSystem vfs.FS, directory string) (oldestWriteNanos uint64, _ error) {
-	metadataFile, err := readFileIdentity(fileSystem, fileSystem.PathJoin(directory, metadataName))
-	if err != nil {
-		return 0, err
-	}
-	walFiles, err := readWALIdentities(fileSystem, directory)
-	oldestWriteNanos, newestWriteNanos := metadataFile.modifyNanos, uint64(0)
-	for _, actual := range walFiles {
-		oldestWriteNanos, newestWriteNanos = min(oldestWriteNanos, actual.modifyNanos), max(newestWriteNanos, actual.modifyNanos)
-	}
-	return oldestWriteNanos, errors.Join(err, checkWriteTimes(walFiles, newestWriteNanos))
-}
-
-// recordCleanStop requires metadataMutex. It keeps a seal that does not match, so that the next Open finds the restore.
+// recordCleanStop requires walMutex and metadataMutex. It stores the end of the log from memory, so the next Open
+// also finds a restore under the running validator.
 func (s *Store) recordCleanStop() error {
-	if err := checkSeal(s.options.FS, s.options.Directory, s.metadata); errors.Is(err, ErrCopied) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	// R13: a start that has saved no reservation has not passed the stale test, so the disk can be an image of a running validator.
 	if s.hasSavedReservations {
 		if err := s.writeReservations(true); err != nil {

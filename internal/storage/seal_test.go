@@ -29,7 +29,7 @@ func newRealDirectory(t *testing.T) *realDirectory {
 	d := &realDirectory{t: t, chain: newSmallChain(t)}
 	d.options = d.chain.GetOptions(nil)
 	d.options.Directory = filepath.Join(t.TempDir(), "data")
-	require.NoError(t, storage.Format(nil, d.options.Directory))
+	require.NoError(t, storage.Format(nil, d.options.Directory, d.chain.Genesis.Validators[0].PublicKey))
 	return d
 }
 
@@ -153,12 +153,6 @@ func TestRestoreFollowedByChmodIsStale(t *testing.T) {
 	}
 }
 
-func TestCloseDoesNotSealARestoreUnderARunningValidator(t *testing.T) {
-	d := newRealDirectory(t)
-	d.runSession("cp -Rp data backup; cp -Rp backup/. data")
-	d.requireStale(true)
-}
-
 func TestRestoredCopyOfFormattedDirectoryIsStale(t *testing.T) {
 	for _, script := range []string{"rm -r data; mv backup data", "cp -Rp backup/. data", "rm -r data/wal data/log data/history; cp -p backup/metadata data"} {
 		d := newRealDirectory(t)
@@ -180,7 +174,7 @@ func TestIntactDirectoryIsNotStale(t *testing.T) {
 		d.runShell(script)
 		d.requireStale(false)
 	}
-	require.ErrorContains(t, storage.Format(nil, d.options.Directory), "a validator has used it")
+	require.ErrorContains(t, storage.Format(nil, d.options.Directory, [32]byte{}), "a validator has used it")
 }
 
 func TestVersion1DirectoryIsMigrated(t *testing.T) {

@@ -3,7 +3,7 @@
 //	lock       held by the one process that has the directory open
 //	metadata   the network ID, the validator index and the stale mark (R13)
 //	*.seal     a file whose identity shows that the directory is not a copy
-//	reservations   those of a sampled network (R13)
+//	reservations   the state of R13 that outlives the records of the write-ahead log
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
 //	history/   headers, certificates and payment IDs, for lookups
@@ -99,11 +99,13 @@ type Store struct {
 	failure        atomic.Pointer[error] // the first write error, or ErrClosed
 
 	metadataMutex sync.Mutex
-	metadata      metadata
-	isSealed      bool // Open has written its seal
+	metadata      metadata // Its seal and walEnd are guarded by walMutex, which is locked first.
+	isSealed      bool     // Open has written its seal
 	// reservations is the argument of the last SaveReservations since Open, if hasSavedReservations is set.
 	reservations         []byte
 	hasSavedReservations bool
+	// reservationsGeneration counts the writes of the reservations file.
+	reservationsGeneration uint64
 
 	walMutex sync.Mutex
 	wal      *wal.Log
@@ -154,7 +156,10 @@ func (s *Store) AppendRecords(records []protocol.Record) error {
 func (s *Store) SyncRecords() error {
 	s.walMutex.Lock()
 	defer s.walMutex.Unlock()
-	return s.runWrite(func() error { return s.wal.Sync(s.storedNumber.Load()) })
+	if err := s.runWrite(func() error { return s.wal.Sync(s.storedNumber.Load()) }); err != nil {
+		return err
+	}
+	return s.runWrite(s.advanceSeal)
 }
 
 // DropRecordsThrough releases the records up to epoch, whose checkpoint must be stored (R2).

@@ -34,6 +34,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lab/faults"
 	"voltra.dev/voltra/internal/lab/labnode"
 	"voltra.dev/voltra/internal/lab/monitor"
@@ -252,7 +253,7 @@ func (f *Fleet) writeValidatorFiles(index int) error {
 	}
 	dataDirectory := f.getValidatorPath(index, configuration.Storage.DataDirectory)
 	if _, err := os.Stat(dataDirectory); err != nil {
-		if err := storage.Format(nil, dataDirectory); err != nil {
+		if err := storage.Format(nil, dataDirectory, keyring.DerivePublicKey(f.deriveValidatorSeed(index))); err != nil {
 			return err
 		}
 	}

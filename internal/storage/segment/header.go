@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 
 	"voltra.dev/voltra/internal/storage/disk"
 )
@@ -23,8 +24,8 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // ComputeChecksum returns the CRC-32C of data, continued from seed.
 func ComputeChecksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, checksumTable, data) }
 
-// Labels are header fields whose meaning the user of a File defines.
-type Labels [4]uint64
+// Labels are header fields whose meaning the user of a File defines. The last one must be below 2^32.
+type Labels [5]uint64
 
 type header struct {
 	owner     [32]byte
@@ -59,6 +60,7 @@ func decodeHeader(encoded *[headerSize]byte) (header, error) {
 	for index := range decoded.labels {
 		decoded.labels[index] = binary.LittleEndian.Uint64(encoded[56+8*index:])
 	}
+	decoded.labels[len(decoded.labels)-1] &= math.MaxUint32 // The checksum occupies its high half.
 	if decoded.syncedEnd < firstFrameOffset {
 		return header{}, fmt.Errorf("synced end %d is inside the header: %w", decoded.syncedEnd, disk.ErrDamaged)
 	}
@@ -96,4 +98,10 @@ func decodeFrame(encoded *[frameHeaderSize]byte, offset int64, previousChain uin
 	}
 	chain = ComputeChecksum(previousChain, encoded[:16])
 	return frame, chain, frame.size > 0 && chain == binary.LittleEndian.Uint32(encoded[16:])
+}
+
+// WriteLabels replaces the labels and hands the header to the operating system. It is durable after the next Sync.
+func (f *File) WriteLabels(labels Labels) error {
+	f.SetLabels(labels)
+	return f.writeAt(f.header.encode(), 0)
 }

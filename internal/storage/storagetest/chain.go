@@ -140,11 +140,11 @@ func (c *Chain) GetOptions(fileSystem vfs.FS) storage.Options {
 	return storage.Options{Directory: Directory, Genesis: c.Genesis, Accounts: c.Accounts, FS: fileSystem}
 }
 
-// NewFormattedFiles returns a file system in memory on which Directory is formatted.
+// NewFormattedFiles returns a file system in memory on which Directory is formatted for validator 0.
 func NewFormattedFiles(t testing.TB) *vfs.MemFS {
 	t.Helper()
 	files := vfs.NewCrashableMem()
-	require.NoError(t, storage.Format(files, Directory))
+	require.NoError(t, storage.Format(files, Directory, keyring.DerivePublicKey([32]byte{})))
 	return files
 }
 

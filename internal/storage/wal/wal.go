@@ -25,10 +25,11 @@ const (
 
 // Indexes of the header labels.
 const (
-	labelSequence         = iota // 1 for the first segment; 0 in a slot that was never used
-	labelPreviousMaxEpoch        // the highest epoch of any record in an earlier segment
-	labelPreviousEnd             // the end offset of the previous segment
-	labelStoredCheckpoint        // a checkpoint that was durable when the header was written
+	labelSequence               = iota // 1 for the first segment; 0 in a slot that was never used
+	labelPreviousMaxEpoch              // the highest epoch of any record in an earlier segment
+	labelPreviousEnd                   // the end offset of the previous segment
+	labelStoredCheckpoint              // a checkpoint that was durable when the header was written
+	labelReservationsGeneration        // the same for the generation of the reservations file
 )
 
 // Options locates a log.
@@ -82,6 +83,37 @@ func (l *Log) Sync(storedCheckpoint uint64) error {
 	labels[labelStoredCheckpoint] = storedCheckpoint
 	file.SetLabels(labels)
 	return file.Sync()
+}
+
+// GetReservationsGeneration returns the highest argument of SetReservationsGeneration that a segment holds.
+func (l *Log) GetReservationsGeneration() (generation uint64) {
+	for _, slot := range l.slots {
+		if slot.file != nil {
+			generation = max(generation, slot.file.GetLabels()[labelReservationsGeneration])
+		}
+	}
+	return generation
+}
+
+// SetReservationsGeneration records that the reservations file of that generation is durable.
+func (l *Log) SetReservationsGeneration(generation uint64) error {
+	labels := l.current.file.GetLabels()
+	labels[labelReservationsGeneration] = generation
+	return l.current.file.WriteLabels(labels)
+}
+
+// Position is an offset in the segment with a sequence number. Only Rebuild moves the end of a log back.
+type Position struct {
+	Sequence uint64
+	Offset   int64
+}
+
+// GetEnd returns the position after the last record, or the zero value if Open has found no live segment.
+func (l *Log) GetEnd() Position {
+	if l.current == nil {
+		return Position{}
+	}
+	return Position{Sequence: l.current.file.GetLabels()[labelSequence], Offset: l.current.file.GetEnd()}
 }
 
 // DropThrough permits the reuse of the space of the records up to epoch, whose checkpoint is durable.

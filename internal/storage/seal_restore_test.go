@@ -1,0 +1,191 @@
+package storage_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/segment"
+	"voltra.dev/voltra/internal/storage/storagetest"
+)
+
+// runVotes stores votes, runs script, stores more votes, and returns the open store.
+func (d *realDirectory) runVotes(script string) *storage.Store {
+	store, recovery := storagetest.OpenStore(d.t, d.options)
+	require.False(d.t, recovery.IsStale)
+	running := &workload{chain: d.chain}
+	require.NoError(d.t, d.chain.StoreNext(d.t, store, recovery.State))
+	require.NoError(d.t, running.runTick(store, store.GetStoredNumber()))
+	d.runShell(script)
+	require.NoError(d.t, running.runTick(store, store.GetStoredNumber()))
+	return store
+}
+
+func (d *realDirectory) stopStore(store *storage.Store, isCrash bool) {
+	if isCrash {
+		require.NoError(d.t, store.CloseAsCrashed())
+	}
+	require.NoError(d.t, store.Close())
+}
+
+// partialRestores replace the write-ahead log. Some skip the seal, as rsync does with unchanged files.
+var partialRestores = map[string]string{
+	"subdirectories in place":              "cp -R backup/wal backup/log backup/history data",
+	"subdirectories with old times":        "cp -Rp backup/wal backup/log backup/history data",
+	"lost subdirectories":                  "rm -r data/wal data/log data/history; cp -R backup/wal backup/log backup/history data",
+	"one segment by rename":                "cp backup/wal/slot-0.wal restored; mv restored data/wal/slot-0.wal",
+	"all files in place":                   "cp -R backup/. data",
+	"all files in place with old times":    "cp -Rp backup/. data",
+	"all files with old times, then touch": "cp -Rp backup/. data; find data -type f -exec touch {} +",
+	"all files with old times, then chmod": "cp -Rp backup/. data; chmod -R g+w data",
+	"new files with old times":             "rm -r data; cp -Rp backup data",
+}
+
+func TestRestoreOfTheWriteAheadLogIsStale(t *testing.T) {
+	for name, script := range partialRestores {
+		for _, restoreTime := range []string{"after a crash", "after a clean stop", "before a clean stop"} {
+			t.Run(name+"/"+restoreTime, func(t *testing.T) {
+				t.Parallel()
+				d := newRealDirectory(t)
+				store := d.runVotes("cp -Rp data backup; sleep 0.15")
+				if restoreTime != "before a clean stop" {
+					d.stopStore(store, restoreTime == "after a crash")
+				}
+				d.runShell(script)
+				require.NoError(t, store.Close())
+				d.requireStale(true)
+			})
+		}
+	}
+}
+
+func TestCrashedDirectoryIsNotStale(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	// A log replay of Btrfs moves the change time of a file that was renamed, as chmod does here.
+	for _, script := range []string{"", "mv data moved; mv moved data", "sleep 0.15; chmod u+w data/*.seal", "sleep 0.15; chmod u+w data/metadata"} {
+		d.stopStore(d.runVotes("cp -Rp data backup"), true)
+		d.runShell(script)
+	}
+	d.requireStale(false)
+}
+
+func TestAttributeChangeAfterACleanStopIsNotStale(t *testing.T) {
+	for _, script := range []string{"chmod -R u+w data", "chown -R $(id -u) data", "find data -type f -exec touch {} +", "cp -Rl data linked"} {
+		for _, isRunning := range []bool{false, true} {
+			t.Run(fmt.Sprint(script, isRunning), func(t *testing.T) {
+				t.Parallel()
+				d := newRealDirectory(t)
+				if isRunning {
+					d.stopStore(d.runVotes("sleep 0.15; "+script), false)
+				} else {
+					d.stopStore(d.runVotes(""), false)
+					d.runShell("sleep 0.15; " + script)
+				}
+				d.requireStale(!isRunning && !d.hasBirthTimes())
+			})
+		}
+	}
+}
+
+func TestHardLinkDoesNotPreserveAClosedSeal(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes(""), false)
+	d.runShell("cp -Rp data backup; ln -f data/*.seal backup")
+	d.stopStore(d.runVotes(""), false)
+	d.runShell("rm -r data; mv backup data")
+	d.requireStale(true)
+}
+
+func TestRestoredMetadataDoesNotClearTheStaleMark(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	store := d.runVotes("cp -p data/metadata metadata")
+	require.NoError(t, store.SetStale(true))
+	d.stopStore(store, true)
+	d.runShell("cp metadata data")
+	d.requireStale(true)
+}
+
+func TestRestoredOrRemovedReservationsAreStale(t *testing.T) {
+	for _, script := range []string{"cp reservations data", "rm data/reservations"} {
+		for _, isCrash := range []bool{false, true} {
+			d := newRealDirectory(t)
+			d.options.Genesis.Parameters.SampleSize--
+			d.saveReservations("first")
+			store := d.runVotes("cp data/reservations reservations")
+			require.NoError(t, store.SaveReservations([]byte("second")))
+			d.stopStore(store, isCrash)
+			d.runShell(script)
+			require.False(t, d.requireStale(true).HasStoppedCleanly)
+			require.NoError(t, storage.Vouch(d.options.Directory))
+			d.requireStale(false)
+		}
+	}
+}
+
+func TestDirectoryFormattedForAnotherKeyIsStale(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.options.Self = 1
+	d.requireStale(true)
+	d.requireStale(true)
+}
+
+// convertToSealedVersion replaces the seal and the metadata with those of version 2 or 3.
+func (d *realDirectory) convertToSealedVersion(version byte, network [32]byte, isCrash bool) {
+	d.runShell("rm data/*.seal")
+	path, content := filepath.Join(d.options.Directory, "00000000000000000001.seal"), "VLTRDIR\x01"
+	if isCrash {
+		content = "VLTRDIR"
+	}
+	require.NoError(d.t, os.WriteFile(path, []byte(content), 0o600))
+	var status unix.Stat_t
+	require.NoError(d.t, unix.Stat(path, &status))
+	encoded := append(append(append([]byte("VLTRDIR"), version), network[:]...), 0, 0, 0, 0, 1)
+	for _, field := range []uint64{status.Ino, uint64(status.Ctim.Nano()), uint64(status.Mtim.Nano()), uint64(status.Uid), uint64(status.Gid), uint64(status.Mode)} {
+		encoded = binary.AppendUvarint(encoded, field)
+	}
+	encoded = binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
+	require.NoError(d.t, os.WriteFile(filepath.Join(d.options.Directory, "metadata"), encoded, 0o600))
+}
+
+func TestSealsOfVersions2And3AreMigrated(t *testing.T) {
+	for _, version := range []byte{2, 3} {
+		for _, testCase := range []struct {
+			script           string
+			isCrash, isStale bool
+		}{
+			{"", false, false}, {"", true, false}, {"cp -R backup/wal data", false, true}, {"sleep 0.15; cp -Rp backup/wal data", true, true},
+			{"chmod g+w data/*.seal", true, true}, {"touch data/*.seal", false, true}, {"rm data/*.seal", false, true},
+		} {
+			t.Run(fmt.Sprint(version, testCase), func(t *testing.T) {
+				t.Parallel()
+				d := newRealDirectory(t)
+				d.stopStore(d.runVotes("cp -Rp data backup"), testCase.isCrash)
+				d.convertToSealedVersion(version, d.chain.Genesis.NetworkID, testCase.isCrash)
+				d.runShell(testCase.script)
+				for range 2 {
+					require.NotEmpty(t, d.requireStale(testCase.isStale).Records)
+				}
+			})
+		}
+	}
+}
+
+func TestDirectoryFormattedWithoutAKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.convertToSealedVersion(3, [32]byte{}, false)
+	_, _, err := storage.Open(d.options)
+	require.ErrorContains(t, err, "voltra node format --new-network")
+	require.NoError(t, storage.Format(nil, d.options.Directory, d.chain.Genesis.Validators[0].PublicKey))
+	d.requireStale(false)
+}
