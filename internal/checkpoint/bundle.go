@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -93,12 +94,12 @@ func Execute(g *genesis.Genesis, state ledger.Ledger, bundle *Bundle, decoded ma
 		err   error
 	}
 	prepared := protocol.Memoize(cache, "checkpoint/input", func() protocol.Hash { return proposal.Hash }, func() result {
-		eligible, err := collectEligiblePayments(g, state, bundle, decoded)
+		batches, err := DecodeBatches(g, state, bundle.Batches, decoded)
 		return result{ledger.Input{
 			Key:        proposal.Hash,
 			TimeMillis: max(proposal.MedianClockMillis, previous.TimeMillis), // R11
 			Schedule:   computeSchedule(g, previous, proposal),
-			Eligible:   eligible,
+			Eligible:   proposal.ListPayments(batches),
 		}, err}
 	})
 	if prepared.err != nil {
@@ -107,27 +108,45 @@ func Execute(g *genesis.Genesis, state ledger.Ledger, bundle *Bundle, decoded ma
 	return state.Prepare(prepared.input), nil
 }
 
-func collectEligiblePayments(g *genesis.Genesis, state ledger.Ledger, bundle *Bundle, decoded map[protocol.Hash]*lane.Batch) ([]*lane.Payment, error) {
+// DecodeBatches decodes batches of the epoch after state, unless decoded has them. The result
+// has nil for a batch that is nil or invalid, and the error describes the invalid ones.
+func DecodeBatches(g *genesis.Genesis, state ledger.Ledger, sealedBatches []*lane.Sealed, decoded map[protocol.Hash]*lane.Batch) ([]*lane.Batch, error) {
+	batches := make([]*lane.Batch, len(sealedBatches))
+	var errs []error
+	for index, sealed := range sealedBatches {
+		if sealed == nil {
+			continue
+		}
+		if batches[index] = decoded[sealed.Hash]; batches[index] != nil {
+			continue
+		}
+		// A batch of epoch e names accounts of snapshot e-2.
+		if batch, err := sealed.Decode(g.NetworkID, state, state.GetHeader().PreviousAccountCount); err != nil {
+			errs = append(errs, fmt.Errorf("decode eligible batch of epoch %d, lane %d, height %d: %w", sealed.Epoch, sealed.Lane, sealed.Height, err))
+		} else {
+			batches[index] = batch
+		}
+	}
+	return batches, errors.Join(errs...)
+}
+
+// ListPayments returns the payments of the eligible entries. batches is a result of DecodeBatches, by index in Eligible.
+func (t *Tally) ListPayments(batches []*lane.Batch) []*lane.Payment {
 	entryCount := 0
-	for _, sealed := range bundle.Batches {
-		entryCount += sealed.PaymentCount
+	for index := range t.Eligible {
+		entryCount += t.Eligible[index].PaymentCount
 	}
 	payments := make([]*lane.Payment, 0, entryCount)
-	for batchIndex, sealed := range bundle.Batches {
-		batch := decoded[sealed.Hash]
+	for batchIndex, batch := range batches {
 		if batch == nil {
-			// A batch of epoch e names accounts of snapshot e-2.
-			var err error
-			if batch, err = sealed.Decode(g.NetworkID, state, state.GetHeader().PreviousAccountCount); err != nil {
-				return nil, fmt.Errorf("decode eligible batch of epoch %d, lane %d, height %d: %w", sealed.Epoch, sealed.Lane, sealed.Height, err)
-			}
+			continue
 		}
-		isEligible := bundle.Proposal.Eligible[batchIndex].IsEligible
+		isEligible := t.Eligible[batchIndex].IsEligible
 		for index := range batch.Payments {
 			if isEligible == nil || isEligible[index] {
 				payments = append(payments, &batch.Payments[index])
 			}
 		}
 	}
-	return payments, nil
+	return payments
 }

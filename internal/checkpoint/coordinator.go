@@ -51,6 +51,7 @@ type Config struct {
 	// PreviousBundle formed Previous, and is nil after a start. Peers that lack a part of it can still request that.
 	PreviousBundle *Bundle
 	Lanes          Lanes
+	Reviewer       Reviewer
 	Requests       *RequestQueue
 	// EncodeBroadcast is broadcast.Broadcaster.EncodeForSilentShare. It is called inside jobs.
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte, silentShare float64) []protocol.Message
@@ -88,6 +89,8 @@ type Coordinator struct {
 	isEnvelopeSeen   map[uint32]bool // by view, from the current view up to the window
 	certificate      *agreement.Certificate
 	isBundleSent     bool
+	// proposedViewCount is the number of views whose valid proposal has arrived since the start.
+	proposedViewCount int
 
 	// isFaulty marks peers that sent an invalid payload, which costs this validator one verification each.
 	isFaulty map[protocol.ValidatorIndex]bool
@@ -99,6 +102,7 @@ type Coordinator struct {
 
 	holdings    holdings
 	pool        reportPool
+	review      reviewState
 	leaderships []*leadership // of the views next to the timer view; at most three
 }
 
@@ -111,6 +115,7 @@ func NewCoordinator(config Config) *Coordinator {
 		retryInterval:  min(100*time.Millisecond+time.Duration(len(g.Validators))*100*time.Microsecond, config.ViewTimeout/4),
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
 		repeatedBytes: peerbudget.New(repeatedLimits),
+		review:        reviewState{isBatchValid: map[protocol.Hash]bool{}},
 		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}},
 	}
 	c.leaders = protocol.Memoize(config.Cache, "checkpoint/leaders", func() protocol.Hash { return c.root },

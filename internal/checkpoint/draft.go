@@ -18,8 +18,10 @@ import (
 const (
 	// The version of a proposal is baseVersion, plus accusingFlag if it ends with an
 	// invalid batch, plus aggregatedFlag if its reports' signatures are half-aggregated, plus balancingFlag for BalancesLanes.
-	baseVersion, accusingFlag, aggregatedFlag, balancingFlag = 1, 1, 2, 4
-	maxVersion                                               = baseVersion + accusingFlag + aggregatedFlag + balancingFlag
+	// It has provisionalFlag if its table ends with provisional entries, and lockFlag for RequiresLocks.
+	baseVersion, accusingFlag, aggregatedFlag, balancingFlag, provisionalFlag, lockFlag = 1, 1, 2, 4, 8, 16
+
+	maxVersion = baseVersion + accusingFlag + aggregatedFlag + balancingFlag + provisionalFlag + lockFlag
 
 	maxHeaderCount   = 1 << 20
 	maxHeaderSize    = 1 + 3 + 32 + 3 // lane, parent distance, body hash, payment count
@@ -41,6 +43,9 @@ type Draft struct {
 	Response *protocol.Response
 	// BalancesLanes makes the checkpoint replace the batchers of unbalanced lanes (R12).
 	BalancesLanes bool
+	// RequiresLocks excludes the entries on which no report has a lock, whatever their votes (R8).
+	RequiresLocks bool
+	provisional   map[int]entryBitmap // by index in Headers (R15)
 }
 
 // AggregateSignatures sets Response. Reports must have their whole signatures.
@@ -72,7 +77,7 @@ var (
 // Its envelope fits one broadcast, because every later leader must publish a locked proposal again.
 func getMaxProposalSize(g *genesis.Genesis) int {
 	perValidator := getMaxReportSize(g) + g.LaneCount*(3+g.MaxEpochBatches*maxHeaderSize)
-	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(g), 1024+getMaxForkProofCount(g)*maxForkProofSize+getMaxBatchSize(g)+len(g.Validators)*perValidator)
+	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(g), 1024+getMaxForkProofCount(g)*maxForkProofSize+getMaxBatchSize(g)+getMaxProvisionalSize(g)+len(g.Validators)*perValidator)
 }
 
 // getMaxEnvelopeOverhead returns the most bytes that an Envelope adds to its proposal.
@@ -97,7 +102,7 @@ func (d *Draft) encodeWithBatchIfItFits(g *genesis.Genesis, invalidBatch *lane.S
 	return d.encodeWithTable(table)
 }
 
-// encodeTable returns the compressible part: headers, signers, clocks and sections.
+// encodeTable returns the compressible part: headers, signers, clocks, sections and provisional entries.
 func (d *Draft) encodeTable() []byte {
 	table := wire.AppendUvarint(nil, len(d.Headers))
 	headerIndexes := make(map[protocol.Hash]int, len(d.Headers))
@@ -132,7 +137,7 @@ func (d *Draft) encodeTable() []byte {
 		table = wire.AppendBytes(append(table, 0), sections[index].encoded)
 		nextIndex++
 	}
-	return table
+	return d.appendProvisional(table)
 }
 
 func (d *Draft) encodeWithTable(table []byte) []byte {
@@ -141,6 +146,12 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 	encoded = appendForkProofs(encoded, d.ForkProofs)
 	if d.BalancesLanes {
 		encoded[0] += balancingFlag
+	}
+	if len(d.provisional) > 0 {
+		encoded[0] += provisionalFlag
+	}
+	if d.RequiresLocks {
+		encoded[0] += lockFlag
 	}
 	if d.Response != nil {
 		encoded[0] += aggregatedFlag
@@ -177,7 +188,10 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	draft.Reports = readReports(g, &tableReader)
 	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(g))
 	flags := version - baseVersion
-	draft.BalancesLanes = flags&balancingFlag != 0
+	draft.BalancesLanes, draft.RequiresLocks = flags&balancingFlag != 0, flags&lockFlag != 0
+	if flags&provisionalFlag != 0 {
+		draft.provisional = readProvisional(g, &tableReader, draft.Headers)
+	}
 	if flags&aggregatedFlag != 0 {
 		draft.Response = agreement.ReadResponse(&reader)
 	}

@@ -65,7 +65,7 @@ func (c *Coordinator) castVotes(now time.Time) {
 		if c.commitRank > view {
 			return
 		}
-		if held := c.fetchCertified(now, lock); held != nil {
+		if held := c.fetchCertified(now, lock); held != nil && c.keepsFinalPayments(held, view) {
 			c.commitRank = view + 1
 			c.logProposal(held)
 			if vote, isSigned := c.voter.SignCommit(); isSigned {
@@ -75,6 +75,9 @@ func (c *Coordinator) castVotes(now time.Time) {
 		return
 	}
 	if held := c.viewProposal; held != nil && c.viewProposalView == view && c.prepareRank <= view && c.fetchBatches(now, held, held.Reporters) {
+		if !c.keepsFinalPayments(held, view) || !c.acceptProvisional(held, view) {
+			return
+		}
 		c.prepareRank = view + 1
 		c.logProposal(held)
 		if vote, isSigned := c.voter.SignPrepare(view, held.Hash); isSigned {
@@ -165,6 +168,9 @@ func (c *Coordinator) verifyQuorum(phase agreement.Phase, certificate *agreement
 func (c *Coordinator) acceptProposal(now time.Time, view uint32, proposal *Proposal) {
 	held := c.holdings.addProposal(proposal, view)
 	if view >= c.voter.GetView() {
+		if c.viewProposal == nil || view > c.viewProposalView {
+			c.proposedViewCount++
+		}
 		c.voter.EnterView(now, view)
 		c.viewProposal, c.viewProposalView, c.isEnvelopeSeen[view] = held, view, true
 		c.holdings.suggestPeer(c.leaders.GetLeader(view))

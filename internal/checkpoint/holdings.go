@@ -260,7 +260,7 @@ func (c *Coordinator) handleEligibleBatch(now time.Time, encoded []byte) {
 		return
 	}
 	batch, err := lane.ParseSealed(g.NetworkID, encoded)
-	if err != nil {
+	if err != nil || (c.certificate == nil && !c.isSignedByBatcher(batch)) { // R15
 		return
 	}
 	c.holdings.fetched[hash] = batch

@@ -32,9 +32,7 @@ type leadership struct {
 	lockClaims     []lockClaim // at most one per validator
 	lockFetch      fetchState
 
-	quorumTime    time.Time // when the view had begun with a quorum of reports
-	nextBuildTime time.Time
-	isBuilding    bool
+	candidateState
 
 	proposal    *Proposal
 	envelope    []byte // in the write-ahead log once it is set

@@ -48,10 +48,11 @@ type testNetwork struct {
 }
 
 type testNode struct {
-	network *testNetwork
-	self    protocol.ValidatorIndex
-	lanes   testLanes
-	report  Report
+	network  *testNetwork
+	self     protocol.ValidatorIndex
+	lanes    testLanes
+	report   Report
+	reviewer testReviewer
 	// isFaulty exempts the node from all checks, and makes it lose its whole log in a crash.
 	isFaulty, isFollowing bool
 
@@ -131,7 +132,7 @@ func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator
 	coordinator := NewCoordinator(Config{
 		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
 		Requests: NewRequestQueue(len(n.genesis.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
-		Sample: testSample{},
+		Sample: testSample{}, Reviewer: &node.reviewer,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.genesis.Validators)), int(node.self), int(node.self)+1)
 			return []protocol.Message{{To: others, Payload: append(wire.NewMessage(kindTestBroadcast, uint64(topic.Kind), uint64(topic.Index)), payload...)}}

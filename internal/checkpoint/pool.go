@@ -1,8 +1,6 @@
 package checkpoint
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -104,58 +102,6 @@ func (c *Coordinator) mergeForkProofs(proofs, candidates []ForkProof) []ForkProo
 		}
 	}
 	return proofs
-}
-
-// buildProposal starts a job that selects reports, and proposes the result if it is valid (R8).
-func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
-	pool, g := &c.pool, c.config.Genesis
-	c.verifyReports()
-	if len(pool.reports) < g.Parameters.Quorum || lead.isBuilding {
-		return
-	}
-	if lead.quorumTime.IsZero() {
-		lead.quorumTime = now
-	}
-	elapsed := now.Sub(lead.quorumTime)
-	if (elapsed < lingerDuration && len(pool.reports) < len(g.Validators)) || now.Before(lead.nextBuildTime) {
-		return
-	}
-	selection := &selector{
-		genesis: g, epoch: c.epoch, reports: slices.Clip(pool.reports), fetchedChains: maps.Clone(pool.chains),
-		doublingCount: int(elapsed * doublingsPerTimeout / max(c.config.ViewTimeout, 1)),
-	}
-	for laneIndex := range g.LaneCount {
-		chain := c.config.Lanes.GetChain(laneIndex)
-		headers := make([]ChainHeader, min(len(chain), g.MaxEpochBatches))
-		for height := range headers {
-			headers[height] = ChainHeader{Header: chain[height].Header, Hash: chain[height].Hash}
-		}
-		selection.ownChains = append(selection.ownChains, headers)
-	}
-	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
-	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
-	lead.isBuilding = true
-	c.startJob(func() protocol.Completion {
-		draft, missingChains := selection.selectReports()
-		proposal, err := recountDraft(g, draft)
-		if err == nil {
-			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
-			draft.BalancesLanes = canBalanceLanes(g)
-			draft.AggregateSignatures(g.NetworkID, c.config.Keyring)
-			// Decoding gives the leader exactly the Proposal that every other validator computes.
-			proposal, err = DecodeProposal(g, c.config.Cache, draft.encodeWithBatchIfItFits(g, invalidBatch))
-		}
-		return func(now time.Time) {
-			lead.isBuilding, lead.nextBuildTime = false, now.Add(lingerDuration)
-			switch {
-			case !c.canLead(lead.view) || lead.envelope != nil:
-			case err != nil:
-				c.requestChains(now, missingChains)
-			case c.voter.GetLock() == nil:
-				c.publishProposal(now, lead, proposal, nil)
-			}
-		}
-	})
 }
 
 func (c *Coordinator) requestChains(now time.Time, missingChains []missingChain) {

@@ -24,6 +24,8 @@ type ChainHeader struct {
 type EligibleBatch struct {
 	ChainHeader
 	IsEligible []bool // by entry index; nil if every entry is eligible
+	// ProvisionalIndexes ascend, and name the entries that are eligible only because the proposal lists them (R15).
+	ProvisionalIndexes []int
 }
 
 // Tally is the result of the recount of a valid proposal.
@@ -54,6 +56,10 @@ func (c voteCount) isExcludable(p *params.Parameters, reportCount int) bool {
 	return reportCount-int(c.locks) >= p.ExcludeReports
 }
 
+func (d *Draft) isEligibleByCount(p *params.Parameters, count voteCount) bool {
+	return count.isEligible(p) && (count.locks > 0 || !d.RequiresLocks)
+}
+
 // weightedLevels is the levels of a batch in reportCount identical sections.
 type weightedLevels struct {
 	batchLevels
@@ -78,18 +84,24 @@ func recountEntries(g *genesis.Genesis, draft *Draft) (Tally, error) {
 	p, reportCount := &g.Parameters, len(draft.Reports)
 	tally := Tally{IsLaneActive: make([]bool, g.LaneCount)}
 	var entryCounts []voteCount
+	var isEligible []bool
 	for headerIndex := range counts {
-		count, header := &counts[headerIndex], &draft.Headers[headerIndex]
-		if upperBound := (voteCount{count.coveringCount, count.coveringCount}); !upperBound.isEligible(p) && upperBound.isExcludable(p, reportCount) {
+		count, header, listed := &counts[headerIndex], &draft.Headers[headerIndex], draft.provisional[headerIndex]
+		if upperBound := (voteCount{count.coveringCount, count.coveringCount}); listed == nil && !upperBound.isEligible(p) && upperBound.isExcludable(p, reportCount) {
 			continue
 		}
 		if count.isEligible(p) {
 			tally.IsLaneActive[header.Lane] = true
 		}
 		entryCounts = count.countEntries(entryCounts[:0], header.PaymentCount)
-		eligibleCount := 0
+		batch, eligibleCount := EligibleBatch{ChainHeader: *header}, 0
+		isEligible = slices.Grow(isEligible[:0], len(entryCounts))[:len(entryCounts)]
 		for index, entryCount := range entryCounts {
-			if entryCount.isEligible(p) {
+			isEligible[index] = draft.isEligibleByCount(p, entryCount)
+			if !isEligible[index] && listed.hasIndex(index) {
+				isEligible[index], batch.ProvisionalIndexes = true, append(batch.ProvisionalIndexes, index)
+			}
+			if isEligible[index] {
 				eligibleCount++
 			} else if !entryCount.isExcludable(p, reportCount) {
 				return Tally{}, fmt.Errorf("%w: lane %d, height %d, index %d has %d votes and %d locks in %d reports",
@@ -99,12 +111,8 @@ func recountEntries(g *genesis.Genesis, draft *Draft) (Tally, error) {
 		if eligibleCount == 0 {
 			continue
 		}
-		batch := EligibleBatch{ChainHeader: *header}
 		if eligibleCount < len(entryCounts) {
-			batch.IsEligible = make([]bool, len(entryCounts))
-			for index, entryCount := range entryCounts {
-				batch.IsEligible[index] = entryCount.isEligible(p)
-			}
+			batch.IsEligible = slices.Clone(isEligible)
 		}
 		tally.Eligible = append(tally.Eligible, batch)
 	}

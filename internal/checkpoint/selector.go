@@ -119,7 +119,7 @@ func (s *selector) selectReports() (*Draft, []missingChain) {
 	costLimit := (2*costs[order[(len(order)-1)/2]] + slackBytes/max(s.genesis.Parameters.FaultyCount, 1)) << min(s.doublingCount, 24)
 
 	builder := draftBuilder{draft: Draft{Epoch: s.epoch}, isIncluded: map[protocol.Hash]bool{}}
-	sizeLimit := getMaxProposalSize(s.genesis) - 1024 - getMaxForkProofCount(s.genesis)*maxForkProofSize
+	sizeLimit := getMaxProposalSize(s.genesis) - 1024 - getMaxForkProofCount(s.genesis)*maxForkProofSize - getMaxProvisionalSize(s.genesis)
 	var missingChains []missingChain
 	hasSpace := true
 	chains := make([][]ChainHeader, s.genesis.LaneCount)
@@ -178,4 +178,25 @@ func (b *draftBuilder) addReport(report *SignedReport, chains [][]ChainHeader, s
 	}
 	b.draft.Reports, b.draft.Headers = append(b.draft.Reports, report), headers
 	return true
+}
+
+// listHolders returns the reporters in draft whose chains hold an eligible batch that the leader's own chains lack.
+func (s *selector) listHolders(draft *Draft, eligible []EligibleBatch) (holders []protocol.ValidatorIndex) {
+	isInChain := func(chain []ChainHeader, batch EligibleBatch) bool {
+		return batch.Height < len(chain) && chain[batch.Height].Hash == batch.Hash
+	}
+	missing := slices.DeleteFunc(slices.Clone(eligible), func(batch EligibleBatch) bool { return isInChain(s.ownChains[batch.Lane], batch) })
+	if len(missing) == 0 {
+		return nil
+	}
+	chains := make([][]ChainHeader, s.genesis.LaneCount)
+	for _, report := range draft.Reports {
+		for laneIndex, section := range report.Sections {
+			chains[laneIndex], _, _ = s.findChain(getChainKey(laneIndex, section))
+		}
+		if slices.ContainsFunc(missing, func(batch EligibleBatch) bool { return isInChain(chains[batch.Lane], batch) }) {
+			holders = append(holders, report.Signer)
+		}
+	}
+	return holders
 }

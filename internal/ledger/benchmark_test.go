@@ -48,7 +48,7 @@ func BenchmarkDependencyChains(b *testing.B) {
 		for name, eligible := range buildDependencyChains(count) {
 			b.Run(fmt.Sprintf("%s/payments=%d", name, count), func(b *testing.B) {
 				for b.Loop() {
-					executePayments(state, eligible)
+					executePayments(state, &state.memory, eligible)
 				}
 			})
 		}

@@ -76,9 +76,14 @@ type executionResult struct {
 	before, after accountList
 }
 
+// ListApplicable implements Ledger.
+func (s *State) ListApplicable(eligible []*lane.Payment) []*lane.Payment {
+	return executePayments(s, &executionMemory{}, eligible).applied
+}
+
 // executePayments computes the effect of eligible on the committed state in O(p log p) time. It modifies no account.
-func executePayments(state *State, eligible []*lane.Payment) executionResult {
-	e := &execution{executionMemory: &state.memory, state: state, eligible: eligible}
+func executePayments(state *State, memory *executionMemory, eligible []*lane.Payment) executionResult {
+	e := &execution{executionMemory: memory, state: state, eligible: eligible}
 	e.resolveAccounts()
 	e.sortBuffer = reuseArray(e.sortBuffer, len(e.references))
 	e.groupByAccount(sortByHighHalf(e.references, e.sortBuffer))

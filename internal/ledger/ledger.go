@@ -40,6 +40,8 @@ type Ledger interface {
 	FindIndex(key *payment.Address) (uint32, bool)
 	// GetAccount runs on the goroutine that calls Commit, also during Prepare.
 	GetAccount(index uint32) Account
+	// ListApplicable returns the Transition.Applied that Prepare would compute for eligible. It runs like GetAccount.
+	ListApplicable(eligible []*lane.Payment) []*lane.Payment
 	// Prepare computes the next snapshot and changes nothing that the getters return.
 	// Commit must follow it before the next Prepare.
 	Prepare(input Input) *Transition

@@ -134,7 +134,7 @@ func (s *State) Prepare(input Input) *Transition {
 		panic("ledger: Prepare called before the Commit of the previous transition")
 	}
 	previous := s.GetHeader()
-	result := executePayments(s, input.Eligible)
+	result := executePayments(s, &s.memory, input.Eligible)
 	header := &Header{
 		NetworkID: previous.NetworkID, Number: previous.Number + 1, TotalSupply: previous.TotalSupply,
 		TimeMillis: input.TimeMillis, PreviousTimeMillis: previous.TimeMillis,

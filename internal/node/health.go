@@ -167,6 +167,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
 	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
+	status.Diagnosis = diagnoseCheckpoint(&status, current, h.identity.Genesis.Parameters.Quorum)
 	for overload, diagnosis := range overloadDiagnoses {
 		offset := time.Duration(h.overloadOffsets[overload].Load())
 		if status.Diagnosis.Fault == api.FaultNone && offset != 0 && uptime-offset < overloadWindow {

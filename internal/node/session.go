@@ -31,6 +31,8 @@ type session struct {
 	state      *ledger.State
 	syncServer *statesync.Server
 	publisher  *worker
+
+	hasStoredConflict bool
 }
 
 // runSessions runs one session, and another after each state sync.
@@ -123,7 +125,12 @@ func buildTiming(configured config.Timing, sampleSize int) replica.Timing {
 
 func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error) {
 	n := s.node
+	conflict, err := readConflict(n.options.Config.Storage.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	configuration := replica.Config{
+		Conflict:          conflict,
 		Genesis:           n.Genesis,
 		Self:              n.Self,
 		Keyring:           n.keyring,
@@ -231,6 +238,7 @@ func (s *session) publishBatches(batches []*lane.Batch) {
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.health.setStatus(now, status)
+	s.storeConflict(status.Conflict)
 	s.node.threads.sampleUsage(now)
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -22,10 +21,12 @@ func (r *Replica) startCheckpoint(now time.Time, applied *checkpoint.Bundle) {
 		r.gateway.SetBatchers(r.epochs[0].batchers) // until selectBatchEpoch leaves that epoch
 	}
 	r.voter.MarkCertified(r.catchUp.highestNumber)
+	r.reviewer = &proposalReviewer{replica: r}
 	r.coordinator = checkpoint.NewCoordinator(checkpoint.Config{
 		Genesis: config.Genesis, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Actions: &r.output.Actions,
 		Previous: r.header, Keys: config.Ledger, PreviousBundle: applied, Requests: r.serving.checkpointParts, Lanes: closingLanes{replica: r, epoch: r.epochs[0]},
 		EncodeBroadcast: r.broadcaster.EncodeForSilentShare, Sample: closingSample{r}, ViewTimeout: config.Timing.ViewTimeout,
+		Reviewer:      r.reviewer,
 		OnCertificate: r.recordCertificate,
 		OnBundle:      r.queueBundle,
 	})
@@ -119,7 +120,7 @@ func (r *Replica) countMembersAt(number uint64) (count int) {
 func (r *Replica) applyNextBundle() {
 	bundle := r.catchUp.bundles[r.header.Number+1]
 	// R13: nothing fetched is stored before the result of the stale test is durable.
-	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore {
+	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore || r.conflict != nil {
 		return
 	}
 	if age := r.now.Sub(r.catchUp.certifiedAt).Abs(); age < r.catchUp.applyDelay {
@@ -131,13 +132,11 @@ func (r *Replica) applyNextBundle() {
 	if r.restart.isVoting && !r.isReserved(r.header.Number+1) { // R13: the checkpoint opens an epoch
 		return
 	}
-	r.catchUp.isApplying = true
-	decoded := map[protocol.Hash]*lane.Batch{}
-	for index := range r.epochs[0].lanes {
-		for _, batch := range r.epochs[0].lanes[index].chain.GetBatches() {
-			decoded[batch.Hash] = batch
-		}
+	if r.detectConflict(bundle) {
+		return
 	}
+	r.catchUp.isApplying = true
+	decoded := r.epochs[0].indexBatches()
 	config := &r.config
 	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		transition, err := checkpoint.Execute(config.Genesis, config.Ledger, bundle, decoded, config.Cache)
@@ -151,6 +150,9 @@ func (r *Replica) applyNextBundle() {
 		return func(now time.Time) {
 			if err != nil {
 				r.output.Fatal = fmt.Errorf("apply checkpoint %d: %w", bundle.Certificate.Epoch, err)
+				return
+			}
+			if r.detectConflict(bundle) { // with a payment that has become final during the job
 				return
 			}
 			r.providers.refillQuotas(len(encoded))

@@ -103,7 +103,8 @@ func TestExecutionDelayEndsOnceTheSampleHasApplied(t *testing.T) {
 	r := startTestNetwork(t, 5, 2).replicas[0]
 	next, state := r.header.Number+1, &r.catchUp
 	r.restart.isVoting = false // A voter would also wait for a reservation.
-	state.bundles[next], state.highestNumber, state.certifiedAt, state.applyDelay = &checkpoint.Bundle{}, next, r.now, maxApplyDelay
+	bundle := &checkpoint.Bundle{Proposal: &checkpoint.Proposal{PreviousRoot: r.header.ComputeRoot()}}
+	state.bundles[next], state.highestNumber, state.certifiedAt, state.applyDelay = bundle, next, r.now, maxApplyDelay
 	r.applyNextBundle()
 	require.False(t, state.isApplying)
 	for index := range r.peers {

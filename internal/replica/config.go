@@ -93,6 +93,8 @@ type Config struct {
 	HasStoppedCleanly bool
 	// HasNoImage means that state sync has just found no image, so that only the peers' logs remain.
 	HasNoImage bool
+	// Conflict is the Status.Conflict of an earlier start, or nil.
+	Conflict *Conflict
 	// Records is the write-ahead log.
 	Records []protocol.Record
 }

@@ -44,6 +44,8 @@ type Output struct {
 	NextTick time.Time
 	// NeedsSnapshot asks the host to run state sync and then to build a new Replica.
 	NeedsSnapshot bool
+	// Veto describes a valid proposal or a checkpoint that R16 has rejected. It is never set within the fault bound.
+	Veto error
 	// Fatal means that the validator must stop without releasing anything more.
 	Fatal error
 }
@@ -89,6 +91,10 @@ type Status struct {
 	Detail                         string
 	Checkpoint, HighestCertificate uint64
 	View                           uint32
+	// BlockReason says why this validator could not propose or vote for the next checkpoint, if that has happened.
+	BlockReason string
+	// Conflict is nil unless the replica has stopped. The host stores it for Config.Conflict.
+	Conflict *Conflict
 
 	PendingEntryCount, OpenConflictCount, TrackedPaymentCount int
 	Conflicts                                                 snow.ConflictCounts

@@ -57,6 +57,8 @@ type Replica struct {
 	broadcaster *broadcast.Broadcaster
 	sampleRoute *broadcast.SampleRoute // nil in a small network
 	coordinator *checkpoint.Coordinator
+	reviewer    *proposalReviewer // of coordinator
+	conflict    *Conflict         // or nil
 
 	peers     []peerState
 	rounds    roundState
@@ -93,7 +95,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	config.Records = nil
 	r := &Replica{
 		config: config, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
-		header: config.Ledger.GetHeader(), peers: make([]peerState, len(config.Genesis.Validators)),
+		header: config.Ledger.GetHeader(), peers: make([]peerState, len(config.Genesis.Validators)), conflict: config.Conflict,
 	}
 	r.composePackages(now)
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
@@ -164,7 +166,7 @@ func (r *Replica) SetTiming(timing Timing) {
 
 // HandleMessage implements Machine.
 func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) == 0 || int(from) >= len(r.peers) {
+	if len(message) == 0 || int(from) >= len(r.peers) || r.conflict != nil {
 		return
 	}
 	r.now = now
@@ -230,6 +232,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 // Tick implements Machine.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
+	if r.conflict != nil {
+		r.gateway.ExpireRequests(now)
+		return now.Add(refreshInterval)
+	}
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
 	r.tickContact(now)
@@ -316,8 +322,11 @@ func (r *Replica) GetStatus() Status {
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.config.Genesis.Parameters.SampleSize),
 		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
+		BlockReason: r.coordinator.GetBlockReason(), Conflict: r.conflict,
 	}
 	switch {
+	case r.conflict != nil:
+		status.State, status.Detail = StateFollowing, r.conflict.Error()
 	case r.isBehind():
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.catchUp.highestNumber)

@@ -19,6 +19,11 @@ func (r *Replica) restoreRecords(records []protocol.Record) error {
 				return fmt.Errorf("confidence record of epoch %d: %w", record.Epoch, err)
 			}
 		}
+		if record.Kind == wire.RecordProvisional && r.findEpoch(record.Epoch) != nil {
+			if err := r.voter.RestoreProvisional(record); err != nil {
+				return fmt.Errorf("record of provisional entries of epoch %d: %w", record.Epoch, err)
+			}
+		}
 	}
 	isFrozen := false
 	for _, record := range records {

@@ -73,6 +73,8 @@ type epochState struct {
 	// isFrozen leaves only adoption, and isCertified nothing (R7).
 	isFrozen, isCertified bool
 	changedTick           int
+	// provisional holds, by coin, the only payment whose entries can rise in this epoch, or the zero ID for none (R15).
+	provisional map[payment.Coin]payment.ID
 }
 
 // location names an entry within its epoch without a pointer.
@@ -127,7 +129,7 @@ type entryState struct {
 	confidence Confidence
 	// isClosed means that no answer can change the confidence any more.
 	isClosed bool
-	// isOpposed means that R14 has closed the entry here. Other validators can still decide it.
+	// isOpposed means that R14 or R15 has closed the entry here. Other validators can still decide it.
 	isOpposed bool
 	tally     tally
 }
@@ -192,6 +194,7 @@ func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 			v.separateEntry(state, index).isOpposed, state.hasOpposed = true, true
 		} else {
 			v.indexEntry(state, index)
+			v.closeIfRival(state, index)
 		}
 	}
 	v.countDeferred(&epoch.lanes[batch.Lane])

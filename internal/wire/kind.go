@@ -68,6 +68,7 @@ const (
 	RecordConfidence
 	RecordFreeze
 	RecordReservation
+	RecordProvisional
 )
 
 // Records of one checkpoint, which package checkpoint assigns.

@@ -67,6 +67,10 @@ func (v *validator) handleOutput() {
 	if output.Fatal != nil && !v.isByzantine {
 		v.shard.recordFailure(v, output.Fatal)
 	}
+	// R16 never applies within the fault bound.
+	if output.Veto != nil && !v.isByzantine {
+		v.shard.recordFailure(v, output.Veto)
+	}
 	if output.NeedsSnapshot && !v.isByzantine {
 		v.shard.recordFailure(v, errors.New("asks for state sync, although no simulated validator prunes its log"))
 	}

@@ -1,0 +1,242 @@
+package checkpoint
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+)
+
+// A leader publishes a new proposal only if it could vote for it. One with provisional entries is
+// its candidate until it has fetched and checked their batches.
+
+const (
+	// failedViewThreshold is the number of views with a valid proposal and no certificate that suggests a veto (R16).
+	failedViewThreshold = 2
+	// retentionDoublings raises the size limit of the selector, because a report with locks that the others lack is an outlier.
+	retentionDoublings = 4
+)
+
+// candidateState is the part of a leadership that builds a new proposal.
+type candidateState struct {
+	quorumTime    time.Time // when the view had begun with a quorum of reports
+	nextBuildTime time.Time
+	isBuilding    bool
+
+	candidate *heldProposal // or nil
+	// holders have reported the batches of candidate that this validator lacks.
+	holders []protocol.ValidatorIndex
+	// reportCount is the number of reports that the pool had for candidate.
+	reportCount int
+	// missingCount is the number of missing batches since progressTime.
+	missingCount int
+	progressTime time.Time
+
+	// hasOwnVeto means that an earlier candidate lacked or contradicted a final payment of this validator.
+	hasOwnVeto bool
+	// Later candidates list the entries in these two sets only if R8 cannot exclude them.
+	rejectedEntries    map[EntryKey]bool
+	unavailableBatches map[protocol.Hash]bool
+}
+
+// buildPolicy selects what a candidate does with the entries that the counts of R8 do not make eligible.
+type buildPolicy struct {
+	// listsUndetermined makes the entries provisional that are not excludable.
+	listsUndetermined bool
+	// retainsLocks does so for every entry with a lock. If over a fifth have lost their votes, such an entry can be decided.
+	retainsLocks bool
+	// requiresLocks is Draft.RequiresLocks. It removes the rivals for which those validators have voted since.
+	requiresLocks bool
+	// decidedEntries are retained too. They are this validator's, whose report lacks a decision by adoption after the freeze.
+	decidedEntries map[EntryKey]bool
+}
+
+// choosePolicy retains locks in at most every other view after the first ones, because false locks can fail such a view.
+func (c *Coordinator) choosePolicy(lead *leadership, elapsed time.Duration) buildPolicy {
+	hasFailedViews := c.proposedViewCount >= failedViewThreshold
+	isVetoLikely := lead.hasOwnVeto || (hasFailedViews && lead.view%2 == 1)
+	retainsLocks := isVetoLikely || (!hasFailedViews && c.config.Reviewer.IsRecovering())
+	// Further reports usually determine every entry, at a lower cost.
+	policy := buildPolicy{listsUndetermined: elapsed >= c.config.ViewTimeout/4, retainsLocks: retainsLocks, requiresLocks: isVetoLikely}
+	if lead.hasOwnVeto {
+		policy.decidedEntries = c.config.Reviewer.GetDecidedEntries()
+	}
+	return policy
+}
+
+// awaitsReports reports whether a candidate that retains locks should wait for a validator whose report it lacks.
+func (c *Coordinator) awaitsReports(proposal *Proposal, elapsed time.Duration) bool {
+	for index := range c.config.Genesis.Validators {
+		validator := protocol.ValidatorIndex(index)
+		if _, hasReport := slices.BinarySearch(proposal.Reporters, validator); hasReport || c.isFaulty[validator] {
+			continue
+		}
+		if elapsed < c.config.ViewTimeout/4 || (elapsed < c.config.ViewTimeout && (c.pool.hasReported[validator] || c.config.Sample.IsResponsiveMember(validator))) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) newSelector(elapsed time.Duration, policy buildPolicy) *selector {
+	g := c.config.Genesis
+	selection := &selector{
+		genesis: g, epoch: c.epoch, reports: slices.Clip(c.pool.reports), fetchedChains: maps.Clone(c.pool.chains),
+		doublingCount: int(elapsed * doublingsPerTimeout / max(c.config.ViewTimeout, 1)),
+	}
+	if policy.retainsLocks {
+		selection.doublingCount += retentionDoublings
+	}
+	for laneIndex := range g.LaneCount {
+		chain := c.config.Lanes.GetChain(laneIndex)
+		headers := make([]ChainHeader, min(len(chain), g.MaxEpochBatches))
+		for height := range headers {
+			headers[height] = ChainHeader{Header: chain[height].Header, Hash: chain[height].Hash}
+		}
+		selection.ownChains = append(selection.ownChains, headers)
+	}
+	return selection
+}
+
+// buildProposal reviews the candidate, or starts a job that selects reports for the next one (R8).
+func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
+	pool, g := &c.pool, c.config.Genesis
+	c.verifyReports()
+	if lead.candidate != nil {
+		c.reviewCandidate(now, lead)
+		return
+	}
+	if len(pool.reports) < g.Parameters.Quorum || lead.isBuilding {
+		return
+	}
+	if lead.quorumTime.IsZero() {
+		lead.quorumTime, lead.rejectedEntries, lead.unavailableBatches = now, map[EntryKey]bool{}, map[protocol.Hash]bool{}
+	}
+	elapsed := now.Sub(lead.quorumTime)
+	if (elapsed < lingerDuration && len(pool.reports) < len(g.Validators)) || now.Before(lead.nextBuildTime) {
+		return
+	}
+	policy := c.choosePolicy(lead, elapsed)
+	selection := c.newSelector(elapsed, policy)
+	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
+	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
+	lead.isBuilding = true
+	c.startJob(func() protocol.Completion {
+		draft, missingChains := selection.selectReports()
+		if policy.decidedEntries != nil {
+			for _, chain := range selection.ownChains {
+				draft.addHeaders(chain)
+			}
+		}
+		proposal, err := c.recountWithPolicy(draft, policy, &lead.candidateState)
+		var holders []protocol.ValidatorIndex
+		if err == nil {
+			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
+			draft.BalancesLanes, holders = canBalanceLanes(g), selection.listHolders(draft, proposal.Eligible)
+			draft.AggregateSignatures(g.NetworkID, c.config.Keyring)
+			// Decoding gives the leader exactly the Proposal that every other validator computes.
+			proposal, err = DecodeProposal(g, c.config.Cache, draft.encodeWithBatchIfItFits(g, invalidBatch))
+		}
+		return func(now time.Time) {
+			lead.isBuilding, lead.nextBuildTime = false, now.Add(lingerDuration)
+			switch {
+			case !c.canLead(lead.view) || lead.envelope != nil:
+			case err != nil:
+				c.recordBlockReason("this validator has no valid proposal for view %d: %v", lead.view, err)
+				c.requestChains(now, missingChains)
+			case policy.retainsLocks && c.awaitsReports(proposal, elapsed):
+				c.requestChains(now, missingChains)
+			case c.voter.GetLock() != nil:
+			case proposal.HasProvisionalEntries():
+				lead.candidate, lead.holders = c.holdings.addProposal(proposal, lead.view), holders
+				lead.reportCount, lead.progressTime = len(selection.reports), now
+				c.requestChains(now, missingChains) // for the next candidate, if this one fails
+			default:
+				c.publishUnlessVetoed(now, lead, proposal)
+			}
+		}
+	})
+}
+
+// recountWithPolicy runs in a job. The sets of state change only while there is a candidate, and so no job.
+func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, state *candidateState) (*Proposal, error) {
+	g := c.config.Genesis
+	if draft.RequiresLocks = policy.requiresLocks; policy.retainsLocks {
+		draft.markProvisional(g, func(key EntryKey, count voteCount) bool {
+			return (count.locks > 0 || policy.decidedEntries[key]) && !state.unavailableBatches[key.BatchHash] && !state.rejectedEntries[key]
+		})
+		return recountDraft(g, draft)
+	}
+	proposal, err := recountDraft(g, draft)
+	if policy.listsUndetermined && errors.Is(err, errUndetermined) {
+		draft.markProvisional(g, nil)
+		return recountDraft(g, draft)
+	}
+	return proposal, err
+}
+
+// reviewCandidate publishes the candidate if it passes R15 and R16, and otherwise discards it.
+func (c *Coordinator) reviewCandidate(now time.Time, lead *leadership) {
+	held := lead.candidate
+	if !c.fetchBatches(now, held, lead.holders) {
+		c.awaitCandidateBatches(now, lead)
+		return
+	}
+	if !c.verifyProvisionalBatches(held) {
+		return
+	}
+	rejected, err := c.checkProvisional(held)
+	for _, key := range rejected {
+		lead.rejectedEntries[key] = true
+	}
+	if err != nil {
+		c.discardCandidate(now, lead, err)
+		return
+	}
+	c.publishUnlessVetoed(now, lead, held.Proposal)
+}
+
+// publishUnlessVetoed applies R16 to the batches that are here, which include those of this validator's final payments.
+func (c *Coordinator) publishUnlessVetoed(now time.Time, lead *leadership, proposal *Proposal) {
+	batches := make([]*lane.Sealed, len(proposal.Eligible))
+	for index, eligible := range proposal.Eligible {
+		batches[index] = c.findBatch(eligible.Lane, eligible.Height, eligible.Hash)
+	}
+	if err := c.config.Reviewer.CheckFinalPayments(proposal, batches); err != nil {
+		lead.hasOwnVeto = true
+		c.discardCandidate(now, lead, err)
+		return
+	}
+	c.publishProposal(now, lead, proposal, nil)
+}
+
+// awaitCandidateBatches discards a candidate of which no batch has arrived for a quarter of the view's timeout.
+// It also gives way to a candidate with further reports, which can need fewer batches.
+func (c *Coordinator) awaitCandidateBatches(now time.Time, lead *leadership) {
+	held := lead.candidate
+	if len(held.missing) != lead.missingCount {
+		lead.missingCount, lead.progressTime = len(held.missing), now
+	}
+	if now.Sub(lead.progressTime) >= c.voter.GetTimeout(lead.view)/4 {
+		for hash := range held.missing {
+			lead.unavailableBatches[hash] = true
+		}
+	} else if len(c.pool.reports) == lead.reportCount {
+		return
+	}
+	c.discardCandidate(now, lead, fmt.Errorf("the reporters of %d batches have not sent them", len(held.missing)))
+}
+
+// discardCandidate keeps the proposal in the holdings only if an earlier leader has proposed the same one.
+func (c *Coordinator) discardCandidate(now time.Time, lead *leadership, cause error) {
+	c.recordBlockReason("this validator has no valid proposal for view %d: %v", lead.view, cause)
+	c.holdings.proposals = slices.DeleteFunc(c.holdings.proposals, func(held *heldProposal) bool {
+		return held == lead.candidate && held != c.viewProposal && !c.holdings.isLogged[held.Hash]
+	})
+	lead.candidate, lead.nextBuildTime = nil, now.Add(c.retryInterval/2)
+}

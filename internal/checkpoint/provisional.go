@@ -1,0 +1,117 @@
+package checkpoint
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// R15. A proposal can list entries that have too few locks and votes to be eligible. Such a provisional
+// entry counts as eligible, and each prepare vote states that its signer locks no rival of it.
+
+// maxProvisionalPayments limits the payments of all batches with a provisional entry, so that they fill at most half of a bundle.
+const maxProvisionalPayments = wire.MaxMessageBytes / 2 / lane.MaxPaymentSize
+
+// EntryKey names an entry of the Coordinator's epoch.
+type EntryKey struct {
+	BatchHash protocol.Hash
+	Index     int
+}
+
+// entryBitmap has one bit for each entry of a batch, lowest bit first. It can be nil.
+type entryBitmap []byte
+
+func getBitmapSize(entryCount int) int { return (entryCount + 7) / 8 }
+
+func (b entryBitmap) hasIndex(index int) bool { return b != nil && b[index/8]>>(index%8)&1 == 1 }
+
+func getMaxProvisionalBatches(g *genesis.Genesis) int {
+	return min(g.LaneCount*g.MaxEpochBatches, 1<<14)
+}
+
+// getMaxProvisionalSize bounds the result of appendProvisional: 3 bytes for the count and each index, and the bitmaps.
+func getMaxProvisionalSize(g *genesis.Genesis) int {
+	return 3 + 4*getMaxProvisionalBatches(g) + maxProvisionalPayments/8
+}
+
+func (d *Draft) appendProvisional(table []byte) []byte {
+	if len(d.provisional) == 0 {
+		return table
+	}
+	table = wire.AppendUvarint(table, len(d.provisional))
+	for _, headerIndex := range slices.Sorted(maps.Keys(d.provisional)) {
+		table = append(wire.AppendUvarint(table, headerIndex), d.provisional[headerIndex]...)
+	}
+	return table
+}
+
+func readProvisional(g *genesis.Genesis, reader *wire.Reader, headers []ChainHeader) map[int]entryBitmap {
+	provisional, nextIndex, paymentCount := map[int]entryBitmap{}, 0, 0
+	for range reader.ReadInt(min(getMaxProvisionalBatches(g), len(headers))) {
+		headerIndex := reader.ReadInt(len(headers) - 1)
+		if paymentCount += headers[headerIndex].PaymentCount; headerIndex < nextIndex || paymentCount > maxProvisionalPayments {
+			reader.Fail()
+		}
+		provisional[headerIndex], nextIndex = slices.Clone(reader.ReadFixed(getBitmapSize(headers[headerIndex].PaymentCount))), headerIndex+1
+	}
+	return provisional
+}
+
+// addHeaders appends the headers of chain that the draft lacks.
+func (d *Draft) addHeaders(chain []ChainHeader) {
+	knownLength := 0
+	for _, header := range d.Headers {
+		if header.Height < len(chain) && chain[header.Height].Hash == header.Hash {
+			knownLength = max(knownLength, header.Height+1)
+		}
+	}
+	d.Headers = append(d.Headers, chain[knownLength:]...)
+}
+
+// markProvisional lists the entries that are neither eligible nor excludable, and then the excludable ones
+// for which isRetained holds, as far as the limits allow. isRetained can be nil.
+func (d *Draft) markProvisional(g *genesis.Genesis, isRetained func(EntryKey, voteCount) bool) {
+	counts, err := countBatches(d)
+	if err != nil {
+		return // recountEntries returns the same error.
+	}
+	d.provisional = map[int]entryBitmap{}
+	p, paymentCount := &g.Parameters, 0
+	var entryCounts []voteCount
+	markEntries := func(isSelected func(EntryKey, voteCount) bool) {
+		for headerIndex := range counts {
+			header := &d.Headers[headerIndex]
+			entryCounts = counts[headerIndex].countEntries(entryCounts[:0], header.PaymentCount)
+			for index, count := range entryCounts {
+				if d.isEligibleByCount(p, count) || !isSelected(EntryKey{header.Hash, index}, count) {
+					continue
+				}
+				if d.provisional[headerIndex] == nil {
+					if paymentCount+header.PaymentCount > maxProvisionalPayments || len(d.provisional) == getMaxProvisionalBatches(g) {
+						break
+					}
+					d.provisional[headerIndex], paymentCount = make(entryBitmap, getBitmapSize(header.PaymentCount)), paymentCount+header.PaymentCount
+				}
+				d.provisional[headerIndex][index/8] |= 1 << (index % 8)
+			}
+		}
+	}
+	markEntries(func(_ EntryKey, count voteCount) bool { return !count.isExcludable(p, len(d.Reports)) })
+	if isRetained != nil {
+		markEntries(isRetained)
+	}
+}
+
+// HasProvisionalEntries reports whether R15 applies to the proposal.
+func (t *Tally) HasProvisionalEntries() bool {
+	return slices.ContainsFunc(t.Eligible, func(batch EligibleBatch) bool { return len(batch.ProvisionalIndexes) > 0 })
+}
+
+func (h *ChainHeader) formatPosition() string {
+	return fmt.Sprintf("lane %d, height %d", h.Lane, h.Height)
+}

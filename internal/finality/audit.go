@@ -1,0 +1,154 @@
+package finality
+
+import (
+	"bytes"
+
+	"voltra.dev/voltra/internal/hashindex"
+	"voltra.dev/voltra/internal/lane"
+)
+
+// Reversal is a final payment that a snapshot lacks although it must hold it, or whose coin it spends on a rival.
+type Reversal struct {
+	Finalized
+	Rival *lane.Payment // or nil
+}
+
+// coinIndex holds, for each coin, the payment with the lowest ID, which is the one that R10 keeps.
+type coinIndex struct {
+	index    hashindex.Index
+	payments []*lane.Payment
+}
+
+func newCoinIndex(payments []*lane.Payment) *coinIndex {
+	x := &coinIndex{payments: make([]*lane.Payment, 0, len(payments))}
+	for _, spend := range payments {
+		if position, isFound := x.findPosition(spend); !isFound {
+			x.index.Insert(spend.HashCoin(), len(x.payments))
+			x.payments = append(x.payments, spend)
+		} else if bytes.Compare(spend.ID[:], x.payments[position].ID[:]) < 0 {
+			x.payments[position] = spend
+		}
+	}
+	return x
+}
+
+func (x *coinIndex) findPosition(spend *lane.Payment) (int, bool) {
+	return x.index.Find(spend.HashCoin(), func(position int) bool { return x.payments[position].HasSameCoin(spend) })
+}
+
+func (x *coinIndex) findSpender(spend *lane.Payment) *lane.Payment {
+	if position, isFound := x.findPosition(spend); isFound {
+		return x.payments[position]
+	}
+	return nil
+}
+
+// Audit compares the snapshot of one proposal with the final payments (R16). It is valid until Tracker.Advance.
+type Audit struct {
+	tracker  *Tracker
+	eligible []*lane.Payment
+	// kept and applied are nil until they are needed.
+	kept, applied *coinIndex
+	// earlierDebits holds, by position in applied, the sum of the payer's earlier applied payments.
+	earlierDebits []uint64
+	// reversals covers the first checkedCounts final payments of each live epoch.
+	checkedCounts [2]int
+	reversals     []Reversal
+}
+
+// NewAudit returns the Audit of a proposal of the closing epoch with the given eligible payments.
+func (t *Tracker) NewAudit(eligible []*lane.Payment) *Audit {
+	return &Audit{tracker: t, eligible: eligible}
+}
+
+// getApplied executes the proposal at its first call.
+func (a *Audit) getApplied() *coinIndex {
+	if a.applied != nil {
+		return a.applied
+	}
+	payments := a.tracker.state.ListApplicable(a.eligible) // by payer, then sequence number
+	a.applied, a.earlierDebits = newCoinIndex(payments), make([]uint64, len(payments))
+	for position := 1; position < len(payments); position++ {
+		if previous := payments[position-1]; previous.Payer == payments[position].Payer {
+			// Each amount is below 2^63, like every balance.
+			a.earlierDebits[position] = min(a.earlierDebits[position-1]+previous.Amount, 1<<63)
+		}
+	}
+	return a.applied
+}
+
+// IsApplied reports whether the snapshot applies spend.
+func (a *Audit) IsApplied(spend *lane.Payment) bool {
+	spender := a.getApplied().findSpender(spend)
+	return spender != nil && spender.ID == spend.ID
+}
+
+// ListReversals returns the final payments that the snapshot reverses. Each call checks only the new ones.
+//
+// If R10 keeps every final payment of the closing epoch, it applies them all (R5). So it executes the proposal only
+// after a mismatch with the kept payments.
+func (a *Audit) ListReversals() []Reversal {
+	if a.applied == nil && a.tracker.HasFinalPayments() {
+		if a.kept == nil {
+			a.kept = newCoinIndex(a.eligible)
+		}
+		if a.compareWith(a.kept); len(a.reversals) > 0 {
+			a.checkedCounts, a.reversals = [2]int{}, nil
+			a.getApplied()
+		}
+	}
+	if a.applied != nil {
+		a.compareWith(a.applied)
+	}
+	return a.reversals
+}
+
+func (a *Audit) compareWith(spenders *coinIndex) {
+	for offset, live := range a.tracker.epochs {
+		for _, spend := range live.spends[a.checkedCounts[offset]:] {
+			spender := spenders.findSpender(spend)
+			isMissing, isContradicted := spender == nil && offset == 0, spender != nil && spender.ID != spend.ID
+			// An earlier checkpoint can have applied the payment through another entry.
+			if (isMissing || isContradicted) && !a.tracker.IsSpent(spend) {
+				a.reversals = append(a.reversals, Reversal{Finalized{Payment: spend, Epoch: live.number}, spender})
+			}
+		}
+		a.checkedCounts[offset] = len(live.spends)
+	}
+}
+
+// HasFinalPayments reports whether a payment is final in a live epoch.
+func (t *Tracker) HasFinalPayments() bool { return len(t.epochs[0].spends)+len(t.epochs[1].spends) > 0 }
+
+// PermitsProvisional is R14 for a provisional void without a proof, whose entry the snapshot of audit applies.
+// The target must need a credit beyond the applied snapshot, and isLocked must hold for no live credit.
+func (g *VoidGuard) PermitsProvisional(audit *Audit, void *lane.Void, entry *lane.Payment, isLocked func(*lane.Payment) bool) bool {
+	t, target := g.tracker, lane.NewVoidTarget(&void.Void)
+	position, _ := audit.getApplied().findPosition(entry)
+	payer, _ := t.getApplied(t.resolvePayer(target))
+	accounts := g.listCreditedAccounts(target)
+	needsPayee := len(accounts) > 1
+	if debits := audit.earlierDebits[position]; !needsPayee && debits <= payer.Balance && target.Amount <= payer.Balance-debits {
+		return false
+	}
+	for _, account := range accounts {
+		if g.hasLockedCredit(account, isLocked) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasLockedCredit is also true for an account with more than maxWitnessCredits credits in an epoch, which bounds the work for one void.
+func (g *VoidGuard) hasLockedCredit(account accountRef, isLocked func(*lane.Payment) bool) bool {
+	for index := range g.credits {
+		if credits := &g.credits[index]; credits.epoch > g.tracker.state.GetHeader().Number {
+			for position, credit := range credits.listCredits(account) {
+				if position == maxWitnessCredits || (!g.tracker.IsSpent(credit) && isLocked(credit)) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
+)
+
+// proposalReviewer implements checkpoint.Reviewer for the closing epoch. It keeps the audit of the latest
+// proposal, because the prepare vote, the commit vote and the application each need it.
+type proposalReviewer struct {
+	replica *Replica
+	hash    protocol.Hash // zero if the audit lacks a batch
+	batches []*lane.Batch // by index in Proposal.Eligible
+	audit   *finality.Audit
+}
+
+// indexBatches returns the batches of the epoch's chains, by hash.
+func (e *liveEpoch) indexBatches() map[protocol.Hash]*lane.Batch {
+	batches := map[protocol.Hash]*lane.Batch{}
+	for index := range e.lanes {
+		for _, batch := range e.lanes[index].chain.GetBatches() {
+			batches[batch.Hash] = batch
+		}
+	}
+	return batches
+}
+
+func (p *proposalReviewer) getAudit(proposal *checkpoint.Proposal, sealed []*lane.Sealed) *finality.Audit {
+	if r := p.replica; p.audit == nil || p.hash != proposal.Hash {
+		// R15 rejects an invalid batch with a provisional entry, and checkpoint.Execute any other.
+		p.batches, _ = checkpoint.DecodeBatches(r.config.Genesis, r.config.Ledger, sealed, r.epochs[0].indexBatches())
+		p.hash, p.audit = proposal.Hash, r.tracker.NewAudit(proposal.ListPayments(p.batches))
+		if slices.Contains(sealed, nil) {
+			p.hash = protocol.Hash{}
+		}
+	}
+	return p.audit
+}
+
+// listReversals decodes no batch for a validator without final payments, such as one that catches up.
+func (p *proposalReviewer) listReversals(proposal *checkpoint.Proposal, sealed []*lane.Sealed) []finality.Reversal {
+	if !p.replica.tracker.HasFinalPayments() {
+		return nil
+	}
+	return p.getAudit(proposal, sealed).ListReversals()
+}
+
+func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sealed []*lane.Sealed) error {
+	reversals := p.listReversals(proposal, sealed)
+	if len(reversals) == 0 {
+		return nil
+	}
+	p.replica.output.Veto = fmt.Errorf("the proposal for checkpoint %d would reverse %d payments that are final here, such as %s", proposal.Epoch, len(reversals), reversals[0].Payment.ID)
+	return p.replica.output.Veto
+}
+
+func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (rejected []checkpoint.EntryKey, err error) {
+	p.getAudit(proposal, sealed)
+	locks := p.replica.voter.NewLockIndex()
+	for position, eligible := range proposal.Eligible {
+		for _, index := range eligible.ProvisionalIndexes {
+			if cause := p.findObjection(p.batches[position], index, locks); cause != "" {
+				rejected = append(rejected, checkpoint.EntryKey{BatchHash: eligible.Hash, Index: index})
+				err = cmp.Or(err, fmt.Errorf("payment %s (lane %d, height %d, index %d) has too few locks to be eligible, and %s; the checkpoint needs the reports of more validators",
+					p.batches[position].Payments[index].ID, eligible.Lane, eligible.Height, index, cause))
+			}
+		}
+	}
+	return rejected, err
+}
+
+// findObjection returns why R15 forbids a prepare vote for a provisional entry, or "".
+func (p *proposalReviewer) findObjection(batch *lane.Batch, index int, locks snow.LockIndex) string {
+	r, spend := p.replica, &batch.Payments[index]
+	if r.tracker.IsSpent(spend) {
+		return ""
+	}
+	if locks.IsRivalLocked(spend) {
+		return "this validator has locked a rival"
+	}
+	position, isVoid := slices.BinarySearchFunc(batch.Voids, index, func(void lane.Void, index int) int { return cmp.Compare(void.Index, index) })
+	if !isVoid || batch.Voids[position].Authority != payment.AuthorityUnpayable || locks.IsLocked(spend) || !p.audit.IsApplied(spend) {
+		return ""
+	}
+	if !r.voids.guard.PermitsProvisional(p.audit, &batch.Voids[position], spend, locks.IsLocked) {
+		return "it is a void without a proof whose target can be funded"
+	}
+	return ""
+}
+
+func (p *proposalReviewer) CloseRivals(proposal *checkpoint.Proposal, sealed []*lane.Sealed) {
+	audit := p.getAudit(proposal, sealed)
+	var applied []*lane.Payment
+	for position, eligible := range proposal.Eligible {
+		for _, index := range eligible.ProvisionalIndexes {
+			if spend := &p.batches[position].Payments[index]; audit.IsApplied(spend) {
+				applied = append(applied, spend)
+			}
+		}
+	}
+	p.replica.voter.CloseRivals(&p.replica.output.Actions, applied)
+}
+
+func (p *proposalReviewer) GetDecidedEntries() map[checkpoint.EntryKey]bool {
+	decided := map[checkpoint.EntryKey]bool{}
+	for batch, index := range p.replica.voter.IterateDecided() {
+		decided[checkpoint.EntryKey{BatchHash: batch.Hash, Index: index}] = true
+	}
+	return decided
+}
+
+// IsRecovering is false at the genesis, before which nothing is final.
+func (p *proposalReviewer) IsRecovering() bool {
+	r := p.replica
+	isNormalPathDone := r.restart.resumeNumber != 0 && r.header.Number >= r.restart.resumeNumber
+	return r.epochs[0].number > firstBatchEpoch && !isNormalPathDone && !r.epochs[0].openedAt.After(r.rounds.votingSince)
+}

@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// listRange returns the validators from first up to end, exclusive.
+func listRange(first, end int) (indexes []int) {
+	for index := first; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// logConfidence writes batch and a confidence in all its entries to the logs of validators, which takes effect at their next start.
+func (n *testNetwork) logConfidence(validators []int, batch *lane.Batch, confidence int) {
+	const plainClaimFlag = 0x10
+	var output Output
+	output.AppendRecord(batch.Epoch, wire.RecordBatch, batch.Encoded)
+	output.AppendRecord(batch.Epoch, wire.RecordConfidence, append(wire.AppendUvarint(wire.AppendUvarint(nil, batch.Lane), batch.Height), plainClaimFlag|byte(confidence+1)))
+	for _, index := range validators {
+		n.disks[index].records = append(n.disks[index].records, output.Records...)
+	}
+}
+
+// stopValidators stops every validator with its whole log.
+func (n *testNetwork) stopValidators() {
+	for index, disk := range n.disks {
+		n.replicas[index], disk.syncedCount, disk.hasStoppedCleanly = nil, len(disk.records), disk.hasSaved
+	}
+}
+
+// restartValidators stops every validator, and starts the given ones.
+func (n *testNetwork) restartValidators(validators []int) {
+	n.stopValidators()
+	for _, index := range validators {
+		n.startValidator(index)
+	}
+}
+
+// requireSpender waits until validators have applied checkpoint number, and requires that each has spent the coin of expected on it.
+func (n *testNetwork) requireSpender(validators []int, number uint64, expected *lane.Payment) {
+	n.t.Helper()
+	for _, index := range validators {
+		n.waitForCheckpoint(index, number)
+		state := n.replicas[index].config.Ledger
+		payerIndex, _ := state.FindIndex(&expected.Payer)
+		account, unused := state.GetAccount(payerIndex), state.GetAccount(n.findAccountIndex(testWalletCount-1))
+		require.Equal(n.t, [2]uint64{1, expected.Amount}, [2]uint64{account.NextSequence, unused.Balance - account.Balance},
+			"next sequence number and debit of the payer in the snapshot of validator %d", index)
+	}
+}
+
+func (n *testNetwork) findAccountIndex(wallet uint64) uint32 {
+	machine := n.replicas[slices.IndexFunc(n.replicas, func(machine *Replica) bool { return machine != nil })]
+	index, _ := machine.config.Ledger.FindIndex(&n.createPayment(wallet, 1).Payer)
+	return index
+}
+
+// createRivals returns two payments of one coin. R10 prefers the second.
+func (n *testNetwork) createRivals() (spend, rival *lane.Payment) {
+	spend, rival = n.createPayment(1, 10), n.createPayment(1, 20)
+	if bytes.Compare(spend.ID[:], rival.ID[:]) < 0 {
+		return rival, spend
+	}
+	return spend, rival
+}
+
+// startSettledNetwork returns a network at checkpoint 3 whose batchers have sealed their empty batches of epoch 5.
+func startSettledNetwork(t *testing.T, validatorCount int) *testNetwork {
+	n := startTestNetwork(t, validatorCount, 3)
+	n.runFor(500 * time.Millisecond)
+	return n
+}
+
+func runWithSizes(t *testing.T, name string, validatorCounts []int, run func(t *testing.T, n *testNetwork)) {
+	for _, validatorCount := range validatorCounts {
+		t.Run(fmt.Sprintf("%s/%d validators", name, validatorCount), func(t *testing.T) {
+			t.Parallel()
+			run(t, startSettledNetwork(t, validatorCount))
+		})
+	}
+}
+
+// KB29: the lockers are too few to make the entry eligible, and too many to let a bare quorum exclude it.
+func TestBareQuorumSettlesUndeterminedEntry(t *testing.T) {
+	for name, rivalEpoch := range map[string]uint64{"no rival": 0, "votes for a rival in the closing epoch": 4, "votes for a rival in the open epoch": 5} {
+		runWithSizes(t, name, []int{10, 20, 130}, func(t *testing.T, n *testNetwork) {
+			p, machine := n.genesis.Parameters, n.replicas[0]
+			spend, rival := n.createRivals()
+			quorum := listRange(0, p.Quorum)
+			lockers, others := quorum[:p.EligibleLocks-1], quorum[p.EligibleLocks-1:]
+			require.Less(t, len(others), p.ExcludeReports)
+			n.logConfidence(lockers, n.sealBatch(machine, 4, 0, *spend), p.LockConfidence)
+			if rivalEpoch != 0 {
+				n.logConfidence(others[:min(len(others), p.ValidatorCount-p.Quorum)], n.sealBatch(machine, rivalEpoch, 1, *rival), int(snow.Voted))
+			}
+			n.restartValidators(quorum)
+			startTime := n.now
+			n.requireSpender(quorum, 6, spend)
+			require.Less(t, n.now.Sub(startTime), 30*time.Second)
+		})
+	}
+}
+
+// KB3 and KB1: one validator has decided a payment, and the others have lost their votes for it.
+func TestRecoveryKeepsFinalPaymentOfOneValidator(t *testing.T) {
+	for name, epochs := range map[string]struct{ spend, rival uint64 }{
+		"closing epoch": {4, 0}, "open epoch": {5, 0}, "rival in the same epoch": {4, 4}, "rival in the earlier epoch": {5, 4},
+	} {
+		runWithSizes(t, name, []int{5, 10, 130}, func(_ *testing.T, n *testNetwork) {
+			p, machine := n.genesis.Parameters, n.replicas[0]
+			spend, rival := n.createRivals()
+			quorum := listRange(0, p.Quorum)
+			n.logConfidence(quorum[:1], n.sealBatch(machine, epochs.spend, 0, *spend), p.Beta)
+			if epochs.rival != 0 {
+				n.logConfidence(quorum[1:], n.sealBatch(machine, epochs.rival, 1, *rival), int(snow.Voted))
+			}
+			n.restartValidators(quorum)
+			n.requireSpender(quorum, 6, spend)
+		})
+	}
+}
+
+func TestRecoveryKeepsFinalPaymentIfQuorumNeedsNoHolder(t *testing.T) {
+	for survivor := range 5 {
+		runWithSizes(t, fmt.Sprintf("holder %d", survivor), []int{5, 10}, func(_ *testing.T, n *testNetwork) {
+			spend, all := n.createPayment(1, 10), listRange(0, len(n.replicas))
+			n.logConfidence([]int{survivor}, n.sealBatch(n.replicas[0], 5, 0, *spend), n.genesis.Parameters.Beta)
+			n.restartValidators(all)
+			n.requireSpender(all, 6, spend)
+		})
+	}
+}
+
+func TestRecoveryKeepsPaymentThatWasAdoptedAfterTheReport(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	spend := n.createPayment(1, 10)
+	batch := n.sealBatch(n.replicas[0], 4, 0, *spend)
+	n.isLost = func(message delivery) bool { return wire.Kind(message.payload[0]).IsCheckpoint() }
+	n.waitUntil("the report of validator 0", n.replicas[0].coordinator.HasReport)
+	n.logConfidence([]int{0}, batch, n.genesis.Parameters.Beta)
+	n.isLost = nil
+	n.restartValidators(listRange(0, 4))
+	n.requireSpender(listRange(0, 4), 5, spend)
+}
+
+// Each of two validators holds one of two rivals as final, so no checkpoint can satisfy both.
+func TestContradictoryFinalPaymentsBlockCheckpointWithReason(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	spend, rival := n.createRivals()
+	for index, final := range []*lane.Payment{spend, rival} {
+		n.logConfidence([]int{index}, n.sealBatch(n.replicas[0], 4, index, *final), n.genesis.Parameters.Beta)
+	}
+	n.restartValidators(listRange(0, 4))
+	n.runFor(time.Minute)
+	for _, machine := range n.replicas[:4] {
+		status := machine.GetStatus()
+		require.EqualValues(t, 3, status.HighestCertificate)
+		require.Zero(t, machine.coordinator.GetLockRank())
+		require.NotEmpty(t, status.BlockReason)
+	}
+	require.Contains(t, n.replicas[0].GetStatus().BlockReason, spend.ID.String())
+}
+
+func TestConflictingCheckpointStopsValidator(t *testing.T) {
+	for name, epochs := range map[string]struct{ spend, rival uint64 }{"missing": {4, 0}, "missing in the next": {5, 0}, "contradicted": {5, 4}} {
+		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			spend, rival := n.createRivals()
+			others, number := listRange(1, len(n.replicas)), epochs.spend
+			expected := ReversedPayment{ID: spend.ID, Epoch: epochs.spend, Payer: spend.Payer, Payee: spend.Payee, Amount: spend.Amount}
+			n.logConfidence([]int{0}, n.sealBatch(n.replicas[0], epochs.spend, 0, *spend), n.genesis.Parameters.Beta)
+			if epochs.rival != 0 {
+				n.logConfidence(others, n.sealBatch(n.replicas[0], epochs.rival, 1, *rival), int(snow.Voted))
+				expected.RivalID, number = &rival.ID, epochs.rival
+			}
+			n.restartValidators(others)
+			n.waitForCheckpoint(1, 7)
+			machine := n.startValidator(0)
+			n.runFor(20 * time.Second)
+
+			status := machine.GetStatus()
+			require.NotNil(t, status.Conflict)
+			require.Equal(t, []ReversedPayment{expected}, status.Conflict.Payments)
+			require.Equal(t, number, status.Conflict.Checkpoint)
+			require.Len(t, n.disks[0].bundles, int(number)-1, "stored checkpoints")
+			require.False(t, status.IsReady)
+		})
+	}
+}
+
+func TestStoredConflictKeepsValidatorSilent(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	config := n.startValidator(0).config
+	config.Conflict = &Conflict{Checkpoint: 4}
+	machine, err := New(n.now, config)
+	require.NoError(t, err)
+	n.replicas[0], n.isLost = machine, func(message delivery) bool {
+		require.NotZero(t, message.from, "sender of kind %d", message.payload[0])
+		return false
+	}
+	n.waitForCheckpoint(1, 12)
+	require.False(t, machine.GetStatus().IsReady)
+	require.Same(t, config.Conflict, machine.GetStatus().Conflict)
+}
+
+// The leaders never get the holder's report, as if they omitted it, and the others form a lock without the holder.
+func TestHolderOfFinalPaymentSignsNoVoteThatReversesIt(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	holder := int(n.replicas[0].header.Schedule.Leaders[2])
+	n.logConfidence([]int{holder}, n.sealBatch(n.replicas[0], 4, 0, *n.createPayment(1, 10)), n.genesis.Parameters.Beta)
+	n.restartValidators(listRange(0, 5))
+	n.isLost = func(message delivery) bool {
+		reader := wire.NewReader(message.payload)
+		kind, _, _, phase := wire.Kind(reader.ReadUint8()), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		require.False(t, int(message.from) == holder && kind == checkpoint.KindVote && phase > 0, "vote of phase %d", phase)
+		return (int(message.from) == holder && kind == checkpoint.KindReport) || (kind == checkpoint.KindVote && phase == 2)
+	}
+	n.waitUntil("a lock", func() bool { return n.replicas[holder].coordinator.GetLockRank() > 0 })
+	n.runFor(10 * time.Second)
+}
