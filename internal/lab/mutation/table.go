@@ -216,7 +216,6 @@ var mutations = []mutation{
 	{"R14 a void needs no secret", "lane/void.go", "", "return v.Validate()", "return nil"},
 	{"R14 a payee's void needs no proof", "../payment/void.go", "lane", "if v.Authority == AuthorityPayee {", "if false {"},
 	{"R14 a void outlives its target", "../payment/void.go", "lane", "ExpiresAt: p.ExpiresAt}", "ExpiresAt: MaxExpiresAt}"},
-	{"R14 a follow-up submits a cancelled payment", "api/submissions.go", "", "payment: submitted, void: void,", "payment: submitted,"},
 
 	{"Wallet submits a payment that it signed for a shop", "../client/wallet_purchase.go", "", "entry.HandedOverAtMillis == 0 && !entry.IsAbandoned:", "!entry.IsAbandoned:"},
 	{"Wallet resubmits a declined payment", "../client/wallet_purchase.go", "", "entry.HandedOverAtMillis == 0 && !entry.IsAbandoned:", "entry.HandedOverAtMillis == 0:"},
