@@ -13,7 +13,7 @@ import (
 )
 
 // The replica reports a refusal only in the reply to a submission. So when a request ends with a
-// pending payment, the server submits that payment again on its own behalf: a follow-up. Each
+// pending payment, the server asks for its outcome on its own behalf: a follow-up, which never submits the payment. Each
 // follow-up waits as long as the payment has been pending, within the following limits.
 const (
 	minFollowUpWait     = 200 * time.Millisecond
@@ -24,7 +24,6 @@ const (
 // openPayment is a payment with at least one submission that awaits its reply.
 type openPayment struct {
 	payment         *lane.Payment
-	void            *payment.Void // of the first submission, whose payment can lack a signature
 	startTime       time.Time
 	submissionCount int
 	isContested     bool
@@ -61,12 +60,12 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, void *payment.Void, client clientIndex) (requestID uint64, reply <-chan gateway.Reply) {
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, client clientIndex) (requestID uint64, reply <-chan gateway.Reply) {
 	submission := openSubmission{reply: make(chan gateway.Reply, 1), client: client}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if submission.payment = t.payments[submitted.ID]; submission.payment == nil {
-		submission.payment = &openPayment{payment: submitted, void: void, startTime: now}
+		submission.payment = &openPayment{payment: submitted, startTime: now}
 		t.payments[submitted.ID] = submission.payment
 	}
 	return t.addSubmission(submission), submission.reply
@@ -106,15 +105,15 @@ func (t *submissionTable) closeSubmission(now time.Time, reply *gateway.Reply, a
 	if reply.Outcome.Status == payment.StatusFinal && !open.isMeasured {
 		open.isMeasured, closed.finalityTime = true, age
 	}
-	isPending := reply.Outcome.Status == payment.StatusPending && reply.Decline == "" && !reply.IsForgotten
+	isPending := reply.Outcome.Status == payment.StatusPending && reply.Decline == "" && !reply.IsForgotten && !reply.IsAbandoned
 	if allowsFollowUp && isPending && !open.hasFollowUp && t.followUpCount < t.maxFollowUps && age < maxFollowUpDuration {
 		open.hasFollowUp = true
 		t.followUpCount++
 		closed.followUp = gateway.Submission{
-			RequestID: t.addSubmission(openSubmission{payment: open}),
-			Payment:   open.payment,
-			Void:      open.void,
-			Deadline:  now.Add(min(max(age, minFollowUpWait), maxFollowUpWait)),
+			RequestID:  t.addSubmission(openSubmission{payment: open}),
+			Payment:    open.payment,
+			IsFollowUp: true,
+			Deadline:   now.Add(min(max(age, minFollowUpWait), maxFollowUpWait)),
 		}
 	}
 	if open.submissionCount--; open.submissionCount == 0 {

@@ -133,7 +133,7 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 
 	// From here on, completeSubmission releases the slot, also if the client disconnects first.
 	now, wait := time.Now(), s.limitWait(input.waitMillis)
-	requestID, replies := s.submissions.addRequest(now, &submitted, input.void, client)
+	requestID, replies := s.submissions.addRequest(now, &submitted, client)
 	if !s.queueSubmission(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait)}) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
 		return nil, errOverloaded

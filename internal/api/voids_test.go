@@ -29,15 +29,26 @@ func encodeVoid(t *testing.T, void payment.Void) []byte {
 }
 
 // A follow-up without the void would submit the cancelled payment.
-func TestVoidIsFollowedUpAsAVoid(t *testing.T) {
+func TestFollowUpOfAVoidDoesNotSubmitItsTarget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		void, id := signVoid(t, 1)
 		result := f.startRequest("POST", voidPath, encodeVoid(t, void))
 		require.Equal(t, &void, f.answerSubmission(gateway.Reply{}).Void)
 		require.Equal(t, id, decodeBody[payment.Response](t, <-result, http.StatusAccepted).PaymentID)
-		require.Equal(t, &void, f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusRefused}}).Void)
+		require.True(t, f.answerSubmission(gateway.Reply{Outcome: payment.Outcome{Status: payment.StatusRefused}}).IsFollowUp)
 		require.Equal(t, payment.StatusRefused, decodeBody[payment.Response](t, f.sendRequest("GET", "/v1/payments/"+id.String(), nil), http.StatusOK).Status)
+	})
+}
+
+func TestFollowUpsEndWithTheTrackingOfTheGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		void, _ := signVoid(t, 1)
+		f.startRequest("POST", voidPath, encodeVoid(t, void))
+		f.answerSubmission(gateway.Reply{})
+		f.answerSubmission(gateway.Reply{IsAbandoned: true})
+		require.Empty(t, f.submissions)
 	})
 }
 

@@ -15,30 +15,39 @@ const (
 	AdmissionTimeout = time.Second
 	// gapReportDelay is how long a payment waits for a predecessor that is on its way through another gateway, before its terminal is told.
 	gapReportDelay = 500 * time.Millisecond
-	// MaxSequenceGap is the most payments that one payer can have in flight.
+	// MaxSequenceGap is how far a sequence number can be ahead of the payer's next one.
 	MaxSequenceGap = 1 << 14
-	// The room for payments of priorityBlocked is baseBlockedRoom, and blockedRoomPerPriority more for each level
-	// of the payer's priority, which poorer payers cannot fill. One payer gets as many as remain free.
-	baseBlockedRoom        = 4096
-	blockedRoomPerPriority = 256
 )
 
 // pendingPayer sums up one payer's tracked payments without an outcome.
 type pendingPayer struct {
-	reservedAmount uint64
+	reserved reservations
 	// nextSequence follows the payments that this gateway has admitted without a gap, or is 0.
 	nextSequence uint64
-	blockedCount int
+	// blocked holds its payments of priorityBlocked, by sequence number and ID.
+	blocked []*trackedPayment
+	// voidLane and voidForwardedAt describe the latest forward of a void that is not behind a gap.
+	voidLane        int
+	voidForwardedAt time.Time
 }
 
 // editPayer keeps a payer only while it has a reserved amount or a blocked payment.
 func (g *Gateway) editPayer(spend *lane.Payment, edit func(*pendingPayer)) {
 	payer := g.payers[spend.Payer]
-	if edit(&payer); payer.reservedAmount == 0 && payer.blockedCount == 0 {
+	if edit(&payer); len(payer.reserved.sorted) == 0 && len(payer.blocked) == 0 {
 		delete(g.payers, spend.Payer)
 	} else {
 		g.payers[spend.Payer] = payer
 	}
+}
+
+// sumEarlierAmounts returns what this gateway's pending payments of the payer take before spend.
+func (g *Gateway) sumEarlierAmounts(spend *lane.Payment) (amount uint64) {
+	if payer, isKnown := g.payers[spend.Payer]; isKnown {
+		amount = payer.reserved.sumBefore(spend.Sequence)
+		g.payers[spend.Payer] = payer
+	}
+	return amount
 }
 
 // checkPayable returns why the payer cannot make the payment, given the final payments and
@@ -68,7 +77,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	}
 	entries := g.listEntries(spend)
 	isLive, hasEntry := len(entries) > 0, slices.ContainsFunc(entries, func(entry snow.Entry) bool { return entry.Payment.ID == spend.ID })
-	decline := checkPayable(g.config.Tracker, spend, g.payers[spend.Payer].reservedAmount)
+	decline := checkPayable(g.config.Tracker, spend, g.sumEarlierAmounts(spend))
 	priority, overload := priorityBlocked, OverloadNone
 	if hasEntry || decline == "" && !isLive {
 		priority = g.choosePriority(spend, hasEntry)
@@ -76,29 +85,23 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	if isFirstAttempt {
 		overload = g.controller.checkLimit(priority)
 	}
-	lacksRoom := isFirstAttempt && !hasEntry && priority == priorityBlocked && !g.hasRoomForBlocked(spend)
 	switch {
-	case isLive && !lacksRoom && overload == OverloadNone:
-		decline = "" // the coin is being voted on, so the answer is an outcome
-	case isLive: // Under overload this is mostly a hedge, whose attestations would cost as much as a new payment.
-		decline = DeclineOverloaded
-	case spend.Amount > g.config.Ledger.GetHeader().TotalSupply:
+	case !isLive && spend.Amount > g.config.Ledger.GetHeader().TotalSupply:
 		decline, overload = DeclineAmountTooLarge, OverloadNone
-	case g.isExpired(now, spend):
+	case !isLive && g.isExpired(now, spend):
 		decline, overload = DeclineExpired, OverloadNone
-	case overload != OverloadNone || lacksRoom:
-		decline = DeclineOverloaded
-	case decline != "" && decline != DeclineSequenceTooFar && now.Before(tracked.admitBy):
+	case !isLive && decline == DeclineSequenceTooFar:
+		overload = OverloadNone
+	case overload != OverloadNone || isFirstAttempt && !g.acquireRoom(tracked, !hasEntry && priority == priorityBlocked):
+		decline = DeclineOverloaded // With a live coin this is mostly a hedge, whose attestations would cost as much as a new payment.
+	case isLive:
+		decline = "" // the coin is being voted on, so the answer is an outcome
+	case decline != "" && now.Before(tracked.admitBy):
 		g.setPriority(now, tracked, priorityBlocked)
 		return
 	}
 	if decline != "" {
-		decline = g.confirmDecline(tracked.submittedAt, spend, decline)
-		for _, waiting := range tracked.requests {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline, Overload: overload})
-		}
-		tracked.requests = nil
-		g.dropPayment(tracked)
+		g.declinePayment(tracked, g.confirmDecline(tracked.submittedAt, spend, decline), overload)
 		return
 	}
 	tracked.admitBy = time.Time{}
@@ -111,7 +114,8 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 			nextSequence++
 		}
 		g.editPayer(spend, func(payer *pendingPayer) {
-			payer.reservedAmount, payer.nextSequence = payer.reservedAmount+spend.Amount, nextSequence
+			payer.reserved.addPayment(spend)
+			payer.nextSequence = nextSequence
 		})
 		g.router.addRetryBudget(retriesPerPayment)
 	}
@@ -146,15 +150,21 @@ func (g *Gateway) choosePriority(spend *lane.Payment, hasEntry bool) Priority {
 }
 
 // isBehindGap reports whether a payment has waited gapReportDelay, and an earlier coin of its payer still has no usable entry.
+// Payments that are not blocked, and that this gateway has admitted without a gap, only wait for a lane.
 func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
-	return tracked.isCounted && tracked.priority == priorityBlocked && now.Sub(tracked.times.startedAt) >= gapReportDelay &&
-		spend.Sequence > g.chains.getChain(spend).nextSequence
+	if !tracked.isCounted || now.Sub(tracked.times.startedAt) < gapReportDelay {
+		return false
+	}
+	if tracked.priority == priorityBlocked {
+		return spend.Sequence > g.chains.getChain(spend).nextSequence
+	}
+	return spend.Sequence > g.config.Tracker.GetPayer(spend).NextSequence && spend.Sequence > g.getNextSequence(spend) // The first test is cheaper.
 }
 
-func (g *Gateway) hasRoomForBlocked(spend *lane.Payment) bool {
-	room := baseBlockedRoom + blockedRoomPerPriority*int(g.chains.getChain(spend).getPriority(spend))
-	return g.payers[spend.Payer].blockedCount < room-g.controller.queuedCounts[priorityBlocked]
+// acquireRoom reports whether the fixed limits permit one more pending payment.
+func (g *Gateway) acquireRoom(tracked *trackedPayment, isBlocked bool) bool {
+	return g.pendingCount < maxTrackedPayments && (!isBlocked || g.acquireBlockedRoom(tracked))
 }
 
 // setPriority counts the payment as pending with priority.
@@ -177,22 +187,34 @@ func (g *Gateway) recordEntry(tracked *trackedPayment, hasEntry bool) {
 }
 
 func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
-	if !tracked.isCounted || tracked.hasEntry && tracked.priority != priorityBlocked {
+	if !tracked.isCounted {
+		return
+	}
+	if g.pendingCount += change; tracked.hasEntry && tracked.priority != priorityBlocked {
 		return
 	}
 	g.controller.queuedCounts[tracked.priority] += change
 	if tracked.priority == priorityBlocked {
-		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.blockedCount += change })
+		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.setBlocked(tracked, change > 0) })
 	}
 }
 
 // releasePayment ends what a pending payment holds of the admission limit and of its payer's funds.
 func (g *Gateway) releasePayment(tracked *trackedPayment) {
 	g.changeCounts(tracked, -1)
-	if spend := tracked.watch.Payment; tracked.isReserved {
-		g.editPayer(spend, func(payer *pendingPayer) { payer.reservedAmount -= spend.Amount })
+	spend := tracked.watch.Payment
+	if tracked.isReserved {
+		g.editPayer(spend, func(payer *pendingPayer) {
+			payer.reserved.removePayment(spend)
+			if !tracked.hasOutcome || tracked.outcome.Reason == payment.ReasonExpired { // Its coin is a gap again.
+				payer.nextSequence = min(payer.nextSequence, spend.Sequence)
+			}
+		})
 	}
-	tracked.isCounted, tracked.isReserved = false, false
+	if tracked.exemptionKind != exemptionNone {
+		delete(g.exemptions, exemption{coin: spend.GetCoin(), kind: tracked.exemptionKind})
+	}
+	tracked.isCounted, tracked.isReserved, tracked.exemptionKind = false, false, exemptionNone
 }
 
 // canApply reports whether an entry of the payment in the open epoch could become final.

@@ -23,8 +23,7 @@ const (
 	// landed in a later epoch, R5 would make this one need a second entry.
 	maxReorderTime = 120 * time.Millisecond
 	// After each Pack, the queue holds maxQueuedBatches full batches, and guaranteedQueueLength payments for any gateway.
-	maxQueuedBatches      = 8
-	guaranteedQueueLength = 8
+	maxQueuedBatches = 8
 )
 
 // Batcher queues forwarded payments, and selects those of the next batch by their Priority.
@@ -32,10 +31,8 @@ const (
 type Batcher struct {
 	config Config
 	queue  []*queuedPayment
-	// queuedCounts is by gateway, and gatewayCount is the number of its positive elements.
-	queuedCounts []int
-	gatewayCount int
-	chains       chainCache
+	shares queueShares // of queue
+	chains chainCache
 	// spare holds up to two full batches of unused elements, so that a forward allocates nothing.
 	spare       []*queuedPayment
 	hasForged   []bool // by gateway: it has forwarded an invalid signature
@@ -76,7 +73,7 @@ type Target struct {
 // NewBatcher returns a Batcher.
 func NewBatcher(config Config) *Batcher {
 	validatorCount := len(config.Genesis.Validators)
-	return &Batcher{config: config, chains: newChainCache(config), queuedCounts: make([]int, validatorCount), hasForged: make([]bool, validatorCount)}
+	return &Batcher{config: config, chains: newChainCache(config), shares: newQueueShares(validatorCount), hasForged: make([]bool, validatorCount)}
 }
 
 // HandleForward queues a payment from a gateway.
@@ -96,25 +93,20 @@ func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, mes
 	b.enqueuePayment(queued)
 }
 
-// hasRoom reports whether the queue holds fewer than batchCount full batches, or gateway has less than an equal share of those.
+// hasRoom is queueShares.hasRoom for a limit of batchCount full batches.
 func (b *Batcher) hasRoom(gateway protocol.ValidatorIndex, batchCount int) bool {
-	limit := batchCount * b.config.Genesis.MaxBatchPayments
-	return len(b.queue) < limit || b.queuedCounts[gateway] < max(guaranteedQueueLength, limit/(b.gatewayCount+1))
+	return b.shares.hasRoom(gateway, batchCount*b.config.Genesis.MaxBatchPayments)
 }
 
 func (b *Batcher) enqueuePayment(queued *queuedPayment) {
-	if b.queuedCounts[queued.gateway]++; b.queuedCounts[queued.gateway] == 1 {
-		b.gatewayCount++
-	}
+	b.shares.countElement(queued.gateway)
 	b.queue = append(b.queue, queued)
 }
 
 // takeQueue empties the queue. The result shares its memory, so each enqueuePayment must follow the read of an element.
 func (b *Batcher) takeQueue() (taken []*queuedPayment) {
-	for _, queued := range b.queue {
-		b.queuedCounts[queued.gateway] = 0
-	}
-	taken, b.queue, b.gatewayCount = b.queue, b.queue[:0], 0
+	b.shares.resetCounts()
+	taken, b.queue = b.queue, b.queue[:0]
 	return taken
 }
 

@@ -85,12 +85,14 @@ func TestBackoffBehindAGapEndsNearARunOfUndecidedEntries(t *testing.T) {
 	}
 }
 
-func TestSubmissionDoesNotRestartTheBlockedTime(t *testing.T) {
+func TestBlockedTimeRunsFromTheLatestSubmission(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1, setSequence(1))
-	for range maxBlockedTime / time.Second {
+	for range 2 {
 		f.Submit(f.now, Submission{Payment: spend, Deadline: f.now})
-		f.runFor(time.Second)
+		if f.runFor(maxBlockedTime); f.CountTracked() != 1 {
+			t.Fatalf("%d payments are tracked maxBlockedTime after a submission, expected 1", f.CountTracked())
+		}
 	}
 	if f.runFor(testTick); f.CountTracked()+len(f.payers) > 0 {
 		t.Errorf("%d payments of %d payers are tracked after maxBlockedTime, expected none", f.CountTracked(), len(f.payers))

@@ -18,12 +18,13 @@ import (
 )
 
 const (
-	// maxTrackedPayments and maxRequestsPerPayment bound the memory of a gateway.
-	maxTrackedPayments    = 1 << 16
+	// maxTrackedPayments bounds the pending payments. Any other is tracked only while a request waits, and the caller bounds those.
+	maxTrackedPayments = 1 << 16
+	// maxRequestsPerPayment requests choose their own attestors. Further ones are sharedRequests.
 	maxRequestsPerPayment = 16
 	// maxTrackingTime ends the retries of a payment that nobody has submitted again.
 	maxTrackingTime = 10 * time.Minute
-	// maxBlockedTime ends the tracking of a payment that has had priorityBlocked for that long. A submission does not restart it.
+	// maxBlockedTime ends the tracking of a payment that has had priorityBlocked for that long, without a submission. A follow-up is none.
 	maxBlockedTime = 30 * time.Second
 	// maxPrefetchedPayments fit into a second-level cache.
 	maxPrefetchedPayments = 512
@@ -58,10 +59,13 @@ type Gateway struct {
 	byID       map[payment.ID]*trackedPayment
 	tracked    []*trackedPayment // in order of submission
 	payers     map[payment.Address]pendingPayer
-	chains     chainCache // reset at each tick
-	controller admissionController
-	congestion congestion
-	lateness   latenessMeter
+	exemptions map[exemption]bool
+	// pendingCount is the number of payments with isCounted.
+	pendingCount int
+	chains       chainCache // reset at each tick
+	controller   admissionController
+	congestion   congestion
+	lateness     latenessMeter
 	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
 	hasForged     []bool
 	verifiedRoots rootCache
@@ -81,8 +85,8 @@ type trackedPayment struct {
 	watch       finality.Watch
 	gateway     *Gateway
 	requests    []*request
-	shared      *sharedObservations // nil unless requests had no room for an observation
-	submittedAt time.Time           // of the latest submission
+	shared      *sharedRequests // nil unless requests had no room for one
+	submittedAt time.Time       // of the latest submission
 
 	// admitBy is the end of the admission check. It is zero once the payment is admitted.
 	admitBy time.Time
@@ -93,7 +97,8 @@ type trackedPayment struct {
 	hasEntry      bool // of its coin
 	isReserved    bool
 	isDropped     bool
-	isObserved    bool // it has no signature; see observePayment
+	isObserved    bool          // it is not forwarded, and can lack a signature; see observePayment
+	exemptionKind exemptionKind // of the exemption that it holds
 	isContested   bool
 	void          *trackedVoid // nil unless a terminal has asked for one
 	route         route
@@ -107,21 +112,12 @@ type trackedPayment struct {
 	requestStorage [1]*request
 }
 
-type request struct {
-	id       uint64
-	deadline time.Time
-	attested *collection // nil if the terminal requests no attestations, else &storage
-	// knowsRival and knowsGap mean that it has had that interim reply.
-	knowsRival, knowsGap bool
-	storage              collection
-}
-
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
 func New(config Config, onReply func(Reply)) *Gateway {
 	validatorCount := len(config.Genesis.Validators)
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Genesis.LaneCount),
-		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{},
+		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
 		chains: newChainCache(config), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
 		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
 		selector: newAttestorSelector(config.Self, validatorCount, config.Genesis.AttestationThresholds),
@@ -135,22 +131,18 @@ func (g *Gateway) CountTracked() int { return len(g.byID) }
 func (g *Gateway) Submit(now time.Time, submission Submission) {
 	spend := submission.Payment
 	g.controller.hasBacklog = submission.HasBacklog
-	if submission.IsObservation {
-		g.observePayment(now, submission)
+	if submission.IsObservation || submission.IsFollowUp {
+		g.observePayment(now, &submission)
 		return
+	}
+	if submission.Void != nil {
+		if decline := g.checkVoid(now, spend); decline != "" {
+			g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: g.confirmDecline(now, spend, decline)})
+			return
+		}
 	}
 	tracked := g.byID[spend.ID]
 	isNew := tracked == nil
-	var decline Decline
-	if isNew && len(g.byID) >= maxTrackedPayments || !isNew && len(tracked.requests) >= maxRequestsPerPayment {
-		decline = DeclineOverloaded
-	} else if submission.Void != nil {
-		decline = g.checkVoid(now, spend)
-	}
-	if decline != "" {
-		g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: g.confirmDecline(now, spend, decline)})
-		return
-	}
 	if isNew {
 		tracked = &trackedPayment{gateway: g, admitBy: now.Add(AdmissionTimeout), times: stageTimes{startedAt: now}}
 		tracked.watch = finality.Watch{Payment: spend, Listener: tracked}
@@ -161,24 +153,14 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 	if tracked.submittedAt = now; wasObserved {
 		g.adoptObserved(now, tracked, spend)
 	}
-	waiting := &tracked.firstRequest
-	if isNew {
-		tracked.requests = tracked.requestStorage[:0]
-	} else {
-		waiting = new(request)
-	}
-	waiting.id, waiting.deadline = submission.RequestID, submission.Deadline
-	if len(submission.Attestors) > 0 {
-		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
-	}
-	tracked.requests = append(tracked.requests, waiting)
+	g.addRequest(now, tracked, &submission)
 	if submission.Void != nil {
 		g.addVoid(tracked, submission.Void)
 	}
 	switch {
 	case tracked.hasOutcome, tracked.isObserved:
 	case g.isVoiding(now, tracked):
-		g.followVoid(now, tracked)
+		g.admitVoid(now, tracked, isNew || wasObserved)
 	case isNew, wasObserved:
 		g.admitPayment(now, tracked, true)
 	}
@@ -212,18 +194,18 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		case tracked.isObserved:
 			g.followObserved(tracked)
 		case g.isVoiding(now, tracked):
-			g.followVoid(now, tracked)
+			g.admitVoid(now, tracked, false)
 		case !tracked.admitBy.IsZero():
 			g.admitPayment(now, tracked, false)
 		case tracked.priority == priorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
 			g.config.Activity.canSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
 		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
 			g.releasePayment(tracked)
-			tracked.admitBy = tracked.times.startedAt.Add(AdmissionTimeout)
+			tracked.admitBy, tracked.route.isBehindGap = tracked.times.startedAt.Add(AdmissionTimeout), true
 		default:
 			g.followEntries(now, tracked, isStalled)
 			if tracked.priority != priorityBlocked {
-				if pendingCount++; tracked.route.isQueued() && now.Sub(tracked.route.startedAt) > maxQueuedTime {
+				if pendingCount++; g.isOverdue(now, tracked, maxQueuedTime) {
 					overdueCount++
 				}
 			}
@@ -233,7 +215,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		g.answerRequests(now, tracked)
 		g.askSharedAttestors(now, tracked)
 		g.answerShared(now, tracked)
-		if len(tracked.requests) == 0 && tracked.shared == nil && g.isAbandoned(now, tracked) {
+		if !tracked.hasRequests() && g.isAbandoned(now, tracked) {
 			g.dropPayment(tracked)
 		}
 		return tracked.isDropped
@@ -270,19 +252,22 @@ func (g *Gateway) AnswerSettled(now time.Time) {
 	}
 }
 
-// ExpireRequests makes every request due at the next Tick, so that its terminal tries another gateway. The payments stay tracked.
+// ExpireRequests ends every incomplete request with DeclineNotReady, so that its terminal tries another gateway. The payments stay tracked.
 func (g *Gateway) ExpireRequests(now time.Time) {
 	for _, tracked := range g.tracked {
-		for _, waiting := range tracked.requests {
-			waiting.deadline = now
-		}
-		g.endShared(tracked)
+		tracked.removeRequests(func(waiting *request) bool {
+			if !g.answerRequest(now, tracked, waiting) {
+				g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, Decline: DeclineNotReady})
+			}
+			return true
+		})
 	}
 }
 
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	isBlocked := tracked.isCounted && tracked.priority == priorityBlocked
-	return tracked.hasOutcome || tracked.isObserved || now.Sub(tracked.submittedAt) > maxTrackingTime || isBlocked && now.Sub(tracked.prioritizedAt) > maxBlockedTime
+	idleTime := now.Sub(tracked.submittedAt)
+	return tracked.hasOutcome || tracked.isObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
 }
 
 func (g *Gateway) dropPayment(tracked *trackedPayment) {
@@ -290,7 +275,6 @@ func (g *Gateway) dropPayment(tracked *trackedPayment) {
 		return
 	}
 	tracked.isDropped = true
-	g.endShared(tracked)
 	g.releasePayment(tracked)
 	g.config.Watcher.Cancel(&tracked.watch)
 	delete(g.byID, tracked.watch.Payment.ID)
@@ -299,41 +283,4 @@ func (g *Gateway) dropPayment(tracked *trackedPayment) {
 func (g *Gateway) listEntries(spend *lane.Payment) []snow.Entry {
 	g.entries = g.config.Voter.ListEntries(g.entries[:0], spend)
 	return g.entries
-}
-
-// answerRequests replies to the requests that are complete or due, and tells the others of a rival or a gap.
-func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
-	if !tracked.admitBy.IsZero() {
-		return
-	}
-	if tracked.hasOutcome && tracked.times.outcomeAt.IsZero() {
-		tracked.times.outcomeAt = now
-	}
-	tracked.requests = slices.DeleteFunc(tracked.requests, func(waiting *request) bool {
-		reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
-		isComplete := tracked.hasOutcome
-		reply.IsBehindGap = waiting.knowsGap && !isComplete && now.Before(waiting.deadline) || g.isBehindGap(now, tracked)
-		if tracked.hasOutcome {
-			reply.Outcome, reply.IsContested = tracked.outcome, false
-			reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
-			if waiting.attested != nil && !reply.IsForgotten {
-				reply.Attestations, reply.Outcome.Epoch = g.completeCollection(waiting.attested, tracked.outcome)
-				isComplete = reply.Attestations != nil
-			}
-		}
-		if isComplete {
-			if attested := waiting.attested; attested != nil && attested.isAskedAhead {
-				g.selector.recordCompletion(&attested.choice, attested.retryCount > 0)
-			}
-			reply.Stages = tracked.takeStages(now)
-		} else if now.Before(waiting.deadline) {
-			if reply.IsContested && !waiting.knowsRival || reply.IsBehindGap && !waiting.knowsGap {
-				waiting.knowsRival, waiting.knowsGap, reply.IsInterim = waiting.knowsRival || reply.IsContested, waiting.knowsGap || reply.IsBehindGap, true
-				g.onReply(reply)
-			}
-			return false
-		}
-		g.onReply(reply)
-		return true
-	})
 }

@@ -86,19 +86,19 @@ func TestLiveOrSpentCoinIsNeverDeclined(t *testing.T) {
 	}
 }
 
-func TestRequestsOfOnePaymentAreBoundedAndShareItsForward(t *testing.T) {
+func TestRequestsOfOnePaymentShareItsForward(t *testing.T) {
 	f := newFixture(t)
 	spend := f.createPayment(1)
 	for range maxRequestsPerPayment + 1 {
 		f.submitPayment(spend)
 	}
-	if reply := f.takeOnlyReply(); reply.Decline != DeclineOverloaded || len(f.takeRecipients(wire.KindForward)) != 1 {
-		t.Fatalf("the reply is %+v, expected overloaded after one forward", reply)
+	if f.expectNoReply(); len(f.takeRecipients(wire.KindForward)) != 1 {
+		t.Fatal("expected one forward")
 	}
 	f.decidePayment(0, spend)
 	f.runFor(testTick)
-	if len(f.replies) != maxRequestsPerPayment || f.replies[0].Outcome.Status != payment.StatusFinal || f.CountTracked()+len(f.payers) > 0 {
-		t.Fatalf("%d replies and %d tracked payments, expected %d final replies and no state", len(f.replies), f.CountTracked(), maxRequestsPerPayment)
+	if len(f.replies) != maxRequestsPerPayment+1 || f.replies[0].Outcome.Status != payment.StatusFinal || f.CountTracked()+len(f.payers) > 0 {
+		t.Fatalf("%d replies and %d tracked payments, expected %d final replies and no state", len(f.replies), f.CountTracked(), maxRequestsPerPayment+1)
 	}
 }
 

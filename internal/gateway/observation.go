@@ -5,37 +5,22 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
-	"voltra.dev/voltra/internal/protocol"
 )
 
-// maxObservationsPerPayment leaves the other requests of a payment to its submissions. Further ones are sharedObservations.
+// maxObservationsPerPayment leaves the other requests of a payment to its submissions. Further ones are sharedRequests.
 const maxObservationsPerPayment = maxRequestsPerPayment / 2
 
-// observePayment handles a Submission with IsObservation. It collects the attestations of a payment that was
-// submitted elsewhere. Such a payment has no signature, so it is never admitted or forwarded.
-func (g *Gateway) observePayment(now time.Time, submission Submission) {
+// observePayment handles a Submission with IsObservation or IsFollowUp. Its payment can lack a signature, so it is never admitted or forwarded.
+func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	observed := submission.Payment
 	tracked := g.byID[observed.ID]
-	if tracked == nil && len(g.byID) >= maxTrackedPayments {
-		g.onReply(Reply{RequestID: submission.RequestID, Decline: DeclineOverloaded})
-		return
-	}
 	if tracked == nil {
 		tracked = &trackedPayment{gateway: g, isObserved: true, submittedAt: now}
 		tracked.watch = finality.Watch{Payment: observed, Listener: tracked}
 		g.byID[observed.ID], g.tracked = tracked, append(g.tracked, tracked)
 		g.config.Watcher.Start(&tracked.watch)
 	}
-	waiting := &request{id: submission.RequestID, deadline: submission.Deadline, knowsRival: true, knowsGap: true}
-	waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
-	if len(tracked.requests) >= maxObservationsPerPayment {
-		if tracked.shared == nil {
-			tracked.shared = &sharedObservations{attestors: map[protocol.ValidatorIndex]*sharedAttestor{}}
-		}
-		tracked.shared.addRequest(waiting)
-		return
-	}
-	tracked.requests = append(tracked.requests, waiting)
+	g.addRequest(now, tracked, submission)
 	if tracked.hasOutcome { // A late wait does not wait for a tick as well.
 		g.requestAttestations(now, tracked)
 	}

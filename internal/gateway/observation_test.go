@@ -108,7 +108,7 @@ func TestOpenObservationsDoNotDelayAnother(t *testing.T) {
 	}
 }
 
-func TestDeclinedSubmissionEndsSharedObservations(t *testing.T) {
+func TestSharedObservationsOfADeclinedPaymentEnd(t *testing.T) {
 	f := newFixture(t)
 	unfunded := f.createPayment(1, func(fields *payment.Payment) { fields.Amount = 1 << 50 })
 	for range maxObservationsPerPayment + 1 {

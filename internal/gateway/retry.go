@@ -189,6 +189,7 @@ func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 		if waitTime > timeout && tracked.priority != priorityBlocked {
 			g.setPriority(now, tracked, priorityBlocked)
 			g.editPayer(spend, func(payer *pendingPayer) { payer.nextSequence = 0 })
+			g.limitBlocked(spend.Payer)
 		}
 	case waitTime > timeout<<min(current.retryCount, maxBackoffBits), waitTime > timeout && (chain.isInWindow(spend) || chain.isNearRun(spend)):
 		laneIndex := chain.lastLane
@@ -198,6 +199,19 @@ func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 		current.retryCount, current.retriedAt, current.chainSequence = current.retryCount+1, now, chain.nextSequence
 		g.forwardPayment(spend, current, laneIndex)
 	}
+	// A growing chain can stay far from a payment that was admitted in an earlier, larger window.
+	if tracked.priority != priorityBlocked && !chain.isInWindow(spend) && !chain.isNearRun(spend) && spend.Sequence > g.getNextSequence(spend) {
+		g.setPriority(now, tracked, priorityBlocked)
+		g.limitBlocked(spend.Payer)
+	}
+}
+
+// isOverdue reports whether a payment has waited for a lane for over maxQueuedTime. While the lanes have room, one that waits
+// for its payer's earlier payments is no sign of a queue delay: any payer can arrange that.
+func (g *Gateway) isOverdue(now time.Time, tracked *trackedPayment, maxQueuedTime time.Duration) bool {
+	current := &tracked.route
+	return current.isQueued() && now.Sub(current.startedAt) > maxQueuedTime &&
+		(g.congestion.wereLanesFull(now) || !current.isBehindGap && g.canApply(tracked.watch.Payment))
 }
 
 // duplicatePayment is retryPayment for a payment whose earlier forward can still succeed.

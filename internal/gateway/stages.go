@@ -26,6 +26,12 @@ type stageTimes struct {
 	isLatenessOpen, isLatenessDone bool
 }
 
+func (t *trackedPayment) recordOutcomeTime(now time.Time) {
+	if t.hasOutcome && t.times.outcomeAt.IsZero() {
+		t.times.outcomeAt = now
+	}
+}
+
 // takeStages returns the stages of a payment whose reply is complete at now, at most once.
 func (t *trackedPayment) takeStages(now time.Time) *Stages {
 	times := &t.times

@@ -22,6 +22,8 @@ type Submission struct {
 	Deadline time.Time
 	// IsObservation asks only for the attested outcome of Payment, which then needs no signature. It requires Attestors.
 	IsObservation bool
+	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
+	IsFollowUp bool
 	// HasBacklog tells that work waited too long for this validator's processors at the last tick.
 	HasBacklog bool
 }
@@ -37,6 +39,8 @@ type Reply struct {
 	IsInterim bool
 	// IsForgotten means that the coin is spent by a payment that is past retention.
 	IsForgotten bool
+	// IsAbandoned tells a follow-up that the gateway no longer forwards the payment or its void.
+	IsAbandoned bool
 	Decline     Decline
 	// Overload is the cause of a DeclineOverloaded by the admission limit.
 	Overload     Overload
@@ -45,8 +49,8 @@ type Reply struct {
 	Stages *Stages
 }
 
-// Decline is the code of a declined admission. It is not irrevocable (R6). It means only that
-// this gateway holds no entry of the payment and is not forwarding it.
+// Decline is the code of a declined admission. It is not irrevocable (R6). DeclineOverloaded and DeclineNotReady say nothing
+// about the payment. The others mean only that this gateway holds no entry of it and is not forwarding it.
 type Decline string
 
 // Decline codes.

@@ -8,7 +8,6 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
-	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
@@ -17,8 +16,10 @@ import (
 const (
 	// maxBatchVoids bounds the exceptions that one batch can add to the statuses.
 	maxBatchVoids = 128
-	// The queue holds maxQueuedVoids, and guaranteedQueueLength for any gateway.
+	// After each tick, the queue holds maxQueuedVoids, and guaranteedQueueLength for any gateway.
 	maxQueuedVoids = 2048
+	// Between ticks it takes more, so that the next one drops the lowest ranks instead of the latest arrivals.
+	maxArrivalsBehindGap, maxArrivals = 3 * maxQueuedVoids / 2, 2 * maxQueuedVoids
 )
 
 // VoidBatcher queues forwarded voids, and selects those of a batch.
@@ -27,10 +28,11 @@ type VoidBatcher struct {
 	payments    *Batcher
 	guard       *finality.VoidGuard
 	queue       []*queuedVoid
-	quota       *peerbudget.Budget // counts queue
-	hasForged   []bool             // by gateway: it has forwarded an invalid signature
+	shares      queueShares // of queue
+	hasForged   []bool      // by gateway: it has forwarded an invalid signature
 	chains      chainCache
 	isVerifying bool
+	entries     []snow.Entry // scratch space
 }
 
 // packedVoids holds the last void of each coin in this validator's chain of epoch. The voter does not list an opposed one.
@@ -41,10 +43,11 @@ type packedVoids struct {
 
 type queuedVoid struct {
 	payment.Void
-	entry    lane.Payment
-	gateway  protocol.ValidatorIndex
-	queuedAt time.Time
-	priority Priority
+	entry       lane.Payment
+	gateway     protocol.ValidatorIndex
+	queuedAt    time.Time
+	priority    Priority
+	isBehindGap bool // at its arrival, or when the queue was last full
 	// hasWitness is computed once, because a faulty gateway can fill the queue with voids that are never selected.
 	// An honest one forwards its void again.
 	hasWitness, isWitnessChecked bool
@@ -53,32 +56,59 @@ type queuedVoid struct {
 // NewVoidBatcher returns a VoidBatcher that shares its chains with payments.
 func NewVoidBatcher(config Config, payments *Batcher, guard *finality.VoidGuard) *VoidBatcher {
 	return &VoidBatcher{
-		config: config, payments: payments, guard: guard, quota: peerbudget.New(peerbudget.Limits{Reserved: guaranteedQueueLength, Shared: maxQueuedVoids}),
+		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Genesis.Validators)),
 		hasForged: make([]bool, len(config.Genesis.Validators)), chains: newChainCache(config),
 	}
 }
 
 // HandleForward queues a void from a gateway.
 func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if b.hasForged[from] || b.quota.GetAvailable(from) == 0 {
+	if b.hasForged[from] || !b.shares.hasRoom(from, maxArrivals) {
 		return
 	}
-	if void, isValid := DecodeVoidForward(message); isValid {
-		entry := lane.NewVoidEntry(b.config.Genesis.NetworkID, &void.Target.Payment)
-		b.queue = append(b.queue, &queuedVoid{Void: void, entry: entry, gateway: from, queuedAt: now})
-		b.quota.Charge(from, 1)
+	void, isValid := DecodeVoidForward(message)
+	if !isValid {
+		return
+	}
+	queued := &queuedVoid{Void: void, entry: lane.NewVoidEntry(b.config.Genesis.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
+	if b.rankVoid(queued); !queued.isBehindGap || b.shares.hasRoom(from, maxArrivalsBehindGap) {
+		b.queue = append(b.queue, queued)
+		b.shares.countElement(from)
 	}
 }
 
-// DropExpired removes the voids that have waited too long. Their gateways forward them again.
+func (b *VoidBatcher) rankVoid(queued *queuedVoid) {
+	chain := b.chains.getChain(&queued.entry)
+	queued.priority, queued.isBehindGap = chain.getPriority(&queued.entry), !chain.canEnter(&queued.entry)
+}
+
+// DropExpired is called at each tick. It removes the voids that have waited too long. Of a full queue it also removes
+// those behind a gap, and then the lowest priorities. Their gateways forward them again.
 func (b *VoidBatcher) DropExpired(now time.Time) {
+	if b.chains.resetChains(); len(b.queue) > maxQueuedVoids {
+		for _, queued := range b.queue {
+			b.rankVoid(queued)
+		}
+		slices.SortFunc(b.queue, compareRanks)
+	}
+	b.shares.resetCounts()
 	b.queue = slices.DeleteFunc(b.queue, func(queued *queuedVoid) bool {
-		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > maxQueueTime
-		if isDropped {
-			b.quota.Release(queued.gateway, 1)
+		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > maxQueueTime || !b.shares.hasRoom(queued.gateway, maxQueuedVoids)
+		if !isDropped {
+			b.shares.countElement(queued.gateway)
 		}
 		return isDropped
 	})
+}
+
+func compareRanks(first, second *queuedVoid) int {
+	switch {
+	case first.isBehindGap == second.isBehindGap:
+		return compareVoids(first, second)
+	case first.isBehindGap:
+		return 1
+	}
+	return -1
 }
 
 // HasWork reports whether voids are queued and no call of Pack is in progress.
@@ -175,14 +205,14 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 		return false
 	}
 	// Validators end a lane that holds two rivals.
-	entries := b.config.Voter.ListEntries(nil, entry)
+	b.entries = b.config.Voter.ListEntries(b.entries[:0], entry)
 	isInChain := func(live snow.Entry) bool { return live.Epoch == target.Epoch && live.Lane == target.Lane }
-	if slices.ContainsFunc(entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
+	if slices.ContainsFunc(b.entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
 		return false
 	}
-	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(tracker, &queued.Void, entries, target.Epoch > b.chains.getClosingEpoch()) {
+	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(tracker, &queued.Void, b.entries, target.Epoch > b.chains.getClosingEpoch()) {
 		return false
 	}
-	// The payee of the entry is the payer, so IsDepositAllowed tells whether that has an account.
-	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowed(entry)
+	// The payee of the entry is the payer, so IsDepositAllowedIn tells whether that has an account by the target's epoch (R5).
+	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowedIn(entry, target.Epoch)
 }

@@ -17,6 +17,7 @@ const (
 	// voidRetryTimeouts is the age of an undecided entry, in timeouts of the router, from which its void is forwarded again.
 	voidRetryTimeouts = 2
 	// maxVoidGap is how many earlier coins of the payer can lack an entry while the gateway forwards a void.
+	// In the payer's window and near its run, it is maxBatchVoids.
 	maxVoidGap = 16
 
 	voidForwardSize = forwardSize + 1 + len(payment.Void{}.Proof)
@@ -29,21 +30,20 @@ type trackedVoid struct {
 	forwardedAt time.Time
 	enteredAt   time.Time // when its live entry was first seen or last retried, or zero
 	triedLanes  uint64    // bit set
+	// gapLength is the number of earlier coins without an entry at the latest forward behind a gap.
+	gapLength uint64
 }
 
 // checkVoid returns why a void of spend cannot get an entry. An expired payment needs none for its outcome.
 func (g *Gateway) checkVoid(now time.Time, spend *lane.Payment) Decline {
 	payer, exists := g.config.Tracker.GetAccount(&spend.Payer)
-	switch blockedCount := g.payers[spend.Payer].blockedCount; {
+	switch {
 	case g.isExpired(now, spend):
 		return ""
 	case !exists:
 		return DeclineUnknownPayer
 	case spend.Sequence > payer.NextSequence && spend.Sequence-payer.NextSequence > MaxSequenceGap:
 		return DeclineSequenceTooFar
-	case g.byID[spend.ID] == nil && (blockedCount > 2*maxVoidGap || !g.hasRoomForBlocked(spend) ||
-		g.controller.checkLimit(g.chains.getChain(spend).getPriority(spend)) != OverloadNone):
-		return DeclineOverloaded
 	}
 	return ""
 }
@@ -56,7 +56,7 @@ func (g *Gateway) isExpired(now time.Time, spend *lane.Payment) bool {
 // hasLostFunds reports whether an admitted payment has no entry, and earlier payments have taken its funds since.
 func (g *Gateway) hasLostFunds(tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
-	return tracked.priority == priorityBlocked && len(tracked.requests) > 0 && g.config.Tracker.IsUnpayable(spend) && len(g.listEntries(spend)) == 0
+	return tracked.priority == priorityBlocked && tracked.hasRequests() && g.config.Tracker.IsUnpayable(spend) && len(g.listEntries(spend)) == 0
 }
 
 // addVoid keeps the first void with a proof, and otherwise the first one.
@@ -76,25 +76,43 @@ func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {
 	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) || g.isExpired(now, spend)
 }
 
-// followVoid forwards the void to one lane after another, while it has no entry or that entry stalls.
-func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
-	void := tracked.void
-	if tracked.admitBy = (time.Time{}); tracked.isReserved {
+// admitVoid counts a void as blocked and follows it. Only the first attempt can decline it.
+func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttempt bool) {
+	spend := tracked.watch.Payment
+	if !tracked.admitBy.IsZero() && g.config.Tracker.IsSpent(spend) {
+		return // the history has the outcome
+	}
+	if isFirstAttempt && (g.controller.checkLimit(g.chains.getChain(spend).getPriority(spend)) != OverloadNone || !g.acquireRoom(tracked, true)) {
+		g.declinePayment(tracked, DeclineOverloaded, OverloadNone)
+		return
+	}
+	if tracked.admitBy, tracked.route.isBehindGap = (time.Time{}), true; tracked.isReserved {
 		g.releasePayment(tracked)
 	}
 	g.setPriority(now, tracked, priorityBlocked)
+	g.followVoid(now, tracked.void)
+}
+
+// followVoid forwards the void to one lane after another, while it has no entry or that entry stalls.
+func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 	if now.Sub(void.forwardedAt) < voidForwardInterval || lane.IsExpired(void.entry.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) {
 		return
 	}
-	void.forwardedAt = now
-	next, entries := g.chains.getChain(&void.entry).nextSequence, g.listEntries(&void.entry)
+	if void.forwardedAt = now; !g.config.Tracker.IsDepositAllowed(&void.entry) { // The payer has no account.
+		return
+	}
+	if void.entry.Sequence > g.chains.getChain(&void.entry).nextSequence {
+		g.followVoidGap(now, void)
+		return
+	}
+	entries := g.listEntries(&void.entry)
 	if !slices.ContainsFunc(entries, func(entry snow.Entry) bool { return entry.Payment.ID == void.entry.ID }) {
 		void.enteredAt = time.Time{}
 	} else if void.enteredAt.IsZero() {
 		void.enteredAt = now
 	}
 	isRetry := !void.enteredAt.IsZero() && now.Sub(void.enteredAt) > voidRetryTimeouts*g.router.getTimeout()
-	if void.entry.Sequence > next+maxVoidGap || mustWaitForEntries(g.config.Tracker, void.Void, entries, isRetry) {
+	if mustWaitForEntries(g.config.Tracker, void.Void, entries, isRetry) {
 		return
 	}
 	if isRetry {
@@ -105,7 +123,29 @@ func (g *Gateway) followVoid(now time.Time, tracked *trackedPayment) {
 	}
 	laneIndex := g.router.chooseLane(now, &void.entry, void.triedLanes)
 	void.triedLanes |= 1 << laneIndex
+	g.editPayer(&void.entry, func(payer *pendingPayer) { payer.voidLane, payer.voidForwardedAt = laneIndex, now })
 	g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+}
+
+// followVoidGap forwards a void behind a short gap once for each length of that gap, so that one that never closes costs nothing.
+// It also follows each void that can close the gap into its lane, where they can share a batch.
+func (g *Gateway) followVoidGap(now time.Time, void *trackedVoid) {
+	entry := &void.entry
+	chain := g.chains.getChain(entry)
+	gapLength := entry.Sequence - chain.nextSequence
+	if gapLength > maxBatchVoids || gapLength > maxVoidGap && !chain.isInWindow(entry) && !chain.isNearRun(entry) {
+		return
+	}
+	payer, laneIndex := g.payers[entry.Payer], g.router.chooseLane(now, entry, 0)
+	if now.Sub(payer.voidForwardedAt) <= voidForwardInterval {
+		laneIndex = payer.voidLane
+	} else if gapLength == void.gapLength {
+		return
+	}
+	if !mustWaitForEntries(g.config.Tracker, void.Void, g.listEntries(entry), false) {
+		void.gapLength = gapLength
+		g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+	}
 }
 
 // mustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable

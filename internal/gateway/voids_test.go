@@ -126,3 +126,43 @@ func TestVoidBatcherComputesOneWitnessForAVoidThatWaits(t *testing.T) {
 		require.Equal(t, 1, witnessCount)
 	}
 }
+
+func TestFullVoidQueueKeepsTheVoidsThatCanApply(t *testing.T) {
+	for name, sequence := range map[string]uint64{"behind a gap": 2, "of a lower priority": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.decidePayment(0, f.createPayment(1, setAmount(genesis.TestWalletBalance-1)))
+			batcher, template := NewVoidBatcher(f.config, NewBatcher(f.config), nil), f.createPayment(1, setSequence(sequence))
+			spam := EncodeVoidForward(new(f.signPayerVoid(1, template)))
+			for range 10 * maxQueuedVoids {
+				batcher.HandleForward(f.now, 1, spam)
+			}
+			if sequence == 1 {
+				batcher.DropExpired(f.now)
+			}
+			void := f.signPayerVoid(2, f.createPayment(2))
+			batcher.HandleForward(f.now, 1, EncodeVoidForward(&void))
+			batcher.DropExpired(f.now)
+			require.LessOrEqual(t, len(batcher.queue), maxQueuedVoids)
+			var packed []payment.Void
+			batcher.Pack(Target{Epoch: openEpoch, Rules: lane.Rules{MaxBatchPayments: 1}}, func(_ time.Time, selected []payment.Void) { packed = selected })
+			f.runJobs()
+			require.Equal(t, []payment.Void{void}, packed)
+		})
+	}
+}
+
+// R5 leaves out an entry of the closing epoch whose payer gets its account only in the open epoch.
+func TestVoidOfANewAccountEntersTheEpochOfItsDeposit(t *testing.T) {
+	f := newFixture(t)
+	spend := f.createPayment(testWalletCount)
+	f.decidePayment(0, f.createPayment(1, setAmount(testFirstDeposit), func(fields *payment.Payment) { fields.Payee = spend.Payer }))
+	batcher := NewVoidBatcher(f.config, NewBatcher(f.config), nil)
+	batcher.HandleForward(f.now, 1, EncodeVoidForward(new(f.signPayerVoid(testWalletCount, spend))))
+	var epochs []uint64
+	for _, epoch := range []uint64{openEpoch - 1, openEpoch} {
+		batcher.Pack(Target{Epoch: epoch, Rules: lane.Rules{MaxBatchPayments: 100}}, func(time.Time, []payment.Void) { epochs = append(epochs, epoch) })
+		f.runJobs()
+	}
+	require.Equal(t, []uint64{openEpoch}, epochs)
+}

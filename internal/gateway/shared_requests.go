@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/payment"
 )
 
-// sharedObservations serves the observations of a payment beyond maxObservationsPerPayment. Anyone who knows a sale
+// sharedRequests serves the requests of a payment beyond maxRequestsPerPayment. Anyone who knows the payment or its sale
 // can open them, so no limit on their number may keep a till out. They share one request to each attestor and its
 // answer, and are evaluated once a tick. So the traffic is bounded by the validator count, and the work is linear.
-type sharedObservations struct {
+type sharedRequests struct {
 	requests  []*request
 	attestors map[protocol.ValidatorIndex]*sharedAttestor
 	// unanswered holds the attestors without an answer, in a deterministic order.
@@ -27,21 +26,31 @@ type sharedAttestor struct {
 	retryCount int
 }
 
-func (s *sharedObservations) addRequest(added *request) {
-	attested := added.attested
-	attested.startRetry(time.Time{}) // selects all of its order
-	attested.retryCount, s.hasNewAnswer = 0, true
-	s.requests = append(s.requests, added)
-	for _, index := range attested.order {
-		if s.attestors[index] == nil {
-			s.attestors[index] = &sharedAttestor{answer: receivedOutcome{attestor: index}}
-			s.unanswered = append(s.unanswered, s.attestors[index])
+// addSharedRequest answers at once if the stored answers suffice.
+func (g *Gateway) addSharedRequest(now time.Time, tracked *trackedPayment, added *request) {
+	shared := tracked.shared
+	if shared == nil {
+		shared = &sharedRequests{attestors: map[protocol.ValidatorIndex]*sharedAttestor{}}
+	}
+	if attested := added.attested; attested != nil {
+		attested.startRetry(time.Time{}) // selects all of its order
+		attested.retryCount = 0
+		for _, index := range attested.order {
+			if shared.attestors[index] == nil {
+				shared.attestors[index] = &sharedAttestor{answer: receivedOutcome{attestor: index}}
+				shared.unanswered = append(shared.unanswered, shared.attestors[index])
+			}
+			shared.attestors[index].retryCount = 0 // The backoff of older requests must not delay this one.
 		}
+		shared.copyAnswers(attested)
+	}
+	if !tracked.hasOutcome || !g.answerRequest(now, tracked, added) {
+		tracked.shared, shared.requests = shared, append(shared.requests, added)
 	}
 }
 
 // findUnanswered returns the entry of an attestor whose answer a request needs, or nil. s can be nil.
-func (s *sharedObservations) findUnanswered(attestor protocol.ValidatorIndex) *sharedAttestor {
+func (s *sharedRequests) findUnanswered(attestor protocol.ValidatorIndex) *sharedAttestor {
 	if s == nil || s.attestors[attestor] == nil || s.attestors[attestor].answer.source != nil {
 		return nil
 	}
@@ -72,48 +81,37 @@ func (g *Gateway) askSharedAttestors(now time.Time, tracked *trackedPayment) {
 	g.sendFieldsRequest(tracked, due)
 }
 
-// answerShared replies to the shared observations that are complete or due.
+// answerShared is answerRequests for the shared requests.
 func (g *Gateway) answerShared(now time.Time, tracked *trackedPayment) {
 	shared := tracked.shared
 	if shared == nil {
 		return
 	}
-	isForgotten := tracked.hasOutcome && tracked.outcome.Status == payment.StatusPending
 	isRetried := !shared.outcomeAt.IsZero() && now.Sub(shared.outcomeAt) >= missingRetryInterval
-	shared.requests = slices.DeleteFunc(shared.requests, func(waiting *request) bool {
-		reply, attested := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsForgotten: isForgotten}, waiting.attested
-		if tracked.hasOutcome && !isForgotten {
+	tracked.removeSharedRequests(func(waiting *request) bool {
+		if attested := waiting.attested; attested != nil && tracked.hasOutcome {
 			if isRetried && attested.retryCount == 0 { // See completeCollection.
 				attested.retryCount, attested.hasNewAnswer = 1, true
 			}
 			if shared.hasNewAnswer {
 				shared.copyAnswers(attested)
 			}
-			reply.Outcome = tracked.outcome
-			reply.Attestations, reply.Outcome.Epoch = g.completeCollection(attested, tracked.outcome)
 		}
-		isEnded := isForgotten || reply.Attestations != nil || !now.Before(waiting.deadline)
-		if isEnded {
-			g.onReply(reply)
-		}
-		return isEnded
+		return g.answerRequest(now, tracked, waiting)
 	})
-	if shared.hasNewAnswer = shared.hasNewAnswer && !tracked.hasOutcome; len(shared.requests) == 0 {
-		tracked.shared = nil
+	shared.hasNewAnswer = shared.hasNewAnswer && !tracked.hasOutcome
+}
+
+func (t *trackedPayment) removeSharedRequests(isEnded func(*request) bool) {
+	if t.shared == nil {
+		return
+	}
+	if t.shared.requests = slices.DeleteFunc(t.shared.requests, isEnded); len(t.shared.requests) == 0 {
+		t.shared = nil
 	}
 }
 
-// endShared replies to all shared observations without an outcome.
-func (g *Gateway) endShared(tracked *trackedPayment) {
-	if tracked.shared != nil {
-		for _, waiting := range tracked.shared.requests {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}})
-		}
-		tracked.shared = nil
-	}
-}
-
-func (s *sharedObservations) copyAnswers(attested *collection) {
+func (s *sharedRequests) copyAnswers(attested *collection) {
 	for index := range attested.received {
 		if received := &attested.received[index]; received.source == nil {
 			if *received = s.attestors[received.attestor].answer; received.source != nil {

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// The room for payments of priorityBlocked is baseBlockedRoom, and blockedRoomPerPriority more for each level of the payer's
+	// priority, which poorer payers cannot fill. One payer gets as many as remain free, and at most baseBlockedRoom.
+	baseBlockedRoom        = 4096
+	blockedRoomPerPriority = 256
+	// maxBlockedPayments also bounds the payments that become blocked after their admission, so that those cannot fill maxTrackedPayments.
+	maxBlockedPayments = maxTrackedPayments / 2
+)
+
+// exemption admits one blocked payment beyond the room. A payer's first coin that is not final, and its first without
+// an entry, have one of each kind, because the room can be full of payments that wait for that coin.
+type exemption struct {
+	coin payment.Coin
+	kind exemptionKind
+}
+
+type exemptionKind uint8
+
+const (
+	exemptionNone exemptionKind = iota
+	exemptionPayment
+	exemptionUnpayableVoid
+	exemptionCancellation
+)
+
+func (t *trackedPayment) getExemptionKind() exemptionKind {
+	switch {
+	case t.void == nil:
+		return exemptionPayment
+	case t.void.Authority == payment.AuthorityUnpayable:
+		return exemptionUnpayableVoid
+	}
+	return exemptionCancellation
+}
+
+// acquireBlockedRoom reports whether a new payment or void may count as blocked. If the room is full, it takes an exemption,
+// or evicts a later payment of its payer. So a gateway keeps the lowest sequence numbers, whatever their order of arrival.
+func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
+	spend := tracked.watch.Payment
+	room := baseBlockedRoom + blockedRoomPerPriority*int(g.chains.getChain(spend).getPriority(spend))
+	blocked := g.payers[spend.Payer].blocked
+	if len(blocked) < min(baseBlockedRoom, room-g.controller.queuedCounts[priorityBlocked]) {
+		return true
+	}
+	key := exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
+	account, exists := g.config.Tracker.GetAccount(&spend.Payer)
+	isNext := spend.Sequence == account.NextSequence || spend.Sequence == g.chains.getChain(spend).nextSequence
+	if exists && isNext && !g.exemptions[key] && len(g.exemptions) < room {
+		g.exemptions[key], tracked.exemptionKind = true, key.kind
+		return true
+	}
+	if !exists || len(blocked) == 0 || blocked[len(blocked)-1].watch.Payment.Sequence <= spend.Sequence {
+		return false
+	}
+	g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, OverloadNone)
+	return true
+}
+
+// limitBlocked evicts the last blocked payment of payer, which must have one, if there are over maxBlockedPayments.
+func (g *Gateway) limitBlocked(payer payment.Address) {
+	if blocked := g.payers[payer].blocked; g.controller.queuedCounts[priorityBlocked] > maxBlockedPayments {
+		g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, OverloadNone)
+	}
+}
+
+// setBlocked adds tracked to p.blocked, or removes it.
+func (p *pendingPayer) setBlocked(tracked *trackedPayment, isBlocked bool) {
+	index, _ := slices.BinarySearchFunc(p.blocked, tracked, func(first, second *trackedPayment) int {
+		return cmp.Or(cmp.Compare(first.watch.Payment.Sequence, second.watch.Payment.Sequence), bytes.Compare(first.watch.Payment.ID[:], second.watch.Payment.ID[:]))
+	})
+	if isBlocked {
+		p.blocked = slices.Insert(p.blocked, index, tracked)
+	} else {
+		p.blocked = slices.Delete(p.blocked, index, index+1)
+	}
+}

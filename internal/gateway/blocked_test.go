@@ -1,0 +1,202 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+// derivePayment returns template after the edits, with its old signature. The gateway verifies none.
+func (f *fixture) derivePayment(template *lane.Payment, edits ...func(*payment.Payment)) *lane.Payment {
+	signed := template.Signed
+	for _, edit := range edits {
+		edit(&signed.Payment)
+	}
+	return new(lane.NewPayment(f.config.Genesis.NetworkID, &signed))
+}
+
+func setUnknownPayer(index int) func(*payment.Payment) {
+	return func(fields *payment.Payment) { binary.BigEndian.PutUint32(fields.Payer[:], uint32(index)) }
+}
+
+func (f *fixture) setLifetime(seconds int64) func(*payment.Payment) {
+	return func(fields *payment.Payment) { fields.ExpiresAt = uint64(f.now.Unix() + seconds) }
+}
+
+func (f *fixture) submitCancellation(spend *lane.Payment) {
+	f.submitVoid(payment.Void{Target: spend.Signed, Authority: payment.AuthorityPayer})
+}
+
+// fillBlockedRoom submits all sequence numbers of a wallet behind a gap at firstSequence-1, and drops the replies and messages.
+func (f *fixture) fillBlockedRoom(wallet, firstSequence uint64, submit func(*lane.Payment)) {
+	template := f.createPayment(wallet)
+	for sequence := firstSequence; sequence <= MaxSequenceGap; sequence++ {
+		submit(f.derivePayment(template, setSequence(sequence)))
+	}
+	f.replies, f.actions.Messages = nil, nil
+}
+
+func TestBlockedPaymentsNeverDeclineTheNextSequenceNumber(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstAmount uint64
+		wallets     []uint64
+	}{"own": {1, []uint64{1}}, "richer payers": {genesis.TestWalletBalance - 3, []uint64{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.decidePayment(0, f.createPayment(1, setAmount(test.firstAmount)))
+			for _, wallet := range test.wallets {
+				f.fillBlockedRoom(wallet, 2, func(spend *lane.Payment) { f.submitPayment(spend) })
+			}
+			unfunded := f.createPayment(1, setSequence(1), setAmount(genesis.TestWalletBalance))
+			f.submitPayment(unfunded)
+			f.runFor(AdmissionTimeout)
+			require.Equal(t, DeclineInsufficientFunds, f.takeOnlyReply().Decline)
+			f.takeForwardCounts()
+			f.submitVoid(payment.NewUnpayableVoid(&unfunded.Signed))
+			f.submitCancellation(f.createPayment(1, setSequence(1), setAmount(2)))
+			f.submitPayment(f.createPayment(1, setSequence(1)))
+			f.expectNoReply()
+			paymentCount, voidCount := f.takeForwardCounts()
+			require.Equal(t, []int{1, 2}, []int{paymentCount, voidCount})
+
+			for index := range int64(2 * baseBlockedRoom) {
+				f.submitCancellation(f.derivePayment(unfunded, f.setLifetime(1000+index)))
+			}
+			require.LessOrEqual(t, len(f.payers[unfunded.Payer].blocked), baseBlockedRoom+int(exemptionCancellation))
+		})
+	}
+}
+
+func TestReplacementOfAnExpiredPaymentIsNotBlocked(t *testing.T) {
+	f := newFixture(t)
+	f.submitPayment(f.createPayment(1, f.setLifetime(1)))
+	f.submitPayment(f.createPayment(1, setSequence(5)))
+	f.now = f.now.Add(time.Second)
+	f.applyCheckpoint()
+	f.applyCheckpoint()
+	f.submitPayment(f.createPayment(1))
+	require.Equal(t, 1, f.controller.countQueued(priorityBlocked+1))
+}
+
+func TestGatewayKeepsTheLowestSequenceNumbersOfAPayer(t *testing.T) {
+	f := newFixture(t)
+	template := f.createPayment(1)
+	for _, sequence := range rand.New(rand.NewPCG(1, 2)).Perm(MaxSequenceGap) {
+		f.submitCancellation(f.derivePayment(template, setSequence(uint64(sequence))))
+	}
+	require.LessOrEqual(t, f.CountTracked(), baseBlockedRoom+1)
+	require.Len(t, f.replies, MaxSequenceGap-f.CountTracked())
+	for sequence := range uint64(baseBlockedRoom / 2) {
+		require.NotNil(t, f.byID[f.derivePayment(template, setSequence(sequence)).ID], "sequence %d", sequence)
+	}
+	f.now = f.now.Add(maxBlockedTime)
+	f.runFor(testTick)
+	require.Len(t, f.replies, MaxSequenceGap)
+	require.Zero(t, f.CountTracked()+len(f.payers)+len(f.exemptions)+f.pendingCount)
+}
+
+func TestOnePayerLeavesBlockedRoomForThePoorest(t *testing.T) {
+	f := newFixture(t)
+	for wallet := range uint64(testWalletCount - 1) {
+		f.decidePayment(0, f.createPayment(1+wallet, setAmount(genesis.TestWalletBalance-2)))
+	}
+	f.submitCopies(f.createPayment(0, setSequence(1)), func(*lane.Payment, int) {})
+	f.submitPayment(f.createPayment(1, setSequence(5)))
+	f.expectNoReply()
+}
+
+func TestPaymentsThatBecomeBlockedCannotFillTheGateway(t *testing.T) {
+	f := newFixture(t)
+	for wallet := range uint64(maxTrackedPayments / MaxSequenceGap) {
+		f.fillBlockedRoom(wallet, 0, func(spend *lane.Payment) { f.submitPayment(spend) })
+		f.submitCancellation(f.createPayment(wallet))
+	}
+	f.now = f.now.Add(initialTimeout)
+	f.runFor(testTick)
+	require.False(t, f.isNewPaymentDeclined())
+}
+
+func TestExpiredVoidsTakeOnlyTheRoomOfTheirPriority(t *testing.T) {
+	f := newFixture(t)
+	f.runFor(time.Second)
+	template := f.createPayment(1, f.setLifetime(0))
+	for index := range 5 * baseBlockedRoom {
+		f.submitVoid(payment.NewUnpayableVoid(&f.derivePayment(template, setUnknownPayer(index)).Signed))
+	}
+	require.LessOrEqual(t, f.CountTracked(), baseBlockedRoom+blockedRoomPerPriority)
+	f.replies = nil
+	f.submitCancellation(f.createPayment(2, setSequence(1)))
+	f.submitCancellation(f.createPayment(2))
+	f.expectNoReply()
+	_, voidCount := f.takeForwardCounts()
+	require.Equal(t, 2, voidCount)
+}
+
+func TestPaymentsFarAheadOfAGrowingChainAreNoQueueDelay(t *testing.T) {
+	const burstCount, aheadCount = 200, 100
+	for name, test := range map[string]struct {
+		firstAhead   uint64
+		areLanesFull bool
+	}{"behind a gap": {2*burstCount - aheadCount, false}, "with full lanes": {2*burstCount - aheadCount, true}, "behind own payments": {burstCount, false}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.decidePayment(0, f.createPayment(2, setAmount(genesis.TestWalletBalance-2)))
+			for sequence := range uint64(burstCount) {
+				f.decidePayment(0, f.createPayment(1, setSequence(sequence)))
+			}
+			template := f.createPayment(1)
+			for index := range uint64(aheadCount) {
+				f.submitPayment(f.derivePayment(template, setSequence(test.firstAhead+index)))
+			}
+			applied := []*lane.Payment{f.createPayment(2, setAmount(genesis.TestWalletBalance-2))}
+			for sequence := range uint64(burstCount) {
+				applied = append(applied, f.createPayment(1, setSequence(sequence)))
+			}
+			f.applyCheckpoint()
+			f.applyCheckpoint(applied...)
+			for index := range uint64(aheadCount / 4) {
+				f.decidePayment(0, f.derivePayment(template, setSequence(burstCount+index)))
+				if test.areLanesFull {
+					f.runWithFullLanes(2 * testTick)
+				} else {
+					f.runFor(2 * testTick)
+				}
+			}
+			f.replies = nil
+			f.submitPayment(f.createPayment(2, setSequence(1)))
+			f.expectNoReply()
+		})
+	}
+}
+
+func TestGapOfABusyPayerIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.decidePayment(0, f.createPayment(1))
+	spend := f.createPayment(1, setSequence(2))
+	f.submitPayment(spend)
+	f.decidePayment(0, spend)
+	f.runFor(gapReportDelay)
+	require.Len(t, f.interims, 1)
+	require.True(t, f.interims[0].IsBehindGap)
+}
+
+func TestVoidBehindAGapIsForwardedOnceForEachGapLength(t *testing.T) {
+	f := newFixture(t)
+	f.submitCancellation(f.createPayment(1, setSequence(3)))
+	for sequence := range uint64(3) {
+		f.runFor(3 * time.Second)
+		_, voidCount := f.takeForwardCounts()
+		require.Equal(t, 1, voidCount)
+		f.decidePayment(0, f.createPayment(1, setSequence(sequence)))
+	}
+	f.runFor(time.Second)
+	_, voidCount := f.takeForwardCounts()
+	require.EqualValues(t, time.Second/voidForwardInterval, voidCount)
+}

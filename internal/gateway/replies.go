@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+type request struct {
+	id       uint64
+	deadline time.Time
+	attested *collection // nil if the terminal requests no attestations, else &storage
+	// knowsRival and knowsGap mean that it has had that interim reply.
+	knowsRival, knowsGap      bool
+	isObservation, isFollowUp bool
+	storage                   collection
+}
+
+// addRequest adds the request of submission to those of tracked, or beyond their limit to its sharedRequests.
+func (g *Gateway) addRequest(now time.Time, tracked *trackedPayment, submission *Submission) {
+	waiting := &tracked.firstRequest
+	if tracked.requests == nil {
+		tracked.requests = tracked.requestStorage[:0]
+	} else {
+		waiting = new(request)
+	}
+	waiting.id, waiting.deadline, waiting.isFollowUp = submission.RequestID, submission.Deadline, submission.IsFollowUp
+	if len(submission.Attestors) > 0 {
+		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
+	}
+	limit := maxRequestsPerPayment
+	if submission.IsObservation {
+		limit, waiting.isObservation, waiting.knowsRival, waiting.knowsGap = maxObservationsPerPayment, true, true, true
+	}
+	if len(tracked.requests) < limit {
+		tracked.requests = append(tracked.requests, waiting)
+	} else {
+		g.addSharedRequest(now, tracked, waiting)
+	}
+}
+
+func (t *trackedPayment) hasRequests() bool { return len(t.requests) > 0 || t.shared != nil }
+
+// removeRequests removes the requests for which isEnded returns true, the shared ones included.
+func (t *trackedPayment) removeRequests(isEnded func(*request) bool) {
+	t.requests = slices.DeleteFunc(t.requests, isEnded)
+	t.removeSharedRequests(isEnded)
+}
+
+// answerRequests replies to the requests that are complete or due, and tells the others of a rival or a gap.
+func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
+	tracked.recordOutcomeTime(now)
+	tracked.requests = slices.DeleteFunc(tracked.requests, func(waiting *request) bool { return g.answerRequest(now, tracked, waiting) })
+}
+
+func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting *request) (isEnded bool) {
+	if !tracked.admitBy.IsZero() {
+		return false
+	}
+	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
+	isComplete := tracked.hasOutcome
+	reply.IsBehindGap = waiting.knowsGap && !isComplete && now.Before(waiting.deadline) || g.isBehindGap(now, tracked)
+	if tracked.hasOutcome {
+		reply.Outcome, reply.IsContested = tracked.outcome, false
+		reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
+		if waiting.attested != nil && !reply.IsForgotten {
+			reply.Attestations, reply.Outcome.Epoch = g.completeCollection(waiting.attested, tracked.outcome)
+			isComplete = reply.Attestations != nil
+		}
+	} else if waiting.isFollowUp {
+		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.config.Tracker.IsSpent(tracked.watch.Payment)
+	}
+	if isComplete {
+		if attested := waiting.attested; attested != nil && attested.isAskedAhead {
+			g.selector.recordCompletion(&attested.choice, attested.retryCount > 0)
+		}
+		tracked.recordOutcomeTime(now)
+		reply.Stages = tracked.takeStages(now)
+	} else if now.Before(waiting.deadline) && !reply.IsAbandoned {
+		if reply.IsContested && !waiting.knowsRival || reply.IsBehindGap && !waiting.knowsGap {
+			waiting.knowsRival, waiting.knowsGap, reply.IsInterim = waiting.knowsRival || reply.IsContested, waiting.knowsGap || reply.IsBehindGap, true
+			g.onReply(reply)
+		}
+		return false
+	}
+	g.onReply(reply)
+	return true
+}
+
+// declinePayment ends the submissions of a payment. Its observations go on, because another gateway can have admitted it.
+func (g *Gateway) declinePayment(tracked *trackedPayment, decline Decline, overload Overload) {
+	tracked.removeRequests(func(waiting *request) bool {
+		if !waiting.isObservation {
+			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, Decline: decline, Overload: overload})
+		}
+		return !waiting.isObservation
+	})
+	g.releasePayment(tracked)
+	if tracked.isObserved, tracked.admitBy, tracked.route, tracked.void = true, (time.Time{}), (route{}), nil; !tracked.hasRequests() {
+		g.dropPayment(tracked)
+	}
+}
