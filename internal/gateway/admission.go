@@ -83,7 +83,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		priority = g.choosePriority(spend, hasEntry)
 	}
 	if isFirstAttempt {
-		overload = g.controller.checkLimit(priority)
+		overload = g.checkLimits(priority)
 	}
 	switch {
 	case !isLive && spend.Amount > g.config.Ledger.GetHeader().TotalSupply:
@@ -92,7 +92,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		decline, overload = DeclineExpired, OverloadNone
 	case !isLive && decline == DeclineSequenceTooFar:
 		overload = OverloadNone
-	case overload != OverloadNone || isFirstAttempt && !g.acquireRoom(tracked, !hasEntry && priority == priorityBlocked):
+	case overload != OverloadNone || isFirstAttempt && !hasEntry && priority == priorityBlocked && !g.acquireBlockedRoom(tracked):
 		decline = DeclineOverloaded // With a live coin this is mostly a hedge, whose attestations would cost as much as a new payment.
 	case isLive:
 		decline = "" // the coin is being voted on, so the answer is an outcome
@@ -119,7 +119,10 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		})
 		g.router.addRetryBudget(retriesPerPayment)
 	}
-	g.followEntries(now, tracked, false)
+	if priority == priorityBlocked {
+		g.markBlockedRivals(tracked)
+	}
+	g.followEntries(now, tracked, 0)
 }
 
 // confirmDecline returns DeclineNotReady instead of a decline that can rest on an outdated account (R13).
@@ -162,9 +165,12 @@ func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
 	return spend.Sequence > g.config.Tracker.GetPayer(spend).NextSequence && spend.Sequence > g.getNextSequence(spend) // The first test is cheaper.
 }
 
-// acquireRoom reports whether the fixed limits permit one more pending payment.
-func (g *Gateway) acquireRoom(tracked *trackedPayment, isBlocked bool) bool {
-	return g.pendingCount < maxTrackedPayments && (!isBlocked || g.acquireBlockedRoom(tracked))
+// checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
+func (g *Gateway) checkLimits(priority Priority) Overload {
+	if g.pendingCount >= maxTrackedPayments {
+		return OverloadLanes
+	}
+	return g.controller.checkLimit(priority)
 }
 
 // setPriority counts the payment as pending with priority.

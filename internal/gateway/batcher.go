@@ -37,8 +37,10 @@ type Batcher struct {
 	spare       []*queuedPayment
 	hasForged   []bool // by gateway: it has forwarded an invalid signature
 	isVerifying bool
-	packCount   int
-	packedVoids [2]packedVoids // by the parity of the epoch; the VoidBatcher fills it
+	// withheldLanes is Voter.FindWithheldLanes at the latest Pack with Target.IsStalled.
+	withheldLanes uint64
+	packCount     int
+	packedVoids   [2]packedVoids // by the parity of the epoch; the VoidBatcher fills it
 	// The job of Pack owns selected and items while isVerifying is set.
 	selected      []*queuedPayment
 	selectedCoins hashindex.Index // holds indexes into selected, so only selectPayment and takeSelected change either
@@ -177,7 +179,9 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 // selectPayments fills b.selected by priority with payments that can become final. A payment that lacks funds or an earlier
 // sequence number stays queued, because this validator can be a tick behind the gateway and forwards can be reordered.
 func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
-	b.chains.resetChains()
+	if b.chains.resetChains(); target.IsStalled {
+		b.withheldLanes = b.config.Voter.FindWithheldLanes()
+	}
 	b.skipInactive(now)
 	b.sortQueue()
 	b.blocked = b.blocked[:0]
@@ -292,7 +296,7 @@ func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
 	}
 	b.entries = b.config.Voter.ListEntries(b.entries[:0], spend)
 	for _, entry := range b.entries {
-		isPacked := entry.IsDecided || entry.Lane == target.Lane || target.IsStalled
+		isPacked := entry.IsDecided || entry.Lane == target.Lane || target.IsStalled && b.withheldLanes&(1<<entry.Lane) == 0
 		isUseless := entry.Epoch < target.Epoch && b.chains.getChain(spend).isMisordered(entry)
 		if entry.Payment.ID != spend.ID || (isPacked && !isUseless) {
 			return false

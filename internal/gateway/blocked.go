@@ -73,12 +73,27 @@ func (g *Gateway) limitBlocked(payer payment.Address) {
 	}
 }
 
-// setBlocked adds tracked to p.blocked, or removes it.
-func (p *pendingPayer) setBlocked(tracked *trackedPayment, isBlocked bool) {
-	index, _ := slices.BinarySearchFunc(p.blocked, tracked, func(first, second *trackedPayment) int {
+// markBlockedRivals marks a new blocked payment and a blocked rival as contested, which no entry will show. Any further rival is marked already.
+func (g *Gateway) markBlockedRivals(tracked *trackedPayment) {
+	payer := g.payers[tracked.watch.Payment.Payer]
+	index := payer.findBlocked(tracked)
+	for _, other := range payer.blocked[max(index-1, 0):min(index+2, len(payer.blocked))] {
+		if other != tracked && other.watch.Payment.Sequence == tracked.watch.Payment.Sequence {
+			other.isContested, tracked.isContested = true, true
+		}
+	}
+}
+
+func (p *pendingPayer) findBlocked(tracked *trackedPayment) (index int) {
+	index, _ = slices.BinarySearchFunc(p.blocked, tracked, func(first, second *trackedPayment) int {
 		return cmp.Or(cmp.Compare(first.watch.Payment.Sequence, second.watch.Payment.Sequence), bytes.Compare(first.watch.Payment.ID[:], second.watch.Payment.ID[:]))
 	})
-	if isBlocked {
+	return index
+}
+
+// setBlocked adds tracked to p.blocked, or removes it.
+func (p *pendingPayer) setBlocked(tracked *trackedPayment, isBlocked bool) {
+	if index := p.findBlocked(tracked); isBlocked {
 		p.blocked = slices.Insert(p.blocked, index, tracked)
 	} else {
 		p.blocked = slices.Delete(p.blocked, index, index+1)

@@ -200,3 +200,26 @@ func TestVoidBehindAGapIsForwardedOnceForEachGapLength(t *testing.T) {
 	_, voidCount := f.takeForwardCounts()
 	require.EqualValues(t, time.Second/voidForwardInterval, voidCount)
 }
+
+func TestRivalsBehindAGapAreContested(t *testing.T) {
+	f := newFixture(t)
+	f.submitPayment(f.createPayment(1, setSequence(2)))
+	f.submitPayment(f.createPayment(1, setSequence(1)))
+	f.submitPayment(f.createPayment(1, setSequence(1), setAmount(2)))
+	f.runFor(testTick)
+	require.Len(t, f.interims, 2)
+	require.True(t, f.interims[0].IsContested && f.interims[1].IsContested)
+}
+
+// The diagnosis follows Reply.Overload.
+func TestFullGatewayReportsAnOverload(t *testing.T) {
+	f := newFixture(t)
+	for wallet := range uint64(maxTrackedPayments / MaxSequenceGap) {
+		f.fillBlockedRoom(wallet, 0, func(spend *lane.Payment) { f.submitPayment(spend) })
+	}
+	require.Equal(t, maxTrackedPayments, f.CountTracked())
+	f.submitPayment(f.createPayment(10))
+	require.Equal(t, OverloadLanes, f.takeOnlyReply().Overload)
+	f.submitCancellation(f.createPayment(10))
+	require.Equal(t, OverloadLanes, f.takeOnlyReply().Overload)
+}

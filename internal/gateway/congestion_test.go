@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -158,4 +159,16 @@ func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 	if !f.isNewPaymentDeclined() {
 		t.Error("a new payment is admitted, so the gateway was not congested")
 	}
+}
+
+func TestSmallBalanceIsAdmittedDuringASurgeOfRicherPayers(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB26", "Decline:overloaded") {
+		return
+	}
+	f := newFixture(t)
+	f.decidePayment(0, f.createPayment(testWalletCount-1, setAmount(genesis.TestWalletBalance-2)))
+	f.submitBacklog(2 * minOverdueCount)
+	f.runWithFullLanes(time.Second)
+	f.submitPayment(f.createPayment(testWalletCount-1, setSequence(1)))
+	f.expectNoReply()
 }

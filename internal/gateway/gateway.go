@@ -174,7 +174,7 @@ func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcom
 }
 
 // Tick retries, answers and drops payments. The caller invokes it after each round.
-// isStalled tells that the rounds decide nothing at present, so that another lane would not help.
+// isStalled tells that the rounds decide nothing at present, so that another lane helps only against a withheld batch.
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	elapsed := min(max(now.Sub(g.tickedAt), 0), time.Second)
 	g.tickCount, g.tickedAt = g.tickCount+1, now
@@ -184,6 +184,10 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.lateness.overdueCount = 0
 	queuedCount, pendingCount, overdueCount := g.controller.countQueued(priorityBlocked+1), 0, 0
 	maxQueuedTime := g.congestion.getOverdueTime(now, g.router.getTimeout())
+	var stalledLanes uint64
+	if isStalled {
+		stalledLanes = ^g.config.Voter.FindWithheldLanes()
+	}
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
@@ -203,7 +207,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			g.releasePayment(tracked)
 			tracked.admitBy, tracked.route.isBehindGap = tracked.times.startedAt.Add(AdmissionTimeout), true
 		default:
-			g.followEntries(now, tracked, isStalled)
+			g.followEntries(now, tracked, stalledLanes)
 			if tracked.priority != priorityBlocked {
 				if pendingCount++; g.isOverdue(now, tracked, maxQueuedTime) {
 					overdueCount++

@@ -59,7 +59,8 @@ func (r *route) markLate(laneIndex int) {
 }
 
 // followEntries looks at the live entries of an admitted payment's coin, and forwards the payment when needed.
-func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalled bool) {
+// stalledLanes is the bit set of the lanes whose entries only wait for a checkpoint.
+func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, stalledLanes uint64) {
 	spend, current := tracked.watch.Payment, &tracked.route
 	entries := g.listEntries(spend)
 	if len(entries) > 0 && entries[0].Epoch == g.chains.getClosingEpoch() {
@@ -69,8 +70,9 @@ func (g *Gateway) followEntries(now time.Time, tracked *trackedPayment, isStalle
 		g.followMissingEntry(now, tracked)
 		return
 	}
-	best, hasRival := entries[0], false
+	best, hasRival, isStalled := entries[0], false, false
 	for _, entry := range entries {
+		isStalled = isStalled || stalledLanes&(1<<entry.Lane) != 0
 		if entry.Payment.ID != spend.ID {
 			hasRival, tracked.isContested = true, true
 		}

@@ -82,9 +82,11 @@ func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttem
 	if !tracked.admitBy.IsZero() && g.config.Tracker.IsSpent(spend) {
 		return // the history has the outcome
 	}
-	if isFirstAttempt && (g.controller.checkLimit(g.chains.getChain(spend).getPriority(spend)) != OverloadNone || !g.acquireRoom(tracked, true)) {
-		g.declinePayment(tracked, DeclineOverloaded, OverloadNone)
-		return
+	if isFirstAttempt {
+		if overload := g.checkLimits(g.chains.getChain(spend).getPriority(spend)); overload != OverloadNone || !g.acquireBlockedRoom(tracked) {
+			g.declinePayment(tracked, DeclineOverloaded, overload)
+			return
+		}
 	}
 	if tracked.admitBy, tracked.route.isBehindGap = (time.Time{}), true; tracked.isReserved {
 		g.releasePayment(tracked)

@@ -12,7 +12,9 @@ const maxListedEntries = 16
 
 // coinState exists for each coin that has had more than one live entry, and lists all its live entries.
 type coinState struct {
-	entries     []coinEntry
+	entries []coinEntry
+	// newest holds the newest entry of each chain, because a faulty batcher can make entries as long as its chain.
+	newest      []coinEntry
 	isContested bool // the entries have held different payments
 	isQueued    bool // it is in Voter.conflicts
 	// needsStep means that an input of stepConflict has changed since its last call.
@@ -63,13 +65,13 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 	}
 	coin := v.coins[spend.GetCoin()]
 	if coin == nil {
-		coin = &coinState{entries: []coinEntry{earlier}}
+		coin = &coinState{entries: []coinEntry{earlier}, newest: []coinEntry{earlier}}
 		v.coins[spend.GetCoin()] = coin
 	}
 	if coin.hasRivalInChain(batch.Epoch, batch.Lane, spend) {
 		batch.epoch.lanes[batch.Lane].holdsRivals = true
 	}
-	coin.entries = append(coin.entries, coinEntry{batch: batch, index: index})
+	coin.addEntry(coinEntry{batch: batch, index: index})
 	switch {
 	case coin.isContested:
 		v.contestEntries(coin, len(coin.entries)-1)
@@ -80,14 +82,28 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 	}
 }
 
-// hasRivalInChain reports whether the coin's newest entry in one chain is a rival of spend.
-func (c *coinState) hasRivalInChain(epoch uint64, laneIndex int, spend *lane.Payment) bool {
-	for _, entry := range slices.Backward(c.entries) {
-		if entry.batch.Epoch == epoch && entry.batch.Lane == laneIndex {
-			return entry.getPayment().ID != spend.ID
+func (c *coinState) addEntry(entry coinEntry) {
+	c.entries = append(c.entries, entry)
+	if newest := c.findNewest(entry.batch.Epoch, entry.batch.Lane); newest != nil {
+		*newest = entry
+	} else {
+		c.newest = append(c.newest, entry)
+	}
+}
+
+func (c *coinState) findNewest(epoch uint64, laneIndex int) *coinEntry {
+	for index := range c.newest {
+		if entry := &c.newest[index]; entry.batch.Epoch == epoch && entry.batch.Lane == laneIndex {
+			return entry
 		}
 	}
-	return false
+	return nil
+}
+
+// hasRivalInChain reports whether the coin's newest entry in one chain is a rival of spend.
+func (c *coinState) hasRivalInChain(epoch uint64, laneIndex int, spend *lane.Payment) bool {
+	newest := c.findNewest(epoch, laneIndex)
+	return newest != nil && newest.getPayment().ID != spend.ID
 }
 
 // HasRivalInChain reports whether a chain holds a rival of spend among the entries of a coin that has several.
@@ -124,9 +140,10 @@ func (e *entryState) requestStep() {
 }
 
 func (v *Voter) releaseCoins(dropped *epochState) {
+	isDropped := func(entry coinEntry) bool { return entry.batch.epoch == dropped }
 	for key, coin := range v.coins {
 		spend := coin.entries[0].getPayment()
-		coin.entries = slices.DeleteFunc(coin.entries, func(entry coinEntry) bool { return entry.batch.epoch == dropped })
+		coin.entries, coin.newest = slices.DeleteFunc(coin.entries, isDropped), slices.DeleteFunc(coin.newest, isDropped)
 		if len(coin.entries) > 0 {
 			continue
 		}

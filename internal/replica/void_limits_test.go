@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
+)
+
+func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
+		return
+	}
+	n := startTestNetwork(t, 5, 2)
+	n.runFor(300 * time.Millisecond)
+	unfunded, funded := n.signTransfer(1, 0, 2, testBalance+1), n.signTransfer(1, 0, 3, 5)
+	n.submitPayment(0, funded)
+	n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&unfunded.Signed))
+	n.expectOutcome(funded, payment.StatusFinal, 5*time.Second)
+}
+
+func TestUsedSecretCancelsNoLaterPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
+		return
+	}
+	n := startTestNetwork(t, 5, 2)
+	cancelled, later := n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5)
+	void, err := payment.NewSecretVoid(&cancelled.Signed, testSecret)
+	require.NoError(t, err)
+	n.submitVoid(0, void)
+	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)
+	n.submitPayment(0, later)
+	void.Target = later.Signed // A faulty batcher copies the proof from the first void's batch.
+	n.deliverVoids(n.replicas[0].epochs[1], 0, void)
+	n.expectOutcome(later, payment.StatusFinal, 5*time.Second)
+}
+
+func TestCancellationDoesNotWaitForTheExpiry(t *testing.T) {
+	for name, test := range map[string]struct{ payer, sequence uint64 }{"behind a gap": {1, 1}, "without an account": {testWalletCount, 0}} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "KB26", "IsBehindGap:true|Decline:unknown_payer") {
+				return
+			}
+			n := startTestNetwork(t, 5, 2)
+			spend := n.signTransfer(test.payer, test.sequence, 2, 5)
+			void, err := payment.NewSecretVoid(&spend.Signed, testSecret)
+			require.NoError(t, err)
+			n.submitVoid(0, void)
+			n.expectOutcome(spend, payment.StatusRefused, 5*time.Second)
+		})
+	}
+}
