@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -30,13 +31,18 @@ const DefaultTimeout = 10 * time.Second
 // maxIdleConnections lets a payer with 2,000 payments/s in flight reuse its HTTP/1.1 connections.
 const maxIdleConnections = 4096
 
+// A connection that has received nothing for probeInterval is probed, and closed without an answer within
+// probeTimeout. The timeout of a request ends only its HTTP/2 stream, so retries would stay on a dead connection.
+const probeInterval, probeTimeout = 2 * time.Second, 4 * time.Second
+
 // Config configures a Client.
 type Config struct {
 	Network *Network
 	// Gateways holds base URLs of validators, in order of preference. With three or more, no single
 	// gateway can delay a payment.
 	Gateways []string
-	// HTTPClient is optional, and Clients can share it. Redirects are never followed.
+	// HTTPClient is optional, and Clients can share it. Redirects are never followed. If it uses HTTP/2,
+	// set http.HTTP2Config.SendPingTimeout, or it keeps a dead connection for about 15 minutes.
 	HTTPClient *http.Client
 	// Timeout limits a call whose context has no deadline.
 	Timeout time.Duration
@@ -99,6 +105,10 @@ func New(config Config) (*Client, error) {
 		c.httpClient.Transport = &http.Transport{
 			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: DefaultTimeout,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: probeInterval, PingTimeout: probeTimeout},
+			DialContext: (&net.Dialer{Timeout: DefaultTimeout, KeepAliveConfig: net.KeepAliveConfig{
+				Enable: true, Idle: probeInterval, Interval: time.Second, Count: int(probeTimeout / time.Second),
+			}}).DialContext,
 		}
 	}
 	c.httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
