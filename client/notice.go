@@ -84,11 +84,12 @@ func (s *submission) deliverNotices(ctx context.Context) {
 		s.isContestedDelivered = true
 		c.runUnlocked(func() { c.config.OnContested(s.id) })
 	}
+	if onDeclined := s.onDeclined; onDeclined != nil && len(s.decliningGateways) > 1 {
+		s.onDeclined = nil
+		c.runUnlocked(onDeclined)
+	}
 	if decline := s.decline; decline != nil && !s.isDeclineDelivered {
 		s.isDeclineDelivered = true
-		if s.onDeclined != nil {
-			c.runUnlocked(s.onDeclined)
-		}
 		s.reportDecline(*decline)
 		if ctx.Err() == nil {
 			close(s.voidAllowed)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -16,8 +15,7 @@ const (
 	queryFanout = 3
 	// maxQueryGatewayCount bounds the gateways of one query.
 	maxQueryGatewayCount = 16
-	// queryHedgeDelay separates the requests to further gateways. It is also the time for which the
-	// first answer to an account query waits for others.
+	// queryHedgeDelay separates the requests to further gateways.
 	queryHedgeDelay = 300 * time.Millisecond
 	pollInterval    = 250 * time.Millisecond
 )
@@ -81,38 +79,6 @@ func awaitFirstValue[T any](answers <-chan queryAnswer[T]) (value T, err error) 
 		}
 	}
 	return value, err
-}
-
-// GetAccount returns the balance and the next sequence number of an account. The answer has no
-// proof: it is one on which two gateways agree, or else the lower median of up to three. Gateways of
-// another network are ignored.
-func (c *Client) GetAccount(ctx context.Context, address payment.Address) (payment.Account, error) {
-	ctx, cancel := c.limitContext(ctx)
-	defer cancel()
-	answers := queryGateways(ctx, c, func(gateway string) (payment.Account, error) {
-		return c.fetchAccount(ctx, gateway, address)
-	})
-	first, err := awaitFirstValue(answers)
-	if err != nil || c.config.TrustGateways {
-		return first, err
-	}
-	defer time.AfterFunc(queryHedgeDelay, cancel).Stop()
-	accounts := []payment.Account{first}
-	for answer := range answers {
-		if answer.err != nil {
-			continue
-		}
-		if slices.Contains(accounts, answer.value) {
-			return answer.value, nil
-		}
-		if accounts = append(accounts, answer.value); len(accounts) == queryFanout {
-			break
-		}
-	}
-	slices.SortFunc(accounts, func(left, right payment.Account) int {
-		return cmp.Or(cmp.Compare(left.NextSequence, right.NextSequence), cmp.Compare(left.Balance, right.Balance))
-	})
-	return accounts[(len(accounts)-1)/2], nil
 }
 
 func (c *Client) fetchAccount(ctx context.Context, gateway string, address payment.Address) (payment.Account, error) {

@@ -106,6 +106,7 @@ func TestCancelEndsAsRefusedOrFinal(t *testing.T) {
 func TestNextPurchaseNeverChargesAnEarlierSale(t *testing.T) {
 	for name, failSale := range map[string]func(*testing.T, *fakeNetwork, *Wallet) payment.Signed{
 		"never submitted": func(t *testing.T, _ *fakeNetwork, wallet *Wallet) payment.Signed {
+			wallet.config.KeepSigned = true
 			requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
 			return requireValue(wallet.Sign(t.Context(), newRequest(60, 2)))
 		},
@@ -122,15 +123,12 @@ func TestNextPurchaseNeverChargesAnEarlierSale(t *testing.T) {
 			t.Run(name+"/"+method, func(t *testing.T) {
 				runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 					path := getWalletPath(t)
-					wallet := f.openWallet(t, path, f.serveQueriesOnly(serveDecline))
+					wallet := f.openWallet(t, path, f.serveQueriesOnly(serveDecline), f.serveQueriesOnly(serveDecline))
 					failed := failSale(t, f, wallet)
 					requireValue(0, wallet.Close())
 					f.addFunds(350)
 
 					wallet = f.openWallet(t, path, f.serveHonestly)
-					if method == "Sign" {
-						time.Sleep(handOverTimeout)
-					}
 					start := time.Now()
 					if method == "Sign" {
 						requireSubmit(t, wallet.config.Client, requireValue(wallet.Sign(t.Context(), newRequest(350, 9))), "final")
@@ -149,13 +147,10 @@ func TestNextPurchaseNeverChargesAnEarlierSale(t *testing.T) {
 }
 
 func TestSeriesOfSignedPaymentsBecomesFinal(t *testing.T) {
-	for keepSigned, gap := range map[bool]time.Duration{false: handOverTimeout - time.Second, true: 2 * handOverTimeout} {
+	for _, gap := range []time.Duration{0, 10 * time.Second} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
-			wallet.config.KeepSigned = keepSigned
-			if !keepSigned {
-				requireValue(wallet.Sign(t.Context(), newRequest(unfundedAmount, 9))) // It must not block the series.
-			}
+			wallet.config.KeepSigned = true
 			var series []payment.Signed
 			for index := range byte(5) {
 				series = append(series, requireValue(wallet.Sign(t.Context(), newRequest(1, 1+index))))
@@ -270,25 +265,12 @@ func TestExpiryDoesNotFreeTheCoinOfACancelledPayment(t *testing.T) {
 		})
 		lasting := newRequest(50, 1)
 		lasting.ExpiresAt = uint64(time.Now().Add(time.Hour).Unix())
+		wallet.config.KeepSigned = true
 		requireValue(wallet.Sign(t.Context(), lasting))
 		requireValue(wallet.Sign(t.Context(), newRequest(60, 2)))
+		wallet.config.KeepSigned = false
 		time.Sleep(2 * DefaultLifetime)
 		requireSend(t, wallet, newRequest(1, 3), "final", 1)
-	})
-}
-
-func TestWalletRecoversFromAFalseReason(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
-			recorder := httptest.NewRecorder()
-			f.serveHonestly(recorder, request)
-			writer.WriteHeader(recorder.Code)
-			_, _ = writer.Write([]byte(strings.Replace(recorder.Body.String(), `"expired"`, `"conflict"`, 1)))
-		})
-		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
-		time.Sleep(2 * DefaultLifetime)
-		requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
-		requireSend(t, wallet, newRequest(1, 3), "final", 0)
 	})
 }
 

@@ -49,7 +49,7 @@ type submission struct {
 	signed         payment.Signed
 	id             payment.ID
 	void           *payment.Void // replaces the payment in every request, unless it is nil
-	onDeclined     func()        // precedes Config.OnDeclined, unless it is nil
+	onDeclined     func()        // called once when two gateways have declined, unless it is nil
 	attempt        *failover.Attempt
 	wake, returned chan struct{}
 
@@ -138,6 +138,9 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 			interruption = errClosed
 		}
 		if now = time.Now(); interruption != nil && now.Before(deadline) && s.attempt.GetVerdict() == failover.VerdictOpen {
+			if errors.Is(s.cause, errForgotten) { // A wallet that is closed can still discard the payment.
+				interruption = fmt.Errorf("%w; %w", interruption, s.cause)
+			}
 			return s.result, s.newUnknownError(interruption)
 		}
 	}

@@ -73,6 +73,7 @@ type Wallet struct {
 	cancellations                  map[*walletEntry]<-chan struct{} // that a purchase has started; each channel closes at the end
 	recordCount, rewriteThreshold  int
 	isSequenceKnown, isSequenceOld bool
+	isOffline                      bool // no gateway answered the latest account query
 	isClosed                       bool
 }
 
@@ -88,7 +89,7 @@ func OpenWallet(config WalletConfig) (*Wallet, error) {
 	}
 	w := &Wallet{
 		config: config, refreshSlot: make(chan struct{}, 1), log: log, state: newWalletState(content), idle: map[*walletEntry]struct{}{},
-		cancellations: map[*walletEntry]<-chan struct{}{}, recordCount: len(content.Records), isSequenceKnown: content.SpentCount > 0 || len(content.Records) > 0, isSequenceOld: true,
+		cancellations: map[*walletEntry]<-chan struct{}{}, recordCount: len(content.Records), isSequenceKnown: content.SpentCount > 0 || content.ReportedCount > 0 || len(content.Records) > 0, isSequenceOld: true,
 	}
 	w.rewriteThreshold = computeRewriteThreshold(len(w.state.pending))
 	for _, entry := range w.state.pending {
@@ -120,20 +121,28 @@ func (w *Wallet) Close() error {
 // reference, call Resume instead. The ledger does not compare references, so a second device with the
 // same key and its own file can pay the request again.
 //
+// Send replaces a refused payment only if the refusal was recorded, or the payment had expired, before
+// the call. It never replaces one that Cancel has named.
+//
 // Earlier payments must be settled first. Send resubmits those that it sent with an unknown outcome, and
-// cancels those that were declined or that no shop has submitted. If that fails, it returns a *DeclinedError.
+// cancels those that two gateways declined or that no shop has submitted. If that fails, it returns a *DeclinedError.
 func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Signed, Result, error) {
 	ctx, cancel := w.config.Client.limitContext(ctx)
 	defer cancel()
+	current, err := w.newPurchase(request, false)
+	if err != nil {
+		return payment.Signed{}, Result{}, err
+	}
 	for isRetry := false; ; isRetry = true {
-		started, err := w.startPayment(ctx, &purchase{request: request})
+		started, err := w.startPayment(ctx, current)
 		if err != nil {
 			return payment.Signed{}, Result{}, err
 		}
 		settlement := w.runSubmission(ctx, started)
-		// The refusal of an earlier payment for the request makes it safe to sign a new one.
-		_, isRefused := errors.AsType[*RefusedError](settlement.Err)
-		if !isRefused || started.isNew || isRetry || isExpired(request.ExpiresAt) {
+		w.mutex.Lock()
+		canReplace := current.canReplace(started.entry)
+		w.mutex.Unlock()
+		if !canReplace || started.isNew || isRetry || isExpired(request.ExpiresAt) {
 			return settlement.Payment, settlement.Result, settlement.Err
 		}
 	}
@@ -142,19 +151,29 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 // Sign records and returns the payment for a request without submitting it, so that the shop's
 // terminal can. The wallet never submits it unless Send gets the same request or Resume is called.
 //
-// Calls less than 5 s apart sign a series of payments, which become final in that order. Any other
-// purchase first cancels the payments that no shop has submitted, unless WalletConfig.KeepSigned is set.
+// Like Send, it first cancels the payments that no shop has submitted. With WalletConfig.KeepSigned or
+// without a connection it keeps them, and the series becomes final in order. For a request that Cancel has
+// named, or whose payment was discarded, it returns a *RefusedError or an *OutcomeUnknownError unless that payment is final.
 func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Signed, error) {
 	ctx, cancel := w.config.Client.limitContext(ctx)
 	defer cancel()
-	started, err := w.startPayment(ctx, &purchase{request: request, isHandOver: true})
+	current, err := w.newPurchase(request, true)
+	if err != nil {
+		return payment.Signed{}, err
+	}
+	started, err := w.startPayment(ctx, current)
 	if err != nil {
 		return payment.Signed{}, err
 	}
 	defer w.submissions.Done()
 	entry := started.entry
 	w.mutex.Lock()
-	if !started.isNew && entry.State == walletlog.StatePending {
+	switch {
+	case entry.State == walletlog.StateRefused:
+		err = &RefusedError{PaymentID: w.computeID(entry), Reason: entry.Reason}
+	case entry.State == walletlog.StateDiscarded:
+		err = &OutcomeUnknownError{PaymentID: w.computeID(entry), Cause: errForgotten}
+	case entry.State == walletlog.StatePending && !started.isNew:
 		entry.HandedOverAtMillis = time.Now().UnixMilli()
 		err = w.recordState(entry, walletlog.StatePending)
 	}
@@ -178,17 +197,22 @@ func (w *Wallet) ListPending() []payment.Signed {
 }
 
 // Resume submits every pending payment again, including those from Sign, and returns the outcomes by
-// sequence number. It cancels instead a payment that was declined or whose cancellation is unfinished.
+// sequence number. It cancels instead a payment that two gateways declined or whose cancellation is unfinished.
 func (w *Wallet) Resume(ctx context.Context) ([]Settlement, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	return w.settlePending(ctx, func(entry *walletEntry) (isSelected, isCancelled bool) { return true, entry.IsAbandoned })
 }
 
 // Cancel cancels the pending payments with these IDs, and returns their outcomes by sequence number,
 // each as from Client.CancelWithKey. A payment behind an earlier pending one has no outcome until that one has.
+// The wallet never signs their requests again.
 func (w *Wallet) Cancel(ctx context.Context, ids ...payment.ID) ([]Settlement, error) {
 	isPending := map[payment.ID]bool{}
-	for _, signed := range w.ListPending() {
-		isPending[signed.ComputeID(w.config.Client.config.Network.GetID())] = true
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, entry := range w.state.pending {
+		isPending[w.computeID(entry)] = true
 	}
 	isRequested := map[payment.ID]bool{}
 	for _, id := range ids {
@@ -196,13 +220,21 @@ func (w *Wallet) Cancel(ctx context.Context, ids ...payment.ID) ([]Settlement, e
 			return nil, fmt.Errorf("payment %s is not pending in this wallet", id)
 		}
 	}
-	return w.settlePending(ctx, func(entry *walletEntry) (isSelected, isCancelled bool) { return isRequested[w.computeID(entry)], true })
+	return w.settlePending(ctx, func(entry *walletEntry) (isSelected, isCancelled bool) {
+		if isSelected = isRequested[w.computeID(entry)]; isSelected && !entry.IsCancelledByPayer {
+			entry.IsAbandoned, entry.IsCancelledByPayer = true, true
+			_ = w.recordState(entry, walletlog.StatePending) // The Sync before the void reports the failure.
+		}
+		return isSelected, true
+	})
 }
 
+// settlePending requires the mutex, and releases it while it waits.
 func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntry) (isSelected, isCancelled bool)) ([]Settlement, error) {
-	w.mutex.Lock()
+	ctx, cancel := w.config.Client.limitContext(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.lifetime, cancel)()
 	if w.isClosed {
-		w.mutex.Unlock()
 		return nil, ErrWalletClosed
 	}
 	var submissions []startedSubmission
@@ -213,20 +245,34 @@ func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntr
 			submissions = append(submissions, w.beginSubmission(entry))
 		}
 	}
-	w.fillGaps()
+	w.isSequenceOld = true
+	if len(w.state.pending) == 0 {
+		return nil, nil
+	}
 	w.mutex.Unlock()
 	settlements := make([]Settlement, len(submissions))
 	var group sync.WaitGroup
 	for index, started := range submissions {
 		group.Go(func() { settlements[index] = w.runSubmission(ctx, started) })
 	}
+	_, _, _ = w.refreshSequence(ctx) // Without an answer, the wallet's own records show the gaps.
+	w.mutex.Lock()
+	w.resumeFillers()
+	w.mutex.Unlock()
 	group.Wait()
+	w.mutex.Lock()
+	w.awaitAll(ctx, w.listFillers()) // A process can end right after the call.
 	return settlements, nil
 }
 
 // Discard stops resubmitting a pending payment whose outcome no gateway can tell any more. Its coin must be
 // spent, so that the wallet cannot sign a rival of it. It may be final, so Send does not pay its request again.
 func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
+	ctx, cancel := w.config.Client.limitContext(ctx)
+	defer cancel()
+	w.mutex.Lock()
+	w.isSequenceOld = true
+	w.mutex.Unlock()
 	if _, _, err := w.refreshSequence(ctx); err != nil {
 		return err
 	}
@@ -236,8 +282,8 @@ func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
 		if w.computeID(entry) != id {
 			continue
 		}
-		if sequence >= w.state.getFirstUnspent() {
-			return fmt.Errorf("payment %s can still become final, because sequence number %d is unspent", id, sequence)
+		if !w.state.isConfirmedSpent(entry) {
+			return fmt.Errorf("payment %s can still become final, because sequence number %d is not confirmed as spent", id, sequence)
 		}
 		return w.recordState(entry, walletlog.StateDiscarded)
 	}
@@ -248,7 +294,7 @@ func (w *Wallet) computeID(entry *walletEntry) payment.ID {
 	return entry.Signed.ComputeID(w.config.Client.config.Network.GetID())
 }
 
-// findSale returns the payment of a request that is not refused, or nil. The caller holds the mutex.
+// findSale returns the latest payment of a request, or nil. The caller holds the mutex.
 func (w *Wallet) findSale(key walletlog.SaleKey) (*walletEntry, error) {
 	if w.isClosed {
 		return nil, ErrWalletClosed
@@ -261,23 +307,18 @@ func (w *Wallet) findSale(key walletlog.SaleKey) (*walletEntry, error) {
 		}
 		entry = &walletEntry{Record: record}
 	}
-	if entry == nil || entry.State == walletlog.StateRefused {
-		return nil, nil
-	}
 	return entry, nil
 }
 
-// signPayment spends the first free coin. The caller holds the mutex.
-func (w *Wallet) signPayment(fields payment.Payment, isHandOver bool) (startedSubmission, error) {
-	if len(w.state.pending) >= maxPendingCount {
+// signPayment spends the first free coin, and stores the payment in record. The caller holds the mutex.
+func (w *Wallet) signPayment(fields payment.Payment, record walletlog.Record) (startedSubmission, error) {
+	fields.Sequence = w.state.findFreeSequence()
+	if fields.Sequence-w.state.getFirstUnspent() >= maxPendingCount {
 		return startedSubmission{}, fmt.Errorf("%w: %d payments are pending", ErrWalletFull, len(w.state.pending))
 	}
-	fields.Sequence = w.state.findFreeSequence()
+	w.storeFirstUnspent()
 	fields.ExpiresAt = cmp.Or(fields.ExpiresAt, uint64(time.Now().Add(DefaultLifetime).Unix()))
-	entry := &walletEntry{conflictCount: w.state.conflictCount}
-	if isHandOver {
-		entry.HandedOverAtMillis = time.Now().UnixMilli()
-	}
+	entry := &walletEntry{Record: record, conflictCount: w.state.conflictCount}
 	entry.Signed, _ = w.config.Key.Sign(w.config.Client.config.Network.GetID(), fields)
 	if err := w.recordState(entry, walletlog.StatePending); err != nil {
 		return startedSubmission{}, err

@@ -4,8 +4,8 @@ package client
 // earlier pending payment that has no running submission:
 //
 //	sent by the wallet, outcome unknown   is submitted again
-//	declined, or being cancelled          is cancelled
-//	signed for a shop                     is cancelled, unless it is funded and Sign follows Sign within handOverTimeout
+//	declined twice, or being cancelled    is cancelled
+//	signed for a shop                     is cancelled, unless KeepSigned is set or Sign has no connection
 //
 // The wallet never submits a payment for a shop, which may have given up on it. A cancellation also
 // returns the outcome of a payment that the shop did submit. See journal/wallet.md.
@@ -21,33 +21,37 @@ import (
 )
 
 const (
-	// handOverTimeout is the longest gap between the calls of Sign for one series of payments.
-	handOverTimeout = 5 * time.Second
-	// minHandOverAge is the time that a shop has to submit a payment before Send cancels it.
+	// minHandOverAge is the time that a shop has to submit a payment before a purchase cancels it.
 	minHandOverAge = time.Second
 	// earlierTimeout limits the wait of a purchase for earlier payments, and spentTimeout for those that block nothing.
 	earlierTimeout = 3 * time.Second
 	spentTimeout   = time.Second
-	// accountTimeout limits an account query if the wallet can continue without the answer.
-	accountTimeout = 2 * time.Second
-	// maxAccountAge is the time after which every gateway reflects a final payment.
-	maxAccountAge = time.Second
+	// maxSpentLookupCount limits the payments with a spent coin whose outcomes one purchase asks for.
+	maxSpentLookupCount = 256
 )
 
 // purchase is a call of Send, or of Sign if isHandOver is set.
 type purchase struct {
 	request    payment.Request
 	isHandOver bool
+	// replaceable is the payment of the request that was refused or had expired when the call began, or nil.
+	replaceable *payment.Signed
 }
 
 func (p *purchase) getFields() payment.Payment {
 	return payment.Payment{Payee: p.request.Payee, Amount: p.request.Amount, Reference: p.request.Reference, ExpiresAt: p.request.ExpiresAt}
 }
 
+// canReplace reports whether the call may sign another payment for the request of entry.
+func (p *purchase) canReplace(entry *walletEntry) bool {
+	return entry.State == walletlog.StateRefused && !entry.IsCancelledByPayer && (p.isHandOver || p.replaceable != nil && *p.replaceable == entry.Signed)
+}
+
 // earlierPayments is what a purchase does with the idle payments.
 type earlierPayments struct {
 	resubmitted, cancelled []*walletEntry
 	kept                   []*walletEntry // signed for a shop, with an unspent coin
+	hasSigned              bool           // one is kept, unless one gateway's claim that its coin is spent is true
 	isRepeated             bool           // one of them pays the request
 }
 
@@ -59,42 +63,90 @@ func getHandOverAge(entry *walletEntry) time.Duration {
 	return time.Since(time.UnixMilli(entry.HandedOverAtMillis)).Abs() // The clock can have been set back.
 }
 
-// startPayment finds or signs the payment for a purchase, and begins a submission of it.
-func (w *Wallet) startPayment(ctx context.Context, current *purchase) (startedSubmission, error) {
+func (w *Wallet) newPurchase(request payment.Request, isHandOver bool) (*purchase, error) {
+	current := &purchase{request: request, isHandOver: isHandOver}
 	fields := current.getFields()
 	if err := fields.Validate(); err != nil {
-		return startedSubmission{}, err
+		return nil, err
 	}
-	key := walletlog.GetSaleKey(&fields)
 	w.mutex.Lock()
-	entry, err := w.findSale(key)
-	isSettled := entry != nil && entry.State != walletlog.StatePending
-	earlier := w.classifyIdle(current, entry)
-	w.isSequenceOld = w.isSequenceOld || len(earlier.cancelled) > 0 || earlier.isRepeated
-	w.mutex.Unlock()
-	if err != nil {
-		return startedSubmission{}, err
+	defer w.mutex.Unlock()
+	entry, err := w.findSale(walletlog.GetSaleKey(&fields))
+	if entry != nil && (entry.State == walletlog.StateRefused || isExpired(entry.Signed.ExpiresAt)) {
+		current.replaceable = &entry.Signed
 	}
+	return current, err
+}
+
+// findExisting returns the payment that a purchase must use, or nil if it may sign one. It requires the mutex.
+func (w *Wallet) findExisting(current *purchase) (*walletEntry, error) {
+	entry, err := w.findSale(walletlog.GetSaleKey(new(current.getFields())))
+	if entry == nil || current.canReplace(entry) {
+		return nil, err
+	}
+	// Version 1 released the coin of a declined payment, which can still become final.
+	if entry.State == walletlog.StateDeclined && w.state.pending[entry.Signed.Sequence] == nil {
+		entry.HandedOverAtMillis = 1 // Another purchase must cancel it instead of submitting it.
+		if err := w.recordState(entry, walletlog.StatePending); err != nil {
+			return nil, err
+		}
+		w.idle[entry] = struct{}{}
+	}
+	return entry, nil
+}
+
+// startPayment finds or signs the payment for a purchase, and begins a submission of it.
+func (w *Wallet) startPayment(ctx context.Context, current *purchase) (startedSubmission, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	var obstacle error // forbids a new payment, but not the submission of an existing one
-	if !isSettled {
-		if obstacle, err = w.preparePurchase(ctx, current, entry); err != nil {
+	var prepared *walletEntry
+	for isPrepared := false; ; isPrepared = true {
+		entry, err := w.findExisting(current)
+		existing := entry
+		switch {
+		case err != nil:
+			return startedSubmission{}, err
+		case entry == nil || entry.State == walletlog.StateDeclined:
+			existing = nil
+		case entry.State != walletlog.StatePending:
+			return w.beginSubmission(entry), nil
+		}
+		if isPrepared && existing == prepared {
+			return w.beginPurchase(ctx, current, entry, obstacle)
+		}
+		// The replacement of a refused payment follows the later payments too, so it needs another preparation.
+		earlier := w.classifyIdle(current, existing)
+		w.isSequenceOld = w.isSequenceOld || len(earlier.cancelled) > 0 || earlier.isRepeated || earlier.hasSigned && !current.isHandOver
+		w.mutex.Unlock()
+		obstacle, err = w.preparePurchase(ctx, current, existing)
+		w.mutex.Lock()
+		if prepared = existing; err != nil {
 			return startedSubmission{}, err
 		}
 	}
+}
 
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	switch entry, err = w.findSale(key); {
-	case err != nil:
-		return startedSubmission{}, err
+// beginPurchase follows the preparation. entry is nil, pending, or declined with a pending rival. It requires the mutex.
+func (w *Wallet) beginPurchase(ctx context.Context, current *purchase, entry *walletEntry, obstacle error) (startedSubmission, error) {
+	var record walletlog.Record
+	switch {
+	case entry != nil && entry.State == walletlog.StateDeclined:
+		return startedSubmission{}, w.newBlockedError(w.state.pending[entry.Signed.Sequence], "has the coin of the declined payment of this request")
+	case entry != nil && current.isHandOver && (entry.IsCancelledByPayer || entry.IsAbandoned && (!w.state.isSpent(entry) || isExpired(entry.Signed.ExpiresAt))):
+		return startedSubmission{}, &OutcomeUnknownError{PaymentID: w.computeID(entry), Cause: errors.New("its cancellation has no outcome yet")}
 	case entry != nil:
 		return w.beginSubmission(entry), nil
 	case obstacle != nil:
 		return startedSubmission{}, obstacle
-	case isExpired(fields.ExpiresAt):
-		return startedSubmission{}, w.newExpiryError(fields.ExpiresAt)
+	case ctx.Err() != nil:
+		return startedSubmission{}, fmt.Errorf("no payment was signed: %w", ctx.Err())
+	case isExpired(current.request.ExpiresAt):
+		return startedSubmission{}, w.newExpiryError(current.request.ExpiresAt)
+	case current.isHandOver:
+		record.HandedOverAtMillis = time.Now().UnixMilli()
 	}
-	return w.signPayment(fields, current.isHandOver)
+	return w.signPayment(current.getFields(), record)
 }
 
 func (w *Wallet) newExpiryError(expiresAt uint64) error {
@@ -118,34 +170,44 @@ func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existin
 	case current.isHandOver && !isOnline:
 		return nil, nil // The shop has a connection, and earlier shops have probably submitted their payments.
 	}
-	return w.settleEarlier(ctx, current, existing), nil
+	obstacle = w.settleEarlier(ctx, current, existing)
+	w.mutex.Lock()
+	isDisputed := w.state.disputedCount > w.state.getFirstUnspent()
+	w.mutex.Unlock()
+	if isDisputed && obstacle == nil && existing == nil {
+		_, _, obstacle = w.refreshSequence(ctx)
+	}
+	return obstacle, nil
 }
 
 // classifyIdle requires the mutex.
 func (w *Wallet) classifyIdle(current *purchase, existing *walletEntry) (earlier earlierPayments) {
-	keepsSigned := w.config.KeepSigned
+	lookupCount := 0
 	for entry := range w.idle {
-		keepsSigned = keepsSigned || current.isHandOver && getHandOverAge(entry) < handOverTimeout
-	}
-	for entry := range w.idle {
-		isSpent := entry.Signed.Sequence < w.state.getFirstUnspent()
-		isUnusable := entry.IsAbandoned || isExpired(entry.Signed.ExpiresAt)
-		isUnfunded := !isSpent && entry.Signed.Amount > w.state.reportedBalance // Its shop may have taken the decline for an outcome.
+		isSpent, isHandedOver, hasExpired := w.state.isSpent(entry), entry.HandedOverAtMillis != 0, isExpired(entry.Signed.ExpiresAt)
+		isUnusable := entry.IsAbandoned || hasExpired
+		isForgotten := entry.submissionCount > maxSpentSubmissionCount && errors.Is(entry.lastFailure, errForgotten)
 		switch {
 		case entry == existing:
 			// Sign must not return a payment that the shop has had refused.
 			if earlier.isRepeated = true; current.isHandOver && (isSpent || isUnusable) {
 				earlier.cancelled = append(earlier.cancelled, entry)
 			}
-		case existing != nil && entry.Signed.Sequence > existing.Signed.Sequence:
-		case isSpent && entry.submissionCount > maxSpentSubmissionCount:
-			delete(w.idle, entry)
-		case entry.HandedOverAtMillis == 0 && !entry.IsAbandoned:
-			earlier.resubmitted = append(earlier.resubmitted, entry)
-		case isUnusable || !keepsSigned || isUnfunded && !w.config.KeepSigned:
-			earlier.cancelled = append(earlier.cancelled, entry)
-		case !isSpent:
-			earlier.kept = append(earlier.kept, entry)
+		case entry.IsFiller || w.state.isBehindWideGap(entry) || existing != nil && entry.Signed.Sequence > existing.Signed.Sequence:
+		case isSpent && (lookupCount == maxSpentLookupCount || isForgotten && (!isHandedOver || !hasExpired)):
+		case isHandedOver && !isUnusable && w.config.KeepSigned:
+			if earlier.hasSigned = earlier.hasSigned || !isSpent; !w.state.isClaimedSpent(entry) {
+				earlier.kept = append(earlier.kept, entry)
+			}
+		default:
+			if isSpent {
+				lookupCount++
+			}
+			if isHandedOver || entry.IsAbandoned {
+				earlier.cancelled = append(earlier.cancelled, entry)
+			} else {
+				earlier.resubmitted = append(earlier.resubmitted, entry)
+			}
 		}
 	}
 	return earlier
@@ -159,28 +221,35 @@ func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing 
 	if w.isClosed {
 		return ErrWalletClosed
 	}
+	w.resumeFillers()
 	earlier := w.classifyIdle(current, existing)
-	var awaited []<-chan struct{}
+	var awaited, lookups []<-chan struct{}
 	for _, entry := range earlier.resubmitted {
-		if done := w.startBackgroundSubmission(w.beginSubmission(entry), 0, w.config.Client.config.Timeout); current.isHandOver {
-			awaited = append(awaited, done) // A process can end right after Sign.
+		done := w.startBackgroundSubmission(w.beginSubmission(entry), 0, w.config.Client.config.Timeout)
+		if current.isHandOver && w.state.isSpent(entry) { // A process can end right after Sign.
+			lookups = append(lookups, done)
+		} else if current.isHandOver {
+			awaited = append(awaited, done)
 		}
 	}
 	for _, entry := range earlier.cancelled {
-		delay, timeout := max(minHandOverAge-getHandOverAge(entry), 0), earlierTimeout
-		if entry.Signed.Sequence < w.state.getFirstUnspent() {
-			delay, timeout = 0, spentTimeout
+		if started := w.beginCancellation(entry); w.state.isSpent(entry) {
+			lookups = append(lookups, w.startBackgroundSubmission(started, 0, w.config.Client.config.Timeout))
+		} else {
+			w.cancellations[entry] = w.startBackgroundSubmission(started, max(minHandOverAge-getHandOverAge(entry), 0), earlierTimeout)
 		}
-		w.cancellations[entry] = w.startBackgroundSubmission(w.beginCancellation(entry), delay, timeout)
 	}
 	for _, done := range w.cancellations {
 		awaited = append(awaited, done)
 	}
-	if len(awaited) == 0 && len(earlier.kept) == 0 {
+	if len(awaited)+len(lookups)+len(earlier.kept) == 0 && !current.isHandOver {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, minHandOverAge+earlierTimeout)
 	defer cancel()
+	lookupContext, cancelLookups := context.WithTimeout(ctx, spentTimeout)
+	defer cancelLookups()
+	w.awaitAll(lookupContext, lookups)
 	w.awaitAll(ctx, awaited)
 	if current.isHandOver {
 		w.awaitAll(ctx, w.listFillers())
@@ -188,7 +257,7 @@ func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing 
 		return w.newBlockedError(earlier.kept[0], "is signed for a shop that has not submitted it")
 	}
 	for _, entry := range w.state.pending {
-		if entry.isCancelled && entry.Signed.Sequence >= w.state.getFirstUnspent() {
+		if entry.isCancelled && !w.state.isSpent(entry) && !w.state.isBehindWideGap(entry) {
 			return w.newBlockedError(entry, fmt.Sprintf("is not cancelled yet: %v", entry.lastFailure))
 		}
 	}
@@ -207,64 +276,6 @@ func (w *Wallet) awaitAll(ctx context.Context, channels []<-chan struct{}) {
 		select {
 		case <-done:
 		case <-ctx.Done():
-		}
-	}
-}
-
-// refreshSequence asks the gateways for the next sequence number if isSequenceOld is set. It fails
-// only if the wallet has never known that number, or if ctx ends.
-func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, err error) {
-	select {
-	case w.refreshSlot <- struct{}{}:
-		defer func() { <-w.refreshSlot }()
-	case <-ctx.Done():
-		return false, false, ctx.Err()
-	}
-	w.mutex.Lock()
-	isOld, isKnown := w.isSequenceOld && !w.isClosed, w.isSequenceKnown
-	w.mutex.Unlock()
-	if !isOld {
-		return true, false, nil
-	}
-	queryContext, cancel := ctx, func() {}
-	if isKnown {
-		queryContext, cancel = context.WithTimeout(ctx, accountTimeout)
-	}
-	defer cancel()
-	account, err := w.config.Client.GetAccount(queryContext, w.config.Key.GetAddress())
-	if err != nil && (!isKnown || ctx.Err() != nil || errors.Is(err, ErrWrongNetwork)) {
-		return false, false, err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if err == nil {
-		w.state.reportedCount, w.state.reportedBalance, w.state.cursor, w.isSequenceKnown = account.NextSequence, account.Balance, 0, true
-	}
-	w.isSequenceOld = err == nil && account == payment.Account{}
-	return err == nil, w.isSequenceOld, nil
-}
-
-// awaitAccount reports whether any gateway knows the wallet's account, now or after maxAccountAge.
-func (w *Wallet) awaitAccount(ctx context.Context) bool {
-	c := w.config.Client
-	ctx, cancel := context.WithTimeout(ctx, maxAccountAge+2*pollInterval)
-	defer cancel()
-	for {
-		roundContext, endRound := context.WithTimeout(ctx, maxAccountAge)
-		_, err := awaitFirstValue(queryGateways(roundContext, c, func(gateway string) (payment.Account, error) {
-			account, err := c.fetchAccount(roundContext, gateway, w.config.Key.GetAddress())
-			if err == nil && account == (payment.Account{}) {
-				err = errors.New("the account is empty")
-			}
-			return account, err
-		}))
-		if endRound(); err == nil {
-			return true
-		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return false
 		}
 	}
 }

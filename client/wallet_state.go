@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"voltra.dev/voltra/internal/walletlog"
@@ -16,8 +15,7 @@ type walletEntry struct {
 	// submissionCount counts submissions and hand-overs since the entry became pending.
 	// activeCount counts the submissions that are running.
 	submissionCount, activeCount int
-	conflictCount                uint64 // that of the state when the payment was signed
-	isFiller                     bool
+	conflictCount                uint64        // that of the state when the payment was signed
 	isCancelled                  bool          // its latest submission is a cancellation
 	lastFailure                  error         // of its latest submission
 	settled                      chan struct{} // closed when the entry stops being pending
@@ -32,17 +30,19 @@ type walletState struct {
 	// sales holds the latest payment of each request with a reference, until it is settled and moves to the index on disk.
 	sales map[walletlog.SaleKey]*walletEntry
 
-	// Coins below spentCount are spent, by a verified outcome. Gateways claim the same of the coins
-	// below reportedCount and conflictCount, so those two are not stored and can decrease.
-	spentCount, reportedCount, conflictCount uint64
-	// reportedBalance is the claim that came with reportedCount, or math.MaxUint64.
-	reportedBalance uint64
+	// Coins below spentCount are spent, by a verified final payment. The other counts have no proof and can decrease.
+	spentCount       uint64
+	conflictCount    uint64 // follows a payment whose refusal was verified before its expiry
+	confirmedCount   uint64 // from the latest confirmed account answer of this process
+	reportedCount    uint64 // from the same answer, or from the file; a signed payment raises it to getFirstUnspent
+	unconfirmedCount uint64 // from a later answer of one gateway; it selects no coin
+	disputedCount    uint64 // follows an expired payment that one gateway reports as a conflict; it causes an account query
 	// cursor is a sequence number below which every unspent coin has a pending payment.
 	cursor uint64
 }
 
 func newWalletState(content walletlog.Content) *walletState {
-	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedBalance: math.MaxUint64}
+	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedCount: content.ReportedCount}
 	for _, record := range content.Records {
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
@@ -83,6 +83,27 @@ func (s *walletState) getFirstUnspent() uint64 {
 	return max(s.spentCount, s.reportedCount, s.conflictCount)
 }
 
+// isSpent reports whether the coin of a pending payment counts as spent, so that it needs no cancellation.
+// One gateway's claim suffices only if the payment has expired.
+func (s *walletState) isSpent(entry *walletEntry) bool {
+	return s.isConfirmedSpent(entry) || s.isClaimedSpent(entry) && isExpired(entry.Signed.ExpiresAt)
+}
+
+func (s *walletState) isConfirmedSpent(entry *walletEntry) bool {
+	return entry.Signed.Sequence < max(s.spentCount, s.confirmedCount, s.conflictCount)
+}
+
+func (s *walletState) isClaimedSpent(entry *walletEntry) bool {
+	return entry.Signed.Sequence < max(s.getFirstUnspent(), s.unconfirmedCount)
+}
+
+// isBehindWideGap reports whether too many free coins precede a payment to fill them. It then blocks no
+// purchase and cannot become final. It expires, unless later purchases narrow the gap.
+func (s *walletState) isBehindWideGap(entry *walletEntry) bool {
+	free := s.findFreeSequence()
+	return entry.Signed.Sequence > free && entry.Signed.Sequence-free > uint64(len(s.pending)+maxFillerCount)
+}
+
 // findFreeSequence returns the lowest unspent sequence number without a pending payment.
 func (s *walletState) findFreeSequence() uint64 {
 	s.cursor = max(s.cursor, s.getFirstUnspent())
@@ -100,7 +121,7 @@ func (s *walletState) listPending() []*walletEntry {
 
 // extractSettled removes the sales that belong in the index, and returns them and the rest of the state.
 func (s *walletState) extractSettled() (content walletlog.Content, settled []walletlog.Record) {
-	content.SpentCount = s.spentCount
+	content.SpentCount, content.ReportedCount = s.spentCount, s.getFirstUnspent()
 	for key, entry := range s.sales {
 		if entry.State != walletlog.StatePending {
 			settled = append(settled, entry.Record)

@@ -22,14 +22,14 @@ type startedSubmission struct {
 	isNew, isCancellation bool
 }
 
-// beginSubmission requires the mutex, and a wallet that is not closed.
+// beginSubmission requires the mutex, and a wallet that is not closed. It continues a cancellation by the payer.
 func (w *Wallet) beginSubmission(entry *walletEntry) startedSubmission {
 	w.submissions.Add(1)
 	entry.submissionCount++
 	entry.activeCount++
 	delete(w.idle, entry)
-	entry.isCancelled = false
-	return startedSubmission{entry: entry, record: entry.Record}
+	entry.isCancelled = entry.IsCancelledByPayer
+	return startedSubmission{entry: entry, record: entry.Record, isCancellation: entry.isCancelled}
 }
 
 // beginCancellation is beginSubmission for the void of a pending payment.
@@ -63,9 +63,8 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 
 	entry, c := started.entry, w.config.Client
 	settlement := Settlement{Payment: entry.Signed, Result: Result{PaymentID: w.computeID(entry)}}
-	if record := &started.record; record.State == walletlog.StateFinal && record.IsVerified {
-		// Validators forget a payment long before the wallet does.
-		settlement.Result.Status, settlement.Result.Epoch, settlement.Result.Evidence = payment.StatusFinal, record.Epoch, EvidenceWallet
+	if recorded, isRecorded := w.getRecordedSettlement(&started.record); isRecorded {
+		settlement = recorded // Validators forget a payment long before the wallet does.
 	} else if err := w.log.Sync(); err != nil { // The payment is durable before it leaves the process.
 		// The record can still have reached the disk, and the next process would then submit it.
 		settlement.Err = &OutcomeUnknownError{PaymentID: settlement.Result.PaymentID, Cause: err}
@@ -85,11 +84,30 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 	defer w.mutex.Unlock()
 	if entry.State == walletlog.StatePending {
 		w.settleEntry(entry, settlement.Result, settlement.Err)
-	} else if settlement.Result.Status != payment.StatusPending && !started.record.IsVerified {
+	} else if settlement.Result.Gateway != "" && !started.record.IsVerified {
 		w.settleSale(entry, settlement.Result)
+	} else if recorded, isRecorded := w.getRecordedSettlement(&entry.Record); isRecorded {
+		settlement = recorded // A concurrent submission has the outcome.
 	}
 	w.endSubmission(entry)
 	return settlement
+}
+
+// getRecordedSettlement returns false unless record holds an outcome whose evidence this client accepts.
+func (w *Wallet) getRecordedSettlement(record *walletlog.Record) (Settlement, bool) {
+	config := &w.config.Client.config
+	if record.State != walletlog.StateFinal && record.State != walletlog.StateRefused || !record.IsVerified && !config.TrustGateways {
+		return Settlement{}, false
+	}
+	result := Result{PaymentID: record.Signed.ComputeID(config.Network.GetID()), Status: payment.StatusFinal, Epoch: record.Epoch, Evidence: EvidenceWallet}
+	if !record.IsVerified {
+		result.Evidence = EvidenceTrust
+	}
+	var err error
+	if record.State == walletlog.StateRefused {
+		result.Status, result.Reason, err = payment.StatusRefused, record.Reason, &RefusedError{PaymentID: result.PaymentID, Reason: record.Reason}
+	}
+	return Settlement{Payment: record.Signed, Result: result, Err: err}, true
 }
 
 // recordOutcome ignores a failure of the log: the next process verifies the outcome again, and the
@@ -99,15 +117,32 @@ func (w *Wallet) recordOutcome(entry *walletEntry, result Result) {
 	if result.Status == payment.StatusFinal {
 		_ = w.recordState(entry, walletlog.StateFinal)
 	} else {
+		entry.Reason = w.inferReason(entry, result.Reason)
 		_ = w.recordState(entry, walletlog.StateRefused)
 	}
 }
 
+// inferReason replaces a gateway's unproven reason for a verified refusal. By R6, a refusal before the
+// expiry is a conflict, so the coin is spent. After the expiry, only the account can tell.
+func (w *Wallet) inferReason(entry *walletEntry, claimed payment.Reason) payment.Reason {
+	now := time.Now()
+	if gatewayTime, _ := w.config.Client.checks.getGatewayTime(); gatewayTime.After(now) {
+		now = gatewayTime
+	}
+	if claimed != payment.ReasonConflict {
+		now = now.Add(maxClockOffset)
+	}
+	if entry.Signed.ExpiresAt > uint64(now.Unix()) || w.state.isConfirmedSpent(entry) && claimed == payment.ReasonConflict {
+		return payment.ReasonConflict
+	}
+	return payment.ReasonExpired
+}
+
 // settleSale records the outcome of a payment that is not pending, if it is still the unverified payment of its request.
 func (w *Wallet) settleSale(entry *walletEntry, result Result) {
-	if current, _ := w.findSale(entry.getSaleKey()); current != nil && current.Signed == entry.Signed && !current.IsVerified {
+	if current, _ := w.findSale(entry.getSaleKey()); current != nil && current.Signed == entry.Signed && !current.IsVerified && current.State != walletlog.StatePending {
 		w.recordOutcome(current, result)
-		w.isSequenceOld = true
+		entry.State, w.isSequenceOld = current.State, true // Each read of the index returns another entry.
 	}
 }
 
@@ -118,50 +153,73 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 		return
 	}
 	w.isSequenceOld, entry.lastFailure = true, errors.Unwrap(err)
-	if errors.Is(err, errForgotten) && entry.HandedOverAtMillis != 0 && isExpired(entry.Signed.ExpiresAt) && entry.Signed.Sequence < w.state.getFirstUnspent() {
+	s, nextSequence := w.state, entry.Signed.Sequence+1
+	if errors.Is(err, errForgotten) && entry.HandedOverAtMillis != 0 && isExpired(entry.Signed.ExpiresAt) && s.isConfirmedSpent(entry) {
 		_ = w.recordState(entry, walletlog.StateDiscarded) // Otherwise a wallet that only signs would fill up.
 		return
 	}
-	// The reason has no evidence. If it is false, the next payment that is signed fails and resets conflictCount.
-	if result.Reason == payment.ReasonConflict {
-		w.state.conflictCount = max(w.state.conflictCount, entry.Signed.Sequence+1)
-	} else if entry.conflictCount == w.state.conflictCount {
-		w.state.conflictCount, w.state.cursor = 0, 0
+	isRefused := result.Status == payment.StatusRefused
+	if isRefused {
+		w.recordOutcome(entry, result)
 	}
-	if result.Status == payment.StatusRefused {
-		if w.recordOutcome(entry, result); !entry.isFiller {
-			w.fillGaps()
-		}
+	switch {
+	case isRefused && entry.Reason == payment.ReasonConflict:
+		s.conflictCount = max(s.conflictCount, nextSequence)
+		w.storeFirstUnspent()
+	case result.Reason == payment.ReasonConflict:
+		s.disputedCount = max(s.disputedCount, nextSequence)
+	case entry.conflictCount == s.conflictCount: // A wrong clock can have raised it.
+		s.conflictCount, s.cursor = 0, 0
+	}
+	// A filler with the same expiry would be refused again.
+	if isRefused && entry.IsFiller {
+		w.fillGaps(entry.Signed.ExpiresAt)
+	} else if isRefused {
+		w.fillGaps(0)
 	}
 }
 
 // fillGaps spends each free coin below an unexpired pending payment on a filler: a payment of one
-// minor unit to the account itself. Without it, that payment could not become final (R5). The caller
-// holds the mutex.
-func (w *Wallet) fillGaps() {
-	first, last, now := w.state.findFreeSequence(), uint64(0), uint64(time.Now().Unix())
+// minor unit to the account itself. Without it, that payment could not become final (R5). It ignores
+// payments that expire by the Unix time cutoff. The caller holds the mutex.
+func (w *Wallet) fillGaps(cutoff uint64) {
+	cutoff = max(cutoff, uint64(time.Now().Unix()))
+	var last, expiresAt uint64
 	for sequence, entry := range w.state.pending {
-		if !entry.isFiller && entry.Signed.ExpiresAt > now {
-			last = max(last, sequence)
+		if !entry.IsFiller && entry.Signed.ExpiresAt > cutoff && !w.state.isBehindWideGap(entry) {
+			last, expiresAt = max(last, sequence), max(expiresAt, entry.Signed.ExpiresAt)
 		}
 	}
-	if w.isClosed || last < first || last-first > uint64(len(w.state.pending)+maxFillerCount) {
-		return
-	}
-	for w.state.findFreeSequence() < last {
-		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1}, false)
+	for !w.isClosed && w.state.findFreeSequence() < last {
+		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1, ExpiresAt: expiresAt}, walletlog.Record{IsFiller: true})
 		if err != nil {
 			return // The next Send reports the same error.
 		}
-		started.entry.isFiller = true
 		go w.runSubmission(w.lifetime, started)
+	}
+}
+
+// resumeFillers drops the idle fillers whose coins are spent, submits the others, and adds missing ones. It requires the mutex.
+func (w *Wallet) resumeFillers() {
+	for entry := range w.idle {
+		switch {
+		case !entry.IsFiller || w.isClosed:
+		case w.state.isConfirmedSpent(entry):
+			_ = w.recordState(entry, walletlog.StateDiscarded) // The next Sync reports the failure.
+		default:
+			go w.runSubmission(w.lifetime, w.beginSubmission(entry))
+		}
+	}
+	// Pending payments lie above the first free coin only if they outnumber the unspent coins below it.
+	if s := w.state; uint64(len(s.pending)) > s.findFreeSequence()-s.getFirstUnspent() {
+		w.fillGaps(0)
 	}
 }
 
 // listFillers returns a channel for each running filler, which closes at its outcome. It requires the mutex.
 func (w *Wallet) listFillers() (settlements []<-chan struct{}) {
 	for _, entry := range w.state.pending {
-		if entry.isFiller && entry.activeCount > 0 {
+		if entry.IsFiller && entry.activeCount > 0 && !w.state.isSpent(entry) {
 			settlements = append(settlements, entry.settled)
 		}
 	}
@@ -186,7 +244,7 @@ func (w *Wallet) startBackgroundSubmission(started startedSubmission, delay, tim
 		}
 		w.mutex.Unlock()
 		close(done)
-		if w.config.OnSettle != nil && !started.entry.isFiller && settlement.Result.Status != payment.StatusPending {
+		if w.config.OnSettle != nil && !started.entry.IsFiller && settlement.Result.Status != payment.StatusPending {
 			w.config.OnSettle(settlement)
 		}
 	})

@@ -154,9 +154,9 @@ func newPaymentSignCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sign [REQUEST_URI] --key FILE",
 		Short: "Sign and record a payment, and print it for the shop to submit",
-		Long: "Sign and record a payment, and print it for the shop to submit. Commands less than 5 s apart sign\n" +
-			"a series of payments, which become final in that order. Any other purchase first cancels the\n" +
-			"payments that no shop has submitted, unless it has --keep-signed.",
+		Long: "Sign and record a payment, and print it for the shop to submit. Earlier payments that no shop has\n" +
+			"submitted are cancelled first. With --keep-signed or without a connection they are kept, and the\n" +
+			"series becomes final in order.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runPayer(command, arguments, func(session clientSession, wallet *client.Wallet, request payment.Request) error {

@@ -2,12 +2,13 @@ package walletlog
 
 // The index is a bbolt database beside the log. It holds the settled payments that have left the log.
 //
-//	sales:    payee 32 | amount u64 | reference 16 -> record, as in the log
+//	sales:    payee 32 | amount u64 | reference 16 -> see sale_list.go
 //	expiries: expires_at u64 | key in sales        -> empty
-//	meta:     "owner" -> network_id 32 | payer 32; the bucket's sequence is the generation
+//	meta:     "owner" -> network_id 32 | payer 32, "source" -> see encodeSource; the bucket's sequence is the generation
 //
 // The generation counts the updates. The log names the generation that holds what it dropped, so a
-// missing or older index is an error and not an empty one.
+// missing or older index is an error and not an empty one. A newer index is valid only beside
+// its source, which a crash before the rewrite of the log leaves.
 
 import (
 	"bytes"
@@ -32,6 +33,8 @@ const IndexSuffix = ".index"
 const maxPruneFactor = 2
 
 var salesBucket, expiriesBucket, metaBucket, ownerKey = []byte("sales"), []byte("expiries"), []byte("meta"), []byte("owner")
+
+var sourceKey = []byte("source")
 
 // SaleKey identifies the request of a payment.
 type SaleKey struct {
@@ -59,6 +62,7 @@ type saleIndex struct {
 	account    owner
 	database   *bbolt.DB
 	generation uint64
+	source     []byte // as of openFile; nil in version 2
 }
 
 // runGuarded names the file in the error of operation. bbolt reports a damaged page with a panic or a memory fault.
@@ -66,7 +70,7 @@ func (x *saleIndex) runGuarded(operation func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if failure := recover(); failure != nil {
-			err = fmt.Errorf("the file is corrupt: %v", failure)
+			err = fmt.Errorf("%w (%v)", errCorruptIndex, failure)
 		}
 		if err != nil {
 			err = fmt.Errorf("index %s: %w", x.path, err)
@@ -80,8 +84,8 @@ func openDatabase(path string) (*bbolt.DB, error) {
 	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
 }
 
-// openFile opens the file if it exists, and checks that it has at least minGeneration.
-func (x *saleIndex) openFile(minGeneration uint64) error {
+// openFile opens the file if it exists, and checks that it belongs to log.
+func (x *saleIndex) openFile(log *decodedLog) error {
 	return x.runGuarded(func() (err error) {
 		if _, err = os.Stat(x.path); err == nil {
 			if x.database, err = openDatabase(x.path); err == nil {
@@ -90,10 +94,17 @@ func (x *saleIndex) openFile(minGeneration uint64) error {
 		} else if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
-		if err == nil && x.generation < minGeneration {
-			err = fmt.Errorf("the file is missing or older than the wallet file (generation %d, expected %d); copy both files together", x.generation, minGeneration)
+		switch isVersion2 := x.database != nil && x.source == nil; {
+		case err != nil:
+			return err
+		case x.generation < log.indexGeneration:
+			return fmt.Errorf("the file is missing or older than the wallet file (generation %d, expected %d); copy both files together", x.generation, log.indexGeneration)
+		case x.generation > log.indexGeneration && (isVersion2 && len(log.Records) < version2RewriteCount || !isVersion2 && !log.extendsSource(x.source)):
+			return fmt.Errorf("the wallet file is missing or older than this file (generation %d, expected %d); %s", log.indexGeneration, x.generation, recoveryAdvice)
+		case isVersion2:
+			return x.migrateFile(encodeSource(log.indexGeneration, log.encodedRecords))
 		}
-		return err
+		return nil
 	})
 }
 
@@ -102,12 +113,12 @@ func (x *saleIndex) loadMeta(transaction *bbolt.Tx) error {
 	if meta == nil || len(meta.Get(ownerKey)) != len(x.account.encode()) {
 		return errors.New("the file is not the index of a wallet")
 	}
-	x.generation = meta.Sequence()
+	x.generation, x.source = meta.Sequence(), bytes.Clone(meta.Get(sourceKey))
 	return x.account.checkEncoded(meta.Get(ownerKey))
 }
 
 // createFile publishes the file by a rename, so that a crash cannot leave it without its buckets.
-func (x *saleIndex) createFile() error {
+func (x *saleIndex) createFile(source []byte, addContent func(*bbolt.DB) error) error {
 	temporaryPath := x.path + ".tmp"
 	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -116,32 +127,27 @@ func (x *saleIndex) createFile() error {
 	if err != nil {
 		return err
 	}
+	defer func() { _ = database.Close() }() // addContent can panic.
 	err = database.Update(func(transaction *bbolt.Tx) error {
 		for _, name := range [][]byte{salesBucket, expiriesBucket, metaBucket} {
 			if _, err := transaction.CreateBucket(name); err != nil {
 				return err
 			}
 		}
-		return transaction.Bucket(metaBucket).Put(ownerKey, x.account.encode())
+		meta := transaction.Bucket(metaBucket)
+		return errors.Join(meta.Put(ownerKey, x.account.encode()), meta.Put(sourceKey, source), meta.SetSequence(x.generation),
+			writeNode(transaction.Bucket(salesBucket), saleNode{key: headKey, nextKey: headKey}))
 	})
-	if err = errors.Join(err, database.Close()); err == nil {
+	if err == nil {
+		err = addContent(database)
+	}
+	if err = errors.Join(err, database.Close(), x.closeFile()); err == nil {
 		err = os.Rename(temporaryPath, x.path)
 	}
 	if err == nil {
 		x.database, err = openDatabase(x.path)
 	}
 	return err
-}
-
-func readSale(sales *bbolt.Bucket, key SaleKey) (record Record, isFound bool, err error) {
-	block := sales.Get(key.encode())
-	if block == nil {
-		return Record{}, false, nil
-	}
-	if len(block) != recordSize || !hasValidCRC(block) {
-		return Record{}, false, fmt.Errorf("the record of reference %s is corrupt", key.Reference)
-	}
-	return decodeRecord(block), true, nil
 }
 
 func (x *saleIndex) findSale(key SaleKey) (record Record, isFound bool, err error) {
@@ -158,13 +164,13 @@ func (x *saleIndex) findSale(key SaleKey) (record Record, isFound bool, err erro
 }
 
 // addSales durably stores records, and deletes some that expired before the Unix time cutoff.
-func (x *saleIndex) addSales(records []Record, cutoff uint64) error {
+func (x *saleIndex) addSales(records []Record, cutoff uint64, source []byte) error {
 	if len(records) == 0 {
 		return nil
 	}
 	return x.runGuarded(func() error {
 		if x.database == nil {
-			if err := x.createFile(); err != nil {
+			if err := x.createFile(source, func(*bbolt.DB) error { return nil }); err != nil {
 				return err
 			}
 		}
@@ -179,18 +185,9 @@ func (x *saleIndex) addSales(records []Record, cutoff uint64) error {
 				return err
 			}
 			x.generation, err = transaction.Bucket(metaBucket).NextSequence()
-			return err
+			return errors.Join(err, transaction.Bucket(metaBucket).Put(sourceKey, source))
 		})
 	})
-}
-
-func writeSale(sales, expiries *bbolt.Bucket, record *Record) error {
-	key := GetSaleKey(&record.Signed.Payment)
-	previous, isReplaced, err := readSale(sales, key)
-	if isReplaced {
-		err = expiries.Delete(encodeExpiryKey(&previous))
-	}
-	return errors.Join(err, sales.Put(key.encode(), appendRecord(nil, record)), expiries.Put(encodeExpiryKey(record), nil))
 }
 
 func pruneSales(sales, expiries *bbolt.Bucket, cutoff uint64, maxCount int) error {
@@ -199,8 +196,9 @@ func pruneSales(sales, expiries *bbolt.Bucket, cutoff uint64, maxCount int) erro
 	for key, _ := cursor.First(); key != nil && len(expiredKeys) < maxCount && binary.BigEndian.Uint64(key) < cutoff; key, _ = cursor.Next() {
 		expiredKeys = append(expiredKeys, bytes.Clone(key))
 	}
+	slices.SortFunc(expiredKeys, func(left, right []byte) int { return bytes.Compare(right[8:], left[8:]) })
 	for _, key := range expiredKeys {
-		if err := errors.Join(sales.Delete(key[8:]), expiries.Delete(key)); err != nil {
+		if err := deleteSale(sales, expiries, key); err != nil {
 			return err
 		}
 	}

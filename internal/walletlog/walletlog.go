@@ -5,6 +5,7 @@ package walletlog
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"sync"
@@ -18,6 +19,8 @@ import (
 
 // ErrLocked means that another Log has the file open.
 var ErrLocked = errors.New("wallet is in use by another process")
+
+const recoveryAdvice = "restore a current copy of the wallet's files, or use a new wallet file, which can pay the same requests again"
 
 // State is what the wallet knows about a payment.
 type State uint8
@@ -39,6 +42,10 @@ type Record struct {
 	HandedOverAtMillis int64
 	// IsAbandoned means that the payment was declined or its cancellation was requested.
 	IsAbandoned bool
+	// IsCancelledByPayer means that the payer asked for the cancellation, so its request is not signed again.
+	IsCancelledByPayer bool
+	// IsFiller means that the wallet signed the payment only to spend a free coin.
+	IsFiller bool
 	// Epoch, Reason and IsVerified describe the outcome of a record with StateFinal or StateRefused.
 	Epoch      uint64
 	Reason     payment.Reason
@@ -49,7 +56,9 @@ type Record struct {
 type Content struct {
 	// SpentCount is a sequence number below which every coin is known to be spent.
 	SpentCount uint64
-	Records    []Record
+	// ReportedCount is a sequence number below which every coin is assumed to be spent. It can decrease.
+	ReportedCount uint64
+	Records       []Record
 }
 
 // Log is an open file. Sync is safe for concurrent use; the caller serializes the other methods.
@@ -60,16 +69,24 @@ type Log struct {
 	index   saleIndex
 	lock    *flock.Flock
 
-	appendedCount atomic.Uint64
+	appendedCount atomic.Uint64 // records in the file
 	failure       atomic.Pointer[error]
 
 	syncMutex   sync.Mutex // guards syncedCount and the replacement of file
 	syncedCount uint64
 	file        *os.File
+
+	headerMutex sync.Mutex // guards header and its writes
+	header      logHeader
 }
 
-// Open locks and reads the log at path, or creates it. It drops a torn tail, and migrates version 1.
+// Open locks and reads the log at path, or creates it. It drops a torn tail, and migrates versions 1 and 2.
 func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, Content, error) {
+	resolvedPath, err := resolvePath(path)
+	if err != nil {
+		return nil, Content{}, fmt.Errorf("wallet %s: %w", path, err)
+	}
+	path = resolvedPath
 	// The lock has its own file, because Rewrite replaces the log.
 	account := owner{network, payer}
 	l := &Log{path: path, account: account, index: saleIndex{path: path + IndexSuffix, account: account}, lock: flock.New(path + ".lock")}
@@ -80,36 +97,54 @@ func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, 
 	}
 	content, err := l.loadContent()
 	if err != nil {
+		if l.file != nil {
+			err = errors.Join(err, closeFile(l.file))
+		}
 		return nil, Content{}, errors.Join(fmt.Errorf("wallet %s: %w", path, err), l.index.closeFile(), l.lock.Unlock())
 	}
 	return l, content, nil
 }
 
+func (l *Log) openFile() (err error) {
+	file, err := os.OpenFile(l.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	l.file = file
+	return lockFile(file)
+}
+
+func (l *Log) readContent() (decodedLog, error) {
+	info, err := l.file.Stat()
+	if err != nil {
+		return decodedLog{}, err
+	}
+	encoded, err := io.ReadAll(io.NewSectionReader(l.file, 0, info.Size()))
+	if err != nil {
+		return decodedLog{}, err
+	}
+	return decodeLog(encoded, l.account)
+}
+
 func (l *Log) loadContent() (Content, error) {
 	var decoded decodedLog
-	encoded, err := os.ReadFile(l.path)
-	isNew := errors.Is(err, fs.ErrNotExist)
+	err := l.openFile()
 	if err == nil {
-		decoded, err = decodeLog(encoded, l.account)
+		decoded, err = l.readContent()
 	}
-	if err == nil || isNew {
-		err = l.index.openFile(decoded.indexGeneration)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = l.index.openFile(&decoded)
 	}
 	if err != nil {
 		return Content{}, err
 	}
-	content := decoded.Content
-	if isNew || decoded.isVersion1 {
-		return content, l.Rewrite(content, nil, 0)
+	if decoded.version < currentVersion {
+		return decoded.Content, l.replaceFile(decoded.Content)
 	}
-	if l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
-		return Content{}, err
-	}
+	l.header = decoded.logHeader
+	l.appendedCount.Store(uint64(len(decoded.Records)))
 	// A process that was killed can have left records that are readable but not durable.
-	if err = errors.Join(os.Truncate(l.path, int64(headerSize+recordSize*len(content.Records))), l.file.Sync()); err != nil {
-		return Content{}, errors.Join(err, l.file.Close())
-	}
-	return content, nil
+	return decoded.Content, errors.Join(l.file.Truncate(l.getFileSize()), l.syncFile())
 }
 
 // FindSale returns the record that Rewrite has moved to the index for key.
@@ -134,8 +169,28 @@ func (l *Log) Append(record *Record) error {
 	if err := l.recordFailure(nil); err != nil {
 		return err
 	}
-	_, err := l.file.Write(appendRecord(make([]byte, 0, recordSize), record))
-	l.appendedCount.Add(1)
+	_, err := l.file.WriteAt(appendRecord(make([]byte, 0, recordSize), record), l.getFileSize())
+	if err == nil {
+		l.appendedCount.Add(1)
+	}
+	return l.recordFailure(err)
+}
+
+func (l *Log) getFileSize() int64 { return int64(headerSize + recordSize*int(l.appendedCount.Load())) }
+
+// SetReportedCount writes Content.ReportedCount, which is durable with the next record or after Close.
+func (l *Log) SetReportedCount(count uint64) error {
+	return l.updateHeader(&l.header.reportedCount, count)
+}
+
+func (l *Log) updateHeader(field *uint64, value uint64) error {
+	l.headerMutex.Lock()
+	defer l.headerMutex.Unlock()
+	if err := l.recordFailure(nil); err != nil || *field == value {
+		return err
+	}
+	*field = value
+	_, err := l.file.WriteAt(encodeHeader(l.account, l.header), 0)
 	return l.recordFailure(err)
 }
 
@@ -147,37 +202,55 @@ func (l *Log) Sync() error {
 	if l.syncedCount >= requiredCount {
 		return l.recordFailure(nil)
 	}
+	return l.syncFile()
+}
+
+func (l *Log) syncFile() error {
 	l.syncedCount = l.appendedCount.Load()
-	return l.recordFailure(l.file.Sync())
+	if err := l.recordFailure(errors.Join(l.file.Sync(), l.checkPath())); err != nil {
+		return err
+	}
+	return l.updateHeader(&l.header.syncedCount, l.syncedCount)
 }
 
 // Rewrite atomically and durably replaces the content of the log. It first adds sales to the index,
 // which can then drop the sales that expired before the Unix time cutoff.
 func (l *Log) Rewrite(content Content, sales []Record, cutoff uint64) error {
-	if err := l.recordFailure(nil); err != nil {
-		return err
-	}
-	if err := l.recordFailure(l.index.addSales(sales, cutoff)); err != nil {
-		return err
-	}
-	encoded := encodeLog(l.account, content, l.index.generation)
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	var err error
-	if l.file != nil {
-		err = l.file.Close()
+	if err := l.syncFile(); err != nil { // The source of the index must survive a power loss.
+		return err
+	}
+	source, err := l.readContent()
+	if err == nil {
+		err = l.index.addSales(sales, cutoff, encodeSource(source.indexGeneration, source.encodedRecords))
 	}
 	if err == nil {
-		err = atomicfile.Replace(l.path, 0o600, encoded)
+		err = l.replaceFile(content)
 	}
-	if err == nil {
-		l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
-	}
-	l.syncedCount = l.appendedCount.Load()
 	return l.recordFailure(err)
 }
 
-// Close syncs the log and releases the lock.
+func (l *Log) replaceFile(content Content) error {
+	l.syncedCount = uint64(len(content.Records))
+	l.appendedCount.Store(l.syncedCount)
+	l.header = logHeader{content.SpentCount, l.index.generation, content.ReportedCount, l.syncedCount}
+	encoded := encodeHeader(l.account, l.header)
+	for index := range content.Records {
+		encoded = appendRecord(encoded, &content.Records[index])
+	}
+	if l.file != nil {
+		if err := closeFile(l.file); err != nil {
+			return err
+		}
+	}
+	if err := atomicfile.Replace(l.path, 0o600, encoded); err != nil {
+		return err
+	}
+	return l.openFile()
+}
+
+// Close syncs the records and then the header, and releases the lock.
 func (l *Log) Close() error {
-	return errors.Join(l.Sync(), l.file.Close(), l.index.closeFile(), l.lock.Unlock())
+	return errors.Join(l.Sync(), l.file.Sync(), closeFile(l.file), l.index.closeFile(), l.lock.Unlock())
 }

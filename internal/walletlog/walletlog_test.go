@@ -36,6 +36,7 @@ func writeExample(t testing.TB, path string) []byte {
 func TestOpenDropsTornTail(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
 	encoded := writeExample(t, path)
+	copy(encoded, encodeHeader(owner{network, payer}, logHeader{spentCount: 5})) // No record is synced.
 	for size := headerSize; size <= len(encoded); size += 43 {
 		require.NoError(t, os.WriteFile(path, encoded[:size], 0o600))
 		expected := slices.Clone(records[:(size-headerSize)/recordSize])

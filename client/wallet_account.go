@@ -1,0 +1,135 @@
+package client
+
+// An account answer has no proof. The wallet moves to another coin than its own records imply only
+// on a confirmed answer, and each confirmed answer replaces the previous one.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// accountTimeout limits an account query if the wallet can continue without the answer.
+	accountTimeout = 2 * time.Second
+	// maxAccountAge is the time after which every gateway reflects a final payment.
+	maxAccountAge = time.Second
+)
+
+// refreshSequence asks the gateways for the next sequence number if isSequenceOld is set. Without
+// a connection it fails only if the wallet has never known that number, or if ctx ends.
+func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, err error) {
+	select {
+	case w.refreshSlot <- struct{}{}:
+		defer func() { <-w.refreshSlot }()
+	case <-ctx.Done():
+		return false, false, ctx.Err()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isSequenceOld || w.isClosed {
+		return !w.isOffline, false, nil
+	}
+	w.isSequenceOld = false // An outcome during the query sets it again.
+	answer, err := w.fetchCurrentAccount(ctx)
+	failure, hasStatus := errors.AsType[*statusError](err)
+	w.isOffline = err != nil && (!hasStatus || failure.Code == "") // A proxy's error has no code.
+	if err != nil && w.isSequenceKnown && ctx.Err() == nil && !errors.Is(err, ErrWrongNetwork) {
+		return !w.isOffline, false, nil
+	}
+	if err == nil {
+		err = w.adoptAccount(answer)
+	}
+	isEmpty = err == nil && answer.Account == payment.Account{} && w.state.spentCount == 0
+	w.isSequenceOld = w.isSequenceOld || err != nil || isEmpty
+	return err == nil, isEmpty, err
+}
+
+// fetchCurrentAccount repeats the query after maxAccountAge if the answer lacks a coin that can have
+// been spent within that time. It releases the mutex while it waits.
+func (w *Wallet) fetchCurrentAccount(ctx context.Context) (accountAnswer, error) {
+	s := w.state
+	query := accountQuery{address: w.config.Key.GetAddress(), ignoresBalance: true}
+	if len(s.pending) == 0 && s.getFirstUnspent() == s.spentCount {
+		query.expectedSequence = s.spentCount
+	}
+	knownCount, claimedCount := max(s.spentCount, s.conflictCount), max(s.reportedCount, s.disputedCount)
+	s.disputedCount = 0
+	timeout := w.config.Client.config.Timeout
+	if w.isSequenceKnown {
+		timeout = accountTimeout
+	}
+	w.mutex.Unlock()
+	defer w.mutex.Lock()
+	for isRetry := false; ; isRetry = true {
+		retryTime := time.Now().Add(maxAccountAge)
+		queryContext, cancel := context.WithTimeout(ctx, timeout)
+		answer, err := w.config.Client.queryAccount(queryContext, query)
+		if cancel(); err != nil || isRetry || max(answer.NextSequence, knownCount) >= claimedCount {
+			return answer, err
+		}
+		select {
+		case <-time.After(time.Until(retryTime)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// adoptAccount requires the mutex.
+func (w *Wallet) adoptAccount(answer accountAnswer) error {
+	if w.isClosed {
+		return ErrWalletClosed
+	}
+	s, expectedSequence := w.state, w.state.findFreeSequence()
+	switch {
+	case answer.isConfirmed:
+		s.confirmedCount = answer.NextSequence
+	case !w.isSequenceKnown:
+	case answer.NextSequence > expectedSequence:
+		return fmt.Errorf("one gateway reports next_sequence %d, the wallet file implies %d, and no second gateway confirms it; repeat when another is reachable, or list only that gateway",
+			answer.NextSequence, expectedSequence)
+	default:
+		s.unconfirmedCount = answer.NextSequence
+		return nil
+	}
+	s.reportedCount, s.unconfirmedCount, s.cursor, w.isSequenceKnown = answer.NextSequence, 0, 0, true
+	// One gateway's answer must not move the stored count beyond the wallet's own payments.
+	if answer.NextSequence <= expectedSequence || answer.isConfirmed && len(w.config.Client.config.Gateways) > 1 {
+		w.storeFirstUnspent()
+	}
+	return nil
+}
+
+// storeFirstUnspent keeps the present assumption for a purchase without a connection. It requires the mutex.
+func (w *Wallet) storeFirstUnspent() {
+	w.state.reportedCount = w.state.getFirstUnspent()
+	_ = w.log.SetReportedCount(w.state.reportedCount) // The next record or Sync reports the failure.
+}
+
+// awaitAccount reports whether any gateway knows the wallet's account, now or after maxAccountAge.
+func (w *Wallet) awaitAccount(ctx context.Context) bool {
+	c := w.config.Client
+	ctx, cancel := context.WithTimeout(ctx, maxAccountAge+2*pollInterval)
+	defer cancel()
+	for {
+		roundContext, endRound := context.WithTimeout(ctx, maxAccountAge)
+		_, err := awaitFirstValue(queryGateways(roundContext, c, func(gateway string) (payment.Account, error) {
+			account, err := c.fetchAccount(roundContext, gateway, w.config.Key.GetAddress())
+			if err == nil && account == (payment.Account{}) {
+				err = errors.New("the account is empty")
+			}
+			return account, err
+		}))
+		if endRound(); err == nil {
+			return true
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package client
+
+// A charge needs the payer's present intent.
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
+)
+
+func serveBadGateway(writer http.ResponseWriter, _ *http.Request) {
+	writer.WriteHeader(http.StatusBadGateway)
+}
+
+// switchableGateway is a gateway whose behavior a test can replace.
+type switchableGateway struct {
+	handler atomic.Pointer[http.HandlerFunc]
+}
+
+func newSwitchableGateway(handler http.HandlerFunc) *switchableGateway {
+	gateway := &switchableGateway{}
+	gateway.setHandler(handler)
+	return gateway
+}
+
+func (g *switchableGateway) setHandler(handler http.HandlerFunc) { g.handler.Store(&handler) }
+
+func (g *switchableGateway) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	(*g.handler.Load())(writer, request)
+}
+
+func (f *fakeNetwork) cancelAsShop(signed payment.Signed) {
+	f.applyVoid(new(requireValue(payment.NewKey(genesis.DeriveTestWalletSeed(1)).SignVoid(f.GetID(), &signed))))
+}
+
+func requireSign(t *testing.T, wallet *Wallet, request payment.Request, expectedSequence uint64) payment.Signed {
+	t.Helper()
+	signed, err := wallet.Sign(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, expectedSequence, signed.Sequence, "sequence number")
+	return signed
+}
+
+func TestWaitingSendReturnsTheCancellation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		gateway := newSwitchableGateway(f.serveQueriesOnly(serveBadGateway))
+		wallet := f.openWallet(t, getWalletPath(t), gateway.serveRequest)
+		signed := requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
+		time.AfterFunc(2*time.Second, func() {
+			f.cancelAsShop(signed)
+			gateway.setHandler(f.serveHonestly)
+		})
+		requireSend(t, wallet, newRequest(350, 1), "refused", 0)
+		f.requireDebit(t, 0)
+		requireSend(t, wallet, newRequest(350, 1), "final", 1) // This call follows the refusal.
+	})
+}
+
+func TestConcurrentSendsOfOneRequestShareItsRefusal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		var group sync.WaitGroup
+		for range 4 {
+			group.Go(func() { requireSend(t, wallet, newRequest(unfundedAmount, 1), "refused", 0) })
+		}
+		group.Wait()
+	})
+}
+
+func TestSendReplacesAPaymentThatExpiredBeforeTheCall(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSign(t, wallet, newRequest(350, 1), 0)
+		time.Sleep(2 * DefaultLifetime)
+		requireSend(t, wallet, newRequest(350, 1), "final", 0)
+		f.requireDebit(t, 350)
+	})
+}
+
+func TestCancelledRequestIsNeverSignedAgain(t *testing.T) {
+	for _, outcome := range []string{"refused", "unknown"} {
+		t.Run(outcome, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				path, handler := getWalletPath(t), f.serveHonestly
+				if outcome == "unknown" {
+					handler = f.serveQueriesOnly(serveBadGateway)
+				}
+				wallet := f.openWallet(t, path, handler)
+				signed := requireSign(t, wallet, newRequest(350, 1), 0)
+				requireOutcome(t, requireValue(wallet.Cancel(t.Context(), signed.ComputeID(f.GetID())))[0].Err, outcome)
+				for round := range byte(2) {
+					require.NoError(t, wallet.Close())
+					wallet = f.openWallet(t, path, f.serveHonestly)
+					requireSend(t, wallet, newRequest(350, 1), "refused", 0)
+					_, err := wallet.Sign(t.Context(), newRequest(350, 1))
+					requireOutcome(t, err, "refused")
+					wallet.rewriteThreshold = 0 // The next record moves the sale to the index.
+					requireSend(t, wallet, newRequest(1, 2+round), "final", 1+uint64(round))
+				}
+				f.requireDebit(t, 2)
+			})
+		})
+	}
+}
+
+func TestSignOfARefusedRequestCancelsLaterPayments(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		wallet.config.KeepSigned = true
+		refused, abandoned := requireSign(t, wallet, newRequest(350, 1), 0), requireSign(t, wallet, newRequest(50, 2), 1)
+		wallet.config.KeepSigned = false
+		f.cancelAsShop(refused)
+		time.Sleep(8 * time.Second)
+		requireSubmit(t, wallet.config.Client, requireSign(t, wallet, newRequest(350, 1), 2), "final")
+		requireSubmit(t, wallet.config.Client, abandoned, "refused")
+	})
+}
+
+func TestCancelledContextSignsNothing(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		for reference := range byte(32) {
+			_, _, err := wallet.Send(ctx, newRequest(1, 2+reference))
+			require.ErrorIs(t, err, context.Canceled)
+		}
+		require.Empty(t, wallet.ListPending())
+	})
+}
+
+// checkAbandonedSale signs a sale that no shop submits, and at once another one, with getHandler's result as the gateway.
+func checkAbandonedSale(t *testing.T, getHandler func(*fakeNetwork) http.HandlerFunc) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		gateway := newSwitchableGateway(f.serveHonestly)
+		wallet, till := f.openWallet(t, getWalletPath(t), gateway.serveRequest), f.newClient(t, f.serveHonestly)
+		abandoned := requireSign(t, wallet, newRequest(8000, 1), 0)
+		gateway.setHandler(getHandler(f))
+		signed := requireSign(t, wallet, newRequest(350, 2), 1)
+		requireSubmit(t, till, abandoned, "refused")
+		requireSubmit(t, till, signed, "final")
+	})
+}
+
+func TestSignCancelsAnAbandonedSale(t *testing.T) {
+	checkAbandonedSale(t, func(f *fakeNetwork) http.HandlerFunc { return f.serveHonestly })
+}
+
+func TestSignCancelsAnAbandonedSaleWhileAccountQueriesAreRejected(t *testing.T) {
+	checkAbandonedSale(t, func(f *fakeNetwork) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if strings.Contains(request.URL.Path, "accounts") {
+				writeJSON(writer, http.StatusTooManyRequests, payment.Problem{Code: "rate_limited"})
+			} else {
+				f.serveHonestly(writer, request)
+			}
+		}
+	})
+}
+
+func TestOfflineSignCancelsAnAbandonedSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB10", "outcome is final .*expected refused") {
+		return
+	}
+	checkAbandonedSale(t, func(*fakeNetwork) http.HandlerFunc { return serveBadGateway })
+}

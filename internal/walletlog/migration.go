@@ -1,0 +1,80 @@
+package walletlog
+
+import (
+	"bytes"
+
+	"go.etcd.io/bbolt"
+
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// version2RewriteCount is the fewest records that a log of version 2 had when its index was updated.
+	version2RewriteCount = 1 << 12
+	// migrationBatchSize limits the sales of one transaction, and so the memory of a migration.
+	migrationBatchSize = 1 << 14
+)
+
+// upgradeContent derives ReportedCount and IsFiller, which versions 1 and 2 lack.
+func upgradeContent(content *Content, version int) {
+	isPending := map[payment.Signed]bool{}
+	for index := range content.Records {
+		record := &content.Records[index]
+		signed := record.Signed
+		record.IsFiller = version == 2 && record.HandedOverAtMillis == 0 && GetSaleKey(&signed.Payment) == SaleKey{Payee: signed.Payer, Amount: 1}
+		switch isPending[signed] = record.State == StatePending; {
+		case record.State == StatePending:
+			content.ReportedCount = max(content.ReportedCount, signed.Sequence)
+		case record.State == StateDeclined || record.Reason == payment.ReasonExpired:
+			content.ReportedCount = min(content.ReportedCount, signed.Sequence)
+		case record.State == StateDiscarded || record.Reason == payment.ReasonConflict:
+			content.ReportedCount = max(content.ReportedCount, signed.Sequence+1)
+		}
+	}
+	hasPending := map[uint64]bool{}
+	for signed := range isPending {
+		if isPending[signed] { // Each lower coin is spent or has a pending payment too.
+			content.ReportedCount, hasPending[signed.Sequence] = max(content.ReportedCount, signed.Sequence), true
+		}
+	}
+	for content.ReportedCount > 0 && hasPending[content.ReportedCount-1] {
+		content.ReportedCount--
+	}
+}
+
+// migrateFile replaces an index of version 2, whose values are bare records.
+func (x *saleIndex) migrateFile(source []byte) error {
+	previous := x.database
+	return x.createFile(source, func(database *bbolt.DB) error {
+		return previous.View(func(transaction *bbolt.Tx) error { return copyVersion2Sales(transaction, database) })
+	})
+}
+
+// copyVersion2Sales detects a hidden sale by the size of the bucket "expiries".
+func copyVersion2Sales(source *bbolt.Tx, target *bbolt.DB) error {
+	cursor, saleCount := source.Bucket(salesBucket).Cursor(), 0
+	for key, value := cursor.First(); key != nil; {
+		err := target.Update(func(transaction *bbolt.Tx) error {
+			for end := saleCount + migrationBatchSize; key != nil && saleCount < end; key, value = cursor.Next() {
+				if saleCount++; len(value) != recordSize || !hasValidCRC(value) {
+					return errCorruptIndex
+				}
+				record := decodeRecord(value)
+				if !bytes.Equal(key, GetSaleKey(&record.Signed.Payment).encode()) {
+					return errCorruptIndex
+				}
+				if err := writeSale(transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket), &record); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if saleCount != source.Bucket(expiriesBucket).Stats().KeyN {
+		return errCorruptIndex
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package walletlog
+
+// bbolt has no page checksums, so damage can hide a key. The values of the bucket "sales" therefore form
+// a linked list in the order of their keys, and a key is absent only if an intact link skips it.
+//
+//	value: next key 56 | record, as in the log | CRC-32C of the key and these fields
+//
+// The list starts at headKey, which has no record, and ends with a link to headKey.
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"go.etcd.io/bbolt"
+)
+
+// headKey is below the key of every sale, because an amount is at least 1.
+var headKey = SaleKey{}.encode()
+
+var errCorruptIndex = errors.New("the file is corrupt, so the wallet cannot tell which requests it has paid; " + recoveryAdvice)
+
+type saleNode struct{ key, nextKey, record []byte }
+
+func decodeNode(key, value []byte) (saleNode, error) {
+	keySize, expectedSize := len(headKey), len(headKey)+recordSize+crc32.Size
+	if bytes.Equal(key, headKey) {
+		expectedSize -= recordSize
+	}
+	if len(key) != keySize || len(value) != expectedSize {
+		return saleNode{}, errCorruptIndex
+	}
+	block := slices.Concat(key, value)
+	if !hasValidCRC(block) {
+		return saleNode{}, errCorruptIndex
+	}
+	return saleNode{block[:keySize], block[keySize : 2*keySize], block[2*keySize : len(block)-crc32.Size]}, nil
+}
+
+func writeNode(sales *bbolt.Bucket, node saleNode) error {
+	return sales.Put(node.key, appendCRC(slices.Concat(node.key, node.nextKey, node.record), 0)[len(node.key):])
+}
+
+// findPredecessor returns the node whose link reaches or skips key.
+func findPredecessor(sales *bbolt.Bucket, key []byte) (saleNode, error) {
+	cursor := sales.Cursor()
+	readPrevious := cursor.Prev
+	if found, _ := cursor.Seek(key); found == nil {
+		readPrevious = cursor.Last
+	}
+	node, err := decodeNode(readPrevious())
+	if err == nil && (bytes.Compare(node.key, key) >= 0 || bytes.Compare(node.nextKey, key) < 0 && !bytes.Equal(node.nextKey, headKey)) {
+		err = errCorruptIndex
+	}
+	return node, err
+}
+
+func readSale(sales *bbolt.Bucket, key SaleKey) (record Record, isFound bool, err error) {
+	encodedKey := key.encode()
+	value := sales.Get(encodedKey)
+	if value == nil {
+		if previous, err := findPredecessor(sales, encodedKey); err != nil || !bytes.Equal(previous.nextKey, encodedKey) {
+			return Record{}, false, err
+		}
+	}
+	node, err := decodeNode(encodedKey, value)
+	if err != nil {
+		return Record{}, false, err
+	}
+	return decodeRecord(node.record), true, nil
+}
+
+func writeSale(sales, expiries *bbolt.Bucket, record *Record) error {
+	key := GetSaleKey(&record.Signed.Payment).encode()
+	node, err := findPredecessor(sales, key)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(node.nextKey, key) {
+		err = writeNode(sales, saleNode{node.key, key, node.record})
+	} else if node, err = decodeNode(key, sales.Get(key)); err == nil {
+		err = expiries.Delete(encodeExpiryKey(new(decodeRecord(node.record))))
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeNode(sales, saleNode{key, node.nextKey, appendRecord(nil, record)}), expiries.Put(encodeExpiryKey(record), nil))
+}
+
+// deleteSale requires that the transaction has deleted no lower key, because Cursor.Prev stops at an empty page.
+func deleteSale(sales, expiries *bbolt.Bucket, expiryKey []byte) error {
+	key := expiryKey[8:]
+	node, err := decodeNode(key, sales.Get(key))
+	if err != nil || !bytes.Equal(encodeExpiryKey(new(decodeRecord(node.record))), expiryKey) {
+		return errCorruptIndex
+	}
+	previous, err := findPredecessor(sales, key)
+	if err != nil {
+		return err
+	}
+	previous.nextKey = node.nextKey
+	return errors.Join(writeNode(sales, previous), sales.Delete(key), expiries.Delete(expiryKey))
+}
