@@ -31,7 +31,7 @@ func TestVectors(t *testing.T) {
 	// These thresholds are unsafe. They exercise the prefix rule with few validators.
 	f.genesis.AttestationThresholds = []params.AttestationThreshold{{PrefixLength: 2, RequiredCount: 2}, {PrefixLength: 5, RequiredCount: 3}, {PrefixLength: 10, RequiredCount: 5}}
 	f.genesis.Seal()
-	f.Network = requireValue(ParseNetwork(f.genesis.Encode()))
+	f.Network = requireValue(newNetwork(f.genesis, nil))
 	f.verifier.Cache = nil
 	signed := f.signPayment(0, 350)
 

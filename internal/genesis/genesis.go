@@ -153,7 +153,7 @@ func appendIntegers[T int | uint64](buffer []byte, values ...T) []byte {
 	return buffer
 }
 
-// Validate checks the ranges of all fields and the failure bound of Parameters. It checks neither NetworkID nor the validators' addresses.
+// Validate checks the ranges of all fields and the failure bounds of Parameters and AttestationThresholds. It checks neither NetworkID nor the validators' addresses.
 func (g *Genesis) Validate() error {
 	validatorCount := len(g.Validators)
 	if err := g.Parameters.Validate(); err != nil {
@@ -188,7 +188,9 @@ func (g *Genesis) Validate() error {
 			return fmt.Errorf("%s is %d, expected %d to %d", field.name, field.value, field.low, field.high)
 		}
 	}
-	switch {
+	switch failureLog2 := params.ComputeAttestationFailureLog2(validatorCount, g.AttestationThresholds); {
+	case failureLog2 > -params.SecurityBits:
+		return fmt.Errorf("faulty validators meet attestation_thresholds with probability 2^%.1f, expected at most 2^-%d", failureLog2, params.SecurityBits)
 	case g.MinFirstDeposit == 0:
 		return fmt.Errorf("min_first_deposit is 0, expected at least 1")
 	case g.Accounts.TotalSupply > MaxTotalSupply:

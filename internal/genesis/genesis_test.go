@@ -86,15 +86,16 @@ func TestLoadReturnsWhatSaveWrote(t *testing.T) {
 
 func TestDecodeNamesTheInvalidField(t *testing.T) {
 	for expected, edit := range map[string]func(*Genesis){
-		"validator_count":    func(g *Genesis) { g.Validators = g.Validators[1:] },
-		"same public_key":    func(g *Genesis) { g.Validators[3].PublicKey = g.Validators[1].PublicKey },
-		"honest votes":       func(g *Genesis) { g.Parameters.Alpha-- },
-		"eligible_locks":     func(g *Genesis) { g.Parameters.EligibleLocks-- },
-		"lane_count":         func(g *Genesis) { g.LaneCount = 6 },
-		"max_batch_payments": func(g *Genesis) { g.MaxBatchPayments = 0 },
-		"required_count":     func(g *Genesis) { g.AttestationThresholds[0].RequiredCount = 0 },
-		"min_first_deposit":  func(g *Genesis) { g.MinFirstDeposit = 0 },
-		"total_supply":       func(g *Genesis) { g.Accounts = Accounts{Count: 1, TotalSupply: 1 << 63, FileHash: [32]byte{1}} },
+		"validator_count":        func(g *Genesis) { g.Validators = g.Validators[1:] },
+		"same public_key":        func(g *Genesis) { g.Validators[3].PublicKey = g.Validators[1].PublicKey },
+		"honest votes":           func(g *Genesis) { g.Parameters.Alpha-- },
+		"eligible_locks":         func(g *Genesis) { g.Parameters.EligibleLocks-- },
+		"lane_count":             func(g *Genesis) { g.LaneCount = 6 },
+		"max_batch_payments":     func(g *Genesis) { g.MaxBatchPayments = 0 },
+		"required_count":         func(g *Genesis) { g.AttestationThresholds[0].RequiredCount = 0 },
+		"attestation_thresholds": func(g *Genesis) { g.AttestationThresholds[0].RequiredCount-- },
+		"min_first_deposit":      func(g *Genesis) { g.MinFirstDeposit = 0 },
+		"total_supply":           func(g *Genesis) { g.Accounts = Accounts{Count: 1, TotalSupply: 1 << 63, FileHash: [32]byte{1}} },
 	} {
 		g := newTestGenesis(t, 5, 0)
 		edit(g)
