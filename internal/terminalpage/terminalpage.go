@@ -45,12 +45,12 @@ func NewHandler(genesisJSON []byte, apiURLs []string) (http.Handler, error) {
 			return nil, fmt.Errorf("API URL of validator %d: %w", index, err)
 		}
 		prefix := fmt.Sprintf("/validators/%d", index)
-		mux.Handle(prefix+"/", http.StripPrefix(prefix, &httputil.ReverseProxy{
+		mux.Handle(prefix+"/", http.StripPrefix(prefix, filterHeaders(&httputil.ReverseProxy{
 			Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(target) },
 			Transport: transport,
 			// The default also logs, but a hedging client cancels requests routinely.
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) },
-		}))
+		})))
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/payment"
 )
 
@@ -37,5 +39,30 @@ func TestRoutes(t *testing.T) {
 		if recorder.Code != test.status || !strings.Contains(recorder.Body.String(), test.content) {
 			t.Errorf("%s: status %d, body %.80q", test.target, recorder.Code, recorder.Body)
 		}
+	}
+}
+
+// The browser applies the headers of a proxied response to the page's origin, which holds the sales and the shop's key.
+func TestValidatorSetsOnlyTheHeadersThatTheSDKReads(t *testing.T) {
+	validator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		for name, value := range map[string]string{"Clear-Site-Data": `"storage"`, "Set-Cookie": "a=b", "Content-Type": "text/html", "Retry-After": "4"} {
+			writer.Header().Set(name, value)
+		}
+		writer.WriteHeader(http.StatusEarlyHints)
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}))
+	defer validator.Close()
+	handler, err := NewHandler(nil, []string{validator.URL})
+	require.NoError(t, err)
+	page := httptest.NewServer(handler)
+	defer page.Close()
+	response, err := http.Get(page.URL + "/validators/0/v1/status")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+	for name, expected := range map[string]string{
+		"Clear-Site-Data": "", "Set-Cookie": "", "Content-Type": "text/plain", "Retry-After": "4", "Content-Security-Policy": contentSecurityPolicy,
+	} {
+		require.Equal(t, expected, response.Header.Get(name), name)
 	}
 }
