@@ -1,4 +1,4 @@
-import type { Bytes } from "./bytes.js";
+import { type Bytes, checkBytes } from "./bytes.js";
 
 const PREFIX = "vlt1";
 const ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
@@ -34,7 +34,7 @@ function regroupBits(values: Iterable<number>, inputWidth: number, outputWidth: 
 
 /** Returns the bech32m address of a 32-byte Ed25519 public key. */
 export function encodeAddress(publicKey: Uint8Array): string {
-  if (publicKey.length !== 32) throw new RangeError(`publicKey has ${publicKey.length} bytes, expected 32`);
+  checkBytes(publicKey, 32, "publicKey");
   const groups = regroupBits(publicKey, 8, 5);
   const checksum = computeChecksum([...groups, 0, 0, 0, 0, 0, 0]) ^ BECH32M_CONSTANT;
   for (let shift = 25; shift >= 0; shift -= 5) groups.push((checksum >>> shift) & 31);

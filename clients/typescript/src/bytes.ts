@@ -19,6 +19,12 @@ export function decodeHex(text: string, byteCount: number, field: string): Bytes
   return bytes;
 }
 
+/** Other array-like values would be coerced element by element. A Uint8Array of another realm passes, unlike with instanceof. */
+export function checkBytes(bytes: Uint8Array, byteCount: number, field: string): void {
+  if (!ArrayBuffer.isView(bytes) || bytes[Symbol.toStringTag] !== "Uint8Array") throw new RangeError(`${field} must be a Uint8Array`);
+  if (bytes.length !== byteCount) throw new RangeError(`${field} has ${bytes.length} bytes, expected ${byteCount}`);
+}
+
 export function decodeBase64(text: string): Bytes {
   const binary = atob(text);
   const bytes = new Uint8Array(binary.length);

@@ -52,8 +52,10 @@ export class Client {
   /**
    * Makes the network refuse a payment unless it is final first, and ends like submitPayment: a RefusedError means
    * that it is cancelled, and a result that it is paid. After an OutcomeUnknownError, call it again.
+   * With options.sale, it throws a SaleMismatchError for a payment of another sale.
    */
-  async cancelPayment(signed: SignedPayment, authority: CancelAuthority, options: WaitOptions = {}): Promise<Result> {
+  async cancelPayment(signed: SignedPayment, authority: CancelAuthority, options: WaitOptions & { sale?: Sale } = {}): Promise<Result> {
+    if ("sale" in options) checkSale(signed, options.sale!);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
     return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();

@@ -1,7 +1,7 @@
 import { decodeAddress, encodeAddress } from "./address.js";
-import { type Bytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { type Bytes, checkBytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { SaleMismatchError } from "./errors.js";
-import { MAX_EXPIRES_AT, MAX_UINT64, formatTime, parseTime, parseUint64 } from "./values.js";
+import { checkExpiry, checkUint64, formatTime, parseTime, parseUint64 } from "./values.js";
 import { verifyByZip215 } from "./zip215.js";
 
 /** What a shop expects a payment to be. */
@@ -31,23 +31,13 @@ const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"] as const;
 
-function encodeInteger(value: bigint, minimum: bigint, field: string): Bytes {
-  if (typeof value !== "bigint" || value < minimum || value > MAX_UINT64) {
-    throw new RangeError(`${field} must be a bigint from ${minimum} to ${MAX_UINT64}`);
-  }
-  return encodeUint64(value);
-}
-
 function encodeFields(payment: Payment, minAmount = 1n): Bytes {
-  if (!Number.isInteger(payment.expiresAt) || payment.expiresAt < 0 || payment.expiresAt > MAX_EXPIRES_AT) {
-    throw new RangeError(`expiresAt must be whole Unix seconds from 0 to ${MAX_EXPIRES_AT}`);
-  }
   return concatenateBytes(
     decodeAddress(payment.payer),
-    encodeInteger(payment.sequence, 0n, "sequence"),
+    encodeUint64(checkUint64(payment.sequence, 0n, "sequence")),
     decodeAddress(payment.payee),
-    encodeInteger(payment.amount, minAmount, "amount"),
-    encodeUint64(BigInt(payment.expiresAt)),
+    encodeUint64(checkUint64(payment.amount, minAmount, "amount")),
+    encodeUint64(BigInt(checkExpiry(payment.expiresAt))),
     decodeHex(payment.reference, 16, "reference"),
   );
 }
@@ -77,6 +67,7 @@ export async function hasValidSignature(networkId: string, signed: SignedPayment
 
 /** Returns the JSON that the HTTP API accepts. */
 export function formatPayment(signed: SignedPayment): string {
+  encodeFields(signed);
   const { payer, sequence, payee, amount, expiresAt, reference, signature } = signed;
   return JSON.stringify({ payer, sequence: `${sequence}`, payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
 }
@@ -125,7 +116,7 @@ export class Key {
 
   /** Imports a 32-byte Ed25519 seed. */
   static async importSeed(seed: Uint8Array): Promise<Key> {
-    if (seed.length !== 32) throw new RangeError(`seed has ${seed.length} bytes, expected 32`);
+    checkBytes(seed, 32, "seed");
     const privateKey = await crypto.subtle.importKey("pkcs8", concatenateBytes(PKCS8_PREFIX, seed), "Ed25519", true, ["sign"]);
     const { x } = await crypto.subtle.exportKey("jwk", privateKey);
     return new Key(privateKey, encodeAddress(decodeBase64(x!.replaceAll("-", "+").replaceAll("_", "/"))));
@@ -133,6 +124,7 @@ export class Key {
 
   /** Returns the publicly known key of a funded devnet wallet. */
   static async deriveTestWallet(index: number): Promise<Key> {
+    if (!Number.isSafeInteger(index) || index < 0) throw new RangeError("index must be an integer of at least 0");
     return Key.importSeed(await computeHash(encodeText("voltra-devnet-wallet"), encodeUint64(BigInt(index))));
   }
 

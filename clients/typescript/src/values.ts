@@ -1,11 +1,25 @@
-export const MAX_UINT64 = 2n ** 64n - 1n;
+const MAX_UINT64 = 2n ** 64n - 1n;
 /** 9999-12-31T23:59:59Z in Unix seconds. */
-export const MAX_EXPIRES_AT = 253402300799;
+const MAX_EXPIRES_AT = 253402300799;
+
+export function checkUint64(value: bigint, minimum: bigint, field: string): bigint {
+  if (typeof value !== "bigint" || value < minimum || value > MAX_UINT64) {
+    throw new RangeError(`${field} must be a bigint from ${minimum} to ${MAX_UINT64}`);
+  }
+  return value;
+}
+
+export function checkExpiry(expiresAt: number): number {
+  if (!Number.isInteger(expiresAt) || expiresAt < 0 || expiresAt > MAX_EXPIRES_AT) {
+    throw new RangeError(`expiresAt must be whole Unix seconds from 0 to ${MAX_EXPIRES_AT}`);
+  }
+  return expiresAt;
+}
 
 /** Converts a positive decimal such as "3.50" to minor units, exactly. */
 export function parseAmount(text: string): bigint {
   const match = /^(\d{1,32})(?:\.(\d{1,2}))?$/.exec(text);
-  if (!match) throw new RangeError("amount must be digits with at most 2 decimal places, such as 3.50");
+  if (typeof text !== "string" || !match) throw new RangeError("amount must be a string of digits with at most 2 decimal places, such as 3.50");
   const amount = BigInt(match[1]! + (match[2] ?? "").padEnd(2, "0"));
   if (amount < 1n || amount > MAX_UINT64) throw new RangeError(`amount must be from 0.01 to ${formatAmount(MAX_UINT64)}`);
   return amount;
@@ -13,7 +27,7 @@ export function parseAmount(text: string): bigint {
 
 /** Converts minor units to a decimal such as "3.50". */
 export function formatAmount(amount: bigint): string {
-  const digits = amount.toString().padStart(3, "0");
+  const digits = checkUint64(amount, 0n, "amount").toString().padStart(3, "0");
   return `${digits.slice(0, -2)}.${digits.slice(-2)}`;
 }
 

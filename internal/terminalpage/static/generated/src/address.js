@@ -1,3 +1,4 @@
+import { checkBytes } from "./bytes.js";
 const PREFIX = "vlt1";
 const ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 const GENERATORS = [0x3b6a57b2, 0x26508e6d, 0x1ea119fa, 0x3d4233dd, 0x2a1462b3];
@@ -31,8 +32,7 @@ function regroupBits(values, inputWidth, outputWidth) {
     return groups;
 }
 export function encodeAddress(publicKey) {
-    if (publicKey.length !== 32)
-        throw new RangeError(`publicKey has ${publicKey.length} bytes, expected 32`);
+    checkBytes(publicKey, 32, "publicKey");
     const groups = regroupBits(publicKey, 8, 5);
     const checksum = computeChecksum([...groups, 0, 0, 0, 0, 0, 0]) ^ BECH32M_CONSTANT;
     for (let shift = 25; shift >= 0; shift -= 5)

@@ -14,6 +14,12 @@ export function decodeHex(text, byteCount, field) {
         bytes[index] = parseInt(text.slice(2 * index, 2 * index + 2), 16);
     return bytes;
 }
+export function checkBytes(bytes, byteCount, field) {
+    if (!ArrayBuffer.isView(bytes) || bytes[Symbol.toStringTag] !== "Uint8Array")
+        throw new RangeError(`${field} must be a Uint8Array`);
+    if (bytes.length !== byteCount)
+        throw new RangeError(`${field} has ${bytes.length} bytes, expected ${byteCount}`);
+}
 export function decodeBase64(text) {
     const binary = atob(text);
     const bytes = new Uint8Array(binary.length);

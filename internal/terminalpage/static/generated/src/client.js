@@ -28,6 +28,8 @@ export class Client {
         return new Submission(this.#getContext(), signed, paymentId, options).awaitResult();
     }
     async cancelPayment(signed, authority, options = {}) {
+        if ("sale" in options)
+            checkSale(signed, options.sale);
         const paymentId = await computePaymentId(this.#context.network.id, signed);
         const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
         return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();

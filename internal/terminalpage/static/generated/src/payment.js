@@ -1,23 +1,14 @@
 import { decodeAddress, encodeAddress } from "./address.js";
-import { computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { checkBytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { SaleMismatchError } from "./errors.js";
-import { MAX_EXPIRES_AT, MAX_UINT64, formatTime, parseTime, parseUint64 } from "./values.js";
+import { checkExpiry, checkUint64, formatTime, parseTime, parseUint64 } from "./values.js";
 import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/payment/1");
 const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"];
-function encodeInteger(value, minimum, field) {
-    if (typeof value !== "bigint" || value < minimum || value > MAX_UINT64) {
-        throw new RangeError(`${field} must be a bigint from ${minimum} to ${MAX_UINT64}`);
-    }
-    return encodeUint64(value);
-}
 function encodeFields(payment, minAmount = 1n) {
-    if (!Number.isInteger(payment.expiresAt) || payment.expiresAt < 0 || payment.expiresAt > MAX_EXPIRES_AT) {
-        throw new RangeError(`expiresAt must be whole Unix seconds from 0 to ${MAX_EXPIRES_AT}`);
-    }
-    return concatenateBytes(decodeAddress(payment.payer), encodeInteger(payment.sequence, 0n, "sequence"), decodeAddress(payment.payee), encodeInteger(payment.amount, minAmount, "amount"), encodeUint64(BigInt(payment.expiresAt)), decodeHex(payment.reference, 16, "reference"));
+    return concatenateBytes(decodeAddress(payment.payer), encodeUint64(checkUint64(payment.sequence, 0n, "sequence")), decodeAddress(payment.payee), encodeUint64(checkUint64(payment.amount, minAmount, "amount")), encodeUint64(BigInt(checkExpiry(payment.expiresAt))), decodeHex(payment.reference, 16, "reference"));
 }
 export function encodePayment(networkId, payment) {
     return concatenateBytes(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(payment));
@@ -36,6 +27,7 @@ export async function hasValidSignature(networkId, signed) {
     return verifyByZip215(decodeAddress(signed.payer), await computeHash(encodePayment(networkId, signed)), decodeHex(signed.signature, 64, "signature"));
 }
 export function formatPayment(signed) {
+    encodeFields(signed);
     const { payer, sequence, payee, amount, expiresAt, reference, signature } = signed;
     return JSON.stringify({ payer, sequence: `${sequence}`, payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
 }
@@ -77,13 +69,14 @@ export class Key {
         this.#privateKey = privateKey;
     }
     static async importSeed(seed) {
-        if (seed.length !== 32)
-            throw new RangeError(`seed has ${seed.length} bytes, expected 32`);
+        checkBytes(seed, 32, "seed");
         const privateKey = await crypto.subtle.importKey("pkcs8", concatenateBytes(PKCS8_PREFIX, seed), "Ed25519", true, ["sign"]);
         const { x } = await crypto.subtle.exportKey("jwk", privateKey);
         return new Key(privateKey, encodeAddress(decodeBase64(x.replaceAll("-", "+").replaceAll("_", "/"))));
     }
     static async deriveTestWallet(index) {
+        if (!Number.isSafeInteger(index) || index < 0)
+            throw new RangeError("index must be an integer of at least 0");
         return Key.importSeed(await computeHash(encodeText("voltra-devnet-wallet"), encodeUint64(BigInt(index))));
     }
     async signPayment(networkId, fields) {

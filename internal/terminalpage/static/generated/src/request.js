@@ -1,11 +1,13 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { decodeHex, encodeHex } from "./bytes.js";
-import { formatAmount, formatTime, parseAmount, parseTime } from "./values.js";
+import { checkExpiry, checkUint64, formatAmount, formatTime, parseAmount, parseTime } from "./values.js";
 export function formatRequest({ payee, amount, reference, expiresAt }) {
-    return `voltra:${payee}?amount=${formatAmount(amount)}&reference=${reference}&expires_at=${formatTime(expiresAt)}`;
+    decodeAddress(payee);
+    decodeHex(reference, 16, "reference");
+    return `voltra:${payee}?amount=${formatAmount(checkUint64(amount, 1n, "amount"))}&reference=${reference}&expires_at=${formatTime(checkExpiry(expiresAt))}`;
 }
 export function parseRequest(uri) {
-    const match = /^voltra:([^?]*)\?(.*)$/i.exec(uri);
+    const match = /^voltra:([^?]*)\?(.*)$/i.exec(uri.trim());
     if (!match)
         throw new RangeError("a payment request must have the form voltra:ADDRESS?PARAMETERS");
     const parameters = new URLSearchParams(match[2].replaceAll("+", "%2B"));
