@@ -2,10 +2,12 @@ import { OutcomeUnknownError, RefusedError } from "../src/index.js";
 
 /** What a status box shows. The texts are for a cashier, so they hold no ID, URL or code. */
 export interface Status {
-  state: "idle" | "pending" | "unknown" | "final" | "refused" | "closed" | "error";
+  state: "idle" | "pending" | "unknown" | "final" | "refund" | "refused" | "closed" | "error";
   headline: string;
   detail: string;
 }
+
+export const NETWORK_ERROR_TEXT = "The network does not answer, so the test customer sent no payment. Try again.";
 
 /** An error whose message is for the cashier. */
 export class MessageError extends Error {}
@@ -33,5 +35,5 @@ export function describeError(error: unknown): string {
   console.error(error);
   if (error instanceof DOMException) return "The browser cannot save sales. Free some storage, or allow this site to store data, and try again.";
   const isNetworkError = error instanceof OutcomeUnknownError || error instanceof RefusedError || error instanceof AggregateError;
-  return isNetworkError ? "The network does not answer, and no payment was sent. Try again, or take another form of payment." : "The terminal failed. Reload the page.";
+  return isNetworkError ? NETWORK_ERROR_TEXT : "The terminal failed. Reload the page.";
 }

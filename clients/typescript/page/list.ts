@@ -1,11 +1,11 @@
 import { formatAmount } from "../src/index.js";
 import { type Status, getElement, setText } from "./dom.js";
-import { isUnresolved } from "./status.js";
+import { isRefundOwed, isUnresolved } from "./status.js";
 import type { StoredSale } from "./store.js";
 
 const PAGE_LENGTH = 20;
 
-/** The list of sales. It always shows those without an outcome, however old. */
+/** The list of sales. It always shows those without an outcome or with a refund, however old. */
 export class SaleList {
   readonly #rows = new Map<string, HTMLElement>();
   #maxRowCount = PAGE_LENGTH;
@@ -19,7 +19,7 @@ export class SaleList {
 
   showSales(sales: StoredSale[], selectedReference: string | undefined, getStatus: (sale: StoredSale) => Status): void {
     const list = getElement("sales");
-    const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || this.#rows.has(sale.request.reference));
+    const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || isRefundOwed(sale) || this.#rows.has(sale.request.reference));
     shown.forEach((sale, index) => {
       const row = this.#rows.get(sale.request.reference) ?? this.#createRow(sale);
       const { state, headline } = getStatus(sale);

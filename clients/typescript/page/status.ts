@@ -9,6 +9,17 @@ export interface Progress {
   isOverdue?: boolean;
 }
 
+/** What the reads of the shop's balance say about payments that wallets submit themselves. */
+export interface BalanceCheck {
+  /** When the last successful read started, by the devnet's clock. */
+  timeMillis: number;
+  /** The part of that balance that no verified payment accounts for. */
+  unverifiedAmount: bigint;
+  /** The latest read got no answer. */
+  hasFailed: boolean;
+}
+
+const MAX_CHECK_AGE_MILLIS = 10_000;
 const CAUSE_TEXTS: Record<string, string> = {
   insufficient_funds: "The customer has insufficient funds.",
   amount_too_large: "The customer has insufficient funds.",
@@ -30,6 +41,14 @@ export function isUnresolved(sale: StoredSale): boolean {
   return sale.payment !== undefined && !sale.outcome;
 }
 
+export function countFinalPayments(sale: StoredSale): number {
+  return (sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0);
+}
+
+export function isRefundOwed(sale: StoredSale): boolean {
+  return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1));
+}
+
 function describeCause(cause = ""): string {
   return Object.hasOwn(CAUSE_TEXTS, cause) ? `${CAUSE_TEXTS[cause]} ` : "";
 }
@@ -41,7 +60,7 @@ function describeNotice(notice: Notice | undefined): string {
 export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }: Partial<StoredSale>): Status {
   if (outcome === "final") {
     const headline = latencyMillis === undefined ? "Final" : `Final in ${Math.round(latencyMillis)} ms`;
-    return { state: "final", headline, detail: `Verified. ${isCancelled ? "The customer paid before the cancellation" : "The customer has paid"}, so hand over the goods.` };
+    return { state: "final", headline, detail: "Verified. The customer has paid, so hand over the goods." };
   }
   const causeText = isCancelled && cause === "conflict" ? "The sale is cancelled. " : describeCause(cause);
   return { state: "refused", headline: "Not paid", detail: `${causeText}Verified: this payment can never be charged.` };
@@ -61,18 +80,37 @@ export function describeProgress({ notice, isOverdue }: Progress, isCancelled = 
   return { state: "pending", headline: "Pending", detail: "Wait for the result." };
 }
 
-function describeWalletPayments(sale: StoredSale, walletCount: number): Status {
-  const paidCount = walletCount + (sale.outcome === "final" ? 1 : 0);
+function describePaidSale(sale: StoredSale): Status {
+  const [paidCount, state] = [countFinalPayments(sale), isRefundOwed(sale) ? "refund" : "final"] as const;
   const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
-  if (paidCount > 1) return { state: "final", headline: `Paid ${paidCount} times`, detail: `Verified. Hand over the goods once, and refund the other payments.${remark}` };
-  const status = describeOutcome({ outcome: "final" });
-  return { ...status, detail: sale.isCancelled ? `Verified. The customer paid although the sale was cancelled, so hand over the goods or refund it.${remark}` : status.detail + remark };
+  if (paidCount === 1 && !sale.isCancelled) {
+    const status = describeOutcome(sale.walletCoins ? { outcome: "final" } : sale);
+    return { ...status, detail: status.detail + remark };
+  }
+  const [headline, advice] = paidCount > 1
+    ? [`Paid ${paidCount} times`, "Hand over the goods once, and refund the other payments."]
+    : ["Paid but cancelled", "Hand over the goods, or refund the payment."];
+  return { state, headline, detail: `Verified. ${state === "refund" ? advice : "You have marked it as settled."}${remark}` };
 }
 
-export function describeSale(sale: StoredSale, progress: Progress, nowMillis: number): Status {
-  if (sale.walletCoins) return describeWalletPayments(sale, sale.walletCoins.length);
+/** Describes a sale of which the page has seen no payment. A wallet can still have sent one. */
+function describeRequest(sale: StoredSale, check: BalanceCheck, nowMillis: number): Status {
+  const caution = `${KEEP_GOODS} The customer may have paid or may still be charged, so take no second payment.`;
+  if (check.hasFailed) return { state: "unknown", headline: "Cannot check", detail: `${caution} The result appears under Sales by itself.` };
+  if (isPayable(sale, nowMillis)) return { state: "idle", headline: "Waiting for the customer", detail: "" };
+  const expiryMillis = 1000 * sale.request.expiresAt;
+  const changedAtMillis = nowMillis < expiryMillis ? (sale.cancelledAtMillis ?? 0) : expiryMillis;
+  if (check.timeMillis < Math.max(changedAtMillis, nowMillis - MAX_CHECK_AGE_MILLIS)) return { state: "pending", headline: "Checking", detail: caution };
+  if (check.unverifiedAmount >= sale.request.amount) {
+    return { state: "unknown", headline: "Cannot check", detail: "Part of the balance matches no verified payment, and may be for this sale. Ask the customer for the receipt before you charge again." };
+  }
+  const remark = nowMillis < expiryMillis ? "A customer who has its code can still pay until it expires" : "One that a wallet sent in time can still arrive";
+  return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
+}
+
+export function describeSale(sale: StoredSale, progress: Progress, check: BalanceCheck, nowMillis: number): Status {
+  if (countFinalPayments(sale) > 0) return describePaidSale(sale);
   if (sale.outcome) return describeOutcome(sale);
   if (sale.payment) return describeProgress(progress, sale.isCancelled);
-  if (isPayable(sale, nowMillis)) return { state: "idle", headline: "Waiting for the customer", detail: "" };
-  return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: "This terminal received no payment for it. Press New sale." };
+  return describeRequest(sale, check, nowMillis);
 }

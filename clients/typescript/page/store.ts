@@ -10,6 +10,9 @@ export interface StoredSale {
   createdAtMillis: number;
   payment?: SignedPayment;
   isCancelled?: boolean;
+  cancelledAtMillis?: number;
+  /** The number of final payments when the cashier last confirmed that no refund is owed. */
+  settledCount?: number;
   /** The code of a decline or the reason of a refusal. It has no proof. */
   cause?: string;
   /** Verified and irrevocable. */
@@ -68,6 +71,11 @@ export class Store {
       const coin = getCoin(sale!);
       return coin ? { ...sale!, walletCoins: [...new Set([...(sale!.walletCoins ?? []), coin])] } : sale!;
     });
+    this.#announceChange();
+  }
+
+  async settleSale(reference: string, settledCount: number): Promise<void> {
+    await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, settledCount }));
     this.#announceChange();
   }
 

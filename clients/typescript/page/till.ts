@@ -1,11 +1,12 @@
 import { SaleMismatchError, type SignedPayment, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
 import { checkSale, hasValidSignature } from "../src/payment.js";
+import { SaleAlerts } from "./alerts.js";
 import type { Devnet } from "./devnet.js";
-import { MessageError, type Status, describeError, getElement, setText, showStatus } from "./dom.js";
+import { MessageError, NETWORK_ERROR_TEXT, type Status, describeError, getElement, setText, showStatus } from "./dom.js";
 import type { Faucet } from "./faucet.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Resolver } from "./resolver.js";
-import { describeSale, isPayable, isUnresolved } from "./status.js";
+import { countFinalPayments, describeSale, isPayable, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 import type { Watcher } from "./watcher.js";
 
@@ -39,6 +40,7 @@ export class Till {
   readonly #amountInput = getElement<HTMLInputElement>("amount");
   readonly #resolver: Resolver;
   readonly #list: SaleList;
+  readonly #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale))));
   #sales: StoredSale[] = [];
   /** The sale that the form shows. It is undefined after an edit, until the form is stored as a new sale. */
   #selectedReference: string | undefined;
@@ -48,21 +50,31 @@ export class Till {
   #preparedReference: string | undefined;
   #isBusy = false;
   #errorText = "";
+  #wasOffline = false;
 
   constructor(private readonly devnet: Devnet, private readonly store: Store, private readonly watcher: Watcher, private readonly faucet: Faucet, private readonly payee: string) {
     this.#resolver = new Resolver(devnet, store, () => this.#renderTill());
     this.#list = new SaleList((sale) => this.#showSale(sale), () => this.#renderTill());
   }
 
-  /** Shows the newest sale if it is open, and otherwise a new one. */
+  /** Shows the newest sale, or a new one if there is none. */
   async startTill(): Promise<void> {
     this.store.onChange = () => void this.#loadSales();
     await this.#loadSales();
     const [newest] = this.#sales;
-    if (newest && (isUnresolved(newest) || isPayable(newest, this.devnet.getTimeMillis()))) this.#showSale(newest);
+    if (newest) this.#showSale(newest);
     else await this.#runAction(() => this.#createSale());
 
     getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
+    // Without an edit, Enter or the second half of a double click would cover the shown sale with an identical one.
+    for (const input of [this.#itemInput, this.#amountInput]) {
+      input.addEventListener("keydown", (event) => {
+        if (event.key === "Enter" && this.#selectedReference) event.preventDefault();
+      });
+    }
+    getElement("new-sale").addEventListener("click", (event) => {
+      if (event.detail > 1 && this.#selectedReference) event.preventDefault();
+    });
     getElement("sale-form").addEventListener("submit", (event) => {
       event.preventDefault();
       void this.#runAction(() => this.#createSale());
@@ -145,21 +157,25 @@ export class Till {
   }
 
   async #cancelSale(): Promise<void> {
-    await this.store.updateSale(this.#selectedReference!, () => ({ isCancelled: true }));
+    await this.store.updateSale(this.#selectedReference!, () => ({ isCancelled: true, cancelledAtMillis: this.devnet.getTimeMillis() }));
   }
 
   #renderTill(): void {
     const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];
     const isOpen = sale !== undefined && isPayable(sale, nowMillis);
     this.watcher.watchSale(document.hidden ? undefined : sale);
-    const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), nowMillis);
+    const { balanceCheck } = this.watcher;
+    if (this.#wasOffline && !balanceCheck.hasFailed && this.#errorText === NETWORK_ERROR_TEXT) this.#errorText = "";
+    this.#wasOffline = balanceCheck.hasFailed;
+    const getStatus = (shown: StoredSale) => describeSale(shown, this.#resolver.getProgress(shown), balanceCheck, nowMillis);
     const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
     showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);
     setText(getElement("sale-summary"), sale ? formatSummary(sale) : "");
     setText(getElement("sale-error"), this.#errorText);
 
     const [uri, image] = [isOpen ? formatRequest(sale.request) : "", getElement<HTMLImageElement>("qr")];
-    if (getElement("uri").textContent !== uri) {
+    const hasImageFailed = isOpen && image.complete && image.naturalWidth === 0;
+    if (getElement("uri").textContent !== uri || hasImageFailed) {
       // Without this, the browser shows the previous code until the next has loaded.
       image.removeAttribute("src");
       if (isOpen) image.src = `qr.png?uri=${encodeURIComponent(uri)}`;
@@ -172,5 +188,6 @@ export class Till {
       getElement<HTMLButtonElement>(id).disabled = this.#isBusy || !isEnabled;
     }
     this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
+    this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
   }
 }

@@ -1,5 +1,6 @@
 import { waitMillis } from "../src/http.js";
 import { type Client, NoPaymentError, type Payment, type ReceivedPayment } from "../src/index.js";
+import { type BalanceCheck, countFinalPayments, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 
 /** A browser opens six connections to one host, so one tab at a time keeps this many open, for WATCH_SLICE_MILLIS. */
@@ -13,10 +14,15 @@ function formatCoin({ payer, sequence }: Payment): string {
   return `${payer}/${sequence}`;
 }
 
-/** Returns the part of balance that no payment of a stored sale can account for. Read balance before sales. */
-export function computeUnmatchedAmount(balance: bigint, sales: StoredSale[]): bigint {
-  const countPayments = (sale: StoredSale) => (sale.walletCoins?.length ?? 0) + (sale.payment && sale.outcome !== "refused" ? 1 : 0);
-  return sales.reduce((rest, sale) => rest - BigInt(countPayments(sale)) * sale.request.amount, balance);
+/** Returns the part of balance that no verified payment accounts for. Read balance before sales. */
+export function computeUnverifiedAmount(balance: bigint, sales: StoredSale[]): bigint {
+  return sales.reduce((rest, sale) => rest - BigInt(countFinalPayments(sale)) * sale.request.amount, balance);
+}
+
+/** Returns the part of unverifiedAmount that the payments without an outcome cannot account for either. */
+export function computeUnmatchedAmount(unverifiedAmount: bigint, sales: StoredSale[]): bigint {
+  const candidates = sales.filter((sale) => isUnresolved(sale) && sale.request.amount <= unverifiedAmount);
+  return candidates.reduce((rest, sale) => rest - sale.request.amount, unverifiedAmount);
 }
 
 function ignoreNoPayment(error: unknown): [] {
@@ -26,6 +32,7 @@ function ignoreNoPayment(error: unknown): [] {
 
 /** Stores the payments that wallets submit themselves: at once for the sale that is shown, and for the others when the balance reveals one. */
 export class Watcher {
+  balanceCheck: BalanceCheck = { timeMillis: 0, unverifiedAmount: 0n, hasFailed: false };
   #watched: { reference: string; controller: AbortController } | undefined;
   #search = { balance: -1n, endMillis: 0, isRunning: false };
 
@@ -47,7 +54,7 @@ export class Watcher {
     }
   }
 
-  /** Starts a search of the newest sales for a part of balance that is unmatched, and reports whether one has ended for that balance. */
+  /** Starts a search of the newest sales for a part of balance that is unverified, and reports whether one has ended for that balance. */
   searchSales(balance: bigint): boolean {
     const search = this.#search;
     const hasEnded = search.balance === balance;
@@ -60,8 +67,7 @@ export class Watcher {
 
   async #runSearch(balance: bigint): Promise<void> {
     for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
-      const unmatchedAmount = computeUnmatchedAmount(balance, await this.store.listSales());
-      if (request.amount > unmatchedAmount) continue;
+      if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales())) continue;
       const findPayments = () => this.client.waitForPayments(request, { timeoutMillis: SEARCH_TIMEOUT_MILLIS, fanout: FANOUT });
       for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment)) await this.#storePayment(received);
     }

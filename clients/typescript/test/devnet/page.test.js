@@ -241,7 +241,7 @@ test("in an outage the page advises the cashier, and a cancelled sale is never c
   const signed = await signShownRequest();
   await page.route(isValidatorRequest, (route) => route.fulfill({ status: 502 }));
   await page.click("#pay");
-  await waitForText("#sale-error", "another form of payment");
+  await waitForText("#sale-error", "The network does not answer");
   await page.waitForSelector("#outage-warning");
   await pastePayment(formatPayment(signed));
   await waitForState("sale-status", "unknown");
@@ -338,6 +338,90 @@ test("a sale that a wallet pays while the page is closed or shows another resolv
   await waitForRow("Later", "idle", other);
   await context.close();
 });
+
+/** Runs action on the page of a new browser profile, whose shop has no sales. */
+async function runWithNewShop(action) {
+  const shop = await openPage();
+  await action(shop).finally(() => shop.context().close());
+}
+
+function payFromNewWallet(uri) {
+  const index = nextWalletIndex++;
+  runVoltra("key", "create", `wallet-${index}.key`, "--test-wallet", `${index}`);
+  runVoltra("payment", "send", "--key", `wallet-${index}.key`, uri);
+}
+
+test("a sale without an outcome hides neither another sale's payment nor unmatched money", () => runWithNewShop(async (shop) => {
+  await createSale("Small", "1", shop);
+  const uri = await shop.textContent("#uri");
+  await createSale("Large", "20", shop);
+  const payerWithoutAccount = await Key.importSeed(crypto.getRandomValues(new Uint8Array(32)));
+  await pastePayment(formatPayment(await payerWithoutAccount.signPayment(network.id, { ...parseRequest(await shop.textContent("#uri")), sequence: 0n })), shop);
+  await waitForText("#unresolved-count", "1 not confirmed", shop);
+  payFromNewWallet(uri);
+  await waitForRow("Small", "final", shop);
+  payFromNewWallet(uri);
+  await waitForText(getRowSelector("Small"), "Paid 2 times", shop);
+  payFromNewWallet(uri.replace("amount=1.00", "amount=0.50"));
+  await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
+}));
+
+test("a sale that the page cannot check is unknown, and the page recovers with its connection", () => runWithNewShop(async (shop) => {
+  await shop.context().setOffline(true);
+  await createSale("Offline", "1", shop);
+  const uri = await shop.textContent("#uri");
+  await waitForText("#sale-status[data-state=unknown]", "take no second payment", shop);
+  payFromNewWallet(uri);
+  await shop.click("#cancel");
+  await shop.waitForSelector("#qr", { state: "hidden" });
+  assert.match(await shop.textContent("#sale-status"), /may have paid/);
+  await createSale("Next", "2", shop);
+  await shop.click("#pay");
+  await waitForText("#sale-error", "The network does not answer", shop);
+  assert.doesNotMatch(await shop.textContent("body"), /another form of payment|received no payment|does not see/i);
+
+  const qrResponse = shop.waitForResponse(/qr\.png/);
+  await shop.context().setOffline(false);
+  await waitForText(getRowSelector("Offline"), "Paid but cancelled", shop);
+  await waitForState("sale-status", "idle", shop);
+  await shop.waitForSelector("#sale-error", { state: "hidden" });
+  assert.ok((await qrResponse).ok());
+}));
+
+test("a withdrawn request is said to stay payable, and a refund stays visible until it is settled", () => runWithNewShop(async (shop) => {
+  await createSale("Cancelled", "1", shop);
+  const uri = await shop.textContent("#uri");
+  await shop.click("#cancel");
+  await waitForText("#sale-status", /^Withdrawn.*can still pay/, shop);
+  for (let index = 0; index < 21; index++) await createSale(`Other ${index}`, "5", shop);
+  payFromNewWallet(uri);
+  await waitForText("#sale-alerts", /Cancelled · 1.00.*refund/, shop);
+  await shop.reload();
+  await waitForRow("Cancelled ·", "refund", shop);
+  await shop.click("#sale-alerts button");
+  await waitForRow("Cancelled ·", "final", shop);
+  assert.equal(await shop.textContent("#sale-alerts"), "");
+  payFromNewWallet(uri);
+  await waitForText("#sale-alerts", "Paid 2 times", shop);
+}));
+
+test("neither Enter, a reload, another tab nor typing covers a paid sale", () => runWithNewShop(async (shop) => {
+  await createSale("Scone", "2", shop);
+  const uri = await shop.textContent("#uri");
+  await shop.press("#amount", "Enter");
+  payFromNewWallet(uri);
+  await waitForState("sale-status", "final", shop);
+  await shop.press("#amount", "Enter");
+  await shop.reload();
+  for (const tab of [shop, await openPage(shop.context())]) await waitForState("sale-status", "final", tab);
+  assert.deepEqual(await shop.locator("#sales .summary").allTextContents(), ["Scone · 2.00", "Flat white · 3.50"]);
+
+  await createSale("Bagel", "3", shop);
+  const nextUri = await shop.textContent("#uri");
+  await shop.press("#amount", "5");
+  payFromNewWallet(nextUri);
+  await waitForText("#sale-alerts", /^Earlier sale, Bagel · 3.00: Final/, shop);
+}));
 
 test("a sale is final while any one validator is paused, and resolves after all were paused", async () => {
   const runWhilePaused = async (validators, action) => {

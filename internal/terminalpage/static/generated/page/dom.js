@@ -1,4 +1,5 @@
 import { OutcomeUnknownError, RefusedError } from "../src/index.js";
+export const NETWORK_ERROR_TEXT = "The network does not answer, so the test customer sent no payment. Try again.";
 export class MessageError extends Error {
 }
 export function getElement(id) {
@@ -23,5 +24,5 @@ export function describeError(error) {
     if (error instanceof DOMException)
         return "The browser cannot save sales. Free some storage, or allow this site to store data, and try again.";
     const isNetworkError = error instanceof OutcomeUnknownError || error instanceof RefusedError || error instanceof AggregateError;
-    return isNetworkError ? "The network does not answer, and no payment was sent. Try again, or take another form of payment." : "The terminal failed. Reload the page.";
+    return isNetworkError ? NETWORK_ERROR_TEXT : "The terminal failed. Reload the page.";
 }

@@ -1,6 +1,6 @@
 import { formatAmount } from "../src/index.js";
 import { getElement, setText } from "./dom.js";
-import { isUnresolved } from "./status.js";
+import { isRefundOwed, isUnresolved } from "./status.js";
 const PAGE_LENGTH = 20;
 export class SaleList {
     onSelect;
@@ -15,7 +15,7 @@ export class SaleList {
     }
     showSales(sales, selectedReference, getStatus) {
         const list = getElement("sales");
-        const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || this.#rows.has(sale.request.reference));
+        const shown = sales.filter((sale, index) => index < this.#maxRowCount || isUnresolved(sale) || isRefundOwed(sale) || this.#rows.has(sale.request.reference));
         shown.forEach((sale, index) => {
             const row = this.#rows.get(sale.request.reference) ?? this.#createRow(sale);
             const { state, headline } = getStatus(sale);

@@ -7,21 +7,28 @@ import { Faucet } from "./faucet.js";
 import { describeOutcome, describeProgress } from "./status.js";
 import { Store } from "./store.js";
 import { Till } from "./till.js";
-import { Watcher, computeUnmatchedAmount } from "./watcher.js";
+import { Watcher, computeUnmatchedAmount, computeUnverifiedAmount } from "./watcher.js";
 const BALANCE_INTERVAL_MILLIS = 1000;
 const BALANCE_TIMEOUT_MILLIS = 3000;
 const DOUBLE_SPEND_AMOUNT = 500n;
 async function watchNetwork(devnet, store, watcher, shopAddress) {
     for (;; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
         await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => { });
+        const timeMillis = devnet.getTimeMillis();
         const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
         setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
         getElement("outage-warning").hidden = account !== undefined;
         getElement("clock-warning").hidden = devnet.clockLagMillis === 0;
-        if (!account)
+        const sales = await store.listSales().catch(() => undefined);
+        if (!account || !sales) {
+            watcher.balanceCheck.hasFailed = true;
             continue;
-        const unmatchedAmount = await store.listSales().then((sales) => computeUnmatchedAmount(account.balance, sales), () => 0n);
-        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !watcher.searchSales(account.balance);
+        }
+        const unverifiedAmount = computeUnverifiedAmount(account.balance, sales);
+        const unmatchedAmount = computeUnmatchedAmount(unverifiedAmount, sales);
+        watcher.balanceCheck = { timeMillis, unverifiedAmount, hasFailed: false };
+        const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance);
+        getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched;
         if (unmatchedAmount > 0n)
             setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));
     }

@@ -41,6 +41,10 @@ export class Store {
         });
         this.#announceChange();
     }
+    async settleSale(reference, settledCount) {
+        await this.#updateRecord("sales", reference, (sale) => ({ ...sale, settledCount }));
+        this.#announceChange();
+    }
     getSeed(name) {
         return this.#updateRecord("seeds", name, (seed) => seed ?? createSecret());
     }

@@ -1,9 +1,10 @@
 import { SaleMismatchError, createSecret, deriveReference, formatAmount, formatRequest, parseAmount, parsePayment } from "../src/index.js";
 import { checkSale, hasValidSignature } from "../src/payment.js";
-import { MessageError, describeError, getElement, setText, showStatus } from "./dom.js";
+import { SaleAlerts } from "./alerts.js";
+import { MessageError, NETWORK_ERROR_TEXT, describeError, getElement, setText, showStatus } from "./dom.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Resolver } from "./resolver.js";
-import { describeSale, isPayable, isUnresolved } from "./status.js";
+import { countFinalPayments, describeSale, isPayable, isUnresolved } from "./status.js";
 const RENDER_INTERVAL_MILLIS = 500;
 const DRAFT_STATUS = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
 const PREPARING_STATUS = { state: "pending", headline: "Preparing a test customer", detail: "" };
@@ -36,6 +37,7 @@ export class Till {
     #amountInput = getElement("amount");
     #resolver;
     #list;
+    #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale))));
     #sales = [];
     #selectedReference;
     #formVersion = 0;
@@ -43,6 +45,7 @@ export class Till {
     #preparedReference;
     #isBusy = false;
     #errorText = "";
+    #wasOffline = false;
     constructor(devnet, store, watcher, faucet, payee) {
         this.devnet = devnet;
         this.store = store;
@@ -56,11 +59,21 @@ export class Till {
         this.store.onChange = () => void this.#loadSales();
         await this.#loadSales();
         const [newest] = this.#sales;
-        if (newest && (isUnresolved(newest) || isPayable(newest, this.devnet.getTimeMillis())))
+        if (newest)
             this.#showSale(newest);
         else
             await this.#runAction(() => this.#createSale());
         getElement("sale-form").addEventListener("input", () => this.#selectSale(undefined));
+        for (const input of [this.#itemInput, this.#amountInput]) {
+            input.addEventListener("keydown", (event) => {
+                if (event.key === "Enter" && this.#selectedReference)
+                    event.preventDefault();
+            });
+        }
+        getElement("new-sale").addEventListener("click", (event) => {
+            if (event.detail > 1 && this.#selectedReference)
+                event.preventDefault();
+        });
         getElement("sale-form").addEventListener("submit", (event) => {
             event.preventDefault();
             void this.#runAction(() => this.#createSale());
@@ -137,19 +150,24 @@ export class Till {
             throw new MessageError("This sale takes no further payment. Nothing was sent.");
     }
     async #cancelSale() {
-        await this.store.updateSale(this.#selectedReference, () => ({ isCancelled: true }));
+        await this.store.updateSale(this.#selectedReference, () => ({ isCancelled: true, cancelledAtMillis: this.devnet.getTimeMillis() }));
     }
     #renderTill() {
         const [sale, nowMillis] = [this.#getSelectedSale(), this.devnet.getTimeMillis()];
         const isOpen = sale !== undefined && isPayable(sale, nowMillis);
         this.watcher.watchSale(document.hidden ? undefined : sale);
-        const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), nowMillis);
+        const { balanceCheck } = this.watcher;
+        if (this.#wasOffline && !balanceCheck.hasFailed && this.#errorText === NETWORK_ERROR_TEXT)
+            this.#errorText = "";
+        this.#wasOffline = balanceCheck.hasFailed;
+        const getStatus = (shown) => describeSale(shown, this.#resolver.getProgress(shown), balanceCheck, nowMillis);
         const isPreparing = isOpen && this.#preparedReference === sale.request.reference;
         showStatus(getElement("sale-status"), isPreparing ? PREPARING_STATUS : sale ? getStatus(sale) : DRAFT_STATUS);
         setText(getElement("sale-summary"), sale ? formatSummary(sale) : "");
         setText(getElement("sale-error"), this.#errorText);
         const [uri, image] = [isOpen ? formatRequest(sale.request) : "", getElement("qr")];
-        if (getElement("uri").textContent !== uri) {
+        const hasImageFailed = isOpen && image.complete && image.naturalWidth === 0;
+        if (getElement("uri").textContent !== uri || hasImageFailed) {
             image.removeAttribute("src");
             if (isOpen)
                 image.src = `qr.png?uri=${encodeURIComponent(uri)}`;
@@ -161,5 +179,6 @@ export class Till {
             getElement(id).disabled = this.#isBusy || !isEnabled;
         }
         this.#list.showSales(this.#sales, this.#selectedReference, getStatus);
+        this.#alerts.showAlerts(this.#sales, this.#selectedReference, getStatus);
     }
 }

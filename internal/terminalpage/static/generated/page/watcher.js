@@ -1,5 +1,6 @@
 import { waitMillis } from "../src/http.js";
 import { NoPaymentError } from "../src/index.js";
+import { countFinalPayments, isUnresolved } from "./status.js";
 const FANOUT = 2;
 const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
@@ -8,9 +9,12 @@ const MAX_SEARCHED_SALES = 100;
 function formatCoin({ payer, sequence }) {
     return `${payer}/${sequence}`;
 }
-export function computeUnmatchedAmount(balance, sales) {
-    const countPayments = (sale) => (sale.walletCoins?.length ?? 0) + (sale.payment && sale.outcome !== "refused" ? 1 : 0);
-    return sales.reduce((rest, sale) => rest - BigInt(countPayments(sale)) * sale.request.amount, balance);
+export function computeUnverifiedAmount(balance, sales) {
+    return sales.reduce((rest, sale) => rest - BigInt(countFinalPayments(sale)) * sale.request.amount, balance);
+}
+export function computeUnmatchedAmount(unverifiedAmount, sales) {
+    const candidates = sales.filter((sale) => isUnresolved(sale) && sale.request.amount <= unverifiedAmount);
+    return candidates.reduce((rest, sale) => rest - sale.request.amount, unverifiedAmount);
 }
 function ignoreNoPayment(error) {
     if (!(error instanceof NoPaymentError) && error.name !== "AbortError")
@@ -20,6 +24,7 @@ function ignoreNoPayment(error) {
 export class Watcher {
     client;
     store;
+    balanceCheck = { timeMillis: 0, unverifiedAmount: 0n, hasFailed: false };
     #watched;
     #search = { balance: -1n, endMillis: 0, isRunning: false };
     constructor(client, store) {
@@ -52,8 +57,7 @@ export class Watcher {
     }
     async #runSearch(balance) {
         for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
-            const unmatchedAmount = computeUnmatchedAmount(balance, await this.store.listSales());
-            if (request.amount > unmatchedAmount)
+            if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales()))
                 continue;
             const findPayments = () => this.client.waitForPayments(request, { timeoutMillis: SEARCH_TIMEOUT_MILLIS, fanout: FANOUT });
             for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment))
