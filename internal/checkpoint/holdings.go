@@ -27,7 +27,7 @@ type heldProposal struct {
 	batches []*lane.Sealed // by index in Eligible
 	// missing maps the hash of each absent batch to its index. It is nil before the first fetchBatches.
 	missing map[protocol.Hash]int
-	fetch   fetchState
+	fetch   batchFetch
 }
 
 // fetchState paces the requests for one missing item.
@@ -134,15 +134,14 @@ func (c *Coordinator) findBatch(laneIndex, height int, hash protocol.Hash) *lane
 
 // choosePeers returns up to count random candidates other than this validator and known faulty ones.
 func (c *Coordinator) choosePeers(candidates []protocol.ValidatorIndex, count int) []protocol.ValidatorIndex {
+	// Each is drawn by itself, because validators with adjacent indexes often fail together.
 	var peers []protocol.ValidatorIndex
-	if len(candidates) == 0 {
-		return nil
-	}
-	start := c.random.IntN(len(candidates))
-	for offset := 0; offset < len(candidates) && len(peers) < count; offset++ {
-		if peer := candidates[(start+offset)%len(candidates)]; peer != c.config.Self && !c.isFaulty[peer] {
+	for remaining := slices.Clone(candidates); len(remaining) > 0 && len(peers) < count; remaining = remaining[1:] {
+		index := c.random.IntN(len(remaining))
+		if peer := remaining[index]; peer != c.config.Self && !c.isFaulty[peer] {
 			peers = append(peers, peer)
 		}
+		remaining[index] = remaining[0]
 	}
 	return peers
 }
@@ -210,7 +209,6 @@ func (c *Coordinator) fetchBatches(now time.Time, held *heldProposal, holders []
 	} else if len(held.missing) == 0 {
 		return true
 	}
-	var missingIndexes []int
 	for index := range held.Eligible {
 		eligible := &held.Eligible[index]
 		if held.batches[index] == nil {
@@ -221,30 +219,11 @@ func (c *Coordinator) fetchBatches(now time.Time, held *heldProposal, holders []
 			continue
 		}
 		held.missing[eligible.Hash] = index
-		if len(missingIndexes) < maxBatchRequests*maxRequestBatches {
-			missingIndexes = append(missingIndexes, index)
-		}
 	}
-	if len(missingIndexes) == 0 {
-		return true
+	if len(held.missing) > 0 {
+		c.requestBatches(now, held, holders)
 	}
-	if peerCount := held.fetch.beginAttempt(now, c.retryInterval); peerCount > 0 {
-		// A holder serves only its subscribers before urgentView. From then on, half of the attempts go to any holder.
-		members := slices.DeleteFunc(slices.Clone(holders), func(holder protocol.ValidatorIndex) bool { return !c.config.Sample.IsResponsiveMember(holder) })
-		if len(members) > 0 && (c.voter.GetTimerView() < urgentView || held.fetch.attemptCount%2 == 1) {
-			holders = members
-		}
-		// A peer whose queue is full of liars' requests answers only a first request at once, so many peers are asked for little.
-		for indexes := range slices.Chunk(missingIndexes, (len(missingIndexes)+maxBatchRequests-1)/maxBatchRequests) {
-			request := wire.NewMessage(KindEligibleRequest, c.epoch)
-			for _, index := range indexes {
-				eligible := &held.Eligible[index]
-				request = append(wire.AppendUvarint(wire.AppendUvarint(request, eligible.Lane), eligible.Height), eligible.Hash[:]...)
-			}
-			c.config.Actions.Send(request, c.choosePeers(holders, peerCount)...)
-		}
-	}
-	return false
+	return len(held.missing) == 0
 }
 
 // handleEligibleBatch keeps a batch that a held proposal lacks. It hashes the body only in that case.

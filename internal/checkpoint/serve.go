@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/peerbudget"
@@ -44,6 +46,8 @@ type request struct {
 type RequestQueue struct {
 	urgent, ordinary *peerbudget.Queue[request]
 	shares           *peerbudget.Budget
+	// unanswered limits the bytes of this validator's own batch requests that get no answer, which use up its shares at the holders.
+	unanswered *rate.Limiter
 }
 
 // NewRequestQueue returns an empty RequestQueue.
@@ -58,6 +62,8 @@ func NewRequestQueue(validatorCount int) *RequestQueue {
 		urgent:   newQueue(servedBytesPerSecond),
 		ordinary: newQueue(min(max(networkBytesPerSecond/validatorCount, minOrdinaryBytesPerSecond), servedBytesPerSecond)),
 		shares:   peerbudget.New(peerbudget.Limits{Reserved: servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount, Period: sharePeriod}),
+
+		unanswered: rate.NewLimiter(unansweredBytesPerSecond, unansweredBurstBytes),
 	}
 }
 

@@ -50,6 +50,8 @@ type liveLane struct {
 	isEnded   bool // its batcher has signed two rivals in this chain
 	// invalidBatch is the evidence for a ban of its batcher, or nil.
 	invalidBatch *lane.Sealed
+	// pulledLength is the greatest snow.Gap.Length so far.
+	pulledLength int
 }
 
 // newEpoch returns the closing epoch (offset 0) or the open one (offset 1) of the applied checkpoint.

@@ -58,8 +58,9 @@ func (r *Replica) pullMissingBatches() {
 		if live.isEnded || len(live.verifying) > 0 || (held != nil && live.chain.GetForkProof() != nil) {
 			continue
 		}
+		live.pulledLength = max(live.pulledLength, gap.Length)
 		count := 1
-		for held == nil && count < maxPulledBatches && live.chain.Find(gap.Height+count) == nil {
+		for held == nil && count < min(maxPulledBatches, gap.Length-gap.Height) && live.chain.Find(gap.Height+count) == nil {
 			count++
 		}
 		r.random.Shuffle(len(holders), func(first, second int) { holders[first], holders[second] = holders[second], holders[first] })
@@ -109,7 +110,12 @@ func (r *Replica) handlePulledBatch(from protocol.ValidatorIndex, message []byte
 		return
 	}
 	r.lanes.expectedBatches[from]--
-	if sealed, err := lane.ParseSealed(r.config.Genesis.NetworkID, message[1:]); err == nil {
+	sealed, err := lane.ParseSealed(r.config.Genesis.NetworkID, message[1:])
+	if err != nil {
+		return
+	}
+	// A pulled batch is exempt from the lane's budget, so an honest validator must have accepted a chain of its height.
+	if epoch := r.findEpoch(sealed.Epoch); epoch != nil && sealed.Lane < len(epoch.lanes) && sealed.Height < epoch.lanes[sealed.Lane].pulledLength {
 		r.verifyBatch(from, sealed)
 	}
 }

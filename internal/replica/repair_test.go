@@ -56,3 +56,27 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 	t.Logf("%d liars draw %d B/s", len(liars), faultyBytes/seconds)
 	require.Less(t, faultyBytes/seconds, maxBytesPerSecond)
 }
+
+// A pulled batch is exempt from its lane's budget, so a faulty holder must not be able to answer with batches that no honest validator has.
+func TestPullAcceptsOnlyTheHeightsThatAnHonestMemberClaims(t *testing.T) {
+	const victim, honest, liar, honestLength, chainLength = 0, 1, 2, 2, maxPulledBatches
+	n := startTestNetwork(t, 5, 2)
+	machine := n.replicas[victim]
+	epoch := machine.epochs[1]
+	laneIndex := slices.IndexFunc(epoch.batchers, func(batcher protocol.ValidatorIndex) bool { return batcher != victim })
+	require.Empty(t, epoch.lanes[laneIndex].chain.GetBatches())
+	for member, length := range map[protocol.ValidatorIndex]int{honest: honestLength, liar: chainLength} {
+		status := snow.Status{StatusHeader: snow.StatusHeader{Applied: 2, HighestCertificate: 2}, Lanes: []snow.LaneStatus{{
+			Epoch: epoch.number, Lane: laneIndex, OmitsHash: true, Claims: slices.Repeat([]snow.Claim{{Confidence: snow.None}}, length),
+		}}}
+		machine.HandleMessage(n.now, member, status.Encode())
+	}
+	for range 10 {
+		machine.pullMissingBatches()
+	}
+	for range chainLength {
+		machine.HandleMessage(n.now, liar, append([]byte{byte(wire.KindBatch)}, n.sealBatch(machine, epoch.number, laneIndex).Encoded...))
+		n.drainOutput(victim)
+	}
+	require.Equal(t, honestLength, len(epoch.lanes[laneIndex].chain.GetBatches()))
+}

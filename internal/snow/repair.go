@@ -1,6 +1,10 @@
 package snow
 
-import "voltra.dev/voltra/internal/protocol"
+import (
+	"slices"
+
+	"voltra.dev/voltra/internal/protocol"
+)
 
 const (
 	// minorityPercent is a share of the sample that the liars alone rarely reach.
@@ -24,6 +28,8 @@ type Gap struct {
 	Lane    int
 	Height  int
 	Holders []protocol.ValidatorIndex
+	// Length exceeds Height. More members than the liars claim a chain of at least this length.
+	Length int
 }
 
 // ListGaps returns the batches to pull: the next one of a chain, or once for each lane a batch of
@@ -39,7 +45,8 @@ func (v *Voter) ListGaps() []Gap {
 			} else if chain.repair.hasNews && !epoch.isFrozen {
 				chain.repair.hasNews = false
 				if height, holders := chain.findGap(epoch.sample); len(holders) > 0 {
-					gaps = append(gaps, Gap{Epoch: epoch.number, Lane: laneIndex, Height: height, Holders: holders})
+					length := max(height+1, chain.getClaimedLength())
+					gaps = append(gaps, Gap{Epoch: epoch.number, Lane: laneIndex, Height: height, Holders: holders, Length: length})
 				}
 			}
 		}
@@ -76,6 +83,16 @@ func (l *laneState) findGap(sample *Sample) (int, []protocol.ValidatorIndex) {
 	}
 	repair.waitTicks = repairRetryTicks
 	return len(l.batches), l.listMembers(sample, isAhead)
+}
+
+// getClaimedLength returns the greatest chain length that over minorityPercent of the members claim.
+func (l *laneState) getClaimedLength() int {
+	lengths := make([]int, len(l.members))
+	for position := range l.members {
+		lengths[position] = int(l.members[position].claimedLength)
+	}
+	slices.Sort(lengths)
+	return lengths[len(lengths)-1-len(lengths)*minorityPercent/100]
 }
 
 func (l *laneState) listMembers(sample *Sample, isIncluded func(*memberState) bool) []protocol.ValidatorIndex {
