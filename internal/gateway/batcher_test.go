@@ -209,3 +209,11 @@ func TestBatcherPacksNoRivalOfAnOpposedVoidInItsChain(t *testing.T) {
 	f.forwardPayments(1, spend)
 	f.expectBatch(100, spend)
 }
+
+// Such a payment would make the batch invalid, and get its batcher banned.
+func TestBatcherPacksNoPaymentBeyondTheLatestExpiry(t *testing.T) {
+	f := newBatcherFixture(t)
+	latest := f.createPayment(1, func(fields *payment.Payment) { fields.ExpiresAt = payment.MaxExpiresAt })
+	f.forwardPayments(1, latest, f.createPayment(2, func(fields *payment.Payment) { fields.ExpiresAt = payment.MaxExpiresAt + 1 }))
+	f.expectBatch(100, latest)
+}

@@ -287,5 +287,5 @@ func DecodeForward(message []byte) (payment.Signed, bool) {
 		Payment:   payment.DecodeFields((*[payment.FieldsSize]byte)(message[1:])),
 		Signature: payment.Signature(message[1+payment.FieldsSize:]),
 	}
-	return signed, signed.Amount > 0
+	return signed, signed.Validate() == nil
 }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -165,4 +167,22 @@ func TestVoidOfANewAccountEntersTheEpochOfItsDeposit(t *testing.T) {
 		f.runJobs()
 	}
 	require.Equal(t, []uint64{openEpoch}, epochs)
+}
+
+func TestForwardOfACancellationHoldsNoValidPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB107", `Should be empty, but was \[payee secret\]`) {
+		return
+	}
+	f, secret := newFixture(t), payment.Secret{1}
+	spend := f.createPayment(1, func(fields *payment.Payment) { fields.Reference = payment.DeriveReference(secret) })
+	bySecret, err := payment.NewSecretVoid(&spend.Signed, secret)
+	require.NoError(t, err)
+	var chargeable []payment.Authority
+	for _, void := range []payment.Void{f.signPayerVoid(1, spend), f.signPayerVoid(0, spend), bySecret} { // Wallet 0 is the payee.
+		forwarded, _ := DecodeVoidForward(EncodeVoidForward(&void))
+		if target := lane.NewPayment(f.config.Genesis.NetworkID, &forwarded.Target); edverify.Verify(new(target.GetSignatureItem())) {
+			chargeable = append(chargeable, void.Authority)
+		}
+	}
+	require.Empty(t, chargeable)
 }

@@ -47,9 +47,13 @@ func verifyEncoded(encoded []byte) (*Batch, error) {
 func TestSealRoundTripsExtremeFields(t *testing.T) {
 	payments := []Payment{createPayment(math.MaxUint64, math.MaxUint64), createPayment(0, 101)}
 	sealed := Seal(testNetwork, testKeyring, Header{Epoch: 7, Lane: 1, Height: 2}, payments)
-	batch, err := verifyEncoded(sealed.Encoded)
+	parsed, err := ParseSealed(testNetwork, sealed.Encoded)
 	if err != nil {
 		t.Fatal(err)
+	}
+	batch, err := parsed.Decode(testNetwork, payerKeySource{}, testRules.AccountCount) // A stored checkpoint can hold any expiry.
+	if err != nil || !batch.VerifySignatures() {
+		t.Fatalf("the error is %v, expected a batch with valid signatures", err)
 	}
 	for index := range payments {
 		clear(payments[index].Signature[commitmentSize:])
@@ -67,6 +71,7 @@ func TestVerifyRejectsInvalidBatches(t *testing.T) {
 	for name, batch := range map[string]*Batch{
 		"bad signature":     Seal(testNetwork, testKeyring, Header{}, []Payment{valid, forged}),
 		"expired (R11)":     Seal(testNetwork, testKeyring, Header{}, []Payment{createPayment(0, 100)}),
+		"expiry after 9999": Seal(testNetwork, testKeyring, Header{}, []Payment{createPayment(0, payment.MaxExpiresAt+1)}),
 		"too many payments": Seal(testNetwork, testKeyring, Header{}, []Payment{valid, valid, valid}),
 		"too many batches":  Seal(testNetwork, testKeyring, Header{Height: 3}, []Payment{valid}),
 		"unknown account":   Seal(testNetwork, testKeyring, Header{}, []Payment{unknownIndex}),

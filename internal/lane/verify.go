@@ -35,6 +35,9 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 		if IsExpired(packed.ExpiresAt, r.TimeMillis) {
 			return nil, fmt.Errorf("payment %d has expires_at %d, not after the checkpoint time of %d ms", index, packed.ExpiresAt, r.TimeMillis)
 		}
+		if packed.ExpiresAt > payment.MaxExpiresAt {
+			return nil, fmt.Errorf("payment %d has expires_at %d, expected at most %d", index, packed.ExpiresAt, payment.MaxExpiresAt)
+		}
 	}
 	return batch, nil
 }
