@@ -13,6 +13,7 @@ import (
 )
 
 // confirmationTimeout is how long WaitForPayments waits for a second gateway, which can know a further payment.
+// If one has reported such a payment by then, its proof gets failover.WaitSliceTimeout.
 const confirmationTimeout = 200 * time.Millisecond
 
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
@@ -32,7 +33,7 @@ type saleWait struct {
 
 	mutex        sync.Mutex
 	received     []ReceivedPayment         // only appended to
-	reports      map[int][]reportedPayment // the latest answer of each gateway that was not empty
+	reports      map[int][]reportedPayment // the latest answer of each gateway that was not empty, until it fails
 	idleGateways []int
 	cause        error
 }
@@ -43,33 +44,18 @@ type saleWait struct {
 func (c *Client) WaitForPayments(ctx context.Context, sale Sale) ([]ReceivedPayment, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	var timer *time.Timer
-	received, err := c.runWait(ctx, sale, func(_ []ReceivedPayment, confirmingCount int) bool {
-		if timer == nil {
-			timer = time.AfterFunc(confirmationTimeout, cancel)
-		}
-		return confirmingCount >= min(2, len(c.config.Gateways))
-	})
-	if timer != nil {
-		timer.Stop()
-	}
-	return received, err
+	return c.runWait(ctx, sale, nil)
 }
 
 // WatchPayments calls onPayment, on the caller's goroutine, once for each verified final payment of the sale. It runs
 // until ctx ends, without Config.Timeout, or up to payment.MaxSalePayments. The error matches ErrNoPayment if there was none.
 func (c *Client) WatchPayments(ctx context.Context, sale Sale, onPayment func(ReceivedPayment)) error {
-	_, err := c.runWait(ctx, sale, func(added []ReceivedPayment, _ int) bool {
-		for _, received := range added {
-			onPayment(received)
-		}
-		return false
-	})
+	_, err := c.runWait(ctx, sale, onPayment)
 	return err
 }
 
-// runWait calls isComplete after each change that follows the first verified payment.
-func (c *Client) runWait(ctx context.Context, sale Sale, isComplete func(added []ReceivedPayment, confirmingCount int) bool) ([]ReceivedPayment, error) {
+// runWait runs until ctx ends if onPayment is set, and otherwise until the first result is confirmed.
+func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(ReceivedPayment)) ([]ReceivedPayment, error) {
 	if sale.amount == 0 || sale.reference == (payment.Reference{}) {
 		return nil, errors.New("client: a wait requires a sale with an amount and a reference that are not zero")
 	}
@@ -77,18 +63,32 @@ func (c *Client) runWait(ctx context.Context, sale Sale, isComplete func(added [
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	w := c.startWait(ctx, sale)
-	for deliveredCount := 0; ; {
+	var confirmationTimer, proofTimer <-chan time.Time
+	for deliveredCount, isOverdue := 0, false; ; {
 		select {
+		case <-confirmationTimer:
+			isOverdue = true
+		case <-proofTimer:
+			cancel()
 		case <-w.changed:
 		case <-ctx.Done():
 		}
 		hasEnded := ctx.Err() != nil
 		w.mutex.Lock()
 		received, confirmingCount, cause := slices.Clip(w.received), w.countConfirming(), w.cause
+		awaitsProof := confirmingCount < len(w.reports)
 		w.mutex.Unlock()
 		switch {
 		case len(received) > 0:
-			if isComplete(received[deliveredCount:], confirmingCount) || hasEnded || len(received) == payment.MaxSalePayments {
+			if onPayment != nil {
+				for _, added := range received[deliveredCount:] {
+					onPayment(added)
+				}
+			} else if deliveredCount == 0 {
+				confirmationTimer, proofTimer = time.After(confirmationTimeout), time.After(failover.WaitSliceTimeout)
+			}
+			isConfirmed := confirmingCount >= min(2, len(c.config.Gateways)) || (isOverdue && !awaitsProof)
+			if (onPayment == nil && isConfirmed) || hasEnded || len(received) == payment.MaxSalePayments {
 				return received, nil
 			}
 			deliveredCount = len(received)
@@ -150,6 +150,20 @@ func (w *saleWait) recordAnswer(gateway int, reported, verified []reportedPaymen
 			w.received = append(w.received, claim.ReceivedPayment)
 		}
 	}
+	w.signalChange()
+}
+
+// dropUnprovenReport ends the wait for the proof of a gateway's report.
+func (w *saleWait) dropUnprovenReport(gateway int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if slices.ContainsFunc(w.reports[gateway], w.isUnverified) {
+		delete(w.reports, gateway)
+		w.signalChange()
+	}
+}
+
+func (w *saleWait) signalChange() {
 	select {
 	case w.changed <- struct{}{}:
 	default:

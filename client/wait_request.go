@@ -33,6 +33,7 @@ func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, isCollec
 		if hasProgress || ctx.Err() != nil {
 			continue
 		}
+		w.dropUnprovenReport(gateway)
 		if previous := gateway; err != nil || rank > 0 {
 			gateway = w.replaceGateway(gateway, err)
 			if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && gateway == previous {

@@ -113,6 +113,35 @@ func TestWaitIsQuickThroughFaultyGateways(t *testing.T) {
 	}
 }
 
+func TestWaitProvesASecondPaymentThatADistantGatewayReports(t *testing.T) {
+	for _, roundTrip := range []time.Duration{50 * time.Millisecond, 250 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSaleFixture(t, 0, 0)
+			serveDistant := func(writer http.ResponseWriter, request *http.Request) {
+				sleepFor(request.Context(), roundTrip)
+				f.serveSale(2, 350)(writer, request)
+			}
+			c := f.newClient(t, f.serveSale(1, 350), serveDistant, serveDistant)
+			c.collectingGateway.Store(new(0))
+			received, err := c.WaitForPayments(t.Context(), waitedSale)
+			require.NoError(t, err)
+			f.requirePayments(t, received, 2)
+		})
+	}
+}
+
+func TestWaitEndsSoonWithOneHonestGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0, 0)
+		c := f.newClient(t, f.serveSale(1, 350), serveNothing, f.serveSale(2, 1))
+		c.collectingGateway.Store(new(0))
+		received, err := c.WaitForPayments(t.Context(), waitedSale)
+		require.NoError(t, err)
+		f.requirePayments(t, received, 1)
+		require.Less(t, time.Since(f.finalTimes[0]), 400*time.Millisecond)
+	})
+}
+
 func TestWatchDeliversEachPaymentOnceWithOneCollection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSaleFixture(t, time.Second, 20*time.Second)

@@ -330,6 +330,8 @@ func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 	lag := min(max(latency/3, minLag), maxLag)
 	for index := range a.tried {
 		switch tried := &a.tried[index]; {
+		case index == 0 && a.isFirstGatewaySuspect():
+			a.terminal.demoteGateway(tried.request.Gateway)
 		case tried == winner:
 		case tried.isInFlight:
 			deadline := getLater(now, tried.sendTime.Add(latency)).Add(lag)
@@ -338,6 +340,14 @@ func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 			a.terminal.demoteGateway(tried.request.Gateway)
 		}
 	}
+}
+
+// isFirstGatewaySuspect reports whether the best gateway had the payment alone until a hedge, and a proven one can replace it.
+// The time of its answer is no evidence: a gateway that withholds the payment learns the outcome as early as the one that submits it.
+func (a *Attempt) isFirstGatewaySuspect() bool {
+	first, terminal := &a.tried[0], a.terminal
+	return first.isOverdue && len(a.tried) > 1 && a.tried[1].sendTime.After(a.startTime) &&
+		int(terminal.ranking[0]) == first.request.Gateway && terminal.gateways[terminal.ranking[1]].isProven
 }
 
 func getEarlier(first, second time.Time) time.Time {

@@ -163,9 +163,9 @@ func (t *Terminal) Begin(now, deadline time.Time) *Attempt {
 	}
 }
 
-// demoteGateway moves a gateway to the last rank.
+// demoteGateway moves a gateway to the last rank. Its unanswered requests stay, so that the payments that wait for it still see its silence.
 func (t *Terminal) demoteGateway(gateway int) {
-	t.gateways[gateway] = gatewayState{}
+	t.gateways[gateway].isProven, t.gateways[gateway].isOverdue = false, false
 	t.moveGateway(gateway, len(t.ranking)-1)
 }
 

@@ -39,6 +39,9 @@ export class Attempt<T> {
   /** The Retry-After of an "unavailable" since the last request. */
   #overloadGapMillis = 0;
   #lastHedgeMillis = 0;
+  /** The gateway that had the payment alone until the first hedge. */
+  #soleGateway: string | undefined;
+  #suspectGateway: string | undefined;
   #detail = "no gateway answered in time";
   #verdict: Verdict<T> | undefined;
   #wake = () => {};
@@ -58,6 +61,7 @@ export class Attempt<T> {
     for (let now = performance.now(); !this.#verdict && now < deadline && !signal?.aborted; now = performance.now()) {
       if (now >= hedgeTime) {
         for (const gateway of this.#inFlight.keys()) ranking.markOverdue(gateway);
+        if (this.#retryMillis.size === 1) [this.#soleGateway] = this.#inFlight.keys();
         this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
         this.#lastHedgeMillis = now;
         hedgeTime = now + hedgeInterval;
@@ -144,7 +148,7 @@ export class Attempt<T> {
     const now = performance.now();
 
     if (answer.kind === "verified") {
-      ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
+      if (gateway !== this.#suspectGateway) ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
       if (!this.#verdict) this.#finishAttempt(answer, now, now - sendMillis);
     } else {
       const isEarlyPending = answer.kind === "pending" && now - sendMillis < waitMillis / 2;
@@ -159,7 +163,11 @@ export class Attempt<T> {
   /** Shortens the timeouts of the other requests, so that a slow gateway fails. */
   #finishAttempt(verdict: Verdict<T>, now: number, latencyMillis: number): void {
     this.#verdict = verdict;
-    this.#options.ranking.recordLatency(now - this.#startMillis);
+    const { ranking } = this.#options;
+    ranking.recordLatency(now - this.#startMillis);
+    // A gateway that withholds the payment learns the outcome as early as the one that submits it, so the time of its answer is no evidence.
+    const [best, second = ""] = ranking.gateways;
+    if (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second)) ranking.demoteGateway((this.#suspectGateway = best!));
     const lagMillis = Math.min(Math.max(latencyMillis / 3, 100), 300);
     for (const request of this.#inFlight.values()) {
       clearTimeout(request.timer);

@@ -88,7 +88,7 @@ export class Client {
   /** The answer has no proof: it is one on which two gateways agree, or else the lower median of up to three. */
   async getAccount(address: string, timeoutMillis = DEFAULT_TIMEOUT_MILLIS): Promise<Account> {
     const { ranking, networkCheck } = this.#context;
-    return queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), timeoutMillis);
+    return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), signal));
   }
 
   async #awaitReceipt(paymentId: string, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions) {

@@ -1,4 +1,6 @@
 const MAX_RESPONSE_BYTES = 2 << 20;
+/** setTimeout fires at once for a longer delay. */
+const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 export interface JsonResponse {
   status: number;
@@ -8,22 +10,24 @@ export interface JsonResponse {
   dateMillis: number;
 }
 
-/** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
-export async function fetchJson(url: string, signal: AbortSignal, body?: string): Promise<JsonResponse> {
-  const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
-  const response = await fetch(url, { ...post, signal, redirect: "error" });
+/** Takes signal itself, because in Node.js 20 that of fetch does not end a body after a decoding error. */
+async function readText(body: ReadableStream<Uint8Array>, signal: AbortSignal): Promise<string> {
   const decoder = new TextDecoder();
   let text = "";
   let byteCount = 0;
-  for (const reader = response.body?.getReader(); reader; ) {
-    const { done, value } = await reader.read();
-    if (done) break;
-    if ((byteCount += value.length) > MAX_RESPONSE_BYTES) {
-      await reader.cancel();
-      throw new RangeError(`response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-    }
-    text += decoder.decode(value, { stream: true });
-  }
+  const write = (chunk: Uint8Array) => {
+    if ((byteCount += chunk.length) > MAX_RESPONSE_BYTES) throw new RangeError(`response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+    text += decoder.decode(chunk, { stream: true });
+  };
+  await body.pipeTo(new WritableStream({ write }), { signal });
+  return text;
+}
+
+/** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
+export async function fetchJson(url: string, signal: AbortSignal, body?: string): Promise<JsonResponse> {
+  const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
+  const response = await fetch(url, { ...post, signal, redirect: "manual" });
+  const text = response.body ? await readText(response.body, signal) : "";
   const { status, headers } = response;
   const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
   return { status, body: JSON.parse(text) ?? {}, retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
@@ -38,11 +42,20 @@ export function waitMillis(millis: number, signal?: AbortSignal): Promise<void> 
   });
 }
 
+export function checkTimeout(timeoutMillis: number): void {
+  if (typeof timeoutMillis !== "number" || Number.isNaN(timeoutMillis)) throw new RangeError("timeoutMillis must be a number");
+}
+
 /** Gives action a signal that aborts with signal, after timeoutMillis, or when action has settled. */
 export async function runWithTimeout<T>(timeoutMillis: number, signal: AbortSignal | undefined, action: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  checkTimeout(timeoutMillis);
   const request = new AbortController();
   const abortRequest = () => request.abort();
-  const timer = setTimeout(abortRequest, timeoutMillis);
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const startTimer = (millis: number) => {
+    timer = millis > MAX_TIMER_MILLIS ? setTimeout(startTimer, MAX_TIMER_MILLIS, millis - MAX_TIMER_MILLIS) : setTimeout(abortRequest, millis);
+  };
+  startTimer(timeoutMillis);
   if (signal?.aborted) abortRequest();
   signal?.addEventListener("abort", abortRequest);
   try {

@@ -41,13 +41,14 @@ async function fetchBody(url: string, signal: AbortSignal): Promise<Record<strin
 }
 
 /** Returns an answer on which two gateways agree, or else the lower median of up to three. */
-export async function queryAccount(gateways: readonly string[], networkCheck: NetworkCheck, address: string, timeoutMillis: number): Promise<Account> {
+export async function queryAccount(gateways: readonly string[], networkCheck: NetworkCheck, address: string, timeoutSignal: AbortSignal): Promise<Account> {
   const untried = [...gateways];
   const accounts: Account[] = [];
   const failures: Error[] = [];
   const controller = new AbortController();
   const { signal } = controller;
-  const timers = [setTimeout(() => controller.abort(), timeoutMillis)];
+  timeoutSignal.addEventListener("abort", () => controller.abort());
+  const timers: ReturnType<typeof setTimeout>[] = [];
   const compareAccounts = (left: Account, right: Account) => Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
   const queryGateways = async (): Promise<void> => {
     for (let gateway; !signal.aborted && (gateway = untried.shift()); ) {

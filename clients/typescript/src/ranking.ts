@@ -137,7 +137,6 @@ export class Ranking {
     this.#moveGateway(gateway, this.gateways.length);
     this.#proven.delete(gateway);
     this.#overdue.delete(gateway);
-    this.#unanswered.delete(gateway);
   }
 
   #addCredit(credit: number): void {

@@ -2,7 +2,7 @@ import { type Answer, Attempt } from "./attempt.js";
 import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
 import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
-import { type JsonResponse, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { type JsonResponse, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Claim, Network } from "./network.js";
 import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
@@ -81,6 +81,7 @@ export class Submission {
   /** Throws a RefusedError or an OutcomeUnknownError unless the payment is final. */
   async awaitResult(): Promise<Result> {
     const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
+    checkTimeout(timeoutMillis);
     const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
     if (watch) void this.#pollNotices(watch.signal);
     const verdict = await new Attempt({ ranking, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();

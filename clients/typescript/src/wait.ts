@@ -38,7 +38,7 @@ const PROOF_DELAY_MILLIS = 120;
 const SLICE_MILLIS = 3000;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
-/** How long the first result waits for a second gateway, which can know a further payment. */
+/** How long the first result waits for a second gateway, which can know a further payment. The proof of one that is reported by then gets SLICE_TIMEOUT_MILLIS. */
 const CONFIRMATION_TIMEOUT_MILLIS = 200;
 
 /** One wait for the payments of a sale. With onPayment it runs until it is aborted, and otherwise until the first result. */
@@ -50,7 +50,8 @@ export class SaleWait {
   readonly #completion = new AbortController();
   #idleGateways: string[] = [];
   #requiredGatewayCount = 0;
-  #confirmationTimer: ReturnType<typeof setTimeout> | undefined;
+  readonly #timers: ReturnType<typeof setTimeout>[] = [];
+  #isOverdue = false;
   #failure = "";
 
   constructor(private readonly context: SubmissionContext, private readonly history: WaitHistory, sale: Sale, private readonly onPayment?: (received: ReceivedPayment) => void) {
@@ -71,7 +72,7 @@ export class SaleWait {
     await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) =>
       Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, collector && !this.context.trustGateways ? rank * PROOF_DELAY_MILLIS : 0, rank === 0, pollSignal))));
     signal?.removeEventListener("abort", completeWait);
-    clearTimeout(this.#confirmationTimer);
+    this.#timers.forEach(clearTimeout);
     if (this.#received.size === 0) throw new NoPaymentError(this.#failure);
     return [...this.#received.values()];
   }
@@ -87,6 +88,8 @@ export class SaleWait {
       } catch (error) {
         if (!signal.aborted) [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : (error as Error).message}`];
       }
+      if (!this.#areVerified(this.#reports.get(gateway) ?? [])) this.#reports.delete(gateway);
+      this.#checkCompletion();
       if (hasFailed || !isFirst) {
         this.#idleGateways.push(gateway);
         gateway = this.#idleGateways.shift()!;
@@ -128,13 +131,17 @@ export class SaleWait {
     this.#received.set(received.paymentId, received);
     // An exception of the callback must not count as a failure of the gateway.
     queueMicrotask(() => this.onPayment?.(received));
-    if (!this.onPayment) this.#confirmationTimer ??= setTimeout(() => this.#completion.abort(), CONFIRMATION_TIMEOUT_MILLIS);
+    if (!this.onPayment && this.#received.size === 1) {
+      const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
+      this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
+    }
     this.#checkCompletion();
   }
 
   #checkCompletion(): void {
     const confirmingCount = [...this.#reports.values()].filter((reported) => this.#areVerified(reported)).length;
-    if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && confirmingCount >= this.#requiredGatewayCount)) this.#completion.abort();
+    const isConfirmed = confirmingCount >= this.#requiredGatewayCount || (this.#isOverdue && confirmingCount === this.#reports.size);
+    if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && isConfirmed)) this.#completion.abort();
   }
 
   /** The receipt is the fallback when too few attestors answer. */

@@ -2,11 +2,12 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, computePaymentId } from "../dist/index.js";
 import { attestOutcome, network, payer, sale } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
-const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined };
+const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
 
 async function startClient(context, names) {
   const proofRequests = [];
@@ -19,6 +20,9 @@ async function startClient(context, names) {
     const [[sequences, amount], payments] = [behaviors[name], []];
     const attestors = [...Buffer.from(searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
     if (attestors.length > 0) proofRequests.push(name);
+    if (name === "slowProof" && attestors.length > 0) await sleep(1500);
+    // The report of slowProof must precede the end of the confirmation timeout, also on a busy machine.
+    if (name === "hideSecond" && names.includes("slowProof")) await sleep(500);
     for (const sequence of sequences) {
       const id = await computePaymentId(network.id, { ...sale, amount, payer: payer.address, sequence, expiresAt: 0 });
       const claim = { ...attestOutcome(id, "final", attestors)[1], payer: payer.address, sequence: `${sequence}`, expires_at: "1970-01-01T00:00:00Z" };
@@ -51,6 +55,17 @@ test("a wait returns all payments of an answer, and later waits ask one gateway 
   const earlierCount = proofRequests.length;
   assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
   assert.deepEqual([...new Set(proofRequests.slice(earlierCount))], ["honest"]);
+});
+
+test("a wait proves a second payment that the collecting gateway omits", async (context) => {
+  const { client } = await startClient(context, ["hideSecond", "slowProof"]);
+  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+});
+
+test("a timeout beyond the range of a timer does not end a wait at once", async (context) => {
+  const { client } = await startClient(context, ["honest"]);
+  for (const timeoutMillis of [Infinity, 2 ** 31]) assert.equal((await client.waitForPayments(sale, { timeoutMillis })).length, 2);
 });
 
 test("a wait that is shorter than one request names a gateway of another network", async (context) => {

@@ -17,6 +17,8 @@ export class Attempt {
     #nextSendMillis = 0;
     #overloadGapMillis = 0;
     #lastHedgeMillis = 0;
+    #soleGateway;
+    #suspectGateway;
     #detail = "no gateway answered in time";
     #verdict;
     #wake = () => { };
@@ -35,6 +37,8 @@ export class Attempt {
             if (now >= hedgeTime) {
                 for (const gateway of this.#inFlight.keys())
                     ranking.markOverdue(gateway);
+                if (this.#retryMillis.size === 1)
+                    [this.#soleGateway] = this.#inFlight.keys();
                 this.#fanout = Math.min(this.#fanout + 1, MAX_FANOUT);
                 this.#lastHedgeMillis = now;
                 hedgeTime = now + hedgeInterval;
@@ -121,7 +125,8 @@ export class Attempt {
         this.#inFlight.delete(gateway);
         const now = performance.now();
         if (answer.kind === "verified") {
-            ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
+            if (gateway !== this.#suspectGateway)
+                ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
             if (!this.#verdict)
                 this.#finishAttempt(answer, now, now - sendMillis);
         }
@@ -138,7 +143,11 @@ export class Attempt {
     }
     #finishAttempt(verdict, now, latencyMillis) {
         this.#verdict = verdict;
-        this.#options.ranking.recordLatency(now - this.#startMillis);
+        const { ranking } = this.#options;
+        ranking.recordLatency(now - this.#startMillis);
+        const [best, second = ""] = ranking.gateways;
+        if (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second))
+            ranking.demoteGateway((this.#suspectGateway = best));
         const lagMillis = Math.min(Math.max(latencyMillis / 3, 100), 300);
         for (const request of this.#inFlight.values()) {
             clearTimeout(request.timer);

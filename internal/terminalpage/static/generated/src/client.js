@@ -49,7 +49,7 @@ export class Client {
     }
     async getAccount(address, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
         const { ranking, networkCheck } = this.#context;
-        return queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), timeoutMillis);
+        return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), signal));
     }
     async #awaitReceipt(paymentId, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
         const { network, networkCheck, ranking } = this.#context;

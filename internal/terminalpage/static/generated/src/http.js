@@ -1,20 +1,21 @@
 const MAX_RESPONSE_BYTES = 2 << 20;
-export async function fetchJson(url, signal, body) {
-    const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
-    const response = await fetch(url, { ...post, signal, redirect: "error" });
+const MAX_TIMER_MILLIS = 2 ** 31 - 1;
+async function readText(body, signal) {
     const decoder = new TextDecoder();
     let text = "";
     let byteCount = 0;
-    for (const reader = response.body?.getReader(); reader;) {
-        const { done, value } = await reader.read();
-        if (done)
-            break;
-        if ((byteCount += value.length) > MAX_RESPONSE_BYTES) {
-            await reader.cancel();
+    const write = (chunk) => {
+        if ((byteCount += chunk.length) > MAX_RESPONSE_BYTES)
             throw new RangeError(`response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-        }
-        text += decoder.decode(value, { stream: true });
-    }
+        text += decoder.decode(chunk, { stream: true });
+    };
+    await body.pipeTo(new WritableStream({ write }), { signal });
+    return text;
+}
+export async function fetchJson(url, signal, body) {
+    const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
+    const response = await fetch(url, { ...post, signal, redirect: "manual" });
+    const text = response.body ? await readText(response.body, signal) : "";
     const { status, headers } = response;
     const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
     return { status, body: JSON.parse(text) ?? {}, retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
@@ -26,10 +27,19 @@ export function waitMillis(millis, signal) {
         signal?.addEventListener("abort", endWait);
     });
 }
+export function checkTimeout(timeoutMillis) {
+    if (typeof timeoutMillis !== "number" || Number.isNaN(timeoutMillis))
+        throw new RangeError("timeoutMillis must be a number");
+}
 export async function runWithTimeout(timeoutMillis, signal, action) {
+    checkTimeout(timeoutMillis);
     const request = new AbortController();
     const abortRequest = () => request.abort();
-    const timer = setTimeout(abortRequest, timeoutMillis);
+    let timer;
+    const startTimer = (millis) => {
+        timer = millis > MAX_TIMER_MILLIS ? setTimeout(startTimer, MAX_TIMER_MILLIS, millis - MAX_TIMER_MILLIS) : setTimeout(abortRequest, millis);
+    };
+    startTimer(timeoutMillis);
     if (signal?.aborted)
         abortRequest();
     signal?.addEventListener("abort", abortRequest);

@@ -31,13 +31,14 @@ async function fetchBody(url, signal) {
         throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     return body;
 }
-export async function queryAccount(gateways, networkCheck, address, timeoutMillis) {
+export async function queryAccount(gateways, networkCheck, address, timeoutSignal) {
     const untried = [...gateways];
     const accounts = [];
     const failures = [];
     const controller = new AbortController();
     const { signal } = controller;
-    const timers = [setTimeout(() => controller.abort(), timeoutMillis)];
+    timeoutSignal.addEventListener("abort", () => controller.abort());
+    const timers = [];
     const compareAccounts = (left, right) => Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
     const queryGateways = async () => {
         for (let gateway; !signal.aborted && (gateway = untried.shift());) {

@@ -115,7 +115,6 @@ export class Ranking {
         this.#moveGateway(gateway, this.gateways.length);
         this.#proven.delete(gateway);
         this.#overdue.delete(gateway);
-        this.#unanswered.delete(gateway);
     }
     #addCredit(credit) {
         this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);

@@ -2,7 +2,7 @@ import { Attempt } from "./attempt.js";
 import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
 import { decodeBase64 } from "./bytes.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
-import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { verifyInclusion } from "./receipt.js";
 import { formatUnpayableVoid } from "./void.js";
@@ -39,6 +39,7 @@ export class Submission {
     }
     async awaitResult() {
         const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
+        checkTimeout(timeoutMillis);
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
             void this.#pollNotices(watch.signal);

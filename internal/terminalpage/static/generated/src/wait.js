@@ -23,7 +23,8 @@ export class SaleWait {
     #completion = new AbortController();
     #idleGateways = [];
     #requiredGatewayCount = 0;
-    #confirmationTimer;
+    #timers = [];
+    #isOverdue = false;
     #failure = "";
     constructor(context, history, sale, onPayment) {
         this.context = context;
@@ -46,7 +47,7 @@ export class SaleWait {
             completeWait();
         await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, collector && !this.context.trustGateways ? rank * PROOF_DELAY_MILLIS : 0, rank === 0, pollSignal))));
         signal?.removeEventListener("abort", completeWait);
-        clearTimeout(this.#confirmationTimer);
+        this.#timers.forEach(clearTimeout);
         if (this.#received.size === 0)
             throw new NoPaymentError(this.#failure);
         return [...this.#received.values()];
@@ -63,6 +64,9 @@ export class SaleWait {
                 if (!signal.aborted)
                     [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : error.message}`];
             }
+            if (!this.#areVerified(this.#reports.get(gateway) ?? []))
+                this.#reports.delete(gateway);
+            this.#checkCompletion();
             if (hasFailed || !isFirst) {
                 this.#idleGateways.push(gateway);
                 gateway = this.#idleGateways.shift();
@@ -101,13 +105,16 @@ export class SaleWait {
             this.history.collectingGateway = received.gateway;
         this.#received.set(received.paymentId, received);
         queueMicrotask(() => this.onPayment?.(received));
-        if (!this.onPayment)
-            this.#confirmationTimer ??= setTimeout(() => this.#completion.abort(), CONFIRMATION_TIMEOUT_MILLIS);
+        if (!this.onPayment && this.#received.size === 1) {
+            const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
+            this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
+        }
         this.#checkCompletion();
     }
     #checkCompletion() {
         const confirmingCount = [...this.#reports.values()].filter((reported) => this.#areVerified(reported)).length;
-        if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && confirmingCount >= this.#requiredGatewayCount))
+        const isConfirmed = confirmingCount >= this.#requiredGatewayCount || (this.#isOverdue && confirmingCount === this.#reports.size);
+        if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && isConfirmed))
             this.#completion.abort();
     }
     async #verifyClaim(claim, attestations, signal) {

@@ -1,0 +1,54 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Attempt } from "../dist/attempt.js";
+import { Client } from "../dist/index.js";
+import { Ranking } from "../dist/ranking.js";
+import { network, payer, sale } from "./fixture.js";
+
+const ACCOUNT_BODY = JSON.stringify({ network_id: network.id, balance: "5", next_sequence: "2" });
+
+async function startClient(context, names, serveFaulty) {
+  const server = createServer((request, response) => (request.url.startsWith("/faulty") ? serveFaulty(response) : response.end(ACCOUNT_BODY))).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => (server.closeAllConnections(), server.close()));
+  return new Client({ network, gateways: names.map((name) => `http://127.0.0.1:${server.address().port}/${name}`) });
+}
+
+test("a body that is not gzip ends by the timeout", { timeout: 20_000 }, async (context) => {
+  const client = await startClient(context, ["faulty"], async (response) => {
+    response.writeHead(200, { "content-encoding": "gzip" }).flushHeaders();
+    await sleep(50);
+    response.end("not gzip");
+  });
+  await assert.rejects(client.getAccount(payer.address, 500), AggregateError);
+});
+
+test("a redirect is not followed", async (context) => {
+  const client = await startClient(context, ["faulty"], (response) => response.writeHead(307, { location: "/honest" }).end(ACCOUNT_BODY));
+  await assert.rejects(client.getAccount(payer.address), AggregateError);
+});
+
+test("a timeout can be infinite, and must be a number", async (context) => {
+  const client = await startClient(context, ["faulty"], (response) => sleep(50).then(() => response.end(ACCOUNT_BODY)));
+  assert.equal((await client.getAccount(payer.address, Infinity)).balance, 5n);
+  const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
+  for (const timeoutMillis of [NaN, "100"]) {
+    await assert.rejects(client.getAccount(payer.address, timeoutMillis), /timeoutMillis must be/);
+    await assert.rejects(client.waitForPayments(sale, { timeoutMillis }), /timeoutMillis must be/);
+    await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis }), /timeoutMillis must be/);
+  }
+});
+
+test("a gateway that waits for another one to submit each payment loses the first rank", async () => {
+  const ranking = new Ranking(["withholding", "second", "third"]);
+  for (let index = 0; index < 3; index++) {
+    let reportOutcome;
+    const outcome = new Promise((resolve) => (reportOutcome = resolve));
+    const sendRequest = (gateway) => (gateway !== "withholding" && reportOutcome({ kind: "verified" }), outcome);
+    await new Attempt({ ranking, timeoutMillis: 60_000, sendRequest }).awaitVerdict();
+    assert.equal(ranking.gateways.indexOf("withholding"), index === 0 ? 0 : 2);
+  }
+});

@@ -1,0 +1,13 @@
+# KB48: one gateway hides a second payment
+
+**Found by** model testers, in both SDKs. The collecting gateway omitted one of two final payments. With the honest gateways 40 to 50 ms away, nearly every wait returned one payment.
+
+**Cause.** An honest gateway reported the second payment, and was asked for its proof only 120 or 240 ms later. The timer of 200 ms ended the wait first.
+
+**Fix.** That timer no longer ends a wait while a reported payment awaits its proof. A failed proof, two gateways that agree, or 5 s end it.
+So a liar that invents a payment delays nothing while two honest gateways answer, and up to 5 s if only one does.
+
+**What remains** is the documented condition: an honest gateway must report within 200 ms of the first verified payment. A silent gateway and a slow one look alike,
+so any wait that returns with one gateway has such a limit. `WatchPayments` has none.
+
+**Tests.** `TestWaitProvesASecondPaymentThatADistantGatewayReports`, and "a wait proves a second payment that the collecting gateway omits" in `wait.test.js`, fail without the fix.
