@@ -93,9 +93,9 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 			}
 			deliveredCount = len(received)
 		case hasEnded && cause != nil:
-			return nil, fmt.Errorf("%w: %w", ErrNoPayment, cause)
+			return nil, fmt.Errorf("%w: %w%s", ErrNoPayment, cause, c.checks.describeClock())
 		case hasEnded:
-			return nil, ErrNoPayment
+			return nil, fmt.Errorf("%w%s", ErrNoPayment, c.checks.describeClock())
 		}
 	}
 }
