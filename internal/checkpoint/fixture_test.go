@@ -76,7 +76,7 @@ func (f fixture) extendChain(chain []*lane.Batch, laneIndex, variant int, paymen
 		payments := make([]lane.Payment, paymentCount)
 		for index := range payments {
 			payer := uint32(index % testWalletCount)
-			fields := payment.Payment{Payer: getTestAccounts().GetKey(payer), Payee: getTestAccounts().GetKey(0), Amount: uint64(1 + variant), ExpiresAt: 1 << 40}
+			fields := payment.Payment{Payer: getTestAccounts().GetKey(payer), Payee: getTestAccounts().GetKey(0), Amount: uint64(1 + variant), ExpiresAt: payment.MaxExpiresAt}
 			payments[index] = lane.NewPayment(f.genesis.NetworkID, &payment.Signed{Payment: fields})
 			payments[index].PayerIndex = payer
 		}
