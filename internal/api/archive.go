@@ -15,12 +15,30 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// maxConcurrentPages bounds the CPU and the memory of the pages of payments that are being read.
+const maxConcurrentPages = 4
+
 // archiveHandle holds the archive, which is nil unless the validator runs in archive mode.
 type archiveHandle struct {
 	mutex         sync.RWMutex
 	archive       *archive.Archive
 	operatorToken string
 	proofs        proofQueue
+	// proofClients precedes proofs, because accounts cost a client nothing.
+	proofClients, pages *clientQueue
+}
+
+func (h *archiveHandle) acquireProofPermit(ctx context.Context, account payment.Address) (release func(), isAcquired bool) {
+	releaseClient, isAcquired := h.proofClients.acquirePermit(ctx)
+	if !isAcquired {
+		return nil, false
+	}
+	releaseAccount, isAcquired := h.proofs.acquirePermit(ctx, account)
+	if !isAcquired {
+		releaseClient()
+		return nil, false
+	}
+	return func() { releaseAccount(); releaseClient() }, true
 }
 
 // ArchiveAccountInput names an account, and proves the right to read its history. huma reads only exported embedded types.
@@ -126,7 +144,7 @@ func (s *Server) findArchivedOutcome(ctx context.Context, submitted *lane.Paymen
 		*outcome = newFinalOutcome(submitted.ID, epoch)
 		return nil
 	}
-	release, isAcquired := s.archive.proofs.acquirePermit(ctx, submitted.Payer)
+	release, isAcquired := s.archive.acquireProofPermit(ctx, submitted.Payer)
 	if !isAcquired {
 		return nil
 	}
@@ -155,7 +173,7 @@ func (s *Server) getArchiveCoverage(context.Context, *struct{}) (*bodyOutput[sta
 	return queryArchive(s, func(served *archive.Archive) (statement.Coverage, error) { return served.GetCoverage(), nil })
 }
 
-func (s *Server) listArchivedPayments(_ context.Context, input *archivePaymentsInput) (*bodyOutput[*statement.Page], *problem) {
+func (s *Server) listArchivedPayments(ctx context.Context, input *archivePaymentsInput) (*bodyOutput[*statement.Page], *problem) {
 	address, failure := s.authorizeAccount(&input.ArchiveAccountInput)
 	if failure != nil {
 		return nil, failure
@@ -173,6 +191,11 @@ func (s *Server) listArchivedPayments(_ context.Context, input *archivePaymentsI
 	if input.To != 0 && input.From > input.To {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "from is %d, expected at most to, which is %d", input.From, input.To)
 	}
+	release, isAcquired := s.archive.pages.acquirePermit(ctx)
+	if !isAcquired {
+		return nil, errTooManyWaiting
+	}
+	defer release()
 	return queryArchive(s, func(served *archive.Archive) (*statement.Page, error) { return served.ListPayments(query) })
 }
 
@@ -181,7 +204,7 @@ func (s *Server) getArchivedBalance(ctx context.Context, input *archiveBalanceIn
 	if failure != nil {
 		return nil, failure
 	}
-	release, isAcquired := s.archive.proofs.acquirePermit(ctx, address)
+	release, isAcquired := s.archive.acquireProofPermit(ctx, address)
 	if !isAcquired {
 		return nil, errOverloaded
 	}

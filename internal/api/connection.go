@@ -45,7 +45,10 @@ type bufferedConnection struct {
 	// queuedCount counts the responses that wait in queuedWriter. dequeued signals that it is maxQueuedResponses.
 	queuedCount atomic.Int64
 	dequeued    chan struct{}
-	throttle    connectionThrottle
+	// writePermits has one element for each small body that streamWriter is writing.
+	writePermits chan struct{}
+	isProxy      bool
+	throttle     connectionThrottle
 	// isFiltered tells that the HTTP/2 filter has answered a request, so the handler leaves rejectSubmission to it.
 	isFiltered atomic.Bool
 
@@ -58,6 +61,7 @@ type bufferedConnection struct {
 
 func newBufferedConnection(connection net.Conn) *bufferedConnection {
 	c := &bufferedConnection{Conn: connection, input: backlogReader{socket: connection}, dequeued: make(chan struct{}, 1)}
+	c.writePermits = make(chan struct{}, maxConcurrentWrites)
 	c.reader, c.flushed.L = bufio.NewReader(&c.input), &c.mutex
 	return c
 }

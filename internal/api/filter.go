@@ -19,8 +19,15 @@ var filterResponses = map[*problem]*h2filter.Response{
 	errSaturated: newFilterResponse(errSaturated), errNotReady: newFilterResponse(errNotReady), errRateLimited: newFilterResponse(errRateLimited),
 }
 
+// headerProblems holds the answers by h2filter.GetRejectionStatus.
+var headerProblems = map[int]*problem{
+	http.StatusBadRequest:                  newProblem(http.StatusBadRequest, codeMalformed, "the request has a connection-specific header, which HTTP/2 forbids"),
+	http.StatusRequestHeaderFieldsTooLarge: newProblem(http.StatusRequestHeaderFieldsTooLarge, codeMalformed, "the request headers are over %d bytes", maxHeaderBytes),
+}
+
 func newFilterResponse(failure *problem) *h2filter.Response {
 	header := failure.header.Clone()
+	header["Cache-Control"] = cacheControl
 	describeBody(header, problemContentType, failure.body)
 	return h2filter.NewResponse(failure.Status, header, failure.body)
 }

@@ -12,6 +12,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+const genesisPath = "/v1/genesis"
+
 // Account is the body of GET /v1/accounts/{address}.
 type Account struct {
 	payment.Account
@@ -63,7 +65,7 @@ func (s *Server) registerLedgerRoutes() {
 		Summary: "Get a certified checkpoint",
 	}, s.getCheckpoint)
 	registerRoute(s, huma.Operation{
-		OperationID: "get-genesis", Method: http.MethodGet, Path: "/v1/genesis",
+		OperationID: "get-genesis", Method: http.MethodGet, Path: genesisPath,
 		Summary:     "Get the genesis file",
 		Description: "A terminal must check its network ID against one from a source that it trusts.",
 		Responses: map[string]*huma.Response{"200": {
@@ -118,7 +120,7 @@ func (s *Server) getCheckpoint(_ context.Context, input *checkpointInput) (*body
 	}}, nil
 }
 
-func (s *Server) getReceipt(_ context.Context, input *receiptInput) (*bodyOutput[payment.Receipt], *problem) {
+func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (*bodyOutput[payment.Receipt], *problem) {
 	id, err := payment.ParseID(input.PaymentID)
 	if err != nil {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
@@ -135,6 +137,11 @@ func (s *Server) getReceipt(_ context.Context, input *receiptInput) (*bodyOutput
 	if !isCertified {
 		return nil, errReceiptNotFound
 	}
+	release, isAcquired := s.receipts.acquirePermit(ctx)
+	if !isAcquired {
+		return nil, errTooManyWaiting
+	}
+	defer release()
 	_, index, path, isKnown := s.config.Backend.GetPaymentPath(id)
 	if !isKnown {
 		return nil, errReceiptNotFound

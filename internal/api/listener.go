@@ -27,6 +27,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		if entry != nil {
 			buffered := newBufferedConnection(connection)
+			buffered.isProxy = l.server.isTrustedProxy(address)
 			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}, nil
 		}
 		_ = connection.Close() // Nothing was written to it.

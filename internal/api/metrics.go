@@ -1,6 +1,10 @@
 package api
 
 import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -18,6 +22,7 @@ type serverMetrics struct {
 	stageSeconds    *prometheus.HistogramVec
 	submissions     *prometheus.CounterVec
 	problems        *prometheus.CounterVec
+	lastRejection   atomic.Pointer[limitRejection]
 }
 
 func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *quota, observed *saturation) *serverMetrics {
@@ -56,6 +61,9 @@ func (m *serverMetrics) countSubmission(status payment.Status) {
 
 func (m *serverMetrics) countProblem(failure *problem) {
 	m.problems.WithLabelValues(failure.Code).Inc()
+	if failure.Status == http.StatusTooManyRequests {
+		m.lastRejection.Store(&limitRejection{failure: failure, rejectedAt: time.Now()})
+	}
 }
 
 func (m *serverMetrics) observeStages(reply *gateway.Reply) {

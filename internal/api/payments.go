@@ -109,7 +109,11 @@ func newPaymentOutput(response payment.Response) *paymentOutput {
 }
 
 // receiveValue waits until channel delivers or is closed, ctx ends, or timeout has passed.
+// A limit on the count of such waits must cover the request of ctx.
 func receiveValue[T any](ctx context.Context, channel <-chan T, timeout time.Duration) (value T, isReceived bool) {
+	request := getOpenRequest(ctx)
+	request.beginWait()
+	defer request.endWait()
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {

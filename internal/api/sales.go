@@ -105,6 +105,9 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 
 // awaitPayments returns once a payment is final and no final one still awaits its attestations, or at the deadline.
 func (q *saleQuery) awaitPayments(ctx context.Context, wait *saleWait) {
+	request := getOpenRequest(ctx)
+	request.beginWait()
+	defer request.endWait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

@@ -45,6 +45,9 @@ const (
 	rejectionDelay               = 100 * time.Millisecond
 )
 
+// cacheControl keeps proxies and browsers from serving an old balance, outcome or 404.
+var cacheControl = []string{"no-store"}
+
 // Backend is the validator behind the API. Its methods are safe for concurrent use.
 type Backend interface {
 	// IsReady reports whether the validator may answer terminals (R13).
@@ -90,8 +93,11 @@ type Server struct {
 	queryQuota     *quota
 	scrapeQuota    *quota
 	rejectionQuota *quota
+	receipts       *clientQueue
 	metrics        *serverMetrics
 	archive        archiveHandle
+
+	paymentMemory, queryMemory, rejectionMemory *preemptiveLimit
 }
 
 // NewServer returns a Server with all routes.
@@ -107,7 +113,13 @@ func NewServer(configuration Config) *Server {
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 		scrapeQuota:    newQuota(scrapesPerSecond, maxOpenScrapes, limits.ClientSharePercent),
 		rejectionQuota: newQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
+		receipts:       newClientQueue(maxConcurrentReceipts),
+
+		paymentMemory:   &preemptiveLimit{maxTotal: maxRequestMemoryBytes, clientSharePercent: limits.ClientSharePercent},
+		queryMemory:     &preemptiveLimit{maxTotal: maxRequestMemoryBytes, clientSharePercent: limits.ClientSharePercent},
+		rejectionMemory: &preemptiveLimit{maxTotal: maxRejectionMemoryBytes, clientSharePercent: limits.ClientSharePercent},
 	}
+	s.archive.proofClients, s.archive.pages = newClientQueue(maxProofsPerAccount), newClientQueue(maxConcurrentPages)
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
 	s.routes = humago.New(s.mux, newHumaConfig())
 	s.registerPaymentRoutes()
@@ -149,16 +161,25 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 	return server
 }
 
-// ServeHTTP implements http.Handler. It applies the rate limits before any parsing.
+// ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if connection := getConnection(request); connection != nil && request.ProtoMajor == 2 {
 		connection.isHTTP2.Store(true)
+	}
+	writer.Header()["Cache-Control"] = cacheControl
+	s.serveWithinMemoryLimit(writer, s.applyForwardedClient(request))
+}
+
+// routeRequest applies the rate limits before any parsing.
+func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	if failure := headerProblems[h2filter.GetRejectionStatus(request)]; failure != nil {
+		s.writeProblem(writer, failure)
+		return
 	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {
 		writer.WriteHeader(http.StatusNoContent)
 		return
 	}
-	request = s.applyForwardedClient(request)
 	if limit := s.findQuota(request); limit != nil && !limit.admitRequest(getClient(request.Context())) {
 		if limit != s.paymentQuota {
 			s.paceRejection(request.Context())

@@ -27,6 +27,9 @@ const (
 
 var rejectionBody = strings.Repeat("r", 1000)
 
+// serverRejectionBodies holds what the server answers without the filter.
+var serverRejectionBodies = map[int]string{http.StatusRequestHeaderFieldsTooLarge: "<h1>HTTP Error 431</h1><p>Request Header Field(s) Too Large</p>"}
+
 func newTestConnection(connection net.Conn) *Connection {
 	rejection := NewResponse(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(rejectionBody))
 	return NewConnection(connection, Config{
@@ -45,6 +48,11 @@ func (l filteredListener) Accept() (net.Conn, error) {
 
 // echoRequest responds with the number of bytes in the parameter size, or else with the request's X-Value header, body and trailer.
 func echoRequest(writer http.ResponseWriter, request *http.Request) {
+	if status := GetRejectionStatus(request); status != 0 {
+		writer.WriteHeader(status)
+		_, _ = io.WriteString(writer, serverRejectionBodies[status])
+		return
+	}
 	body, _ := io.ReadAll(request.Body)
 	body = fmt.Appendf(nil, "%s|%s|%s", request.Header.Get("X-Value"), body, request.Trailer.Get("X-Value"))
 	if size, err := strconv.Atoi(request.URL.Query().Get("size")); err == nil {

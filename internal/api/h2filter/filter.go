@@ -20,8 +20,8 @@ import (
 const (
 	// HeaderTableBytes must be the server's SETTINGS_HEADER_TABLE_SIZE.
 	HeaderTableBytes = 4096
-	// MaxFrameBytes must be the server's SETTINGS_MAX_FRAME_SIZE.
-	MaxFrameBytes = 1 << 20
+	// MaxFrameBytes must be the server's SETTINGS_MAX_FRAME_SIZE. A connection keeps a buffer for its largest frame.
+	MaxFrameBytes = 16 << 10
 	// headerListOverheadBytes is what the HTTP/2 server adds to http.Server.MaxHeaderBytes.
 	headerListOverheadBytes = 320
 	// maxIdleBufferBytes is the largest capacity that Connection.pending keeps between frames.
@@ -194,14 +194,20 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 			}
 		}
 		c.passedStreamID = frame.StreamID
+		replaceInvalidRequest(frame)
 	}
 	c.headerBlock = appendLiterals(c.headerBlock[:0], frame.Fields...)
-	if frame.Truncated { // One field over the limit replaces the dropped ones, so the server answers with status 431.
-		c.headerBlock = appendLiterals(c.headerBlock, hpack.HeaderField{Name: "x", Value: strings.Repeat("x", int(c.framer.MaxHeaderListSize))})
-	}
-	return c.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: frame.StreamID, BlockFragment: c.headerBlock, EndStream: frame.StreamEnded(), EndHeaders: true, Priority: frame.Priority,
+	const maxFragmentBytes = MaxFrameBytes - 5 // A priority takes 5 bytes.
+	block := bytes.NewBuffer(c.headerBlock)
+	fragment := block.Next(maxFragmentBytes)
+	err := c.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: frame.StreamID, BlockFragment: fragment, EndStream: frame.StreamEnded(), EndHeaders: block.Len() == 0, Priority: frame.Priority,
 	})
+	for err == nil && block.Len() > 0 {
+		fragment = block.Next(maxFragmentBytes)
+		err = c.framer.WriteContinuation(frame.StreamID, block.Len() == 0, fragment)
+	}
+	return err
 }
 
 func (c *Connection) passSettings(frame *http2.SettingsFrame) error {

@@ -1,0 +1,56 @@
+package h2filter
+
+import (
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// The server answers some invalid requests itself, so no limit of the handler would cover their wait for the client's
+// window. The filter replaces each by a request for the handler, with the status in rejectionField.
+const rejectionField = "h2filter-rejection"
+
+// GetRejectionStatus returns the status with which the handler must reject request, or 0.
+func GetRejectionStatus(request *http.Request) int {
+	if values := request.Header["H2filter-Rejection"]; len(values) > 0 {
+		status, _ := strconv.Atoi(values[0]) // Other text comes from the client, and gives 0.
+		return status
+	}
+	return 0
+}
+
+// findRejectionStatus returns the status with which the server would answer request itself, or 0.
+func findRejectionStatus(request *http2.MetaHeadersFrame) int {
+	if request.Truncated {
+		return http.StatusRequestHeaderFieldsTooLarge
+	}
+	hasTE := false
+	for _, field := range request.RegularFields() {
+		switch field.Name { // RFC 9113, section 8.2.2
+		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+			return http.StatusBadRequest
+		case "te":
+			if hasTE || field.Value != "trailers" && field.Value != "" {
+				return http.StatusBadRequest
+			}
+			hasTE = true
+		}
+	}
+	return 0
+}
+
+func replaceInvalidRequest(request *http2.MetaHeadersFrame) {
+	status := findRejectionStatus(request)
+	if status == 0 {
+		return
+	}
+	method := http.MethodGet
+	if request.PseudoValue("method") == http.MethodHead {
+		method = http.MethodHead
+	}
+	request.Truncated, request.Fields = false, []hpack.HeaderField{
+		{Name: ":method", Value: method}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: "/"}, {Name: rejectionField, Value: strconv.Itoa(status)},
+	}
+}

@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// Every request reserves an estimate of its memory, from the start of its handler until its response is written.
+const (
+	// maxRequestMemoryBytes applies to payments and to all other requests separately.
+	maxRequestMemoryBytes = 128 << 20
+	// maxRejectionMemoryBytes applies to the requests that found no room there, until their rejection is written.
+	maxRejectionMemoryBytes = 64 << 20
+	// baseRequestBytes covers the stack and the state of a request with includedHeaderBytes of headers.
+	baseRequestBytes    = 16 << 10
+	includedHeaderBytes = 2 << 10
+	headerFieldBytes    = 64
+	// The first unconditionalResponseBytes of a response are counted, but also written without room.
+	unconditionalResponseBytes = 16 << 10
+	// abortTimeout is how long an aborted request may take to end before its connection is closed.
+	abortTimeout = time.Second
+)
+
+var (
+	errMemoryLimit     = newProblem(http.StatusTooManyRequests, errTooManyWaiting.Code, "the memory of open requests is at this validator's limit")
+	errResponseAborted = errors.New("the response exceeds the client's share of the memory for requests")
+)
+
+type openRequestKey struct{}
+
+// openRequest is the http.ResponseWriter of a request, and holds its reservation. Only abortRequest is safe for concurrent use.
+type openRequest struct {
+	http.ResponseWriter
+	connection *bufferedConnection // can be nil
+	cancel     context.CancelFunc
+	memory     reservation
+	// reservedBytes is the amount of memory, except during a wait.
+	reservedBytes, writtenBytes int
+	// hasSharedBody tells that all responses of the route write the same slice.
+	hasSharedBody bool
+
+	mutex      sync.Mutex
+	isFinished bool
+	abortTimer *time.Timer
+}
+
+func estimateRequestBytes(request *http.Request) int {
+	headerBytes := len(request.Method) + len(request.Host) + len(request.RequestURI) + len(request.URL.Path)
+	for name, values := range request.Header {
+		for _, value := range values {
+			headerBytes += headerFieldBytes + len(name) + len(value)
+		}
+	}
+	if request.Trailer != nil { // The declared names and the trailers each have the limit of the headers.
+		headerBytes += 4 * maxHeaderBytes
+	}
+	return baseRequestBytes + max(headerBytes-includedHeaderBytes, 0)
+}
+
+// serveWithinMemoryLimit calls routeRequest if the client has room for request.
+func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithCancel(request.Context())
+	open := &openRequest{ResponseWriter: writer, connection: getConnection(request), cancel: cancel, hasSharedBody: request.URL.Path == genesisPath}
+	open.memory = reservation{limit: s.queryMemory, client: getClient(ctx), preempt: func() {
+		s.metrics.countProblem(errMemoryLimit)
+		open.abortRequest()
+	}}
+	if request.Method == http.MethodPost {
+		open.memory.limit = s.paymentMemory
+	}
+	defer open.finishRequest()
+	if open.connection != nil && request.ProtoMajor == 2 {
+		open.ResponseWriter = newStreamWriter(writer, request, open.connection)
+	}
+	requestBytes := estimateRequestBytes(request)
+	if open.reserveBytes(requestBytes) {
+		s.routeRequest(open, request.WithContext(context.WithValue(ctx, openRequestKey{}, open)))
+		return
+	}
+	open.memory.limit = s.rejectionMemory
+	if !open.reserveBytes(requestBytes) {
+		open.closeConnection() // The client does not read its rejections.
+	}
+	if s.applyCORS(writer, request); request.ProtoMajor != 2 {
+		writer.Header().Set("Connection", "close") // The server would otherwise wait for the request body.
+	}
+	if open.connection == nil || len(open.connection.writePermits) == 0 {
+		s.writeProblem(open, errMemoryLimit)
+		return
+	}
+	// A body could wait for the client's flow control window, behind the other bodies of this connection.
+	s.metrics.countProblem(errMemoryLimit)
+	writer.Header()["Retry-After"] = errMemoryLimit.header["Retry-After"]
+	open.WriteHeader(errMemoryLimit.Status)
+}
+
+// getOpenRequest requires the context of a request that has passed ServeHTTP.
+func getOpenRequest(ctx context.Context) *openRequest {
+	return ctx.Value(openRequestKey{}).(*openRequest)
+}
+
+// reserveBytes reports whether there was room for byteCount further bytes.
+func (r *openRequest) reserveBytes(byteCount int) bool {
+	isGranted := r.memory.increaseAmount(byteCount)
+	if isGranted {
+		r.reservedBytes += byteCount
+	}
+	return isGranted
+}
+
+// beginWait releases baseRequestBytes until endWait. The caller must hold a waiting slot, whose limit covers them.
+func (r *openRequest) beginWait() { r.memory.setAmount(r.reservedBytes - baseRequestBytes) }
+
+func (r *openRequest) endWait() { r.memory.setAmount(r.reservedBytes) }
+
+// Write implements http.ResponseWriter.
+func (r *openRequest) Write(data []byte) (int, error) {
+	switch r.writtenBytes += len(data); {
+	case r.hasSharedBody:
+	case r.writtenBytes <= unconditionalResponseBytes:
+		r.reservedBytes += len(data)
+		r.memory.setAmount(r.reservedBytes)
+	case !r.reserveBytes(2 * len(data)): // The handler also holds the value that data encodes.
+		r.memory.preempt()
+		return 0, errResponseAborted
+	}
+	count, err := r.ResponseWriter.Write(data)
+	if err != nil {
+		r.cancel() // huma panics after a failed write unless the context is cancelled.
+	}
+	return count, err
+}
+
+// abortRequest ends the waits, reads and writes of the handler.
+func (r *openRequest) abortRequest() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFinished || r.abortTimer != nil {
+		return
+	}
+	// The reset of an HTTP/2 stream takes effect only once it is written. The timer also covers a failure to set a deadline.
+	r.abortTimer = time.AfterFunc(abortTimeout, r.closeConnection)
+	controller, past := http.NewResponseController(r.ResponseWriter), time.Unix(1, 0)
+	_ = controller.SetWriteDeadline(past)
+	_ = controller.SetReadDeadline(past)
+	r.cancel()
+}
+
+// closeConnection spares the connection of a trusted proxy, which carries the requests of other clients too.
+func (r *openRequest) closeConnection() {
+	if r.connection != nil && !r.connection.isProxy {
+		_ = r.connection.Conn.Close() // The server's next read fails, and ends its requests.
+	}
+}
+
+func (r *openRequest) finishRequest() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFinished = true; r.abortTimer != nil {
+		r.abortTimer.Stop()
+	}
+	r.cancel()
+	r.memory.setAmount(0)
+}
