@@ -21,6 +21,22 @@ export interface Claim {
 const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2 };
 const MAX_CACHED_ROOT_COUNT = 8192;
+const MAX_FORGERY_PROBABILITY = 2 ** -64;
+
+/** Returns the probability that the faulty fifth has requiredCount of the first prefixLength positions of a random order. */
+function computeForgeryProbability(validatorCount: number, prefixLength: number, requiredCount: number): number {
+  const faultyCount = Math.floor(validatorCount / 5);
+  if (requiredCount > faultyCount) return 0;
+  const probabilities = new Float64Array(requiredCount + 1).fill(1, 0, 1); // by faulty count; the last is "at least"
+  for (let position = 0; position < Math.min(prefixLength, validatorCount); position++) {
+    for (let count = requiredCount - 1; count >= 0; count--) {
+      const transition = (probabilities[count]! * (faultyCount - count)) / (validatorCount - position);
+      probabilities[count]! -= transition;
+      probabilities[count + 1]! += transition;
+    }
+  }
+  return probabilities[requiredCount]!;
+}
 
 /** The trust anchor of a client. Obtain the genesis from a source that you trust, never from a gateway. */
 export class Network {
@@ -46,6 +62,14 @@ export class Network {
     this.#thresholds = genesis.attestation_thresholds;
     this.#quorum = genesis.parameters?.quorum;
     this.#publicKeys = genesis.validators.map((validator) => decodeHex(validator.public_key, 32, "public_key"));
+  }
+
+  /** Throws a RangeError if the faulty validators alone could meet an attestation threshold. Client calls it. */
+  checkThresholds(): void {
+    const probability = this.#thresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
+    if (probability > MAX_FORGERY_PROBABILITY) {
+      throw new RangeError(`faulty validators meet attestation_thresholds with probability 2^${Math.log2(probability).toFixed(1)}, expected at most 2^-64`);
+    }
   }
 
   /**

@@ -92,6 +92,7 @@ export class Submission {
       const remarks = `${code && `; a gateway declined it with ${code}`}${this.#isBehindGap ? GAP_REMARK : ""}${this.#clockRemark}`;
       throw new OutcomeUnknownError(paymentId, verdict.detail + remarks, code || (this.#isBehindGap ? GAP_CODE : ""));
     }
+    if (verdict.value === "invalid_signature") throw new OutcomeUnknownError(paymentId, "its signature is invalid, but a copy with a valid one can be final", verdict.value);
     const { status, reason, epoch, gateway } = verdict.value;
     if (status === "final") {
       for (const decliner of this.#decliners) ranking.demoteGateway(decliner);
@@ -139,7 +140,7 @@ export class Submission {
     }
   }
 
-  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal): Promise<Answer<Outcome>> {
+  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal): Promise<Answer<Outcome | "invalid_signature">> {
     const { order, trustGateways } = this.context;
     const attestors = trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
     const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
@@ -180,9 +181,9 @@ export class Submission {
     }
   }
 
-  /** A signature that is invalid here too is proof that these bytes can never be final. */
-  async #explainInvalidSignature(gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {
-    const { paymentId, signed } = this;
+  /** A signature that is invalid here too ends the submission. It is no refusal, because the payment ID does not cover the signature. */
+  async #explainInvalidSignature(gateway: string, signal: AbortSignal): Promise<Answer<Outcome | "invalid_signature">> {
+    const { signed } = this;
     this.#decliners.add(gateway);
     // A wrong genesis makes every signature invalid, so it is the first cause to name.
     const mismatch = await this.context.networkCheck.findMismatch(gateway, signal);
@@ -190,8 +191,7 @@ export class Submission {
     this.#signatureCheck ??= hasValidSignature(this.context.network.id, signed);
     // A payer can cancel without the payment's signature, so only attestations end a cancellation.
     if ((await this.#signatureCheck) || this.cancellationBody) return { kind: "failed", detail: "HTTP 400 invalid_signature" };
-    this.#declineCode = "invalid_signature";
-    return { kind: "verified", value: { paymentId, status: "refused", epoch: 0, reason: this.#declineCode, gateway } };
+    return { kind: "verified", value: "invalid_signature" };
   }
 
   async #verifyClaim(response: JsonResponse, gateway: string, signal: AbortSignal): Promise<Answer<Outcome>> {

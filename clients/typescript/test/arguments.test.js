@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
-import { Client, Key, encodeAddress, formatAmount, formatPayment, formatRequest, parseAmount, parseRequest } from "../dist/index.js";
+import { Client, Key, Network, encodeAddress, formatAmount, formatPayment, formatRequest, parseAmount, parseRequest } from "../dist/index.js";
 import { network, payer, sale } from "./fixture.js";
 
 const request = { ...sale, expiresAt: 1_800_000_000 };
@@ -35,4 +35,16 @@ test("a cancellation checks the sale before it sends anything", async () => {
 
 test("a scanned request can have white space around it", () => {
   for (const [prefix, suffix] of [["", "\r"], ["", "\r\n"], [" ", " "], ["\ufeff", "\t"]]) assert.deepEqual(parseRequest(prefix + formatRequest(request) + suffix), request);
+});
+
+test("a client refuses thresholds that the faulty validators could meet", () => {
+  const createClient = (validatorCount, prefix_length, required_count) => {
+    const validators = new Array(validatorCount).fill({ public_key: "00".repeat(32) });
+    return new Client({ network: new Network({ network_id: network.id, validators, attestation_thresholds: [{ prefix_length, required_count }] }), gateways: ["http://gateway.invalid"] });
+  };
+  createClient(5, 5, 2);
+  createClient(2000, 96, 61);
+  assert.throws(() => createClient(5, 5, 1), /probability 2\^-?0.0/);
+  assert.throws(() => createClient(10, 2, 2), /probability 2\^-5.5/);
+  assert.throws(() => createClient(2000, 96, 58), /attestation_thresholds/);
 });

@@ -110,9 +110,9 @@ describe("submitPayment", { concurrency: true }, () => {
     assert.deepEqual([notices, voids], [[{ paymentId, kind: "declined", code }], []]);
   });
 
-  test("refuses a signature that is invalid here too", async (context) => {
+  test("ends without a refusal for a signature that is invalid here too", async (context) => {
     const { client } = await startClient(context, "invalidSignature");
-    await assert.rejects(client.submitPayment({ ...signed, sequence: 1n }, sale), { name: "DeclinedError", code: "invalid_signature" });
+    await assert.rejects(client.submitPayment({ ...signed, sequence: 1n }, sale), { name: "OutcomeUnknownError", code: "invalid_signature" });
   });
 
   for (const [names, message] of [["expired", /clock of this device is (59|60)\d s behind/], ["otherNetwork", /serves the network 2222/]]) {

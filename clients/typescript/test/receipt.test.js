@@ -8,7 +8,7 @@ import { Client, Network, parsePayment, verifyReceipt } from "../dist/index.js";
 import { verifyByZip215 } from "../dist/zip215.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
-const network = new Network(vectors.genesis);
+const network = new Network({ ...vectors.genesis, attestation_thresholds: [{ prefix_length: 10, required_count: 3 }] });
 const { receipt } = vectors.receipt;
 const payment = parsePayment(JSON.stringify(vectors.receipt.payment));
 

@@ -19,6 +19,7 @@ export class Client {
         if (gateways.length === 0 || !gateways.every((gateway) => /^https?:\/\/[^/?#][^?#]*$/.test(gateway))) {
             throw new RangeError("gateways must hold at least one base URL such as https://gateway.example:8443");
         }
+        network.checkThresholds();
         const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
         this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, trustGateways: trustGateways === true };
     }

@@ -4,6 +4,21 @@ import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/attestation/1");
 const STATUS_BYTES = { final: 1, refused: 2 };
 const MAX_CACHED_ROOT_COUNT = 8192;
+const MAX_FORGERY_PROBABILITY = 2 ** -64;
+function computeForgeryProbability(validatorCount, prefixLength, requiredCount) {
+    const faultyCount = Math.floor(validatorCount / 5);
+    if (requiredCount > faultyCount)
+        return 0;
+    const probabilities = new Float64Array(requiredCount + 1).fill(1, 0, 1);
+    for (let position = 0; position < Math.min(prefixLength, validatorCount); position++) {
+        for (let count = requiredCount - 1; count >= 0; count--) {
+            const transition = (probabilities[count] * (faultyCount - count)) / (validatorCount - position);
+            probabilities[count] -= transition;
+            probabilities[count + 1] += transition;
+        }
+    }
+    return probabilities[requiredCount];
+}
 export class Network {
     id;
     validatorCount;
@@ -24,6 +39,12 @@ export class Network {
         this.#thresholds = genesis.attestation_thresholds;
         this.#quorum = genesis.parameters?.quorum;
         this.#publicKeys = genesis.validators.map((validator) => decodeHex(validator.public_key, 32, "public_key"));
+    }
+    checkThresholds() {
+        const probability = this.#thresholds.reduce((sum, { prefix_length, required_count }) => sum + computeForgeryProbability(this.validatorCount, prefix_length, required_count), 0);
+        if (probability > MAX_FORGERY_PROBABILITY) {
+            throw new RangeError(`faulty validators meet attestation_thresholds with probability 2^${Math.log2(probability).toFixed(1)}, expected at most 2^-64`);
+        }
     }
     async verifyAttestations(order, claim, attestations) {
         const byValidator = new Map();

@@ -51,6 +51,8 @@ export class Submission {
             const remarks = `${code && `; a gateway declined it with ${code}`}${this.#isBehindGap ? GAP_REMARK : ""}${this.#clockRemark}`;
             throw new OutcomeUnknownError(paymentId, verdict.detail + remarks, code || (this.#isBehindGap ? GAP_CODE : ""));
         }
+        if (verdict.value === "invalid_signature")
+            throw new OutcomeUnknownError(paymentId, "its signature is invalid, but a copy with a valid one can be final", verdict.value);
         const { status, reason, epoch, gateway } = verdict.value;
         if (status === "final") {
             for (const decliner of this.#decliners)
@@ -138,7 +140,7 @@ export class Submission {
         }
     }
     async #explainInvalidSignature(gateway, signal) {
-        const { paymentId, signed } = this;
+        const { signed } = this;
         this.#decliners.add(gateway);
         const mismatch = await this.context.networkCheck.findMismatch(gateway, signal);
         if (mismatch)
@@ -146,8 +148,7 @@ export class Submission {
         this.#signatureCheck ??= hasValidSignature(this.context.network.id, signed);
         if ((await this.#signatureCheck) || this.cancellationBody)
             return { kind: "failed", detail: "HTTP 400 invalid_signature" };
-        this.#declineCode = "invalid_signature";
-        return { kind: "verified", value: { paymentId, status: "refused", epoch: 0, reason: this.#declineCode, gateway } };
+        return { kind: "verified", value: "invalid_signature" };
     }
     async #verifyClaim(response, gateway, signal) {
         const { paymentId, context: { network, order, trustGateways } } = this;
