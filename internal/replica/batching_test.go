@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -103,7 +104,7 @@ func TestExecutionDelayEndsOnceTheSampleHasApplied(t *testing.T) {
 	r := startTestNetwork(t, 5, 2).replicas[0]
 	next, state := r.header.Number+1, &r.catchUp
 	r.restart.isVoting = false // A voter would also wait for a reservation.
-	bundle := &checkpoint.Bundle{Proposal: &checkpoint.Proposal{PreviousRoot: r.header.ComputeRoot()}}
+	bundle := &checkpoint.Bundle{Certificate: &agreement.Certificate{}, Proposal: &checkpoint.Proposal{PreviousRoot: r.header.ComputeRoot()}}
 	state.bundles[next], state.highestNumber, state.certifiedAt, state.applyDelay = bundle, next, r.now, maxApplyDelay
 	r.applyNextBundle()
 	require.False(t, state.isApplying)

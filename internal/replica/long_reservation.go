@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"voltra.dev/voltra/internal/params"
@@ -15,24 +14,20 @@ import (
 //   - It was stopped cleanly, and no peer has a later reservation. So no later start has voted.
 //   - All reservations of its validator have ended.
 //
-// These reservations outlive the records of the write-ahead log, so the Store holds all of them in one file:
-//
-//	lostEpoch; for each validator with a reservation: index, last epoch, start time, signature
+// These reservations outlive the records of the write-ahead log, so the Store holds all of them in one file; see reservation_file.go.
 const (
 	// validatorsPerRenewalEpoch gives 8 datagrams a second at any size: n requests and n acks in n/8 checkpoints of 2 s.
 	validatorsPerRenewalEpoch, minRenewalPeriod = 8, 16
 	// renewalMarginCount epochs remain at a renewal. They outlast renewalSaveInterval even with back-to-back checkpoints.
 	renewalMarginCount = 24
-	// The file is written at most once per interval. Only a reservation of a new start is urgent.
-	startSaveInterval, renewalSaveInterval = 250 * time.Millisecond, 5 * time.Second
 	// requestPassDuration spreads the requests to all validators, and requestPassPause adds to the save interval between two passes.
 	requestPassDuration, requestPassPause = 500 * time.Millisecond, time.Second
+	// After maxFailedPassCount passes without a quorum, a reservation that peers can have fenced is replaced.
+	maxFailedPassCount = 4
 )
 
 type longReservationState struct {
 	isEnabled bool
-	// lostEpoch is above every reservation that this validator can have acked before a rollback that the stale test missed.
-	lostEpoch uint64
 	// startMillis is that of this start's reservations, or 0 before the first.
 	startMillis uint64
 	// saved is this validator's newest durable reservation of this start, and ackCount counts the true elements of hasAcked.
@@ -40,14 +35,12 @@ type longReservationState struct {
 	hasAcked []bool
 	ackCount int
 	// passPosition counts the validators asked since passStart, from this one on.
-	passStart    time.Time
-	passPosition int
+	passStart                     time.Time
+	passPosition, failedPassCount int
 
 	// unacked validators, which isUnacked marks, get an ack after the next save.
-	unacked                     []protocol.ValidatorIndex
-	isUnacked                   []bool
-	isDirty, isUrgent, isSaving bool
-	savedAt                     time.Time
+	unacked   []protocol.ValidatorIndex
+	isUnacked []bool
 }
 
 func getRenewalPeriod(parameters *params.Parameters) uint64 {
@@ -64,12 +57,14 @@ func (r *Replica) countLongEpochs() uint64 {
 func (r *Replica) initializeLongReservations() error {
 	state := &r.restart.reservations
 	state.long = longReservationState{isEnabled: true, hasAcked: make([]bool, len(r.peers)), isUnacked: make([]bool, len(r.peers))}
-	var err error
-	if state.long.lostEpoch, err = decodeReservations(r.config.Reservations, state.logged); err != nil {
-		return fmt.Errorf("restore the reservations: %w", err)
+	if err := r.restoreSavedState(); err != nil {
+		return err
 	}
 	if r.config.Reservations = nil; r.config.HasStoppedCleanly {
 		state.startEpoch = max(r.getOwnReservedEpoch(), r.header.Number+r.countLongEpochs())
+	}
+	if test := state.saved.openTest; test != nil {
+		state.startEpoch = test.startEpoch
 	}
 	return nil
 }
@@ -77,47 +72,23 @@ func (r *Replica) initializeLongReservations() error {
 // claimLostAcks runs when a disk passes the stale test. After a crash it can be an image that lacks the last acks of that start.
 // Their highest certificate was within that start's reservation, and at most one above the present one.
 func (r *Replica) claimLostAcks() {
-	if state, ownEpoch := &r.restart.reservations.long, r.getOwnReservedEpoch(); state.isEnabled && !r.config.HasStoppedCleanly && ownEpoch > 0 {
-		state.lostEpoch = max(state.lostEpoch, min(ownEpoch, r.catchUp.highestNumber+1)+r.countLongEpochs()+2)
+	if state, ownEpoch := &r.restart.reservations, r.getOwnReservedEpoch(); state.long.isEnabled && state.startEpoch == 0 && ownEpoch > 0 {
+		r.raiseLostEpoch(min(ownEpoch, r.catchUp.highestNumber+1) + r.countLongEpochs() + 2)
 	}
-}
-
-func encodeReservations(lostEpoch uint64, reservations []reservation) []byte {
-	encoded := wire.AppendUvarint(nil, lostEpoch)
-	for index := range reservations {
-		if reservations[index].lastEpoch > 0 {
-			encoded = reservations[index].appendTo(wire.AppendUvarint(encoded, index))
-		}
-	}
-	return encoded
-}
-
-func decodeReservations(encoded []byte, reservations []reservation) (lostEpoch uint64, _ error) {
-	reader := wire.NewReader(encoded)
-	if len(encoded) > 0 {
-		lostEpoch = reader.ReadUvarint()
-	}
-	for range reservations {
-		if reader.CountRemaining() > 0 {
-			index := reader.ReadInt(len(reservations) - 1)
-			reservations[index] = readReservation(&reader)
-		}
-	}
-	return lostEpoch, reader.Finish()
 }
 
 // tickLongReservation makes no reservation for a stale disk: only after the normal path is a new one later than all that it has lost.
 func (r *Replica) tickLongReservation(now time.Time) {
 	state := &r.restart.reservations.long
-	if !r.restart.isStale && (state.startMillis == 0 || r.isRenewalDue()) {
+	canBeFenced := state.failedPassCount >= maxFailedPassCount && r.getOwnReservedEpoch() <= r.getFenceEpoch(r.catchUp.highestNumber)
+	if !r.restart.isStale && (state.startMillis == 0 || r.isRenewalDue() || canBeFenced) {
 		own := &r.restart.reservations.logged[r.config.Self]
 		if state.startMillis == 0 { // The clock only helps a disk that was vouched for although it lacks a reservation.
 			state.startMillis = max(own.startMillis+1, uint64(max(now.UnixMilli(), 0)))
 		}
 		*own = r.signReservation(reservation{lastEpoch: max(own.lastEpoch, r.catchUp.highestNumber+r.countLongEpochs()), startMillis: state.startMillis})
-		state.isDirty, state.isUrgent = true, true
+		r.restart.reservations.saved.requestUrgentWrite()
 	}
-	r.saveReservations(now)
 	r.requestAcks(now)
 }
 
@@ -127,40 +98,28 @@ func (r *Replica) isRenewalDue() bool {
 	return (r.catchUp.highestNumber+self)/period > (r.getOwnReservedEpoch()-r.countLongEpochs()+self)/period
 }
 
-// saveReservations precedes the request for each own reservation, and each ack.
-func (r *Replica) saveReservations(now time.Time) {
-	state, logged, interval := &r.restart.reservations.long, r.restart.reservations.logged, renewalSaveInterval
-	if state.isUrgent {
-		interval = startSaveInterval
+// takeLongAcks returns the acks that wait for the next save.
+func (r *Replica) takeLongAcks() []protocol.Message {
+	if !r.canAck() {
+		return nil
 	}
-	if state.isSaving || !state.isDirty || now.Sub(state.savedAt) < interval {
-		return
-	}
-	own, acks := logged[r.config.Self], make([]protocol.Message, len(state.unacked))
+	state := &r.restart.reservations.long
+	acks := make([]protocol.Message, len(state.unacked))
 	for index, peer := range state.unacked {
-		acks[index] = protocol.Message{To: state.unacked[index : index+1], Payload: logged[peer].encodeAck()}
+		acks[index] = protocol.Message{To: state.unacked[index : index+1], Payload: r.restart.reservations.logged[peer].encodeAck()}
 		state.isUnacked[peer] = false
 	}
-	state.unacked, state.isDirty, state.isUrgent, state.isSaving = nil, false, false, true
-	store, encoded := r.config.Store, encodeReservations(state.lostEpoch, logged)
-	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
-		err := store.SaveReservations(encoded)
-		return func(now time.Time) {
-			if err != nil {
-				r.output.Fatal = fmt.Errorf("save the reservations: %w", err)
-				return
-			}
-			state.isSaving, state.savedAt = false, now
-			for _, ack := range acks {
-				r.output.SendAfterSync(ack.Payload, ack.To...)
-			}
-			if own != state.saved && state.startMillis != 0 && own.startMillis == state.startMillis {
-				clear(state.hasAcked)
-				state.saved, state.ackCount, state.passStart, state.passPosition = own, 0, now, 0
-				r.recordLongAck(r.config.Self, own)
-			}
-		}
-	})
+	state.unacked = nil
+	return acks
+}
+
+// recordSavedReservation starts the requests for own if it is a new reservation of this start.
+func (r *Replica) recordSavedReservation(now time.Time, own reservation) {
+	if state := &r.restart.reservations.long; own != state.saved && state.startMillis != 0 && own.startMillis == state.startMillis {
+		clear(state.hasAcked)
+		state.saved, state.ackCount, state.passStart, state.passPosition, state.failedPassCount = own, 0, now, 0, 0
+		r.recordLongAck(r.config.Self, own)
+	}
 }
 
 // requestAcks sends the saved reservation to the validators that are due in this pass, until a quorum has acked it.
@@ -175,6 +134,7 @@ func (r *Replica) requestAcks(now time.Time) {
 	}
 	if now.Sub(state.passStart) >= requestPassDuration+saveInterval+requestPassPause && state.passPosition == len(r.peers) {
 		state.passStart, state.passPosition = now, 0
+		state.failedPassCount++
 	}
 	var targets []protocol.ValidatorIndex
 	dueCount := int(time.Duration(len(r.peers)) * min(now.Sub(state.passStart), requestPassDuration) / requestPassDuration)
@@ -195,15 +155,16 @@ func (r *Replica) handleLongReservation(from protocol.ValidatorIndex, received r
 	if r.restart.isStale || received.lastEpoch > r.catchUp.highestNumber+r.countLongEpochs()+1 {
 		return
 	}
-	if received.isLaterThan(logged) {
-		state.isUrgent = state.isUrgent || received.startMillis != logged.startMillis
-		*logged, state.isDirty = received, true
+	file := &r.restart.reservations.saved
+	if received.isLaterThan(logged) && !r.isFenced(&received) {
+		file.isUrgent = file.isUrgent || received.startMillis != logged.startMillis
+		*logged, file.isDirty = received, true
 	}
 	switch {
-	case !state.isDirty && !state.isSaving:
+	case !file.isWritePending() && r.canAck():
 		r.output.SendAfterSync(logged.encodeAck(), from)
 	case !state.isUnacked[from]:
-		state.unacked, state.isUnacked[from], state.isDirty = append(state.unacked, from), true, true
+		state.unacked, state.isUnacked[from], file.isDirty = append(state.unacked, from), true, true
 	}
 }
 

@@ -29,8 +29,16 @@ func (n *testNetwork) stopValidator(index int) {
 	n.replicas[index], disk.hasStoppedCleanly = nil, disk.hasStoppedCleanly || disk.hasSaved
 }
 
+type handoverResult int
+
+const (
+	handoverResumes handoverResult = iota
+	handoverWaits                  // without a stale mark
+	handoverStale
+)
+
 // requireHandover starts validator 0, stops the validators from quorum on 2 s later, and checks whether the rest resume.
-func (n *testNetwork) requireHandover(isExpectedStale bool) {
+func (n *testNetwork) requireHandover(expected handoverResult) {
 	n.t.Helper()
 	machine := n.startValidator(0)
 	n.runFor(2 * time.Second)
@@ -39,8 +47,8 @@ func (n *testNetwork) requireHandover(isExpectedStale bool) {
 	for end := n.now.Add(28 * time.Second); n.now.Before(end) && n.replicas[1].header.Number <= stalledNumber+1; {
 		n.runTick()
 	}
-	require.Equal(n.t, isExpectedStale, machine.restart.isStale, "%+v", machine.GetStatus())
-	require.Equal(n.t, isExpectedStale, n.replicas[1].header.Number <= stalledNumber+1, "%+v", machine.GetStatus())
+	require.Equal(n.t, expected == handoverStale, machine.restart.isStale, "%+v", machine.GetStatus())
+	require.Equal(n.t, expected == handoverResumes, n.replicas[1].header.Number > stalledNumber+1, "checkpoints resume: %+v", machine.GetStatus())
 }
 
 func TestCleanlyStoppedDiskCompletesAQuorumInSampledNetwork(t *testing.T) {
@@ -48,7 +56,7 @@ func TestCleanlyStoppedDiskCompletesAQuorumInSampledNetwork(t *testing.T) {
 	n := startTestNetwork(t, sampledValidatorCount, 2)
 	n.stopValidator(0)
 	n.waitForCheckpoint(1, 5)
-	n.requireHandover(false)
+	n.requireHandover(handoverResumes)
 }
 
 func TestOldDiskWithALongReservation(t *testing.T) {
@@ -67,30 +75,30 @@ func TestOldDiskWithALongReservation(t *testing.T) {
 	}
 	for _, testCase := range []struct {
 		name      string
-		isStale   bool
+		expected  handoverResult
 		runScript func(n *testNetwork)
 	}{
-		{"clean stop", false, func(n *testNetwork) { n.stopValidator(0); runCheckpoints(n, shortCount) }},
-		{"clean stop, then a start without peers and a crash", false, func(n *testNetwork) {
+		{"clean stop", handoverResumes, func(n *testNetwork) { n.stopValidator(0); runCheckpoints(n, shortCount) }},
+		{"clean stop, then a start without peers and a crash", handoverResumes, func(n *testNetwork) {
 			n.stopValidator(0)
 			runCheckpoints(n, shortCount)
 			n.startValidator(0).Tick(n.now)
 			n.drainOutput(0)
 		}},
-		{"crash before the reservation ends", true, func(n *testNetwork) { n.replicas[0] = nil; runCheckpoints(n, shortCount) }},
-		{"crash, and the reservation has ended", false, func(n *testNetwork) { n.replicas[0] = nil; runCheckpoints(n, longCount) }},
-		{"recent image of a running validator", true, func(n *testNetwork) {
+		{"crash before the reservation ends", handoverWaits, func(n *testNetwork) { n.replicas[0] = nil; runCheckpoints(n, shortCount) }},
+		{"crash, and the reservation has ended", handoverResumes, func(n *testNetwork) { n.replicas[0] = nil; runCheckpoints(n, longCount) }},
+		{"recent image of a running validator", handoverStale, func(n *testNetwork) {
 			image := n.disks[0].copyAfterPowerLoss()
 			runCheckpoints(n, shortCount)
 			n.disks[0] = image
 		}},
-		{"old image of a running validator", true, func(n *testNetwork) {
+		{"old image of a running validator", handoverStale, func(n *testNetwork) {
 			image := n.disks[0].copyAfterPowerLoss()
 			runCheckpoints(n, longCount)
 			n.disks[0] = image
 		}},
-		{"image of a stopped validator", true, restartAndRestore},
-		{"image of a stopped validator whose peers have all lost their reservations since", true, func(n *testNetwork) {
+		{"image of a stopped validator", handoverStale, restartAndRestore},
+		{"image of a stopped validator whose peers have all lost their reservations since", handoverWaits, func(n *testNetwork) {
 			restartAndRestore(n)
 			for index := 1; index < len(n.replicas); index++ {
 				n.disks[index].reservations, n.disks[index].recoveredNumber = nil, n.replicas[index].header.Number
@@ -102,7 +110,7 @@ func TestOldDiskWithALongReservation(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			n := startLongTestNetwork(t, 3)
 			testCase.runScript(n)
-			n.requireHandover(testCase.isStale)
+			n.requireHandover(testCase.expected)
 		})
 	}
 }
@@ -246,7 +254,7 @@ func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
 				n.runFor(time.Second)
 				require.True(t, machine.restart.canStore && !machine.restart.isStale, "%+v", machine.GetStatus())
 				require.True(t, ackedEpoch == 0 || ackedEpoch >= machine.catchUp.highestNumber, "the reservation is live")
-				require.Greater(t, machine.getReservedEpoch(0), ackedEpoch)
+				require.Greater(t, max(machine.getReservationBound(0).lastEpoch, machine.restart.reservations.saved.lostEpoch), ackedEpoch)
 				n.waitUntil("validator 1 to vote", machine.isReady)
 				n.stopValidator(1)
 			}

@@ -211,6 +211,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handleReservation(from, message)
 	case wire.KindReservationAck:
 		r.handleReservationAck(from, message)
+	case wire.KindReservationTableRequest:
+		r.handleTableRequest(now, from, message)
+	case wire.KindReservationTable:
+		r.handleTable(from, message)
 	case wire.KindCertificateRequest:
 		r.handleCertificateRequest(now, from, message)
 	case wire.KindCertificate:

@@ -3,9 +3,10 @@ package replica
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
+	"maps"
 	"time"
 
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -38,12 +39,31 @@ type reservation struct {
 	signature   payment.Signature
 }
 
+// reservationRank is a reservation without its signature.
+type reservationRank struct{ lastEpoch, startMillis uint64 }
+
+func compareRanks(first, second reservationRank) int {
+	return cmp.Or(cmp.Compare(first.lastEpoch, second.lastEpoch), cmp.Compare(first.startMillis, second.startMillis))
+}
+
+func (k reservationRank) appendTo(message []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(message, k.lastEpoch), k.startMillis)
+}
+
+func readRank(reader *wire.Reader) reservationRank {
+	return reservationRank{lastEpoch: reader.ReadUvarint(), startMillis: reader.ReadUvarint()}
+}
+
+func (v *reservation) getRank() reservationRank {
+	return reservationRank{lastEpoch: v.lastEpoch, startMillis: v.startMillis}
+}
+
 func (v *reservation) isLaterThan(other *reservation) bool {
-	return cmp.Or(cmp.Compare(v.lastEpoch, other.lastEpoch), cmp.Compare(v.startMillis, other.startMillis)) > 0
+	return compareRanks(v.getRank(), other.getRank()) > 0
 }
 
 func (v *reservation) appendTo(message []byte) []byte {
-	return append(wire.AppendUvarint(wire.AppendUvarint(message, v.lastEpoch), v.startMillis), v.signature[:]...)
+	return append(v.getRank().appendTo(message), v.signature[:]...)
 }
 
 func (v *reservation) encodeAck() []byte {
@@ -65,22 +85,23 @@ type reservationState struct {
 	ackedEpochs    []uint64
 	confirmedEpoch uint64
 	requestedAt    time.Time
+	// ackCounts counts the acks of each reservation of this start above confirmedEpoch, by its last epoch.
+	ackCounts map[uint64]int
 
-	long longReservationState
+	// recoveredNumber is Config.RecoveredNumber, or the checkpoint at which this start has cleared the stale mark.
+	recoveredNumber uint64
+	// fenceNumber is at least the recoveredNumber of every validator that has received a table from this one.
+	fenceNumber uint64
+	tableBudget *peerbudget.Budget
+	tables      *tableCollection // nil unless tables are being collected
+
+	saved savedState
+	long  longReservationState
 }
 
 // isReserved reports whether this validator may vote with checkpoint number applied.
 func (r *Replica) isReserved(number uint64) bool {
 	return r.restart.reservations.confirmedEpoch >= number+liveEpochCount
-}
-
-// getReservedEpoch returns the last epoch that validator can have reserved here, unless that is below the applied checkpoint.
-func (r *Replica) getReservedEpoch(validator protocol.ValidatorIndex) uint64 {
-	state, lostCount := &r.restart.reservations, uint64(lostEpochCount)
-	if state.long.isEnabled {
-		lostCount = r.countLongEpochs() // one above the last epoch of any lost reservation
-	}
-	return max(state.logged[validator].lastEpoch, r.config.RecoveredNumber+lostCount, state.long.lostEpoch)
 }
 
 func (r *Replica) getOwnReservedEpoch() uint64 {
@@ -130,7 +151,8 @@ func (r *Replica) restoreReservation(record protocol.Record) error {
 // tickReservation logs each reservation before it sends it, so no peer has a later one than an intact disk.
 // A follower reserves too, because its acks bind it as votes do.
 func (r *Replica) tickReservation(now time.Time) {
-	if !r.restart.canStore {
+	defer r.saveReservations(now)
+	if r.collectTables(now); r.restart.isTestOpen() || r.restart.isWritingMark {
 		return
 	}
 	state, self := &r.restart.reservations, r.config.Self
@@ -168,14 +190,19 @@ func (r *Replica) handleReservation(from protocol.ValidatorIndex, message []byte
 		r.handleLongReservation(from, received)
 		return
 	}
-	if !r.restart.canStore || received.startMillis != 0 {
+	if r.restart.isTestOpen() || received.startMillis != 0 {
 		return
 	}
-	if received.lastEpoch > state.logged[from].lastEpoch && received.lastEpoch <= r.getOwnReservedEpoch()+1 {
+	if received.lastEpoch > state.logged[from].lastEpoch && received.lastEpoch <= r.getOwnReservedEpoch()+1 && !r.isFenced(&received) {
 		r.logReservation(from, received)
 	}
-	r.output.SendAfterSync(state.logged[from].encodeAck(), from)
+	if r.canAck() {
+		r.output.SendAfterSync(state.logged[from].encodeAck(), from)
+	}
 }
+
+// canAck is false for a stale disk, which can have lost its fence.
+func (r *Replica) canAck() bool { return r.restart.hasPassed && !r.restart.isStale }
 
 func (r *Replica) handleReservationAck(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
@@ -188,14 +215,20 @@ func (r *Replica) handleReservationAck(from protocol.ValidatorIndex, message []b
 	}
 }
 
+// recordReservationAck counts an ack for one reservation only. Otherwise the ack of a later one, which no fence
+// prevents, could complete a quorum with an ack that its sender has lost.
 func (r *Replica) recordReservationAck(from protocol.ValidatorIndex, lastEpoch uint64) {
 	state := &r.restart.reservations
 	if lastEpoch = min(lastEpoch, r.getOwnReservedEpoch()); lastEpoch <= state.ackedEpochs[from] {
 		return
 	}
-	if state.ackedEpochs[from] = lastEpoch; lastEpoch > state.confirmedEpoch {
-		sorted := slices.Sorted(slices.Values(state.ackedEpochs))
-		state.confirmedEpoch = sorted[len(sorted)-r.config.Genesis.Parameters.Quorum]
+	if from != r.config.Self && state.ackCounts[lastEpoch] == 0 { // This start has not sent it, or a quorum has acked it.
+		return
+	}
+	state.ackedEpochs[from] = lastEpoch
+	if state.ackCounts[lastEpoch]++; state.ackCounts[lastEpoch] == r.config.Genesis.Parameters.Quorum {
+		state.confirmedEpoch = lastEpoch
+		maps.DeleteFunc(state.ackCounts, func(epoch uint64, _ int) bool { return epoch <= lastEpoch })
 		r.applyNextBundle()
 	}
 }

@@ -24,10 +24,10 @@ func newLaggingScript(t *testing.T, lag uint64) *restartScript {
 	return s
 }
 
-func TestLaggingDiskIsStaleOnlyWithALaterLiveReservation(t *testing.T) {
+func TestLaggingDiskWaitsOnlyWithALaterLiveReservation(t *testing.T) {
 	for _, testCase := range []struct {
 		lag, reservedEpoch uint64
-		isStale            bool
+		isWaiting          bool
 	}{
 		{2, scriptReservedEpoch, false}, {2, scriptReservedEpoch + 1, true},
 		{5, scriptStartNumber + 4, false}, {5, scriptStartNumber + 5, true},
@@ -39,32 +39,26 @@ func TestLaggingDiskIsStaleOnlyWithALaterLiveReservation(t *testing.T) {
 			s.expectOpenStaleTest(true)
 			s.sendReplies(5, 5, scriptStartNumber+testCase.lag, true, diskNotStale)
 			s.runFor(stalledNetworkTimeout)
-			s.expectState(map[bool]State{false: StateVoting, true: StateFollowing}[testCase.isStale], testCase.isStale)
+			s.expectState(map[bool]State{false: StateVoting, true: StateFollowing}[testCase.isWaiting], false)
 		})
 	}
 }
 
-// One of 7 validators can be faulty, so one claim of a later reservation proves nothing, and two do.
-func TestClaimOfALaterReservation(t *testing.T) {
-	startScript := func(claimCount int) *restartScript {
+func TestUnsignedClaimsKeepTheTestOpenWithoutAMark(t *testing.T) {
+	for claimCount := 1; claimCount <= 5; claimCount++ {
 		s := newLaggingScript(t, 2)
 		s.sendReplies(1, claimCount, scriptStartNumber+2, true, diskNotStale)
 		s.reservedEpoch = scriptReservedEpoch
-		s.sendReplies(claimCount+1, 5, scriptStartNumber+2, true, diskNotStale)
-		return s
+		s.sendReplies(claimCount+1, 4, scriptStartNumber+2, true, diskNotStale)
+		s.sendReplies(6, 6, scriptStartNumber+2, false, diskStale)
+		s.runFor(2 * stalledNetworkTimeout)
+		s.expectState(StateFollowing, false)
+		require.EqualValues(t, scriptReservedEpoch, s.machine.getOwnReservedEpoch(), "an open test makes no reservation")
+
+		s.sendReplies(1, 4, scriptStartNumber+2, true, diskNotStale)
+		s.runFor(2 * startSaveInterval)
+		s.expectState(StateVoting, false)
 	}
-	startScript(2).expectState(StateFollowing, true)
-
-	s := startScript(1)
-	s.sendReplies(6, 6, scriptStartNumber+2, false, diskStale)
-	s.expectOpenStaleTest(true)
-	s.sendReplies(6, 6, scriptStartNumber+2, true, diskNotStale)
-	s.expectState(StateFollowing, false)
-
-	s = startScript(1)
-	s.sendReplies(4, 4, scriptStartNumber+2, false, diskStale)
-	s.runFor(stalledNetworkTimeout)
-	s.expectState(StateFollowing, true)
 }
 
 func TestOneSignedLaterReservationMakesADiskStale(t *testing.T) {
@@ -77,7 +71,7 @@ func TestOneSignedLaterReservationMakesADiskStale(t *testing.T) {
 		if testCase.isForged {
 			shown.signature[0] ^= 1
 		}
-		s.machine.HandleMessage(s.now, 6, shown.appendTo(wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, 0, 0, 0, 0, 0)))
+		s.machine.HandleMessage(s.now, 6, shown.appendTo(wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, 0, 0, 0, 0, 0, 0, 0)))
 		s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
 		s.expectState(StateFollowing, testCase.isStale)
 	}
@@ -123,17 +117,17 @@ func TestReservationOfAPeerIsBoundedAndSurvivesAPowerLoss(t *testing.T) {
 	sendReservation := func(lastEpoch uint64) uint64 {
 		s.machine.HandleMessage(s.now, 6, (&reservation{lastEpoch: lastEpoch}).appendTo(wire.NewMessage(wire.KindReservation)))
 		s.drainOutput(0)
-		return s.machine.getReservedEpoch(6)
+		return s.machine.getReservationBound(6).lastEpoch
 	}
 	require.LessOrEqual(t, sendReservation(scriptReservedEpoch+1), uint64(scriptReservedEpoch), "the stale test is open")
 	s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
 	for _, lastEpoch := range []uint64{scriptReservedEpoch + 1, scriptReservedEpoch + 2, scriptReservedEpoch} {
 		require.EqualValues(t, scriptReservedEpoch+1, sendReservation(lastEpoch))
 	}
-	require.EqualValues(t, scriptReservedEpoch+1, s.startValidator(0).getReservedEpoch(6))
+	require.EqualValues(t, scriptReservedEpoch+1, s.startValidator(0).getReservationBound(6).lastEpoch)
 
 	s.disks[0].recoveredNumber = 50
-	require.EqualValues(t, 52, s.startValidator(0).getReservedEpoch(6))
+	require.EqualValues(t, 52, s.startValidator(0).getReservationBound(6).lastEpoch)
 }
 
 // Validator 0 returns with a disk that is downtime old, and the validators from quorum on stop 2 s later.

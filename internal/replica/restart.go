@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -13,8 +13,8 @@ import (
 // R13. A validator cannot tell from its own disk whether that disk is current, so it asks the others.
 //
 //	progress request: nonce
-//	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState, the requester's
-//	                  reserved epoch, and its latest reservation if the log has one
+//	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState, the last epoch of
+//	                  getReservationBound; optionally its start time, lostEpoch, and the requester's reservation if the log has one
 const (
 	// maxCurrentLag is the most certificates that the log of a disk that is not stale is behind.
 	maxCurrentLag = 1
@@ -52,7 +52,9 @@ type restartState struct {
 	counts          replyCounts
 
 	isStale, isInformed bool
-	// canStore means that the result of the stale test is durable.
+	// hasPassed means that the stale test or the normal path has ended without a stale mark, or that the operator has vouched.
+	hasPassed bool
+	// canStore means that the disk has passed, or that the stale mark or savedState.openTest is durable.
 	canStore      bool
 	isWritingMark bool
 	// resumeNumber is c+3 of the normal path, or 0 while it is unknown.
@@ -64,25 +66,21 @@ type restartState struct {
 
 // progressReply is the latest answer of one validator to this start's nonce.
 type progressReply struct {
-	number, reservedEpoch uint64
-	hasReply, isVoting    bool
-	disk                  diskState
-}
-
-// replyCounts summarizes the replies whose number a verified certificate backs.
-type replyCounts struct {
-	currentCount, informedCount, votingCount, followingCount int
-	highestCurrent, highestInformed, highestVoting           uint64
-	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
-	unreservedCount int
+	number, lostEpoch  uint64
+	reserved           reservationRank
+	hasReply, isVoting bool
+	disk               diskState
 }
 
 func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	r.restart = restartState{
 		nonce: r.random.Uint64(), startedAt: now, startNumber: r.header.Number, replies: make([]progressReply, len(r.peers)), hasNewReply: true,
 		queriedAt: now.Add(-firstQueryInterval), queryInterval: firstQueryInterval,
-		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched,
-		reservations: reservationState{logged: make([]reservation, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers))},
+		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched, hasPassed: r.config.IsVouched,
+		reservations: reservationState{
+			logged: make([]reservation, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers)), ackCounts: map[uint64]int{},
+			recoveredNumber: r.config.RecoveredNumber, tableBudget: peerbudget.New(tableLimits),
+		},
 	}
 	// A batch leaves before it is durable. So an earlier start can have sealed batches in the live epochs
 	// that the log lacks, and another batch at such a height would be a fork.
@@ -93,7 +91,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	if !r.config.Genesis.Parameters.IsSampleComplete() {
 		return r.initializeLongReservations()
 	}
-	return nil
+	return r.restoreSavedState()
 }
 
 func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []byte) {
@@ -104,7 +102,7 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	}
 	reply := wire.NewMessage(wire.KindProgress, nonce, r.catchUp.highestNumber, r.header.Number)
 	reply = wire.AppendUvarint(wire.AppendBool(reply, r.restart.isVoting), r.restart.getDiskState())
-	reply = wire.AppendUvarint(reply, r.getReservedEpoch(from))
+	reply = wire.AppendUvarint(r.getReservationBound(from).appendTo(reply), r.restart.reservations.saved.lostEpoch)
 	if logged := &r.restart.reservations.logged[from]; logged.lastEpoch > 0 {
 		reply = logged.appendTo(reply)
 	}
@@ -130,7 +128,9 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	reader := wire.NewReader(message[1:])
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
-	reply.reservedEpoch = reader.ReadUvarint()
+	if reply.reserved.lastEpoch = reader.ReadUvarint(); reader.CountRemaining() > 0 {
+		reply.reserved.startMillis, reply.lostEpoch = reader.ReadUvarint(), reader.ReadUvarint()
+	}
 	var shown reservation
 	if reader.CountRemaining() > 0 {
 		shown = readReservation(&reader)
@@ -169,24 +169,17 @@ func (r *Replica) tickFollower(now time.Time) {
 	r.queryProgress(now)
 	if state.hasNewReply || state.evaluatedNumber != r.catchUp.highestNumber {
 		state.hasNewReply, state.evaluatedNumber = false, r.catchUp.highestNumber
-		state.counts = countReplies(state.replies, r.catchUp.highestNumber, state.reservations.startEpoch)
+		state.counts = r.countReplies()
 	}
 	state.isInformed = state.isInformed || state.counts.currentCount >= r.countStaleTestReplies()
 	if state.isWritingMark {
 		return
 	}
-	if !state.canStore {
-		isStale, isComplete := r.evaluateStaleTest()
-		if !isComplete {
-			return
-		}
-		if isStale {
-			r.writeStaleMark(true)
-			return
-		}
-		r.claimLostAcks()
-		state.canStore = true
-		r.applyNextBundle()
+	if state.isTestOpen() {
+		r.tickStaleTest()
+	}
+	if !state.canStore || state.isWritingMark {
+		return
 	}
 	if state.resumeNumber == 0 && state.counts.votingCount >= r.countNormalPathReplies() {
 		state.resumeNumber = state.counts.highestVoting + bindingEpochs
@@ -194,96 +187,28 @@ func (r *Replica) tickFollower(now time.Time) {
 	isNormalPathDone := state.resumeNumber != 0 && r.header.Number >= state.resumeNumber
 	switch {
 	case isNormalPathDone && state.isStale:
-		r.writeStaleMark(false)
+		if r.resetSavedState(); !state.reservations.saved.isWritePending() {
+			r.writeStaleMark(false)
+		}
+	case isNormalPathDone && !state.hasPassed:
+		r.passStaleTest()
+		r.raiseLostEpoch(r.header.Number + r.countLostEpochs())
+	case state.reservations.saved.canRestoreOpenTest() || r.isAwaitingTables(now):
 	case !r.isReserved(r.catchUp.highestNumber):
 	case isNormalPathDone || r.header.Number == r.catchUp.highestNumber && (!state.isStale && r.isNetworkStalled(now)):
 		r.startVoting(now)
 	}
 }
 
-// evaluateStaleTest passes a disk that is at most maxCurrentLag behind, or whose validator has reserved nothing since.
-// Faulty validators can claim any reservation without a signature, so up to f such claims wait for the other replies.
-func (r *Replica) evaluateStaleTest() (isStale, isComplete bool) {
-	state, counts := &r.restart, &r.restart.counts
-	highestNumber, hasReplies := r.findHighestReply()
-	switch {
-	case hasReplies && highestNumber <= state.startNumber+maxCurrentLag:
-		return false, true
-	case counts.unreservedCount >= r.countStaleTestReplies():
-		return false, true
-	}
-	isRefuted := counts.currentCount-counts.unreservedCount > r.config.Genesis.Parameters.FaultyCount
-	return true, hasReplies && (isRefuted || r.now.Sub(state.startedAt) >= stalledNetworkTimeout)
-}
-
-// findHighestReply returns the highest number among the replies of the stale test, once there are enough.
-//
-// Where n+f is odd, a bare quorum of current disks gives each of them one reply too few. So after
-// stalledNetworkTimeout, informed validators fill the gap. They never inform one another.
-func (r *Replica) findHighestReply() (highestNumber uint64, isComplete bool) {
-	counts, requiredCount := &r.restart.counts, r.countStaleTestReplies()
-	if counts.currentCount >= requiredCount {
-		return counts.highestCurrent, true
-	}
-	isComplete = r.now.Sub(r.restart.startedAt) >= stalledNetworkTimeout &&
-		counts.currentCount+1 >= r.config.Genesis.Parameters.Quorum && counts.currentCount+counts.informedCount >= requiredCount
-	return max(counts.highestCurrent, counts.highestInformed), isComplete
-}
-
 // countNormalPathReplies returns how many replies from voting validators the normal path needs.
-// A stale disk has no other path, so it must not depend on a faulty validator's reply, as a quorum does
+// A disk that has not passed has no other path, so it must not depend on a faulty validator's reply, as a quorum does
 // at n = 5. The lower count includes an honest signer of every certificate, as in the stale test.
 func (r *Replica) countNormalPathReplies() int {
 	parameters := &r.config.Genesis.Parameters
-	if r.restart.isStale {
+	if r.restart.isStale || !r.restart.hasPassed {
 		return min(parameters.Quorum, max(parameters.CountHonest()-1, 1))
 	}
 	return parameters.Quorum
-}
-
-// countStaleTestReplies returns how many replies from validators that are not stale the stale test needs.
-//
-// A certificate has at least quorum-f-1 honest signers besides this validator, and any n-quorum+f+1
-// others include one of them. The test asks for more at first, in case several disks were lost at once.
-// It then settles for that least number, so that a bare quorum of current disks can resume.
-func (r *Replica) countStaleTestReplies() int {
-	parameters := &r.config.Genesis.Parameters
-	count := min(parameters.Quorum, parameters.CountHonest()-1)
-	if r.now.Sub(r.restart.startedAt) >= stalledNetworkTimeout {
-		count = min(count, countCoveringReplies(parameters))
-	}
-	return count
-}
-
-// countCoveringReplies returns n-quorum+f+1, the fewest validators that include an honest signer of every certificate.
-func countCoveringReplies(parameters *params.Parameters) int {
-	return parameters.ValidatorCount - parameters.Quorum + parameters.FaultyCount + 1
-}
-
-// countReplies takes the last epoch that this validator's own log has reserved. A later reservation does not matter
-// if it is below backedNumber, because the stalled path first applies that checkpoint.
-func countReplies(replies []progressReply, backedNumber, ownReservedEpoch uint64) replyCounts {
-	var counts replyCounts
-	for _, reply := range replies {
-		if !reply.hasReply || reply.number > backedNumber {
-			continue
-		}
-		if reply.disk == diskNotStale {
-			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
-			if reply.reservedEpoch <= ownReservedEpoch || reply.reservedEpoch < backedNumber {
-				counts.unreservedCount++
-			}
-		}
-		if reply.disk == diskInformed {
-			counts.informedCount, counts.highestInformed = counts.informedCount+1, max(counts.highestInformed, reply.number)
-		}
-		if reply.isVoting {
-			counts.votingCount, counts.highestVoting = counts.votingCount+1, max(counts.highestVoting, reply.number)
-		} else {
-			counts.followingCount++
-		}
-	}
-	return counts
 }
 
 // isNetworkStalled reports whether the normal path cannot be expected to complete.
@@ -303,8 +228,8 @@ func (r *Replica) queryProgress(now time.Time) {
 	state.queriedAt, state.queryInterval = now, min(2*state.queryInterval, maxQueryInterval)
 	var targets []protocol.ValidatorIndex
 	for index, reply := range state.replies {
-		isOpen := !reply.isVoting || reply.number > r.catchUp.highestNumber
-		if peer := protocol.ValidatorIndex(index); peer != r.config.Self && isOpen && (state.resumeNumber == 0 || !state.canStore) {
+		isOpen := (!reply.isVoting || reply.number > r.catchUp.highestNumber) && (state.resumeNumber == 0 || !state.canStore)
+		if peer := protocol.ValidatorIndex(index); peer != r.config.Self && (isOpen || state.isTestOpen() && r.isCertificateOverdue(now)) {
 			targets = append(targets, peer)
 		}
 	}
@@ -315,16 +240,19 @@ func (r *Replica) queryProgress(now time.Time) {
 }
 
 func (r *Replica) writeStaleMark(isStale bool) {
-	r.restart.isWritingMark, r.restart.isStale = true, true // until the write has ended
+	r.restart.isWritingMark, r.restart.isStale, r.restart.canStore = true, true, !isStale // until the write has ended
 	store := r.config.Store
 	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		err := store.SetStale(isStale)
-		return func(time.Time) {
+		return func(now time.Time) {
 			if err != nil {
 				r.output.Fatal = fmt.Errorf("set the stale mark to %t: %w", isStale, err)
 				return
 			}
 			r.restart.isWritingMark, r.restart.isStale, r.restart.canStore = false, isStale, true
+			if r.restart.hasPassed = !isStale; !isStale {
+				r.recordRecovery(now)
+			}
 			r.applyNextBundle()
 		}
 	})
@@ -341,9 +269,9 @@ func (r *Replica) describeRestart() string {
 	switch {
 	case state.isVoting:
 		return ""
-	case !state.canStore:
-		return fmt.Sprintf("the stale test has %d of %d replies from validators that are not stale", state.counts.currentCount, r.countStaleTestReplies())
-	case !state.isStale && !r.isReserved(r.catchUp.highestNumber):
+	case state.isTestOpen() && (state.resumeNumber == 0 || r.isCertificateOverdue(r.now)):
+		return r.describeStaleTest()
+	case state.hasPassed && !r.isReserved(r.catchUp.highestNumber):
 		return fmt.Sprintf("fewer than %d other validators have logged this validator's reservation", r.config.Genesis.Parameters.Quorum-1)
 	case state.resumeNumber != 0:
 		return fmt.Sprintf("voting resumes after checkpoint %d", state.resumeNumber)

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/protocol"
@@ -28,11 +31,16 @@ const scriptStartNumber = 2
 func newRestartScript(t *testing.T, validatorCount int) *restartScript {
 	n := startTestNetwork(t, validatorCount, scriptStartNumber)
 	disk := n.disks[0].copyAfterPowerLoss()
+	n.replicas[0] = nil
 	n.waitForCheckpoint(1, scriptStartNumber+5)
 	clear(n.replicas)
 	n.disks[0] = disk
 	s := &restartScript{testNetwork: n, machine: n.startValidator(0), source: n.disks[1], reservedEpoch: 1000, ackCount: validatorCount}
 	n.isLost = func(next delivery) bool {
+		if wire.Kind(next.payload[0]) == wire.KindReservationTableRequest {
+			emptyTable := slices.Concat(wire.NewMessage(wire.KindReservationTable), next.payload[1:], make([]byte, 2*validatorCount))
+			n.queue = append(n.queue, delivery{from: next.to, payload: emptyTable})
+		}
 		if wire.Kind(next.payload[0]) == wire.KindReservation && int(next.to) <= s.ackCount {
 			reader := wire.NewReader(next.payload[1:])
 			n.queue = append(n.queue, delivery{from: next.to, payload: wire.NewMessage(wire.KindReservationAck, reader.ReadUvarint(), 0)})
@@ -82,7 +90,7 @@ func (s *restartScript) expectState(state State, isStale bool) {
 
 func (s *restartScript) expectOpenStaleTest(isOpen bool) {
 	s.t.Helper()
-	if s.machine.restart.canStore == isOpen {
+	if s.machine.restart.isTestOpen() != isOpen {
 		s.t.Fatalf("status is %+v, expected an open stale test: %t", s.machine.GetStatus(), isOpen)
 	}
 }
@@ -116,7 +124,7 @@ func TestStaleTestIgnoresInvalidReplies(t *testing.T) {
 	s.expectState(StateSyncing, false)
 }
 
-func TestDiskIsStaleBeyondOneCertificate(t *testing.T) {
+func TestLagAlonePassesUpToOneCertificate(t *testing.T) {
 	for lag := range uint64(3) {
 		s := newRestartScript(t, 7)
 		s.deliverCheckpoints(scriptStartNumber + lag)
@@ -125,10 +133,14 @@ func TestDiskIsStaleBeyondOneCertificate(t *testing.T) {
 		}
 		s.sendReplies(1, 4, scriptStartNumber, true, diskNotStale)
 		s.sendReplies(5, 5, scriptStartNumber+lag, true, diskNotStale)
-		s.expectState(StateFollowing, lag == 2)
-		if disk := s.disks[0]; lag == 2 && (disk.staleMarkNumber != scriptStartNumber || len(disk.bundles) != scriptStartNumber+2) {
-			t.Fatalf("the mark was set at checkpoint %d and %d are stored, expected the mark first", disk.staleMarkNumber, len(disk.bundles))
-		}
+		s.expectState(StateFollowing, false)
+		s.expectOpenStaleTest(lag == 2)
+
+		// The stored checkpoints do not let the next start pass.
+		require.Len(t, s.disks[0].bundles, int(scriptStartNumber+lag))
+		s.machine = s.startValidator(0)
+		s.sendReplies(1, 6, scriptStartNumber+lag, true, diskNotStale)
+		s.expectOpenStaleTest(lag == 2)
 	}
 }
 
@@ -139,8 +151,10 @@ func TestNormalPathResumesThreeCheckpointsLater(t *testing.T) {
 		s.sendReplies(1, 4, scriptStartNumber, true, diskNotStale)
 		s.sendReplies(5, 5, number, true, diskNotStale)
 		s.deliverCheckpoints(number + 2)
-		s.expectState(StateFollowing, lag == 2)
+		s.runFor(2 * startSaveInterval)
+		s.expectState(StateFollowing, false)
 		s.deliverCheckpoints(number + 3)
+		s.runFor(2 * startSaveInterval)
 		s.expectState(StateVoting, false)
 	}
 }
@@ -156,8 +170,10 @@ func TestNormalPathReplyCount(t *testing.T) {
 		s.sendReplies(1, testCase.count-1, scriptStartNumber, true, diskNotStale)
 		s.sendReplies(testCase.count, testCase.count, scriptStartNumber, false, diskNotStale)
 		s.deliverCheckpoints(scriptStartNumber + 3)
+		s.runFor(2 * startSaveInterval)
 		s.expectState(StateFollowing, testCase.isStale)
 		s.sendReplies(testCase.count, testCase.count, scriptStartNumber, true, diskNotStale)
+		s.runFor(2 * startSaveInterval)
 		s.expectState(StateVoting, false)
 	}
 }
@@ -169,9 +185,9 @@ func TestStalledPathAfterTimeout(t *testing.T) {
 		s.deliverCheckpoints(scriptStartNumber + lag)
 		s.sendReplies(1, 6, scriptStartNumber+lag, true, diskNotStale)
 		s.runFor(9 * time.Second)
-		s.expectState(StateFollowing, lag == 2)
+		s.expectState(StateFollowing, false)
 		s.runFor(time.Second)
-		s.expectState(map[uint64]State{1: StateVoting, 2: StateFollowing}[lag], lag == 2)
+		s.expectState(map[uint64]State{1: StateVoting, 2: StateFollowing}[lag], false)
 	}
 }
 
@@ -197,7 +213,9 @@ func TestInformedValidatorsCompleteOnlyABareQuorum(t *testing.T) {
 	s.expectOpenStaleTest(true)
 	s.deliverCheckpoints(scriptStartNumber + 2)
 	s.sendReplies(4, 4, scriptStartNumber+2, false, diskInformed)
-	s.expectState(StateFollowing, true)
+	s.expectOpenStaleTest(true)
+	s.sendReplies(4, 4, scriptStartNumber+1, false, diskInformed)
+	s.expectOpenStaleTest(false)
 }
 
 func TestStaleValidatorIsInformedByAStaleTestOnly(t *testing.T) {

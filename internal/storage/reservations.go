@@ -12,7 +12,7 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// The file of the long reservations (R13) is replaced atomically:
+// The reservations file (R13) is replaced atomically:
 //
 //	magic, version, has stopped cleanly (1), generation (4; not in version 1), the replica's encoding, checksum (4)
 const (
@@ -46,25 +46,23 @@ func (s *Store) writeReservations(hasStoppedCleanly bool) error {
 	return disk.WriteFile(s.options.FS, s.options.FS.PathJoin(s.options.Directory, reservationsName), content)
 }
 
-// readReservations treats a missing file as that of a version without long reservations.
+// readReservations accepts a missing file. From version 4 on, the write-ahead log shows whether there was one.
 func (o *opener) readReservations() error {
-	if o.options.Genesis.Parameters.IsSampleComplete() {
-		return nil
-	}
 	const headerSize = len(reservationsMagic) + 2
 	path := o.options.FS.PathJoin(o.options.Directory, reservationsName)
 	content, err := disk.ReadFile(o.options.FS, path, maxReservationsBytes)
 	switch end := len(content) - 4; {
 	case errors.Is(err, fs.ErrNotExist):
-		o.lacksReservations = true
+		// Earlier versions acked no long reservation, so they have lost none.
+		o.lacksReservations = o.metadata.version == 3 && !o.options.Genesis.Parameters.IsSampleComplete()
 	case err != nil && !errors.Is(err, syscall.EIO):
 		return err
 	case end < headerSize || string(content[:len(reservationsMagic)]) != reservationsMagic ||
 		binary.LittleEndian.Uint32(content[end:]) != segment.ComputeChecksum(0, content[:end]):
 		o.reservationsDamage = fmt.Errorf("%s is unreadable or has a checksum mismatch: %w", path, disk.ErrDamaged)
-	case content[headerSize-2] == 1:
+	case content[headerSize-2] == 1: // Its encoding lacks the first field, whose empty value is one zero byte.
 		o.reservationsGeneration = 1
-		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, content[headerSize:end]
+		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, append([]byte{0}, content[headerSize:end]...)
 	case content[headerSize-2] != reservationsVersion:
 		return fmt.Errorf("%s: %w %d, expected 1 to %d", path, disk.ErrVersion, content[headerSize-2], reservationsVersion)
 	case end < headerSize+4:

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/segment"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
@@ -27,13 +29,31 @@ func (d *realDirectory) saveReservations(content string) {
 	require.NoError(d.t, store.Close())
 }
 
+// Version 2 has no long reservations, so only version 3 can have lost any.
 func TestDirectoryWithoutReservationsIsMigrated(t *testing.T) {
 	t.Parallel()
+	for version, expected := range map[byte]uint64{2: 0, 3: 2} {
+		d := newSampledDirectory(t)
+		d.convertToSealedVersion(version, d.chain.Genesis.NetworkID, false)
+		recovery := d.requireStale(false)
+		require.Equal(t, expected, recovery.RecoveredNumber)
+		require.False(t, recovery.HasStoppedCleanly)
+		d.chain.RequireRoot(t, recovery.State, 2)
+	}
+}
+
+func TestReservationsOfVersion1AreMigrated(t *testing.T) {
+	t.Parallel()
 	d := newSampledDirectory(t)
+	content := []byte("VLTRRSV\x01\x01saved")
+	content = binary.LittleEndian.AppendUint32(content, segment.ComputeChecksum(0, content))
+	require.NoError(t, os.WriteFile(filepath.Join(d.options.Directory, "reservations"), content, 0o600))
+	d.convertToSealedVersion(3, d.chain.Genesis.NetworkID, false)
 	recovery := d.requireStale(false)
-	require.EqualValues(t, 2, recovery.RecoveredNumber)
-	require.False(t, recovery.HasStoppedCleanly)
-	d.chain.RequireRoot(t, recovery.State, 2)
+	require.True(t, recovery.HasStoppedCleanly)
+	require.Equal(t, "\x00saved", string(recovery.Reservations))
+	d.runShell("rm data/reservations")
+	d.requireStale(true)
 }
 
 func TestOnlyAStartThatSavesReservationsStopsCleanly(t *testing.T) {

@@ -118,7 +118,6 @@ func TestRestoredOrRemovedReservationsAreStale(t *testing.T) {
 	for _, script := range []string{"cp reservations data", "rm data/reservations"} {
 		for _, isCrash := range []bool{false, true} {
 			d := newRealDirectory(t)
-			d.options.Genesis.Parameters.SampleSize--
 			d.saveReservations("first")
 			store := d.runVotes("cp data/reservations reservations")
 			require.NoError(t, store.SaveReservations([]byte("second")))

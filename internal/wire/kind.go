@@ -41,6 +41,8 @@ const (
 	KindBundleNotice
 	KindReservation
 	KindReservationAck
+	KindReservationTableRequest
+	KindReservationTable
 )
 
 // Messages of state sync, which package statesync assigns and the replica never sees.

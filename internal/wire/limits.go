@@ -76,6 +76,9 @@ var kindSpecs = [256]KindSpec{
 	KindBundle:             {"bundle", MaxMessageBytes, CarrierStream, KindBundleRequest},
 	KindBundleNotice:       {"bundle_notice", maxControlBytes, CarrierDatagram, 0},
 
+	KindReservationTableRequest: {"reservation_table_request", maxControlBytes, CarrierDatagram, 0},
+	KindReservationTable:        {"reservation_table", 4 << 10, CarrierDatagram, 0},
+
 	KindFirstStateSync + 0: {"", maxControlBytes, CarrierStream, 0},                          // offer request
 	KindFirstStateSync + 1: {"", 8<<20 + maxControlBytes, CarrierStream, KindFirstStateSync}, // offer
 	KindFirstStateSync + 2: {"", maxControlBytes, CarrierStream, 0},                          // chunk request

@@ -1,0 +1,249 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// runWithBothReservations runs test on networks at checkpoint 3, with each validator count and each kind of reservation.
+func runWithBothReservations(t *testing.T, validatorCounts []int, test func(t *testing.T, n *testNetwork)) {
+	for _, validatorCount := range validatorCounts {
+		for _, isLong := range []bool{false, true} {
+			t.Run(fmt.Sprintf("validators=%d,long=%t", validatorCount, isLong), func(t *testing.T) {
+				n := newTestNetwork(t, validatorCount)
+				n.hasLongReservations = isLong
+				n.startRange(0, validatorCount)
+				n.waitForCheckpoint(0, 3)
+				test(t, n)
+			})
+		}
+	}
+}
+
+func (n *testNetwork) startRange(first, end int) {
+	for index := first; index < end; index++ {
+		n.startValidator(index)
+	}
+}
+
+func (n *testNetwork) runCheckpointCount(index, count int) {
+	for range count {
+		n.waitForCheckpoint(index, n.replicas[index].header.Number+1)
+	}
+}
+
+// requireResumption requires two checkpoints within 30 s, and no stale mark on the validators before intactEnd.
+func (n *testNetwork) requireResumption(intactEnd int) {
+	n.t.Helper()
+	var expected uint64
+	for _, disk := range n.disks {
+		expected = max(expected, uint64(len(disk.bundles))+2)
+	}
+	for end := n.now.Add(30 * time.Second); n.replicas[0].header.Number < expected; n.runTick() {
+		require.False(n.t, slices.ContainsFunc(n.disks[:intactEnd], func(disk *testDisk) bool { return disk.isStale }), "an intact disk is stale")
+		if n.now.After(end) {
+			n.t.Fatalf("no checkpoint within 30 s: %+v", n.replicas[0].GetStatus())
+		}
+	}
+}
+
+func (n *testNetwork) eraseAndRecover(index int) {
+	n.disks[index] = &testDisk{isStale: true}
+	n.waitUntil("the erased validator to vote", n.startValidator(index).isReady)
+}
+
+func (n *testNetwork) restartAsVouched(index int) {
+	n.disks[index].isStale, n.disks[index].recoveredNumber = false, uint64(len(n.disks[index].bundles))
+	machine := n.startValidator(index)
+	machine.config.IsVouched, machine.config.Reservations = true, n.disks[index].reservations
+	require.NoError(n.t, machine.initializeRestart(n.now, true))
+	require.NoError(n.t, machine.restoreRecords(slices.DeleteFunc(slices.Clone(n.disks[index].records), func(record protocol.Record) bool {
+		return record.Kind != wire.RecordReservation
+	})))
+	if n.hasLongReservations {
+		require.NoError(n.t, machine.initializeLongReservations())
+	}
+}
+
+func TestLaggingDiskResumesAfterAVouch(t *testing.T) {
+	runWithBothReservations(t, []int{5, 10}, func(_ *testing.T, n *testNetwork) {
+		firstErased := n.genesis.Parameters.Quorum - 1
+		n.stopValidator(0)
+		n.runCheckpointCount(1, 4)
+		for index := firstErased; index < len(n.disks); index++ {
+			n.disks[index] = &testDisk{isStale: true}
+			n.startValidator(index)
+		}
+		n.startValidator(0)
+		n.runFor(25 * time.Second)
+		n.restartAsVouched(firstErased)
+		n.requireResumption(firstErased)
+	})
+}
+
+func TestLaggingDiskResumesRightAfterAPeersRecovery(t *testing.T) {
+	runWithBothReservations(t, []int{7, 10}, func(_ *testing.T, n *testNetwork) {
+		n.stopValidator(0)
+		n.eraseAndRecover(1)
+		clear(n.replicas)
+		n.startRange(1, n.genesis.Parameters.Quorum)
+		n.runFor(15 * time.Second)
+		n.startValidator(0)
+		n.requireResumption(len(n.disks))
+	})
+}
+
+func TestLaggingDiskResumesAfterAPeersRecoveryInSampledNetwork(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, sampledValidatorCount, 2)
+	n.stopValidator(0)
+	n.eraseAndRecover(1)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	n.startValidator(0)
+	n.requireResumption(len(n.disks))
+}
+
+func TestEndedReservationsPassInAnyOrderOfStarts(t *testing.T) {
+	runWithBothReservations(t, []int{10, 15}, func(_ *testing.T, n *testNetwork) {
+		const crashedCount = 3
+		clear(n.replicas[:crashedCount])
+		n.runCheckpointCount(crashedCount, 2*renewalMarginCount)
+		n.startRange(crashedCount, len(n.replicas)) // after a power loss
+		n.runCheckpointCount(crashedCount, 2)
+		clear(n.replicas[n.genesis.Parameters.Quorum:])
+		for index := range crashedCount {
+			n.runFor(12 * time.Second)
+			n.startValidator(index)
+		}
+		n.requireResumption(len(n.disks))
+	})
+}
+
+func TestLateFirstStartCompletesAQuorum(t *testing.T) {
+	for _, validatorCount := range []int{5, 10} {
+		for _, isLong := range []bool{false, true} {
+			for _, number := range []uint64{2, 5} {
+				n := newTestNetwork(t, validatorCount)
+				quorum := n.genesis.Parameters.Quorum
+				n.hasLongReservations = isLong
+				n.startRange(1, quorum+1)
+				n.waitForCheckpoint(1, number)
+				n.stopValidator(quorum)
+				n.startValidator(0)
+				n.requireResumption(validatorCount)
+			}
+		}
+	}
+}
+
+func TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor(t *testing.T) {
+	runWithBothReservations(t, []int{6}, func(t *testing.T, n *testNetwork) {
+		images := []*testDisk{n.disks[0].copyAfterPowerLoss(), n.disks[1].copyAfterPowerLoss()}
+		n.stopValidator(2)
+		n.stopValidator(3)
+		n.runCheckpointCount(0, 5)
+		clear(n.replicas)
+		copy(n.disks, images)
+		n.startRange(0, 4)
+		n.runFor(time.Minute)
+		for _, machine := range n.replicas[:4] {
+			require.False(t, machine.restart.isVoting || machine.restart.isStale)
+			require.Contains(t, machine.GetStatus().Detail, "3 of 4 replies that confirm the data directory; silent or stale validators include [4 5]")
+		}
+		n.startValidator(4)
+		n.runFor(10 * time.Second)
+		for index, machine := range n.replicas[:4] {
+			require.Equal(t, index < len(images), machine.restart.isStale, "validator %d", index)
+			require.Equal(t, n.replicas[4].header.Number, machine.header.Number, "validator %d catches up", index)
+		}
+	})
+}
+
+// No peer has a reservation, as after the upgrade from a version without them.
+func TestOwnSignatureInALaterCheckpointMakesADiskStale(t *testing.T) {
+	for _, lostKind := range []wire.Kind{checkpoint.KindReport, checkpoint.KindVote} {
+		n := startTestNetwork(t, 7, 3)
+		image := n.disks[0].copyAfterPowerLoss()
+		n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]) == lostKind }
+		n.runCheckpointCount(1, 2)
+		n.replicas[0], n.isLost = nil, nil
+		n.runCheckpointCount(1, 2)
+		n.disks[0] = image
+		for _, disk := range n.disks {
+			disk.records = slices.DeleteFunc(disk.records, func(record protocol.Record) bool { return record.Kind == wire.RecordReservation })
+			disk.syncedCount = len(disk.records)
+		}
+		clear(n.replicas)
+		n.startRange(0, n.genesis.Parameters.Quorum)
+		n.runFor(30 * time.Second)
+		require.True(t, n.disks[0].isStale)
+		require.Equal(t, 4, n.disks[0].staleMarkNumber, "the mark precedes the checkpoint with the proof")
+	}
+}
+
+func TestUncertainRepliesCountOnlyAfterTheTimeout(t *testing.T) {
+	s := newLaggingScript(t, 2)
+	for peer := range protocol.ValidatorIndex(6) {
+		s.machine.HandleMessage(s.now, peer+1, wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, scriptStartNumber+2, 0, 0, 0, 0, 0, 1000))
+	}
+	s.runFor(stalledNetworkTimeout - time.Second)
+	s.expectOpenStaleTest(true)
+	s.runFor(time.Second)
+	s.expectOpenStaleTest(false)
+}
+
+func TestFirstVoteWaitsUntilTheClosedTestIsDurable(t *testing.T) {
+	s := newLaggingScript(t, 2)
+	s.sendReplies(1, 6, scriptStartNumber+2, false, diskNotStale)
+	s.reservedEpoch = 0
+	s.sendReplies(1, 6, scriptStartNumber+2, false, diskNotStale)
+	s.waitUntil("validator 0 to vote", func() bool { return s.machine.restart.isVoting })
+	stored, err := decodeReservations(s.disks[0].reservations, make([]reservation, len(s.disks)))
+	require.NoError(t, err)
+	require.Nil(t, stored.openTest)
+}
+
+func TestOpenTestOutlastsACleanStopUntilTheOperatorVouches(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	n.replicas[0] = nil
+	n.runCheckpointCount(1, 4)
+	n.requireHandover(handoverWaits)
+	n.stopValidator(0)
+	n.requireHandover(handoverWaits)
+	require.Contains(t, n.replicas[0].GetStatus().Detail, "--disk-is-current")
+	n.restartAsVouched(0)
+	n.requireResumption(len(n.disks))
+	n.startValidator(0)
+	n.requireResumption(len(n.disks))
+}
+
+func TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB15", "no checkpoint within 30 s.*cannot exclude later votes") {
+		return
+	}
+	n := startLongTestNetwork(t, 3)
+	n.replicas[0] = nil
+	n.runCheckpointCount(1, 4)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	n.startValidator(0)
+	n.requireResumption(len(n.disks))
+}
+
+func TestBareQuorumOfSixResumesAlone(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB16", "no checkpoint within 30 s.*3 of 4 replies") {
+		return
+	}
+	n := startTestNetwork(t, 6, 3)
+	clear(n.replicas)
+	n.startRange(0, n.genesis.Parameters.Quorum)
+	n.requireResumption(len(n.disks))
+}
