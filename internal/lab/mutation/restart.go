@@ -97,5 +97,6 @@ func init() {
 		{"R13 a table ignores dropped reservations", "replica/reservation_table.go", "", "r.restart.startNumber-1)", "0)"},
 		{"R13 a stale disk acks a reservation", "replica/reservation.go", "", "if r.canAck() {", "if true {"},
 		{"R13 an ack counts for an earlier reservation", "replica/reservation.go", "", "\tstate.ackedEpochs[from] = lastEpoch\n", "if state.ackedEpochs[from] = lastEpoch; from != r.config.Self && state.ackCounts[lastEpoch-1] > 0 {\nlastEpoch--\n}\n"},
+		{"R4 the synced end is not durable", "storage/segment/segment.go", "", "return f.syncData()", "return nil"},
 	}...)
 }

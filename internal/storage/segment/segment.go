@@ -1,9 +1,9 @@
 // Package segment implements the append-only file of checksummed frames on which the write-ahead
 // log, the checkpoint log, the history and the images are built. docs/formats/storage.md has the bytes.
 //
-// After each fsync the header is overwritten with the end offset that the fsync covered. That write
-// becomes durable with the next fsync, so the header never claims more than the disk holds. An invalid
-// frame before that offset is damage; one at or after it is a torn tail of unsynced writes.
+// After each fsync the header is overwritten with the end offset that the fsync covered, so the header
+// never claims more than the disk holds. A second fsync makes the header durable. An invalid frame
+// before that offset is damage; one at or after it is a torn tail of writes that Sync has not confirmed.
 package segment
 
 import (
@@ -231,16 +231,28 @@ func (f *File) Flush() error {
 	return f.writeAt(buffered, f.end-int64(len(buffered)))
 }
 
-// Sync makes all frames durable, then records that in the header. The caller never retries it after an error.
+// Sync makes all frames durable, then records that durably in the header. The caller never retries it after an error.
 func (f *File) Sync() error {
 	if err := f.Flush(); err != nil {
 		return err
 	}
+	if f.header.syncedEnd != f.end {
+		if err := f.syncData(); err != nil {
+			return err
+		}
+	}
+	f.header.syncedEnd = f.end
+	if err := f.writeAt(f.header.encode(), 0); err != nil {
+		return err
+	}
+	return f.syncData() // R4: otherwise a power loss lets damage to these frames pass for a torn tail
+}
+
+func (f *File) syncData() error {
 	if err := f.handle.SyncData(); err != nil {
 		return fmt.Errorf("fsync of %s failed: %w", f.path, err)
 	}
-	f.header.syncedEnd = f.end
-	return f.writeAt(f.header.encode(), 0)
+	return nil
 }
 
 // ReadPayload returns the verified payload of frame.

@@ -79,6 +79,21 @@ func TestEveryByteIsDamageOrTornTail(t *testing.T) {
 	}
 }
 
+func TestDamageToTheLastSyncIsDetectedAfterAPowerLoss(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	file, err := Create(files, testPath, testOwner, Labels{})
+	require.NoError(t, err)
+	appendFrames(t, file, []byte("lock"))
+	require.NoError(t, file.Sync())
+	content, err := disk.ReadFile(files.CrashClone(vfs.CrashCloneCfg{}), testPath, 1<<30)
+	require.NoError(t, err)
+	content[len(content)-1] ^= 1
+	for _, damaged := range [][]byte{content, content[:firstFrameOffset]} {
+		_, err = parseSegment(t, damaged)
+		require.ErrorIs(t, err, disk.ErrDamaged)
+	}
+}
+
 func TestPayloadsAroundBufferSizeRoundTrip(t *testing.T) {
 	var payloads [][]byte
 	for _, size := range []int{1, maxBufferedBytes - 50, maxBufferedBytes, maxBufferedBytes + 2, 7, 3 * maxBufferedBytes} {
