@@ -98,7 +98,8 @@ validator votes only after the others have formed new checkpoints. If fewer than
 quorum of disks are intact, no checkpoint can form until operators run this command.
 
 --disk-is-current: the directory holds all that this validator last wrote. That is
-true of a complete copy that was made after the validator's last stop.
+true of a complete copy that was made after the validator's last stop, and of an original
+that was never rolled back, if too few validators can confirm it in the stale test.
 
 --accept-lost-votes: the directory can lack votes, so this validator counts as faulty
 for the next three checkpoints. First run every validator until all show the same

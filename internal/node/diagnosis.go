@@ -39,6 +39,9 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	switch {
 	case isStarting && !status.IsReady:
 		return report(api.FaultValidator, "starting", "this validator is starting: %s", status.Detail)
+	case isStarting && status.SampleResponseRate < requiredResponseRate:
+		return report(api.FaultValidator, "starting", "this validator is starting: %.0f%% of the sample answers, and rounds need %.0f%%",
+			100*status.SampleResponseRate, 100*requiredResponseRate)
 	case status.ValidatorCount > 1 && status.HeardPeerCount == 0 && status.Connectivity.Blocked == "":
 		return report(api.FaultValidator, codeIsolated,
 			"no other validator is heard: inbound or outbound UDP is blocked, possibly with TCP, or an address in the genesis is wrong, or the others do not run network %s with wire version %d",
@@ -49,10 +52,14 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 		return report(api.FaultValidator, "catching_up", "this validator is at checkpoint %d, and the network is at %d", status.Checkpoint, status.HighestCertificate)
 	case isStalled && status.IsStale && status.HighestCertificate == 0:
 		return report(api.FaultNetwork, "stalled_stale",
-			"no checkpoint is known, and this validator cannot start a network because its data directory is not a formatted one; see 'voltra node format --help'")
+			"no checkpoint is known, and this validator cannot start a network because its data directory is not formatted for its key; "+
+				"if the network has run before, start a validator that has kept its disk; only for a new network, see 'voltra node format --help'")
 	case isStalled && status.IsStale:
 		return report(api.FaultNetwork, "stalled_stale",
 			"no checkpoint for %s, and this validator cannot help because its disk is marked stale; see 'voltra node vouch --help'", checkpointAge.Round(time.Second))
+	case isStalled && status.State != replica.StateVoting.String():
+		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; %d others with wire version %d are heard, and this validator does not vote: %s",
+			checkpointAge.Round(time.Second), status.HeardPeerCount, status.WireVersion, status.Detail)
 	case isStalled:
 		return report(api.FaultNetwork, "stalled", "no checkpoint for %s; one needs %d of %d validators, and %d others are heard; only those with wire version %d can be heard",
 			checkpointAge.Round(time.Second), parameters.Quorum, status.ValidatorCount, status.HeardPeerCount, status.WireVersion)
@@ -63,7 +70,7 @@ func diagnoseStatus(status *api.Status, parameters params.Parameters, isStarting
 	case status.Connectivity.FaultMargin < 0 && !isStarting:
 		return report(api.FaultNetwork, "no_quorum", "%d of %d validators are reachable, and a checkpoint needs %d",
 			parameters.Quorum+status.Connectivity.FaultMargin, status.ValidatorCount, parameters.Quorum)
-	case status.SampleResponseRate < requiredResponseRate && !isStarting:
+	case status.SampleResponseRate < requiredResponseRate:
 		return report(api.FaultNetwork, "low_response", "%.0f%% of the sample answers, and rounds need %.0f%%; only checkpoints can finalize payments",
 			100*status.SampleResponseRate, 100*requiredResponseRate)
 	case !status.IsReady:

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/params"
 )
@@ -27,6 +29,7 @@ func TestDiagnosisSeparatesValidatorFromNetwork(t *testing.T) {
 	}{
 		{api.FaultNone, "healthy", keepHealthy},
 		{api.FaultValidator, "starting", func(s *api.Status) { s.Checkpoint, s.IsReady, s.HeardPeerCount = 0, false, 0 }},
+		{api.FaultValidator, "starting", func(s *api.Status) { s.Checkpoint, s.HighestCertificate, s.SampleResponseRate = 0, 0, 0.6 }},
 		{api.FaultValidator, "isolated", isolateValidator},
 		{api.FaultValidator, "catching_up", func(s *api.Status) { s.State, s.IsReady, s.HighestCertificate = "syncing", false, 90 }},
 		{api.FaultValidator, "joining", func(s *api.Status) { s.State, s.IsReady = "following", false }},
@@ -41,6 +44,14 @@ func TestDiagnosisSeparatesValidatorFromNetwork(t *testing.T) {
 			t.Errorf("diagnosis is %+v, expected %s of the %s", diagnosis, test.code, test.fault)
 		}
 	}
+}
+
+func TestStallNamesTheReasonWhyAValidatorDoesNotVote(t *testing.T) {
+	status := newDiagnosedStatus(func(s *api.Status) {
+		stallNetwork(s)
+		s.State, s.Detail = "syncing", "the stale test has 3 of 4 replies"
+	})
+	require.Contains(t, status.Diagnosis.Message, status.Detail)
 }
 
 func TestPeersCorrectTheDiagnosis(t *testing.T) {
