@@ -247,3 +247,21 @@ func TestBareQuorumOfSixResumesAlone(t *testing.T) {
 	n.startRange(0, n.genesis.Parameters.Quorum)
 	n.requireResumption(len(n.disks))
 }
+
+func TestOldImagesDoNotConfirmEachOther(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2", "an old image votes") {
+		return
+	}
+	n := startTestNetwork(t, 10, 3)
+	var images []*testDisk
+	for _, disk := range n.disks[:4] {
+		images = append(images, disk.copyAfterPowerLoss())
+	}
+	clear(n.replicas[len(images):n.genesis.Parameters.Quorum])
+	n.runCheckpointCount(0, 5)
+	clear(n.replicas)
+	copy(n.disks, images)
+	n.startRange(0, n.genesis.Parameters.Quorum)
+	n.runFor(30 * time.Second)
+	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/segment"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -92,6 +93,17 @@ func TestAttributeChangeAfterACleanStopIsNotStale(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAttributeChangeAfterACrashIsNotStale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB16", "the intact directory is stale") {
+		return
+	}
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes(""), true)
+	d.runShell("sleep 0.15; chmod -R g+w data")
+	_, recovery := storagetest.OpenStore(t, d.options)
+	require.False(t, recovery.IsStale, "the intact directory is stale")
 }
 
 func TestHardLinkDoesNotPreserveAClosedSeal(t *testing.T) {

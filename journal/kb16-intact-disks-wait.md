@@ -1,0 +1,28 @@
+# KB16: intact disks that did not resume
+
+**Found by** models in reviews, and shown by a model tester on validator processes. **Partly fixed.**
+
+| Trigger | Cause | State |
+|---|---|---|
+| One liar's unsigned claim | It counted as proof | Fixed with [KB30](kb30-unsigned-claims.md). The disk is not marked, and waits for one more honest reply |
+| `touch`, `cp -al`, or `chown` to the same owner, after a clean stop | Any new change time counted as a restore | Fixed. The seal's birth time and the stored end of the log decide. A start empties a seal that has another link |
+| `chown` after a crash | See below | Open |
+| A bare quorum where n+f is odd, also at the first start or after one restart | See below | Open. The validators wait unmarked, catch up, and name who is missing |
+
+**A bare quorum.** Take six validators, with a quorum of four. In one run all stop, and A, B, C and D start. In another, C and D stop, and A, B, E and F finalize payments.
+Then A and B return to images from when C and D stopped, and start with them. The four have the same disks and messages in both runs, so a rule that resumes the first forks the second, without a liar.
+Images of never-started directories give the same pair for a first start. For one restart, let A be the image and B a liar that repeats its old state, while C and D were cut off.
+So the test keeps its n - quorum + f + 1 replies.
+
+**`chown` after a crash.** `cp -p` over the old files and then `chown` leaves the inodes, birth times, contents and modification times of a crash at the time of the backup, and both have new change times.
+A position in file names would survive `cp`, but not `rsync --inplace --delete`. A start and a clean stop before `chown` avoid the mark.
+
+**Cost.** None beyond that of KB30.
+
+**Tests.** `TestUnsignedClaimsKeepTheTestOpenWithoutAMark`, `TestAttributeChangeAfterACleanStopIsNotStale`, `TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor`.
+Expected to fail: `TestBareQuorumOfSixResumesAlone`, `TestAttributeChangeAfterACrashIsNotStale`.
+
+## Two related reports
+
+- Two intact validators stayed in `catching_up` for a minute. Their stale tests lacked replies, and nothing was stored before a result. An open test now catches up after 10 s.
+- A validator without a quorum was `healthy` for its first 3 s, because the checks of the sample were skipped then. It is now `starting` (`TestDiagnosisSeparatesValidatorFromNetwork`).

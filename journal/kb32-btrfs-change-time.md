@@ -1,0 +1,13 @@
+# KB32: a power loss on Btrfs marked intact disks stale
+
+**Found by** a model tester, with five validators on one loop device.
+
+**Symptom.** After a power loss about a second after the start, the seal had the change time of the next mount, so the directory counted as a copy.
+
+**Cause.** The seal was created by a rename, and its change time had to stay constant. The log replay of Btrfs probably repeats the rename; that step was not isolated.
+
+**Fix.** The seal is created without a rename, and since [KB27](kb27-partial-restore.md) the change time of an open seal proves nothing by itself. A restore must have moved it and that of a log file.
+
+**Cost.** None.
+
+**Tests.** `TestCrashedDirectoryIsNotStale` moves the change time with `chmod`. The tester's script, which had failed within five power losses, passed 200.
