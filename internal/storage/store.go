@@ -59,7 +59,7 @@ type Options struct {
 	// ImageWriteDuration is the longest time over which the writing of an image is spread.
 	// The default is 200 ms per checkpoint of the image interval, a tenth of the time between images.
 	ImageWriteDuration time.Duration
-	// OnWriteTimeout gets an ErrWriteTimeout, on another goroutine than the one that is blocked.
+	// OnWriteTimeout gets the first ErrWriteTimeout, on another goroutine than the one that is blocked.
 	OnWriteTimeout func(error)
 	Logger         *slog.Logger
 	FS             vfs.FS
@@ -97,6 +97,7 @@ type Store struct {
 	storedNumber   atomic.Uint64         // the newest durable checkpoint
 	downloadNumber atomic.Uint64         // the image whose download is incomplete, or 0
 	failure        atomic.Pointer[error] // the first write error, or ErrClosed
+	hasTimedOut    atomic.Bool
 
 	metadataMutex sync.Mutex
 	metadata      metadata // Its seal and walEnd are guarded by walMutex, which is locked first.
@@ -152,10 +153,13 @@ func (s *Store) AppendRecords(records []protocol.Record) error {
 	return s.runWrite(func() error { return s.wal.Append(records) })
 }
 
-// SyncRecords makes all appended records durable with one fdatasync (R4).
+// SyncRecords makes all appended records durable (R4). Each of its two fdatasyncs has its own timeout.
 func (s *Store) SyncRecords() error {
 	s.walMutex.Lock()
 	defer s.walMutex.Unlock()
+	if err := s.runWrite(s.wal.SyncFrames); err != nil {
+		return err
+	}
 	if err := s.runWrite(func() error { return s.wal.Sync(s.storedNumber.Load()) }); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func (s *Store) startWatchdog() (stop func()) {
 	var isStopped atomic.Bool
 	timer := time.AfterFunc(writeTimeout/2, func() {
 		time.AfterFunc(writeTimeout/2, func() {
-			if !isStopped.Load() {
+			if !isStopped.Load() && !s.hasTimedOut.Swap(true) {
 				s.options.OnWriteTimeout(describeFailure(s.options.Directory, fmt.Errorf("%w: a write has not returned within %s", ErrWriteTimeout, writeTimeout)))
 			}
 		})

@@ -231,17 +231,23 @@ func (f *File) Flush() error {
 	return f.writeAt(buffered, f.end-int64(len(buffered)))
 }
 
-// Sync makes all frames durable, then records that durably in the header. The caller never retries it after an error.
-func (f *File) Sync() error {
-	if err := f.Flush(); err != nil {
+// SyncFrames is the first half of Sync, for a caller that limits the time of each fsync.
+func (f *File) SyncFrames() error {
+	if err := f.Flush(); err != nil || f.header.syncedEnd == f.end {
 		return err
 	}
-	if f.header.syncedEnd != f.end {
-		if err := f.syncData(); err != nil {
-			return err
-		}
+	if err := f.syncData(); err != nil {
+		return err
 	}
 	f.header.syncedEnd = f.end
+	return nil
+}
+
+// Sync makes all frames durable, then records that durably in the header. The caller never retries it after an error.
+func (f *File) Sync() error {
+	if err := f.SyncFrames(); err != nil {
+		return err
+	}
 	if err := f.writeAt(f.header.encode(), 0); err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 // Package wal implements the write-ahead log of R4.
 //
 // The log is a fixed set of segment files, the slots. A slot whose records are all dropped is
-// overwritten in place, so in the steady state a sync is one fdatasync that changes no file system
+// overwritten in place, so in the steady state a sync is two fdatasyncs that change no file system
 // metadata, and a missing file is always damage. Each header describes the previous segment, which
 // lets recovery prove that it has every record above the recovered checkpoint.
 package wal
@@ -74,6 +74,9 @@ func (l *Log) Append(records []protocol.Record) error {
 	l.updateSize()
 	return err
 }
+
+// SyncFrames runs the first of the two fsyncs of Sync.
+func (l *Log) SyncFrames() error { return l.current.file.SyncFrames() }
 
 // Sync makes all records durable. storedCheckpoint is the newest durable checkpoint;
 // a recovery that ends before it reports damage.
