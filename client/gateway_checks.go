@@ -40,8 +40,8 @@ func (g *gatewayChecks) recordDate(host string, header http.Header) {
 	}
 }
 
-// getGatewayTime returns the lower median of the gateways' clocks, or false if none has answered.
-func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
+// listGatewayTimes returns the gateways' clocks in ascending order.
+func (g *gatewayChecks) listGatewayTimes() []time.Time {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var times []time.Time
@@ -50,11 +50,26 @@ func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
 			times = append(times, date.Add(time.Since(sample.arrivalTime)))
 		}
 	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times
+}
+
+// getGatewayTime returns the lower median of the gateways' clocks, or false if none has answered.
+func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
+	times := g.listGatewayTimes()
 	if len(times) == 0 {
 		return time.Time{}, false
 	}
-	slices.SortFunc(times, time.Time.Compare)
 	return times[(len(times)-1)/2], true
+}
+
+// getExpiryCutoff returns the device's Unix time, or the latest gateway's if the device is ahead of them all.
+func (g *gatewayChecks) getExpiryCutoff() uint64 {
+	now := time.Now()
+	if times := g.listGatewayTimes(); len(times) > 0 && now.Sub(times[len(times)-1]) > maxClockOffset {
+		now = times[len(times)-1]
+	}
+	return uint64(max(now.Unix(), 0))
 }
 
 // describeClock returns a suffix for an error about an expiry, which is empty unless the device's clock is wrong.

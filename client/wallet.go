@@ -119,7 +119,7 @@ func (w *Wallet) Close() error {
 // the expiry of a payment with the same payee, amount and reference that is not refused, Send returns
 // the outcome of that payment. So after an *OutcomeUnknownError or a crash, repeat the call. Without a
 // reference, call Resume instead. The ledger does not compare references, so a second device with the
-// same key and its own file can pay the request again.
+// same key and its own file can pay the request again, unless the gateways still list the first payment as final.
 //
 // Send replaces a refused payment only if the refusal was recorded, or the payment had expired, before
 // the call. It never replaces one that Cancel has named.
@@ -334,6 +334,9 @@ func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 		content, settled := w.state.extractSettled()
 		if err := w.log.Rewrite(content, settled, w.computeRetentionCutoff()); err != nil {
 			return err
+		}
+		for index := range settled {
+			delete(w.state.sales, walletlog.GetSaleKey(&settled[index].Signed.Payment))
 		}
 		w.recordCount, w.rewriteThreshold = len(content.Records), computeRewriteThreshold(len(content.Records))
 	}

@@ -56,8 +56,7 @@ func (w *Wallet) fetchCurrentAccount(ctx context.Context) (accountAnswer, error)
 	if len(s.pending) == 0 && s.getFirstUnspent() == s.spentCount {
 		query.expectedSequence = s.spentCount
 	}
-	knownCount, claimedCount := max(s.spentCount, s.conflictCount), max(s.reportedCount, s.disputedCount)
-	s.disputedCount = 0
+	knownCount, claimedCount := max(s.spentCount, s.conflictCount), s.reportedCount
 	timeout := w.config.Client.config.Timeout
 	if w.isSequenceKnown {
 		timeout = accountTimeout
@@ -94,6 +93,9 @@ func (w *Wallet) adoptAccount(answer accountAnswer) error {
 	default:
 		s.unconfirmedCount = answer.NextSequence
 		return nil
+	}
+	if answer.NextSequence > expectedSequence {
+		s.skipTime = time.Now()
 	}
 	s.reportedCount, s.unconfirmedCount, s.cursor, w.isSequenceKnown = answer.NextSequence, 0, 0, true
 	// One gateway's answer must not move the stored count beyond the wallet's own payments.

@@ -175,3 +175,44 @@ func TestOfflineSignCancelsAnAbandonedSale(t *testing.T) {
 	}
 	checkAbandonedSale(t, func(*fakeNetwork) http.HandlerFunc { return serveBadGateway })
 }
+
+func TestKeepSignedCancelsNothingByADeviceClockThatIsAhead(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		gatewayTime := time.Now().UTC().Format(http.TimeFormat)
+		wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
+			if writer.Header().Set("Date", gatewayTime); request.URL.Path == "/v1/voids" {
+				t.Error("the wallet sent a void")
+			}
+			f.serveHonestly(writer, request)
+		})
+		wallet.config.KeepSigned = true
+		requireSign(t, wallet, newRequest(1, 1), 0)
+		time.Sleep(time.Hour)
+		requireSign(t, wallet, newRequest(1, 2), 1)
+	})
+}
+
+func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSign(t, wallet, newRequest(1, 1), 0)
+		time.Sleep(6 * time.Second)
+		wallet = f.reopenWallet(t, wallet, serveNothing)
+		for range 2 { // Concurrent calls share one account query, and each must get its result.
+			isOnline, _, err := wallet.refreshSequence(t.Context())
+			require.False(t, isOnline, err)
+		}
+		var group sync.WaitGroup
+		for index := range byte(16) {
+			group.Go(func() {
+				_, err := wallet.Sign(t.Context(), newRequest(1, 2+index))
+				requireOutcome(t, err, "final")
+			})
+			time.Sleep(time.Millisecond)
+		}
+		group.Wait()
+		for _, settlement := range requireValue(f.reopenWallet(t, wallet, f.serveHonestly).Resume(t.Context())) {
+			requireOutcome(t, settlement.Err, "final")
+		}
+	})
+}

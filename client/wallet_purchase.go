@@ -171,20 +171,20 @@ func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existin
 		return nil, nil // The shop has a connection, and earlier shops have probably submitted their payments.
 	}
 	obstacle = w.settleEarlier(ctx, current, existing)
-	w.mutex.Lock()
-	isDisputed := w.state.disputedCount > w.state.getFirstUnspent()
-	w.mutex.Unlock()
-	if isDisputed && obstacle == nil && existing == nil {
-		_, _, obstacle = w.refreshSequence(ctx)
+	if isOnline && obstacle == nil && existing == nil {
+		obstacle = w.adoptForeignPayment(ctx, current)
 	}
 	return obstacle, nil
 }
 
 // classifyIdle requires the mutex.
 func (w *Wallet) classifyIdle(current *purchase, existing *walletEntry) (earlier earlierPayments) {
-	lookupCount := 0
+	if len(w.idle) == 0 {
+		return earlier
+	}
+	lookupCount, cutoff := 0, w.config.Client.checks.getExpiryCutoff()
 	for entry := range w.idle {
-		isSpent, isHandedOver, hasExpired := w.state.isSpent(entry), entry.HandedOverAtMillis != 0, isExpired(entry.Signed.ExpiresAt)
+		isSpent, isHandedOver, hasExpired := w.state.isSpent(entry), entry.HandedOverAtMillis != 0, entry.Signed.ExpiresAt <= cutoff
 		isUnusable := entry.IsAbandoned || hasExpired
 		isForgotten := entry.submissionCount > maxSpentSubmissionCount && errors.Is(entry.lastFailure, errForgotten)
 		switch {

@@ -98,6 +98,13 @@ func TestOfflineSignUsesTheNextCoin(t *testing.T) {
 			requireValue(wallet.Resume(t.Context()))
 			return wallet
 		},
+		"conflict after the expiry, without an account answer": func(t *testing.T, f *fakeNetwork, wallet *Wallet) *Wallet {
+			f.cancelAsShop(requireSign(t, wallet, newRequest(1, 2), 0))
+			time.Sleep(2 * DefaultLifetime)
+			wallet = f.reopenWallet(t, wallet, f.serveHonestly, serveBadGateway)
+			requireValue(wallet.Resume(t.Context()))
+			return wallet
+		},
 		"beyond the retention": func(t *testing.T, f *fakeNetwork, wallet *Wallet) *Wallet {
 			f.applyPayment(new(requireSign(t, wallet, newRequest(1, 2), 0)))
 			time.Sleep(time.Hour)
@@ -182,11 +189,11 @@ func TestFalseRefusalReasonDoesNotFailTheNextPurchase(t *testing.T) {
 		wallet := f.openWallet(t, getWalletPath(t), f.replaceInResponses(`"expired"`, `"conflict"`))
 		requireSign(t, wallet, newRequest(50, 1), 0)
 		time.Sleep(2 * DefaultLifetime)
-		requireSend(t, wallet, newRequest(1, 2), "final", 0)
+		requireSend(t, wallet, newRequest(1, 2), "final", 1) // A filler spends the coin.
 
 		wallet = f.reopenWallet(t, wallet, f.replaceInResponses(`"conflict"`, `"expired"`))
-		requireSign(t, wallet, newRequest(50, 3), 1)
-		requireSend(t, wallet, newRequest(1, 4), "final", 2)
+		requireSign(t, wallet, newRequest(50, 3), 2)
+		requireSend(t, wallet, newRequest(1, 4), "final", 3)
 	})
 }
 

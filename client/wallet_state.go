@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/walletlog"
 	"voltra.dev/voltra/payment"
@@ -36,14 +37,20 @@ type walletState struct {
 	confirmedCount   uint64 // from the latest confirmed account answer of this process
 	reportedCount    uint64 // from the same answer, or from the file; a signed payment raises it to getFirstUnspent
 	unconfirmedCount uint64 // from a later answer of one gateway; it selects no coin
-	disputedCount    uint64 // follows an expired payment that one gateway reports as a conflict; it causes an account query
 	// cursor is a sequence number below which every unspent coin has a pending payment.
 	cursor uint64
+	// skipTime is at least the time at which the wallet last skipped a coin that it had not signed.
+	skipTime time.Time
 }
 
 func newWalletState(content walletlog.Content) *walletState {
 	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedCount: content.ReportedCount}
+	signedCount := content.SpentCount
 	for _, record := range content.Records {
+		if record.Signed.Sequence > signedCount {
+			s.skipTime = time.Unix(min(int64(record.Signed.ExpiresAt), time.Now().Unix()), 0)
+		}
+		signedCount = max(signedCount, record.Signed.Sequence+1)
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
 			entry = &walletEntry{}
@@ -119,16 +126,15 @@ func (s *walletState) listPending() []*walletEntry {
 	})
 }
 
-// extractSettled removes the sales that belong in the index, and returns them and the rest of the state.
+// extractSettled returns the sales that belong in the index, and the rest of the state.
 func (s *walletState) extractSettled() (content walletlog.Content, settled []walletlog.Record) {
 	content.SpentCount, content.ReportedCount = s.spentCount, s.getFirstUnspent()
-	for key, entry := range s.sales {
+	for _, entry := range s.sales {
 		if entry.State != walletlog.StatePending {
 			settled = append(settled, entry.Record)
-			delete(s.sales, key)
 		}
 	}
-	for _, entry := range s.pending {
+	for _, entry := range s.listPending() {
 		content.Records = append(content.Records, entry.Record)
 	}
 	return content, settled

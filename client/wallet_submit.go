@@ -122,13 +122,18 @@ func (w *Wallet) recordOutcome(entry *walletEntry, result Result) {
 	}
 }
 
+// getLatestTime returns the later of the device's clock and the gateways'.
+func (w *Wallet) getLatestTime() time.Time {
+	if gatewayTime, _ := w.config.Client.checks.getGatewayTime(); gatewayTime.After(time.Now()) {
+		return gatewayTime
+	}
+	return time.Now()
+}
+
 // inferReason replaces a gateway's unproven reason for a verified refusal. By R6, a refusal before the
 // expiry is a conflict, so the coin is spent. After the expiry, only the account can tell.
 func (w *Wallet) inferReason(entry *walletEntry, claimed payment.Reason) payment.Reason {
-	now := time.Now()
-	if gatewayTime, _ := w.config.Client.checks.getGatewayTime(); gatewayTime.After(now) {
-		now = gatewayTime
-	}
+	now := w.getLatestTime()
 	if claimed != payment.ReasonConflict {
 		now = now.Add(maxClockOffset)
 	}
@@ -165,9 +170,12 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
 		s.conflictCount = max(s.conflictCount, nextSequence)
-		w.storeFirstUnspent()
-	case result.Reason == payment.ReasonConflict:
-		s.disputedCount = max(s.disputedCount, nextSequence)
+		if w.storeFirstUnspent(); !entry.IsAbandoned { // The rival can be another file's payment of the same request.
+			s.skipTime = time.Now()
+		}
+	case result.Reason == payment.ReasonConflict && !s.isBehindWideGap(entry):
+		// One gateway claims that the coin is spent. After a filler it is, whether or not the claim is true.
+		w.signFillers(nextSequence, uint64(w.getLatestTime().Add(DefaultLifetime).Unix()))
 	case entry.conflictCount == s.conflictCount: // A wrong clock can have raised it.
 		s.conflictCount, s.cursor = 0, 0
 	}
@@ -183,15 +191,20 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 // minor unit to the account itself. Without it, that payment could not become final (R5). It ignores
 // payments that expire by the Unix time cutoff. The caller holds the mutex.
 func (w *Wallet) fillGaps(cutoff uint64) {
-	cutoff = max(cutoff, uint64(time.Now().Unix()))
+	cutoff = max(cutoff, w.config.Client.checks.getExpiryCutoff())
 	var last, expiresAt uint64
 	for sequence, entry := range w.state.pending {
 		if !entry.IsFiller && entry.Signed.ExpiresAt > cutoff && !w.state.isBehindWideGap(entry) {
 			last, expiresAt = max(last, sequence), max(expiresAt, entry.Signed.ExpiresAt)
 		}
 	}
-	for !w.isClosed && w.state.findFreeSequence() < last {
-		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1, ExpiresAt: expiresAt}, walletlog.Record{IsFiller: true})
+	w.signFillers(last, expiresAt)
+}
+
+// signFillers spends the free coins below the sequence number end. It requires the mutex.
+func (w *Wallet) signFillers(end, expiresAt uint64) {
+	for !w.isClosed && w.state.findFreeSequence() < end {
+		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1, ExpiresAt: min(expiresAt, payment.MaxExpiresAt)}, walletlog.Record{IsFiller: true})
 		if err != nil {
 			return // The next Send reports the same error.
 		}

@@ -314,3 +314,17 @@ func TestWalletGuards(t *testing.T) {
 		}
 	})
 }
+
+func TestPaidRequestKeepsItsOutcomeAfterAFailedCompaction(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		path := getWalletPath(t)
+		wallet := requireValue(OpenWallet(WalletConfig{Client: f.newClient(t, f.serveHonestly), Key: payerKey, Path: path}))
+		defer func() { requireErrorText(t, wallet.Close(), ".index") }()
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		requireValue(0, os.MkdirAll(path+".index.tmp/child", 0o700))
+		wallet.rewriteThreshold = 0
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 2))
+		requireErrorText(t, err, ".index")
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+	})
+}

@@ -42,8 +42,8 @@ func newReceiptFetchCommand() *cobra.Command {
 				return err
 			}
 			return flags.runSession(command, func(session clientSession) error {
-				var signed payment.Signed
-				if err := readJSONFile(command.InOrStdin(), arguments[0], &signed); err != nil {
+				signed, err := session.readPayment(command, arguments[0])
+				if err != nil {
 					return err
 				}
 				proof, err := session.FetchReceipt(session.ctx, signed.ComputeID(session.network.GetID()))

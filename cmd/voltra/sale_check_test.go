@@ -41,7 +41,8 @@ func TestEmptyFlagIsAUsageErrorInEveryCommand(t *testing.T) {
 
 func TestExitCodeStatesTheOutcomeOfTheSale(t *testing.T) {
 	t.Parallel()
-	network := startDevnet(t, devnet.Options{WalletCount: 3})
+	network := startDevnet(t, devnet.Options{WalletCount: 4})
+	t.Run("repeated command", func(t *testing.T) { checkRepeatedCommand(newPayerFixture(t, network, 3)) })
 	t.Run("another sale", func(t *testing.T) { checkAnotherSale(newPayerFixture(t, network, 0)) })
 	t.Run("closed stdout", func(t *testing.T) { checkClosedStdout(newPayerFixture(t, network, 1)) })
 	t.Run("scanned request", func(t *testing.T) { checkScannedRequest(newPayerFixture(t, network, 2)) })
@@ -90,5 +91,16 @@ func checkScannedRequest(f *payerFixture) {
 	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", " "+f.createRequest("1")+"\r", "--key", f.key)
 	prefix, _, _ := strings.Cut(f.createRequest("2"), "expires_at=")
 	f.requireOutput(cli.ExitFailure, "", "payment", "send", prefix+"expires_at=1970-01-01T00:00:00Z", "--key", f.key)
+	f.requireShopBalance(100)
+}
+
+func checkRepeatedCommand(f *payerFixture) {
+	request, path := f.createRequest("1"), f.getPath("payment.json")
+	for range 2 {
+		f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", request, "--key", f.key, "-o", path)
+	}
+	f.requireOutput(cli.ExitFailure, "", "payment", "send", f.createRequest("1"), "--key", f.key, "-o", path)
+	f.requireOutput(cli.ExitFailure, "", "wallet", "cancel", "--key", f.key, "--wallet", f.getPath("mistyped.wallet"))
+	require.NoFileExists(f, f.getPath("mistyped.wallet"))
 	f.requireShopBalance(100)
 }

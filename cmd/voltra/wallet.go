@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ type walletFlags struct {
 	clientFlags
 	keyPath, walletPath string
 	keepSigned          bool
+	requiresFile        bool // a new file would report success for payments that it does not hold
 }
 
 func (f *walletFlags) addFlags(command *cobra.Command) {
@@ -42,9 +44,13 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		if err != nil {
 			return err
 		}
+		path := cmp.Or(f.walletPath, fmt.Sprintf("%s.%.8s.wallet", keyPath, session.network.GetID()))
+		if _, err := os.Stat(path); err != nil && f.requiresFile {
+			return fmt.Errorf("wallet file: %w", err)
+		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
 			Client: session.Client, Key: payment.NewKey(seed), KeepSigned: f.keepSigned,
-			Path: cmp.Or(f.walletPath, fmt.Sprintf("%s.%.8s.wallet", keyPath, session.network.GetID())),
+			Path: path,
 			OnSettle: func(settlement client.Settlement) {
 				command.PrintErrf("earlier payment %s (%s) is %s\n", settlement.Result.PaymentID, describePayment(&settlement.Payment.Payment), settlement.Result.Status)
 			},
@@ -65,9 +71,10 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 // payerFlags are the flags of the commands that sign a payment.
 type payerFlags struct {
 	walletFlags
-	sale       saleFlags
-	lifetime   time.Duration
-	outputPath string
+	sale           saleFlags
+	lifetime       time.Duration
+	outputPath     string
+	previousOutput payment.Signed
 }
 
 func (f *payerFlags) addFlags(command *cobra.Command) {
@@ -89,12 +96,22 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 		request.ExpiresAt, err = computeExpiry(f.lifetime)
 	}
 	request.ExpiresAt = max(request.ExpiresAt, 1) // For the wallet, 0 is not in the past but selects a default.
-	if err = cmp.Or(err, checkOutputPath(f.outputPath)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := checkOutputPath(f.outputPath); err != nil && (command.Name() != "send" || !f.loadPreviousOutput(request)) {
 		return err
 	}
 	return f.runWallet(command, func(session clientSession, wallet *client.Wallet) error {
 		return run(session, wallet, request)
 	})
+}
+
+// loadPreviousOutput reports whether the output file holds a payment of request, as when a command is repeated after exit code 4.
+func (f *payerFlags) loadPreviousOutput(request payment.Request) bool {
+	previous := &f.previousOutput
+	return readJSONFile(strings.NewReader(""), f.outputPath, previous) == nil && request.Reference != payment.Reference{} &&
+		client.ExpectSale(previous.Payee, previous.Amount, previous.Reference) == client.ExpectRequest(request)
 }
 
 func newPaymentSendCommand() *cobra.Command {
@@ -121,7 +138,7 @@ func newPaymentSendCommand() *cobra.Command {
 				if signed.Amount == 0 { // No payment was signed.
 					return printOutcome(command, nil, result, err, start)
 				}
-				if flags.outputPath != "" {
+				if flags.outputPath != "" && signed != flags.previousOutput {
 					if err := writeJSONFile(flags.outputPath, signed); err != nil {
 						command.PrintErrln(err) // The exit code states the outcome of the payment.
 					}
@@ -143,7 +160,7 @@ func checkRepeatedPayment(network *client.Network, wallet *client.Wallet, reques
 	for _, pending := range wallet.ListPending() {
 		if request.Reference == (payment.Reference{}) && pending.Reference == request.Reference && pending.Payee == request.Payee && pending.Amount == request.Amount {
 			return cli.ExitError{Code: cli.ExitUnknown, Err: fmt.Errorf(
-				"no payment was signed, because the identical payment %s has an unknown outcome; run 'voltra wallet resume' or 'voltra wallet cancel' first", pending.ComputeID(network.GetID()))}
+				"no payment was signed, because the identical payment %s has an unknown outcome; run 'voltra wallet resume' or 'voltra wallet cancel' first, and then this command if you mean a further payment", pending.ComputeID(network.GetID()))}
 		}
 	}
 	return nil
@@ -187,7 +204,7 @@ func newWalletCommand() *cobra.Command {
 }
 
 func newWalletSubcommand(use, short string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, clientSession, *client.Wallet) error) *cobra.Command {
-	var flags walletFlags
+	flags := walletFlags{requiresFile: use != "list"}
 	command := &cobra.Command{
 		Use: use + " --key FILE", Short: short, Args: checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -121,3 +121,18 @@ func TestDamagedIndexNeverHidesASale(t *testing.T) {
 		checkDamage(offset, func(sector []byte) { sector[elementCountOffset] /= 2 })
 	}
 }
+
+// After a failed fsync, the page cache can hold records that no later fsync writes.
+func TestOpenWritesUnsyncedRecordsAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wallet")
+	require.NoError(t, os.WriteFile(path, appendRecord(writeExample(t, path), &records[0]), 0o600))
+	previous, err := os.Stat(path)
+	require.NoError(t, err)
+	log, content, err := Open(path, network, payer)
+	require.NoError(t, err)
+	require.Len(t, content.Records, 3)
+	current, err := log.file.Stat()
+	require.NoError(t, err)
+	require.False(t, os.SameFile(previous, current))
+	require.NoError(t, log.Close())
+}

@@ -138,12 +138,12 @@ func (l *Log) loadContent() (Content, error) {
 	if err != nil {
 		return Content{}, err
 	}
-	if decoded.version < currentVersion {
+	// Unsynced records are readable but not durable, and after a failed fsync no later one writes them.
+	if decoded.version < currentVersion || uint64(len(decoded.Records)) > decoded.syncedCount {
 		return decoded.Content, l.replaceFile(decoded.Content)
 	}
 	l.header = decoded.logHeader
 	l.appendedCount.Store(uint64(len(decoded.Records)))
-	// A process that was killed can have left records that are readable but not durable.
 	return decoded.Content, errors.Join(l.file.Truncate(l.getFileSize()), l.syncFile())
 }
 
@@ -155,7 +155,7 @@ func (l *Log) FindSale(key SaleKey) (record Record, isFound bool, err error) {
 // recordFailure stores err if it is the first error, and returns the first error.
 func (l *Log) recordFailure(err error) error {
 	if err != nil {
-		err = fmt.Errorf("wallet %s: %w", l.path, err)
+		err = fmt.Errorf("wallet %s: %w; it signs nothing until it is opened again", l.path, err)
 		l.failure.CompareAndSwap(nil, &err)
 	}
 	if first := l.failure.Load(); first != nil {

@@ -1,0 +1,70 @@
+package client
+
+// The ledger does not compare references, so these requests depend on what the wallet can find out.
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
+)
+
+// serveAppliedSale answers a wait for a sale from the applied payments.
+func (f *fakeNetwork) serveAppliedSale(writer http.ResponseWriter, request *http.Request) {
+	var response payment.SaleResponse
+	query := request.URL.Query()
+	attestors := requireValue(payment.DecodeAttestors(query.Get("attestors"), f.validatorCount))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, signed := range f.applied {
+		if !strings.HasSuffix(request.URL.Path, signed.Reference.String()) || query.Get("amount") != strconv.FormatUint(signed.Amount, 10) {
+			continue
+		}
+		if id := signed.ComputeID(f.GetID()); !strings.Contains(query.Get("known"), id.String()) {
+			response.Payments = append(response.Payments, payment.SalePayment{
+				Payer: signed.Payer, Sequence: signed.Sequence, ExpiresAt: payment.FormatTime(signed.ExpiresAt), PaymentID: id, Epoch: fakeEpoch,
+				Attestations: payment.EncodeAttestations(f.attestOutcome(id, payment.StatusFinal, fakeEpoch, attestors...)),
+			})
+		}
+	}
+	writeJSON(writer, http.StatusOK, response)
+}
+
+func (f *fakeNetwork) replaceSales(response payment.SaleResponse) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/v1/sales/") {
+			writeJSON(writer, http.StatusOK, response)
+		} else {
+			f.serveHonestly(writer, request)
+		}
+	}
+}
+
+func TestSecondWalletFileFindsARecentPaymentOfTheRequest(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		forged := payment.SaleResponse{Payments: []payment.SalePayment{{Payer: payerKey.GetAddress(), Sequence: 9, ExpiresAt: payment.FormatTime(4e9)}}}
+		slow := delayRequests(100*time.Millisecond, f.serveHonestly)
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
+		second := f.openWallet(t, getWalletPath(t), f.replaceSales(forged), slow, slow)
+		requireSend(t, second, newRequest(1, 2), "final", 1)
+		second = f.reopenWallet(t, second, f.replaceSales(payment.SaleResponse{}), slow, slow)
+		requireSend(t, second, newRequest(350, 1), "final", 0)
+		f.requireDebit(t, 351)
+	})
+}
+
+func TestSecondWalletFilePaysOnceBeyondTheRetention(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "debit is 700") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		for range 2 {
+			_, _, _ = f.openWallet(t, getWalletPath(t), f.replaceSales(payment.SaleResponse{})).Send(t.Context(), newRequest(350, 1))
+		}
+		f.requireDebit(t, 350)
+	})
+}
