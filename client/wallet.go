@@ -187,11 +187,22 @@ func (w *Wallet) Sign(ctx context.Context, request payment.Request) (payment.Sig
 
 // ListPending returns the payments whose outcome the wallet does not know, by sequence number.
 func (w *Wallet) ListPending() []payment.Signed {
+	return w.listPayments(func(*walletEntry) bool { return true })
+}
+
+// ListSent is ListPending without the payments from Sign. A file of version 1 does not tell those apart.
+func (w *Wallet) ListSent() []payment.Signed {
+	return w.listPayments(func(entry *walletEntry) bool { return entry.HandedOverAtMillis <= walletlog.UnknownHandOverMillis })
+}
+
+func (w *Wallet) listPayments(isSelected func(*walletEntry) bool) []payment.Signed {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	var payments []payment.Signed
 	for _, entry := range w.state.listPending() {
-		payments = append(payments, entry.Signed)
+		if isSelected(entry) {
+			payments = append(payments, entry.Signed)
+		}
 	}
 	return payments
 }

@@ -86,7 +86,7 @@ func (w *Wallet) findExisting(current *purchase) (*walletEntry, error) {
 	}
 	// Version 1 released the coin of a declined payment, which can still become final.
 	if entry.State == walletlog.StateDeclined && w.state.pending[entry.Signed.Sequence] == nil {
-		entry.HandedOverAtMillis = 1 // Another purchase must cancel it instead of submitting it.
+		entry.HandedOverAtMillis = walletlog.UnknownHandOverMillis // Another purchase must cancel it instead of submitting it.
 		if err := w.recordState(entry, walletlog.StatePending); err != nil {
 			return nil, err
 		}

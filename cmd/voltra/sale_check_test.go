@@ -13,6 +13,7 @@ import (
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
+	"voltra.dev/voltra/payment"
 )
 
 func TestEmptyFlagIsAUsageErrorInEveryCommand(t *testing.T) {
@@ -102,5 +103,16 @@ func checkRepeatedCommand(f *payerFixture) {
 	f.requireOutput(cli.ExitFailure, "", "payment", "send", f.createRequest("1"), "--key", f.key, "-o", path)
 	f.requireOutput(cli.ExitFailure, "", "wallet", "cancel", "--key", f.key, "--wallet", f.getPath("mistyped.wallet"))
 	require.NoFileExists(f, f.getPath("mistyped.wallet"))
-	f.requireShopBalance(100)
+
+	signedPath, damagedPath := f.getPath("signed.json"), f.getPath("damaged.json")
+	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", "--payee", f.shop, "--amount", "2", "--key", f.key, "-o", signedPath)
+	f.requireOutput(cli.ExitSuccess, "", "payment", "submit", signedPath)
+	f.requireOutput(cli.ExitSuccess, "", "payment", "send", "--payee", f.shop, "--amount", "2", "--key", f.key)
+	f.requireShopBalance(500)
+
+	var damaged payment.Signed
+	require.NoError(f, readJSONFile(nil, signedPath, &damaged))
+	damaged.Signature[0] ^= 1
+	require.NoError(f, writeJSONFile(damagedPath, damaged))
+	f.requireOutput(cli.ExitVerificationFailed, "", "receipt", "fetch", damagedPath)
 }

@@ -157,7 +157,7 @@ func newPaymentSendCommand() *cobra.Command {
 // checkRepeatedPayment keeps a user who repeats a command after an unknown outcome from paying twice.
 // The wallet itself recognizes only requests that have a reference.
 func checkRepeatedPayment(network *client.Network, wallet *client.Wallet, request payment.Request) error {
-	for _, pending := range wallet.ListPending() {
+	for _, pending := range wallet.ListSent() {
 		if request.Reference == (payment.Reference{}) && pending.Reference == request.Reference && pending.Payee == request.Payee && pending.Amount == request.Amount {
 			return cli.ExitError{Code: cli.ExitUnknown, Err: fmt.Errorf(
 				"no payment was signed, because the identical payment %s has an unknown outcome; run 'voltra wallet resume' or 'voltra wallet cancel' first, and then this command if you mean a further payment", pending.ComputeID(network.GetID()))}

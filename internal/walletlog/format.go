@@ -148,7 +148,7 @@ func decodeRecord(block []byte) Record {
 			*flag = suffix[17]&(1<<bit) != 0
 		}
 	} else if record.State == StatePending {
-		record.HandedOverAtMillis = 1 // Version 1 does not tell, and a shop may have seen the payment fail.
+		record.HandedOverAtMillis = UnknownHandOverMillis // Version 1 does not tell, and a shop may have seen the payment fail.
 	}
 	return record
 }

@@ -34,6 +34,9 @@ const (
 	StateDiscarded // the coin is spent, possibly by this payment
 )
 
+// UnknownHandOverMillis is Record.HandedOverAtMillis of a payment from a file of version 1, which a shop may hold.
+const UnknownHandOverMillis = 1
+
 // Record is one change of state.
 type Record struct {
 	State  State
