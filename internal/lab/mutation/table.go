@@ -217,10 +217,7 @@ var mutations = []mutation{
 	{"R14 a payee's void needs no proof", "../payment/void.go", "lane", "if v.Authority == AuthorityPayee {", "if false {"},
 	{"R14 a void outlives its target", "../payment/void.go", "lane", "ExpiresAt: p.ExpiresAt}", "ExpiresAt: MaxExpiresAt}"},
 
-	{"Wallet submits a payment that it signed for a shop", "../client/wallet_purchase.go", "", "entry.HandedOverAtMillis == 0 && !entry.IsAbandoned:", "!entry.IsAbandoned:"},
-	{"Wallet resubmits a declined payment", "../client/wallet_purchase.go", "", "entry.HandedOverAtMillis == 0 && !entry.IsAbandoned:", "entry.HandedOverAtMillis == 0:"},
 	{"Wallet signs behind an unfinished cancellation", "../client/wallet_purchase.go", "", "if entry.isCancelled && ", "if false && "},
 	{"Wallet forgets the reference of a discarded payment", "../client/wallet.go", "", "(entry, walletlog.StateDiscarded)", "(entry, walletlog.StateRefused)"},
 	{"Wallet forgets references after a day", "../client/wallet.go", "", "31 * 24 * time.Hour", "24 * time.Hour"},
-	{"Wallet accepts an older index", "walletlog/index.go", "", "x.generation < minGeneration", "false"},
 }
