@@ -73,13 +73,15 @@ func (r *Recorder) auditValidators(ctx context.Context, available []int) {
 	})
 	receiptStride := len(payments)/maxReceiptCount + 1
 	runInParallel(len(payments), func(index int) {
+		var status payment.Status
 		queryValidators(available, index, func(validator int) bool {
-			status := r.lookUpPayment(ctx, validator, payments[index])
-			if status == payment.StatusFinal && index%receiptStride == 0 {
-				r.readReceipt(ctx, validator, index)
-			}
+			status = r.lookUpPayment(ctx, validator, payments[index])
 			return status != payment.StatusPending
 		})
+		readReceipt := func(validator int) bool { return r.readReceipt(ctx, validator, index) }
+		if status == payment.StatusFinal && index%receiptStride == 0 && !queryValidators(available, index, readReceipt) {
+			r.editRecord(func(record *Record) { record.MissingReceipts = append(record.MissingReceipts, index) })
+		}
 	})
 	// Validators that restarted have rebuilt these checkpoints since the observers read them.
 	firstNumber := r.record.AuditNumber
@@ -106,15 +108,17 @@ func (r *Recorder) lookUpPayment(ctx context.Context, validator int, spend *Paym
 	return answer.Status
 }
 
-func (r *Recorder) readReceipt(ctx context.Context, validator, paymentIndex int) {
+func (r *Recorder) readReceipt(ctx context.Context, validator, paymentIndex int) (isServed bool) {
 	var receipt payment.Receipt
 	id := r.record.Payments[paymentIndex].id
 	path := "/v1/payments/" + id.String() + "/receipt"
-	if retryRateLimited(ctx, func() int { return r.sendRequest(ctx, validator, path, nil, &receipt) }) == http.StatusOK {
-		r.editRecord(func(record *Record) {
-			record.Receipts = append(record.Receipts, decodeReceipt(paymentIndex, id, &receipt))
-		})
+	if retryRateLimited(ctx, func() int { return r.sendRequest(ctx, validator, path, nil, &receipt) }) != http.StatusOK {
+		return false
 	}
+	read := decodeReceipt(paymentIndex, id, &receipt)
+	read.HasInvalidCertificate = !r.verifier.isCertified(read.Number, read.Root, receipt.Certificate)
+	r.editRecord(func(record *Record) { record.Receipts = append(record.Receipts, read) })
+	return true
 }
 
 // retryRateLimited repeats send while its HTTP status is 429, and returns the last status. A large audit exceeds the query limits.
@@ -127,14 +131,15 @@ func retryRateLimited(ctx context.Context, send func() int) (status int) {
 	return status
 }
 
-// queryValidators calls ask for validators, from an offset on, until it returns true.
-func queryValidators(validators []int, offset int, ask func(validator int) (isDone bool)) {
+// queryValidators calls ask for validators, from an offset on, until it returns true, and reports whether it did.
+func queryValidators(validators []int, offset int, ask func(validator int) (isDone bool)) bool {
 	count := min(len(validators), maxAuditedValidators)
 	for step := range count {
 		if ask(validators[(offset+step*len(validators)/count)%len(validators)]) {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func runInParallel(count int, run func(index int)) {

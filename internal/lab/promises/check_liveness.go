@@ -154,6 +154,12 @@ func (c *checker) checkOverload() {
 	if limit := c.expectations.MaxResidentBytes; limit > 0 && c.MaxResidentBytes > limit {
 		c.AddViolation(PromiseOverload, "a validator had %d resident bytes, expected at most %d", c.MaxResidentBytes, limit)
 	}
+	if c.expectations.MaxResidentBytes > 0 && len(c.record.Unmeasured) > 0 {
+		c.AddViolation(PromiseEvidence, "validators %v never served process_resident_memory_bytes", c.record.Unmeasured)
+	}
+	for _, answer := range c.record.SlowRejections {
+		c.AddViolation(PromiseOverload, "validator %d took %s for status 503 at %s, expected at most %s", answer.Validator, answer.ReceivedAt-answer.SentAt, answer.SentAt, maxRejectionTime)
+	}
 }
 
 func (c *checker) countSurgePayment(current *outcome) {

@@ -36,9 +36,12 @@ func (c *checker) checkSnapshots(others []*Record) {
 		if read, isKnown := firstReads[receipt.Number]; isKnown && read.Root != receipt.Root {
 			c.AddViolation(PromiseSameSnapshot, "%s: the receipt has root %x for checkpoint %d, expected %x", current, receipt.Root[:8], receipt.Number, read.Root[:8])
 		}
-		if !receipt.IsPathValid || receipt.Number > current.claimedEpoch {
+		if !receipt.IsPathValid || receipt.HasInvalidCertificate || receipt.Number > current.claimedEpoch {
 			c.AddViolation(PromiseCutoff, "%s: the receipt for checkpoint %d does not prove that snapshot %d holds it", current, receipt.Number, current.claimedEpoch)
 		}
+	}
+	for _, index := range c.record.MissingReceipts {
+		c.AddViolation(PromiseDurability, "payment %d of the record is final, but no audited validator served its receipt", index)
 	}
 	certified := c.newCertifiedTimeline()
 	for _, read := range c.record.Checkpoints {

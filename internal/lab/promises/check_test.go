@@ -178,6 +178,10 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 			addSurge(r, Answer{HTTPStatus: 202})
 		}, []Promise{PromiseOverload}},
 		{"memory", func(r *Record, e *Expectations) { r.MaxResidentBytes, e.MaxResidentBytes = 2, 1 }, []Promise{PromiseOverload}},
+		{"unmeasured memory", func(r *Record, e *Expectations) { r.Unmeasured, e.MaxResidentBytes = []int{1}, 1 }, []Promise{PromiseEvidence}},
+		{"invalid certificate", func(r *Record, _ *Expectations) { r.Receipts[0].HasInvalidCertificate = true }, []Promise{PromiseCutoff}},
+		{"missing receipt", func(r *Record, _ *Expectations) { r.MissingReceipts = []int{7} }, []Promise{PromiseDurability}},
+		{"slow status 503", func(r *Record, _ *Expectations) { r.SlowRejections = []Answer{{ReceivedAt: 1001}} }, []Promise{PromiseOverload}},
 		{"unaudited wallet", func(r *Record, _ *Expectations) { r.Accounts = r.Accounts[1:] }, []Promise{PromiseEvidence}},
 		{"empty", func(r *Record, _ *Expectations) { *r = Record{} }, []Promise{PromiseEvidence}},
 	} {

@@ -96,8 +96,7 @@ func computeMerkleRoot(leaf []byte, index, leafCount int, path [][32]byte) (root
 	return sha256.Sum256(slices.Concat([]byte{1}, left[:], right[:])), isValid
 }
 
-// decodeReceipt evaluates the header and the path. The checker compares the root with those that the
-// honest validators served, so the certificate is not needed.
+// decodeReceipt evaluates the header and the path. The checker compares the root with those that the honest validators served.
 func decodeReceipt(paymentIndex int, id payment.ID, receipt *payment.Receipt) ReceiptRead {
 	// The offsets are those of the header in docs/formats/snapshot.md.
 	const paymentsRootOffset, numberOffset, paymentCountOffset = 65, 129, 169

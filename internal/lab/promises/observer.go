@@ -16,6 +16,8 @@ const (
 	// probeSpacing limits the probes of a large network to 500 per second in all.
 	probeSpacing     = 2 * time.Millisecond
 	probesPerMetrics = 10
+	// maxRejectionTime limits the time of a 503 to an account read, which waits up to 600 ms.
+	maxRejectionTime = Millis(1000)
 )
 
 // observeValidator reads an account, every checkpoint and the memory use of one validator until ctx ends.
@@ -23,17 +25,28 @@ func (r *Recorder) observeValidator(ctx context.Context, validator int) {
 	interval := max(minProbeInterval, time.Duration(len(r.honest))*probeSpacing)
 	wallets := [...]uint32{r.getFrequentPayer(0), r.getShop(0)}
 	var nextNumber uint64
+	var isMeasured, wasRejectionSlow bool
 	for probeIndex := rand.IntN(probesPerMetrics); SleepFor(ctx, addJitter(interval)); probeIndex++ {
-		r.readAccount(ctx, validator, wallets[probeIndex%len(wallets)], false)
+		answer := Answer{Validator: validator, SentAt: r.GetElapsed()}
+		answer.HTTPStatus = r.readAccount(ctx, validator, wallets[probeIndex%len(wallets)], false)
+		answer.ReceivedAt = r.GetElapsed()
+		isRejectionSlow := answer.HTTPStatus == http.StatusServiceUnavailable && answer.ReceivedAt-answer.SentAt > maxRejectionTime
+		if isRejectionSlow && wasRejectionSlow {
+			r.editRecord(func(record *Record) { record.SlowRejections = append(record.SlowRejections, answer) })
+		}
+		wasRejectionSlow = isRejectionSlow
 		if latest, status := r.readCheckpoint(ctx, validator, "latest"); status == http.StatusOK {
 			for number := nextNumber; nextNumber > 0 && number < latest; number++ {
 				r.readCheckpoint(ctx, validator, strconv.FormatUint(number, 10))
 			}
 			nextNumber = latest + 1
 		}
-		if probeIndex%probesPerMetrics == 0 {
-			r.readResidentBytes(ctx, validator)
+		if probeIndex%probesPerMetrics == 0 || !isMeasured {
+			isMeasured = r.readResidentBytes(ctx, validator) || isMeasured
 		}
+	}
+	if !isMeasured {
+		r.editRecord(func(record *Record) { record.Unmeasured = append(record.Unmeasured, validator) })
 	}
 }
 
@@ -63,12 +76,14 @@ func (r *Recorder) readCheckpoint(ctx context.Context, validator int, name strin
 	return checkpoint.Number, status
 }
 
-func (r *Recorder) readResidentBytes(ctx context.Context, validator int) {
+func (r *Recorder) readResidentBytes(ctx context.Context, validator int) (isServed bool) {
 	var metrics []byte
 	r.sendRequest(ctx, validator, "/metrics", nil, &metrics)
 	_, rest, _ := bytes.Cut(metrics, []byte("\nprocess_resident_memory_bytes "))
 	text, _, _ := bytes.Cut(rest, []byte("\n"))
-	if value, err := strconv.ParseFloat(string(text), 64); err == nil {
+	value, err := strconv.ParseFloat(string(text), 64)
+	if err == nil {
 		r.editRecord(func(record *Record) { record.MaxResidentBytes = max(record.MaxResidentBytes, int64(value)) })
 	}
+	return err == nil
 }

@@ -95,12 +95,13 @@ type CheckpointRead struct {
 	Root                [32]byte
 }
 
-// ReceiptRead is what the header and the Merkle path of a receipt imply.
+// ReceiptRead is what the header, the Merkle path and the certificate of a receipt imply.
 type ReceiptRead struct {
-	PaymentIndex int
-	Number       uint64
-	Root         [32]byte
-	IsPathValid  bool
+	PaymentIndex          int
+	Number                uint64
+	Root                  [32]byte
+	IsPathValid           bool
+	HasInvalidCertificate bool
 }
 
 // Record is everything that one recorder observed.
@@ -119,6 +120,12 @@ type Record struct {
 	Receipts    []ReceiptRead
 	// MaxResidentBytes is the largest process_resident_memory_bytes of an honest validator.
 	MaxResidentBytes int64
+	// Unmeasured lists the honest validators that never served that metric.
+	Unmeasured []int
+	// MissingReceipts holds the indexes of the sampled final payments whose receipt no audited validator served.
+	MissingReceipts []int
+	// SlowRejections holds each slow 503 of an account read that followed another. A pause of the validator delays only one.
+	SlowRejections []Answer
 
 	// AuditNumber is a checkpoint that every audited validator served before the audit began.
 	AuditNumber uint64

@@ -86,6 +86,7 @@ func (r *run) waitUntilVoting(validators ...int) {
 // of the disks that nobody has altered vouch for them.
 func (r *run) vouchIfStalled() {
 	var stalled []int
+	restartedAt := r.recorder.GetElapsed()
 	r.waitUntil("all validators vote, or stale ones report a stall", recoveryTimeout, func() bool {
 		readyCount := 0
 		for validator := range r.options.ValidatorCount {
@@ -103,7 +104,9 @@ func (r *run) vouchIfStalled() {
 	}
 	if len(stalled) > 0 {
 		r.vouchIfStalled()
+		return
 	}
+	r.expectations.Restarts = append(r.expectations.Restarts, restartedAt)
 }
 
 // findBatchers returns the batchers that the receipt of a recent payment names.
