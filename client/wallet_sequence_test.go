@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/walletlog"
 	"voltra.dev/voltra/payment"
 )
@@ -177,8 +178,12 @@ func TestWalletRecoversFromAFalseSequenceNumberOfItsOnlyGateway(t *testing.T) {
 }
 
 func TestOneDeclineDoesNotMakeResumeCancel(t *testing.T) {
+	checkResumeAfterFalseDecline(t, serveBadGateway)
+}
+
+func checkResumeAfterFalseDecline(t *testing.T, secondGateway http.HandlerFunc) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), serveBadGateway, serveBadGateway)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), secondGateway, serveBadGateway)
 		requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
 		requireOutcome(t, requireValue(f.reopenWallet(t, wallet, f.serveHonestly).Resume(t.Context()))[0].Err, "final")
 	})
@@ -272,4 +277,23 @@ func TestTrustingWalletRepeatsAnOutcomeBeyondTheRetention(t *testing.T) {
 		gateway.setHandler(f.forgetSpentCoins())
 		requireSend(t, wallet, newRequest(1, 1), "final", 0)
 	})
+}
+
+func TestRequestIsPayableAfterAFalseSequenceNumberOfTheOnlyGateway(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB50", "outcome is unknown .*expected final") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openWallet(t, getWalletPath(t), f.forgeSequence(5000)), newLastingRequest(350, 1)
+		_, _, _ = wallet.Send(t.Context(), request)
+		_, _, err := f.reopenWallet(t, wallet, f.serveHonestly).Send(t.Context(), request)
+		requireOutcome(t, err, "final")
+	})
+}
+
+func TestTwoFalseDeclinesDoNotMakeResumeCancel(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB50", "outcome is refused .*expected final") {
+		return
+	}
+	checkResumeAfterFalseDecline(t, serveDecline)
 }

@@ -1,0 +1,13 @@
+# KB9: a second wallet file pays a request again
+
+**Found** by a model that listed the documented limits as bugs.
+
+**Cause.** The ledger does not compare references.
+
+**Fix.** Partial. For 10 minutes after it has skipped a coin that it did not sign, a wallet asks for the request's final payments before it signs. It records a verified one of its account as its own. One gateway's unproven claim delays the purchase by 2 s.
+
+**Open.** The query misses a payment that is not final yet or that the gateways no longer list. A zero reference identifies no request, and a reference with a new expiry is forgotten after the retention. Only the ledger could compare those.
+
+**Cost.** One round trip and three queries per purchase in that period.
+
+**Tests.** `TestSecondWalletFileFindsARecentPaymentOfTheRequest`. Expected to fail: `TestSecondWalletFilePaysOnceBeyondTheRetention`.
