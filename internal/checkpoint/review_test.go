@@ -1,15 +1,38 @@
 package checkpoint
 
-import "voltra.dev/voltra/internal/lane"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+)
 
 // testReviewer implements Reviewer for a validator without locks.
-type testReviewer struct{ vetoErr error }
+type testReviewer struct{}
 
-func (r *testReviewer) CheckFinalPayments(*Proposal, []*lane.Sealed) error { return r.vetoErr }
-func (*testReviewer) CloseRivals(*Proposal, []*lane.Sealed)                {}
-func (*testReviewer) GetDecidedEntries() map[EntryKey]bool                 { return nil }
-func (*testReviewer) IsRecovering() bool                                   { return false }
+func (*testReviewer) CheckFinalPayments(*Proposal, []*lane.Sealed) error { return nil }
+func (*testReviewer) CloseRivals(*Proposal, []*lane.Sealed)              {}
+func (*testReviewer) GetDecidedEntries() map[EntryKey]bool               { return nil }
+func (*testReviewer) IsRecovering() bool                                 { return false }
 
 func (*testReviewer) CheckProvisional(*Proposal, []*lane.Sealed) ([]EntryKey, error) {
 	return nil, nil
+}
+
+func TestProvisionalEntryGetsNoVoteBeforeFreeze(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+	chain := n.extendChain(nil, 0, 0, 1)
+	draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), chain)
+	draft.markProvisional(n.genesis, func(EntryKey, voteCount) bool { return true })
+	proposal, err := n.verifyDraft(draft)
+	require.NoError(t, err)
+
+	c := n.addNode(4, [][]*lane.Batch{chain}, Report{}).restoreCoordinator(&protocol.Actions{})
+	c.acceptProposal(n.now, 0, proposal)
+	c.EnableVoting(n.now)
+	require.Zero(t, c.prepareRank)
+	c.SubmitReport(n.now, Report{})
+	require.EqualValues(t, 1, c.prepareRank)
 }

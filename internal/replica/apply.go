@@ -120,7 +120,7 @@ func (r *Replica) countMembersAt(number uint64) (count int) {
 func (r *Replica) applyNextBundle() {
 	bundle := r.catchUp.bundles[r.header.Number+1]
 	// R13: nothing fetched is stored before the result of the stale test is durable.
-	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore || r.conflict != nil || r.detectLostSignature(bundle) {
+	if bundle == nil || r.catchUp.isApplying || !r.restart.canStore || r.conflict != nil || r.detectLostSignature(bundle) || r.prefersImage() {
 		return
 	}
 	if age := r.now.Sub(r.catchUp.certifiedAt).Abs(); age < r.catchUp.applyDelay {

@@ -178,9 +178,18 @@ func (r *Replica) needsSnapshot() bool {
 	}
 	pull := state.pulls[r.header.Number+1]
 	isPruned := pull != nil && len(pull.prunedBy) >= min(prunedAnswerCount, network.Parameters.FaultyCount+1)
+	return isPruned || r.prefersImage()
+}
+
+// prefersImage reports whether a start that is far behind should now leave the log for an image. A disk with
+// checkpoints first applies those of its two live epochs, which show whether the network has kept its history (R16).
+func (r *Replica) prefersImage() bool {
+	number := r.restart.startNumber
+	if number > 0 {
+		number += uint64(len(r.epochs))
+	}
 	// A host that found no image builds a new replica, which must first try the log.
-	isFarBehind := r.header.Number == r.restart.startNumber && state.highestNumber > r.header.Number+interval+snapshotMarginCheckpoints
-	return isPruned || (isFarBehind && !r.config.HasNoImage)
+	return r.header.Number == number && r.catchUp.highestNumber > number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints && !r.config.HasNoImage
 }
 
 // finishCatchUpStep drops the state that the applied checkpoint has made obsolete.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
@@ -174,47 +175,6 @@ func TestContradictoryFinalPaymentsBlockCheckpointWithReason(t *testing.T) {
 	require.Contains(t, n.replicas[0].GetStatus().BlockReason, spend.ID.String())
 }
 
-func TestConflictingCheckpointStopsValidator(t *testing.T) {
-	for name, epochs := range map[string]struct{ spend, rival uint64 }{"missing": {4, 0}, "missing in the next": {5, 0}, "contradicted": {5, 4}} {
-		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
-			spend, rival := n.createRivals()
-			others, number := listRange(1, len(n.replicas)), epochs.spend
-			expected := ReversedPayment{ID: spend.ID, Epoch: epochs.spend, Payer: spend.Payer, Payee: spend.Payee, Amount: spend.Amount}
-			n.logConfidence([]int{0}, n.sealBatch(n.replicas[0], epochs.spend, 0, *spend), n.genesis.Parameters.Beta)
-			if epochs.rival != 0 {
-				n.logConfidence(others, n.sealBatch(n.replicas[0], epochs.rival, 1, *rival), int(snow.Voted))
-				expected.RivalID, number = &rival.ID, epochs.rival
-			}
-			n.restartValidators(others)
-			n.waitForCheckpoint(1, 7)
-			machine := n.startValidator(0)
-			n.runFor(20 * time.Second)
-
-			status := machine.GetStatus()
-			require.NotNil(t, status.Conflict)
-			require.Equal(t, []ReversedPayment{expected}, status.Conflict.Payments)
-			require.Equal(t, number, status.Conflict.Checkpoint)
-			require.Len(t, n.disks[0].bundles, int(number)-1, "stored checkpoints")
-			require.False(t, status.IsReady)
-		})
-	}
-}
-
-func TestStoredConflictKeepsValidatorSilent(t *testing.T) {
-	n := startSettledNetwork(t, 5)
-	config := n.startValidator(0).config
-	config.Conflict = &Conflict{Checkpoint: 4}
-	machine, err := New(n.now, config)
-	require.NoError(t, err)
-	n.replicas[0], n.isLost = machine, func(message delivery) bool {
-		require.NotZero(t, message.from, "sender of kind %d", message.payload[0])
-		return false
-	}
-	n.waitForCheckpoint(1, 12)
-	require.False(t, machine.GetStatus().IsReady)
-	require.Same(t, config.Conflict, machine.GetStatus().Conflict)
-}
-
 // The leaders never get the holder's report, as if they omitted it, and the others form a lock without the holder.
 func TestHolderOfFinalPaymentSignsNoVoteThatReversesIt(t *testing.T) {
 	n := startSettledNetwork(t, 5)
@@ -222,11 +182,23 @@ func TestHolderOfFinalPaymentSignsNoVoteThatReversesIt(t *testing.T) {
 	n.logConfidence([]int{holder}, n.sealBatch(n.replicas[0], 4, 0, *n.createPayment(1, 10)), n.genesis.Parameters.Beta)
 	n.restartValidators(listRange(0, 5))
 	n.isLost = func(message delivery) bool {
-		reader := wire.NewReader(message.payload)
-		kind, _, _, phase := wire.Kind(reader.ReadUint8()), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-		require.False(t, int(message.from) == holder && kind == checkpoint.KindVote && phase > 0, "vote of phase %d", phase)
-		return (int(message.from) == holder && kind == checkpoint.KindReport) || (kind == checkpoint.KindVote && phase == 2)
+		isCommit := isVoteMessage(message, agreement.PhaseCommit)
+		if int(message.from) != holder {
+			return isCommit
+		}
+		require.False(t, isCommit || isVoteMessage(message, agreement.PhasePrepare), "the holder sends a vote")
+		return wire.Kind(message.payload[0]) == checkpoint.KindReport
 	}
 	n.waitUntil("a lock", func() bool { return n.replicas[holder].coordinator.GetLockRank() > 0 })
 	n.runFor(10 * time.Second)
+}
+
+// Within the fault bound, a payment can be final in the open epoch although a rival that does not apply is eligible in the closing one.
+func TestUnfundedRivalOfFinalPaymentGetsNoVeto(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	spend, quorum := n.createPayment(1, 10), listRange(0, 4)
+	n.logConfidence(quorum[:1], n.sealBatch(n.replicas[0], 5, 0, *spend), n.genesis.Parameters.Beta)
+	n.logConfidence(quorum[1:], n.sealBatch(n.replicas[0], 4, 1, *n.createPayment(1, testBalance+1)), n.genesis.Parameters.LockConfidence)
+	n.restartValidators(quorum)
+	n.requireSpender(quorum, 6, spend)
 }

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+func isStatusMessage(message delivery) bool { return wire.Kind(message.payload[0]) == wire.KindStatus }
+
+func isVoteMessage(message delivery, phase agreement.Phase) bool {
+	reader := wire.NewReader(message.payload)
+	kind, _, _ := wire.Kind(reader.ReadUint8()), reader.ReadUvarint(), reader.ReadUvarint()
+	return kind == checkpoint.KindVote && agreement.Phase(reader.ReadUvarint()) == phase
+}
+
+// splitFirstLeader returns the leader of view 0 of the next checkpoint, and the other validators.
+func (n *testNetwork) splitFirstLeader() (leader, others []int) {
+	index := int(n.replicas[0].header.Schedule.Leaders[0])
+	return []int{index}, slices.Delete(listRange(0, len(n.replicas)), index, index+1)
+}
+
+// sealUnpayableVoid returns the next batch of lane 0 of epoch 4.
+func (n *testNetwork) sealUnpayableVoid(target *lane.Payment) *lane.Batch {
+	epoch := n.replicas[0].findEpoch(4)
+	return lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[0]), getNextHeader(epoch, 0), []payment.Void{payment.NewUnpayableVoid(&target.Signed)})
+}
+
+// R15. The first leader has a lock that no honest validator could have, and lists its entry as provisional. No round runs.
+func TestFalseLockOfLeaderGetsNoQuorum(t *testing.T) {
+	for name, sealBatch := range map[string]func(n *testNetwork, others []int) *lane.Batch{
+		"unsigned payment": func(n *testNetwork, _ []int) *lane.Batch {
+			spend := n.createPayment(1, 10)
+			spend.Signature = n.createPayment(1, 11).Signature
+			return n.sealBatch(n.replicas[0], 4, 0, *spend)
+		},
+		"unsigned batch": func(n *testNetwork, _ []int) *lane.Batch {
+			epoch := n.replicas[0].findEpoch(4)
+			return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[1]), getNextHeader(epoch, 0), []lane.Payment{*n.createPayment(1, 10)})
+		},
+		"locked rival in the open epoch": func(n *testNetwork, others []int) *lane.Batch {
+			n.logConfidence(others, n.sealBatch(n.replicas[0], 5, 1, *n.createPayment(1, 20)), n.genesis.Parameters.LockConfidence)
+			return n.sealBatch(n.replicas[0], 4, 0, *n.createPayment(1, 10))
+		},
+		"void of a funded payment": func(n *testNetwork, _ []int) *lane.Batch {
+			return n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance))
+		},
+		"void of a payment with a locked credit": func(n *testNetwork, others []int) *lane.Batch {
+			n.logConfidence(others, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), n.genesis.Parameters.LockConfidence)
+			return n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1))
+		},
+	} {
+		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			leader, others := n.splitFirstLeader()
+			n.logConfidence(leader, sealBatch(n, others), n.genesis.Parameters.LockConfidence)
+			n.isLost = isStatusMessage
+			n.restartValidators(listRange(0, len(n.replicas)))
+			startTime := n.now
+			n.waitForCheckpoint(others[0], 4)
+			require.Zero(t, n.replicas[others[0]].config.Ledger.GetAccount(n.findAccountIndex(1)).NextSequence, "next sequence number of the payer")
+			require.Less(t, n.now.Sub(startTime), 10*time.Second)
+		})
+	}
+}
+
+// R15. All but one validator vote for a rival in the open epoch, and their rounds resume only after their prepare votes.
+func TestRivalOfProvisionalEntryIsNeverLocked(t *testing.T) {
+	for name, test := range map[string]struct{ isRivalLate, restarts, applies bool }{
+		"earlier rival": {}, "later rival": {isRivalLate: true}, "restart": {restarts: true}, "restart after the checkpoint": {restarts: true, applies: true},
+	} {
+		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			spend, rival := n.createRivals()
+			leader, others := n.splitFirstLeader()
+			all, rivalBatch := listRange(0, len(n.replicas)), n.sealBatch(n.replicas[0], 5, 1, *rival)
+			n.logConfidence(leader, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.LockConfidence)
+			if !test.isRivalLate {
+				n.logConfidence(others, rivalBatch, int(snow.Voted))
+			}
+			isSigner := make([]bool, len(all))
+			n.isLost = func(message delivery) bool {
+				isSigner[message.from] = isSigner[message.from] || isVoteMessage(message, agreement.PhasePrepare)
+				return isStatusMessage(message) || (!test.applies && isVoteMessage(message, agreement.PhaseCommit))
+			}
+			n.restartValidators(all)
+			for _, machine := range n.replicas {
+				n.waitUntil("a lock or checkpoint 4", func() bool {
+					return machine.header.Number == 4 || (!test.applies && machine.coordinator.GetLockRank() > 0)
+				})
+			}
+			n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhaseCommit) }
+			for _, index := range all {
+				if test.restarts {
+					n.startValidator(index)
+				}
+				n.deliverBatch(index, rivalBatch)
+			}
+			n.runFor(15 * time.Second)
+			for _, index := range others {
+				require.True(t, n.replicas[index].restart.isVoting)
+				maxConfidence := snow.Confidence(n.genesis.Parameters.LockConfidence)
+				if isSigner[index] {
+					maxConfidence = snow.Voted
+				}
+				require.LessOrEqual(t, slices.Max(listConfidences(n.replicas[index], rival)), maxConfidence, "confidence of validator %d", index)
+			}
+		})
+	}
+}
+
+// KB17: the liars bring the locks to one below the threshold, and then sign no vote. The honest validators are a bare quorum.
+func TestLiarsCannotHoldEntryBetweenThresholds(t *testing.T) {
+	runWithSizes(t, "bare quorum", []int{20, 130}, func(t *testing.T, n *testNetwork) {
+		p, spend := n.genesis.Parameters, n.createPayment(1, 10)
+		running := listRange(0, p.ExcludeReports-1+p.EligibleLocks-1)
+		require.LessOrEqual(t, len(running)-p.Quorum, p.FaultyCount, "number of liars")
+		n.logConfidence(running[p.ExcludeReports-1:], n.sealBatch(n.replicas[0], 4, 0, *spend), p.LockConfidence)
+		n.isLost = func(message delivery) bool {
+			kind := wire.Kind(message.payload[0])
+			return kind == wire.KindBatch || (int(message.from) >= p.Quorum && kind.IsCheckpoint() && kind != checkpoint.KindReport)
+		}
+		n.restartValidators(running)
+		n.requireSpender(running[:p.Quorum], 5, spend)
+	})
+}
+
+// The payer's balance covers the target of the void, but not after its earlier payment, which the other validators lack too.
+func TestBareQuorumSettlesUndeterminedVoid(t *testing.T) {
+	runWithSizes(t, "earlier debit", []int{10, 130}, func(t *testing.T, n *testNetwork) {
+		p := n.genesis.Parameters
+		lockers := listRange(0, p.EligibleLocks-1)
+		n.logConfidence(lockers, n.sealBatch(n.replicas[0], 4, 1, *n.signTransfer(1, 0, 0, 1)), p.LockConfidence)
+		n.logConfidence(lockers, n.sealUnpayableVoid(n.signTransfer(1, 1, 0, testBalance)), p.LockConfidence)
+		n.restartValidators(listRange(0, p.Quorum))
+		n.waitForCheckpoint(0, 4)
+		require.EqualValues(t, 2, n.replicas[0].config.Ledger.GetAccount(n.findAccountIndex(1)).NextSequence)
+	})
+}
+
+// journal/kb29-undetermined-entry.md shows that this quorum can neither include nor exclude the void.
+func TestBareQuorumSettlesUndeterminedVoidWithLockedCredit(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB29", "void without a proof whose target can be funded") {
+		return
+	}
+	n := startSettledNetwork(t, 10)
+	p := n.genesis.Parameters
+	n.logConfidence([]int{0, 1}, n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1)), p.LockConfidence)
+	n.logConfidence([]int{2}, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), p.LockConfidence)
+	n.restartValidators(listRange(0, p.Quorum))
+	n.runFor(30 * time.Second)
+	require.Greater(t, n.replicas[2].header.Number, uint64(3), n.replicas[2].GetStatus().BlockReason)
+}
+
+// With partial samples, liars can give honest locks to two rivals.
+func TestBareQuorumSettlesLocksOnTwoRivals(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB17", "this validator has locked a rival") {
+		return
+	}
+	n := startSettledNetwork(t, 130)
+	p := n.genesis.Parameters
+	spend, rival := n.createRivals()
+	n.logConfidence([]int{0}, n.sealBatch(n.replicas[0], 4, 1, *rival), p.LockConfidence)
+	n.logConfidence(listRange(1, 2+p.Quorum-p.ExcludeReports), n.sealBatch(n.replicas[0], 4, 0, *spend), p.LockConfidence)
+	n.restartValidators(listRange(0, p.Quorum))
+	n.runFor(30 * time.Second)
+	require.Greater(t, n.replicas[0].header.Number, uint64(3), n.replicas[0].GetStatus().BlockReason)
+}
