@@ -70,8 +70,7 @@ func (a *Audit) getApplied() *coinIndex {
 	a.applied, a.earlierDebits = newCoinIndex(payments), make([]uint64, len(payments))
 	for position := 1; position < len(payments); position++ {
 		if previous := payments[position-1]; previous.Payer == payments[position].Payer {
-			// Each amount is below 2^63, like every balance.
-			a.earlierDebits[position] = min(a.earlierDebits[position-1]+previous.Amount, 1<<63)
+			a.earlierDebits[position] = addSaturated(a.earlierDebits[position-1], previous.Amount)
 		}
 	}
 	return a.applied
@@ -119,36 +118,3 @@ func (a *Audit) compareWith(spenders *coinIndex) {
 
 // HasFinalPayments reports whether a payment is final in a live epoch.
 func (t *Tracker) HasFinalPayments() bool { return len(t.epochs[0].spends)+len(t.epochs[1].spends) > 0 }
-
-// PermitsProvisional is R14 for a provisional void without a proof, whose entry the snapshot of audit applies.
-// The target must need a credit beyond the applied snapshot, and isLocked must hold for no live credit.
-func (g *VoidGuard) PermitsProvisional(audit *Audit, void *lane.Void, entry *lane.Payment, isLocked func(*lane.Payment) bool) bool {
-	t, target := g.tracker, lane.NewVoidTarget(&void.Void)
-	position, _ := audit.getApplied().findPosition(entry)
-	payer, _ := t.getApplied(t.resolvePayer(target))
-	accounts := g.listCreditedAccounts(target)
-	needsPayee := len(accounts) > 1
-	if debits := audit.earlierDebits[position]; !needsPayee && debits <= payer.Balance && target.Amount <= payer.Balance-debits {
-		return false
-	}
-	for _, account := range accounts {
-		if g.hasLockedCredit(account, isLocked) {
-			return false
-		}
-	}
-	return true
-}
-
-// hasLockedCredit is also true for an account with more than maxWitnessCredits credits in an epoch, which bounds the work for one void.
-func (g *VoidGuard) hasLockedCredit(account accountRef, isLocked func(*lane.Payment) bool) bool {
-	for index := range g.credits {
-		if credits := &g.credits[index]; credits.epoch > g.tracker.state.GetHeader().Number {
-			for position, credit := range credits.listCredits(account) {
-				if position == maxWitnessCredits || (!g.tracker.IsSpent(credit) && isLocked(credit)) {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}

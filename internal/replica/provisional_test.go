@@ -57,8 +57,10 @@ func TestFalseLockOfLeaderGetsNoQuorum(t *testing.T) {
 			return n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance))
 		},
 		"void of a payment with a locked credit": func(n *testNetwork, others []int) *lane.Batch {
+			// If each member of a quorum has locked one credit of 1, about this many different ones can be decided.
+			shortfall := map[int]uint64{5: 2, 10: 4}[len(n.replicas)]
 			n.logConfidence(others, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), n.genesis.Parameters.LockConfidence)
-			return n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1))
+			return n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+shortfall))
 		},
 	} {
 		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
@@ -135,11 +137,13 @@ func TestLiarsCannotHoldEntryBetweenThresholds(t *testing.T) {
 }
 
 // The payer's balance covers the target of the void, but not after its earlier payment, which the other validators lack too.
+// All have locked a credit that is far below the shortfall.
 func TestBareQuorumSettlesUndeterminedVoid(t *testing.T) {
 	runWithSizes(t, "earlier debit", []int{10, 130}, func(t *testing.T, n *testNetwork) {
 		p := n.genesis.Parameters
 		lockers := listRange(0, p.EligibleLocks-1)
-		n.logConfidence(lockers, n.sealBatch(n.replicas[0], 4, 1, *n.signTransfer(1, 0, 0, 1)), p.LockConfidence)
+		n.logConfidence(lockers, n.sealBatch(n.replicas[0], 4, 1, *n.signTransfer(1, 0, 0, 20)), p.LockConfidence)
+		n.logConfidence(listRange(0, p.Quorum), n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), p.LockConfidence)
 		n.logConfidence(lockers, n.sealUnpayableVoid(n.signTransfer(1, 1, 0, testBalance)), p.LockConfidence)
 		n.restartValidators(listRange(0, p.Quorum))
 		n.waitForCheckpoint(0, 4)
@@ -155,7 +159,7 @@ func TestBareQuorumSettlesUndeterminedVoidWithLockedCredit(t *testing.T) {
 	n := startSettledNetwork(t, 10)
 	p := n.genesis.Parameters
 	n.logConfidence([]int{0, 1}, n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1)), p.LockConfidence)
-	n.logConfidence([]int{2}, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), p.LockConfidence)
+	n.logConfidence([]int{2, 3}, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), p.LockConfidence)
 	n.restartValidators(listRange(0, p.Quorum))
 	n.runFor(30 * time.Second)
 	require.Greater(t, n.replicas[2].header.Number, uint64(3), n.replicas[2].GetStatus().BlockReason)

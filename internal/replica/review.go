@@ -63,11 +63,11 @@ func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sea
 }
 
 func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (rejected []checkpoint.EntryKey, err error) {
-	p.getAudit(proposal, sealed)
-	locks := p.replica.voter.NewLockIndex()
+	r, locks := p.replica, p.replica.voter.NewLockIndex()
+	voids := r.voids.guard.NewVoidCheck(&r.config.Genesis.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
-			if cause := p.findObjection(p.batches[position], index, locks); cause != "" {
+			if cause := p.findObjection(p.batches[position], index, locks, voids); cause != "" {
 				rejected = append(rejected, checkpoint.EntryKey{BatchHash: eligible.Hash, Index: index})
 				err = cmp.Or(err, fmt.Errorf("payment %s (lane %d, height %d, index %d) has too few locks to be eligible, and %s; the checkpoint needs the reports of more validators",
 					p.batches[position].Payments[index].ID, eligible.Lane, eligible.Height, index, cause))
@@ -78,7 +78,7 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 }
 
 // findObjection returns why R15 forbids a prepare vote for a provisional entry, or "".
-func (p *proposalReviewer) findObjection(batch *lane.Batch, index int, locks snow.LockIndex) string {
+func (p *proposalReviewer) findObjection(batch *lane.Batch, index int, locks snow.LockIndex, voids *finality.VoidCheck) string {
 	r, spend := p.replica, &batch.Payments[index]
 	if r.tracker.IsSpent(spend) {
 		return ""
@@ -90,7 +90,7 @@ func (p *proposalReviewer) findObjection(batch *lane.Batch, index int, locks sno
 	if !isVoid || batch.Voids[position].Authority != payment.AuthorityUnpayable || locks.IsLocked(spend) || !p.audit.IsApplied(spend) {
 		return ""
 	}
-	if !r.voids.guard.PermitsProvisional(p.audit, &batch.Voids[position], spend, locks.IsLocked) {
+	if !voids.PermitsVoid(&batch.Voids[position], spend) {
 		return "it is a void without a proof whose target can be funded"
 	}
 	return ""

@@ -14,8 +14,9 @@ func init() {
 		{"R15 a later rival can rise", "snow/voter.go", "replica", "			v.closeIfRival(state, index)\n", ""},
 		{"R15 a rival can rise after a restart", "snow/provisional.go", "replica", "wire.RecordProvisional, payload)", "wire.RecordStart, payload)"},
 		{"R15 the checkpoint drops the record", "snow/provisional.go", "replica", "AppendRecord(epoch.number,", "AppendRecord(epoch.number-1,"},
-		{"R15 a funded payment can be voided", "finality/audit.go", "replica", "target.Amount <= payer.Balance-debits", "target.Amount < payer.Balance-debits"},
-		{"R15 a locked credit is ignored", "finality/audit.go", "replica", "if g.hasLockedCredit(account, isLocked) {", "if false && g.hasLockedCredit(account, isLocked) {"},
+		{"R15 a funded payment can be voided", "finality/provisional.go", "replica", "requiredBalance > applied.Balance", "requiredBalance >= applied.Balance"},
+		{"R15 the credits that others have locked do not count", "finality/provisional.go", "replica", "(shortfall-1)/c.creditWeight", "shortfall-1"},
+		{"R15 the weight of credits is rounded down", "finality/provisional.go", "replica", "(p.Quorum + minLockCount - 1)", "p.Quorum"},
 
 		{"R16 a reversal gets a prepare vote", "checkpoint/follower.go", "replica", "!c.keepsFinalPayments(held, view) || ", ""},
 		{"R16 a reversal gets a commit vote", "checkpoint/follower.go", "replica", "held != nil && c.keepsFinalPayments(held, view)", "held != nil"},

@@ -1,0 +1,69 @@
+package finality
+
+import (
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/payment"
+)
+
+// saturatedSum exceeds every balance.
+const saturatedSum = 1 << 63
+
+// addSaturated requires sum <= saturatedSum.
+func addSaturated(sum, amount uint64) uint64 { return sum + min(amount, saturatedSum-sum) }
+
+// VoidCheck is the condition of R15 for the provisional voids without a proof of one proposal. It is valid until a lock changes.
+type VoidCheck struct {
+	guard    *VoidGuard
+	audit    *Audit
+	isLocked func(*lane.Payment) bool
+	// Every quorum has an honest member whose locked credits, times creditWeight, are at least the sum of all decided ones.
+	creditWeight  uint64
+	lockedCredits map[payment.Address]uint64
+}
+
+// NewVoidCheck returns the VoidCheck for the proposal of audit. isLocked reports whether this validator has locked an entry of a payment.
+func (g *VoidGuard) NewVoidCheck(p *params.Parameters, audit *Audit, isLocked func(*lane.Payment) bool) *VoidCheck {
+	minLockCount := p.Quorum - p.ExcludeReports + 1 // of a decided entry, among the honest members of a quorum
+	return &VoidCheck{
+		guard: g, audit: audit, isLocked: isLocked,
+		creditWeight: uint64((p.Quorum + minLockCount - 1) / minLockCount), lockedCredits: map[payment.Address]uint64{},
+	}
+}
+
+// PermitsVoid reports whether the target of a void lacks more than the locked credits can stand for. The snapshot must apply the void's entry.
+func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
+	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
+	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
+	if payee.index == lane.NoIndex && target.Amount < t.minFirstDeposit && !c.canCreditsReach(payee, t.minFirstDeposit) {
+		return true
+	}
+	position, _ := c.audit.getApplied().findPosition(entry)
+	applied, _ := t.getApplied(payer)
+	requiredBalance := addSaturated(c.audit.earlierDebits[position], target.Amount)
+	return requiredBalance > applied.Balance && !c.canCreditsReach(payer, requiredBalance-applied.Balance)
+}
+
+// canCreditsReach reports whether the locked live credits of account, times creditWeight, are at least shortfall, which is positive.
+func (c *VoidCheck) canCreditsReach(account accountRef, shortfall uint64) bool {
+	sum, isKnown := c.lockedCredits[*account.key]
+	if !isKnown {
+		sum = c.sumLockedCredits(account)
+		c.lockedCredits[*account.key] = sum
+	}
+	return sum > (shortfall-1)/c.creditWeight
+}
+
+func (c *VoidCheck) sumLockedCredits(account accountRef) (sum uint64) {
+	t, isCounted := c.guard.tracker, map[payment.ID]bool{}
+	for index := range c.guard.credits {
+		if credits := &c.guard.credits[index]; credits.epoch > t.state.GetHeader().Number {
+			for _, credit := range credits.listCredits(account) {
+				if !isCounted[credit.ID] && !t.IsSpent(credit) && c.isLocked(credit) {
+					sum, isCounted[credit.ID] = addSaturated(sum, credit.Amount), true
+				}
+			}
+		}
+	}
+	return sum
+}

@@ -1,0 +1,18 @@
+# KB1: disk images reverse final payments
+
+**Found** by a model tester, in two forms.
+
+**A recent image, with a survivor running.** Two of five validators restarted on a snapshot from the current checkpoint, which no stale test can detect. The next checkpoint lacked 20 final payments.
+The cause and the fix are those of [KB3](kb03-vouch-loses-payments.md). `TestRecoveryKeepsFinalPaymentIfQuorumNeedsNoHolder` covers a survivor that the quorum does not need.
+If the leader also lies in that case, the payment is lost, and the survivor stops with the evidence. To stop on one validator's word instead would let any liar halt the network.
+
+**Old images, with no survivor running: still open.** Four of ten validators return to an old state, and start with three that have been down since then.
+
+No fix is possible. Let all ten stop at time t. In run A, seven start again, and nothing has happened in between. They are a quorum with intact disks, and must resume.
+In run B, four of the seven and the other three have finalized payments and stopped, and the four have returned to their disks of time t.
+The seven have the same disks, clocks and messages in both runs, so they resume in B too. Only state outside the disk, such as a hardware counter, could differ.
+
+The fault is detected once both histories meet. The side that is behind gets a certified checkpoint that follows another root. It used to exit with an error, and now stores the evidence and
+reports `conflicting_checkpoint`.
+
+**Tests.** `TestForkedChainStopsValidatorsWithEvidence` and `TestValidatorAppliesItsLiveEpochsBeforeAnImage`. `TestOldDisksWithoutSurvivorKeepFinalPayment` is expected to fail.
