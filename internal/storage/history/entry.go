@@ -38,6 +38,15 @@ const (
 // rowFieldOffsets locates the field of a row that each lookup matches. Its first keySize bytes are the key.
 var rowFieldOffsets = [keyKindCount]int{0, len(payment.ID{})}
 
+// getRowField returns nil if row is nil.
+func getRowField(row []byte, kind keyKind) []byte {
+	if row == nil {
+		return nil
+	}
+	fieldSizes := [keyKindCount]int{len(payment.ID{}), coinDigestSize}
+	return row[rowFieldOffsets[kind]:][:fieldSizes[kind]]
+}
+
 func appendCoin(buffer []byte, coin payment.Coin) []byte {
 	return binary.BigEndian.AppendUint64(append(buffer, coin.Payer[:]...), coin.Sequence)
 }

@@ -2,7 +2,7 @@
 // spender of a coin, a payment's Merkle path, and headers with their certificates.
 //
 // Every answer comes from checksummed bytes on disk. The in-memory index only proposes rows, so a
-// collision or a damaged file can make a payment unknown but never gives a wrong answer (R6).
+// damaged file can make a payment unknown but never gives a wrong answer (R6).
 package history
 
 import (
@@ -90,7 +90,9 @@ func (h *History) rebuildIndex() error {
 	for _, entry := range slices.Backward(entries) {
 		keys, err := h.log.ReadPart(entry.number, prefixSize, entry.paymentCount*keysSize)
 		if err == nil {
-			h.index.insertKeys(entry.number, keys)
+			h.index.insertKeys(entry.number, keys, func(row int) []byte {
+				return h.readRow(location{number: entry.number, row: row, paymentCount: entry.paymentCount})
+			})
 		} else if err = h.ignoreDamage(err); err != nil {
 			return err
 		}
@@ -144,8 +146,21 @@ func (h *History) Append(number uint64, summary Summary, applied []*lane.Payment
 	}
 	h.indexMutex.Lock()
 	defer h.indexMutex.Unlock()
-	h.index.insertKeys(number, keys)
+	h.index.insertKeys(number, keys, func(row int) []byte { return entry[layout{paymentCount: len(applied)}.getRowOffset(row):] })
 	return nil
+}
+
+// readRow returns nil for a row that is damaged or pruned.
+func (h *History) readRow(stored location) []byte {
+	row, err := h.log.ReadPart(stored.number, layout{paymentCount: stored.paymentCount}.getRowOffset(stored.row), rowSize)
+	if err == nil {
+		row, err = verifyChecksum(row, stored.number)
+	}
+	if err != nil {
+		h.reportReadError(err)
+		return nil
+	}
+	return row
 }
 
 // findRow returns the payment of the row whose field of the given kind equals field.
@@ -154,13 +169,7 @@ func (h *History) findRow(kind keyKind, field []byte) (payment.ID, location, boo
 	candidates := h.index.findCandidates(kind, field)
 	h.indexMutex.RUnlock()
 	for _, candidate := range candidates {
-		row, err := h.log.ReadPart(candidate.number, layout{paymentCount: candidate.paymentCount}.getRowOffset(candidate.row), rowSize)
-		if err == nil {
-			row, err = verifyChecksum(row, candidate.number)
-		}
-		if err != nil {
-			h.reportReadError(err)
-		} else if bytes.HasPrefix(row[rowFieldOffsets[kind]:], field) {
+		if row := h.readRow(candidate); bytes.Equal(getRowField(row, kind), field) {
 			return payment.ID(row), candidate, true
 		}
 	}

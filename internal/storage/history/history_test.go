@@ -40,6 +40,15 @@ func drawPayments(random *rand.Rand, count int) []*lane.Payment {
 	return payments
 }
 
+// expandKeys returns a row whose fields start with the first keys.
+func expandKeys(keys []byte) []byte {
+	row := make([]byte, rowSize)
+	for kind, offset := range rowFieldOffsets {
+		copy(row[offset:], keys[kind*keySize:][:keySize])
+	}
+	return row
+}
+
 func TestIndexFindsRowsAcrossGenerationsAndDropsOldest(t *testing.T) {
 	const paymentCount, checkpointCount = 100_000, 20 // 2.5 generations
 	index := newKeyIndex(2 * GenerationBytes)
@@ -47,12 +56,12 @@ func TestIndexFindsRowsAcrossGenerationsAndDropsOldest(t *testing.T) {
 	for number := range keys {
 		keys[number] = make([]byte, paymentCount*keysSize)
 		_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(keys[number])
-		index.insertKeys(uint64(number), keys[number])
+		index.insertKeys(uint64(number), keys[number], func(row int) []byte { return expandKeys(keys[number][row*keysSize:]) })
 	}
 	for ordinal := 0; ordinal < paymentCount*checkpointCount; ordinal += 37 {
 		expected := location{number: uint64(ordinal / paymentCount), row: ordinal % paymentCount, paymentCount: paymentCount}
 		for kind := range keyKindCount {
-			candidates := index.findCandidates(kind, keys[expected.number][expected.row*keysSize+int(kind)*keySize:])
+			candidates := index.findCandidates(kind, getRowField(expandKeys(keys[expected.number][expected.row*keysSize:]), kind))
 			if isFound := slices.Contains(candidates, expected); isFound != (ordinal >= index.generationPayments) {
 				t.Fatalf("payment %d is found=%v, and the first generation ended at %d", ordinal, isFound, index.generationPayments)
 			}

@@ -12,6 +12,9 @@ import (
 // It is a list of generations. A generation has one open-addressed table per key kind, and takes
 // payments until it is three quarters full; the oldest generation is then reused whole, so nothing is
 // ever rehashed or deleted. A slot holds 12 bits of the key's hash and the payment's ordinal plus 1.
+//
+// A payer can choose a key, which has only 4 bytes. So a generation holds at most maxKeyMatches payments
+// under the hash of one key, and each further one under the hash of its whole field.
 const (
 	maxSlotCount = 1 << 20
 	minSlotCount = 1 << 10
@@ -19,8 +22,8 @@ const (
 	slotBytes    = 4 * int(keyKindCount) // one slot in each table
 	// GenerationBytes is the memory of one generation, in an index of at least twice that size.
 	GenerationBytes = maxSlotCount * slotBytes
-	// maxCandidates bounds the disk reads of one lookup.
-	maxCandidates   = 16
+	// maxKeyMatches bounds the disk reads of one lookup in one generation.
+	maxKeyMatches   = 2
 	insertBlockSize = 128
 )
 
@@ -68,6 +71,18 @@ func (x *keyIndex) hashKey(key []byte) uint32 {
 	return uint32(maphash.Comparable(x.seed, binary.LittleEndian.Uint32(key)))
 }
 
+func (x *keyIndex) hashField(field []byte) uint32 { return uint32(maphash.Bytes(x.seed, field)) }
+
+// findFreeSlot also counts the slots before the free one that match hash.
+func (x *keyIndex) findFreeSlot(table []uint32, hash uint32) (slot uint32, matchCount int) {
+	for slot = hash & x.slotMask; table[slot] != 0; slot = (slot + 1) & x.slotMask {
+		if (table[slot]^hash)&^ordinalMask == 0 {
+			matchCount++
+		}
+	}
+	return slot, matchCount
+}
+
 // prepareGeneration returns the newest generation, which has room for at least one payment.
 func (x *keyIndex) prepareGeneration() *generation {
 	count := len(x.generations)
@@ -88,8 +103,8 @@ func (x *keyIndex) prepareGeneration() *generation {
 	return created
 }
 
-// insertKeys adds the payments of checkpoint number, given as the keys of its entry.
-func (x *keyIndex) insertKeys(number uint64, keys []byte) {
+// insertKeys adds the payments of checkpoint number, given as the keys of its entry. readRow returns nil for a damaged row.
+func (x *keyIndex) insertKeys(number uint64, keys []byte, readRow func(row int) []byte) {
 	paymentCount := len(keys) / keysSize
 	for row := 0; row < paymentCount; {
 		target := x.prepareGeneration()
@@ -97,7 +112,8 @@ func (x *keyIndex) insertKeys(number uint64, keys []byte) {
 		target.spans = append(target.spans, span{number: number, firstOrdinal: target.paymentCount, firstRow: row, checkpointPaymentCount: paymentCount})
 		for kind := range target.tables {
 			for offset := 0; offset < count; offset += insertBlockSize {
-				x.insertBlock(target.tables[kind], keys[(row+offset)*keysSize+kind*keySize:], min(insertBlockSize, count-offset), target.paymentCount+offset)
+				readField := func(position int) []byte { return getRowField(readRow(row+offset+position), keyKind(kind)) }
+				x.insertBlock(target.tables[kind], keys[(row+offset)*keysSize+kind*keySize:], min(insertBlockSize, count-offset), target.paymentCount+offset, readField)
 			}
 		}
 		target.paymentCount += count
@@ -107,7 +123,7 @@ func (x *keyIndex) insertKeys(number uint64, keys []byte) {
 
 // insertBlock inserts count keys, keysSize bytes apart, with consecutive ordinals. It first loads their
 // home slots in a loop without a dependent branch, so that the cache misses overlap.
-func (x *keyIndex) insertBlock(table []uint32, keys []byte, count, firstOrdinal int) {
+func (x *keyIndex) insertBlock(table []uint32, keys []byte, count, firstOrdinal int, readField func(position int) []byte) {
 	var hashes [insertBlockSize]uint32
 	for position := range count {
 		hashes[position] = x.hashKey(keys[position*keysSize:])
@@ -118,23 +134,36 @@ func (x *keyIndex) insertBlock(table []uint32, keys []byte, count, firstOrdinal 
 	}
 	runtime.KeepAlive(loaded)
 	for position, hash := range hashes[:count] {
-		slot := hash & x.slotMask
-		for table[slot] != 0 {
-			slot = (slot + 1) & x.slotMask
+		slot, matchCount := x.findFreeSlot(table, hash)
+		if matchCount >= maxKeyMatches {
+			field := readField(position)
+			if field == nil {
+				continue
+			}
+			hash = x.hashField(field)
+			slot, _ = x.findFreeSlot(table, hash)
 		}
 		table[slot] = hash&^ordinalMask | uint32(firstOrdinal+position+1)
 	}
 }
 
-// findCandidates returns the rows that can match the field that starts with key, newest generation first.
-func (x *keyIndex) findCandidates(kind keyKind, key []byte) (candidates []location) {
-	hash := x.hashKey(key)
+// findCandidates returns the rows that can match field, newest generation first.
+func (x *keyIndex) findCandidates(kind keyKind, field []byte) (candidates []location) {
+	hash := x.hashKey(field)
 	for _, searched := range slices.Backward(x.generations) {
-		table := searched.tables[kind]
-		for slot := hash & x.slotMask; table[slot] != 0 && len(candidates) < maxCandidates; slot = (slot + 1) & x.slotMask {
-			if (table[slot]^hash)&^ordinalMask == 0 {
-				candidates = append(candidates, searched.locateOrdinal(int(table[slot]&ordinalMask)-1))
-			}
+		previousCount := len(candidates)
+		if candidates = x.appendMatches(candidates, searched, kind, hash); len(candidates)-previousCount >= maxKeyMatches {
+			candidates = x.appendMatches(candidates, searched, kind, x.hashField(field))
+		}
+	}
+	return candidates
+}
+
+func (x *keyIndex) appendMatches(candidates []location, searched *generation, kind keyKind, hash uint32) []location {
+	table := searched.tables[kind]
+	for slot := hash & x.slotMask; table[slot] != 0; slot = (slot + 1) & x.slotMask {
+		if (table[slot]^hash)&^ordinalMask == 0 {
+			candidates = append(candidates, searched.locateOrdinal(int(table[slot]&ordinalMask)-1))
 		}
 	}
 	return candidates
