@@ -127,7 +127,11 @@ func (l *Log) Read(number uint64) ([]byte, error) {
 	if number+1 == found.getNextNumber() && found != l.segments[len(l.segments)-1] {
 		defer found.file.EvictPageCache() // sequential readers are done with this segment
 	}
-	return found.file.ReadPayload(found.frames[number-found.firstNumber])
+	frame := found.frames[number-found.firstNumber]
+	if frame.IsLost() {
+		return nil, fmt.Errorf("%s has no valid frame for checkpoint %d: %w", l.getPath(found.firstNumber), number, disk.ErrDamaged)
+	}
+	return found.file.ReadPayload(frame)
 }
 
 // ReadPart returns size bytes at offset in the entry of number. It verifies no checksum.

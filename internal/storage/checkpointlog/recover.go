@@ -1,6 +1,7 @@
 package checkpointlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -29,7 +30,8 @@ func Open(options Options) (*Log, []Damage, error) {
 	for _, firstNumber := range firstNumbers {
 		opened := &logSegment{firstNumber: firstNumber}
 		log.segments = append(log.segments, opened)
-		if err := log.scanSegment(opened); errors.Is(err, disk.ErrDamaged) {
+		skipped, err := log.scanSegment(opened)
+		if damages = append(damages, skipped...); errors.Is(err, disk.ErrDamaged) {
 			opened.isDamaged = true
 			damages = append(damages, Damage{Number: opened.getNextNumber(), Cause: err})
 		} else if err != nil {
@@ -39,35 +41,49 @@ func Open(options Options) (*Log, []Damage, error) {
 	return log, damages, nil
 }
 
-func (l *Log) scanSegment(opened *logSegment) (err error) {
+// scanSegment returns the damage that valid entries follow. Damage at the end of the segment is its error.
+func (l *Log) scanSegment(opened *logSegment) (skipped []Damage, err error) {
 	path := l.getPath(opened.firstNumber)
 	if opened.file, err = segment.Open(l.options.FS, path, l.options.Owner); err != nil {
-		return err
+		return nil, err
 	}
 	opened.sizeBytes = opened.file.GetSize()
-	opened.frames, err = opened.file.Scan()
-	for index, frame := range opened.frames {
-		if expected := opened.firstNumber + uint64(index); frame.Tag != expected {
-			opened.file.Rewind(frame)
-			opened.frames = opened.frames[:index]
-			return fmt.Errorf("%s holds checkpoint %d, expected %d: %w", path, frame.Tag, expected, disk.ErrDamaged)
+	for {
+		frames, scanErr := opened.file.Scan()
+		for _, frame := range frames {
+			if expected := opened.getNextNumber(); frame.Tag != expected {
+				opened.file.Rewind(frame)
+				return skipped, fmt.Errorf("%s holds checkpoint %d, expected %d: %w", path, frame.Tag, expected, disk.ErrDamaged)
+			}
+			opened.frames = append(opened.frames, frame)
 		}
+		if !errors.Is(scanErr, disk.ErrDamaged) {
+			return skipped, scanErr
+		}
+		if frames, err = opened.file.SkipDamage(opened.getNextNumber(), opened.firstNumber+maxSegmentEntries); len(frames) == 0 {
+			return skipped, cmp.Or(err, scanErr)
+		}
+		skipped = append(skipped, Damage{Number: opened.getNextNumber(), Cause: scanErr})
+		opened.frames = append(opened.frames, frames...)
 	}
-	return err
 }
 
-// Resume durably discards the entries from nextNumber on and the damage that Open reported,
+// Resume durably discards the entries from nextNumber on and the damage at the end of each segment,
 // and makes the remaining entries durable. It must not run concurrently with a read.
 func (l *Log) Resume(nextNumber uint64) error {
 	for index := len(l.segments) - 1; index >= 0; index-- {
 		resumed := l.segments[index]
-		if len(resumed.frames) == 0 || resumed.firstNumber >= nextNumber {
+		keptCount := len(resumed.frames)
+		for keptCount > 0 && (resumed.frames[keptCount-1].Tag >= nextNumber || resumed.frames[keptCount-1].IsLost()) {
+			keptCount--
+		}
+		if keptCount == 0 {
 			if err := l.removeSegment(index); err != nil {
 				return err
 			}
 			continue
 		}
-		if keptCount := nextNumber - resumed.firstNumber; keptCount < uint64(len(resumed.frames)) {
+		if keptCount < len(resumed.frames) {
 			resumed.file.Rewind(resumed.frames[keptCount])
 			resumed.frames = resumed.frames[:keptCount]
 		}
