@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -15,6 +16,11 @@ type request struct {
 	knowsRival, knowsGap      bool
 	isObservation, isFollowUp bool
 	storage                   collection
+	isCancelled               *atomic.Bool
+}
+
+func (r *request) isDue(now time.Time) bool {
+	return !now.Before(r.deadline) || r.isCancelled != nil && r.isCancelled.Load()
 }
 
 // addRequest adds the request of submission to those of tracked, or beyond their limit to its sharedRequests.
@@ -26,6 +32,7 @@ func (g *Gateway) addRequest(now time.Time, tracked *trackedPayment, submission 
 		waiting = new(request)
 	}
 	waiting.id, waiting.deadline, waiting.isFollowUp = submission.RequestID, submission.Deadline, submission.IsFollowUp
+	waiting.isCancelled = submission.IsCancelled
 	if len(submission.Attestors) > 0 {
 		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
 	}
@@ -60,7 +67,7 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 	}
 	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
 	isComplete := tracked.hasOutcome
-	reply.IsBehindGap = waiting.knowsGap && !isComplete && now.Before(waiting.deadline) || g.isBehindGap(now, tracked)
+	reply.IsBehindGap = waiting.knowsGap && !isComplete && !waiting.isDue(now) || g.isBehindGap(now, tracked)
 	if tracked.hasOutcome {
 		reply.Outcome, reply.IsContested = tracked.outcome, false
 		reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
@@ -77,7 +84,7 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 		}
 		tracked.recordOutcomeTime(now)
 		reply.Stages = tracked.takeStages(now)
-	} else if now.Before(waiting.deadline) && !reply.IsAbandoned {
+	} else if !waiting.isDue(now) && !reply.IsAbandoned {
 		if reply.IsContested && !waiting.knowsRival || reply.IsBehindGap && !waiting.knowsGap {
 			waiting.knowsRival, waiting.knowsGap, reply.IsInterim = waiting.knowsRival || reply.IsContested, waiting.knowsGap || reply.IsBehindGap, true
 			g.onReply(reply)

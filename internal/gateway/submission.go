@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
@@ -20,6 +21,8 @@ type Submission struct {
 	// Deadline is when the reply is due even without an outcome. An admission check that is
 	// still open delays the reply by up to AdmissionTimeout.
 	Deadline time.Time
+	// IsCancelled is nil, or set by any goroutine once nobody waits for the reply. That has the effect of Deadline at the next tick.
+	IsCancelled *atomic.Bool
 	// IsObservation asks only for the attested outcome of Payment, which then needs no signature. It requires Attestors.
 	IsObservation bool
 	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
