@@ -61,6 +61,9 @@ type Voter struct {
 
 	isDirty  bool      // the durable state changed after the last record
 	deadline time.Time // of the timer view; zero until StartTimer
+	// The timeout grows only with the views from baseView on. The earlier ones do not show that it is too short:
+	// they precede this start or ResetTimeout, or the timer has skipped them.
+	baseView uint32
 }
 
 // NewVoter returns a Voter in view 0.
@@ -77,13 +80,21 @@ func (v *Voter) GetLock() *Certificate { return v.lock }
 
 // GetTimeout returns the duration of view.
 func (v *Voter) GetTimeout(view uint32) time.Duration {
-	return v.config.BaseTimeout + v.config.BaseTimeout*time.Duration(min(view, maxTimeoutSteps*viewsPerTimeoutStep))/viewsPerTimeoutStep
+	return v.config.BaseTimeout + v.config.BaseTimeout*time.Duration(min(view-min(view, v.baseView), maxTimeoutSteps*viewsPerTimeoutStep))/viewsPerTimeoutStep
 }
 
 // StartTimer starts the view timer, unless it is running.
 func (v *Voter) StartTimer(now time.Time) {
 	if v.deadline.IsZero() {
 		v.deadline = now.Add(v.GetTimeout(v.timerView))
+	}
+}
+
+// ResetTimeout gives the timer view the base timeout, from now at the latest.
+func (v *Voter) ResetTimeout(now time.Time) {
+	v.baseView = v.timerView
+	if deadline := now.Add(v.config.BaseTimeout); v.deadline.After(deadline) {
+		v.deadline = deadline
 	}
 }
 
@@ -99,6 +110,7 @@ func (v *Voter) AdvanceTimer(now time.Time, view uint32) {
 	if view <= v.timerView || view > MaxView {
 		return
 	}
+	v.baseView += view - v.timerView - 1
 	v.timerView, v.isDirty = view, true
 	if !v.deadline.IsZero() {
 		v.deadline = now.Add(v.GetTimeout(view))
@@ -193,6 +205,7 @@ func (v *Voter) Restore(payload []byte) error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode agreement state: %w", err)
 	}
+	restored.baseView = restored.timerView
 	*v = restored
 	return nil
 }

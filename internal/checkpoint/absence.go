@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -22,8 +23,38 @@ func (c *Coordinator) skipAbsentLeader(now time.Time) {
 	}
 }
 
+// minAbsenceDuration separates validators that were down from those that are slow, for which the view timeout must grow.
+const minAbsenceDuration = 10 * time.Second
+
+// absenceState follows the responsive share of the sample while that is below a quorum's.
+type absenceState struct {
+	responsiveCount int // scaled to all validators
+	// startedAt is zero while a quorum responds. returnedAt is the last rise of responsiveCount since then.
+	startedAt, returnedAt time.Time
+}
+
+// detectReturn reports whether validators have returned after a time without a quorum, whose views say nothing about the timeout.
+// A partial sample can still show no quorum then, so any rise after a long time without one counts.
+func (c *Coordinator) detectReturn(now time.Time) (hasReturned bool) {
+	state, p := &c.absence, &c.config.Genesis.Parameters
+	count := int(math.Round((1 - c.config.Sample.GetSilentShare()) * float64(p.ValidatorCount)))
+	switch {
+	case count >= p.Quorum:
+		hasReturned, state.startedAt = !state.startedAt.IsZero() && now.Sub(state.startedAt) >= minAbsenceDuration, time.Time{}
+	case state.startedAt.IsZero():
+		state.startedAt, state.returnedAt = now, now
+	case count > state.responsiveCount:
+		hasReturned, state.returnedAt = now.Sub(state.returnedAt) >= minAbsenceDuration, now
+	}
+	state.responsiveCount = count
+	return hasReturned
+}
+
 // tickTimer runs the view timer. In an outage, a view without an envelope ends after half of its timeout.
 func (c *Coordinator) tickTimer(now time.Time) {
+	if c.report != nil && c.detectReturn(now) {
+		c.voter.ResetTimeout(now)
+	}
 	view := c.voter.GetTimerView()
 	var earlyBy time.Duration
 	if c.report != nil && !c.isEnvelopeSeen[view] && c.IsOutage() {

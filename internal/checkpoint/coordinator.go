@@ -103,6 +103,7 @@ type Coordinator struct {
 	holdings    holdings
 	pool        reportPool
 	review      reviewState
+	absence     absenceState
 	leaderships []*leadership // of the views next to the timer view; at most three
 }
 

@@ -1,0 +1,42 @@
+package checkpoint
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+)
+
+func TestViewTimeoutIsResetOnlyAfterAbsence(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The silent share alternates between earlierShares every 3 s, and then becomes lastShare.
+		earlierShares [2]float64
+		lastShare     float64
+		isReset       bool
+	}{
+		"slow quorum":                       {[2]float64{0, 0.2}, 0, false},
+		"quorum with late statuses":         {[2]float64{0, 0.5}, 0, false},
+		"sample that never shows a quorum":  {[2]float64{0.42, 0.42}, 0.42, false},
+		"return that shows no quorum":       {[2]float64{0.5, 0.5}, 0.42, true},
+		"return of a quorum after restarts": {[2]float64{0.45, 0.5}, 0.3, true},
+	} {
+		n := newTestNetwork(t, newFixture(t, 130, 1), 1)
+		c := n.addNode(9, [][]*lane.Batch{nil}, Report{}).restoreCoordinator(&protocol.Actions{})
+		c.EnableVoting(n.now)
+		c.SubmitReport(n.now, Report{})
+		for seconds := range 120 {
+			c.config.Sample = testSample{silentShare: test.earlierShares[seconds/3%2]}
+			c.Tick(n.now.Add(time.Duration(seconds) * time.Second))
+		}
+		c.config.Sample = testSample{silentShare: test.lastShare}
+		c.Tick(n.now.Add(120 * time.Second))
+		timeout := c.voter.GetTimeout(c.GetView())
+		require.Equal(t, test.isReset, timeout < 2*testViewTimeout, "%s: the timeout is %v", name, timeout)
+
+		c.AdvanceToView(n.now.Add(121*time.Second), 1000)
+		require.Equal(t, timeout+testViewTimeout/4, c.voter.GetTimeout(1000), "%s: timeout after skipped views", name)
+	}
+}
