@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
@@ -118,7 +119,7 @@ func (d *Devnet) createValidatorFiles(index int, configuration *config.Config) (
 	if err != nil {
 		return seed, err
 	}
-	if err := os.WriteFile(d.getValidatorPath(index, config.FileName), encoded, 0o644); err != nil {
+	if err := atomicfile.Replace(d.getValidatorPath(index, config.FileName), 0o644, encoded); err != nil {
 		return seed, err
 	}
 	loaded, err := config.Load(d.getValidatorPath(index, config.FileName))
