@@ -51,6 +51,7 @@ type confirmationTimes struct{ latest, latestConfirmed time.Duration }
 
 func (r *Replica) initializeContact(now time.Time) {
 	r.contact = contactState{origin: now.Add(-contactTimeout), tickedAt: contactTimeout, peers: make([]confirmationTimes, len(r.peers))}
+	r.resetClock()
 }
 
 // detectPause returns now on the clock of contactState.

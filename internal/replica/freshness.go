@@ -19,10 +19,13 @@ const (
 	MaxReadAge = time.Second
 	// 1/clockDriftDivisor of the elapsed time exceeds the drift of two clocks.
 	clockDriftDivisor = 1024
+	// A status that is dated over maxStatusLead after its arrival, or over maxStatusDelay before it, has another statusClock.
+	maxStatusLead, maxStatusDelay = 250 * time.Millisecond, time.Minute
 )
 
 // freshnessState holds times on the clock of contactState.
 type freshnessState struct {
+	clock       statusClock
 	members     []memberClock // by validator
 	coveredTime time.Duration
 	hasNews     bool // a status has arrived since coveredTime was computed
@@ -36,13 +39,9 @@ type memberClock struct {
 	anchorTime   time.Duration
 	anchorMillis uint32
 	// knownUntil is when the latest status was sent up to which no lock of the member can have been missed.
-	knownUntil time.Duration
-	late       lateStatuses
-}
-
-// getClockMillis returns the clock of a status, which starts at the wall clock and does not step.
-func (r *Replica) getClockMillis(now time.Time) uint32 {
-	return uint32(r.contact.origin.UnixMilli() + now.Sub(r.contact.origin).Milliseconds())
+	knownUntil  time.Duration
+	knownMillis uint32 // the clock of that status
+	late        lateStatuses
 }
 
 // getEarliestTime returns the earliest time at which the member's clock can have shown clockMillis.
@@ -65,12 +64,16 @@ func (r *Replica) recordLeaseAck(now time.Time, from protocol.ValidatorIndex, ac
 
 func (r *Replica) recordStatusTime(now time.Time, from protocol.ValidatorIndex, header *snow.StatusHeader) {
 	member := &r.freshness.members[from]
+	if age := now.Sub(r.contact.origin) - member.getEarliestTime(header.ClockMillis); member.anchorTime != 0 && (age < -maxStatusLead || age > maxStatusDelay) {
+		r.leases.ExpireGrants(from)
+		return
+	}
 	sentAt := min(member.getEarliestTime(header.ClockMillis), now.Sub(r.contact.origin))
 	r.recordStatusAge(member, sentAt, now.Sub(r.contact.origin))
 	// Other statuses than a refresh omit what an earlier one has repeated.
-	isComplete := header.IsRefresh || sentAt-member.knownUntil <= snow.RepeatTicks*r.config.Timing.Tick
+	isComplete := header.IsRefresh || header.ClockMillis-member.knownMillis <= uint32(header.RepeatMillis)
 	if isComplete && sentAt > member.knownUntil && r.holdsCheckpointsOf(header) {
-		member.knownUntil, r.freshness.hasNews = sentAt, true
+		member.knownUntil, member.knownMillis, r.freshness.hasNews = sentAt, header.ClockMillis, true
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ type roundState struct {
 	// medianReadyAt is when half of the batches of the permitted round became ready, or zero.
 	medianReadyAt time.Time
 	refreshedAt   time.Time
+	statusTimes   [snow.RepeatTicks]time.Time // of the last rounds, oldest first
 	statusBytes   int
 	view          uint32 // of the checkpoint, at the last tick
 	hasHighView   bool   // a status has named a view above this validator's
@@ -142,6 +144,7 @@ func (r *Replica) sendStatus(now time.Time) {
 	status := r.voter.BuildStatus(snow.StatusHeader{
 		Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
 		LockRank: r.coordinator.GetLockRank(), IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
+		RepeatMillis: r.rounds.advanceRepeatWindow(now),
 	}, min(statusTargetBytes, r.countBytesBesideShard()))
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
 	switch {
@@ -155,6 +158,14 @@ func (r *Replica) sendStatus(now time.Time) {
 	message := status.Encode()
 	r.rounds.statusBytes = len(message)
 	r.output.SendAfterSync(message, r.leases.GetLessees(firstEpoch, lastEpoch)...)
+}
+
+// advanceRepeatWindow records a round, and returns StatusHeader.RepeatMillis for its status.
+func (s *roundState) advanceRepeatWindow(now time.Time) uint8 {
+	window := now.Sub(s.statusTimes[0])
+	copy(s.statusTimes[:], s.statusTimes[1:])
+	s.statusTimes[len(s.statusTimes)-1] = now
+	return uint8(min(max(window.Milliseconds(), 0), math.MaxUint8))
 }
 
 // drawSalt relies on the secrecy of Config.Seed: a batcher that knows the salt in advance can search for a collision (R3).

@@ -28,7 +28,7 @@ const (
 	minRefreshBytes = 4 * ChainHashSize
 	// A claim with exceptions adds about runBits to the runs. The others are the usual sizes of a header and of a section's fields.
 	runBits             = 8
-	headerBytes         = 22
+	headerBytes         = 23
 	sectionBytes        = 3
 	lockCorrectionBytes = 2
 )

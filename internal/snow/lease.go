@@ -53,6 +53,8 @@ type Leases struct {
 	requestedAt time.Time
 	retryCount  int
 	wasNear     bool
+	// requestOffset is added to the time of each request, so that an ack from before ResetRequests has no valid time.
+	requestOffset uint64
 
 	grants  []grant // by validator
 	lessees map[[2]uint64][]protocol.ValidatorIndex
@@ -172,7 +174,24 @@ func (l *Leases) Tick(now time.Time) {
 }
 
 func (l *Leases) encodeRequest(now time.Time, lease *heldLease) []byte {
-	return wire.AppendUvarint(slices.Clip(lease.request), uint64(max(now.Sub(l.startedAt).Milliseconds(), 0)))
+	return wire.AppendUvarint(slices.Clip(lease.request), l.requestOffset+uint64(max(now.Sub(l.startedAt).Milliseconds(), 0)))
+}
+
+// ResetRequests invalidates the acks of all earlier requests, and makes Tick request every lease. randomOffset must be new.
+func (l *Leases) ResetRequests(randomOffset uint64) {
+	l.requestOffset = randomOffset
+	for _, lease := range l.held {
+		clear(lease.isGranted)
+	}
+}
+
+// ExpireGrants makes Tick request every lease again from validator.
+func (l *Leases) ExpireGrants(validator protocol.ValidatorIndex) {
+	for _, lease := range l.held {
+		if position, isMember := lease.sample.FindPosition(validator); isMember {
+			lease.isGranted[position] = false
+		}
+	}
 }
 
 // Renew requests every lease again from validator, which has restarted and lost its grants.
@@ -196,11 +215,11 @@ type LeaseAck struct {
 func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message []byte) (ack LeaseAck, isValid bool) {
 	reader := wire.NewReader(message[1:])
 	certificateNumber, period, isGranted := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
-	requestedAt := l.startedAt.Add(time.Duration(reader.ReadInt(math.MaxInt64/int(time.Millisecond))) * time.Millisecond)
-	clockMillis := uint32(reader.ReadInt(math.MaxUint32))
-	if reader.Finish() != nil || requestedAt.After(now) {
+	requestMillis, clockMillis := reader.ReadUvarint()-l.requestOffset, uint32(reader.ReadInt(math.MaxUint32))
+	if reader.Finish() != nil || requestMillis > uint64(max(now.Sub(l.startedAt).Milliseconds(), 0)) {
 		return LeaseAck{}, false
 	}
+	requestedAt := l.startedAt.Add(time.Duration(requestMillis) * time.Millisecond)
 	for _, lease := range l.held {
 		if position, isMember := lease.sample.FindPosition(from); isMember && lease.period == period {
 			lease.isGranted[position] = isGranted && (lease.isGranted[position] || now.Sub(requestedAt) <= maxLeaseRoundTrip)

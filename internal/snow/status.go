@@ -9,7 +9,7 @@ import (
 
 // A status is its kind, three uvarints (the applied checkpoint, the result of encodeProgress,
 // four times the view of the next checkpoint plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
-// the salt (12 bytes), and then one section for each lane that it covers:
+// RepeatMillis (1 byte), the salt (12 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
 //	uvarints  0 and the zigzag-encoded LockCorrection, unless that is 0
@@ -34,6 +34,8 @@ type StatusHeader struct {
 	IsRefresh bool
 	// ClockMillis advances with the sender's time. Only its differences have a meaning.
 	ClockMillis uint32
+	// RepeatMillis is the time before ClockMillis for which the status repeats every new lock.
+	RepeatMillis uint8
 	// Salt must be new and unpredictable in each status (R3).
 	Salt Salt
 }
@@ -75,7 +77,7 @@ func (s *Status) Encode() []byte {
 		flaggedView++
 	}
 	message := append(make([]byte, 0, 32+64*len(s.Lanes)), wire.NewMessage(wire.KindStatus, s.Applied, s.encodeProgress(), flaggedView)...)
-	message = append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.Salt[:]...)
+	message = append(append(binary.BigEndian.AppendUint32(message, s.ClockMillis), s.RepeatMillis), s.Salt[:]...)
 	var claims []byte
 	for index := range s.Lanes {
 		section := &s.Lanes[index]
@@ -116,10 +118,11 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	var clock [4]byte
 	var salt Salt
 	reader.ReadInto(clock[:])
+	repeatMillis := reader.ReadUint8()
 	reader.ReadInto(salt[:])
 	return StatusHeader{
 		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 2),
-		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), Salt: salt,
+		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), RepeatMillis: repeatMillis, Salt: salt,
 	}
 }
 
