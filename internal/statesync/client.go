@@ -140,9 +140,10 @@ func (c *Client) collectOffers(ctx context.Context, timeout time.Duration) (offe
 	return offers, nil
 }
 
-// selectTarget returns a verified image, or nil. It starts a third of the way down from the newest offer:
-// faulty peers can then impose neither an old image nor a new one that only they hold.
+// selectTarget returns a verified image, or nil. Any checkpoint has a valid image, but honest validators write only those
+// at multiples of the image interval. Among those, it starts a third of the way down from the newest offer.
 func (c *Client) selectTarget(offers []received) *target {
+	offers = slices.DeleteFunc(offers, func(offer received) bool { return offer.number%uint64(c.config.Genesis.ImageInterval) != 0 })
 	slices.SortFunc(offers, func(a, b received) int { return cmp.Compare(b.number, a.number) })
 	newest := slices.Clone(offers[:len(offers)/3])
 	slices.Reverse(newest)

@@ -21,7 +21,10 @@ const (
 	// peerBackoff is the time for which a peer that stalled, or lacks the image, is not asked.
 	peerBackoff = 5 * time.Second
 	// stallTimeout without a new chunk ends the attempt.
-	stallTimeout     = 20 * time.Second
+	stallTimeout = 20 * time.Second
+	// rareImageTimeout ends an attempt, in spite of new chunks, if more peers lack the image than can be faulty.
+	// Its holders can all be faulty. The next attempt keeps the chunks if it selects the same image.
+	rareImageTimeout = 10 * time.Second
 	schedulePeriod   = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
 )
@@ -37,6 +40,7 @@ type peerState struct {
 	index       protocol.ValidatorIndex
 	requests    []chunkRequest // oldest first
 	backoffTime time.Time      // the peer is not asked before this time
+	lacksImage  bool           // its last reply had no chunk
 }
 
 // fetcher downloads the chunks of one image.
@@ -81,8 +85,9 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 	scheduleTicker, progressTicker := time.NewTicker(schedulePeriod), time.NewTicker(progressInterval)
 	defer scheduleTicker.Stop()
 	defer progressTicker.Stop()
-	for progressTime := time.Now(); len(f.missing) > 0; {
-		if time.Since(progressTime) > stallTimeout {
+	startTime := time.Now()
+	for progressTime := startTime; len(f.missing) > 0; {
+		if time.Since(progressTime) > stallTimeout || progressTime.Sub(startTime) > rareImageTimeout && f.isImageRare() {
 			return errStalled
 		}
 		f.expireRequests(time.Now())
@@ -105,6 +110,16 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (f *fetcher) isImageRare() bool {
+	lackingCount := 0
+	for _, peer := range f.peers {
+		if peer.lacksImage {
+			lackingCount++
+		}
+	}
+	return lackingCount > f.config.Genesis.Parameters.FaultyCount
 }
 
 // demotePeer cancels the requests of the peer at position and moves it to the end of the order.
@@ -167,6 +182,7 @@ func (f *fetcher) handleReply(now time.Time, reply received) error {
 	if position < 0 || f.isBanned[reply.from] || reply.kind != kindChunk || reply.number != f.target.manifest.GetHeader().Number {
 		return nil
 	}
+	f.peers[position].lacksImage = len(reply.payload) == 0
 	if len(reply.payload) == 0 {
 		f.demotePeer(now, position)
 		return nil
