@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/node"
 )
 
@@ -36,9 +37,10 @@ func newNodeStatusCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, remoteClient := command.Context(), &http.Client{Timeout: statusTimeout}
 		result, ownClient := nodeStatusResult{APIURL: *apiURL}, remoteClient
+		var configuration *config.Config
+		var err error
 		if result.APIURL == "" {
-			configuration, err := config.Load(*configPath)
-			if err != nil {
+			if configuration, err = config.Load(*configPath); err != nil {
 				return fmt.Errorf("%w; pass --config or --api", err)
 			}
 			if ownClient, err = newLocalClient(&configuration.API); err != nil {
@@ -46,8 +48,11 @@ func newNodeStatusCommand() *cobra.Command {
 			}
 			result.APIURL = configuration.API.GetLocalURL()
 		}
-		var err error
-		if result.Status, err = api.FetchStatus(ctx, ownClient, result.APIURL); err != nil {
+		if result.Status, err = api.FetchStatus(ctx, ownClient, result.APIURL); err == nil && configuration != nil {
+			err = checkStatusIdentity(result.Status, configuration)
+		}
+		if err != nil {
+			result.Status = nil
 			result.Diagnosis = api.Diagnosis{Fault: api.FaultValidator, Code: "unreachable", Message: fmt.Sprintf("the validator does not answer: %v", err)}
 		} else {
 			result.Diagnosis = node.CompareWithPeers(result.Status, fetchPeerStatuses(command, remoteClient, *peerURLs))
@@ -58,6 +63,18 @@ func newNodeStatusCommand() *cobra.Command {
 		return cli.ExitError{Code: cli.ExitFailure}
 	}
 	return command
+}
+
+// checkStatusIdentity returns an error if status is not that of the configured validator.
+// It omits a comparison whose file does not load, because a monitoring user has no access to the key.
+func checkStatusIdentity(status *api.Status, configuration *config.Config) error {
+	if network, err := genesis.Load(configuration.GenesisPath); err == nil && status.NetworkID != network.NetworkID {
+		return fmt.Errorf("api.listen_address %s is held by a validator of network %s, expected network %s", configuration.API.ListenAddress, status.NetworkID, network.NetworkID)
+	}
+	if identity, err := node.LoadIdentity(configuration); err == nil && status.ValidatorIndex != int(identity.Self) {
+		return fmt.Errorf("api.listen_address %s is held by validator %d, expected validator %d", configuration.API.ListenAddress, status.ValidatorIndex, identity.Self)
+	}
+	return nil
 }
 
 // newLocalClient returns a client for the validator's own API. With TLS it accepts exactly the

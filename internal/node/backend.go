@@ -13,7 +13,9 @@ import (
 const submissionQueueLength = 8192
 
 // IsReady implements api.Backend.
-func (n *node) IsReady() bool { return n.health.isReady(time.Now()) }
+func (n *node) IsReady() bool {
+	return !n.suspends.hasUnhandledSuspend() && n.health.isReady(time.Now())
+}
 
 // GetStatus implements api.Backend.
 func (n *node) GetStatus() api.Status { return n.health.getStatus(time.Now()) }

@@ -130,6 +130,8 @@ func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f
 func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
 func (f *loopFixture) publishBacklog(time.Time, bool)                        {}
 func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
+func (f *loopFixture) checkSuspend() bool                                    { return false }
+func (f *loopFixture) HandleSuspend()                                        {}
 func (f *loopFixture) AppendRecords([]protocol.Record) error                 { return nil }
 func (f *loopFixture) SyncRecords() error                                    { return <-f.syncResults }
 func (f *loopFixture) DropRecordsThrough(uint64) error                       { return nil }

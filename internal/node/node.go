@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"os/signal"
 	"sync"
 	"syscall"
 	"time"
@@ -60,6 +61,8 @@ type node struct {
 	server    *api.Server
 	metrics   *nodeMetrics
 	health    *health
+	suspends  *suspendDetector
+	stderr    *logQueue
 	archive   *archive.Archive // nil unless the validator runs in archive mode
 	// checkpoints fills the gaps of archive, and is nil if that is.
 	checkpoints *statesync.CheckpointFetcher
@@ -81,6 +84,7 @@ type node struct {
 // Run runs a validator until ctx ends, and then returns nil, or until a fatal error.
 // It sets the thread count and the garbage collector's target of the process.
 func Run(ctx context.Context, options Options) (err error) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // It must not end the process before or after reloadOnHangup.
 	if err := options.Config.Validate(); err != nil {
 		return err
 	}
@@ -92,6 +96,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	go n.stderr.writeLines(os.Stderr, func(lineCount int64) {
+		n.logger.Warn("log lines were dropped, because stderr was blocked", "line_count", lineCount)
+	})
+	defer n.stderr.flushAndStop()
 	// The ports are bound first: a second process with this configuration must fail before it touches the disk.
 	if n.transport, err = n.listenForValidators(); err != nil {
 		return err
@@ -137,14 +145,16 @@ func newNode(options Options, identity *Identity) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	logger := options.Logger
+	logger, stderr := options.Logger, newLogQueue()
 	if logger == nil {
-		logger = options.Config.Log.NewLogger(os.Stderr)
+		logger = options.Config.Log.NewLogger(stderr)
 	}
 	n := &node{
 		result:      make(chan error, 1),
 		Identity:    identity,
 		options:     options,
+		suspends:    newSuspendDetector(),
+		stderr:      stderr,
 		logger:      logger.With("validator", identity.Self),
 		keyring:     keyring.New(identity.Seed, identity.Genesis.GetPublicKeys()),
 		submissions: make(chan gateway.Submission, submissionQueueLength),

@@ -1,0 +1,6 @@
+package node
+
+import "golang.org/x/sys/unix"
+
+// continuousClockID is a monotonic clock that also advances during a suspend.
+const continuousClockID = unix.CLOCK_BOOTTIME
