@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxMeasuredEpochDuration is the longest time between two checkpoints in which all reports count as simultaneous.
+const maxMeasuredEpochDuration = 10 * time.Second
+
 // statusClock is the clock of statuses and lease acks. It never steps. Each start and each suspend gives it a new random
 // origin, so a reader's bound for another origin dates a status days away from its arrival, and recordStatusTime ignores it.
 type statusClock struct {
@@ -31,4 +34,18 @@ func (r *Replica) HandleSuspend() {
 	r.rounds.reportedAt = time.Time{}
 	clear(r.freshness.members)
 	r.resetClock()
+}
+
+// measureClockOffset compares this validator's report with the time of the applied checkpoint, the median of all reports.
+// A right clock differs too if the validator began to vote during the epoch, if an outage separates the reports,
+// or once after a catch-up. So the offset is the smaller of two measurements.
+func (r *Replica) measureClockOffset() {
+	state, reportedAt, openedAt := &r.catchUp, r.rounds.reportedAt, r.epochs[0].openedAt
+	if reportedAt.IsZero() || r.rounds.votingSince.After(openedAt) || r.now.Sub(openedAt) > maxMeasuredEpochDuration {
+		return
+	}
+	state.clockOffset, r.rounds.lastReportOffset = r.rounds.lastReportOffset, reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis)))
+	if r.rounds.lastReportOffset.Abs() < state.clockOffset.Abs() {
+		state.clockOffset = r.rounds.lastReportOffset
+	}
 }

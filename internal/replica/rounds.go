@@ -44,6 +44,8 @@ type roundState struct {
 	isStalled    bool
 	reportedAt   time.Time // zero until this start reports the closing epoch
 	votingSince  time.Time
+	// lastReportOffset is the latest measurement of measureClockOffset.
+	lastReportOffset time.Duration
 }
 
 func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, message []byte) {

@@ -73,6 +73,7 @@ func TestLateReportAfterARestartIsNoClockOffset(t *testing.T) {
 	for _, hasRestarted := range []bool{false, true} {
 		r := startTestNetwork(t, 5, 2).replicas[0]
 		r.catchUp.clockOffset, r.rounds.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
+		r.rounds.lastReportOffset = delay
 		if hasRestarted {
 			r.rounds.votingSince = r.rounds.reportedAt
 		}
