@@ -1,6 +1,7 @@
 package accountfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,8 @@ const (
 )
 
 // ReadBalances reads a CSV file of opening balances, with the columns "address" and either "balance"
-// or "amount", in which 3.50 is 350 minor units. It rejects a file with several currencies. The result is valid input for Encode.
+// or "amount", in which 3.50 is 350 minor units. It rejects a file that is ambiguous or has several currencies.
+// The result is valid input for Encode.
 func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint64, err error) {
 	reader, err := openBalances(input)
 	if err != nil {
@@ -26,17 +28,22 @@ func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint6
 	}
 	var lines []int
 	var totalSupply uint64
-	currencies := newCurrencyChecker(reader)
+	ambiguities := newAmbiguityChecker(reader)
+	currencies, err := newCurrencyChecker(reader)
+	if err := cmp.Or(checkTitleRows(reader), err); err != nil {
+		return nil, nil, err
+	}
 	for err = reader.ReadRow(); err == nil; err = reader.ReadRow() {
 		key, err := payment.ParseAddress(reader.GetText(addressColumn))
 		if err != nil {
 			return nil, nil, reader.WrapError(addressColumn, err)
 		}
-		if err := currencies.checkRow(); err != nil {
-			return nil, nil, err
-		}
+		currencies.recordRow()
 		balance, err := parseBalance(reader)
 		if err != nil {
+			return nil, nil, err
+		}
+		if err := ambiguities.checkRow(); err != nil {
 			return nil, nil, err
 		}
 		if balance > genesis.MaxTotalSupply-totalSupply {
@@ -48,6 +55,9 @@ func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint6
 		keys, balances, lines, totalSupply = append(keys, key), append(balances, balance), append(lines, reader.GetLine()), totalSupply+balance
 	}
 	if !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	}
+	if err := cmp.Or(ambiguities.checkFile(), currencies.checkFile()); err != nil {
 		return nil, nil, err
 	}
 	if totalSupply == 0 {
@@ -71,7 +81,7 @@ func openBalances(input io.ReadSeeker) (*csvfile.Reader, error) {
 			return reader, amountErr
 		}
 	}
-	return nil, fmt.Errorf("%w; a title can add a currency or one of the words %s, and balances are in whole units such as 3.50", err, strings.Join(neutralWords, ", "))
+	return nil, fmt.Errorf("%w; a title can add a currency or one of the words %s, and %s", err, strings.Join(neutralWords, ", "), wholeUnitsRule)
 }
 
 // parseBalance accepts zero, unlike payment.ParseAmount, because a shop can open with an empty account.

@@ -1,15 +1,30 @@
 package accountfile
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/text/currency"
 
 	"voltra.dev/voltra/internal/csvfile"
+)
+
+const (
+	wholeUnitsRule = "balances are in whole units such as 3.50"
+	// maxCurrencyBytes exceeds the length of every value that isCurrency accepts.
+	maxCurrencyBytes = 16
+)
+
+var (
+	symbolPattern      = regexp.MustCompile(`^[A-Za-z]{0,3}\p{Sc}$`)
+	titleSymbolPattern = regexp.MustCompile(`[\p{Sc}%‰]`)
+	// subunitPattern matches the fractions of a unit. GBp and GBX are pence.
+	subunitPattern = regexp.MustCompile(`^([¢￠₥₰%‰]|GBp|(?i:gbx|ct|(euro ?)?cents?|pence|minor( units?)?))$`)
 )
 
 // neutralWords do not change what a column means. Any other word can, as in "Balance (cents)" or "Email address".
@@ -24,9 +39,51 @@ func isCurrencyCode(word string) bool {
 	return err == nil
 }
 
-func isCurrencySymbol(value string) bool {
-	symbol, size := utf8.DecodeRuneInString(value)
-	return size == len(value) && unicode.Is(unicode.Sc, symbol)
+// getCurrencySymbols returns the local symbol of each ISO 4217 code, both in lower case. Several codes can share a symbol.
+var getCurrencySymbols = sync.OnceValue(func() map[string]string {
+	symbols := map[string]string{}
+	for units := currency.Query(); units.Next(); {
+		symbols[strings.ToLower(units.Unit().String())] = strings.ToLower(fmt.Sprint(currency.NarrowSymbol(units.Unit())))
+	}
+	symbols["chf"] = "fr" // CLDR has no symbol for it.
+	return symbols
+})
+
+// getSymbolAliases returns the symbol of each lower-case symbol and common name of a currency.
+var getSymbolAliases = sync.OnceValue(func() map[string]string {
+	aliases := map[string]string{"us$": "$"}
+	for name, symbol := range map[string]string{"euro": "€", "dollar": "$", "us dollar": "$", "pound": "£", "yen": "¥", "franc": "fr", "rupee": "₹"} {
+		aliases[name], aliases[name+"s"] = symbol, symbol
+	}
+	for _, symbol := range getCurrencySymbols() {
+		aliases[symbol] = symbol
+	}
+	return aliases
+})
+
+func normalizeCurrency(value string) string { return strings.TrimSuffix(strings.ToLower(value), ".") }
+
+// isCurrency reports whether value is a code, a symbol or a name of a currency or of a subunit.
+// A single ASCII letter is more often a category than a symbol.
+func isCurrency(value string) bool {
+	return len(value) <= maxCurrencyBytes && (isCurrencyCode(value) || symbolPattern.MatchString(value) || subunitPattern.MatchString(value) ||
+		len(value) > 1 && getSymbolAliases()[normalizeCurrency(value)] != "")
+}
+
+// canBeSameCurrency is true for "$" and "CAD", but not for "USD" and "CAD".
+func canBeSameCurrency(first, second string) bool {
+	first, second = normalizeCurrency(first), normalizeCurrency(second)
+	if isCurrencyCode(first) && isCurrencyCode(second) {
+		return first == second
+	}
+	symbols, aliases := getCurrencySymbols(), getSymbolAliases()
+	return cmp.Or(symbols[first], aliases[first], first) == cmp.Or(symbols[second], aliases[second], second)
+}
+
+// listTitleUnits returns the currencies and other units in the title of the balance column.
+func listTitleUnits(title string) []string {
+	codes := slices.DeleteFunc(splitWords(title), func(word string) bool { return !isCurrencyCode(word) })
+	return append(codes, titleSymbolPattern.FindAllString(title, -1)...)
 }
 
 // mapTitle removes the neutral words and the currency from the title of a column.
@@ -38,48 +95,86 @@ func mapTitle(title string) string {
 	return strings.TrimSuffix(name, "in")
 }
 
+// currencySet holds the spellings of one currency, and where the file first has each.
+type currencySet struct{ spellings, origins []string }
+
+// addCurrency returns the predicate of a sentence as its error, if value is a subunit or another currency.
+func (s *currencySet) addCurrency(value, origin string) error {
+	if subunitPattern.MatchString(value) {
+		return fmt.Errorf("has %q, but %s", value, wholeUnitsRule)
+	}
+	for index, spelling := range s.spellings {
+		if spelling == value {
+			return nil
+		} else if !canBeSameCurrency(value, spelling) {
+			return fmt.Errorf("has %q, but %s has %q; a network has one currency, so convert the balances to it", value, s.origins[index], spelling)
+		}
+	}
+	s.spellings, s.origins = append(s.spellings, value), append(s.origins, origin)
+	return nil
+}
+
 // currencyChecker rejects balances in several currencies, because a network has one.
 type currencyChecker struct {
 	reader  *csvfile.Reader
-	columns []currencyColumn
+	columns []currencyColumn // by field index
 }
 
-// currencyColumn is a field whose title says that it names the currency, or whose values have all been currency codes or symbols.
+// currencyColumn names the currency if its title says so, or if most of its values are currencies.
 type currencyColumn struct {
-	fieldIndex int
-	isTitled   bool
-	// expected is the first currency, and origin where the file has it.
-	expected, origin string
+	isTitled                  bool
+	valueCount, currencyCount int
+	currencies                currencySet
+	// conflict is about the first value that currencies did not accept.
+	conflict error
 }
 
-func newCurrencyChecker(reader *csvfile.Reader) *currencyChecker {
+func newCurrencyChecker(reader *csvfile.Reader) (*currencyChecker, error) {
 	checker := &currencyChecker{reader: reader}
 	balanceTitle := reader.GetTitle(balanceColumn)
-	words := splitWords(balanceTitle)
-	for index, title := range reader.GetHeader() {
-		column := currencyColumn{fieldIndex: index, isTitled: strings.Contains(strings.ToLower(title), "currency")}
-		if position := slices.IndexFunc(words, isCurrencyCode); position >= 0 && column.isTitled {
-			column.expected, column.origin = words[position], fmt.Sprintf("the title %q", balanceTitle)
+	var units currencySet
+	origin := fmt.Sprintf("the title %q", balanceTitle)
+	for _, unit := range listTitleUnits(balanceTitle) {
+		if err := units.addCurrency(unit, origin); err != nil {
+			return nil, fmt.Errorf("line %d: %s %w", reader.GetHeaderLine(), origin, err)
 		}
-		checker.columns = append(checker.columns, column)
 	}
-	return checker
+	for _, title := range reader.GetHeader() {
+		checker.columns = append(checker.columns, currencyColumn{
+			isTitled:   strings.Contains(strings.ToLower(title), "currency"),
+			currencies: currencySet{spellings: slices.Clone(units.spellings), origins: slices.Clone(units.origins)},
+		})
+	}
+	return checker, nil
 }
 
-func (c *currencyChecker) checkRow() error {
-	c.columns = slices.DeleteFunc(c.columns, func(column currencyColumn) bool {
-		value := c.reader.GetField(column.fieldIndex)
-		return !column.isTitled && value != "" && !isCurrencyCode(value) && !isCurrencySymbol(value)
-	})
+func (c *currencyChecker) recordRow() {
 	for index := range c.columns {
-		column := &c.columns[index]
-		switch value := c.reader.GetField(column.fieldIndex); {
-		case value == "":
-		case column.expected == "":
-			column.expected, column.origin = value, fmt.Sprintf("line %d", c.reader.GetLine())
-		case !strings.EqualFold(value, column.expected):
-			return fmt.Errorf("line %d: column %q has %q, but %s has %q; a network has one currency, so convert the balances to it",
-				c.reader.GetLine(), c.reader.GetHeader()[column.fieldIndex], value, column.origin, column.expected)
+		column, value := &c.columns[index], c.reader.GetField(index)
+		if value == "" || index == c.reader.GetFieldIndex(balanceColumn) {
+			continue
+		}
+		if column.valueCount++; !column.isTitled && !isCurrency(value) {
+			continue
+		}
+		if column.currencyCount++; column.conflict != nil || slices.Contains(column.currencies.spellings, value) {
+			continue
+		}
+		origin := fmt.Sprintf("line %d", c.reader.GetLine())
+		if err := column.currencies.addCurrency(value, origin); err != nil {
+			column.conflict = fmt.Errorf("%s: column %q %w", origin, c.reader.GetHeader()[index], err)
+		}
+	}
+}
+
+func (c *currencyChecker) checkFile() error {
+	for index, column := range c.columns {
+		minCount := column.valueCount/2 + 1
+		if strings.Contains(strings.ToLower(c.reader.GetHeader()[index]), "name") { // Names such as Bob are also codes.
+			minCount = max(column.valueCount, 2)
+		}
+		if column.conflict != nil && (column.isTitled || column.currencyCount >= minCount) {
+			return column.conflict
 		}
 	}
 	return nil

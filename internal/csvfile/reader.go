@@ -38,6 +38,7 @@ type Reader struct {
 	fieldIndex []int // by column; -1 for an absent optional column
 	header     []string
 	headerLine int
+	titleRows  []string
 	fields     []string
 	// previousLine is the line on which the last row or the header starts.
 	previousLine int
@@ -54,6 +55,7 @@ func NewMappedReader(input io.Reader, mapTitle func(title string) (name string),
 	decoded := transform.NewReader(input, textunicode.BOMOverride(transform.Nop))
 	lines := bufio.NewReaderSize(&newlineReader{input: decoded}, maxLineBytes)
 	names := slices.Concat(required, optional)
+	var titleRows []string
 	for lineNumber := 1; lineNumber <= maxHeaderLine; lineNumber++ {
 		line, err := lines.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -77,12 +79,13 @@ func NewMappedReader(input io.Reader, mapTitle func(title string) (name string),
 			unread := &io.LimitedReader{R: lines}
 			return &Reader{
 				records: newRecordReader(unread, delimiter), unread: unread, names: names,
-				fieldIndex: fieldIndex, header: header, headerLine: lineNumber, previousLine: lineNumber,
+				fieldIndex: fieldIndex, header: header, headerLine: lineNumber, previousLine: lineNumber, titleRows: titleRows,
 			}, nil
 		}
 		if err != nil {
 			break
 		}
+		titleRows = append(titleRows, string(line))
 	}
 	return nil, fmt.Errorf("%w with the columns %s in the first %d lines", ErrNoHeader, strings.Join(required, ","), maxHeaderLine)
 }
@@ -100,13 +103,12 @@ func (r *Reader) ReadRow() error {
 		} else if err != nil {
 			return err
 		}
+		r.fields, r.previousLine = fields, r.GetLine()
 		for len(fields) > 0 && trimField(fields[len(fields)-1]) == "" {
 			fields = fields[:len(fields)-1]
 		}
-		r.fields, r.previousLine = fields, r.GetLine()
 		if len(fields) > len(r.header) {
-			return fmt.Errorf("line %d has %d fields and the header has %d; quote values that contain %q",
-				r.GetLine(), len(fields), len(r.header), r.records.Comma)
+			return r.NewFieldCountError()
 		}
 		if len(fields) > 0 {
 			return nil
@@ -138,6 +140,26 @@ func (r *Reader) GetHeader() []string { return r.header }
 
 // GetTitle returns the title of a required column.
 func (r *Reader) GetTitle(column int) string { return r.header[r.fieldIndex[column]] }
+
+// GetHeaderLine returns the line number of the header, counted from 1.
+func (r *Reader) GetHeaderLine() int { return r.headerLine }
+
+// GetTitleRows returns the lines above the header. The result is read-only.
+func (r *Reader) GetTitleRows() []string { return r.titleRows }
+
+// GetDelimiter returns the character that separates the fields.
+func (r *Reader) GetDelimiter() rune { return r.records.Comma }
+
+// GetFieldIndex returns the index in the file of a required column.
+func (r *Reader) GetFieldIndex(column int) int { return r.fieldIndex[column] }
+
+// CountFields returns the number of fields of the current row, including empty ones at its end.
+func (r *Reader) CountFields() int { return len(r.fields) }
+
+// NewFieldCountError reports that the current row has more fields than the header.
+func (r *Reader) NewFieldCountError() error {
+	return fmt.Errorf("line %d has %d fields and the header has %d; quote values that contain %q", r.GetLine(), len(r.fields), len(r.header), r.records.Comma)
+}
 
 // WrapError prefixes err with the line, the column name and the value.
 func (r *Reader) WrapError(column int, err error) error {

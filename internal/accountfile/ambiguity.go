@@ -1,0 +1,109 @@
+package accountfile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strings"
+
+	"voltra.dev/voltra/internal/csvfile"
+)
+
+var (
+	// addressPattern also matches a mistyped address.
+	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
+	// scalePattern matches a title row that gives the balances another unit.
+	scalePattern = regexp.MustCompile(`(?i)(\bin |\()((euro ?)?cents?|pence|minor units|thousands|millions)\b`)
+
+	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
+	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
+	splitNumberPattern = regexp.MustCompile(`^\+?(\d{1,3},\d{3}(\.\d+)?|\d+([. ']\d{3})*,\d{1,2})$`)
+	numericPattern     = regexp.MustCompile(`^\+?[.,]?\d`)
+	// textTitlePattern matches an empty title, and that of a column in which a number is unexpected.
+	textTitlePattern = regexp.MustCompile(`(?i)^\s*$|(note|comment|memo|remark|description|label|name|currency)s?\s*$`)
+)
+
+// checkTitleRows rejects a line above the header that holds an account or changes the unit.
+func checkTitleRows(reader *csvfile.Reader) error {
+	for index, line := range reader.GetTitleRows() {
+		if addressPattern.MatchString(line) {
+			return fmt.Errorf("line %d has an address, but the header is on line %d; move the row below the header, or remove it", index+1, reader.GetHeaderLine())
+		}
+		if scale := scalePattern.FindString(line); scale != "" {
+			return fmt.Errorf("line %d has %q, but %s", index+1, strings.TrimPrefix(scale, "("), wholeUnitsRule)
+		}
+	}
+	return nil
+}
+
+// ambiguityChecker rejects a file in which a balance has two readings. Some depend on the other rows, so checkFile reports them.
+type ambiguityChecker struct {
+	reader *csvfile.Reader
+
+	// commaErr is about the first balance such as "1,250". The other balances show which decimal marks the file has.
+	commaErr                         error
+	hasDecimalPoint, hasDecimalComma bool
+
+	// splitErr is about the longest row whose balance can continue in the next field. That row has splitFieldCount fields.
+	splitErr                       error
+	splitFieldCount, minFieldCount int
+}
+
+func newAmbiguityChecker(reader *csvfile.Reader) *ambiguityChecker {
+	return &ambiguityChecker{reader: reader, minFieldCount: math.MaxInt}
+}
+
+// checkRow requires that the balance of the current row is a valid number.
+func (c *ambiguityChecker) checkRow() error {
+	reader := c.reader
+	fieldCount, headerCount, balanceIndex := reader.CountFields(), len(reader.GetHeader()), reader.GetFieldIndex(balanceColumn)
+	for index := range fieldCount {
+		field := reader.GetField(index)
+		if _, laterLines, isMultiline := strings.Cut(field, "\n"); isMultiline && addressPattern.MatchString(laterLines) {
+			return fmt.Errorf("line %d: a quoted value continues on a line with an address; close the quote, or remove the line break", reader.GetLine())
+		}
+		// Each excess field can have moved the balance, or a part of it, by one column.
+		if index > balanceIndex && index <= balanceIndex+fieldCount-headerCount && numericPattern.MatchString(field) {
+			return reader.NewFieldCountError()
+		}
+	}
+	balance, next := reader.GetField(balanceIndex), reader.GetField(balanceIndex+1)
+	c.recordDecimalMark(balance)
+	c.minFieldCount = min(c.minFieldCount, fieldCount)
+	if reader.GetDelimiter() == ',' && next != "" && fieldCount > c.splitFieldCount && splitNumberPattern.MatchString(balance+","+next) {
+		c.splitFieldCount = fieldCount
+		c.splitErr = reader.WrapError(balanceColumn, fmt.Errorf("the next field, %q, can be a part of it; write the balance in the form 1234.00", next))
+	}
+	return nil
+}
+
+func (c *ambiguityChecker) recordDecimalMark(balance string) {
+	index := strings.LastIndexAny(balance, ",.")
+	// A valid balance has at most two decimal places, so three digits follow a thousands separator.
+	switch isThousandsSeparator := len(balance)-index > 3; {
+	case index < 0:
+	case isThousandsSeparator && ambiguousCommaPattern.MatchString(balance):
+		if c.commaErr == nil {
+			c.commaErr = c.reader.WrapError(balanceColumn, errors.New("the comma can be a decimal mark or a thousands separator; format the column with two decimal places"))
+		}
+	case isThousandsSeparator && strings.Trim(balance, "+0,.") == "": // Zero can have any number of decimal places.
+	case (balance[index] == ',') == isThousandsSeparator:
+		c.hasDecimalPoint = true
+	default:
+		c.hasDecimalComma = true
+	}
+}
+
+func (c *ambiguityChecker) checkFile() error {
+	if c.splitErr != nil {
+		nextTitle := c.reader.GetHeader()[c.reader.GetFieldIndex(balanceColumn)+1]
+		if c.splitFieldCount > c.minFieldCount || c.splitFieldCount < len(c.reader.GetHeader()) || textTitlePattern.MatchString(nextTitle) {
+			return c.splitErr
+		}
+	}
+	if c.hasDecimalComma || !c.hasDecimalPoint {
+		return c.commaErr
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package accountfile
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
+	for content, expected := range map[string]string{
+		"address,balance\n@1,\"3,50\"\n@2,\"1,250\"\n":          `line 3: balance "1,250"`,
+		"address,balance\n@1,\"1,250\"\n@2,3.50\n@3,\"3,50\"\n": `line 2: balance "1,250"`,
+		"address,balance\n@1,\"1,250\"\n@2,7\n":                 `line 2: balance "1,250"`,
+		"address,balance\n@1,\"1,250\"\n@2,1.000.000\n":         `line 2: balance "1,250"`,
+
+		"address,balance,note\n@1,1,234.00,\n":          "line 2 has 4 fields",
+		"address;shop;balance;note\n@1;Gate;2;300;\n":   "line 2 has 5 fields",
+		"address,balance,note\n@1,1,234.00\n":           `line 2: balance "1"`,
+		"address,balance,\n@1,3,50\n":                   `line 2: balance "3"`,
+		"address,balance,branch\n@1,3,50\n@2,4\n":       `line 2: balance "3"`,
+		"@2,77.00\naddress,balance\n@1,1.00\n":          "line 1 has an address, but the header is on line 2",
+		"address,balance,note\n@1,1,\"a\n@2,2,b\"\n":    "line 2: a quoted value continues",
+		"Shops\nAmounts in cents\naddress,amount\n@1,1": `line 2 has "in cents"`,
+
+		"address,Balance (¢)\n@1,350\n":                          `line 1: the title "Balance (¢)"`,
+		"address,Balance (GBp)\n@1,350\n":                        `line 1: the title "Balance (GBp)"`,
+		"address,Balance %\n@1,35\n":                             `line 1: the title "Balance %"`,
+		"address,Balance (EUR/USD)\n@1,35\n":                     `line 1: the title "Balance (EUR/USD)"`,
+		"address,balance,unit\n@1,350,cents\n":                   `line 2: column "unit" has "cents"`,
+		"address,Balance (€),currency\n@1,3,USD\n":               `line 2: column "currency" has "USD"`,
+		"address,Balance (€),unit\n@1,3,USD\n":                   `line 2: column "unit" has "USD"`,
+		"address,Balance ($),currency\n@1,3,USD\n@2,3,CAD\n":     `line 3: column "currency" has "CAD"`,
+		"address;balance;unit\n@1;3;€\n@2;4;zł\n":                `line 3: column "unit" has "zł"`,
+		"address;balance;unit\n@1;3;US$\n@2;4;kr.\n":             `line 3: column "unit" has "kr."`,
+		"address;balance;unit\n@1;3;n/a\n@2;4;EUR\n@3;4;Dollars": `line 4: column "unit" has "Dollars"`,
+	} {
+		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+		assert.ErrorContains(t, err, expected, "%q", content)
+	}
+}
+
+func TestUnambiguousBalancesAreAccepted(t *testing.T) {
+	for _, content := range []string{
+		"address,balance\n@1,\"1,250\"\n@2,3.00\n",
+		"address,balance,branch\n@1,1250,17\n@2,3,250\n",
+		"address,balance,note\n@1,1250,rent,\n@2,3,,\n",
+		"address,balance,note\n@1,1250.00,17\n@2,3,\"two\nlines\"\n",
+		"address,balance,note\n@1,1250,replaces @3\n@2,3,\n",
+		"address,Balance (€),currency\n@1,1250,EUR\n@2,3,€\n",
+		"address,Balance (€),currency\n@1,1250,Euro\n@2,3,Euro\n",
+		"address,Balance ($),currency\n@1,1250,US Dollar\n@2,3,US Dollar\n",
+		"address,Balance ($),unit\n@1,1250,CAD\n@2,3,cad\n",
+		"address,Balance (PLN),unit\n@1,1250,zł\n@2,3,PLN\n",
+		"owner,address,Balance (EUR)\nbob,@1,1250\nalice,@2,3\n",
+		"Thousand Oaks Center\naddress,balance\n@1,1250\n@2,3\n",
+	} {
+		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+		if assert.NoError(t, err, "%q", content) {
+			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
+		}
+	}
+}
