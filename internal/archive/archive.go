@@ -83,57 +83,91 @@ func Open(options Options) (*Archive, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys())}
-	archive.isReadOnly, archive.readWarningLimiter.Interval = archive.isDiskFull(), time.Minute
-	monitor := databaseMonitor{logger: options.Logger, directory: options.Directory}
-	database, err := pebble.Open(options.Directory, &pebble.Options{
-		FS: options.FS, Logger: monitor, EventListener: monitor.newListener(), ReadOnly: archive.isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation,
-		MemTableSize: memTableBytes, CacheSize: cacheBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
-	})
-	if err != nil && archive.isReadOnly {
-		return nil, fmt.Errorf("open archive %s, whose disk is full: %w", options.Directory, err)
-	} else if err != nil {
-		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
+	if options.FS == nil {
+		options.FS = vfs.Default
 	}
-	archive.database = database
-	if err := errors.Join(archive.checkIdentity(), archive.loadSpans()); err != nil {
-		return nil, errors.Join(fmt.Errorf("open archive %s: %w", options.Directory, err), database.Close())
+	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys())}
+	archive.readWarningLimiter.Interval = time.Minute
+	if err := archive.openDirectory(); err != nil {
+		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
 	}
 	return archive, nil
 }
 
-func (a *Archive) checkIdentity() error {
-	network := a.options.Genesis.NetworkID
-	expected := append([]byte{formatVersion}, network[:]...)
-	found, err := a.readValue([]byte{tableIdentity})
-	switch {
-	case errors.Is(err, pebble.ErrNotFound):
-		return a.database.Set([]byte{tableIdentity}, expected, pebble.Sync)
-	case err != nil:
+func (a *Archive) openDirectory() error {
+	if err := a.options.FS.MkdirAll(a.options.Directory, 0o700); err != nil {
 		return err
-	case len(found) == 0 || found[0] != 1 && found[0] != formatVersion:
-		return fmt.Errorf("its format version is %.1x, expected 01 or %02x", found, formatVersion)
-	case !bytes.Equal(found[1:], network[:]):
-		return fmt.Errorf("it belongs to network %x, expected %s", found[1:], network)
-	case found[0] == 1 && !a.isReadOnly:
-		return a.writeBatch(nil, func(writer *rowWriter) {
-			writer.setRow([]byte{tableIdentity}, expected)
-			writer.setRow([]byte{tableMigration}, []byte{tablePayments})
-		})
 	}
+	hasDatabase, err := a.checkIntegrity()
+	if err != nil {
+		return err
+	}
+	a.isReadOnly = a.isDiskFull() && hasDatabase
+	if err := a.openDatabase(a.isReadOnly); err != nil {
+		return err
+	}
+	spans, err := a.readSpans()
+	if err == nil && !a.isReadOnly {
+		err = a.writeIdentity()
+	}
+	if err != nil {
+		return errors.Join(err, a.database.Close())
+	}
+	a.view.Store(&view{spans: spans})
 	return nil
 }
 
-func (a *Archive) loadSpans() error {
-	loaded := &view{}
-	a.view.Store(loaded)
-	return a.scanRows([]byte{tableRanges}, []byte{tableRanges + 1}, func(key, value []byte) (bool, error) {
+func (a *Archive) openDatabase(isReadOnly bool) (err error) {
+	monitor := databaseMonitor{logger: a.options.Logger, directory: a.options.Directory}
+	options := &pebble.Options{
+		FS: a.options.FS, Logger: monitor, EventListener: monitor.newListener(), ReadOnly: isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation,
+		MemTableSize: memTableBytes, CacheSize: cacheBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
+	}
+	options.WithFSDefaults()
+	a.database, err = pebble.Open(a.options.Directory, options)
+	return err
+}
+
+// readVersion returns the format version, or 0 for a new database. An unknown version or another network is an error.
+func (a *Archive) readVersion() (byte, error) {
+	network := a.options.Genesis.NetworkID
+	found, err := a.readValue([]byte{tableIdentity})
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	case len(found) == 0 || found[0] != 1 && found[0] != formatVersion:
+		return 0, fmt.Errorf("its format version is %.1x, expected 01 or %02x", found, formatVersion)
+	case !bytes.Equal(found[1:], network[:]):
+		return 0, fmt.Errorf("it belongs to network %x, expected %s", found[1:], network)
+	}
+	return found[0], nil
+}
+
+// writeIdentity initializes a new database, and starts the migration of version 1.
+func (a *Archive) writeIdentity() error {
+	version, err := a.readVersion()
+	if err != nil || version == formatVersion {
+		return err
+	}
+	return a.writeBatch(nil, func(writer *rowWriter) {
+		writer.setRow([]byte{tableIdentity}, append([]byte{formatVersion}, a.options.Genesis.NetworkID[:]...))
+		if version == 1 {
+			writer.setRow([]byte{tableMigration}, []byte{tablePayments})
+		}
+	})
+}
+
+func (a *Archive) readSpans() (spans []span, err error) {
+	err = a.scanRows([]byte{tableRanges}, []byte{tableRanges + 1}, func(key, value []byte) (bool, error) {
 		if len(key) != 1+8 || len(value) != 8 {
 			return false, wire.ErrMalformed
 		}
-		loaded.spans = append(loaded.spans, span{first: binary.BigEndian.Uint64(key[1:]), last: binary.BigEndian.Uint64(value)})
+		spans = append(spans, span{first: binary.BigEndian.Uint64(key[1:]), last: binary.BigEndian.Uint64(value)})
 		return true, nil
 	})
+	return spans, err
 }
 
 // readValue returns a copy of the value of key.
