@@ -42,5 +42,5 @@ of 1,000, and 5.5 s to restore the state. The database was 0.5 GB, so deeper com
 
 ## Limit
 
-Rows are bound by the two balances, the sequence numbers and their IDs, not one by one. A Merkle path for each row would need
-the payment tree of every checkpoint (1 MB each) and a certificate check per checkpoint in the statement.
+At first, rows were bound only by the two balances, the sequence numbers and their IDs, to save a payment tree and a certificate check
+per checkpoint. That let an archive [invent and hide rows](kb8-false-rows.md).

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,12 +35,12 @@ func newStatementExportCommand() *cobra.Command {
 	var options statementOptions
 	command := &cobra.Command{
 		Use:   "export ADDRESS --key FILE --genesis FILE --gateway URL",
-		Short: "Write an account's payments as CSV, with proven opening and closing balances",
+		Short: "Write an account's payments as CSV, with proven rows and balances",
 		Long: `Write the statement of an account from a validator in archive mode. The command verifies
-the opening and the closing balance against certified checkpoints, and that the opening
-balance plus the credits minus the debits is the closing balance. If a check fails, it
-writes nothing and exits with code 5. If the archive lacks a part of the period, it writes
-nothing and exits with code 1.
+both ends of the period, both balances and every row against certified checkpoints, and
+that no row is missing. If a check fails, it writes nothing and exits with code 5. If the
+archive lacks a part of the period, it writes nothing and exits with code 1. It waits for
+the archive until a minute after the period's end, or after now if that is earlier.
 
 An archive shows an account only to the holder of its key (--key), and to the archive's
 operator (--token-file). With --devnet, the devnet's operator token is the default.
@@ -63,9 +62,15 @@ time. A number or a date is included in the period. A time ends the period befor
 			} else if err != nil {
 				return err
 			}
-			text := fmt.Sprintf("Verified %d payments in checkpoints %d to %d: opening %d + credits %d - debits %d = closing %d",
-				summary.PaymentCount, summary.Opening.Checkpoint+1, summary.Closing.Checkpoint,
-				summary.Opening.Balance, summary.Credits, summary.Debits, summary.Closing.Balance)
+			checkpoints := fmt.Sprintf("checkpoints %d to %d", summary.Opening.Checkpoint+1, summary.Closing.Checkpoint)
+			if summary.Opening.Checkpoint == summary.Closing.Checkpoint {
+				checkpoints = "a period without checkpoints"
+			}
+			text := fmt.Sprintf("Verified %d payments in %s: opening %d + credits %d - debits %d = closing %d",
+				summary.PaymentCount, checkpoints, summary.Opening.Balance, summary.Credits, summary.Debits, summary.Closing.Balance)
+			if summary.IsOpen {
+				text += fmt.Sprintf("\nThe period has not ended; the next statement needs --from %d", summary.Closing.Checkpoint+1)
+			}
 			if options.outputPath == "" {
 				command.PrintErrln(text)
 				return nil
@@ -78,8 +83,8 @@ time. A number or a date is included in the period. A time ends the period befor
 	flags.StringSliceVar(&options.gateways, "gateway", nil, "base URL of a validator; the first one in archive mode is used (default $VOLTRA_GATEWAYS)")
 	flags.StringVar(&options.keyPath, "key", "", "key file of the account")
 	flags.StringVar(&options.tokenPath, "token-file", "", "instead of --key: the file "+statement.TokenFileName+" of the archive's directory; needs a single --gateway")
-	flags.StringVar(&options.from, "from", "", "start of the period (default: the start of the archive)")
-	flags.StringVar(&options.to, "to", "", "end of the period (default: the latest certified checkpoint)")
+	flags.StringVar(&options.from, "from", "", "start of the period (default: checkpoint 1)")
+	flags.StringVar(&options.to, "to", "", "end of the period (default: now)")
 	flags.StringVarP(&options.outputPath, "output", "o", "", "path of the new CSV file (default: stdout)")
 	return command
 }
@@ -166,12 +171,11 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 	if err != nil {
 		return nil, err
 	}
-	startTime := time.Now()
 	source, err := findArchive(ctx, options.gateways, credential)
 	if err != nil {
 		return nil, err
 	}
-	period, err := source.ResolvePeriod(ctx, from, to)
+	period, err := statement.ResolvePeriod(ctx, network, source, address, from, to)
 	if err != nil {
 		return nil, err
 	}
@@ -184,19 +188,29 @@ func exportStatement(ctx context.Context, options *statementOptions, address pay
 		return nil, err
 	}
 	defer func() { _, _ = spool.Close(), os.Remove(spool.Name()) }() // the content is synced, copied or abandoned by then
-	summary, err := statement.Export(ctx, network, source, address, period, spool)
+	summary, err := statement.Export(ctx, network, source, address, period.Range, spool)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(summary.CheckBounds(from, to), summary.CheckClosing(ctx, network, source, to, startTime)); err != nil {
-		return nil, err
-	}
+	summary.IsOpen = period.IsOpen
 	if options.outputPath == "" {
 		if _, err = spool.Seek(0, io.SeekStart); err == nil {
 			_, err = io.Copy(stdout, spool)
 		}
 	} else if err = spool.Sync(); err == nil {
-		err = os.Rename(spool.Name(), options.outputPath)
+		err = publishStatement(spool.Name(), options.outputPath)
 	}
 	return summary, err
+}
+
+// publishStatement renames spoolPath to outputPath, unless that exists. It reserves the name, because some file systems have no hard links.
+func publishStatement(spoolPath, outputPath string) error {
+	reserved, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("--output: %w", err)
+	}
+	if err := errors.Join(reserved.Close(), os.Rename(spoolPath, outputPath)); err != nil {
+		return errors.Join(err, os.Remove(outputPath))
+	}
+	return nil
 }

@@ -50,7 +50,8 @@ type ArchiveAccountInput struct {
 type archivePaymentsInput struct {
 	ArchiveAccountInput
 	HasVoids  bool   `query:"voids" doc:"Also list the voids, which have amount 0 and consume a sequence number"`
-	From      uint64 `query:"from" doc:"First checkpoint; by default the start of the archive"`
+	HasProofs bool   `query:"proofs" doc:"Add the proof of each payment. Such a page can end before limit"`
+	From      uint64 `query:"from" doc:"First checkpoint; by default 1"`
 	To        uint64 `query:"to" doc:"Last checkpoint; by default the end of the archive"`
 	Reference string `query:"reference" doc:"32 hex digits; selects the payments with this reference"`
 	Cursor    string `query:"cursor" doc:"next_cursor of the previous page"`
@@ -180,7 +181,7 @@ func (s *Server) listArchivedPayments(ctx context.Context, input *archivePayment
 	}
 	query := archive.Query{
 		Address: address, Period: statement.Range{FirstCheckpoint: input.From, LastCheckpoint: input.To},
-		HasVoids: input.HasVoids, Cursor: input.Cursor, Limit: input.Limit,
+		HasVoids: input.HasVoids, HasProofs: input.HasProofs, Cursor: input.Cursor, Limit: input.Limit,
 	}
 	if input.Reference != "" {
 		query.Reference = new(payment.Reference)

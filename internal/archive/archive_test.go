@@ -72,7 +72,7 @@ func (a *testArchive) archiveThrough(t testing.TB, number uint64) {
 }
 
 func (a *testArchive) ListPayments(_ context.Context, address payment.Address, period statement.Range, cursor string) (*statement.Page, error) {
-	page, err := a.Archive.ListPayments(Query{Address: address, Period: period, HasVoids: true, Cursor: cursor, Limit: 7})
+	page, err := a.Archive.ListPayments(Query{Address: address, Period: period, HasVoids: true, HasProofs: true, Cursor: cursor, Limit: 7})
 	if err == nil && a.editPage != nil && cursor == "" {
 		a.editPage(page)
 	}
@@ -263,11 +263,15 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 		}
 	}
 	for name, edit := range map[string]func(*statement.Page){
-		"omitted payment":   func(page *statement.Page) { page.Payments = page.Payments[:6] },
-		"repeated payment":  func(page *statement.Page) { page.Payments = append(page.Payments, page.Payments[6]) },
-		"changed reference": func(page *statement.Page) { page.Payments[0].Reference[9] ^= 1 },
-		"outside period":    func(page *statement.Page) { page.Payments[0].Checkpoint = 1 },
-		"endless pages":     func(page *statement.Page) { page.Payments = nil },
+		"omitted payment":    func(page *statement.Page) { page.Payments = page.Payments[:6] },
+		"repeated payment":   func(page *statement.Page) { page.Payments = append(page.Payments, page.Payments[6]) },
+		"changed reference":  func(page *statement.Page) { page.Payments[0].Reference[9] ^= 1 },
+		"outside period":     func(page *statement.Page) { page.Payments[0].Checkpoint = 1 },
+		"omitted proof":      func(page *statement.Page) { page.Payments[0].Proof = nil },
+		"omitted headers":    func(page *statement.Page) { page.Checkpoints = nil },
+		"uncertified header": func(page *statement.Page) { page.Checkpoints[0].Certificate = nil },
+		"changed time":       func(page *statement.Page) { page.Payments[0].Time = page.Payments[0].Time.Add(-time.Millisecond) },
+		"endless pages":      func(page *statement.Page) { page.Payments = nil },
 		"changed amount": func(page *statement.Page) {
 			page.Payments[6].Amount++
 			page.Payments[6].PaymentID = page.Payments[6].ComputeID(chain.Genesis.NetworkID)

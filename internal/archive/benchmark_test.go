@@ -52,6 +52,15 @@ func BenchmarkPeakLoad(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
+	b.Run("list page with proofs", func(b *testing.B) {
+		provenCount := 0
+		for b.Loop() {
+			page, err := archive.Archive.ListPayments(Query{Address: chain.State.GetKey(0), HasProofs: true, Limit: statement.MaxPageSize})
+			require.NoError(b, err)
+			provenCount += len(page.Checkpoints)
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(provenCount), "ns/checkpoint")
+	})
 	b.Run("list page", func(b *testing.B) {
 		for b.Loop() {
 			_, err := archive.Archive.ListPayments(Query{Address: chain.State.GetKey(0), Limit: statement.MaxPageSize})

@@ -19,12 +19,14 @@ import (
 // Query selects payments of one account.
 type Query struct {
 	Address payment.Address
-	// Period must lie within one covered range. A zero bound selects that end of the archive.
+	// Period must lie within one covered range. Its bounds default to checkpoint 1 and the latest covered one.
 	Period statement.Range
 	// Reference, if not nil, selects the payments with that reference.
 	Reference *payment.Reference
 	// HasVoids also selects the voids, which consume sequence numbers. They count toward Limit either way.
 	HasVoids bool
+	// HasProofs adds the proof of each entry. Such a page can end before Limit.
+	HasProofs bool
 	// Cursor is the NextCursor of the previous page, or empty.
 	Cursor string
 	// Limit is clamped to between 1 and statement.MaxPageSize.
@@ -59,10 +61,11 @@ func (a *Archive) ListPayments(query Query) (*statement.Page, error) {
 	if query.Reference != nil {
 		prefix = append(appendIndexPrefix(nil, tableReferences, account), query.Reference[:]...)
 	}
-	rowCount := 0
+	rowCount, prover := 0, pageProver{archive: a, page: page}
 	err = a.scanRows(slices.Concat(prefix, start), slices.Concat(prefix, end), func(key, value []byte) (_ bool, err error) {
 		position := key[len(prefix):]
-		if rowCount++; rowCount > min(max(query.Limit, 1), statement.MaxPageSize) {
+		number := binary.BigEndian.Uint64(position)
+		if rowCount++; rowCount > min(max(query.Limit, 1), statement.MaxPageSize) || !prover.hasCapacity(number) {
 			page.NextCursor = base64.RawURLEncoding.EncodeToString(position)
 			return false, nil
 		}
@@ -75,7 +78,10 @@ func (a *Archive) ListPayments(query Query) (*statement.Page, error) {
 		if err != nil || row.amount == 0 && !query.HasVoids {
 			return true, err
 		}
-		return true, a.appendEntry(page, current.keys, account, binary.BigEndian.Uint64(position), &row)
+		if err := a.appendEntry(page, current.keys, account, number, &row); err != nil || !query.HasProofs {
+			return true, err
+		}
+		return true, prover.proveLastEntry(binary.BigEndian.Uint32(position[8:]))
 	})
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -179,25 +178,6 @@ func TestFullDiskPausesArchivingAndKeepsQueries(t *testing.T) {
 	archive.archiveThrough(t, 9)
 	require.True(t, archive.GetHealth().NeedsRestart)
 	archive.requireComplete(t, 5)
-}
-
-func TestStatementThatClosesEarlyFails(t *testing.T) {
-	chain := newSmallChain(t, 60)
-	archive := openArchive(t, chain, vfs.NewMem(), "/archive")
-	archive.archiveThrough(t, 60)
-	getTime := func(number uint64) time.Time {
-		return time.UnixMilli(int64(chain.Checkpoints[number].Header.TimeMillis))
-	}
-	checkClosing := func(last uint64, to statement.Bound, now time.Time) error {
-		return archive.requireStatement(t, chain.State.GetKey(0), newRange(1, last)).CheckClosing(t.Context(), chain.Genesis, archive, to, now)
-	}
-	nextDay := getTime(60).Add(24 * time.Hour)
-	require.NoError(t, checkClosing(59, statement.Bound{}, getTime(60)))
-	require.NoError(t, checkClosing(59, statement.Bound{Time: nextDay}, getTime(60)), "a period that has not ended")
-	require.NoError(t, checkClosing(49, statement.Bound{Time: getTime(50)}, nextDay))
-	require.NoError(t, checkClosing(5, statement.Bound{Number: 5}, nextDay))
-	require.ErrorIs(t, checkClosing(59, statement.Bound{}, nextDay), statement.ErrNotCovered, "an archive that has stopped")
-	require.ErrorIs(t, checkClosing(5, statement.Bound{Time: getTime(50)}, nextDay), statement.ErrNotCovered, "an archive that names too early a checkpoint")
 }
 
 func TestVoidsAreListedOnlyOnRequest(t *testing.T) {

@@ -135,7 +135,7 @@ func (a *Archive) ProveBalance(address payment.Address, number uint64) (*stateme
 		return nil, err
 	}
 	header := manifest.GetHeader()
-	result := &statement.BalanceProof{Header: header.Encode(), Certificate: certificate}
+	result := &statement.BalanceProof{CertifiedHeader: statement.CertifiedHeader{Header: header.Encode(), Certificate: certificate}}
 	index, exists := current.keys.FindIndex(&address)
 	if !exists || index >= header.AccountCount {
 		return result, nil

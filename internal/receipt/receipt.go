@@ -41,18 +41,23 @@ func Verify(network payment.NetworkID, quorum int, keyring protocol.Keyring, id 
 	if header.Number != receipt.Epoch {
 		return nil, fmt.Errorf("header has number %d, but the receipt names epoch %d", header.Number, receipt.Epoch)
 	}
-	path := make([][32]byte, len(receipt.Path))
-	for level, node := range receipt.Path {
-		path[level] = node
-	}
-	root, isValid := merkle.ComputeRoot(merkle.HashLeaf(id[:]), int(receipt.LeafIndex), int(header.PaymentCount), path)
-	if !isValid || root != header.PaymentsRoot {
+	if !IsPathValid(header, id, receipt.LeafIndex, receipt.Path) {
 		return nil, errors.New("path does not lead from the payment to the payments root of the header")
 	}
 	if err := VerifyHeader(network, quorum, keyring, header, receipt.Certificate); err != nil {
 		return nil, err
 	}
 	return header, nil
+}
+
+// IsPathValid reports whether hashes lead from payment id at leafIndex to the payments root of header.
+func IsPathValid(header *ledger.Header, id payment.ID, leafIndex uint32, hashes []payment.Hash) bool {
+	path := make([][32]byte, len(hashes))
+	for level, node := range hashes {
+		path[level] = node
+	}
+	root, isValid := merkle.ComputeRoot(merkle.HashLeaf(id[:]), int(leafIndex), int(header.PaymentCount), path)
+	return isValid && root == header.PaymentsRoot
 }
 
 // VerifyHeader checks that encodedCertificate is certificate header.Number+1 and certifies header (R12).

@@ -26,9 +26,17 @@ const (
 
 // Source is an archive. Nothing that it returns is trusted.
 type Source interface {
-	// ListPayments returns the page that follows cursor, which is empty for the first page. It includes the voids.
+	// ListPayments returns the page that follows cursor, which is empty for the first page. It includes the voids and the proofs.
 	ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error)
 	ProveBalance(ctx context.Context, address payment.Address, number uint64) (*BalanceProof, error)
+}
+
+// PeriodSource is a Source that also maps times to checkpoints.
+type PeriodSource interface {
+	Source
+	GetCoverage(ctx context.Context) (*Coverage, error)
+	// FindCheckpoint returns the first covered checkpoint whose time is not before instant.
+	FindCheckpoint(ctx context.Context, instant time.Time) (uint64, error)
 }
 
 // ResponseError is a response with a status other than 200.
@@ -42,7 +50,7 @@ func (e *ResponseError) Error() string {
 	return fmt.Sprintf("GET %s: status %d, code %.64q: %.300q", e.URL, e.Problem.Status, e.Problem.Code, e.Problem.Detail)
 }
 
-// Client is the Source behind the HTTP API of a validator in archive mode.
+// Client is the PeriodSource behind the HTTP API of a validator in archive mode.
 type Client struct {
 	baseURL    string
 	httpClient *http.Client
@@ -59,22 +67,20 @@ func (c *Client) GetCoverage(ctx context.Context) (*Coverage, error) {
 	return fetchJSON[Coverage](ctx, c, "", nil)
 }
 
-// FindCheckpoint returns the first covered checkpoint whose time is not before instant.
-func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (number uint64, isFound bool, err error) {
+// FindCheckpoint implements PeriodSource.
+func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (uint64, error) {
 	found, err := fetchJSON[CheckpointNumber](ctx, c, "/checkpoints", url.Values{"time": {instant.UTC().Format(time.RFC3339Nano)}})
-	if failure, isResponse := errors.AsType[*ResponseError](err); isResponse && failure.Problem.Code == CodeNotCovered {
-		return 0, false, nil
-	} else if err != nil {
-		return 0, false, err
+	if err != nil {
+		return 0, err
 	}
-	return found.Number, true, nil
+	return found.Number, nil
 }
 
 // ListPayments implements Source.
 func (c *Client) ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error) {
 	return fetchJSON[Page](ctx, c, "/accounts/"+address.String()+"/payments", url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
-		"limit": {strconv.Itoa(MaxPageSize)}, "cursor": {cursor}, "voids": {"true"},
+		"limit": {strconv.Itoa(MaxPageSize)}, "cursor": {cursor}, "voids": {"true"}, "proofs": {"true"},
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
@@ -34,36 +33,39 @@ type Summary struct {
 	Credits      uint64          `json:"credits,string"`
 	Debits       uint64          `json:"debits,string"`
 	PaymentCount int             `json:"payment_count"`
+	// IsOpen is Period.IsOpen.
+	IsOpen bool `json:"open"`
 }
 
 func newVerificationError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrVerification, fmt.Errorf(format, arguments...))
 }
 
-// exporter holds the progress of one Export.
+// exporter holds the progress of one Export. Every entry is proven to be applied, and is distinct. So the sequence numbers
+// prove that no debit is missing, and then the balances prove that no credit is, because each has a positive amount.
 type exporter struct {
-	network *genesis.Genesis
+	headers headerVerifier
 	source  Source
 	summary Summary
 	// nextSequence is the sequence number that the next debit must have.
 	nextSequence uint64
-	// latest is the checkpoint of the last entry, and seenIDs holds the entries of that checkpoint.
-	latest  Balance
-	seenIDs map[payment.ID]bool
+	// lastCheckpoint and lastLeafIndex are the position of the last entry.
+	lastCheckpoint uint64
+	lastLeafIndex  uint32
 }
 
 // Export writes the statement of address for period to output as CSV. The output is valid only if the error is nil.
 func Export(ctx context.Context, network *genesis.Genesis, source Source, address payment.Address, period Range, output io.Writer) (*Summary, error) {
-	if period.FirstCheckpoint == 0 || period.FirstCheckpoint > period.LastCheckpoint {
-		return nil, fmt.Errorf("the period from checkpoint %d to %d is empty or starts before checkpoint 1", period.FirstCheckpoint, period.LastCheckpoint)
+	if period.FirstCheckpoint == 0 || period.FirstCheckpoint-1 > period.LastCheckpoint {
+		return nil, fmt.Errorf("the period from checkpoint %d to %d is reversed or starts before checkpoint 1", period.FirstCheckpoint, period.LastCheckpoint)
 	}
-	e := &exporter{network: network, source: source, summary: Summary{Address: address}, seenIDs: make(map[payment.ID]bool)}
+	e := &exporter{headers: newHeaderVerifier(network), source: source, summary: Summary{Address: address}}
 	if err := e.proveBalances(ctx, period); err != nil {
 		return nil, err
 	}
 	table := newTable(output, address)
 	table.writeBalance(rowOpening, &e.summary.Opening)
-	for cursor, isLast := "", false; !isLast; {
+	for cursor, isLast := "", period.FirstCheckpoint > period.LastCheckpoint; !isLast; {
 		page, err := source.ListPayments(ctx, address, period, cursor)
 		if err != nil {
 			return nil, err
@@ -71,13 +73,8 @@ func Export(ctx context.Context, network *genesis.Genesis, source Source, addres
 		if cursor, isLast = page.NextCursor, page.NextCursor == ""; !isLast && len(page.Payments) == 0 {
 			return nil, newVerificationError("a page without payments has a next cursor")
 		}
-		for index := range page.Payments {
-			if err := e.addEntry(&page.Payments[index]); err != nil {
-				return nil, err
-			}
-			if page.Payments[index].Amount > 0 { // A void only accounts for its sequence number.
-				table.writeEntry(&page.Payments[index])
-			}
+		if err := e.addPage(page, table); err != nil {
+			return nil, err
 		}
 	}
 	if err := e.checkTotals(); err != nil {
@@ -87,36 +84,15 @@ func Export(ctx context.Context, network *genesis.Genesis, source Source, addres
 	return &e.summary, table.flushRows()
 }
 
-// fetchSnapshot returns the archive's answer for snapshot number, with its header, which a quorum has certified (R12).
-func fetchSnapshot(ctx context.Context, network *genesis.Genesis, source Source, address payment.Address, number uint64) (*ledger.Header, []byte, error) {
-	answer, err := source.ProveBalance(ctx, address, number)
-	if err != nil {
-		return nil, nil, err
-	}
-	header, err := ledger.DecodeHeader(answer.Header)
-	if err != nil {
-		return nil, nil, newVerificationError("header of snapshot %d: %w", number, err)
-	}
-	if header.NetworkID != network.NetworkID || header.Number != number {
-		return nil, nil, newVerificationError("the header is of snapshot %d of network %s, expected snapshot %d of network %s",
-			header.Number, header.NetworkID, number, network.NetworkID)
-	}
-	verifier := keyring.New([32]byte{}, network.GetPublicKeys())
-	if err := receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, verifier, header, answer.Certificate); err != nil {
-		return nil, nil, newVerificationError("snapshot %d: %w", number, err)
-	}
-	return header, answer.Proof, nil
-}
-
 func newBalance(header *ledger.Header, account ledger.Account) Balance {
 	return Balance{
-		Checkpoint: header.Number, Time: time.UnixMilli(int64(header.TimeMillis)).UTC(), SnapshotRoot: header.ComputeRoot(),
+		Checkpoint: header.Number, Time: convertMillis(header.TimeMillis), SnapshotRoot: header.ComputeRoot(),
 		Account: payment.Account{Balance: account.Balance, NextSequence: account.NextSequence},
 	}
 }
 
 func (e *exporter) proveBalances(ctx context.Context, period Range) error {
-	closingHeader, proof, err := fetchSnapshot(ctx, e.network, e.source, e.summary.Address, period.LastCheckpoint)
+	closingHeader, proof, err := e.headers.fetchSnapshot(ctx, e.source, e.summary.Address, period.LastCheckpoint)
 	if err != nil {
 		return err
 	}
@@ -127,7 +103,7 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 	if err != nil {
 		return newVerificationError("closing balance: %w", err)
 	}
-	openingHeader, proof, err := fetchSnapshot(ctx, e.network, e.source, e.summary.Address, period.FirstCheckpoint-1)
+	openingHeader, proof, err := e.headers.fetchSnapshot(ctx, e.source, e.summary.Address, period.FirstCheckpoint-1)
 	if err != nil {
 		return err
 	}
@@ -139,25 +115,51 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 		}
 	}
 	e.summary.Opening, e.summary.Closing = newBalance(openingHeader, opening), newBalance(closingHeader, closing)
-	e.nextSequence, e.latest = opening.NextSequence, e.summary.Opening
+	e.nextSequence = opening.NextSequence
 	return nil
 }
 
-func (e *exporter) addEntry(entry *Entry) error {
-	summary := &e.summary
-	if entry.Checkpoint != e.latest.Checkpoint {
-		clear(e.seenIDs)
+func (e *exporter) addPage(page *Page, output *table) (err error) {
+	var header *ledger.Header
+	remainingHeaders := page.Checkpoints
+	for index := range page.Payments {
+		entry := &page.Payments[index]
+		if header == nil || header.Number != entry.Checkpoint {
+			if len(remainingHeaders) == 0 {
+				return newVerificationError("a page lacks the header of checkpoint %d; an archive of an earlier release sends none", entry.Checkpoint)
+			}
+			if header, err = e.headers.verifyHeader(remainingHeaders[0], entry.Checkpoint); err != nil {
+				return err
+			}
+			remainingHeaders = remainingHeaders[1:]
+		}
+		if err := e.addEntry(entry, header); err != nil {
+			return err
+		}
+		if entry.Amount > 0 { // A void only accounts for its sequence number.
+			output.writeEntry(entry)
+		}
 	}
+	return nil
+}
+
+// addEntry verifies entry against the certified header of its checkpoint, and adds it to the totals.
+func (e *exporter) addEntry(entry *Entry, header *ledger.Header) error {
+	summary := &e.summary
 	isDebit, isCredit := entry.Payer == summary.Address, entry.Payee == summary.Address
 	var problem string
 	switch {
-	case entry.PaymentID != entry.ComputeID(e.network.NetworkID):
+	case entry.PaymentID != entry.ComputeID(header.NetworkID):
 		problem = "its fields do not match its ID"
 	case !isDebit && !isCredit || entry.Amount == 0 && isDebit != isCredit:
 		problem = "it does not change the account"
-	case entry.Checkpoint <= summary.Opening.Checkpoint || entry.Checkpoint > summary.Closing.Checkpoint || entry.Time.After(summary.Closing.Time):
+	case entry.Checkpoint <= summary.Opening.Checkpoint || entry.Checkpoint > summary.Closing.Checkpoint:
 		problem = "it is outside the period"
-	case entry.Checkpoint < e.latest.Checkpoint || entry.Time.Before(e.latest.Time) || e.seenIDs[entry.PaymentID]:
+	case entry.Proof == nil || !receipt.IsPathValid(header, entry.PaymentID, entry.Proof.LeafIndex, entry.Proof.Path):
+		problem = "it has no valid Merkle path to the payments root of that checkpoint"
+	case !entry.Time.Equal(convertMillis(header.TimeMillis)):
+		problem = "its time is not that of the checkpoint"
+	case entry.Checkpoint < e.lastCheckpoint || entry.Checkpoint == e.lastCheckpoint && entry.Proof.LeafIndex <= e.lastLeafIndex:
 		problem = "it is repeated or out of order"
 	case isDebit && entry.Sequence != e.nextSequence:
 		problem = fmt.Sprintf("its sequence number is %d, expected %d", entry.Sequence, e.nextSequence)
@@ -176,7 +178,7 @@ func (e *exporter) addEntry(entry *Entry) error {
 	if creditCarry+debitCarry > 0 {
 		return fmt.Errorf("the credits or debits up to checkpoint %d exceed 64 bits; export a shorter period", entry.Checkpoint)
 	}
-	e.latest.Checkpoint, e.latest.Time, e.seenIDs[entry.PaymentID] = entry.Checkpoint, entry.Time, true
+	e.lastCheckpoint, e.lastLeafIndex = entry.Checkpoint, entry.Proof.LeafIndex
 	if entry.Amount > 0 {
 		summary.PaymentCount++
 	}

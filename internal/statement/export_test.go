@@ -5,20 +5,30 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/merkle"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
 
 func TestVoidAccountsForItsSequenceNumberOnly(t *testing.T) {
 	account, shop := payment.Address{1}, payment.Address{2}
 	verify := func(entries ...Entry) (*Summary, error) {
-		e := &exporter{network: &genesis.Genesis{}, seenIDs: map[payment.ID]bool{}, summary: Summary{
+		e := &exporter{summary: Summary{
 			Address: account, Opening: Balance{Account: payment.Account{Balance: 9}},
 			Closing: Balance{Checkpoint: 1, Account: payment.Account{Balance: 4, NextSequence: 2}},
 		}}
-		for _, entry := range entries {
-			entry.Checkpoint, entry.PaymentID = 1, entry.ComputeID(e.network.NetworkID)
-			if err := e.addEntry(&entry); err != nil {
+		var leaves [][32]byte
+		for index := range entries {
+			entries[index].PaymentID = entries[index].ComputeID(payment.NetworkID{})
+			leaves = append(leaves, merkle.HashLeaf(entries[index].PaymentID[:]))
+		}
+		tree := merkle.Build(leaves)
+		header := &ledger.Header{Number: 1, PaymentCount: uint32(len(entries)), PaymentsRoot: tree.GetRoot()}
+		for index, entry := range entries {
+			proof := receipt.Build(entry.PaymentID, header, nil, index, tree.GetPath(index))
+			entry.Checkpoint, entry.Time, entry.Proof = 1, convertMillis(0), &EntryProof{LeafIndex: proof.LeafIndex, Path: proof.Path}
+			if err := e.addEntry(&entry, header); err != nil {
 				return nil, err
 			}
 		}

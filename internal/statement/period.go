@@ -1,7 +1,6 @@
 package statement
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,10 +9,15 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/payment"
 )
 
-// maxClosingAge is how long before the end of its period a statement can close without a proof that nothing follows.
-const maxClosingAge = time.Minute
+const (
+	// closingTimeout is how long after the end of a period an export waits for the checkpoint that proves that end.
+	closingTimeout      = time.Minute
+	closingPollInterval = 500 * time.Millisecond
+)
 
 // Bound is one end of a period: a checkpoint number, a time, or neither.
 type Bound struct {
@@ -35,74 +39,160 @@ func ParseBound(text string, isEnd bool) (Bound, error) {
 		if isEnd {
 			date = date.AddDate(0, 0, 1)
 		}
-		return Bound{Time: date}, nil
+		return newTimeBound(date), nil
 	}
 	instant, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		return Bound{}, fmt.Errorf("%q is not a checkpoint number from 1 on, a date such as 2027-01-31, or an RFC 3339 time", text)
 	}
-	return Bound{Time: instant}, nil
+	return newTimeBound(instant), nil
 }
 
-// ResolvePeriod returns the checkpoints between two bounds. An open start is that of the archive.
-// An open end, or an end time that the archive has not reached, selects its latest checkpoint; see CheckClosing.
-func (c *Client) ResolvePeriod(ctx context.Context, from, to Bound) (Range, error) {
-	period := Range{FirstCheckpoint: from.Number, LastCheckpoint: to.Number}
-	if !from.Time.IsZero() {
-		first, isFound, err := c.FindCheckpoint(ctx, from.Time)
-		if !isFound {
-			return Range{}, cmp.Or(err, fmt.Errorf("%w: none is at or after %s", ErrNotCovered, from.Time.Format(time.RFC3339)))
-		}
-		period.FirstCheckpoint = first
+// newTimeBound clamps instant to the Unix epoch, which no checkpoint precedes, so that it is not the zero time.
+func newTimeBound(instant time.Time) Bound {
+	if instant.Unix() < 0 {
+		instant = time.Unix(0, 0)
 	}
-	if !to.Time.IsZero() {
-		last, err := c.findLastCheckpoint(ctx, to.Time)
-		if err != nil {
-			return Range{}, err
-		}
-		period.LastCheckpoint = last
+	return Bound{Time: instant}
+}
+
+// Period is the checkpoints of a statement. If it has none, LastCheckpoint is FirstCheckpoint-1.
+type Period struct {
+	Range
+	// IsOpen means that the period has not ended, so LastCheckpoint is the latest certified checkpoint.
+	IsOpen bool
+}
+
+// periodResolver holds the state of one ResolvePeriod.
+type periodResolver struct {
+	headers  headerVerifier
+	source   PeriodSource
+	address  payment.Address
+	coverage *Coverage
+}
+
+func formatInstant(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
+
+// ResolvePeriod returns the checkpoints between two bounds, and verifies each time against a certified header. The default start
+// is checkpoint 1. It waits for a checkpoint at or after the end, or at or after now if the period has not ended.
+func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodSource, address payment.Address, from, to Bound) (Period, error) {
+	if to.Number != 0 && from.Number > to.Number || !to.Time.IsZero() && from.Time.After(to.Time) {
+		return Period{}, fmt.Errorf("%w: the period starts after its end", ErrNotCovered)
 	}
-	coverage, err := c.GetCoverage(ctx)
+	if genesisTime := convertMillis(network.TimeMillis); !to.Time.IsZero() && !to.Time.After(genesisTime) {
+		return Period{}, fmt.Errorf("%w: the period ends before the genesis, which is of %s", ErrNotCovered, formatInstant(genesisTime))
+	}
+	resolver := &periodResolver{headers: newHeaderVerifier(network), source: source, address: address}
+	period := Period{Range: Range{FirstCheckpoint: max(from.Number, 1), LastCheckpoint: to.Number}}
+	var err error
+	if to.Number == 0 {
+		period.LastCheckpoint, period.IsOpen, err = resolver.findLastCheckpoint(ctx, to.Time)
+	} else {
+		resolver.coverage, err = source.GetCoverage(ctx)
+	}
+	if err == nil && !from.Time.IsZero() {
+		period.FirstCheckpoint, err = resolver.findFirstCheckpoint(ctx, from.Time)
+	}
+	if err == nil {
+		err = resolver.coverage.checkRange(period.Range)
+	}
 	if err != nil {
-		return Range{}, err
+		return Period{}, err
 	}
-	return coverage.ResolvePeriod(period)
+	return period, nil
 }
 
-// findLastCheckpoint returns the checkpoint before the first one at or after end, or else the latest covered one.
-func (c *Client) findLastCheckpoint(ctx context.Context, end time.Time) (uint64, error) {
-	coverage, err := c.GetCoverage(ctx) // first, because the archive can reach end between the two requests
+// findFirstCheckpoint returns the first checkpoint at or after instant. Its header also has the time of the previous one.
+func (r *periodResolver) findFirstCheckpoint(ctx context.Context, instant time.Time) (uint64, error) {
+	number, err := r.source.FindCheckpoint(ctx, instant)
 	if err != nil {
 		return 0, err
 	}
-	next, isFound, err := c.FindCheckpoint(ctx, end)
-	switch {
-	case err != nil:
+	header, _, err := r.headers.fetchSnapshot(ctx, r.source, r.address, number)
+	if err != nil {
 		return 0, err
-	case isFound && next > 1:
-		return next - 1, nil
-	case !isFound && len(coverage.Ranges) > 0:
-		return coverage.Ranges[len(coverage.Ranges)-1].LastCheckpoint, nil
 	}
-	return 0, fmt.Errorf("%w: none is before %s; %s", ErrNotCovered, end.Format(time.RFC3339), coverage)
+	checkpointTime, previousTime := convertMillis(header.TimeMillis), convertMillis(header.PreviousTimeMillis)
+	isLate := number > 1 && !previousTime.Before(instant)
+	if isLate && slices.ContainsFunc(r.coverage.Ranges, func(covered Range) bool { return covered.FirstCheckpoint == number }) {
+		return 0, fmt.Errorf("%w: %s is in a gap; %s", ErrNotCovered, formatInstant(instant), r.coverage)
+	}
+	if isLate || number == 0 || checkpointTime.Before(instant) {
+		return 0, newVerificationError("checkpoint %d is not the first at or after %s: its time is %s, and that of the previous one is %s",
+			number, formatInstant(instant), formatInstant(checkpointTime), formatInstant(previousTime))
+	}
+	return number, nil
+}
+
+// findLastCheckpoint returns the last checkpoint before end, or the latest one if end is zero or in the future.
+func (r *periodResolver) findLastCheckpoint(ctx context.Context, end time.Time) (number uint64, isOpen bool, err error) {
+	minTime := time.Now()
+	if !end.IsZero() && end.Before(minTime) {
+		minTime = end
+	}
+	latest, err := r.waitForCheckpoint(ctx, minTime)
+	if err != nil {
+		return 0, false, err
+	}
+	if end.IsZero() || convertMillis(latest.TimeMillis).Before(end) {
+		return latest.Number, true, nil
+	}
+	next, err := r.findFirstCheckpoint(ctx, end)
+	return next - 1, false, err
+}
+
+// waitForCheckpoint returns the header of the latest covered checkpoint, once its time is not before minTime.
+func (r *periodResolver) waitForCheckpoint(ctx context.Context, minTime time.Time) (latest *ledger.Header, err error) {
+	for {
+		if r.coverage, err = r.source.GetCoverage(ctx); err != nil {
+			return nil, err
+		}
+		progress := r.coverage.String()
+		if count := len(r.coverage.Ranges); count > 0 {
+			if latest, _, err = r.headers.fetchSnapshot(ctx, r.source, r.address, r.coverage.Ranges[count-1].LastCheckpoint); err != nil {
+				return nil, err
+			}
+			if !convertMillis(latest.TimeMillis).Before(minTime) {
+				return latest, nil
+			}
+			progress = fmt.Sprintf("it ends with checkpoint %d of %s", latest.Number, formatInstant(convertMillis(latest.TimeMillis)))
+		}
+		if time.Since(minTime) >= closingTimeout {
+			return nil, fmt.Errorf("%w: the statement must reach %s, but %s; try later, use another archive, check this device's clock, or end the period at a checkpoint",
+				ErrNotCovered, formatInstant(minTime), progress)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(closingPollInterval):
+		}
+	}
 }
 
 // ErrNotCovered reports checkpoints that are not within one covered range.
 var ErrNotCovered = errors.New("the archive does not cover the requested checkpoints")
 
-// ResolvePeriod replaces a zero bound of period with that end of the archive.
+// ResolvePeriod replaces a zero start of period with checkpoint 1, and a zero end with the latest covered checkpoint.
 // It returns ErrNotCovered unless the result is within one range, so no gap shortens a period.
 func (c Coverage) ResolvePeriod(period Range) (Range, error) {
-	if len(c.Ranges) > 0 {
-		period.FirstCheckpoint = cmp.Or(period.FirstCheckpoint, c.Ranges[0].FirstCheckpoint)
-		period.LastCheckpoint = cmp.Or(period.LastCheckpoint, c.Ranges[len(c.Ranges)-1].LastCheckpoint)
+	period.FirstCheckpoint = max(period.FirstCheckpoint, 1)
+	if period.LastCheckpoint == 0 {
+		period.LastCheckpoint = period.FirstCheckpoint
+		for _, known := range slices.Concat(c.Ranges, c.Gaps) {
+			period.LastCheckpoint = max(period.LastCheckpoint, known.LastCheckpoint)
+		}
 	}
+	return period, c.checkRange(period)
+}
+
+// checkRange accepts an empty period whose only snapshot is covered.
+func (c Coverage) checkRange(period Range) error {
 	if slices.ContainsFunc(c.Ranges, func(covered Range) bool {
-		return covered.FirstCheckpoint <= period.FirstCheckpoint && period.FirstCheckpoint <= period.LastCheckpoint && period.LastCheckpoint <= covered.LastCheckpoint
+		return covered.FirstCheckpoint <= period.FirstCheckpoint && period.FirstCheckpoint-1 <= period.LastCheckpoint && period.LastCheckpoint <= covered.LastCheckpoint
 	}) {
-		return period, nil
+		return nil
 	}
-	return Range{}, fmt.Errorf("%w: from=%d to=%d; %s", ErrNotCovered, period.FirstCheckpoint, period.LastCheckpoint, c)
+	return fmt.Errorf("%w: from=%d to=%d; %s", ErrNotCovered, period.FirstCheckpoint, period.LastCheckpoint, c)
 }
 
 // String lists the ranges.
@@ -115,37 +205,4 @@ func (c Coverage) String() string {
 		text += fmt.Sprintf(" [%d, %d]", covered.FirstCheckpoint, covered.LastCheckpoint)
 	}
 	return text
-}
-
-// CheckBounds checks the certified times against the requested ones, so that a period which starts
-// before the archive does is not silently shortened.
-func (s *Summary) CheckBounds(from, to Bound) error {
-	if !from.Time.IsZero() && s.Opening.Checkpoint > 0 && !s.Opening.Time.Before(from.Time) {
-		return fmt.Errorf("%w: the period starts at %s, but the archive's opening balance is of %s",
-			ErrNotCovered, from.Time.Format(time.RFC3339), s.Opening.Time.Format(time.RFC3339))
-	}
-	if !to.Time.IsZero() && !s.Closing.Time.Before(to.Time) {
-		return newVerificationError("the period ends at %s, but the closing balance is of %s", to.Time.Format(time.RFC3339), s.Closing.Time.Format(time.RFC3339))
-	}
-	return nil
-}
-
-// CheckClosing fails if the statement closes well before the end of the period, or before now if that is
-// earlier, as it does at an archive that has stopped or that lies. The next checkpoint can prove that the network had paused.
-func (s *Summary) CheckClosing(ctx context.Context, network *genesis.Genesis, source Source, to Bound, now time.Time) error {
-	end := now
-	if !to.Time.IsZero() && to.Time.Before(now) {
-		end = to.Time
-	}
-	if to.Number != 0 || end.Sub(s.Closing.Time) <= maxClosingAge {
-		return nil
-	}
-	next, _, err := fetchSnapshot(ctx, network, source, s.Address, s.Closing.Checkpoint+1)
-	if err == nil && !time.UnixMilli(int64(next.TimeMillis)).Before(end) {
-		return nil
-	} else if errors.Is(err, ErrVerification) {
-		return err
-	}
-	return fmt.Errorf("%w: the period ends at %s by this device's clock, but the archive's answer ends with checkpoint %d of %s; use another archive, or end the period there",
-		ErrNotCovered, end.UTC().Format(time.RFC3339), s.Closing.Checkpoint, s.Closing.Time.Format(time.RFC3339))
 }

@@ -1,5 +1,5 @@
 // Package statement defines the JSON bodies of the archive API, and exports an account statement
-// whose opening and closing balances it verifies against the genesis.
+// whose period, balances and rows it verifies against the genesis.
 package statement
 
 import (
@@ -38,6 +38,19 @@ type Entry struct {
 	Amount           uint64            `json:"amount,string" doc:"Minor units; 0 for a void"`
 	ExpiresAtSeconds uint64            `json:"expires_at_seconds,string" doc:"Unix seconds"`
 	Reference        payment.Reference `json:"reference"`
+	Proof            *EntryProof       `json:"proof,omitempty" doc:"Only with proofs=true"`
+}
+
+// EntryProof leads from a payment ID to the payments root of its checkpoint's header, as a receipt does.
+type EntryProof struct {
+	LeafIndex uint32         `json:"leaf_index"`
+	Path      []payment.Hash `json:"path,omitempty"`
+}
+
+// CertifiedHeader is a snapshot's header with its proof.
+type CertifiedHeader struct {
+	Header      []byte `json:"header" doc:"Encoded header of the snapshot"`
+	Certificate []byte `json:"certificate" doc:"Encoded certificate of the next checkpoint, which certifies the header"`
 }
 
 // ComputeID returns the payment ID that the signed fields of the entry imply.
@@ -51,16 +64,16 @@ func (e *Entry) ComputeID(network payment.NetworkID) payment.ID {
 // Page is the body of GET /v1/archive/accounts/{address}/payments.
 type Page struct {
 	Range
-	Payments   []Entry `json:"payments" doc:"By checkpoint, then in the order in which the checkpoint applied them"`
-	NextCursor string  `json:"next_cursor,omitempty" doc:"Absent on the last page"`
+	Payments    []Entry           `json:"payments" doc:"By checkpoint, then in the order in which the checkpoint applied them"`
+	Checkpoints []CertifiedHeader `json:"checkpoints,omitempty" doc:"Only with proofs=true: one for each checkpoint of payments, in the same order"`
+	NextCursor  string            `json:"next_cursor,omitempty" doc:"Absent on the last page"`
 }
 
 // BalanceProof is the body of GET /v1/archive/accounts/{address}/balances/{number}.
 type BalanceProof struct {
 	payment.Account
-	Header      []byte `json:"header" doc:"Encoded header of the snapshot"`
-	Certificate []byte `json:"certificate" doc:"Encoded certificate of the next checkpoint, which certifies the header"`
-	Proof       []byte `json:"proof,omitempty" doc:"Merkle proof of the account; absent if the account does not exist in the snapshot"`
+	CertifiedHeader
+	Proof []byte `json:"proof,omitempty" doc:"Merkle proof of the account; absent if the account does not exist in the snapshot"`
 }
 
 // CheckpointNumber is the body of GET /v1/archive/checkpoints.
