@@ -134,3 +134,22 @@ func TestFencedLongReservationIsReplaced(t *testing.T) {
 	n.startRange(1, n.genesis.Parameters.Quorum)
 	n.requireResumption(len(n.disks))
 }
+
+func TestOnlyADiskThatHasPassedAcksALongReservation(t *testing.T) {
+	for _, isStale := range []bool{false, true} {
+		n := startLongTestNetwork(t, 3)
+		n.replicas[0], n.disks[0].isStale = nil, isStale
+		n.runCheckpointCount(1, 4)
+		machine := n.startValidator(0)
+		n.isLost = func(next delivery) bool {
+			require.False(t, next.from == 0 && wire.Kind(next.payload[0]) == wire.KindReservationAck)
+			return false
+		}
+		sent := reservation{lastEpoch: machine.header.Number + machine.countLongEpochs()}
+		for range 2 { // before and after the open test is saved
+			machine.HandleMessage(n.now, 6, sent.appendTo(wire.NewMessage(wire.KindReservation)))
+			n.runFor(time.Second)
+		}
+		require.Equal(t, !isStale, machine.restart.reservations.logged[6] == sent, "a stale disk has no fence, so it logs nothing")
+	}
+}

@@ -66,6 +66,18 @@ func TestRestoreOfTheWriteAheadLogIsStale(t *testing.T) {
 	}
 }
 
+func TestRestoreOfTheLogIsStaleWithoutALaterVote(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes("cp -Rp data backup"), false)
+	store, recovery := storagetest.OpenStore(t, d.options)
+	require.NoError(t, d.chain.StoreNext(t, store, recovery.State))
+	require.NoError(t, store.DropRecordsThrough(store.GetStoredNumber()))
+	d.stopStore(store, true)
+	d.runShell("cp -R backup/log backup/history data")
+	d.requireStale(true)
+}
+
 func TestCrashedDirectoryIsNotStale(t *testing.T) {
 	t.Parallel()
 	d := newRealDirectory(t)

@@ -175,7 +175,7 @@ func (s *Store) DropRecordsThrough(epoch uint64) error {
 			return fmt.Errorf("drop the records through epoch %d: the newest stored checkpoint is %d", epoch, stored)
 		}
 		s.wal.DropThrough(epoch)
-		return nil
+		return s.wal.SetStoredCheckpoint(s.storedNumber.Load())
 	})
 }
 

@@ -47,7 +47,7 @@ func init() {
 		{"R13 a long reservation needs one ack less", "replica/long_reservation.go", "", "Parameters.Quorum {", "Parameters.Quorum-1 {"},
 		{"R13 the ack of an earlier start counts", "replica/long_reservation.go", "", " || state.saved.isLaterThan(&acked)", ""},
 		{"R13 a long reservation is acked before it is saved", "replica/long_reservation.go", "", "case !file.isWritePending() && ", "case "},
-		{"R13 a stale disk acks a long reservation", "replica/long_reservation.go", "", "if r.restart.isStale || received", "if received"},
+		{"R13 a stale disk logs a long reservation", "replica/long_reservation.go", "", "if r.restart.isStale || received", "if received"},
 		{"R13 a crash loses no ack", "replica/restart_stale.go", "", "\tr.claimLostAcks()\n", ""},
 		{"R13 the claim of lost acks is not saved", "replica/reservation_file.go", "", "testAndBounds), state.lostEpoch)", "testAndBounds), 0)"},
 		{"R13 a stale disk makes a long reservation", "replica/long_reservation.go", "", "if !r.restart.isStale && (", "if ("},
@@ -98,5 +98,8 @@ func init() {
 		{"R13 a stale disk acks a reservation", "replica/reservation.go", "", "if r.canAck() {", "if true {"},
 		{"R13 an ack counts for an earlier reservation", "replica/reservation.go", "", "\tstate.ackedEpochs[from] = lastEpoch\n", "if state.ackedEpochs[from] = lastEpoch; from != r.config.Self && state.ackCounts[lastEpoch-1] > 0 {\nlastEpoch--\n}\n"},
 		{"R4 the synced end is not durable", "storage/segment/segment.go", "", "return f.syncData()", "return nil"},
+		{"R13 an open test acks a saved long reservation", "replica/long_reservation.go", "", " && r.canAck():", ":"},
+		{"R13 an open test acks a long reservation after its save", "replica/long_reservation.go", "", "if !r.canAck() {", "if false {"},
+		{"R13 a follower's log can be restored", "storage/store.go", "", "return s.wal.SetStoredCheckpoint(s.storedNumber.Load())", "return nil"},
 	}...)
 }

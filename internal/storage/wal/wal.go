@@ -100,8 +100,17 @@ func (l *Log) GetReservationsGeneration() (generation uint64) {
 
 // SetReservationsGeneration records that the reservations file of that generation is durable.
 func (l *Log) SetReservationsGeneration(generation uint64) error {
+	return l.writeLabel(labelReservationsGeneration, generation)
+}
+
+// SetStoredCheckpoint records the newest durable checkpoint as Sync does, but without an fsync.
+func (l *Log) SetStoredCheckpoint(number uint64) error {
+	return l.writeLabel(labelStoredCheckpoint, number)
+}
+
+func (l *Log) writeLabel(index int, value uint64) error {
 	labels := l.current.file.GetLabels()
-	labels[labelReservationsGeneration] = generation
+	labels[index] = value
 	return l.current.file.WriteLabels(labels)
 }
 
