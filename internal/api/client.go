@@ -10,11 +10,8 @@ import (
 	"strings"
 )
 
-// clientTableSize is the size of the per-client tables. Clients whose addresses hash alike share their request limits.
-const clientTableSize = 1024
-
-// clientIndex is an index into the per-client tables.
-type clientIndex int
+// clientIndex is the key of the per-client tables: a seeded hash of the client's prefix.
+type clientIndex uint64
 
 type clientIndexKey struct{}
 
@@ -35,7 +32,7 @@ func getClientPrefix(address netip.Addr) netip.Prefix {
 }
 
 func hashAddress(address netip.Addr) clientIndex {
-	return clientIndex(maphash.Comparable(clientSeed, getClientPrefix(address)) % clientTableSize)
+	return clientIndex(maphash.Comparable(clientSeed, getClientPrefix(address)))
 }
 
 func hashClient(address net.Addr) clientIndex { return hashAddress(getIPAddress(address)) }

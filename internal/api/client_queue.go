@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,38 +18,49 @@ const (
 // clientQueue admits expensive work round-robin: only one request of each client competes for the permits.
 type clientQueue struct {
 	permits *semaphore.Weighted
-	clients [clientTableSize]struct {
-		permit      *semaphore.Weighted
-		queuedCount atomic.Int32
-	}
+
+	mutex   sync.Mutex
+	clients map[clientIndex]*queuedClient
+}
+
+type queuedClient struct {
+	permit       *semaphore.Weighted
+	requestCount int
 }
 
 func newClientQueue(permitCount int64) *clientQueue {
-	queue := &clientQueue{permits: semaphore.NewWeighted(permitCount)}
-	for index := range queue.clients {
-		queue.clients[index].permit = semaphore.NewWeighted(1)
+	return &clientQueue{permits: semaphore.NewWeighted(permitCount), clients: map[clientIndex]*queuedClient{}}
+}
+
+func (q *clientQueue) addRequestCount(client clientIndex, delta int) (permit *semaphore.Weighted, requestCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queued := q.clients[client]
+	if queued == nil {
+		queued = &queuedClient{permit: semaphore.NewWeighted(1)}
+		q.clients[client] = queued
 	}
-	return queue
+	if queued.requestCount += delta; queued.requestCount == 0 {
+		delete(q.clients, client)
+	}
+	return queued.permit, queued.requestCount
 }
 
 // acquirePermit waits for a permit, unless the client's queue is full, ctx ends or queueTimeout passes.
 func (q *clientQueue) acquirePermit(ctx context.Context) (release func(), isAcquired bool) {
-	client := &q.clients[getClient(ctx)]
-	defer client.queuedCount.Add(-1)
-	if client.queuedCount.Add(1) > maxQueuedPerClient {
-		return nil, false
-	}
+	client := getClient(ctx)
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	if client.permit.Acquire(ctx, 1) != nil {
-		return nil, false
+	if clientPermit, requestCount := q.addRequestCount(client, 1); requestCount <= maxQueuedPerClient && clientPermit.Acquire(ctx, 1) == nil {
+		if q.permits.Acquire(ctx, 1) == nil {
+			return func() {
+				q.permits.Release(1)
+				clientPermit.Release(1)
+				q.addRequestCount(client, -1)
+			}, true
+		}
+		clientPermit.Release(1)
 	}
-	if q.permits.Acquire(ctx, 1) != nil {
-		client.permit.Release(1)
-		return nil, false
-	}
-	return func() {
-		q.permits.Release(1)
-		client.permit.Release(1)
-	}, true
+	q.addRequestCount(client, -1)
+	return nil, false
 }

@@ -45,7 +45,7 @@ func TestFloodingClientsLeaveRoomForAnother(t *testing.T) {
 		limited, admittedCount := newQuota(limit, limit, 50), 0
 		for step := range 100_000 {
 			client := clientIndex(step % floodingCount)
-			if limited.waiting.acquireSlot(client); limited.admitRequest(client) {
+			if limited.waiting.acquireSlot(client, func() {}); limited.admitRequest(client) {
 				admittedCount++
 			}
 			if time.Sleep(100 * time.Microsecond); step%500 == 0 {
@@ -54,7 +54,7 @@ func TestFloodingClientsLeaveRoomForAnother(t *testing.T) {
 		}
 		require.InDelta(t, 11*limit*0.9, admittedCount, 300, "admitted in 10 s and one burst")
 		for range limit / (floodingCount + 1) / 2 {
-			require.True(t, limited.waiting.acquireSlot(floodingCount))
+			require.NotNil(t, limited.waiting.acquireSlot(floodingCount, func() {}))
 		}
 	})
 }
@@ -112,10 +112,12 @@ func TestIdleConnectionsDoNotLockTheAPI(t *testing.T) {
 
 func TestOpenScrapesOfOneClientLeaveRoomForAnother(t *testing.T) {
 	f := newFixture(nil)
-	for f.scrapeQuota.waiting.acquireSlot(1) {
+	for range maxOpenScrapes {
+		f.scrapeQuota.waiting.acquireSlot(1, func() {})
 	}
 	require.Equal(t, http.StatusOK, f.sendRequest("GET", "/metrics", nil).Code)
-	for f.scrapeQuota.waiting.acquireSlot(0) {
+	for range maxOpenScrapes {
+		f.scrapeQuota.waiting.acquireSlot(0, func() {})
 	}
 	expectProblem(t, f.sendRequest("GET", "/metrics", nil), 429, "too_many_waiting")
 }

@@ -40,6 +40,9 @@ type bufferedConnection struct {
 	reader *bufio.Reader // reads input
 	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response.
 	isHTTP2 atomic.Bool
+	// requestCount counts the running handlers.
+	requestCount atomic.Int64
+	headers      headerMemory
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
 	// queuedCount counts the responses that wait in queuedWriter. dequeued signals that it is maxQueuedResponses.
@@ -98,6 +101,9 @@ func (c *bufferedConnection) Read(buffer []byte) (int, error) {
 		for c.queuedCount.Load() > maxQueuedResponses {
 			<-c.dequeued // If the client does not read, writeOutput fails, which ends every response.
 		}
+		c.mutex.Lock()
+		c.waitForOutputRoom() // The server would queue the answers to 10,000 control frames.
+		c.mutex.Unlock()
 	}
 	return c.reader.Read(buffer)
 }
@@ -127,9 +133,7 @@ func (c *bufferedConnection) Write(data []byte) (int, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
-		c.flushed.Wait()
-	}
+	c.waitForOutputRoom()
 	if c.writeError != nil {
 		return 0, c.writeError
 	}
@@ -142,6 +146,13 @@ func (c *bufferedConnection) Write(data []byte) (int, error) {
 		go c.flushOutput()
 	}
 	return len(data), nil
+}
+
+// waitForOutputRoom requires the mutex.
+func (c *bufferedConnection) waitForOutputRoom() {
+	for c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
+		c.flushed.Wait()
+	}
 }
 
 func (c *bufferedConnection) flushOutput() {

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 )
 
+// maxScannedConnections bounds the search for an idle connection among clients with equal counts.
+const maxScannedConnections = 1024
+
 // connectionTable bounds the open connections. When it is full, a new connection displaces an idle one of the
 // client that has the most, so no set of clients can lock another out. Trusted proxies have no share, and go last.
 type connectionTable struct {
@@ -19,7 +22,7 @@ type connectionTable struct {
 	totalCount   int
 	arrivalCount uint64
 	clients      map[netip.Prefix]*connectedClient
-	ranking      clientHeap
+	ranking      clientHeap[*connectedClient]
 }
 
 type connectedClient struct {
@@ -27,15 +30,16 @@ type connectedClient struct {
 	isProxy       bool
 	connections   list.List // of *connectionEntry; the front is the next to be considered for eviction
 	heapIndex     int
-	arrivalNumber uint64 // of its first connection
+	arrivalNumber uint64 // of its first connection, or of when it was last passed over for eviction
 }
 
 type connectionEntry struct {
 	socket io.Closer
 	// hasInput is set by each read, and cleared when the entry is passed over for eviction.
-	hasInput atomic.Bool
-	client   *connectedClient // nil once the entry is removed
-	element  *list.Element
+	hasInput     atomic.Bool
+	requestCount *atomic.Int64    // of the running handlers; can be nil
+	client       *connectedClient // nil once the entry is removed
+	element      *list.Element
 }
 
 func newConnectionTable(maxTotal, clientSharePercent int) *connectionTable {
@@ -50,7 +54,7 @@ func (t *connectionTable) addConnection(socket io.Closer, prefix netip.Prefix, i
 		return nil, nil
 	}
 	if t.totalCount == t.maxTotal {
-		idle := t.ranking[0].selectIdleConnection()
+		idle := t.selectEvictedConnection()
 		t.removeEntry(idle)
 		evicted = idle.socket
 	}
@@ -68,14 +72,33 @@ func (t *connectionTable) addConnection(socket io.Closer, prefix netip.Prefix, i
 	return added, evicted
 }
 
-// selectIdleConnection is the second-chance algorithm.
+func (e *connectionEntry) isBusy() bool { return e.requestCount != nil && e.requestCount.Load() > 0 }
+
+// selectEvictedConnection returns a busy connection only if it finds no idle one among the clients that have the most.
+func (t *connectionTable) selectEvictedConnection() *connectionEntry {
+	first := t.ranking[0]
+	for scannedCount := 0; ; {
+		client := t.ranking[0]
+		entry := client.selectIdleConnection()
+		if scannedCount += client.connections.Len(); !entry.isBusy() || scannedCount >= maxScannedConnections {
+			return entry
+		}
+		t.arrivalCount++
+		client.arrivalNumber = t.arrivalCount
+		if heap.Fix(&t.ranking, 0); t.ranking[0] == first {
+			return entry
+		}
+	}
+}
+
+// selectIdleConnection is the second-chance algorithm. It returns a busy connection only if all are.
 func (c *connectedClient) selectIdleConnection() *connectionEntry {
-	for range c.connections.Len() {
-		if oldest := c.connections.Front(); oldest.Value.(*connectionEntry).hasInput.Swap(false) {
-			c.connections.MoveToBack(oldest)
-		} else {
+	for range 2 * c.connections.Len() {
+		oldest := c.connections.Front()
+		if entry := oldest.Value.(*connectionEntry); !entry.isBusy() && !entry.hasInput.Swap(false) {
 			break
 		}
+		c.connections.MoveToBack(oldest)
 	}
 	return c.connections.Front().Value.(*connectionEntry)
 }
@@ -101,31 +124,11 @@ func (t *connectionTable) removeEntry(entry *connectionEntry) {
 	delete(t.clients, client.prefix)
 }
 
-// clientHeap implements heap.Interface. Its root is the client that loses the next connection.
-type clientHeap []*connectedClient
-
-func (h clientHeap) Len() int { return len(h) }
-
-func (h clientHeap) Less(first, second int) bool {
-	if h[first].isProxy != h[second].isProxy {
-		return h[second].isProxy
+func (c *connectedClient) isRankedBefore(other *connectedClient) bool {
+	if c.isProxy != other.isProxy {
+		return other.isProxy
 	}
-	return cmp.Or(cmp.Compare(h[second].connections.Len(), h[first].connections.Len()), cmp.Compare(h[first].arrivalNumber, h[second].arrivalNumber)) < 0
+	return cmp.Or(cmp.Compare(other.connections.Len(), c.connections.Len()), cmp.Compare(c.arrivalNumber, other.arrivalNumber)) < 0
 }
 
-func (h clientHeap) Swap(first, second int) {
-	h[first], h[second] = h[second], h[first]
-	h[first].heapIndex, h[second].heapIndex = first, second
-}
-
-func (h *clientHeap) Push(value any) {
-	client := value.(*connectedClient)
-	client.heapIndex = len(*h)
-	*h = append(*h, client)
-}
-
-func (h *clientHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
+func (c *connectedClient) setHeapIndex(index int) { c.heapIndex = index }

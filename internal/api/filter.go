@@ -36,7 +36,9 @@ func newFilterResponse(failure *problem) *h2filter.Response {
 func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2filter.Connection {
 	client := hashClient(buffered.RemoteAddr())
 	return h2filter.NewConnection(plaintext, h2filter.Config{
-		MaxHeaderBytes: maxHeaderBytes,
+		MaxHeaderBytes:     maxHeaderBytes,
+		OnPreface:          buffered.headers.stopCounting,
+		ReserveHeaderBlock: buffered.headers.reserveHeaderBlock,
 		IsExcess: func(request *http2.MetaHeadersFrame) bool {
 			return isPlainSubmission(request) && buffered.rejectSubmission(s.saturation.hasBacklog.Load())
 		},

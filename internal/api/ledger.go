@@ -12,7 +12,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const genesisPath = "/v1/genesis"
+const (
+	genesisPath = "/v1/genesis"
+	// maxWaitingAccounts is what the event loop holds of account queries, beyond which it would fail those of every client.
+	maxWaitingAccounts = 8192
+)
 
 // Account is the body of GET /v1/accounts/{address}.
 type Account struct {
@@ -82,12 +86,19 @@ func (s *Server) getAccount(ctx context.Context, input *accountInput) (*bodyOutp
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
+	slot := acquireWaitingSlot(ctx, s.accountSlots)
+	if slot == nil {
+		return nil, errTooManyWaiting
+	}
+	defer slot.releaseAmount()
 	query := AccountQuery{Address: address, RequestedAt: time.Now(), Result: make(chan *Account, 1)}
 	if !s.config.Backend.QueryAccount(query) {
 		return nil, errOverloaded
 	}
 	account, _ := receiveValue(ctx, query.Result, replyTimeout)
-	if account == nil {
+	if account == nil && isWaitPreempted(ctx) {
+		return nil, errTooManyWaiting
+	} else if account == nil {
 		return nil, errNotReady
 	}
 	return &bodyOutput[*Account]{account}, nil

@@ -28,6 +28,11 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if entry != nil {
 			buffered := newBufferedConnection(connection)
 			buffered.isProxy = l.server.isTrustedProxy(address)
+			buffered.headers.memory = reservation{limit: l.server.headerMemory, client: hashAddress(address), preempt: func() {
+				l.server.metrics.countProblem(errMemoryLimit)
+				_ = connection.Close() // The server's next read fails.
+			}}
+			entry.requestCount = &buffered.requestCount // Only Accept reads the field.
 			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}, nil
 		}
 		_ = connection.Close() // Nothing was written to it.
@@ -45,11 +50,15 @@ type limitedConnection struct {
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.entry.hasInput.Store(true)
+	if reserveErr := c.buffered.headers.recordInput(count); reserveErr != nil {
+		return 0, reserveErr
+	}
 	return count, err
 }
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
+	c.buffered.headers.stopCounting()
 	defer c.table.removeConnection(c.entry)
 	return c.Conn.Close()
 }

@@ -30,7 +30,7 @@ func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *
 	for class, limit := range map[string]*quota{"payment": paymentQuota, "query": queryQuota} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "voltra_api_waiting_requests", Help: "Requests that wait for an outcome.", ConstLabels: prometheus.Labels{"class": class},
-		}, func() float64 { return float64(limit.waiting.totalCount.Load()) })
+		}, func() float64 { return float64(limit.waiting.getTotal()) })
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "voltra_api_submission_limit", Help: "Submissions per second that the validator admits while its processors are saturated, or 0 without a limit.",
@@ -62,8 +62,12 @@ func (m *serverMetrics) countSubmission(status payment.Status) {
 func (m *serverMetrics) countProblem(failure *problem) {
 	m.problems.WithLabelValues(failure.Code).Inc()
 	if failure.Status == http.StatusTooManyRequests {
-		m.lastRejection.Store(&limitRejection{failure: failure, rejectedAt: time.Now()})
+		m.recordRejection(failure)
 	}
+}
+
+func (m *serverMetrics) recordRejection(failure *problem) {
+	m.lastRejection.Store(&limitRejection{failure: failure, rejectedAt: time.Now()})
 }
 
 func (m *serverMetrics) observeStages(reply *gateway.Reply) {

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -14,10 +13,10 @@ import (
 // observationBit separates the request IDs of observations from those of submissions.
 const observationBit = 1 << 63
 
-// observation is a request for the attestations of a payment that was submitted elsewhere. It counts as a query of client.
+// observation is a request for the attestations of a payment that was submitted elsewhere. It counts as a query of its client.
 type observation struct {
 	id      payment.ID
-	client  clientIndex
+	slot    *reservation
 	replies chan<- gateway.Reply // has room for the reply
 }
 
@@ -54,20 +53,27 @@ func (t *observationTable) listRequestIDs() []uint64 {
 }
 
 // startObservation causes exactly one reply on replies, which has no attestations if a limit is reached.
-func (s *Server) startObservation(observed *lane.Payment, attestors []uint16, deadline time.Time, client clientIndex, replies chan<- gateway.Reply) {
-	if !s.queryQuota.admitRequest(client) || !s.queryQuota.waiting.acquireSlot(client) {
-		replies <- gateway.Reply{Outcome: payment.Outcome{ID: observed.ID}}
+func (s *Server) startObservation(observed *lane.Payment, query *saleQuery) {
+	var slot *reservation
+	if s.queryQuota.admitRequest(query.client) {
+		slot = s.queryQuota.waiting.acquireSlot(query.client, query.cancel)
+	}
+	if slot == nil {
+		query.replies <- gateway.Reply{Outcome: payment.Outcome{ID: observed.ID}}
 		return
 	}
-	requestID := s.observations.addObservation(observation{id: observed.ID, client: client, replies: replies})
-	if !s.queueSubmission(gateway.Submission{RequestID: requestID, Payment: observed, Attestors: attestors, Deadline: deadline, IsObservation: true}) {
+	requestID := s.observations.addObservation(observation{id: observed.ID, slot: slot, replies: query.replies})
+	if !s.queueSubmission(gateway.Submission{
+		RequestID: requestID, Payment: observed, Attestors: query.attestors,
+		Deadline: query.deadline.Add(attestationTimeout), IsCancelled: query.isEnded, IsObservation: true,
+	}) {
 		s.completeObservation(&gateway.Reply{RequestID: requestID})
 	}
 }
 
 func (s *Server) completeObservation(reply *gateway.Reply) {
 	if taken, isOpen := s.observations.takeObservation(reply.RequestID); isOpen {
-		s.queryQuota.waiting.releaseSlot(taken.client)
+		taken.slot.releaseAmount()
 		reply.Outcome.ID = taken.id
 		taken.replies <- *reply
 	}

@@ -49,13 +49,16 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 	}
 	response, isKnown := s.findPayment(id)
 	if wait > 0 && response.Status == payment.StatusPending {
-		client := getClient(ctx)
-		if !s.queryQuota.waiting.acquireSlot(client) {
+		slot := acquireWaitingSlot(ctx, s.queryQuota.waiting)
+		if slot == nil {
 			return nil, errTooManyWaiting
 		}
-		defer s.queryQuota.waiting.releaseSlot(client)
+		defer slot.releaseAmount()
 		if _, isResolved := receiveValue(ctx, waiters.resolved, wait); isResolved {
 			return newPaymentOutput(newResponse(waiters.outcome)), nil
+		}
+		if isWaitPreempted(ctx) {
+			return nil, errTooManyWaiting
 		}
 		response, isKnown = s.findPayment(id)
 	}

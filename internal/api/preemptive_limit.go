@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/heap"
 	"container/list"
 	"sync"
 )
@@ -16,12 +17,21 @@ type preemptiveLimit struct {
 	mutex sync.Mutex
 	// total excludes preemptedTotal.
 	total, preemptedTotal int
-	clientTotals          [clientTableSize]int
-	// reservations holds each *reservation that has an amount and is not preempted, oldest first.
-	reservations [clientTableSize]list.List
+	usages                map[clientIndex]*clientUsage
+	ranking               clientHeap[*clientUsage]
 }
 
-// reservation is a part of a preemptiveLimit. Its holder must end with setAmount(0).
+// clientUsage holds each *reservation of a client that has an amount and is not preempted, oldest first.
+type clientUsage struct {
+	reservations     list.List
+	total, heapIndex int
+}
+
+func (u *clientUsage) isRankedBefore(other *clientUsage) bool { return u.total > other.total }
+
+func (u *clientUsage) setHeapIndex(index int) { u.heapIndex = index }
+
+// reservation is a part of a preemptiveLimit. Its holder must call releaseAmount.
 type reservation struct {
 	limit  *preemptiveLimit
 	client clientIndex
@@ -34,19 +44,36 @@ type reservation struct {
 	element     *list.Element
 }
 
+func newPreemptiveLimit(maxTotal, clientSharePercent int) *preemptiveLimit {
+	return &preemptiveLimit{maxTotal: maxTotal, clientSharePercent: clientSharePercent, usages: map[clientIndex]*clientUsage{}}
+}
+
+// acquireSlot returns a reservation with the amount 1, or nil if there is no room.
+func (l *preemptiveLimit) acquireSlot(client clientIndex, preempt func()) *reservation {
+	if slot := (&reservation{limit: l, client: client, preempt: preempt}); slot.increaseAmount(1) {
+		return slot
+	}
+	return nil
+}
+
+func (l *preemptiveLimit) getTotal() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.total + l.preemptedTotal
+}
+
 // increaseAmount reports whether there was room for increment.
 func (r *reservation) increaseAmount(increment int) (isGranted bool) {
 	l := r.limit
 	l.mutex.Lock()
-	var preempted []*reservation
-	requested, usedByOthers := l.clientTotals[r.client]+increment, l.total-l.clientTotals[r.client]
+	requested, usedByOthers := increment, l.total
+	if usage := l.usages[r.client]; usage != nil {
+		requested, usedByOthers = usage.total+increment, l.total-usage.total
+	}
 	isGranted = usedByOthers+requested <= l.maxTotal && float64(requested) <= computeShare(float64(l.maxTotal), float64(usedByOthers), l.clientSharePercent)
-	for freed := 0; !isGranted && l.preemptedTotal <= l.maxTotal/maxPreemptedDivisor; isGranted = freed >= increment {
-		largest := l.findLargestClient()
-		if l.clientTotals[largest] <= requested {
-			break
-		}
-		oldest := l.reservations[largest].Front().Value.(*reservation)
+	var preempted []*reservation
+	for freed := 0; !isGranted && l.canPreempt(requested); isGranted = freed >= increment {
+		oldest := l.ranking[0].reservations.Front().Value.(*reservation)
 		oldest.updateState(oldest.amount, true)
 		preempted, freed = append(preempted, oldest), freed+oldest.amount
 	}
@@ -60,6 +87,10 @@ func (r *reservation) increaseAmount(increment int) (isGranted bool) {
 	return isGranted
 }
 
+func (l *preemptiveLimit) canPreempt(requested int) bool {
+	return len(l.ranking) > 0 && l.ranking[0].total > requested && l.preemptedTotal <= l.maxTotal/maxPreemptedDivisor
+}
+
 // setAmount ignores the limit.
 func (r *reservation) setAmount(amount int) {
 	r.limit.mutex.Lock()
@@ -67,40 +98,40 @@ func (r *reservation) setAmount(amount int) {
 	r.updateState(amount, r.isPreempted)
 }
 
+func (r *reservation) releaseAmount() { r.setAmount(0) }
+
 // updateState requires limit.mutex.
 func (r *reservation) updateState(amount int, isPreempted bool) {
-	r.addToTotals(-r.amount)
+	l := r.limit
+	usage := l.usages[r.client]
+	if usage == nil {
+		usage = new(clientUsage)
+		l.usages[r.client] = usage
+		heap.Push(&l.ranking, usage)
+	}
+	r.addToTotals(usage, -r.amount)
 	r.amount, r.isPreempted = amount, isPreempted
-	r.addToTotals(amount)
+	r.addToTotals(usage, amount)
 	switch isListed := amount > 0 && !isPreempted; {
 	case isListed && r.element == nil:
-		r.element = r.limit.reservations[r.client].PushBack(r)
+		r.element = usage.reservations.PushBack(r)
 	case !isListed && r.element != nil:
-		r.limit.reservations[r.client].Remove(r.element)
+		usage.reservations.Remove(r.element)
 		r.element = nil
 	}
+	if usage.total > 0 {
+		heap.Fix(&l.ranking, usage.heapIndex)
+		return
+	}
+	heap.Remove(&l.ranking, usage.heapIndex)
+	delete(l.usages, r.client)
 }
 
-func (r *reservation) addToTotals(delta int) {
+func (r *reservation) addToTotals(usage *clientUsage, delta int) {
 	if r.isPreempted {
 		r.limit.preemptedTotal += delta
 		return
 	}
 	r.limit.total += delta
-	r.limit.clientTotals[r.client] += delta
-}
-
-func (l *preemptiveLimit) findLargestClient() (largest clientIndex) {
-	for client, total := range &l.clientTotals {
-		if total > l.clientTotals[largest] {
-			largest = clientIndex(client)
-		}
-	}
-	return largest
-}
-
-func (l *preemptiveLimit) getTotal() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.total + l.preemptedTotal
+	usage.total += delta
 }

@@ -1,9 +1,9 @@
 package api
 
 import (
+	"maps"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -11,33 +11,6 @@ import (
 // At 50%, any k clients together leave 1/(k+1) of total for the next one.
 func computeShare(total, usedByOthers float64, percent int) float64 {
 	return max((total-usedByOthers)*float64(percent)/100, 1)
-}
-
-// concurrencyLimit limits a count of waiting requests, in total and for each client.
-type concurrencyLimit struct {
-	maxTotal           int64
-	clientSharePercent int
-	totalCount         atomic.Int64
-	clientCounts       [clientTableSize]atomic.Int64
-}
-
-func newConcurrencyLimit(maxTotal, clientSharePercent int) *concurrencyLimit {
-	return &concurrencyLimit{maxTotal: int64(maxTotal), clientSharePercent: clientSharePercent}
-}
-
-// acquireSlot reports whether there is room for one more. If so, the caller must call releaseSlot.
-func (l *concurrencyLimit) acquireSlot(client clientIndex) bool {
-	clientCount, totalCount := l.clientCounts[client].Add(1), l.totalCount.Add(1)
-	if totalCount > l.maxTotal || float64(clientCount) > computeShare(float64(l.maxTotal), float64(totalCount-clientCount), l.clientSharePercent) {
-		l.releaseSlot(client)
-		return false
-	}
-	return true
-}
-
-func (l *concurrencyLimit) releaseSlot(client clientIndex) {
-	l.clientCounts[client].Add(-1)
-	l.totalCount.Add(-1)
 }
 
 // rateMeter is a count that decays with a time constant of one second. Under steady traffic it equals the rate.
@@ -56,26 +29,32 @@ func (m *rateMeter) decayRate(now time.Duration) {
 // quota limits one class of requests: their rate, with a burst of one second, and how many wait.
 // Payments and queries have separate quotas, so a flood of queries cannot use up the room for payments.
 type quota struct {
-	waiting      *concurrencyLimit
+	waiting      *preemptiveLimit
 	maxPerSecond float64
 	startTime    time.Time
 
 	mutex       sync.Mutex
 	totalRate   rateMeter
-	clientRates [clientTableSize]rateMeter
+	clientRates map[clientIndex]rateMeter
+	pruneTime   time.Duration
 }
 
 func newQuota(perSecond, maxWaiting, clientSharePercent int) *quota {
-	return &quota{waiting: newConcurrencyLimit(maxWaiting, clientSharePercent), maxPerSecond: float64(perSecond), startTime: time.Now()}
+	return &quota{
+		waiting: newPreemptiveLimit(maxWaiting, clientSharePercent), maxPerSecond: float64(perSecond), startTime: time.Now(),
+		clientRates: map[clientIndex]rateMeter{},
+	}
 }
 
 // admitRequest counts only the requests that it admits.
 func (q *quota) admitRequest(client clientIndex) bool {
 	// A meter swings by one request, so half of one centers the admitted rate on the limit.
 	const rounding = 0.5
-	now, total, own := time.Since(q.startTime), &q.totalRate, &q.clientRates[client]
+	now, total := time.Since(q.startTime), &q.totalRate
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.pruneMeters(now)
+	own := q.clientRates[client]
 	total.decayRate(now)
 	own.decayRate(now)
 	if total.perSecond+rounding > q.maxPerSecond ||
@@ -84,5 +63,19 @@ func (q *quota) admitRequest(client clientIndex) bool {
 	}
 	total.perSecond++
 	own.perSecond++
+	q.clientRates[client] = own
 	return true
+}
+
+// pruneMeters bounds clientRates by the requests that a few seconds admit.
+func (q *quota) pruneMeters(now time.Duration) {
+	const minPerSecond = 0.1
+	if now-q.pruneTime < time.Second {
+		return
+	}
+	q.pruneTime = now
+	maps.DeleteFunc(q.clientRates, func(_ clientIndex, meter rateMeter) bool {
+		meter.decayRate(now)
+		return meter.perSecond < minPerSecond
+	})
 }

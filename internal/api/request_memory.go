@@ -26,16 +26,17 @@ const (
 
 var (
 	errMemoryLimit     = newProblem(http.StatusTooManyRequests, errTooManyWaiting.Code, "the memory of open requests is at this validator's limit")
+	errWaitPreempted   = errors.New("another client has preempted the waiting slot")
 	errResponseAborted = errors.New("the response exceeds the client's share of the memory for requests")
 )
 
 type openRequestKey struct{}
 
-// openRequest is the http.ResponseWriter of a request, and holds its reservation. Only abortRequest is safe for concurrent use.
+// openRequest is the http.ResponseWriter of a request, and holds its reservation. Only abortRequest and preemptWait are safe for concurrent use.
 type openRequest struct {
 	http.ResponseWriter
 	connection *bufferedConnection // can be nil
-	cancel     context.CancelFunc
+	cancel     context.CancelCauseFunc
 	memory     reservation
 	// reservedBytes is the amount of memory, except during a wait.
 	reservedBytes, writtenBytes int
@@ -62,7 +63,7 @@ func estimateRequestBytes(request *http.Request) int {
 
 // serveWithinMemoryLimit calls routeRequest if the client has room for request.
 func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithCancel(request.Context())
+	ctx, cancel := context.WithCancelCause(request.Context())
 	open := &openRequest{ResponseWriter: writer, connection: getConnection(request), cancel: cancel, hasSharedBody: request.URL.Path == genesisPath}
 	open.memory = reservation{limit: s.queryMemory, client: getClient(ctx), preempt: func() {
 		s.metrics.countProblem(errMemoryLimit)
@@ -111,6 +112,17 @@ func (r *openRequest) reserveBytes(byteCount int) bool {
 	return isGranted
 }
 
+// acquireWaitingSlot returns nil if limit has no room for the request of ctx. The preemption of the slot ends ctx.
+func acquireWaitingSlot(ctx context.Context, limit *preemptiveLimit) *reservation {
+	return limit.acquireSlot(getClient(ctx), getOpenRequest(ctx).preemptWait)
+}
+
+func (r *openRequest) preemptWait() { r.cancel(errWaitPreempted) }
+
+func isWaitPreempted(ctx context.Context) bool {
+	return errors.Is(context.Cause(ctx), errWaitPreempted)
+}
+
 // beginWait releases baseRequestBytes until endWait. The caller must hold a waiting slot, whose limit covers them.
 func (r *openRequest) beginWait() { r.memory.setAmount(r.reservedBytes - baseRequestBytes) }
 
@@ -129,7 +141,7 @@ func (r *openRequest) Write(data []byte) (int, error) {
 	}
 	count, err := r.ResponseWriter.Write(data)
 	if err != nil {
-		r.cancel() // huma panics after a failed write unless the context is cancelled.
+		r.cancel(nil) // huma panics after a failed write unless the context is cancelled.
 	}
 	return count, err
 }
@@ -146,7 +158,7 @@ func (r *openRequest) abortRequest() {
 	controller, past := http.NewResponseController(r.ResponseWriter), time.Unix(1, 0)
 	_ = controller.SetWriteDeadline(past)
 	_ = controller.SetReadDeadline(past)
-	r.cancel()
+	r.cancel(nil)
 }
 
 // closeConnection spares the connection of a trusted proxy, which carries the requests of other clients too.
@@ -162,6 +174,6 @@ func (r *openRequest) finishRequest() {
 	if r.isFinished = true; r.abortTimer != nil {
 		r.abortTimer.Stop()
 	}
-	r.cancel()
-	r.memory.setAmount(0)
+	r.cancel(nil)
+	r.memory.releaseAmount()
 }

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-// addressedPipe is a pipe whose remote address belongs to client.
+// addressedPipe is a pipe with an IP address as its remote address.
 type addressedPipe struct {
 	net.Conn
 	address netip.Addr
@@ -46,10 +46,7 @@ func (f *fixture) servePipes(t *testing.T, maxConnections int) *pipeServer {
 }
 
 func (s *pipeServer) dialClient(client clientIndex) net.Conn {
-	address := netip.MustParseAddr("198.18.0.0")
-	for hashAddress(address) != client {
-		address = address.Next()
-	}
+	address := netip.AddrFrom4([4]byte{192, 0, 2, byte(client)})
 	local, remote := net.Pipe()
 	s.listener <- addressedPipe{remote, address}
 	s.t.Cleanup(func() { _ = local.Close() })

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -28,8 +29,11 @@ type saleInput struct {
 
 // saleQuery is one request for the payments of a sale.
 type saleQuery struct {
-	server    *Server
-	client    clientIndex
+	server *Server
+	client clientIndex
+	// cancel ends the request, and isEnded then ends its observations.
+	cancel    func()
+	isEnded   *atomic.Bool
 	sale      sale
 	known     []payment.ID
 	attestors []uint16
@@ -87,10 +91,13 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	if query.client = getClient(ctx); !s.queryQuota.waiting.acquireSlot(query.client) {
+	slot := acquireWaitingSlot(ctx, s.queryQuota.waiting)
+	if slot == nil {
 		return nil, errTooManyWaiting
 	}
-	defer s.queryQuota.waiting.releaseSlot(query.client)
+	defer slot.releaseAmount()
+	query.client, query.cancel, query.isEnded = getClient(ctx), slot.preempt, new(atomic.Bool)
+	defer query.isEnded.Store(true)
 	wait := s.sales.addWait(query.sale)
 	defer s.sales.removeWait(query.sale, wait)
 	query.awaitPayments(ctx, wait)
@@ -99,6 +106,9 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 		if candidate.Epoch != 0 && len(response.Payments) < payment.MaxSalePayments {
 			response.Payments = append(response.Payments, candidate.SalePayment)
 		}
+	}
+	if len(response.Payments) == 0 && isWaitPreempted(ctx) {
+		return nil, errTooManyWaiting
 	}
 	return &bodyOutput[payment.SaleResponse]{response}, nil
 }
@@ -176,7 +186,7 @@ func (q *saleQuery) observeCandidate(candidate *saleCandidate) {
 		q.replies = make(chan gateway.Reply, maxLiveMatches+maxFinalMatches)
 	}
 	candidate.isObserving = true
-	q.server.startObservation(&candidate.fields, q.attestors, q.deadline.Add(attestationTimeout), q.client, q.replies)
+	q.server.startObservation(&candidate.fields, q)
 }
 
 func (q *saleQuery) handleReply(reply *gateway.Reply) {

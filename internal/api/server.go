@@ -94,10 +94,11 @@ type Server struct {
 	scrapeQuota    *quota
 	rejectionQuota *quota
 	receipts       *clientQueue
+	accountSlots   *preemptiveLimit
 	metrics        *serverMetrics
 	archive        archiveHandle
 
-	paymentMemory, queryMemory, rejectionMemory *preemptiveLimit
+	paymentMemory, queryMemory, rejectionMemory, headerMemory *preemptiveLimit
 }
 
 // NewServer returns a Server with all routes.
@@ -113,11 +114,13 @@ func NewServer(configuration Config) *Server {
 		queryQuota:     newQuota(limits.QueriesPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 		scrapeQuota:    newQuota(scrapesPerSecond, maxOpenScrapes, limits.ClientSharePercent),
 		rejectionQuota: newQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
+		accountSlots:   newPreemptiveLimit(maxWaitingAccounts, limits.ClientSharePercent),
 		receipts:       newClientQueue(maxConcurrentReceipts),
 
-		paymentMemory:   &preemptiveLimit{maxTotal: maxRequestMemoryBytes, clientSharePercent: limits.ClientSharePercent},
-		queryMemory:     &preemptiveLimit{maxTotal: maxRequestMemoryBytes, clientSharePercent: limits.ClientSharePercent},
-		rejectionMemory: &preemptiveLimit{maxTotal: maxRejectionMemoryBytes, clientSharePercent: limits.ClientSharePercent},
+		paymentMemory:   newPreemptiveLimit(maxRequestMemoryBytes, limits.ClientSharePercent),
+		queryMemory:     newPreemptiveLimit(maxRequestMemoryBytes, limits.ClientSharePercent),
+		headerMemory:    newPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
+		rejectionMemory: newPreemptiveLimit(maxRejectionMemoryBytes, limits.ClientSharePercent),
 	}
 	s.archive.proofClients, s.archive.pages = newClientQueue(maxProofsPerAccount), newClientQueue(maxConcurrentPages)
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
@@ -163,8 +166,14 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if connection := getConnection(request); connection != nil && request.ProtoMajor == 2 {
-		connection.isHTTP2.Store(true)
+	if connection := getConnection(request); connection != nil {
+		connection.requestCount.Add(1)
+		defer connection.requestCount.Add(-1)
+		if request.ProtoMajor == 2 {
+			connection.isHTTP2.Store(true)
+		} else {
+			connection.headers.resetInput()
+		}
 	}
 	writer.Header()["Cache-Control"] = cacheControl
 	s.serveWithinMemoryLimit(writer, s.applyForwardedClient(request))
@@ -193,12 +202,12 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 // limitScrapes bounds the open scrapes of each client, because one that does not read its answer holds it.
 func (s *Server) limitScrapes(handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		client := getClient(request.Context())
-		if !s.scrapeQuota.waiting.acquireSlot(client) {
+		slot := s.scrapeQuota.waiting.acquireSlot(getClient(request.Context()), getOpenRequest(request.Context()).memory.preempt)
+		if slot == nil {
 			s.writeProblem(writer, errTooManyWaiting)
 			return
 		}
-		defer s.scrapeQuota.waiting.releaseSlot(client)
+		defer slot.releaseAmount()
 		handler.ServeHTTP(writer, request)
 	}
 }
@@ -220,8 +229,11 @@ func (s *Server) findQuota(request *http.Request) *quota {
 // paceRejection delays a rejected query once rejections are a flood. A rejection costs most of what an
 // answer does, and a client that ignores Retry-After repeats it as fast as it returns. See journal/api-cost.md.
 func (s *Server) paceRejection(ctx context.Context) {
-	if client := getClient(ctx); !s.rejectionQuota.admitRequest(client) && s.rejectionQuota.waiting.acquireSlot(client) {
-		defer s.rejectionQuota.waiting.releaseSlot(client)
+	if s.rejectionQuota.admitRequest(getClient(ctx)) {
+		return
+	}
+	if slot := acquireWaitingSlot(ctx, s.rejectionQuota.waiting); slot != nil {
+		defer slot.releaseAmount()
 		receiveValue[struct{}](ctx, nil, rejectionDelay)
 	}
 }

@@ -67,7 +67,7 @@ func TestInvalidRequestsGetProblems(t *testing.T) {
 		t.Run(test.method+test.target, func(t *testing.T) {
 			f := newFixture(nil)
 			expectProblem(t, f.sendRequest(test.method, test.target, []byte(test.body)), test.status, test.code)
-			if len(f.submissions) != 0 || f.paymentQuota.waiting.totalCount.Load() != 0 {
+			if len(f.submissions) != 0 || f.paymentQuota.waiting.getTotal() != 0 {
 				t.Error("an invalid request was submitted or counts as waiting")
 			}
 		})
@@ -148,7 +148,7 @@ func TestFloodOfRejectedQueriesIsPaced(t *testing.T) {
 				t.Errorf("%s: the first rejections and that of a payment took %v, expected no delay", target, elapsed)
 			}
 			expectProblem(t, f.sendRequest("GET", target, nil), 429, "rate_limited")
-			if elapsed, waitingCount := time.Since(start), f.rejectionQuota.waiting.totalCount.Load(); elapsed != rejectionDelay || waitingCount != 0 {
+			if elapsed, waitingCount := time.Since(start), f.rejectionQuota.waiting.getTotal(); elapsed != rejectionDelay || waitingCount != 0 {
 				t.Errorf("%s: a further rejection took %v and left %d slots taken, expected %v and 0", target, elapsed, waitingCount, rejectionDelay)
 			}
 		})

@@ -40,7 +40,7 @@ func (p *openPayment) recordObstacles(reply *gateway.Reply) {
 type openSubmission struct {
 	payment *openPayment
 	reply   chan gateway.Reply // capacity 1; nil for a follow-up
-	client  clientIndex
+	slot    *reservation       // nil for a follow-up
 }
 
 // submissionTable holds the submissions that await a reply. The quota limits those of requests,
@@ -60,8 +60,8 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, client clientIndex) (requestID uint64, reply <-chan gateway.Reply) {
-	submission := openSubmission{reply: make(chan gateway.Reply, 1), client: client}
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, slot *reservation) (requestID uint64, reply <-chan gateway.Reply) {
+	submission := openSubmission{reply: make(chan gateway.Reply, 1), slot: slot}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if submission.payment = t.payments[submitted.ID]; submission.payment == nil {
@@ -222,7 +222,7 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
 	}
 	if closed.reply != nil {
-		s.paymentQuota.waiting.releaseSlot(closed.client)
+		closed.slot.releaseAmount()
 		closed.reply <- *reply
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/internal/gateway"
@@ -42,9 +43,6 @@ type submitInput struct {
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
 	connection := getConnection(request)
-	if connection != nil && request.ProtoMajor == 2 {
-		writer = &queuedWriter{ResponseWriter: writer, connection: connection}
-	}
 	if s.recordSubmission(); connection != nil && !connection.isFiltered.Load() && connection.rejectSubmission(s.saturation.hasBacklog.Load()) {
 		s.writeProblem(writer, s.chooseRejection())
 		return
@@ -121,24 +119,29 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	client := getClient(ctx)
-	if !s.paymentQuota.waiting.acquireSlot(client) {
+	slot := acquireWaitingSlot(ctx, s.paymentQuota.waiting)
+	if slot == nil {
 		return nil, errTooManyWaiting
 	}
 	submitted := lane.NewPayment(s.config.NetworkID, &input.signed)
 	if failure := s.verifySubmission(&submitted, input.void); failure != nil {
-		s.paymentQuota.waiting.releaseSlot(client)
+		slot.releaseAmount()
 		return nil, failure
 	}
 
 	// From here on, completeSubmission releases the slot, also if the client disconnects first.
 	now, wait := time.Now(), s.limitWait(input.waitMillis)
-	requestID, replies := s.submissions.addRequest(now, &submitted, client)
-	if !s.queueSubmission(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait)}) {
+	requestID, replies := s.submissions.addRequest(now, &submitted, slot)
+	isCancelled := new(atomic.Bool)
+	defer isCancelled.Store(true)
+	if !s.queueSubmission(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait), IsCancelled: isCancelled}) {
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
 		return nil, errOverloaded
 	}
-	reply, _ := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
+	reply, isReceived := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
+	if !isReceived && isWaitPreempted(ctx) {
+		s.metrics.recordRejection(errTooManyWaiting) // The answer is pending, because the payment is admitted.
+	}
 	if reply.Decline != "" {
 		return nil, s.chooseDecline(&reply)
 	}

@@ -63,5 +63,5 @@ func TestVoidNeedsEachOfItsSignatures(t *testing.T) {
 	}
 	expectProblem(t, f.sendRequest("POST", voidPath, byPayee.Target.AppendJSON(nil)), http.StatusBadRequest, "malformed_payment")
 	require.Empty(t, f.submissions)
-	require.Zero(t, f.paymentQuota.waiting.totalCount.Load())
+	require.Zero(t, f.paymentQuota.waiting.getTotal())
 }

@@ -33,9 +33,11 @@ var serverRejectionBodies = map[int]string{http.StatusRequestHeaderFieldsTooLarg
 func newTestConnection(connection net.Conn) *Connection {
 	rejection := NewResponse(http.StatusTooManyRequests, http.Header{"Retry-After": {"1"}}, []byte(rejectionBody))
 	return NewConnection(connection, Config{
-		MaxHeaderBytes: testMaxHeaderBytes,
-		IsExcess:       func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
-		ChooseResponse: func() *Response { return rejection },
+		MaxHeaderBytes:     testMaxHeaderBytes,
+		OnPreface:          func() {},
+		ReserveHeaderBlock: func() (func(), error) { return func() {}, nil },
+		IsExcess:           func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
+		ChooseResponse:     func() *Response { return rejection },
 	})
 }
 

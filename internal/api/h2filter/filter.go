@@ -32,6 +32,10 @@ const (
 type Config struct {
 	// MaxHeaderBytes must be the server's http.Server.MaxHeaderBytes.
 	MaxHeaderBytes uint32
+	// OnPreface is called once the input is known to be HTTP/2.
+	OnPreface func()
+	// ReserveHeaderBlock precedes the wait for CONTINUATION frames, and release follows it. An error ends the connection.
+	ReserveHeaderBlock func() (release func(), err error)
 	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
 	// the answer cannot be written at once.
 	IsExcess func(request *http2.MetaHeadersFrame) bool
@@ -98,6 +102,7 @@ func (c *Connection) readPreface(buffer []byte) (int, error) {
 		c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(HeaderTableBytes, nil), c.config.MaxHeaderBytes+headerListOverheadBytes
 		c.framer.SetMaxReadFrameSize(MaxFrameBytes)
 		c.output.isHTTP2.Store(true)
+		c.config.OnPreface()
 	}
 	return count, err
 }
@@ -145,6 +150,13 @@ func (c *Connection) filterFrame(header http2.FrameHeader) error {
 	isAnswered := c.passedStreamID < header.StreamID && header.StreamID <= c.answeredStreamID && header.StreamID%2 == 1
 	switch {
 	case header.Type == http2.FrameHeaders:
+		if !header.Flags.Has(http2.FlagHeadersEndHeaders) {
+			release, err := c.config.ReserveHeaderBlock()
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		frame, err := c.framer.ReadFrameForHeader(header)
 		if err != nil {
 			return err

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"errors"
+	"sync"
+)
+
+const (
+	// maxHeaderMemoryBytes applies to the headers that no handler has yet, because they are incomplete.
+	maxHeaderMemoryBytes = 64 << 20
+	// A connection needs no reservation for unreservedInputBytes between two HTTP/1 requests.
+	unreservedInputBytes = 4 << 10
+	// headerExpansionFactor is the memory per byte of the shortest HTTP/1 header lines.
+	headerExpansionFactor = 24
+	// headerBlockBytes covers the fields and the buffers of an HTTP/2 header block that has several frames.
+	headerBlockBytes = 4 * maxHeaderBytes
+)
+
+var errHeaderMemory = errors.New("incomplete headers exceed the client's share of their memory")
+
+// headerMemory is the reservation of a connection for its incomplete headers. Its preemption closes the connection.
+type headerMemory struct {
+	memory reservation
+
+	mutex      sync.Mutex
+	inputBytes int
+	isStopped  bool
+}
+
+func (m *headerMemory) reserveBytes(byteCount int) error {
+	if m.memory.increaseAmount(byteCount) {
+		return nil
+	}
+	m.memory.preempt()
+	return errHeaderMemory
+}
+
+// recordInput counts byteCount bytes of an HTTP/1 connection as headers, until resetInput.
+func (m *headerMemory) recordInput(byteCount int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	countedBytes := max(m.inputBytes, unreservedInputBytes)
+	if m.isStopped {
+		return nil
+	}
+	if m.inputBytes = min(m.inputBytes+byteCount, maxHeaderBytes); m.inputBytes <= countedBytes {
+		return nil
+	}
+	return m.reserveBytes((m.inputBytes - countedBytes) * headerExpansionFactor)
+}
+
+func (m *headerMemory) resetInput() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.inputBytes > unreservedInputBytes {
+		m.memory.releaseAmount()
+	}
+	m.inputBytes = 0
+}
+
+// reserveHeaderBlock is h2filter.Config.ReserveHeaderBlock.
+func (m *headerMemory) reserveHeaderBlock() (release func(), err error) {
+	return func() { m.memory.releaseAmount() }, m.reserveBytes(headerBlockBytes)
+}
+
+// stopCounting is resetInput for a connection that is closed or speaks HTTP/2. Later input needs no reservation.
+func (m *headerMemory) stopCounting() {
+	m.mutex.Lock()
+	m.isStopped = true
+	m.mutex.Unlock()
+	m.resetInput()
+}
