@@ -38,7 +38,8 @@ type health struct {
 
 	status   atomic.Pointer[replica.Status]
 	archive  atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
-	lastSync atomic.Int64                    // a time.Duration
+	writes   pendingWrites
+	lastSync atomic.Int64 // a time.Duration
 	// The following are offsets from startTime, as time.Duration. replicaOffset is 0 while the
 	// store is being opened, and a peer that was never heard has 0.
 	replicaOffset    atomic.Int64
@@ -167,6 +168,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
 	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
+	status.Diagnosis = h.writes.diagnoseDisk(now, status.Diagnosis)
 	status.Diagnosis = diagnoseCheckpoint(&status, current, h.identity.Genesis.Parameters.Quorum)
 	for overload, diagnosis := range overloadDiagnoses {
 		offset := time.Duration(h.overloadOffsets[overload].Load())

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -38,7 +37,7 @@ type session struct {
 // runSessions runs one session, and another after each state sync.
 func (n *node) runSessions(ctx context.Context) (err error) {
 	configuration := n.options.Config
-	accounts, err := accountfile.Open(n.Genesis, configuration.GenesisPath, configuration.Storage.CacheDirectory, os.Stderr)
+	accounts, err := accountfile.Open(n.Genesis, configuration.GenesisPath, configuration.Storage.CacheDirectory, n.getProgressOutput())
 	if err != nil {
 		return fmt.Errorf("load the genesis accounts: %w", err)
 	}
@@ -144,7 +143,8 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		RecoveredNumber:   recovery.RecoveredNumber,
 		Reservations:      recovery.Reservations,
 		HasStoppedCleanly: recovery.HasStoppedCleanly,
-		HasNoImage:        n.hasNoImage || n.archive != nil, // an image would leave a gap in the archive
+		HasNoImage:        n.hasNoImage,
+		IsArchive:         n.archive != nil,
 		Records:           recovery.Records,
 	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.

@@ -32,6 +32,8 @@ type catchUpState struct {
 	highestMessage []byte // a wire.KindCertificate message, encoded on demand from highest
 	highest        *agreement.Certificate
 	certifiedAt    time.Time // when highestNumber last rose, or the start
+	// lastCurrentNumber is the last checkpoint that this start applied while a live epoch had no known certificate, or 0.
+	lastCurrentNumber uint64
 
 	// claimants have announced a certificate above highestNumber since claimedAt.
 	claimants           []protocol.ValidatorIndex
@@ -181,15 +183,16 @@ func (r *Replica) needsSnapshot() bool {
 	return isPruned || r.prefersImage()
 }
 
-// prefersImage reports whether a start that is far behind should now leave the log for an image. A disk with
+// prefersImage reports whether a validator that is far behind should now leave the log for an image. A disk with
 // checkpoints first applies those of its two live epochs, which show whether the network has kept its history (R16).
 func (r *Replica) prefersImage() bool {
-	number := r.restart.startNumber
+	number := max(r.restart.startNumber, r.catchUp.lastCurrentNumber)
 	if number > 0 {
 		number += uint64(len(r.epochs))
 	}
 	// A host that found no image builds a new replica, which must first try the log.
-	return r.header.Number == number && r.catchUp.highestNumber > number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints && !r.config.HasNoImage
+	isPermitted := !r.config.IsArchive && (!r.config.HasNoImage || r.catchUp.lastCurrentNumber > 0)
+	return isPermitted && r.header.Number >= number && r.catchUp.highestNumber > r.header.Number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
 }
 
 // finishCatchUpStep drops the state that the applied checkpoint has made obsolete.
@@ -198,10 +201,9 @@ func (r *Replica) finishCatchUpStep() {
 	state.isApplying = false
 	delete(state.bundles, r.header.Number)
 	delete(state.pulls, r.header.Number)
-	// The checkpoint's time is the median of the reports' clocks. A validator whose clock is
-	// right has reported at about that time, however long the agreement then took, unless it began to vote during the grace period or later.
-	if reportedAt := r.rounds.reportedAt; !reportedAt.IsZero() && !r.rounds.votingSince.After(r.epochs[0].openedAt) {
-		state.clockOffset = reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis)))
+	if state.highestNumber < r.epochs[1].number {
+		state.lastCurrentNumber = r.header.Number
 	}
+	r.measureClockOffset()
 	r.rounds.reportedAt = time.Time{}
 }

@@ -93,6 +93,8 @@ type Config struct {
 	HasStoppedCleanly bool
 	// HasNoImage means that state sync has just found no image, so that only the peers' logs remain.
 	HasNoImage bool
+	// IsArchive means that an image would leave a gap, so the replica asks for one only if the peers have pruned their logs.
+	IsArchive bool
 	// Conflict is the Status.Conflict of an earlier start, or nil.
 	Conflict *Conflict
 	// Records is the write-ahead log.

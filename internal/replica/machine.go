@@ -18,6 +18,8 @@ type Machine interface {
 	HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte)
 	// Tick runs the timers and returns the time of the next call.
 	Tick(now time.Time) (next time.Time)
+	// HandleSuspend tells that time has passed which the arguments of the other methods do not show.
+	HandleSuspend()
 	Submit(now time.Time, submission gateway.Submission)
 	// TakeOutput returns the work since its last call. The result is valid until the next call
 	// of another method or of a protocol.Completion.
