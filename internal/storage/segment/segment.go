@@ -163,6 +163,9 @@ func (f *File) Resume() error {
 			return err
 		}
 	}
+	if err := f.zeroUnreadableBlocks(); err != nil {
+		return err
+	}
 	// After a failed fsync the kernel can hold pages that are marked clean and were never written.
 	// A new fsync covers them only if they are written again.
 	block := make([]byte, min(f.end-f.header.syncedEnd, maxBufferedBytes))
