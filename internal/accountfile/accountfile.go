@@ -1,4 +1,4 @@
-// Package accountfile provides the opening accounts of a genesis as a read-only file mapping that
+// Package accountfile provides the opening accounts of a genesis in immutable memory that
 // all validators on a machine share. docs/formats/genesis.md describes the files.
 package accountfile
 
@@ -18,6 +18,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
+	"voltra.dev/voltra/internal/atomicfile"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
@@ -49,10 +50,10 @@ func Open(g *genesis.Genesis, genesisPath, cacheDirectory string, progress io.Wr
 	if err != nil {
 		return nil, err
 	}
-	if accounts, err := mapCache(path, g.Accounts); err == nil {
+	if accounts := findSharedCopy(path, g.Accounts); accounts != nil {
 		return accounts, nil
 	}
-	return rebuildCache(path, g.Accounts, genesisPath, progress)
+	return loadOrBuildCache(path, g.Accounts, genesisPath, progress)
 }
 
 func prepareCachePath(accounts genesis.Accounts, directory string) (string, error) {
@@ -76,13 +77,15 @@ func prepareCachePath(accounts genesis.Accounts, directory string) (string, erro
 	return filepath.Join(directory, fmt.Sprintf("%s.v%d.cache", name, cacheVersion)), nil
 }
 
-func rebuildCache(path string, accounts genesis.Accounts, genesisPath string, progress io.Writer) (*ledger.GenesisAccounts, error) {
-	lock, err := lockFile(path + ".lock")
-	if err != nil {
-		return nil, err
+func loadOrBuildCache(path string, accounts genesis.Accounts, genesisPath string, progress io.Writer) (*ledger.GenesisAccounts, error) {
+	// The lock only avoids duplicate work and memory, so a read-only or deleted directory is no error.
+	if lock, err := lockFile(path + ".lock"); err == nil {
+		defer func() { _ = lock.Close() }()
 	}
-	defer func() { _ = lock.Close() }()
-	mapped, err := mapCache(path, accounts) // Another process can have built it during the wait for the lock.
+	if shared := findSharedCopy(path, accounts); shared != nil { // Another process can have loaded it during the wait for the lock.
+		return shared, nil
+	}
+	mapped, err := loadCache(path, accounts)
 	if err == nil {
 		return mapped, nil
 	}
@@ -93,11 +96,13 @@ func rebuildCache(path string, accounts genesis.Accounts, genesisPath string, pr
 	if err != nil {
 		return nil, err
 	}
-	if err := writeCache(path, accounts, tables); err != nil {
-		return nil, err
+	defer debug.FreeOSMemory() // The tables on the heap are then garbage, and as large as their copy.
+	parts := encodeCache(accounts, tables)
+	removeTemporaryFiles(path)
+	if err := atomicfile.Replace(path, 0o644, parts...); err != nil {
+		_, _ = fmt.Fprintf(progress, "The cache file is not saved, so the next start builds it again: %v\n", err)
 	}
-	debug.FreeOSMemory() // The tables on the heap are garbage and as large as the mapping.
-	return mapCache(path, accounts)
+	return copyToMemory(path, accounts, &parts)
 }
 
 func buildTables(accounts genesis.Accounts, genesisPath string, progress io.Writer) (ledger.GenesisTables, error) {

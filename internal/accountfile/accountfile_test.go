@@ -92,6 +92,7 @@ func TestOpenRebuildsCorruptCache(t *testing.T) {
 	}
 	for number, content := range corruptions {
 		require.NoError(t, atomicfile.Replace(path, 0o644, content))
+		require.NoError(t, os.RemoveAll(path+linkDirectorySuffix))
 		interruptedPath := atomicfile.GetTemporaryPrefix(path) + "123"
 		require.NoError(t, os.WriteFile(interruptedPath, nil, 0o644))
 		var output strings.Builder
@@ -103,7 +104,7 @@ func TestOpenRebuildsCorruptCache(t *testing.T) {
 		}
 	}
 	g.Accounts.FileHash[31]++
-	if _, err := mapCache(path, g.Accounts); err == nil {
+	if _, err := loadCache(path, g.Accounts); err == nil {
 		t.Error("the cache of other accounts was accepted")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,8 @@ const (
 	// tableAlignment is a multiple of every common page size, so that one table can be released alone.
 	tableAlignment = 64 << 10
 	checksumSize   = 4
+	// linkDirectorySuffix names the directory that lists the processes with a copy of the file in memory.
+	linkDirectorySuffix = ".processes"
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -46,9 +49,8 @@ func listTables(tables *ledger.GenesisTables) [4]*[]byte {
 
 func countPadding(offset int) int { return -offset & (tableAlignment - 1) }
 
-// writeCache replaces the cache file. The caller holds its lock.
-func writeCache(path string, accounts genesis.Accounts, tables ledger.GenesisTables) error {
-	removeTemporaryFiles(path)
+// encodeCache returns the parts of a cache file. They alias tables.
+func encodeCache(accounts genesis.Accounts, tables ledger.GenesisTables) net.Buffers {
 	header := encodeIdentity(accounts)
 	for _, table := range listTables(&tables) {
 		header = binary.NativeEndian.AppendUint64(header, uint64(len(*table)))
@@ -62,7 +64,7 @@ func writeCache(path string, accounts genesis.Accounts, tables ledger.GenesisTab
 	for _, part := range parts {
 		checksum = crc32.Update(checksum, checksumTable, part)
 	}
-	return atomicfile.Replace(path, 0o644, append(parts, binary.NativeEndian.AppendUint32(nil, checksum))...)
+	return append(parts, binary.NativeEndian.AppendUint32(nil, checksum))
 }
 
 // removeTemporaryFiles frees the disk space of writes that a crash interrupted. A failure only wastes that space.
@@ -75,27 +77,14 @@ func removeTemporaryFiles(path string) {
 	}
 }
 
-// mapCache maps a cache file and verifies all of it.
-func mapCache(path string, accounts genesis.Accounts) (*ledger.GenesisAccounts, error) {
+// loadCache copies a cache file to memory and verifies the copy.
+func loadCache(path string, accounts genesis.Accounts) (*ledger.GenesisAccounts, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	information, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	content, err := unix.Mmap(int(file.Fd()), 0, int(information.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return nil, fmt.Errorf("map %d bytes of %s: %w", information.Size(), path, err)
-	}
-	adviseHugePages(content)
-	mapped, err := parseCache(content, accounts, func(table []byte) { _ = unix.Madvise(table, unix.MADV_DONTNEED) })
-	if err != nil {
-		return nil, errors.Join(err, unix.Munmap(content))
-	}
-	return mapped, nil
+	return copyToMemory(path, accounts, file)
 }
 
 // parseCache returns a view of content. It calls release with a table whose pages need not stay resident.

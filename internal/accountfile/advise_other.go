@@ -1,5 +1,0 @@
-//go:build !linux
-
-package accountfile
-
-func adviseHugePages([]byte) {}
