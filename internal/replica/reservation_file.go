@@ -11,7 +11,7 @@ import (
 
 // The Store holds the state of R13 that outlives the records of the write-ahead log in one file:
 //
-//	as bytes, which are empty after a migration: has an open test; if so, its number and start epoch; the bounds, if any
+//	as bytes, which are empty after a migration: recoveredNumber; has an open test; if so, its three fields; the bounds, if any
 //	lostEpoch
 //	for each validator with a long reservation: index, last epoch, start time, signature
 
@@ -20,6 +20,8 @@ const startSaveInterval, renewalSaveInterval = 250 * time.Millisecond, 5 * time.
 
 type savedState struct {
 	openTest *openTest
+	// recoveredNumber is the checkpoint at which the normal path has last ended an open test.
+	recoveredNumber uint64
 	// bounds holds, by validator, a rank that no used reservation exceeds which this validator has lost before its recovery. It can be nil.
 	bounds []reservationRank
 	// lostEpoch is above every reservation that this validator can have lost before a vouch, or in a rollback that the stale test missed.
@@ -69,18 +71,21 @@ func (r *Replica) restoreSavedState() error {
 		return fmt.Errorf("restore the reservations: %w", err)
 	}
 	state.fenceNumber = r.header.Number
+	state.recoveredNumber = max(state.recoveredNumber, state.saved.recoveredNumber)
 	if r.config.IsVouched { // If it has lost reservations, it counts toward f.
 		state.saved.closeTest()
-		state.saved.bounds = make([]reservationRank, len(r.peers))
+		if state.saved.bounds == nil {
+			state.saved.bounds = make([]reservationRank, len(r.peers))
+		}
 		r.raiseLostEpoch(r.header.Number + r.countLostEpochs())
 	}
 	return nil
 }
 
 func encodeReservations(state *savedState, reservations []reservation) []byte {
-	testAndBounds := wire.AppendBool(nil, state.openTest != nil)
+	testAndBounds := wire.AppendBool(wire.AppendUvarint(nil, state.recoveredNumber), state.openTest != nil)
 	if test := state.openTest; test != nil {
-		testAndBounds = wire.AppendUvarint(wire.AppendUvarint(testAndBounds, test.number), test.startEpoch)
+		testAndBounds = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(testAndBounds, test.number), test.startEpoch), test.isMigrated)
 	}
 	for _, bound := range state.bounds {
 		testAndBounds = bound.appendTo(testAndBounds)
@@ -100,8 +105,11 @@ func decodeReservations(encoded []byte, reservations []reservation) (state saved
 	}
 	reader := wire.NewReader(encoded)
 	testAndBounds := wire.NewReader(reader.ReadBytes())
-	if testAndBounds.CountRemaining() > 0 && testAndBounds.ReadBool() {
-		state.openTest, state.hasOpenTestOnDisk = &openTest{number: testAndBounds.ReadUvarint(), startEpoch: testAndBounds.ReadUvarint()}, true
+	if testAndBounds.CountRemaining() > 0 {
+		state.recoveredNumber, state.hasOpenTestOnDisk = testAndBounds.ReadUvarint(), testAndBounds.ReadBool()
+	}
+	if state.hasOpenTestOnDisk {
+		state.openTest = &openTest{number: testAndBounds.ReadUvarint(), startEpoch: testAndBounds.ReadUvarint(), isMigrated: testAndBounds.ReadBool()}
 	}
 	if testAndBounds.CountRemaining() > 0 {
 		for range reservations {

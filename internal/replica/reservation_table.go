@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -30,9 +29,6 @@ const (
 
 // tableLimits are in pages.
 var tableLimits = peerbudget.Limits{Reserved: 1, Shared: 500, PerPeer: 100, Period: time.Second}
-
-// unknownRank is above every reservation.
-var unknownRank = reservationRank{lastEpoch: math.MaxUint64}
 
 type tableCollection struct {
 	startedAt time.Time
@@ -93,7 +89,7 @@ func (r *Replica) getReservationBound(validator protocol.ValidatorIndex) reserva
 	return slices.MaxFunc([]reservationRank{r.restart.reservations.logged[validator].getRank(), r.getLostBound(validator)}, compareRanks)
 }
 
-// recordRecovery runs when the stale mark has been cleared.
+// recordRecovery runs when the stale mark has been cleared, or the normal path has ended an open test.
 func (r *Replica) recordRecovery(now time.Time) {
 	state := &r.restart.reservations
 	state.recoveredNumber, state.fenceNumber, state.tables = r.header.Number, r.header.Number, nil
@@ -110,7 +106,7 @@ func (r *Replica) isAwaitingTables(now time.Time) bool {
 // collectTables requests the missing pages until all lost reservations have ended.
 func (r *Replica) collectTables(now time.Time) {
 	state := &r.restart.reservations
-	if r.restart.isStale || r.config.IsVouched || state.recoveredNumber == 0 || r.header.Number > state.recoveredNumber+r.countLostEpochs() {
+	if r.restart.isStale || state.recoveredNumber == 0 || r.header.Number > state.recoveredNumber+r.countLostEpochs() {
 		state.tables = nil
 		return
 	}
@@ -137,7 +133,7 @@ func (r *Replica) handleTableRequest(now time.Time, from protocol.ValidatorIndex
 	state, reader := &r.restart.reservations, wire.NewReader(message[1:])
 	nonce, recoveredNumber, first := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadInt(len(r.peers)-1)
 	state.tableBudget.Renew(now)
-	if reader.Finish() != nil || r.restart.isStale || recoveredNumber > r.header.Number || !state.tableBudget.Acquire(from, 1) {
+	if reader.Finish() != nil || !r.canAck() || recoveredNumber > r.header.Number || !state.tableBudget.Acquire(from, 1) {
 		return
 	}
 	state.fenceNumber = max(state.fenceNumber, recoveredNumber)
@@ -149,9 +145,6 @@ func (r *Replica) handleTableRequest(now time.Time, from protocol.ValidatorIndex
 }
 
 func (r *Replica) getTableEntry(validator protocol.ValidatorIndex) reservationRank {
-	if validator == r.config.Self && !r.restart.hasPassed {
-		return unknownRank
-	}
 	entry := r.getReservationBound(validator)
 	if !r.restart.reservations.long.isEnabled && r.restart.startNumber > 0 { // The log had dropped the reservations below its checkpoint.
 		entry.lastEpoch = max(entry.lastEpoch, r.restart.startNumber-1)

@@ -23,6 +23,9 @@ func TestRecoveredValidatorNeverUnderstatesALostReservation(t *testing.T) {
 		n.runFor(2 * time.Second)
 		require.Equal(t, lost, machine.getReservationBound(0))
 		require.Equal(t, lost, n.startValidator(1).getReservationBound(0), "the bound is durable")
+		n.restartAsVouched(1)
+		require.Equal(t, lost, n.replicas[1].getReservationBound(0), "a vouch keeps the bound")
+		require.Greater(t, n.replicas[1].restart.reservations.saved.lostEpoch, machine.getFenceEpoch(n.disks[1].recoveredNumber))
 
 		n.disks[1].isStale = true
 		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
@@ -95,8 +98,9 @@ func TestTableStatesOnlyWhatItsSenderKnows(t *testing.T) {
 	n.replicas[6] = nil
 	n.runCheckpointCount(0, 6)
 	number := n.startValidator(0).header.Number
+	require.Empty(t, n.requestTable(number), "the sender's own stale test is open")
+	n.runFor(200 * time.Millisecond)
 	entries := n.requestTable(number)
-	require.Equal(t, unknownRank, entries[0], "the sender's own stale test is open")
 	require.Equal(t, number-1, entries[6].lastEpoch, "the log drops older reservations")
 	answerCount := 1
 	for len(n.requestTable(number)) > 0 && answerCount <= tableLimits.PerPeer {
@@ -152,4 +156,17 @@ func TestOnlyADiskThatHasPassedAcksALongReservation(t *testing.T) {
 		}
 		require.Equal(t, !isStale, machine.restart.reservations.logged[6] == sent, "a stale disk has no fence, so it logs nothing")
 	}
+}
+
+func TestNormalPathEndsAnOpenTestAsARecovery(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	n.replicas[0] = nil
+	n.runCheckpointCount(1, 4)
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
+	machine := n.startValidator(0)
+	n.waitUntil("validator 0 to pass", func() bool { return machine.restart.hasPassed })
+	expected := reservationRank{lastEpoch: machine.header.Number + machine.countLongEpochs()}
+	n.waitUntil("validator 0 to vote", machine.isReady)
+	require.Equal(t, expected, machine.getLostBound(6))
+	require.Equal(t, expected, n.startValidator(0).getLostBound(6))
 }

@@ -37,6 +37,8 @@ const (
 	// diskInformed is a stale disk whose validator has had the replies of a stale test since its start.
 	// Its number is at most two below that of any certificate that it has signed.
 	diskInformed
+	// diskPassed is diskNotStale with restartState.hasPassed.
+	diskPassed
 )
 
 type restartState struct {
@@ -52,6 +54,8 @@ type restartState struct {
 	counts          replyCounts
 
 	isStale, isInformed bool
+	// isUnused means that the disk had no checkpoint and no record at the start.
+	isUnused bool
 	// hasPassed means that the stale test or the normal path has ended without a stale mark, or that the operator has vouched.
 	hasPassed bool
 	// canStore means that the disk has passed, or that the stale mark or savedState.openTest is durable.
@@ -66,10 +70,10 @@ type restartState struct {
 
 // progressReply is the latest answer of one validator to this start's nonce.
 type progressReply struct {
-	number, lostEpoch  uint64
-	reserved           reservationRank
-	hasReply, isVoting bool
-	disk               diskState
+	number, lostEpoch             uint64
+	reserved                      reservationRank
+	hasReply, isVoting, hasPassed bool
+	disk                          diskState
 }
 
 func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
@@ -85,7 +89,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	// A batch leaves before it is durable. So an earlier start can have sealed batches in the live epochs
 	// that the log lacks, and another batch at such a height would be a fork.
 	r.lanes.firstOwnEpoch = r.epochs[1].number + 1
-	if r.header.Number == 0 && !hasRecords {
+	if r.restart.isUnused = r.header.Number == 0 && !hasRecords; r.restart.isUnused {
 		r.lanes.firstOwnEpoch = firstBatchEpoch
 	}
 	if !r.config.Genesis.Parameters.IsSampleComplete() {
@@ -115,6 +119,8 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 
 func (s *restartState) getDiskState() diskState {
 	switch {
+	case !s.isStale && s.hasPassed:
+		return diskPassed
 	case !s.isStale:
 		return diskNotStale
 	case s.isInformed:
@@ -127,7 +133,10 @@ func (s *restartState) getDiskState() diskState {
 func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
+	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskPassed)))}
+	if reply.disk == diskPassed {
+		reply.disk, reply.hasPassed = diskNotStale, true
+	}
 	if reply.reserved.lastEpoch = reader.ReadUvarint(); reader.CountRemaining() > 0 {
 		reply.reserved.startMillis, reply.lostEpoch = reader.ReadUvarint(), reader.ReadUvarint()
 	}
@@ -191,8 +200,11 @@ func (r *Replica) tickFollower(now time.Time) {
 			r.writeStaleMark(false)
 		}
 	case isNormalPathDone && !state.hasPassed:
-		r.passStaleTest()
-		r.raiseLostEpoch(r.header.Number + r.countLostEpochs())
+		r.resetSavedState()
+		r.recordRecovery(now) // The disk can be an image.
+		state.reservations.saved.recoveredNumber = r.header.Number
+		state.reservations.saved.requestUrgentWrite()
+		state.hasPassed = true
 	case state.reservations.saved.canRestoreOpenTest() || r.isAwaitingTables(now):
 	case !r.isReserved(r.catchUp.highestNumber):
 	case isNormalPathDone || r.header.Number == r.catchUp.highestNumber && (!state.isStale && r.isNetworkStalled(now)):

@@ -168,7 +168,53 @@ func TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor(t *testing.T) 
 	})
 }
 
-// No peer has a reservation, as after the upgrade from a version without them.
+// stopAndRemoveReservations leaves the disks of a version without reservations.
+func (n *testNetwork) stopAndRemoveReservations() {
+	clear(n.replicas)
+	for _, disk := range n.disks {
+		disk.records = slices.DeleteFunc(disk.records, func(record protocol.Record) bool { return record.Kind == wire.RecordReservation })
+		disk.syncedCount, disk.reservations = len(disk.records), nil
+	}
+}
+
+func TestAtMostAFifthOfLaggingDisksPassAfterAnUpgrade(t *testing.T) {
+	for excessCount, validatorCounts := range [][]int{{5, 10}, {7, 10}} {
+		runWithBothReservations(t, validatorCounts, func(t *testing.T, n *testNetwork) {
+			laggingCount, quorum := n.genesis.Parameters.FaultyCount+excessCount, n.genesis.Parameters.Quorum
+			clear(n.replicas[:laggingCount])
+			n.runCheckpointCount(laggingCount, 3)
+			absent := n.replicas[laggingCount].catchUp.highest.Signers[:len(n.disks)-quorum]
+			n.stopAndRemoveReservations()
+			for range 1 + excessCount { // A second start finds the open test.
+				for index := range n.disks {
+					if !slices.Contains(absent, protocol.ValidatorIndex(index)) {
+						n.startValidator(index)
+					}
+				}
+				if excessCount == 0 {
+					n.requireResumption(len(n.disks))
+					return
+				}
+				n.runFor(30 * time.Second)
+				require.True(t, n.replicas[0].restart.isTestOpen())
+				require.Contains(t, n.replicas[0].GetStatus().Detail, "a version without reservations")
+			}
+		})
+	}
+}
+
+func TestOwnSignatureInTheHighestCertificateNeedsNoBundle(t *testing.T) {
+	n := startTestNetwork(t, 5, 3)
+	image := n.disks[0].copyAfterPowerLoss()
+	n.replicas[4] = nil
+	n.runCheckpointCount(1, 3)
+	n.disks[0] = image
+	n.stopAndRemoveReservations()
+	n.startRange(0, 2)
+	n.runFor(time.Second)
+	require.True(t, n.disks[0].isStale)
+}
+
 func TestOwnSignatureInALaterCheckpointMakesADiskStale(t *testing.T) {
 	for _, lostKind := range []wire.Kind{checkpoint.KindReport, checkpoint.KindVote} {
 		n := startTestNetwork(t, 7, 3)
@@ -178,11 +224,7 @@ func TestOwnSignatureInALaterCheckpointMakesADiskStale(t *testing.T) {
 		n.replicas[0], n.isLost = nil, nil
 		n.runCheckpointCount(1, 2)
 		n.disks[0] = image
-		for _, disk := range n.disks {
-			disk.records = slices.DeleteFunc(disk.records, func(record protocol.Record) bool { return record.Kind == wire.RecordReservation })
-			disk.syncedCount = len(disk.records)
-		}
-		clear(n.replicas)
+		n.stopAndRemoveReservations()
 		n.startRange(0, n.genesis.Parameters.Quorum)
 		n.runFor(30 * time.Second)
 		require.True(t, n.disks[0].isStale)

@@ -51,7 +51,9 @@ type metadata struct {
 	seal       fileIdentity
 
 	// The following fields are zero before version 4.
-	sealBirthNanos uint64
+	sealBirthNanos, positionInode uint64
+	// storedNumber is a checkpoint that was durable when the seal was created.
+	storedNumber uint64
 	// walEnd is a position up to which the write-ahead log is durable.
 	walEnd wal.Position
 	// formattedKey is the public key that was passed to Format.
@@ -78,7 +80,7 @@ func (m metadata) encode() []byte {
 		encoded = wire.AppendUvarint(encoded, *field)
 	}
 	encoded = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(encoded, m.sealBirthNanos), m.walEnd.Sequence), uint64(m.walEnd.Offset))
-	encoded = append(encoded, m.formattedKey[:]...)
+	encoded = append(wire.AppendUvarint(wire.AppendUvarint(encoded, m.positionInode), m.storedNumber), m.formattedKey[:]...)
 	return binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded))
 }
 
@@ -104,6 +106,7 @@ func decodeMetadata(encoded []byte) (metadata, error) {
 	}
 	if version >= 4 {
 		decoded.sealBirthNanos, decoded.walEnd.Sequence, decoded.walEnd.Offset = reader.ReadUvarint(), reader.ReadUvarint(), int64(reader.ReadUvarint())
+		decoded.positionInode, decoded.storedNumber = reader.ReadUvarint(), reader.ReadUvarint()
 		reader.ReadInto(decoded.formattedKey[:])
 	}
 	if err := reader.Finish(); err != nil {
@@ -145,8 +148,8 @@ func (s *Store) SetStale(isStale bool) error {
 		if s.metadata.isStale == isStale {
 			return nil
 		}
-		if s.metadata.isStale = isStale; !isStale {
-			s.metadata.recoveredNumber = s.storedNumber.Load()
+		if s.metadata.isStale, s.metadata.storedNumber = isStale, s.storedNumber.Load(); !isStale {
+			s.metadata.recoveredNumber = s.metadata.storedNumber
 		}
 		return writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, openSeal)
 	})

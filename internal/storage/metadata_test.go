@@ -56,3 +56,10 @@ func TestClosedSealOnAReusedInodeIsACopy(t *testing.T) {
 		require.ErrorIs(t, checkSeal(vfs.Default, directory, found, found.walEnd), ErrCopied)
 	}
 }
+
+func TestSealOnAnotherInodeIsACopy(t *testing.T) {
+	directory, found := t.TempDir(), metadata{}
+	require.NoError(t, writeSealedMetadata(vfs.Default, directory, &found, closedSeal))
+	found.seal.inode++
+	require.ErrorIs(t, checkSeal(vfs.Default, directory, found, found.walEnd), ErrCopied)
+}

@@ -55,6 +55,7 @@ type opener struct {
 	imageDamages       map[uint64]error // by checkpoint number
 	logDamages         []checkpointlog.Damage
 	lacksReservations  bool
+	reservationsWALID  uint32
 	reservationsDamage error
 	walDamage          error
 }
@@ -131,6 +132,13 @@ func (o *opener) detectRestore() error {
 		o.reservationsDamage = errors.Join(o.reservationsDamage,
 			fmt.Errorf("%w: the file %s has generation %d, expected at least %d", ErrCopied, reservationsName, o.reservationsGeneration, expected))
 		o.reservationsGeneration, o.recovery.HasStoppedCleanly = expected, false
+	}
+	if expected := o.wal.GetEnd().GetLogID(); o.reservationsGeneration > 0 && o.reservationsWALID != expected {
+		o.recovery.HasStoppedCleanly, o.reservationsDamage = false, errors.Join(o.reservationsDamage,
+			fmt.Errorf("%w, or damaged: the file %s names the write-ahead log with ID %d, expected %d", ErrCopied, reservationsName, o.reservationsWALID, expected))
+	}
+	if number := o.recovery.State.GetHeader().Number; number < o.metadata.storedNumber {
+		o.metadataError = fmt.Errorf("%w, or damaged: recovery ends at checkpoint %d, expected at least %d", ErrCopied, number, o.metadata.storedNumber)
 	}
 	if o.metadataError != nil || o.metadata.version < 4 {
 		return nil
@@ -259,15 +267,10 @@ func (o *opener) repairFiles() error {
 			return err
 		}
 	}
-	if o.reservationsDamage != nil {
-		if err := o.writeReservations(false); err != nil {
-			return err
-		}
-	}
 	if err := o.resumeLogs(number); err != nil {
 		return err
 	}
-	o.metadata.walEnd = o.wal.GetEnd()
+	o.metadata.walEnd, o.metadata.storedNumber = o.wal.GetEnd(), number
 	// This is last, so that an interrupted first Open is not taken for damage, nor a repair for a restore.
 	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata, openSeal); err != nil {
 		return err
@@ -292,6 +295,12 @@ func (o *opener) resumeLogs(number uint64) error {
 	}
 	if err != nil {
 		return err
+	}
+	o.walID, o.reservations = o.wal.GetEnd().GetLogID(), o.recovery.Reservations
+	if o.reservationsDamage != nil || o.reservationsGeneration > 0 && o.walDamage != nil {
+		if err := o.writeReservations(false); err != nil {
+			return err
+		}
 	}
 	return o.wal.SetReservationsGeneration(o.reservationsGeneration)
 }

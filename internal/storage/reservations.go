@@ -14,7 +14,7 @@ import (
 
 // The reservations file (R13) is replaced atomically:
 //
-//	magic, version, has stopped cleanly (1), generation (4; not in version 1), the replica's encoding, checksum (4)
+//	magic, version, has stopped cleanly (1), generation (4) and ID of the write-ahead log (4), which version 1 lacks, the replica's encoding, checksum (4)
 const (
 	reservationsName    = "reservations"
 	reservationsMagic   = "VLTRRSV"
@@ -41,7 +41,8 @@ func (s *Store) SaveReservations(encoded []byte) error {
 func (s *Store) writeReservations(hasStoppedCleanly bool) error {
 	s.reservationsGeneration++
 	content := wire.AppendBool(append([]byte(reservationsMagic), reservationsVersion), hasStoppedCleanly)
-	content = append(binary.LittleEndian.AppendUint32(content, uint32(s.reservationsGeneration)), s.reservations...)
+	content = binary.LittleEndian.AppendUint32(content, uint32(s.reservationsGeneration))
+	content = append(binary.LittleEndian.AppendUint32(content, s.walID), s.reservations...)
 	content = binary.LittleEndian.AppendUint32(content, segment.ComputeChecksum(0, content))
 	return disk.WriteFile(s.options.FS, s.options.FS.PathJoin(s.options.Directory, reservationsName), content)
 }
@@ -65,11 +66,12 @@ func (o *opener) readReservations() error {
 		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, append([]byte{0}, content[headerSize:end]...)
 	case content[headerSize-2] != reservationsVersion:
 		return fmt.Errorf("%s: %w %d, expected 1 to %d", path, disk.ErrVersion, content[headerSize-2], reservationsVersion)
-	case end < headerSize+4:
+	case end < headerSize+8:
 		o.reservationsDamage = fmt.Errorf("%s has no generation: %w", path, disk.ErrDamaged)
 	default:
 		o.reservationsGeneration = uint64(binary.LittleEndian.Uint32(content[headerSize:]))
-		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, content[headerSize+4:end]
+		o.reservationsWALID = binary.LittleEndian.Uint32(content[headerSize+4:])
+		o.recovery.HasStoppedCleanly, o.recovery.Reservations = content[headerSize-1] == 1, content[headerSize+8:end]
 	}
 	return nil
 }

@@ -45,6 +45,12 @@ func TestDirectoryWithoutReservationsIsMigrated(t *testing.T) {
 func TestReservationsOfVersion1AreMigrated(t *testing.T) {
 	t.Parallel()
 	d := newSampledDirectory(t)
+	slotPath := filepath.Join(d.options.Directory, "wal", "slot-0.wal")
+	slot, err := os.ReadFile(slotPath)
+	require.NoError(t, err)
+	clear(slot[60:64]) // A log of version 3 has no ID.
+	binary.LittleEndian.PutUint32(slot[92:], segment.ComputeChecksum(0, slot[:92]))
+	require.NoError(t, os.WriteFile(slotPath, slot, 0o600))
 	content := []byte("VLTRRSV\x01\x01saved")
 	content = binary.LittleEndian.AppendUint32(content, segment.ComputeChecksum(0, content))
 	require.NoError(t, os.WriteFile(filepath.Join(d.options.Directory, "reservations"), content, 0o600))

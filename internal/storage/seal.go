@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -18,20 +19,22 @@ import (
 // R13: a copy of a data directory has the same bytes as the original, so a *seal* binds the directory to what the
 // file system records about one file. A block device image or a file system snapshot keeps all of that.
 //
-// While a validator runs, the modification time of its *open* seal encodes the durable end of the write-ahead log.
-// A restore of that log does one of three things to the seal, and each shows:
+// The *open* seal of a running validator is never written again, so its change time shows any restore that includes it.
+// For one that skips it, the modification time of the *position file* encodes the durable end of the write-ahead log.
+// A restore of that log does one of three things to the position file, and each shows:
 //
-//   - It skips the seal, whose position is then beyond the log.
-//   - It writes the seal, whose time is then the present, which is beyond every position.
+//   - It skips the file, whose position is then beyond the log.
+//   - It writes the file, whose time is then the present, which is beyond every position.
 //   - It sets the modification times back, which leaves later change times.
 //
 // Close replaces the seal by a *closed* one, which the next Open invalidates before any vote. No program can give
 // a copy the original's birth time or change time. So the original closed seal shows that no later state was stored,
 // and the metadata holds the end of the log. The times of the other files do not matter then.
 const (
-	sealSuffix = ".seal"
-	openSeal   = metadataMagic
-	closedSeal = metadataMagic + "\x01"
+	sealSuffix     = ".seal"
+	positionSuffix = ".position"
+	openSeal       = metadataMagic
+	closedSeal     = metadataMagic + "\x01"
 	// maxWriteSkew is the most by which a write, or the rename that follows it, moves the change time past the modification time.
 	maxWriteSkew = 100 * time.Millisecond
 	// positionBaseSeconds is the Unix time that encodes the zero position. It is in 2001, which every file system can store.
@@ -77,26 +80,29 @@ func getSealPath(fileSystem vfs.FS, directory string, number uint64) string {
 	return fileSystem.PathJoin(directory, disk.FormatNumberedName(number, sealSuffix))
 }
 
-// encodePosition preserves the order of positions. A file system with coarse times rounds the result down.
+// encodePosition preserves the order of one log's positions. A file system with coarse times rounds the result down.
 func encodePosition(position wal.Position) time.Time {
-	return time.Unix(positionBaseSeconds+int64(position.Sequence), min(position.Offset, int64(time.Second)-1))
+	return time.Unix(positionBaseSeconds+int64(uint32(position.Sequence)), min(position.Offset, int64(time.Second)-1))
 }
 
-// writeSeal creates the seal at path. It uses no rename, whose replay after a power loss moves the change time on Btrfs.
-func writeSeal(fileSystem vfs.FS, path, content string, position wal.Position) (err error) {
+func getPositionPath(fileSystem vfs.FS, directory string, sealNumber uint64) string {
+	return fileSystem.PathJoin(directory, disk.FormatNumberedName(sealNumber, positionSuffix))
+}
+
+// createSyncedFile sets modifyTime unless it is zero. It uses no rename, whose replay after a power loss moves the change time on Btrfs.
+func createSyncedFile(fileSystem vfs.FS, path, content string, modifyTime time.Time) (identity fileIdentity, err error) {
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return identity, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	if _, err := file.WriteAt([]byte(content), 0); err != nil {
-		return err
+		return identity, err
 	}
-	identity, err := readFileIdentity(fileSystem, path)
-	if err == nil && content == openSeal && identity.isOnDisk() {
-		err = os.Chtimes(path, time.Time{}, encodePosition(position))
+	if identity, err = readFileIdentity(fileSystem, path); err == nil && !modifyTime.IsZero() && identity.isOnDisk() {
+		err = os.Chtimes(path, time.Time{}, modifyTime)
 	}
-	return errors.Join(err, file.Sync(), disk.SyncDirectory(fileSystem, fileSystem.PathDir(path)))
+	return identity, errors.Join(err, file.Sync())
 }
 
 // removeSeal first invalidates a seal that has another hard link, which keeps its inode and birth time.
@@ -122,10 +128,17 @@ func removeSeal(fileSystem vfs.FS, path string) error {
 func writeSealedMetadata(fileSystem vfs.FS, directory string, written *metadata, content string) (err error) {
 	written.sealNumber++
 	path := getSealPath(fileSystem, directory, written.sealNumber)
-	if err := writeSeal(fileSystem, path, content, written.walEnd); err != nil {
+	if written.seal, err = createSyncedFile(fileSystem, path, content, time.Time{}); err != nil {
 		return err
 	}
-	if written.seal, err = readFileIdentity(fileSystem, path); err != nil {
+	if content == openSeal {
+		position, err := createSyncedFile(fileSystem, getPositionPath(fileSystem, directory, written.sealNumber), metadataMagic, encodePosition(written.walEnd))
+		if err != nil {
+			return err
+		}
+		written.positionInode = position.inode
+	}
+	if err := disk.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
 	if written.version = metadataVersion; written.seal.isOnDisk() {
@@ -134,10 +147,13 @@ func writeSealedMetadata(fileSystem vfs.FS, directory string, written *metadata,
 	if err := writeMetadata(fileSystem, directory, *written); err != nil {
 		return err
 	}
-	numbers, err := disk.ListNumbers(fileSystem, directory, sealSuffix)
-	for _, number := range numbers {
-		if number != written.sealNumber {
-			err = errors.Join(err, removeSeal(fileSystem, getSealPath(fileSystem, directory, number)))
+	for _, suffix := range []string{sealSuffix, positionSuffix} {
+		numbers, listError := disk.ListNumbers(fileSystem, directory, suffix)
+		err = errors.Join(err, listError)
+		for _, number := range numbers {
+			if number != written.sealNumber {
+				err = errors.Join(err, removeSeal(fileSystem, fileSystem.PathJoin(directory, disk.FormatNumberedName(number, suffix))))
+			}
 		}
 	}
 	return errors.Join(err, disk.SyncDirectory(fileSystem, directory))
@@ -148,7 +164,7 @@ func (s *Store) advanceSeal() error {
 	if s.metadata.walEnd = s.wal.GetEnd(); !s.metadata.seal.isOnDisk() {
 		return nil
 	}
-	return os.Chtimes(getSealPath(s.options.FS, s.options.Directory, s.metadata.sealNumber), time.Time{}, encodePosition(s.metadata.walEnd))
+	return os.Chtimes(getPositionPath(s.options.FS, s.options.Directory, s.metadata.sealNumber), time.Time{}, encodePosition(s.metadata.walEnd))
 }
 
 // checkSeal returns ErrCopied if the seal is not the original, or if a write-ahead log that ends at walEnd is not the newest.
@@ -165,10 +181,14 @@ func checkSeal(fileSystem vfs.FS, directory string, found metadata, walEnd wal.P
 		return err
 	case actual.inode != found.seal.inode:
 		return fmt.Errorf("%w: %s has inode %d, expected %d", ErrCopied, path, actual.inode, found.seal.inode)
+	case found.walEnd.Sequence != 0 && walEnd.GetLogID() != found.walEnd.GetLogID():
+		return fmt.Errorf("%w, or damaged: the write-ahead log has ID %d, expected %d", ErrCopied, walEnd.GetLogID(), found.walEnd.GetLogID())
 	case encodePosition(walEnd).Before(encodePosition(found.walEnd)):
 		return fmt.Errorf("%w, or damaged: the write-ahead log ends at %+v, expected at least %+v", ErrCopied, walEnd, found.walEnd)
+	case string(content) == openSeal && actual.changeNanos != found.seal.changeNanos:
+		return fmt.Errorf("%w, or its attributes changed after a crash: %s has the change time %d ns, expected %d ns", ErrCopied, path, actual.changeNanos, found.seal.changeNanos)
 	case string(content) == openSeal:
-		return checkOpenSeal(fileSystem, directory, found, actual, walEnd)
+		return checkPositionFile(fileSystem, directory, found, walEnd)
 	case string(content) != closedSeal:
 		return fmt.Errorf("%w, or damaged: %s has the content %q", ErrCopied, path, content)
 	case actual.changeNanos == found.seal.changeNanos:
@@ -181,13 +201,22 @@ func checkSeal(fileSystem vfs.FS, directory string, found metadata, walEnd wal.P
 	return nil
 }
 
-func checkOpenSeal(fileSystem vfs.FS, directory string, found metadata, actual fileIdentity, walEnd wal.Position) error {
-	if actual.modifyNanos > uint64(encodePosition(walEnd).UnixNano()) || actual.modifyNanos < found.seal.modifyNanos {
-		return fmt.Errorf("%w: the write-ahead log ends at %+v, which does not match the seal's modification time of %d ns", ErrCopied, walEnd, actual.modifyNanos)
+func checkPositionFile(fileSystem vfs.FS, directory string, found metadata, walEnd wal.Position) error {
+	path := getPositionPath(fileSystem, directory, found.sealNumber)
+	position, err := readFileIdentity(fileSystem, path)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case position.inode != found.positionInode:
+		return fmt.Errorf("%w: %s is missing or was replaced", ErrCopied, path)
+	case !position.isOnDisk():
+		return nil
+	case position.modifyNanos > uint64(encodePosition(walEnd).UnixNano()) || position.modifyNanos < positionBaseSeconds*uint64(time.Second):
+		return fmt.Errorf("%w: the write-ahead log ends at %+v, which does not match the modification time %d ns of %s", ErrCopied, walEnd, position.modifyNanos, path)
 	}
 	walFiles, err := readWALIdentities(fileSystem, directory)
-	// If no program can have set the seal back, the other change times are irrelevant. A log replay of Btrfs can move them.
-	if err != nil || actual.changeNanos <= max(found.seal.changeNanos, findNewestWriteNanos(walFiles)+uint64(maxWriteSkew)) {
+	// If no program can have set the position back, the other change times are irrelevant. A log replay of Btrfs can move them.
+	if err != nil || position.changeNanos <= max(found.seal.changeNanos, findNewestWriteNanos(walFiles))+uint64(maxWriteSkew) {
 		return err
 	}
 	return checkWriteTimes(walFiles, found.seal.changeNanos)
@@ -208,6 +237,9 @@ func readWALIdentities(fileSystem vfs.FS, directory string) (map[string]fileIden
 	}
 	identities := map[string]fileIdentity{}
 	for _, name := range names {
+		if filepath.Ext(name) != ".wal" {
+			continue
+		}
 		path := fileSystem.PathJoin(directory, walName, name)
 		if identities[path], err = readFileIdentity(fileSystem, path); err != nil {
 			return nil, err
@@ -236,5 +268,6 @@ func (s *Store) recordCleanStop() error {
 			return err
 		}
 	}
+	s.metadata.storedNumber = s.storedNumber.Load()
 	return writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, closedSeal)
 }

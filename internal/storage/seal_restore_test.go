@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -37,15 +38,20 @@ func (d *realDirectory) stopStore(store *storage.Store, isCrash bool) {
 
 // partialRestores replace the write-ahead log. Some skip the seal, as rsync does with unchanged files.
 var partialRestores = map[string]string{
-	"subdirectories in place":              "cp -R backup/wal backup/log backup/history data",
-	"subdirectories with old times":        "cp -Rp backup/wal backup/log backup/history data",
-	"lost subdirectories":                  "rm -r data/wal data/log data/history; cp -R backup/wal backup/log backup/history data",
-	"one segment by rename":                "cp backup/wal/slot-0.wal restored; mv restored data/wal/slot-0.wal",
-	"all files in place":                   "cp -R backup/. data",
-	"all files in place with old times":    "cp -Rp backup/. data",
-	"all files with old times, then touch": "cp -Rp backup/. data; find data -type f -exec touch {} +",
-	"all files with old times, then chmod": "cp -Rp backup/. data; chmod -R g+w data",
-	"new files with old times":             "rm -r data; cp -Rp backup data",
+	"subdirectories in place":                "cp -R backup/wal backup/log backup/history data",
+	"subdirectories with old times":          "cp -Rp backup/wal backup/log backup/history data",
+	"lost subdirectories":                    "rm -r data/wal data/log data/history; cp -R backup/wal backup/log backup/history data",
+	"one segment by rename":                  "cp backup/wal/slot-0.wal restored; mv restored data/wal/slot-0.wal",
+	"all files in place":                     "cp -R backup/. data",
+	"all files in place with old times":      "cp -Rp backup/. data",
+	"all files with old times, then touch":   "cp -Rp backup/. data; find data -type f -exec touch {} +",
+	"all files with old times, then chmod":   "cp -Rp backup/. data; chmod -R g+w data",
+	"all files, then the log with new times": "cp -Rp backup/. data; cp -R backup/wal data",
+	"all but the seal with new times":        "cp -R backup/wal backup/*.position data",
+	"all but the seal with old times":        "cp -Rp backup/wal backup/*.position data; touch data/wal/note",
+	"all but the seal with a clock at 1980":  "cp -R backup/wal backup/*.position data; touch -t 198001010000 data/*.position",
+	"the position by rename":                 "cp -R backup/wal data; mv backup/*.position data",
+	"new files with old times":               "rm -r data; cp -Rp backup data",
 }
 
 func TestRestoreOfTheWriteAheadLogIsStale(t *testing.T) {
@@ -66,6 +72,48 @@ func TestRestoreOfTheWriteAheadLogIsStale(t *testing.T) {
 	}
 }
 
+// A rebuilt log starts again at its first segment, so the backup ends beyond it and has a higher generation.
+func TestRestoreFromBeforeARecoveryIsStale(t *testing.T) {
+	for _, restored := range []string{"wal", "reservations"} {
+		for _, isCrash := range []bool{false, true} {
+			d := newRealDirectory(t)
+			d.saveReservations("first")
+			d.saveReservations("second")
+			d.stopStore(d.runVotes(""), false)
+			d.runShell("mv data backup")
+			store, recovery := storagetest.OpenStore(t, d.options)
+			require.NoError(t, d.chain.StoreNext(t, store, recovery.State))
+			require.NoError(t, store.SetStale(false))
+			d.stopStore(store, isCrash)
+			d.runShell("cp -R backup/" + restored + " data")
+			d.requireStale(true)
+		}
+	}
+}
+
+func TestMetadataNamesTheCheckpointOfACleanStop(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	store, recovery := storagetest.OpenStore(t, d.options)
+	require.NoError(t, d.chain.StoreNext(t, store, recovery.State))
+	require.NoError(t, store.Close())
+	d.runShell("rm -r data/log data/history")
+	d.requireStale(true)
+}
+
+// A log replay of Btrfs moves the change time of a file that was renamed.
+func TestSealIsCreatedWithoutARename(t *testing.T) {
+	var renamedPaths []string
+	storagetest.OpenStore(t, newSmallChain(t).GetOptions(storagetest.InterceptWrites(storagetest.NewFormattedFiles(t), func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename {
+			renamedPaths = append(renamedPaths, operation.Path)
+		}
+		return nil
+	})))
+	require.NotEmpty(t, renamedPaths)
+	require.NotContains(t, fmt.Sprint(renamedPaths), ".seal")
+}
+
 func TestRestoreOfTheLogIsStaleWithoutALaterVote(t *testing.T) {
 	t.Parallel()
 	d := newRealDirectory(t)
@@ -82,7 +130,8 @@ func TestCrashedDirectoryIsNotStale(t *testing.T) {
 	t.Parallel()
 	d := newRealDirectory(t)
 	// A log replay of Btrfs moves the change time of a file that was renamed, as chmod does here.
-	for _, script := range []string{"", "mv data moved; mv moved data", "sleep 0.15; chmod u+w data/*.seal", "sleep 0.15; chmod u+w data/metadata"} {
+	// touch removes the duration of the last fsync from the test.
+	for _, script := range []string{"", "mv data moved; mv moved data", "touch data/wal/slot-0.wal; sleep 0.15; chmod u+w data/wal/*", "sleep 0.15; chmod u+w data/metadata"} {
 		d.stopStore(d.runVotes("cp -Rp data backup"), true)
 		d.runShell(script)
 	}

@@ -3,6 +3,7 @@
 //	lock       held by the one process that has the directory open
 //	metadata   the network ID, the validator index and the stale mark (R13)
 //	*.seal     a file whose identity shows that the directory is not a copy
+//	*.position a file whose modification time is the end of the write-ahead log
 //	reservations   the state of R13 that outlives the records of the write-ahead log
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
@@ -110,6 +111,7 @@ type Store struct {
 
 	walMutex sync.Mutex
 	wal      *wal.Log
+	walID    uint32 // constant after Open
 
 	logMutex sync.Mutex // serializes appending to and pruning of log and history
 

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -104,13 +105,13 @@ func (l *Log) Resume() error {
 	return l.current.file.Resume()
 }
 
-// Rebuild durably replaces the log with one that holds records. It is not atomic, so the
+// Rebuild durably replaces the log with one that has a new ID and holds records. It is not atomic, so the
 // stale mark must be durable first unless the validator has never run.
 func (l *Log) Rebuild(records []protocol.Record) error {
 	for index := slotCount - 1; index >= 0; index-- {
 		var labels segment.Labels
 		if index == 0 {
-			labels[labelSequence] = 1
+			labels[labelSequence] = uint64(rand.Uint32()|1)<<32 + 1
 		}
 		if err := l.recreateSlot(index, labels); err != nil {
 			return err

@@ -25,7 +25,7 @@ const (
 
 // Indexes of the header labels.
 const (
-	labelSequence               = iota // 1 for the first segment; 0 in a slot that was never used
+	labelSequence               = iota // the log's ID in the high half, and 1 in the low half of the first segment; 0 in an unused slot
 	labelPreviousMaxEpoch              // the highest epoch of any record in an earlier segment
 	labelPreviousEnd                   // the end offset of the previous segment
 	labelStoredCheckpoint              // a checkpoint that was durable when the header was written
@@ -114,11 +114,14 @@ func (l *Log) writeLabel(index int, value uint64) error {
 	return l.current.file.WriteLabels(labels)
 }
 
-// Position is an offset in the segment with a sequence number. Only Rebuild moves the end of a log back.
+// Position is an offset in the segment with a sequence number. The end of a log with one ID never moves back.
 type Position struct {
 	Sequence uint64
 	Offset   int64
 }
+
+// GetLogID returns the random ID that Rebuild has given the log, or 0 for a log of an earlier version.
+func (p Position) GetLogID() uint32 { return uint32(p.Sequence >> 32) }
 
 // GetEnd returns the position after the last record, or the zero value if Open has found no live segment.
 func (l *Log) GetEnd() Position {
