@@ -6,8 +6,8 @@
 
 **Cause.** The seal was created by a rename, and its change time had to stay constant. The log replay of Btrfs probably repeats the rename; that step was not isolated.
 
-**Fix.** The seal is created without a rename, and since [KB27](kb27-partial-restore.md) the change time of an open seal proves nothing by itself. A restore must have moved it and that of a log file.
+**Fix.** The seal is created without a rename. The files of the write-ahead log still have one, so their change times count only if the position file of [KB27](kb27-partial-restore.md) was changed too.
 
 **Cost.** None.
 
-**Tests.** `TestCrashedDirectoryIsNotStale` moves the change time with `chmod`. The tester's script, which had failed within five power losses, passed 200.
+**Tests.** `TestSealIsCreatedWithoutARename`, `TestCrashedDirectoryIsNotStale`. The tester's script, which had failed within five power losses, passed 200.

@@ -102,7 +102,8 @@ true of a complete copy that was made after the validator's last stop, and of an
 that was never rolled back, if too few validators can confirm it in the stale test.
 
 --accept-lost-votes: the directory can lack votes, so this validator counts as faulty
-for the next three checkpoints. First run every validator until all show the same
+for the next three checkpoints; above 128 validators, its replies to the others' stale
+tests do so for n/8 + 24. First run every validator until all show the same
 checkpoint. Then use this flag on only as many validators as a quorum lacks.`,
 		Args: cobra.NoArgs,
 	}
