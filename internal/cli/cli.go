@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -26,6 +27,9 @@ const (
 )
 
 const jsonFlag = "json"
+
+// printErrorTimeout lets a failed command exit although nothing reads its stderr.
+const printErrorTimeout = 5 * time.Second
 
 // ExitError selects the exit code of a command. It is recognized as a value and as a pointer.
 // A nil Err prints nothing.
@@ -82,7 +86,15 @@ func Execute(root *cobra.Command) int {
 	} else if !hasStarted {
 		code = ExitUsage
 	}
-	printError(command, code, err)
+	printed := make(chan struct{})
+	go func() {
+		defer close(printed)
+		printError(command, code, err)
+	}()
+	select {
+	case <-printed:
+	case <-time.After(printErrorTimeout):
+	}
 	return code
 }
 
