@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -63,6 +64,9 @@ type opener struct {
 // Open locks the data directory, creating it if necessary, and recovers from it.
 func Open(options Options) (*Store, *Recovery, error) {
 	options.applyDefaults()
+	store := &Store{}
+	options.FS = disk.ObserveWrites(options.FS, store.startWatchdog)
+	store.options = options
 	if err := disk.CreateDirectory(options.FS, options.Directory); err != nil {
 		return nil, nil, describeFailure(options.Directory, err)
 	}
@@ -70,10 +74,10 @@ func Open(options Options) (*Store, *Recovery, error) {
 	if err != nil {
 		return nil, nil, describeFailure(options.Directory, err)
 	}
-	store := &Store{options: options, lock: lock, images: &imageSet{
+	store.lock, store.images = lock, &imageSet{
 		fileSystem: options.FS, directory: options.FS.PathJoin(options.Directory, imagesName),
 		network: options.Genesis.NetworkID, files: make(map[uint64]*imagefile.File),
-	}}
+	}
 	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval = time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
 	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
@@ -175,11 +179,14 @@ func (o *opener) readFiles() (err error) {
 		return err
 	}
 	if len(o.imageDamages)+len(o.logDamages) == 0 {
-		// Replay writes, so a lowered cap must free its space on a full disk first.
+		// Resume and replay write, so a lowered cap must free its space on a full disk first.
 		o.storedNumber.Store(o.imageNumber)
 		if err := o.pruneFiles(); err != nil {
 			return err
 		}
+	}
+	if err := o.history.GetLog().Resume(math.MaxUint64); err != nil {
+		return err
 	}
 	if err := o.replayLog(); err != nil {
 		return err

@@ -32,6 +32,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/checkpointlog"
+	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/history"
 	"voltra.dev/voltra/internal/storage/wal"
 	"voltra.dev/voltra/payment"
@@ -62,8 +63,10 @@ type Options struct {
 	ImageWriteDuration time.Duration
 	// OnWriteTimeout gets the first ErrWriteTimeout, on another goroutine than the one that is blocked.
 	OnWriteTimeout func(error)
-	Logger         *slog.Logger
-	FS             vfs.FS
+	// ObserveWrite is optional.
+	ObserveWrite disk.WriteObserver
+	Logger       *slog.Logger
+	FS           vfs.FS
 }
 
 func (o *Options) applyDefaults() {
@@ -84,6 +87,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.FS == nil {
 		o.FS = getDefaultFileSystem()
+	}
+	if o.ObserveWrite != nil {
+		o.FS = disk.ObserveWrites(o.FS, o.ObserveWrite)
 	}
 }
 
@@ -127,7 +133,6 @@ func (s *Store) runWrite(write func() error) error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
 	}
-	defer s.startWatchdog()()
 	if err := write(); err != nil {
 		return s.recordFailure(err)
 	}
@@ -289,7 +294,6 @@ func (s *Store) Close() error {
 	}
 	var errs []error
 	if previous == nil && s.isSealed {
-		defer s.startWatchdog()()
 		if err := s.recordCleanStop(); err != nil {
 			s.options.Logger.Warn("the clean stop is not recorded, so the next start treats it as a crash", "error", err)
 		}

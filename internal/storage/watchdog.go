@@ -15,12 +15,12 @@ var ErrWriteTimeout = errors.New("the disk does not respond")
 
 // startWatchdog reports ErrWriteTimeout to Options.OnWriteTimeout, unless stop is called within writeTimeout.
 // It waits in two halves, because a pause of the whole process ends any single timer.
-func (s *Store) startWatchdog() (stop func()) {
+func (s *Store) startWatchdog(path string) (stop func()) {
 	var isStopped atomic.Bool
 	timer := time.AfterFunc(writeTimeout/2, func() {
 		time.AfterFunc(writeTimeout/2, func() {
 			if !isStopped.Load() && !s.hasTimedOut.Swap(true) {
-				s.options.OnWriteTimeout(describeFailure(s.options.Directory, fmt.Errorf("%w: a write has not returned within %s", ErrWriteTimeout, writeTimeout)))
+				s.options.OnWriteTimeout(describeFailure(s.options.Directory, fmt.Errorf("%w: a write to %s has not returned within %s", ErrWriteTimeout, path, writeTimeout)))
 			}
 		})
 	})
