@@ -39,6 +39,8 @@ type loopHost interface {
 	publishBatches([]*lane.Batch)
 	publishStatus(now time.Time, status replica.Status)
 	publishBacklog(now time.Time, hasBacklog bool)
+	// checkSuspend reports whether the host was suspended since the last call.
+	checkSuspend() bool
 }
 
 // loopInput holds the queues that an event loop consumes.
@@ -116,6 +118,7 @@ func (l *eventLoop) run(ctx context.Context) (err error) {
 		if err := l.releaseDurableOutput(); err != nil {
 			return err
 		}
+		l.handleSuspend()
 		l.drainInput()
 		if err := l.dispatchOutput(); err != nil {
 			return err
@@ -141,6 +144,13 @@ func (l *eventLoop) waitForInput(ctx context.Context) {
 	case <-l.timer.C:
 		l.nextTick = time.Time{}
 	case <-ctx.Done():
+	}
+}
+
+func (l *eventLoop) handleSuspend() {
+	if l.host.checkSuspend() {
+		l.machine.HandleSuspend()
+		l.nextTick = time.Time{}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -111,5 +112,21 @@ func TestSuspendEndsReadsUntilNewStatusesArrive(t *testing.T) {
 	n.runFor(2 * time.Second)
 	for index, machine := range n.replicas {
 		require.True(t, machine.GetStatus().IsReady && machine.IsAccountCurrent(n.now, address), "validator %d", index)
+	}
+}
+
+func TestOutageIsNoClockOffset(t *testing.T) {
+	for _, pausedCount := range []int{2, 3} {
+		n := startTestNetwork(t, 5, 3)
+		paused := slices.Clone(n.replicas[:pausedCount])
+		clear(n.replicas[:pausedCount])
+		n.runFor(25 * time.Second)
+		copy(n.replicas, paused)
+		n.waitUntil("checkpoint 8", func() bool {
+			for index, machine := range n.replicas {
+				require.Less(t, machine.GetStatus().ClockOffset.Abs(), 5*time.Second, "validator %d", index)
+			}
+			return n.replicas[0].header.Number >= 8
+		})
 	}
 }
