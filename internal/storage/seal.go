@@ -100,7 +100,7 @@ func createSyncedFile(fileSystem vfs.FS, path, content string, modifyTime time.T
 		return identity, err
 	}
 	if identity, err = readFileIdentity(fileSystem, path); err == nil && !modifyTime.IsZero() && identity.isOnDisk() {
-		err = os.Chtimes(path, time.Time{}, modifyTime)
+		err = disk.SetModifyTime(fileSystem, path, modifyTime)
 	}
 	return identity, errors.Join(err, file.Sync())
 }
@@ -164,7 +164,7 @@ func (s *Store) advanceSeal() error {
 	if s.metadata.walEnd = s.wal.GetEnd(); !s.metadata.seal.isOnDisk() {
 		return nil
 	}
-	return os.Chtimes(getPositionPath(s.options.FS, s.options.Directory, s.metadata.sealNumber), time.Time{}, encodePosition(s.metadata.walEnd))
+	return disk.SetModifyTime(s.options.FS, getPositionPath(s.options.FS, s.options.Directory, s.metadata.sealNumber), encodePosition(s.metadata.walEnd))
 }
 
 // checkSeal returns ErrCopied if the seal is not the original, or if a write-ahead log that ends at walEnd is not the newest.

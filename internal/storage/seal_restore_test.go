@@ -261,3 +261,12 @@ func TestDirectoryFormattedWithoutAKeyIsRefused(t *testing.T) {
 	require.NoError(t, storage.Format(nil, d.options.Directory, d.chain.Genesis.Validators[0].PublicKey))
 	d.requireStale(false)
 }
+
+func TestUpdateOfThePositionFileIsAnObservedWrite(t *testing.T) {
+	t.Parallel()
+	d, lastPath := newRealDirectory(t), ""
+	d.options.ObserveWrite = func(path string) func() { return func() { lastPath = path } }
+	store, _ := storagetest.OpenStore(t, d.options)
+	require.NoError(t, store.SyncRecords())
+	require.Equal(t, ".position", filepath.Ext(lastPath))
+}

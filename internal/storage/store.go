@@ -160,13 +160,10 @@ func (s *Store) AppendRecords(records []protocol.Record) error {
 	return s.runWrite(func() error { return s.wal.Append(records) })
 }
 
-// SyncRecords makes all appended records durable (R4). Each of its two fdatasyncs has its own timeout.
+// SyncRecords makes all appended records durable (R4).
 func (s *Store) SyncRecords() error {
 	s.walMutex.Lock()
 	defer s.walMutex.Unlock()
-	if err := s.runWrite(s.wal.SyncFrames); err != nil {
-		return err
-	}
 	if err := s.runWrite(func() error { return s.wal.Sync(s.storedNumber.Load()) }); err != nil {
 		return err
 	}

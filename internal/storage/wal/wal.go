@@ -75,9 +75,6 @@ func (l *Log) Append(records []protocol.Record) error {
 	return err
 }
 
-// SyncFrames runs the first of the two fsyncs of Sync.
-func (l *Log) SyncFrames() error { return l.current.file.SyncFrames() }
-
 // Sync makes all records durable. storedCheckpoint is the newest durable checkpoint;
 // a recovery that ends before it reports damage.
 func (l *Log) Sync(storedCheckpoint uint64) error {
