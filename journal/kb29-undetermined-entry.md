@@ -16,7 +16,7 @@ and a report is signed once. So R8 rejected every proposal until the absent vali
 | Accept a void without a proof only with no lock on any credit | Built, and it passed the deterministic tests. On real processes, 10 validators after a vouch stayed blocked in 3 of 3 runs: the rounds of the open epoch go on, and a busy account soon has a locked credit |
 | Compare the locked credits with the target's shortfall | Chosen |
 
-**Cost.** Proposal versions 9 to 32 and one record kind. A faulty leader can make validators fetch and verify up to 32 MiB of batches that a batcher has signed, and can close the rivals of their entries in
+**Cost.** Two flags in the version of a proposal, and one record kind. A faulty leader can make validators fetch and verify up to 32 MiB of batches that a batcher has signed, and can close the rivals of their entries in
 the open epoch. A voter executes a proposal with provisional entries once more, on its event loop.
 
 **Still open: a void without a proof whose target has a large credit.** At n = 10, let 7 validators run. Two report a lock on the void V, and two others have locked a credit C that funds its target.

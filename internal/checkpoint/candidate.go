@@ -137,7 +137,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		var holders []protocol.ValidatorIndex
 		if err == nil {
 			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
-			draft.BalancesLanes, holders = canBalanceLanes(g), selection.listHolders(draft, proposal.Eligible)
+			draft.BalancesLanes, draft.ClosesLanes, holders = canBalanceLanes(g), true, selection.listHolders(draft, proposal.Eligible)
 			draft.AggregateSignatures(g.NetworkID, c.config.Keyring)
 			// Decoding gives the leader exactly the Proposal that every other validator computes.
 			proposal, err = DecodeProposal(g, c.config.Cache, draft.encodeWithBatchIfItFits(g, invalidBatch))

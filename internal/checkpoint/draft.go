@@ -18,10 +18,10 @@ import (
 const (
 	// The version of a proposal is baseVersion, plus accusingFlag if it ends with an
 	// invalid batch, plus aggregatedFlag if its reports' signatures are half-aggregated, plus balancingFlag for BalancesLanes.
-	// It has provisionalFlag if its table ends with provisional entries, and lockFlag for RequiresLocks.
-	baseVersion, accusingFlag, aggregatedFlag, balancingFlag, provisionalFlag, lockFlag = 1, 1, 2, 4, 8, 16
+	// It has provisionalFlag if its table ends with provisional entries, lockFlag for RequiresLocks, and closingFlag for ClosesLanes.
+	baseVersion, accusingFlag, aggregatedFlag, balancingFlag, provisionalFlag, lockFlag, closingFlag = 1, 1, 2, 4, 8, 16, 32
 
-	maxVersion = baseVersion + accusingFlag + aggregatedFlag + balancingFlag + provisionalFlag + lockFlag
+	maxVersion = baseVersion + accusingFlag + aggregatedFlag + balancingFlag + provisionalFlag + lockFlag + closingFlag
 
 	maxHeaderCount   = 1 << 20
 	maxHeaderSize    = 1 + 3 + 32 + 3 // lane, parent distance, body hash, payment count
@@ -43,6 +43,8 @@ type Draft struct {
 	Response *protocol.Response
 	// BalancesLanes makes the checkpoint replace the batchers of unbalanced lanes (R12).
 	BalancesLanes bool
+	// ClosesLanes makes the checkpoint also ban a batcher that no validator can replace. Its lane then stays empty (R12).
+	ClosesLanes bool
 	// RequiresLocks excludes the entries on which no report has a lock, whatever their votes (R8).
 	RequiresLocks bool
 	provisional   map[int]entryBitmap // by index in Headers (R15)
@@ -150,6 +152,9 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 	if len(d.provisional) > 0 {
 		encoded[0] += provisionalFlag
 	}
+	if d.ClosesLanes {
+		encoded[0] += closingFlag
+	}
 	if d.RequiresLocks {
 		encoded[0] += lockFlag
 	}
@@ -188,7 +193,7 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	draft.Reports = readReports(g, &tableReader)
 	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(g))
 	flags := version - baseVersion
-	draft.BalancesLanes, draft.RequiresLocks = flags&balancingFlag != 0, flags&lockFlag != 0
+	draft.BalancesLanes, draft.RequiresLocks, draft.ClosesLanes = flags&balancingFlag != 0, flags&lockFlag != 0, flags&closingFlag != 0
 	if flags&provisionalFlag != 0 {
 		draft.provisional = readProvisional(g, &tableReader, draft.Headers)
 	}

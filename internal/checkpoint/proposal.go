@@ -26,6 +26,7 @@ type Proposal struct {
 	ForkProofs        []ForkProof
 	InvalidBatch      *lane.Sealed
 	BalancesLanes     bool
+	ClosesLanes       bool
 	Tally
 }
 
@@ -99,7 +100,8 @@ func recountDraft(g *genesis.Genesis, draft *Draft) (*Proposal, error) {
 		return nil, err
 	}
 	proposal := &Proposal{
-		Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch, BalancesLanes: draft.BalancesLanes, Tally: tally,
+		Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch,
+		BalancesLanes: draft.BalancesLanes, ClosesLanes: draft.ClosesLanes, Tally: tally,
 	}
 	clocks := make([]uint64, len(draft.Reports))
 	for index, report := range draft.Reports {

@@ -69,10 +69,13 @@ func chooseCandidate(candidates, reporters []protocol.ValidatorIndex) (chosen pr
 // computeSchedule returns the schedule of the snapshot that proposal produces from previous (R12).
 func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Proposal) ledger.Schedule {
 	schedule := ledger.Schedule{Banned: slices.Clone(previous.Schedule.Banned)}
+	maxBanCount := len(g.Validators) - g.LaneCount // which leaves each lane its own unbanned batcher
+	if proposal.ClosesLanes {
+		maxBanCount = max(maxBanCount, g.Parameters.FaultyCount)
+	}
 	for _, header := range proposal.listAccusedHeaders() {
-		// Every lane needs its own unbanned batcher.
 		batcher, isKnown := findBatcher(previous, header)
-		if isKnown && !slices.Contains(schedule.Banned, batcher) && len(g.Validators)-len(schedule.Banned) > g.LaneCount {
+		if isKnown && !slices.Contains(schedule.Banned, batcher) && len(schedule.Banned) < maxBanCount {
 			schedule.Banned = append(schedule.Banned, batcher)
 		}
 	}
@@ -114,6 +117,13 @@ func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Prop
 		schedule.Leaders = append(schedule.Leaders, leader)
 	}
 	return schedule
+}
+
+// IsLaneClosed reports whether a banned batcher keeps a lane of the closing epoch (epochOffset 0) or the open one (1),
+// for lack of a replacement. Validators accept no batch of it.
+func IsLaneClosed(schedule *ledger.Schedule, epochOffset, laneIndex int) bool {
+	batcher := schedule.Batchers[epochOffset][laneIndex]
+	return batcher == schedule.Batchers[1][laneIndex] && slices.Contains(schedule.Banned, batcher)
 }
 
 // isTermStart reports whether a new term of the lane starts with epoch. Terms are staggered by lane.

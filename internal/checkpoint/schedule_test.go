@@ -118,3 +118,18 @@ func TestFaultyLeadersCannotKeepLeadership(t *testing.T) {
 		t.Fatal("expected at most 0.35 and 0.03")
 	}
 }
+
+// A stored checkpoint without the flag must replay to the root that was certified.
+func TestBanWithoutReplacementNeedsClosesLanes(t *testing.T) {
+	f := newFixture(t, 5, 5)
+	proposal := &Proposal{Epoch: testEpoch, Tally: Tally{IsLaneActive: make([]bool, 5)}}
+	for laneIndex := range 2 {
+		proposal.ForkProofs = append(proposal.ForkProofs, ForkProof{f.extendChain(nil, laneIndex, 0, 1)[0].SignedHeader, f.extendChain(nil, laneIndex, 1, 1)[0].SignedHeader})
+	}
+	for expectedCount, closesLanes := range []bool{false, true} {
+		proposal.ClosesLanes = closesLanes
+		if banned := computeSchedule(f.genesis, f.previous, proposal).Banned; len(banned) != expectedCount {
+			t.Fatalf("bans with ClosesLanes %t are %v, expected %d", closesLanes, banned, expectedCount)
+		}
+	}
+}

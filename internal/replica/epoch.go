@@ -47,7 +47,7 @@ type liveLane struct {
 	chain     lane.Chain
 	budget    lane.Budget
 	verifying []protocol.Hash
-	isEnded   bool // its batcher has signed two rivals in this chain
+	isEnded   bool // its batcher has signed two rivals in this chain, or is banned
 	// invalidBatch is the evidence for a ban of its batcher, or nil.
 	invalidBatch *lane.Sealed
 	// pulledLength is the greatest snow.Gap.Length so far.
@@ -65,6 +65,7 @@ func (r *Replica) newEpoch(now time.Time, offset int) *liveEpoch {
 	epoch.ownBudget = epoch.rules.NewBudget(now)
 	for index := range epoch.lanes {
 		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack))
+		epoch.lanes[index].isEnded = checkpoint.IsLaneClosed(&r.header.Schedule, offset, index)
 	}
 	return epoch
 }

@@ -3,6 +3,7 @@ package main
 func init() {
 	mutations = append(mutations, []mutation{
 		{"R8 a proposal that requires locks excludes locked entries", "checkpoint/recount.go", "", "(count.locks > 0 || !d.RequiresLocks)", "!d.RequiresLocks"},
+		{"R12 a stored proposal closes a lane", "checkpoint/schedule.go", "", "if proposal.ClosesLanes {", "if true {"},
 
 		{"R15 a prepare vote needs no check", "checkpoint/follower.go", "replica", " || !c.acceptProvisional(held, view)", ""},
 		{"R15 a prepare vote precedes the freeze", "checkpoint/review.go", "", "if c.report == nil {", "if false {"},
