@@ -66,7 +66,7 @@ type Options struct {
 	Validators      []Validator
 	TimeMillis      uint64
 	PeakRate        int    // payments per second; default 15,000
-	LaneCount       int    // default 8; reduced to the validator count
+	LaneCount       int    // default GetDefaultLaneCount; reduced to the validator count
 	TermEpochs      int    // default 32
 	ImageInterval   int    // default 128
 	MinFirstDeposit uint64 // default 1
@@ -87,7 +87,7 @@ func New(options Options, accounts Accounts) (*Genesis, error) {
 	if options.PeakRate < 0 {
 		return nil, fmt.Errorf("peak rate %d must not be negative", options.PeakRate)
 	}
-	laneCount := min(selectDefault(options.LaneCount, defaultLaneCount), validatorCount)
+	laneCount := min(selectDefault(options.LaneCount, GetDefaultLaneCount(validatorCount)), validatorCount)
 	laneShare := selectDefault(options.PeakRate, DefaultPeakRate) / (batchesPerSecond * max(laneCount, 1))
 	g := &Genesis{
 		TimeMillis:            options.TimeMillis,
@@ -107,6 +107,13 @@ func New(options Options, accounts Accounts) (*Genesis, error) {
 	}
 	g.Seal()
 	return g, nil
+}
+
+// GetDefaultLaneCount returns 8, or fewer above 2,875 validators. A proposal can need one report section
+// for each validator and lane, and more than maxSectionCount do not fit one broadcast in the worst case.
+func GetDefaultLaneCount(validatorCount int) int {
+	const maxSectionCount = 23_000
+	return min(defaultLaneCount, maxSectionCount/validatorCount)
 }
 
 func selectDefault[T int | uint64](value, defaultValue T) T {

@@ -202,3 +202,15 @@ func TestUnfundedRivalOfFinalPaymentGetsNoVeto(t *testing.T) {
 	n.restartValidators(quorum)
 	n.requireSpender(quorum, 6, spend)
 }
+
+// KB14: 100 of 160 validators run, where the quorum is 97, and some of them have locked an entry with those that are now down.
+func TestHundredOf160ValidatorsFormCheckpoint(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 160)
+	spend, running := n.createPayment(1, 10), listRange(0, 100)
+	n.logConfidence(running[:20], n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.LockConfidence)
+	n.restartValidators(running)
+	startTime := n.now
+	n.requireSpender(running, 5, spend)
+	require.Less(t, n.now.Sub(startTime), 10*time.Second)
+}

@@ -1,0 +1,36 @@
+package checkpoint
+
+import (
+	"testing"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/params"
+)
+
+func requireReportsFit(t *testing.T, g *genesis.Genesis) {
+	t.Helper()
+	budget := ComputeBudget(g)
+	sectionBytes := sectionOverheadBytes + budget.LevelBytes + budget.UnsharedBatchCount*maxHeaderSize
+	if size := len(g.Validators) * (reportOverheadBytes + g.LaneCount*sectionBytes); size > reportsBytes {
+		t.Fatalf("the reports of %d validators with %d lanes can have %d bytes, expected at most %d", len(g.Validators), g.LaneCount, size, reportsBytes)
+	}
+}
+
+// KB18
+func TestReportsFitAtEverySizeOfNewGenesis(t *testing.T) {
+	g := *newFixture(t, 3000, 0).genesis
+	requireReportsFit(t, &g)
+	validators := make([]genesis.Validator, params.MaxValidatorCount)
+	for count := 1; count <= len(validators); count++ {
+		g.Validators, g.LaneCount = validators[:count], genesis.GetDefaultLaneCount(count)
+		requireReportsFit(t, &g)
+	}
+}
+
+func TestReportsFitInLargeGenesisWithEightLanes(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB18", "the reports of 3000 validators with 8 lanes can have") {
+		return
+	}
+	requireReportsFit(t, newFixture(t, 3000, 8).genesis)
+}
