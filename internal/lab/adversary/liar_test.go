@@ -101,7 +101,12 @@ func TestEachModeSendsItsLies(t *testing.T) {
 			if mode != scenario.FaultyNone {
 				expected, seconds = slices.Concat(expected, commonLies), 16
 			}
-			require.ElementsMatch(t, expected, recordBehaviors(t, mode, 20, 20, seconds))
+			behaviors := recordBehaviors(t, mode, 20, 20, seconds)
+			if mode == scenario.FaultyEquivocate { // A liar that forks its lane is banned and leads no checkpoint, so a second run has one lane.
+				behaviors = append(behaviors, recordBehaviors(t, mode, 20, 1, seconds)...)
+				behaviors = slices.Compact(slices.Sorted(slices.Values(behaviors)))
+			}
+			require.ElementsMatch(t, expected, behaviors)
 		})
 	}
 }
