@@ -65,6 +65,7 @@ func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts)
 		Accounts:       accounts,
 		Self:           n.Self,
 		DiskCapBytes:   n.options.Config.Storage.DiskCapMiB << 20,
+		ObserveWrite:   n.health.writes.observeWrite,
 		OnWriteTimeout: n.reportResult,
 		Logger:         n.logger,
 	})
