@@ -234,8 +234,7 @@ func (f *File) Flush() error {
 	return f.writeAt(buffered, f.end-int64(len(buffered)))
 }
 
-// SyncFrames is the first half of Sync, for a caller that limits the time of each fsync.
-func (f *File) SyncFrames() error {
+func (f *File) syncFrames() error {
 	if err := f.Flush(); err != nil || f.header.syncedEnd == f.end {
 		return err
 	}
@@ -248,7 +247,7 @@ func (f *File) SyncFrames() error {
 
 // Sync makes all frames durable, then records that durably in the header. The caller never retries it after an error.
 func (f *File) Sync() error {
-	if err := f.SyncFrames(); err != nil {
+	if err := f.syncFrames(); err != nil {
 		return err
 	}
 	if err := f.writeAt(f.header.encode(), 0); err != nil {
