@@ -481,8 +481,6 @@ With both, the spare answers never came, and rounds waited for the last batch. T
 These follow from the code, and have no test.
 
 - In a real outage, a faulty batcher can still keep the others from packing a payment, for up to its term.
-- A member whose clock steps forward at a restart can have its delayed statuses dated too late, if its progress request and its lease ack are both lost.
-- A lease ack names no start. A delayed one that answers the reader's previous start can date statuses too late, by at most its delay.
 - Once rounds take over three ticks, only refreshes count for reads. That and the delay before an execution make reads wait longer; the share of 503 above 128 validators is not measured.
 
 ## Changed tests
