@@ -273,6 +273,9 @@ func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntr
 	group.Wait()
 	w.mutex.Lock()
 	w.awaitAll(ctx, w.listFillers()) // A process can end right after the call.
+	for _, entry := range w.state.pending {
+		w.discardSpentFiller(entry)
+	}
 	return settlements, nil
 }
 

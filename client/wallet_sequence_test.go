@@ -297,3 +297,26 @@ func TestTwoFalseDeclinesDoNotMakeResumeCancel(t *testing.T) {
 	}
 	checkResumeAfterFalseDecline(t, serveDecline)
 }
+
+// The refusal arrives first, so the wallet signs a filler. The later payment then shows that its coin is spent.
+func TestResumeLeavesNoFillerOfASpentCoin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		wallet.config.KeepSigned = true
+		cancelled := requireSign(t, wallet, newRequest(1, 1), 0)
+		requireSign(t, wallet, newLastingRequest(1, 2), 1)
+		f.cancelAsShop(cancelled)
+		time.Sleep(2 * DefaultLifetime)
+		wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		requireValue(wallet.Cancel(t.Context(), cancelled.ComputeID(f.GetID())))
+		wallet = f.reopenWallet(t, wallet, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/voids" {
+				f.serveHonestly(writer, request)
+			} else {
+				delayRequests(400*time.Millisecond, f.serveHonestly)(writer, request)
+			}
+		})
+		requireOutcome(t, requireValue(wallet.Resume(t.Context()))[1].Err, "final")
+		require.Empty(t, wallet.ListPending())
+	})
+}

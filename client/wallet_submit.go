@@ -212,14 +212,19 @@ func (w *Wallet) signFillers(end, expiresAt uint64) {
 	}
 }
 
+// discardSpentFiller reports whether entry is a filler that has become unnecessary, and drops it. It requires the mutex.
+func (w *Wallet) discardSpentFiller(entry *walletEntry) bool {
+	isUnnecessary := entry.IsFiller && w.state.isConfirmedSpent(entry)
+	if isUnnecessary && !w.isClosed {
+		_ = w.recordState(entry, walletlog.StateDiscarded) // The next Sync reports the failure.
+	}
+	return isUnnecessary
+}
+
 // resumeFillers drops the idle fillers whose coins are spent, submits the others, and adds missing ones. It requires the mutex.
 func (w *Wallet) resumeFillers() {
 	for entry := range w.idle {
-		switch {
-		case !entry.IsFiller || w.isClosed:
-		case w.state.isConfirmedSpent(entry):
-			_ = w.recordState(entry, walletlog.StateDiscarded) // The next Sync reports the failure.
-		default:
+		if entry.IsFiller && !w.isClosed && !w.discardSpentFiller(entry) {
 			go w.runSubmission(w.lifetime, w.beginSubmission(entry))
 		}
 	}

@@ -9,3 +9,5 @@
 **Cost.** After a shop has cancelled, the first `Send` reports that refusal and only the second pays. After `wallet cancel`, the shop must make a new request.
 
 **Tests.** `TestWaitingSendReturnsTheCancellation`, `TestConcurrentSendsOfOneRequestShareItsRefusal`, `TestCancelledRequestIsNeverSignedAgain`. `TestWalletModel` failed for 35 of 40 seeds before the fixes of KB40 to KB51, and passed 1,200 after them.
+
+With `-race`, the model test crashed the Go runtime in 4 of 4 long runs. `client/race_test.go` has the cause and avoids it.

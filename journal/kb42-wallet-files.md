@@ -8,6 +8,6 @@
 
 **Rejected.** A scan of the index at each open grows with the wallet. Checking only the neighbors of a missing key misses a damaged element count. The first version of the list accepted a link that ended at the missing key itself, which the test of every sector found.
 
-**Cost.** 60 more bytes of value per indexed sale, one header write per fsync, and one fsync at `Close`. A backup by hard links blocks the wallet. A consistent older copy of both files is not detected ([KB9](kb9-second-wallet-file.md)), nor is damage to the last record that coincides with a power loss before the header is durable.
+**Cost.** 765 bytes of index per sale at 204,800 sales (one run of `BenchmarkRewrite`; about 600 before), one header write per fsync, and one fsync at `Close`. A backup by hard links blocks the wallet. A consistent older copy of both files is not detected ([KB9](kb9-second-wallet-file.md)), nor is damage to the last record that coincides with a power loss before the header is durable.
 
 **Tests.** `internal/walletlog/damage_test.go`, `TestWalletOpensVersion2`, `TestDamagedIndexOfVersion2IsNotMigrated`.

@@ -8,4 +8,4 @@
 
 **Cost.** An answer below the stored count is asked for again after 1 s, because accounts can lag by that.
 
-**Tests.** `TestOfflineSignUsesTheNextCoin`, `TestResumeSignsNoSpentCoin`, `TestSignReservesTheCoinOfAPaymentThatVersion1ListsAsDeclined`.
+**Tests.** `TestOfflineSignUsesTheNextCoin`, `TestResumeSignsNoSpentCoin`, `TestResumeLeavesNoFillerOfASpentCoin` (a race of the first fix, which `TestWalletModel` found), `TestSignReservesTheCoinOfAPaymentThatVersion1ListsAsDeclined`.
