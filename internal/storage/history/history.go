@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -46,7 +45,7 @@ type History struct {
 }
 
 // Open opens the history and rebuilds an index of at most indexBytes.
-// It discards damaged entries, which no vote depends on.
+// It skips damaged entries, which no vote depends on, and changes no segment. The caller resumes the log before Append.
 func Open(options checkpointlog.Options, indexBytes int, logger *slog.Logger) (*History, error) {
 	log, damages, err := checkpointlog.Open(options)
 	if err != nil {
@@ -59,10 +58,7 @@ func Open(options checkpointlog.Options, indexBytes int, logger *slog.Logger) (*
 	for _, damage := range damages {
 		history.reportReadError(damage.Cause)
 	}
-	if err = log.Resume(math.MaxUint64); err == nil {
-		err = history.rebuildIndex()
-	}
-	if err != nil {
+	if err := history.rebuildIndex(); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	return history, nil
