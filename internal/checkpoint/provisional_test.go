@@ -68,3 +68,20 @@ func TestProvisionalPaymentsHaveLimit(t *testing.T) {
 	_, err = f.verifyDraft(draft)
 	require.ErrorContains(t, err, "decode proposal")
 }
+
+// KB29 after a partition, in which no validator has restarted.
+func TestLeaderListsUndeterminedEntryInFirstView(t *testing.T) {
+	for _, validatorCount := range []int{20, 130} {
+		n := newTestNetwork(t, newFixture(t, validatorCount, 1), 1)
+		p, chain := n.genesis.Parameters, n.extendChain(nil, 0, 0, 1)
+		for index := range p.Quorum {
+			var report Report
+			if index < p.EligibleLocks-1 {
+				report.Lanes = []LaneReport{buildLaneReport(chain, LevelLock, nil)}
+			}
+			n.addNode(index, [][]*lane.Batch{chain}, report).start()
+		}
+		n.requireBundles(testViewTimeout)
+		require.Equal(t, []int{0}, n.nodes[0].bundle.Proposal.Eligible[0].ProvisionalIndexes)
+	}
+}
