@@ -11,4 +11,4 @@ It takes more than f images and liars together.
 **What changed.** An image is now also marked by its own signature in any later checkpoint that it fetches, so it stops answering as soon as one survivor is reachable, whatever reservations were lost.
 For the first 10 s, no reply that can lack acks counts toward a pass by reservations.
 
-**Tests.** `TestOwnSignatureInALaterCheckpointMakesADiskStale`. `TestOldImagesDoNotConfirmEachOther` is expected to fail.
+**Tests.** `TestOwnSignatureInALaterCheckpointMakesADiskStale`. `TestOldImagesDoNotConfirmEachOther` and, for the cost of KB30, `TestOldImageWithoutReservationsOrSignaturesDoesNotVote` are expected to fail.

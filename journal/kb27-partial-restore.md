@@ -18,6 +18,7 @@ A clean stop stores the end in the metadata. Two more files could be restored al
 
 **The first fix had two regressions**, which a model's review showed on real processes. It kept the position in the seal itself, and so gave up the seal's change time: `cp -a`, followed by a second copy of the log, passed.
 And a rebuilt log starts at its first segment again, so a backup from before a recovery ended beyond the position. The seal is constant again, each log has a random ID, and the metadata names a checkpoint.
+The review then found that an upgrade which a full disk interrupted looked like a restore. A closed seal is now migrated before the log is written.
 
 **Cost.** One `utimensat` for each sync. It is not synced itself, so a power loss can lower the position; docs/storage.md lists what only the stale test finds.
 

@@ -31,4 +31,7 @@ Reading found one more fault: a recovered validator made its claim only from its
 later checkpoint that it fetches, and then counts toward f. Above 128 validators, an image that passes counts toward f in the stale tests of others ([KB2](kb2-images-answer-stale-tests.md)).
 A recovery at 2,000 validators fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. Its first vote waits up to 1 s.
 
+**Still open.** After an upgrade from a version without reservations, lagging disks wait unmarked if over f validators can be such images. With 130 processes, ten of them stopped early, a bare quorum waited and 89 resumed in 4 s.
+`TestQuorumResumesAfterAnUpgradeWithOverAFifthLagging` is expected to fail; the 40 reversed payments above show why.
+
 **Tests.** `restart_stale_test.go` and `reservation_table_test.go`, most with two validator counts and both kinds of reservation. Scripted tests that expected a mark from unsigned replies now expect an open test without a vote.

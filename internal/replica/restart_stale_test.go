@@ -307,3 +307,30 @@ func TestOldImagesDoNotConfirmEachOther(t *testing.T) {
 	n.runFor(30 * time.Second)
 	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
 }
+
+func TestQuorumResumesAfterAnUpgradeWithOverAFifthLagging(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB30", "no checkpoint within 30 s.*a version without reservations") {
+		return
+	}
+	n := startTestNetwork(t, 7, 3)
+	clear(n.replicas[:2])
+	n.runCheckpointCount(2, 3)
+	n.stopAndRemoveReservations()
+	n.startRange(0, n.genesis.Parameters.Quorum)
+	n.requireResumption(len(n.disks))
+}
+
+func TestOldImageWithoutReservationsOrSignaturesDoesNotVote(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB2", "an old image votes") {
+		return
+	}
+	n := startTestNetwork(t, 5, 3)
+	image := n.disks[0].copyAfterPowerLoss()
+	n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]).IsCheckpoint() }
+	n.runCheckpointCount(1, 5)
+	n.disks[0], n.isLost = image, nil
+	n.stopAndRemoveReservations()
+	n.startRange(0, n.genesis.Parameters.Quorum)
+	n.runFor(30 * time.Second)
+	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
+}

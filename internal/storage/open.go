@@ -274,6 +274,9 @@ func (o *opener) repairFiles() error {
 			return err
 		}
 	}
+	if err := o.migrateClosedSeal(); err != nil {
+		return err
+	}
 	if err := o.resumeLogs(number); err != nil {
 		return err
 	}

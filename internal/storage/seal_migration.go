@@ -67,3 +67,17 @@ func checkUnsealed(fileSystem vfs.FS, directory string) (oldestWriteNanos uint64
 	}
 	return oldestWriteNanos, errors.Join(err, checkWriteTimes(walFiles, findNewestWriteNanos(walFiles)))
 }
+
+// migrateClosedSeal precedes the first write to the write-ahead log, which checkVersion2Seal would take for a restore
+// if this Open were interrupted. A clean stop has synced that log.
+func (o *opener) migrateClosedSeal() error {
+	if o.metadata.isStale || o.metadata.version != 2 && o.metadata.version != 3 {
+		return nil
+	}
+	content, err := disk.ReadFile(o.options.FS, getSealPath(o.options.FS, o.options.Directory, o.metadata.sealNumber), int64(len(closedSeal)))
+	if err != nil || string(content) != closedSeal {
+		return err
+	}
+	o.metadata.walEnd = o.wal.GetEnd()
+	return writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata, closedSeal)
+}

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -248,6 +250,31 @@ func TestSealsOfVersions2And3AreMigrated(t *testing.T) {
 					require.NotEmpty(t, d.requireStale(testCase.isStale).Records)
 				}
 			})
+		}
+	}
+}
+
+func TestInterruptedMigrationLeavesTheDirectoryIntact(t *testing.T) {
+	t.Parallel()
+	for _, isCrash := range []bool{false, true} {
+		d := newRealDirectory(t)
+		d.stopStore(d.runVotes(""), isCrash)
+		for allowedCount, hasOpened := 0, false; !hasOpened; allowedCount++ {
+			d.convertToSealedVersion(3, d.chain.Genesis.NetworkID, isCrash)
+			d.runShell("")
+			options := d.options
+			var writeCount atomic.Int64
+			options.FS = storagetest.InterceptWrites(vfs.Default, func(errorfs.Op) error {
+				if writeCount.Add(1) > int64(allowedCount) {
+					return unix.ENOSPC
+				}
+				return nil
+			})
+			store, _, err := storage.Open(options)
+			if hasOpened = err == nil; hasOpened {
+				_ = store.CloseAsCrashed() // Its file system can fail.
+			}
+			d.requireStale(false)
 		}
 	}
 }
