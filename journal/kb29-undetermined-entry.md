@@ -17,7 +17,7 @@ and a report is signed once. So R8 rejected every proposal until the absent vali
 | Compare the locked credits with the target's shortfall | Chosen |
 
 **Cost.** Two flags in the version of a proposal, and one record kind. A faulty leader can make validators fetch and verify up to 32 MiB of batches that a batcher has signed, and can close the rivals of their entries in
-the open epoch. A voter executes a proposal with provisional entries once more, on its event loop.
+the open epoch. While the rounds stall, it can also exclude an epoch's payments, which gateways then retry. A voter executes a proposal with provisional entries once more, on its event loop.
 
 **Still open: a void without a proof whose target has a large credit.** At n = 10, let 7 validators run. Two report a lock on the void V, and two others have locked a credit C that funds its target.
 
