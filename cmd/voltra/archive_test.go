@@ -12,11 +12,11 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
-func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
-	t.Parallel()
+func startArchiveFixture(t *testing.T) *networkFixture {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	f := startNetworkFixture(t, devnet.Options{
@@ -24,6 +24,38 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 		GetCommand: func(_ int, configPath string) []string { return []string{executable, fastNodeCommandName, configPath} },
 	})
 	f.hasShortEpochs = true
+	return f
+}
+
+func (f *networkFixture) removeHistories(lastEpoch uint64) {
+	// A start without the history knows only the payments after its newest image.
+	f.waitUntilArchived(lastEpoch + 24)
+	indexes := []int{0, 1, 2, 3, 4}
+	f.KillValidators(indexes...)
+	for _, validator := range f.GetManifest().Validators {
+		require.NoError(f.t, os.RemoveAll(filepath.Join(validator.DataDirectory, "history")))
+	}
+	f.restartValidators(indexes...)
+}
+
+func TestLateRivalOfPaymentToAnotherPayeeIsRefused(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB12", "the late rival has exit code 4") {
+		return
+	}
+	f := startArchiveFixture(t)
+	_, _, epoch := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
+	rivalBody, _ := f.signPayment(0, newTestPayment(0, 2, 350))
+	f.removeHistories(epoch)
+	path := filepath.Join(t.TempDir(), "payment.json")
+	require.NoError(t, os.WriteFile(path, rivalBody, 0o600))
+	result := runVoltra(t, "payment", "submit", path, "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
+	require.Equal(t, cli.ExitRefused, result.exitCode, "the late rival has exit code %d", result.exitCode)
+}
+
+func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixture(t)
 	finalBody, _, _ := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
 	rivalBody, rivalID := f.signPayment(0, newTestPayment(0, 1, 351))
 	otherPayee, _ := deriveWalletKey(0).Sign(f.Genesis.NetworkID, newTestPayment(0, 2, 350))
@@ -34,14 +66,7 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 	f.sendRequest("POST", f.urls[1]+"/v1/voids?wait_ms=30000", voidBody, &refusal)
 	require.Equal(t, "refused", refusal.Status)
 
-	// A start without the history knows only the payments after its newest image.
-	f.waitUntilArchived(refusal.Epoch + 24)
-	indexes := []int{0, 1, 2, 3, 4}
-	f.KillValidators(indexes...)
-	for _, validator := range f.GetManifest().Validators {
-		require.NoError(t, os.RemoveAll(filepath.Join(validator.DataDirectory, "history")))
-	}
-	f.restartValidators(indexes...)
+	f.removeHistories(refusal.Epoch)
 	require.Equal(t, "pending", f.postPayment(1, rivalBody, 5000).Status)
 
 	for _, testCase := range []struct {

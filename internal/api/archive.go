@@ -107,12 +107,22 @@ func (s *Server) authorizeAccount(input *ArchiveAccountInput) (payment.Address, 
 	if s.archive.archive == nil {
 		return address, errArchiveDisabled
 	}
+	if err := s.archive.archive.CheckAvailable(); err != nil { // The token is not loaded before the archive is open.
+		return address, newArchiveUnavailableProblem(err)
+	}
 	if err := statement.VerifyAuthorization(input.Authorization, s.config.NetworkID, address, s.archive.operatorToken, time.Now()); err != nil {
 		failure := newProblem(http.StatusUnauthorized, "unauthorized", "%v", err)
 		failure.header = http.Header{"Www-Authenticate": {"Voltra, Bearer"}}
 		return address, failure
 	}
 	return address, nil
+}
+
+func newArchiveUnavailableProblem(err error) *problem {
+	if errors.Is(err, archive.ErrFailed) {
+		return newProblem(http.StatusServiceUnavailable, "archive_failed", "%v; the validator's log has the cause", archive.ErrFailed)
+	}
+	return newProblem(http.StatusServiceUnavailable, errNotReady.Code, "%v", err)
 }
 
 // queryArchive runs query and converts its error to a problem.
@@ -122,7 +132,11 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 	if s.archive.archive == nil {
 		return nil, errArchiveDisabled
 	}
-	result, err := query(s.archive.archive)
+	var result T
+	err := s.archive.archive.CheckAvailable()
+	if err == nil {
+		result, err = query(s.archive.archive)
+	}
 	switch {
 	case err == nil:
 		return &bodyOutput[T]{result}, nil
@@ -130,8 +144,8 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 		return nil, newProblem(http.StatusNotFound, statement.CodeNotCovered, "%v", err)
 	case errors.Is(err, archive.ErrCursor):
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
-	case errors.Is(err, archive.ErrLoading):
-		return nil, newProblem(http.StatusServiceUnavailable, errNotReady.Code, "%v", err)
+	case errors.Is(err, archive.ErrLoading), errors.Is(err, archive.ErrFailed):
+		return nil, newArchiveUnavailableProblem(err)
 	}
 	s.config.Logger.Error("an archive query failed", "error", err)
 	return nil, newProblem(http.StatusInternalServerError, "archive_failed", "the archive cannot read its database; the validator's log has the cause")

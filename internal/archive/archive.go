@@ -8,6 +8,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"voltra.dev/voltra/internal/genesis"
@@ -31,6 +33,8 @@ import (
 const (
 	memTableBytes = 64 << 20
 	cacheBytes    = 64 << 20
+	// maxOpenFiles is half of the descriptors that a validator keeps from terminals.
+	maxOpenFiles = 256
 )
 
 // Errors of queries, besides statement.ErrNotCovered.
@@ -47,6 +51,8 @@ type Options struct {
 	// Logger and FS can be nil.
 	Logger *slog.Logger
 	FS     vfs.FS
+	// OnOpen, if not nil, is called once the directory exists, before the archive becomes available.
+	OnOpen func()
 }
 
 // span is a run of archived snapshots. It has the payments of all checkpoints but the first.
@@ -57,29 +63,37 @@ type view struct {
 	spans []span // ascending
 	// keys is the archive's state, or nil while it loads. Queries use only its lock-free methods.
 	keys *ledger.State
-	// failure is the error that has stopped Follow or Repair.
-	failure error
 }
 
-// Archive is an open archive. Queries are safe for concurrent use with each other, with one Follow and with one Repair.
+// Archive is the database of one directory. Queries are safe for concurrent use with each other, with one Follow and with one Repair.
 type Archive struct {
 	options  Options
 	database *pebble.DB
 	verifier *keyring.Keyring
 	// isReadOnly is set if the disk was full at Open.
-	isReadOnly  bool
+	isReadOnly  atomic.Bool
+	isOpen      atomic.Bool
 	wasDiskFull atomic.Bool // at the last check
 	trees       treeCache
 
 	readWarningLimiter rate.Sometimes
+
+	files monitoredFS
+	// lifetime ends at a disk fault or at Close. operations counts the calls of runGuarded that use the database.
+	lifetime   context.Context
+	stop       context.CancelCauseFunc
+	stopOnce   sync.Once
+	operations *semaphore.Weighted
+	// A step of Follow or Repair can outlast its caller, so it holds one of these.
+	followMutex, repairMutex sync.Mutex
 
 	// writeMutex serializes the changes of view, and the commits that cause them.
 	writeMutex sync.Mutex
 	view       atomic.Pointer[view]
 }
 
-// Open opens the database, creating it if necessary. Queries by account work once Follow has loaded the state.
-func Open(options Options) (*Archive, error) {
+// New returns an archive that is not open yet. It does no I/O.
+func New(options Options) *Archive {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -88,42 +102,57 @@ func Open(options Options) (*Archive, error) {
 	}
 	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys())}
 	archive.readWarningLimiter.Interval = time.Minute
-	if err := archive.openDirectory(); err != nil {
-		return nil, fmt.Errorf("open archive %s: %w", options.Directory, err)
+	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault}
+	archive.operations = semaphore.NewWeighted(maxOperationCount)
+	archive.lifetime, archive.stop = context.WithCancelCause(context.Background())
+	archive.view.Store(&view{})
+	return archive
+}
+
+// Open opens the database, creating it if necessary. An error also stays in the archive's Health.
+// Queries by account work once Follow has loaded the state.
+func (a *Archive) Open() error {
+	_, err := runGuarded(a.lifetime, a, func() (any, error) { return nil, a.openDirectory() })
+	if err != nil {
+		a.reportFault(err)
 	}
-	return archive, nil
+	return err
 }
 
 func (a *Archive) openDirectory() error {
-	if err := a.options.FS.MkdirAll(a.options.Directory, 0o700); err != nil {
-		return err
-	}
 	hasDatabase, err := a.checkIntegrity()
 	if err != nil {
 		return err
 	}
-	a.isReadOnly = a.isDiskFull() && hasDatabase
-	if err := a.openDatabase(a.isReadOnly); err != nil {
+	a.isReadOnly.Store(a.isDiskFull() && hasDatabase)
+	if err := a.openDatabase(a.isReadOnly.Load()); err != nil {
 		return err
 	}
 	spans, err := a.readSpans()
-	if err == nil && !a.isReadOnly {
+	if err == nil && !a.isReadOnly.Load() {
 		err = a.writeIdentity()
 	}
 	if err != nil {
 		return errors.Join(err, a.database.Close())
 	}
+	if err := a.files.restrictFiles(a.options.Directory); err != nil {
+		a.options.Logger.Warn("the mode of the archive's files cannot be set to 0600", "error", err)
+	}
+	if a.options.OnOpen != nil {
+		defer a.files.startWatchdog("open", a.options.Directory)()
+		a.options.OnOpen()
+	}
 	a.view.Store(&view{spans: spans})
+	a.isOpen.Store(true)
 	return nil
 }
 
 func (a *Archive) openDatabase(isReadOnly bool) (err error) {
-	monitor := databaseMonitor{logger: a.options.Logger, directory: a.options.Directory}
+	monitor := databaseMonitor{logger: a.options.Logger, reportFault: a.reportFault}
 	options := &pebble.Options{
-		FS: a.options.FS, Logger: monitor, EventListener: monitor.newListener(), ReadOnly: isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation,
-		MemTableSize: memTableBytes, CacheSize: cacheBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
+		FS: a.files, Logger: monitor, EventListener: monitor.newListener(), ReadOnly: isReadOnly, FormatMajorVersion: pebble.FormatValueSeparation,
+		MaxOpenFiles: maxOpenFiles, MemTableSize: memTableBytes, CacheSize: cacheBytes, L0CompactionThreshold: 8, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20,
 	}
-	options.WithFSDefaults()
 	a.database, err = pebble.Open(a.options.Directory, options)
 	return err
 }
@@ -240,6 +269,3 @@ func (a *Archive) editView(edit func(*view) error) error {
 func (a *Archive) GetCoverage() statement.Coverage {
 	return a.view.Load().getCoverage()
 }
-
-// Close closes the database. Follow, Repair and all queries must have returned.
-func (a *Archive) Close() error { return a.database.Close() }

@@ -59,8 +59,8 @@ type testArchive struct {
 
 func openArchive(t testing.TB, chain *storagetest.Chain, files vfs.FS, directory string) *testArchive {
 	t.Helper()
-	opened, err := Open(Options{Directory: directory, Genesis: chain.Genesis, Accounts: chain.Accounts, FS: files})
-	require.NoError(t, err)
+	opened := New(Options{Directory: directory, Genesis: chain.Genesis, Accounts: chain.Accounts, FS: files})
+	require.NoError(t, opened.Open())
 	result := &testArchive{Archive: opened, chain: chain, close: sync.OnceFunc(func() { require.NoError(t, opened.Close()) })}
 	t.Cleanup(result.close)
 	return result
@@ -246,7 +246,7 @@ func TestArchiveIsBoundToNetwork(t *testing.T) {
 	chain, files := newSmallChain(t, 0), vfs.NewMem()
 	openArchive(t, chain, files, "/archive").close()
 	chain.Genesis.NetworkID[0] ^= 1
-	if _, err := Open(Options{Directory: "/archive", Genesis: chain.Genesis, Accounts: chain.Accounts, FS: files}); err == nil {
+	if err := New(Options{Directory: "/archive", Genesis: chain.Genesis, Accounts: chain.Accounts, FS: files}).Open(); err == nil {
 		t.Fatal("the archive of another network opened")
 	}
 }

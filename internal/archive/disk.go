@@ -1,13 +1,11 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"voltra.dev/voltra/internal/statement"
 )
@@ -17,8 +15,6 @@ const (
 	// The reserve lets flushes and compactions finish, and protects a data directory on the same disk.
 	maxReservedBytes = 2 << 30
 	reserveDivisor   = 10
-	// diskTimeout is the duration of one disk operation at which the disk counts as failed.
-	diskTimeout = 30 * time.Second
 )
 
 // Health describes what an archive lacks, and why.
@@ -35,7 +31,10 @@ type Health struct {
 // GetHealth does no I/O, so it also answers while the disk hangs.
 func (a *Archive) GetHealth() Health {
 	current := a.view.Load()
-	health := Health{Gaps: current.listGaps(), IsDiskFull: a.wasDiskFull.Load(), NeedsRestart: a.isReadOnly, Failure: current.failure}
+	health := Health{Gaps: current.listGaps(), IsDiskFull: a.wasDiskFull.Load(), NeedsRestart: a.isReadOnly.Load()}
+	if err := a.CheckAvailable(); errors.Is(err, ErrFailed) {
+		health.Failure = err
+	}
 	if count := len(current.spans); count > 0 {
 		health.LastCheckpoint = current.spans[count-1].last
 	}
@@ -44,33 +43,24 @@ func (a *Archive) GetHealth() Health {
 
 // isDiskFull is false if the usage is unknown, as before the directory exists.
 func (a *Archive) isDiskFull() bool {
-	files := a.options.FS
-	if files == nil {
-		files = vfs.Default
-	}
-	usage, err := files.GetDiskUsage(a.options.Directory)
+	usage, err := a.files.GetDiskUsage(a.options.Directory)
 	isFull := err == nil && usage.AvailBytes < min(maxReservedBytes, usage.TotalBytes/reserveDivisor)
 	a.wasDiskFull.Store(isFull)
 	return isFull
 }
 
-func (a *Archive) canWrite() bool { return !a.isReadOnly && !a.isDiskFull() }
+func (a *Archive) canWrite() bool { return !a.isReadOnly.Load() && !a.isDiskFull() }
 
-// databaseMonitor implements pebble.Logger, and ends the process on a disk fault. Pebble would repeat
+// databaseMonitor implements pebble.Logger, and stops the archive on a disk fault. Pebble would repeat
 // a failed flush for ever, and block every write and Close meanwhile.
 type databaseMonitor struct {
-	logger    *slog.Logger
-	directory string
+	logger      *slog.Logger
+	reportFault func(error)
 }
 
 func (m databaseMonitor) newListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		BackgroundError: func(err error) { m.Fatalf("%v", err) },
-		DiskSlow: func(operation pebble.DiskSlowInfo) {
-			if operation.Duration >= diskTimeout {
-				m.Fatalf("%s", operation)
-			}
-		},
 	}
 }
 
@@ -84,7 +74,6 @@ func (m databaseMonitor) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return: Pebble calls it after a failed fsync or on corruption.
 func (m databaseMonitor) Fatalf(format string, arguments ...any) {
-	m.logger.Error("the archive's disk is full or has failed; repair it, or change storage.archive_directory, and start the validator again",
-		"directory", m.directory, "error", fmt.Sprintf(format, arguments...))
-	os.Exit(1)
+	m.reportFault(fmt.Errorf(format, arguments...))
+	select {}
 }

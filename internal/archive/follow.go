@@ -29,12 +29,16 @@ func (a *Archive) Follow(ctx context.Context, source Source) error {
 // pollUntilDone calls step repeatedly. An error ends it, and stays in the archive's Health.
 func (a *Archive) pollUntilDone(ctx context.Context, step func() error) error {
 	for {
-		if err := step(); err != nil {
-			return errors.Join(err, a.editView(func(edited *view) error { edited.failure = err; return nil }))
+		if a.isOpen.Load() {
+			if err := step(); err != nil && ctx.Err() == nil {
+				a.reportFault(err)
+			}
 		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-a.lifetime.Done():
+			return context.Cause(a.lifetime)
 		case <-time.After(pollInterval):
 		}
 	}
@@ -42,7 +46,14 @@ func (a *Archive) pollUntilDone(ctx context.Context, step func() error) error {
 
 // CatchUp archives the checkpoints that source has now, or fewer if ctx ends. It must not run concurrently with Follow.
 func (a *Archive) CatchUp(ctx context.Context, source Source) error {
-	for hasAdvanced := true; hasAdvanced && ctx.Err() == nil; {
+	_, err := runGuarded(ctx, a, func() (any, error) { return nil, a.archiveCheckpoints(ctx, source) })
+	return err
+}
+
+func (a *Archive) archiveCheckpoints(ctx context.Context, source Source) error {
+	a.followMutex.Lock()
+	defer a.followMutex.Unlock()
+	for hasAdvanced := true; hasAdvanced && ctx.Err() == nil && a.lifetime.Err() == nil; {
 		var err error
 		if hasAdvanced, err = a.advanceState(source); err != nil {
 			// The state can be ahead of the database, so the next call reloads it.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,8 +26,10 @@ func newDamageError(format string, arguments ...any) error {
 // checkIntegrity inspects the database read-only. Pebble does not always recover a prefix of the batches: it takes an invalid
 // MANIFEST record for the end of that file, and replays logs that are not contiguous. A writable open then deletes the unreferenced tables.
 func (a *Archive) checkIntegrity() (hasDatabase bool, err error) {
-	names, err := a.options.FS.List(a.options.Directory)
-	if err != nil {
+	names, err := a.files.List(a.options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	if err := a.openDatabase(true); errors.Is(err, pebble.ErrDBDoesNotExist) {
@@ -106,14 +109,14 @@ func (a *Archive) checkUnreferencedTable(name string, spans []span) (err error) 
 			err = nil
 		}
 	}()
-	file, err := a.options.FS.Open(a.options.FS.PathJoin(a.options.Directory, name))
+	file, err := a.files.Open(a.files.PathJoin(a.options.Directory, name))
 	if err != nil {
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	var reader *sstable.Reader
 	if err == nil {
-		defaults := &pebble.Options{FS: a.options.FS}
+		defaults := &pebble.Options{FS: a.files}
 		defaults.EnsureDefaults()
 		reader, err = sstable.NewReader(context.Background(), readable, defaults.MakeReaderOptions())
 	}

@@ -40,7 +40,7 @@ func archiveWithRestarts(t *testing.T, chain *storagetest.Chain, directory strin
 func requireOpenFailsWithoutWrites(t *testing.T, chain *storagetest.Chain, directory, expectedCause string) {
 	t.Helper()
 	expectedFiles := readFiles(t, directory)
-	_, err := Open(Options{Directory: directory, Genesis: chain.Genesis, Accounts: chain.Accounts})
+	err := New(Options{Directory: directory, Genesis: chain.Genesis, Accounts: chain.Accounts}).Open()
 	require.ErrorContains(t, err, expectedCause)
 	require.Equal(t, expectedFiles, readFiles(t, directory))
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -49,8 +50,24 @@ func (a *Archive) findPosition(id payment.ID) (number uint64, leafIndex int, isK
 	if keys == nil {
 		return 0, 0, false
 	}
+	ctx, cancel := context.WithTimeout(a.lifetime, lookupTimeout)
+	defer cancel()
+	found, err := runGuarded(ctx, a, func() (lookupResult, error) { return a.searchIDs(keys, id) })
+	a.reportReadError(err)
+	return found.number, found.leafIndex, found.isKnown
+}
+
+// lookupResult is an applied payment and its position, if isKnown.
+type lookupResult struct {
+	fields    payment.Payment
+	number    uint64
+	leafIndex int
+	isKnown   bool
+}
+
+func (a *Archive) searchIDs(keys *ledger.State, id payment.ID) (found lookupResult, err error) {
 	prefix := append([]byte{tableIDs}, id[:idPrefixSize]...)
-	a.reportReadError(a.scanRows(prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) (bool, error) {
+	err = a.scanRows(prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) (bool, error) {
 		position := key[len(prefix):]
 		value, err := a.readValue(slices.Concat([]byte{tableLeaves}, position))
 		if err != nil {
@@ -58,11 +75,11 @@ func (a *Archive) findPosition(id payment.ID) (number uint64, leafIndex int, isK
 		}
 		fields, err := decodeLeaf(keys, value)
 		if err == nil && fields.ComputeID(a.options.Genesis.NetworkID) == id {
-			number, leafIndex, isKnown = binary.BigEndian.Uint64(position), int(binary.BigEndian.Uint32(position[8:])), true
+			found = lookupResult{fields: fields, number: binary.BigEndian.Uint64(position), leafIndex: int(binary.BigEndian.Uint32(position[8:])), isKnown: true}
 		}
-		return !isKnown, err
-	}))
-	return number, leafIndex, isKnown
+		return !found.isKnown, err
+	})
+	return found, err
 }
 
 // FindPayment returns the checkpoint that applied the payment.
@@ -110,10 +127,13 @@ func (a *Archive) readApplied(header *ledger.Header) (applied []payment.Payment,
 	if keys == nil {
 		return nil, false
 	}
-	err := a.scanRows(newNumberKey(tableLeaves, header.Number), newNumberKey(tableLeaves, header.Number+1), func(_, value []byte) (bool, error) {
-		fields, err := decodeLeaf(keys, value)
-		applied = append(applied, fields)
-		return true, err
+	applied, err := runGuarded(a.lifetime, a, func() (applied []payment.Payment, err error) {
+		err = a.scanRows(newNumberKey(tableLeaves, header.Number), newNumberKey(tableLeaves, header.Number+1), func(_, value []byte) (bool, error) {
+			fields, err := decodeLeaf(keys, value)
+			applied = append(applied, fields)
+			return true, err
+		})
+		return applied, err
 	})
 	return applied, !a.reportReadError(err) && len(applied) == int(header.PaymentCount)
 }

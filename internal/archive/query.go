@@ -35,6 +35,10 @@ type Query struct {
 
 // ListPayments returns one page. A cursor is the position of the first payment of its page, so it never expires.
 func (a *Archive) ListPayments(query Query) (*statement.Page, error) {
+	return runGuarded(a.lifetime, a, func() (*statement.Page, error) { return a.readPage(query) })
+}
+
+func (a *Archive) readPage(query Query) (*statement.Page, error) {
 	current := a.view.Load()
 	period, err := current.getCoverage().ResolvePeriod(query.Period)
 	if err != nil {
@@ -121,6 +125,10 @@ func (a *Archive) readTime(number uint64) (time.Time, error) {
 
 // FindCheckpoint returns the first covered checkpoint whose time is not before instant. Checkpoint times never fall (R11).
 func (a *Archive) FindCheckpoint(instant time.Time) (number uint64, err error) {
+	return runGuarded(a.lifetime, a, func() (uint64, error) { return a.searchTimes(instant) })
+}
+
+func (a *Archive) searchTimes(instant time.Time) (number uint64, err error) {
 	current := a.view.Load()
 	for _, covered := range current.getCoverage().Ranges {
 		count := int(covered.LastCheckpoint - covered.FirstCheckpoint + 1)

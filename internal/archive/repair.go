@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -11,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -20,7 +22,7 @@ import (
 // No bundle has the version extractTag.
 const extractTag = 0xff
 
-// The time between two searches for the checkpoints of a gap doubles from minRepairDelay to maxRepairDelay.
+// The time between two searches for the checkpoints of a gap doubles from minRepairDelay to maxRepairDelay, while they find none.
 const (
 	minRepairDelay = time.Second
 	maxRepairDelay = time.Minute
@@ -38,15 +40,17 @@ type applyFunc func(*ledger.State) error
 func (a *Archive) Repair(ctx context.Context, peers Peers) error {
 	var delay time.Duration
 	var searchAt time.Time
-	var lastSpanCount int
+	var lastGaps []statement.Range
 	var isMigrated bool
-	return a.pollUntilDone(ctx, func() (err error) {
+	runStep := func() (err error) {
+		a.repairMutex.Lock()
+		defer a.repairMutex.Unlock()
 		current := a.view.Load()
 		if current.keys == nil || !a.canWrite() {
 			return nil
 		}
-		if len(current.spans) != lastSpanCount {
-			lastSpanCount, delay, searchAt = len(current.spans), minRepairDelay, time.Time{}
+		if gaps := current.listGaps(); !slices.Equal(gaps, lastGaps) {
+			lastGaps, delay, searchAt = gaps, minRepairDelay, time.Time{}
 		}
 		if !time.Now().Before(searchAt) {
 			err = a.FillGaps(ctx, peers)
@@ -55,6 +59,10 @@ func (a *Archive) Repair(ctx context.Context, peers Peers) error {
 		if err == nil && !isMigrated {
 			isMigrated, err = a.migrateRows(current.keys, migrationBatchRows)
 		}
+		return err
+	}
+	return a.pollUntilDone(ctx, func() error {
+		_, err := runGuarded(ctx, a, func() (any, error) { return nil, runStep() })
 		return err
 	})
 }

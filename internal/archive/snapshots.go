@@ -16,7 +16,7 @@ import (
 const keysPerChunk = ledger.AccountsPerChunk / 2
 
 func (a *Archive) readSnapshotRow(number uint64) (snapshotRow, error) {
-	value, err := a.readValue(newNumberKey(tableSnapshots, number))
+	value, err := runGuarded(a.lifetime, a, func() ([]byte, error) { return a.readValue(newNumberKey(tableSnapshots, number)) })
 	if err != nil {
 		return snapshotRow{}, fmt.Errorf("read snapshot %d: %w", number, err)
 	}
@@ -123,6 +123,10 @@ func (a *Archive) readCertifiedManifest(number uint64) (manifest *ledger.Manifes
 
 // ProveBalance returns the account in snapshot number, with the evidence that a client verifies against the genesis.
 func (a *Archive) ProveBalance(address payment.Address, number uint64) (*statement.BalanceProof, error) {
+	return runGuarded(a.lifetime, a, func() (*statement.BalanceProof, error) { return a.buildBalanceProof(address, number) })
+}
+
+func (a *Archive) buildBalanceProof(address payment.Address, number uint64) (*statement.BalanceProof, error) {
 	current := a.view.Load()
 	if !current.hasSnapshot(number) {
 		return nil, fmt.Errorf("%w: snapshot %d; %s", statement.ErrNotCovered, number, current.getCoverage())

@@ -12,6 +12,14 @@ import (
 // FindSpend returns the payment or the void entry that spent coin in a covered checkpoint, and that checkpoint.
 // It bisects the payer's sequence numbers in the snapshots, because the list of an account can hold any number of credits.
 func (a *Archive) FindSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
+	found, _ := runGuarded(a.lifetime, a, func() (found lookupResult, _ error) { // reportFault has logged any error.
+		found.fields, found.number, found.isKnown = a.searchSpend(coin)
+		return found, nil
+	})
+	return found.fields, found.number, found.isKnown
+}
+
+func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
 	current := a.view.Load()
 	if current.keys == nil {
 		return spend, 0, false

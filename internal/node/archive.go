@@ -21,27 +21,25 @@ import (
 // maxArchiveLag is the number of checkpoints, about a minute, by which a healthy archive can trail its validator.
 const maxArchiveLag = 30
 
-// openArchive opens and serves the archive if the validator runs in archive mode.
+// openArchive opens and serves the archive if the validator runs in archive mode. Voting does not wait for it.
 func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func() error, err error) {
 	directory := n.options.Config.Storage.ArchiveDirectory
 	if directory == "" {
 		return func() error { return nil }, nil
 	}
-	opened, err := archive.Open(archive.Options{Directory: directory, Genesis: n.Genesis, Accounts: accounts, Logger: n.logger})
-	if err != nil {
-		return nil, err
-	}
-	token, err := loadOperatorToken(filepath.Join(directory, statement.TokenFileName))
-	if err != nil {
-		n.logger.Error("the archive has no operator token, so only account keys can read it", "error", err)
-	}
+	var opened *archive.Archive
+	opened = archive.New(archive.Options{Directory: directory, Genesis: n.Genesis, Accounts: accounts, Logger: n.logger, OnOpen: func() {
+		token, err := loadOperatorToken(filepath.Join(directory, statement.TokenFileName))
+		if err != nil {
+			n.logger.Error("the archive has no operator token, so only account keys can read it", "error", err)
+		}
+		n.server.SetArchive(opened, token)
+	}})
 	n.archive, n.checkpoints = opened, statesync.NewCheckpointFetcher(len(n.Genesis.Validators), n.Self, n.transport.Send)
 	n.health.archive.Store(opened)
-	n.server.SetArchive(opened, token)
-	return func() error {
-		n.server.SetArchive(nil, "")
-		return opened.Close()
-	}, nil
+	n.server.SetArchive(opened, "")
+	go func() { _ = opened.Open() }() // The archive logs its error, and keeps it for the diagnosis.
+	return opened.Close, nil
 }
 
 // loadOperatorToken creates a random token if path does not exist.
@@ -70,12 +68,47 @@ func (n *node) startArchiving(ctx context.Context, store *storage.Store) (stop f
 		}
 	}
 	var workers sync.WaitGroup
-	workers.Go(func() { report(n.archive.Follow(ctx, store)) })
+	workers.Go(func() { report(n.archive.Follow(ctx, archiveSource{node: n, store: store})) })
 	workers.Go(func() { report(n.archive.Repair(ctx, n.checkpoints)) })
 	return func() {
 		cancel()
 		workers.Wait()
 	}
+}
+
+// archiveSource is an archive.Source that is empty once store is closed, because a step of the archive can outlast its session.
+type archiveSource struct {
+	node  *node
+	store *storage.Store
+}
+
+func (s archiveSource) readIfOpen(read func()) {
+	s.node.readStore(func(current *storage.Store) {
+		if current == s.store {
+			read()
+		}
+	})
+}
+
+func (s archiveSource) GetStoredNumber() (number uint64) {
+	s.readIfOpen(func() { number = s.store.GetStoredNumber() })
+	return number
+}
+
+func (s archiveSource) ReadCheckpoint(number uint64) (bundle []byte, isStored bool) {
+	s.readIfOpen(func() { bundle, isStored = s.store.ReadCheckpoint(number) })
+	return bundle, isStored
+}
+
+func (s archiveSource) ListImages() (numbers []uint64) {
+	s.readIfOpen(func() { numbers = s.store.ListImages() })
+	return numbers
+}
+
+func (s archiveSource) RestoreSnapshot(number uint64) (state *ledger.State, err error) {
+	err = fs.ErrClosed
+	s.readIfOpen(func() { state, err = s.store.RestoreSnapshot(number) })
+	return state, err
 }
 
 // syncSource serves peers from the store, and from the archive what the log no longer has.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -30,4 +31,14 @@ func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
 		require.ErrorContains(t, VerifyAuthorization(header, network, address, token, now), cause, header)
 	}
 	require.Error(t, VerifyAuthorization("Bearer ", network, address, "", now), "an archive without a token")
+}
+
+func TestAuthorizationCannotBeReplayedAtAnotherArchive(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB22", "the second archive accepts the header") {
+		return
+	}
+	network, seed, now := payment.NetworkID{1}, [32]byte{2}, time.Unix(1_800_000_000, 0)
+	address, header := payment.NewKey(seed).GetAddress(), NewAccountCredential(network, seed)(now)
+	require.NoError(t, VerifyAuthorization(header, network, address, "FIRSTARCHIVETOKEN", now))
+	require.Error(t, VerifyAuthorization(header, network, address, "SECONDARCHIVETOKEN", now.Add(time.Minute)), "the second archive accepts the header")
 }

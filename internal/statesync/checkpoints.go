@@ -15,6 +15,9 @@ const (
 	checkpointGroupSize = 16
 	// checkpointTimeout is the longest time until the next group is asked. Later replies still count.
 	checkpointTimeout = 2 * time.Second
+	// The last group has transferTimeFactor times the duration of the last transfer, up to maxTransferTimeout.
+	transferTimeFactor = 3
+	maxTransferTimeout = time.Minute
 )
 
 // CheckpointFetcher downloads past checkpoints for an archive, from whichever validators have them.
@@ -23,20 +26,28 @@ type CheckpointFetcher struct {
 	replies chan checkpointReply
 	// peers starts with the one that delivered the last checkpoint. Only FetchCheckpoint uses it.
 	peers []protocol.ValidatorIndex
+	// transferTime is how long the last checkpoint took to arrive, or 0 if it was not found.
+	transferTime time.Duration
 
 	mutex sync.Mutex
-	// awaited holds the checkpoint number of each peer's open request.
-	awaited map[protocol.ValidatorIndex]uint64
+	// awaited holds each peer's open request.
+	awaited map[protocol.ValidatorIndex]checkpointRequest
+}
+
+type checkpointRequest struct {
+	number      uint64
+	firstSentAt time.Time
 }
 
 type checkpointReply struct {
 	message
-	from protocol.ValidatorIndex
+	from         protocol.ValidatorIndex
+	transferTime time.Duration
 }
 
 // NewCheckpointFetcher returns a fetcher that requests through send, which must not block.
 func NewCheckpointFetcher(validatorCount int, self protocol.ValidatorIndex, send func([]protocol.Message)) *CheckpointFetcher {
-	f := &CheckpointFetcher{send: send, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[protocol.ValidatorIndex]uint64{}}
+	f := &CheckpointFetcher{send: send, replies: make(chan checkpointReply, checkpointGroupSize), awaited: map[protocol.ValidatorIndex]checkpointRequest{}}
 	for _, index := range rand.Perm(validatorCount) {
 		if peer := protocol.ValidatorIndex(index); peer != self {
 			f.peers = append(f.peers, peer)
@@ -53,10 +64,10 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if number, isAwaited := f.awaited[from]; isAwaited && number == reply.number {
+	if request, isAwaited := f.awaited[from]; isAwaited && request.number == reply.number {
 		delete(f.awaited, from)
 		select {
-		case f.replies <- checkpointReply{message: reply, from: from}:
+		case f.replies <- checkpointReply{message: reply, from: from, transferTime: time.Since(request.firstSentAt)}:
 		default: // A later FetchCheckpoint asks this peer again.
 		}
 	}
@@ -65,27 +76,35 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 // FetchCheckpoint asks each peer at most once, until isValid accepts a reply. It must not run concurrently with itself.
 func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, isValid func(encoded []byte) bool) (isFound bool) {
 	for start, size := 0, 1; start < len(f.peers) && ctx.Err() == nil; start, size = start+size, checkpointGroupSize {
-		if f.askGroup(ctx, slices.Clone(f.peers[start:min(start+size, len(f.peers))]), number, isValid) {
+		timeout := checkpointTimeout
+		if start+size >= len(f.peers) { // Every peer has been asked, so a slow one cannot delay a faster one.
+			timeout = min(max(timeout, transferTimeFactor*f.transferTime), maxTransferTimeout)
+		}
+		if f.askGroup(ctx, slices.Clone(f.peers[start:min(start+size, len(f.peers))]), number, timeout, isValid) {
 			return true
 		}
 	}
+	f.transferTime = 0
 	return false
 }
 
-func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, number uint64, isValid func([]byte) bool) (isFound bool) {
+func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, number uint64, duration time.Duration, isValid func([]byte) bool) (isFound bool) {
 	f.mutex.Lock()
 	for _, peer := range group {
-		f.awaited[peer] = number
+		if request, isAwaited := f.awaited[peer]; !isAwaited || request.number != number {
+			f.awaited[peer] = checkpointRequest{number: number, firstSentAt: time.Now()}
+		}
 	}
 	f.mutex.Unlock()
 	f.send([]protocol.Message{{To: slices.Clone(group), Payload: message{kind: kindCheckpointRequest, number: number}.encode()}})
-	for timeout := time.After(checkpointTimeout); len(group) > 0; {
+	for timeout := time.After(duration); len(group) > 0; {
 		select {
 		case reply := <-f.replies:
 			if reply.number != number {
 				continue
 			}
 			if len(reply.payload) > 0 && isValid(reply.payload) {
+				f.transferTime = reply.transferTime
 				position := slices.Index(f.peers, reply.from)
 				f.peers[0], f.peers[position] = reply.from, f.peers[0]
 				return true

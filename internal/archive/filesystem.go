@@ -1,0 +1,199 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// diskTimeout is the duration of one disk operation at which the disk counts as failed.
+	diskTimeout = 30 * time.Second
+	// The timeout is measured in timeoutStepCount steps, because a pause of the whole process ends any single timer.
+	timeoutStepCount = 10
+
+	directoryMode, fileMode = 0o700, 0o600
+)
+
+// monitoredFS reports each failed write and each operation that exceeds diskTimeout, and creates files that only their owner can read.
+type monitoredFS struct {
+	vfs.FS
+	onFault func(error)
+}
+
+func (m monitoredFS) startWatchdog(operation, path string) (stop func()) {
+	var isStopped atomic.Bool
+	timer := time.AfterFunc(diskTimeout/timeoutStepCount, func() {
+		for step := 1; step < timeoutStepCount && !isStopped.Load(); step++ {
+			time.Sleep(diskTimeout / timeoutStepCount)
+		}
+		if !isStopped.Load() {
+			m.onFault(fmt.Errorf("%s %s has not returned within %s", operation, path, diskTimeout))
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		timer.Stop()
+	}
+}
+
+// blockOnError reports a failed write and then never returns. Pebble must not receive the
+// error: during the rotation of a log, it would end the process with a fatal error that recover cannot stop.
+func (m monitoredFS) blockOnError(err *error) {
+	if *err != nil {
+		m.onFault(*err)
+		select {}
+	}
+}
+
+func (m monitoredFS) openFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
+	defer m.startWatchdog("open", path)()
+	file, err := open()
+	if err != nil {
+		return nil, err
+	}
+	return &monitoredFile{File: file, files: m, path: path}, nil
+}
+
+// restrictFiles sets fileMode on the files with rows or keys, which an earlier release or a restore can have left readable.
+func (m monitoredFS) restrictFiles(directory string) error {
+	names, err := m.List(directory)
+	for _, name := range names {
+		if err == nil && m.FS == vfs.Default && (rowFilePattern.MatchString(name) || strings.HasPrefix(name, "MANIFEST-")) {
+			stop := m.startWatchdog("chmod", directory)
+			if err = os.Chmod(m.PathJoin(directory, name), fileMode); errors.Is(err, fs.ErrNotExist) {
+				err = nil // Pebble has deleted an obsolete file.
+			}
+			stop()
+		}
+	}
+	return err
+}
+
+func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
+	defer m.blockOnError(&err)
+	return m.openFile(path, func() (vfs.File, error) {
+		if m.FS != vfs.Default {
+			return m.FS.Create(path, category)
+		}
+		// vfs.Default creates files with mode 0666.
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if err := os.WriteFile(path, nil, fileMode); err != nil {
+			return nil, err
+		}
+		return m.OpenReadWrite(path, category)
+	})
+}
+
+func (m monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return m.openFile(path, func() (vfs.File, error) { return m.FS.Open(path, options...) })
+}
+
+func (m monitoredFS) OpenDir(path string) (vfs.File, error) {
+	return m.openFile(path, func() (vfs.File, error) { return m.FS.OpenDir(path) })
+}
+
+func (m monitoredFS) ReuseForWrite(oldPath, path string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
+	defer m.blockOnError(&err)
+	return m.openFile(path, func() (vfs.File, error) { return m.FS.ReuseForWrite(oldPath, path, category) })
+}
+
+func (m monitoredFS) MkdirAll(path string, _ os.FileMode) error {
+	defer m.startWatchdog("mkdir", path)()
+	return m.FS.MkdirAll(path, directoryMode)
+}
+
+func (m monitoredFS) Remove(path string) error {
+	defer m.startWatchdog("remove", path)()
+	return m.FS.Remove(path)
+}
+
+func (m monitoredFS) Rename(oldPath, path string) error {
+	defer m.startWatchdog("rename", path)()
+	return m.FS.Rename(oldPath, path)
+}
+
+func (m monitoredFS) Lock(path string) (io.Closer, error) {
+	defer m.startWatchdog("lock", path)()
+	return m.FS.Lock(path)
+}
+
+func (m monitoredFS) List(path string) ([]string, error) {
+	defer m.startWatchdog("list", path)()
+	return m.FS.List(path)
+}
+
+func (m monitoredFS) Stat(path string) (vfs.FileInfo, error) {
+	defer m.startWatchdog("stat", path)()
+	return m.FS.Stat(path)
+}
+
+func (m monitoredFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	defer m.startWatchdog("statfs", path)()
+	return m.FS.GetDiskUsage(path)
+}
+
+type monitoredFile struct {
+	vfs.File
+	files monitoredFS
+	path  string
+}
+
+func (f *monitoredFile) Read(buffer []byte) (int, error) {
+	defer f.files.startWatchdog("read", f.path)()
+	return f.File.Read(buffer)
+}
+
+func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.files.startWatchdog("read", f.path)()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f *monitoredFile) Write(buffer []byte) (_ int, err error) {
+	defer f.files.blockOnError(&err)
+	defer f.files.startWatchdog("write", f.path)()
+	return f.File.Write(buffer)
+}
+
+func (f *monitoredFile) Preallocate(offset, length int64) error {
+	defer f.files.startWatchdog("fallocate", f.path)()
+	return f.File.Preallocate(offset, length)
+}
+
+func (f *monitoredFile) Stat() (vfs.FileInfo, error) {
+	defer f.files.startWatchdog("stat", f.path)()
+	return f.File.Stat()
+}
+
+func (f *monitoredFile) Sync() (err error) {
+	defer f.files.blockOnError(&err)
+	defer f.files.startWatchdog("fsync", f.path)()
+	return f.File.Sync()
+}
+
+func (f *monitoredFile) SyncData() (err error) {
+	defer f.files.blockOnError(&err)
+	defer f.files.startWatchdog("fsync", f.path)()
+	return f.File.SyncData()
+}
+
+func (f *monitoredFile) SyncTo(length int64) (_ bool, err error) {
+	defer f.files.blockOnError(&err)
+	defer f.files.startWatchdog("fsync", f.path)()
+	return f.File.SyncTo(length)
+}
+
+func (f *monitoredFile) Close() (err error) {
+	defer f.files.blockOnError(&err)
+	defer f.files.startWatchdog("close", f.path)()
+	return f.File.Close()
+}
