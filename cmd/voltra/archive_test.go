@@ -39,10 +39,11 @@ func (f *networkFixture) removeHistories(lastEpoch uint64) {
 }
 
 func TestLateRivalOfPaymentToAnotherPayeeIsRefused(t *testing.T) {
-	t.Parallel()
+	t.Setenv(runMainVariable, "") // The child process must run this test, and its own children the command.
 	if knownbug.ExpectFailure(t, "KB12", "the late rival has exit code 4") {
 		return
 	}
+	t.Setenv(runMainVariable, "1")
 	f := startArchiveFixture(t)
 	_, _, epoch := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
 	rivalBody, _ := f.signPayment(0, newTestPayment(0, 2, 350))

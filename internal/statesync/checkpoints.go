@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -13,9 +14,9 @@ import (
 const (
 	// checkpointGroupSize peers are asked at once while no peer is known to have the checkpoints.
 	checkpointGroupSize = 16
-	// checkpointTimeout is the longest time until the next group is asked. Later replies still count.
+	// checkpointTimeout is the time until the next group is asked, on a fast path. Later replies still count.
 	checkpointTimeout = 2 * time.Second
-	// The last group has transferTimeFactor times the duration of the last transfer, up to maxTransferTimeout.
+	// On a slow path it is transferTimeFactor times the duration of a transfer, up to maxTransferTimeout.
 	transferTimeFactor = 3
 	maxTransferTimeout = time.Minute
 )
@@ -26,7 +27,7 @@ type CheckpointFetcher struct {
 	replies chan checkpointReply
 	// peers starts with the one that delivered the last checkpoint. Only FetchCheckpoint uses it.
 	peers []protocol.ValidatorIndex
-	// transferTime is how long the last checkpoint took to arrive, or 0 if it was not found.
+	// transferTime estimates how long a checkpoint takes to arrive. It is 0 after a search that found none.
 	transferTime time.Duration
 
 	mutex sync.Mutex
@@ -75,12 +76,13 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 
 // FetchCheckpoint asks each peer at most once, until isValid accepts a reply. It must not run concurrently with itself.
 func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, isValid func(encoded []byte) bool) (isFound bool) {
+	timeout := min(max(checkpointTimeout, transferTimeFactor*f.transferTime), maxTransferTimeout)
 	for start, size := 0, 1; start < len(f.peers) && ctx.Err() == nil; start, size = start+size, checkpointGroupSize {
-		timeout := checkpointTimeout
-		if start+size >= len(f.peers) { // Every peer has been asked, so a slow one cannot delay a faster one.
-			timeout = min(max(timeout, transferTimeFactor*f.transferTime), maxTransferTimeout)
-		}
+		askedAt := time.Now()
 		if f.askGroup(ctx, slices.Clone(f.peers[start:min(start+size, len(f.peers))]), number, timeout, isValid) {
+			if start > 0 { // Only the fastest of several peers raises the estimate, so the preferred one cannot extend its own timeout.
+				f.transferTime = max(f.transferTime, time.Since(askedAt))
+			}
 			return true
 		}
 	}
@@ -104,7 +106,7 @@ func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.Valid
 				continue
 			}
 			if len(reply.payload) > 0 && isValid(reply.payload) {
-				f.transferTime = reply.transferTime
+				f.transferTime = cmp.Or(f.transferTime, reply.transferTime)
 				position := slices.Index(f.peers, reply.from)
 				f.peers[0], f.peers[position] = reply.from, f.peers[0]
 				return true

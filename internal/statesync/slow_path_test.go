@@ -13,18 +13,24 @@ import (
 func TestSlowTransfersDoNotInterruptFetching(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const transferTime = 4 * checkpointTimeout
+		requestCount := 0
 		var fetcher *CheckpointFetcher
-		fetcher = NewCheckpointFetcher(2, 0, func(requests []protocol.Message) {
+		fetcher = NewCheckpointFetcher(5, 0, func(requests []protocol.Message) {
+			requestCount += len(requests[0].To)
 			request, err := decodeMessage(requests[0].Payload)
 			require.NoError(t, err)
 			reply := message{kind: kindCheckpoint, number: request.number, payload: []byte{1}}
-			time.AfterFunc(transferTime, func() { fetcher.HandleMessage(1, reply.encode()) })
+			for _, peer := range requests[0].To {
+				time.AfterFunc(transferTime, func() { fetcher.HandleMessage(peer, reply.encode()) })
+			}
 		})
 		isValid := func([]byte) bool { return true }
 		require.False(t, fetcher.FetchCheckpoint(t.Context(), 1, isValid))
 		time.Sleep(transferTime)
+		requestCount = 0
 		for number := uint64(1); number <= 10; number++ {
 			require.True(t, fetcher.FetchCheckpoint(t.Context(), number, isValid), "checkpoint %d", number)
 		}
+		require.Equal(t, 10, requestCount, "requests that would share the slow path")
 	})
 }
