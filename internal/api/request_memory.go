@@ -10,8 +10,9 @@ import (
 
 // Every request reserves an estimate of its memory, from the start of its handler until its response is written.
 const (
-	// maxRequestMemoryBytes applies to payments and to all other requests separately.
-	maxRequestMemoryBytes = 128 << 20
+	maxPaymentMemoryBytes = 128 << 20
+	// maxQueryMemoryBytes applies to every method but POST. A query has twice the stack of a submission, so it gets half the room.
+	maxQueryMemoryBytes = 64 << 20
 	// maxRejectionMemoryBytes applies to the requests that found no room there, until their rejection is written.
 	maxRejectionMemoryBytes = 64 << 20
 	// baseRequestBytes covers the stack and the state of a request with includedHeaderBytes of headers.

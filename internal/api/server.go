@@ -117,8 +117,8 @@ func NewServer(configuration Config) *Server {
 		accountSlots:   newPreemptiveLimit(maxWaitingAccounts, limits.ClientSharePercent),
 		receipts:       newClientQueue(maxConcurrentReceipts),
 
-		paymentMemory:   newPreemptiveLimit(maxRequestMemoryBytes, limits.ClientSharePercent),
-		queryMemory:     newPreemptiveLimit(maxRequestMemoryBytes, limits.ClientSharePercent),
+		paymentMemory:   newPreemptiveLimit(maxPaymentMemoryBytes, limits.ClientSharePercent),
+		queryMemory:     newPreemptiveLimit(maxQueryMemoryBytes, limits.ClientSharePercent),
 		headerMemory:    newPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
 		rejectionMemory: newPreemptiveLimit(maxRejectionMemoryBytes, limits.ClientSharePercent),
 	}
