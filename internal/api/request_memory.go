@@ -89,6 +89,7 @@ func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *htt
 	if s.applyCORS(writer, request); request.ProtoMajor != 2 {
 		writer.Header().Set("Connection", "close") // The server would otherwise wait for the request body.
 	}
+	clear(request.Header) // The rejection can wait for the client, and needs none of them.
 	if open.connection == nil || len(open.connection.writePermits) == 0 {
 		s.writeProblem(open, errMemoryLimit)
 		return
