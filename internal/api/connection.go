@@ -43,6 +43,7 @@ type bufferedConnection struct {
 	// requestCount counts the running handlers.
 	requestCount atomic.Int64
 	headers      headerMemory
+	dispatched   dispatchBacklog
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
 	// queuedCount counts the responses that wait in queuedWriter. dequeued signals that it is maxQueuedResponses.

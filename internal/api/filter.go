@@ -39,6 +39,11 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 		MaxHeaderBytes:     maxHeaderBytes,
 		OnPreface:          buffered.headers.stopCounting,
 		ReserveHeaderBlock: buffered.headers.reserveHeaderBlock,
+		OnRequest: func(headerBytes uint32) {
+			if !buffered.isProxy { // The invalid requests of one client would delay the others.
+				buffered.dispatched.addRequest(headerBytes)
+			}
+		},
 		IsExcess: func(request *http2.MetaHeadersFrame) bool {
 			return isPlainSubmission(request) && buffered.rejectSubmission(s.saturation.hasBacklog.Load())
 		},

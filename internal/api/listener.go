@@ -32,6 +32,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 				l.server.metrics.countProblem(errMemoryLimit)
 				_ = connection.Close() // The server's next read fails.
 			}}
+			buffered.dispatched.totalBytes = &l.server.dispatchedBytes
 			entry.requestCount = &buffered.requestCount // Only Accept reads the field.
 			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}, nil
 		}
@@ -59,6 +60,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
 	c.buffered.headers.stopCounting()
+	c.buffered.dispatched.recordClose()
 	defer c.table.removeConnection(c.entry)
 	return c.Conn.Close()
 }

@@ -78,13 +78,18 @@ func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *htt
 		open.ResponseWriter = newStreamWriter(writer, request, open.connection)
 	}
 	requestBytes := estimateRequestBytes(request)
-	if open.reserveBytes(requestBytes) {
+	isAdmitted := open.reserveBytes(requestBytes)
+	if !isAdmitted {
+		if open.memory.limit = s.rejectionMemory; !open.reserveBytes(requestBytes) {
+			open.closeConnection() // The client does not read its rejections.
+		}
+	}
+	if open.connection != nil {
+		open.connection.dispatched.recordHandlerStart()
+	}
+	if isAdmitted {
 		s.routeRequest(open, request.WithContext(context.WithValue(ctx, openRequestKey{}, open)))
 		return
-	}
-	open.memory.limit = s.rejectionMemory
-	if !open.reserveBytes(requestBytes) {
-		open.closeConnection() // The client does not read its rejections.
 	}
 	if s.applyCORS(writer, request); request.ProtoMajor != 2 {
 		writer.Header().Set("Connection", "close") // The server would otherwise wait for the request body.

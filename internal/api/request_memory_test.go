@@ -36,7 +36,11 @@ type pipeServer struct {
 }
 
 func (f *fixture) servePipes(t *testing.T, maxConnections int) *pipeServer {
-	listener, server := make(pipeListener), f.NewHTTPServer(f)
+	return f.serveHandler(t, maxConnections, f)
+}
+
+func (f *fixture) serveHandler(t *testing.T, maxConnections int, handler http.Handler) *pipeServer {
+	listener, server := make(pipeListener), f.NewHTTPServer(handler)
 	go func() { _ = server.Serve(f.LimitConnections(listener, maxConnections)) }()
 	t.Cleanup(func() {
 		time.Sleep(time.Minute)

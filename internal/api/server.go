@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -99,6 +100,8 @@ type Server struct {
 	archive        archiveHandle
 
 	paymentMemory, queryMemory, rejectionMemory, headerMemory *preemptiveLimit
+	// dispatchedBytes is dispatchBacklog.totalBytes.
+	dispatchedBytes atomic.Int64
 }
 
 // NewServer returns a Server with all routes.

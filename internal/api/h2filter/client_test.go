@@ -36,6 +36,7 @@ func newTestConnection(connection net.Conn) *Connection {
 		MaxHeaderBytes:     testMaxHeaderBytes,
 		OnPreface:          func() {},
 		ReserveHeaderBlock: func() (func(), error) { return func() {}, nil },
+		OnRequest:          func(uint32) {},
 		IsExcess:           func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
 		ChooseResponse:     func() *Response { return rejection },
 	})

@@ -36,6 +36,8 @@ type Config struct {
 	OnPreface func()
 	// ReserveHeaderBlock precedes the wait for CONTINUATION frames, and release follows it. An error ends the connection.
 	ReserveHeaderBlock func() (release func(), err error)
+	// OnRequest precedes each request that the server gets, and can block.
+	OnRequest func(headerBytes uint32)
 	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
 	// the answer cannot be written at once.
 	IsExcess func(request *http2.MetaHeadersFrame) bool
@@ -207,6 +209,11 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 		}
 		c.passedStreamID = frame.StreamID
 		replaceInvalidRequest(frame)
+		var headerBytes uint32
+		for _, field := range frame.Fields {
+			headerBytes += field.Size()
+		}
+		c.config.OnRequest(headerBytes)
 	}
 	c.headerBlock = appendLiterals(c.headerBlock[:0], frame.Fields...)
 	const maxFragmentBytes = MaxFrameBytes - 5 // A priority takes 5 bytes.
