@@ -12,9 +12,13 @@ flush comes after the handler, where no limit sees it. A request that holds a wa
 - The server answers excessive and connection-specific headers without the handler. The filter now turns them into requests that the handler rejects.
 - A connection kept a buffer for frames of up to 1 MiB, now 16 KiB. Incomplete headers reserve memory, and a connection whose socket takes no output is not read.
 
-**Result.** With 20 connections and `RLIMIT_DATA` of 512 MiB, the validator had 209 MiB and stayed ready.
+**The first version failed** once many connections sent at once: 250 took 2.1 GiB, because they decoded requests faster than the handlers started and reserved memory.
+A connection now waits for its handlers. 2,000 connections then still exhausted 3,000 MiB. So a large header block now reserves the filter's buffers too, and a closed connection's buffered input is dropped.
+
+**Result.** The tester's case with 20 connections and `RLIMIT_DATA` of 512 MiB had 209 MiB with the first version. The final one, without pauses, with 2,000 addresses that each send 2,000 requests,
+peaks at 387 MiB with the large headers and at 824 MiB without them, of which 304 MB are live heap. So the memory is bounded, but many addresses can bring it over 512 MiB.
 
 **Cost.** An HTTP/2 response has one more, empty frame, and that of a query has no `Content-Length`. The SDKs take a 429 without a body for a failed gateway.
 Connections and waiting slots are bounded by their counts only, whose defaults still allow gigabytes.
 
-**Tests.** `TestOpenRequestsOfEveryRouteHaveBoundedMemory`, `TestStalledResponsesOfManyClientsLeaveMemoryForAnother`, `TestIncompleteHeadersHaveBoundedMemory`.
+**Tests.** `TestOpenRequestsOfEveryRouteHaveBoundedMemory`, `TestStalledResponsesOfManyClientsLeaveMemoryForAnother`, `TestIncompleteHeadersHaveBoundedMemory`, `TestConnectionIsNotDecodedFarAheadOfItsHandlers`.

@@ -44,6 +44,7 @@ type bufferedConnection struct {
 	requestCount atomic.Int64
 	headers      headerMemory
 	dispatched   dispatchBacklog
+	isAborted    atomic.Bool
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
 	// queuedCount counts the responses that wait in queuedWriter. dequeued signals that it is maxQueuedResponses.
@@ -93,8 +94,18 @@ func (c *bufferedConnection) rejectSubmission(hasBacklog bool) bool {
 	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime || c.throttle.rejectSubmission(time.Now(), hasBacklog)
 }
 
+// abortConnection fails the server's next read, also of buffered input, which ends its requests.
+func (c *bufferedConnection) abortConnection() {
+	if !c.isAborted.Swap(true) {
+		_ = c.Conn.Close() // The output is abandoned.
+	}
+}
+
 // Read implements net.Conn.
 func (c *bufferedConnection) Read(buffer []byte) (int, error) {
+	if c.isAborted.Load() {
+		return 0, net.ErrClosed
+	}
 	if c.reader.Buffered() == 0 {
 		if c.submissionCount.Load() >= busySubmissionCount {
 			time.Sleep(readInterval - time.Since(c.input.drainedAt))

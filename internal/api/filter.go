@@ -39,6 +39,7 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 		MaxHeaderBytes:     maxHeaderBytes,
 		OnPreface:          buffered.headers.stopCounting,
 		ReserveHeaderBlock: buffered.headers.reserveHeaderBlock,
+		ReleaseHeaderBlock: buffered.headers.memory.releaseAmount,
 		OnRequest: func(headerBytes uint32) {
 			if !buffered.isProxy { // The invalid requests of one client would delay the others.
 				buffered.dispatched.addRequest(headerBytes)

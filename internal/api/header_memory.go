@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	// maxHeaderMemoryBytes applies to the headers that no handler has yet, because they are incomplete.
+	// maxHeaderMemoryBytes applies to the headers that no handler has yet.
 	maxHeaderMemoryBytes = 64 << 20
 	// A connection needs no reservation for unreservedInputBytes between two HTTP/1 requests.
 	unreservedInputBytes = 4 << 10
 	// headerExpansionFactor is the memory per byte of the shortest HTTP/1 header lines.
 	headerExpansionFactor = 24
-	// headerBlockBytes covers the fields and the buffers of an HTTP/2 header block that has several frames.
+	// headerBlockBytes covers the fields and the buffers of an HTTP/2 header block that is large or has several frames.
 	headerBlockBytes = 4 * maxHeaderBytes
 )
 
@@ -22,9 +22,9 @@ var errHeaderMemory = errors.New("incomplete headers exceed the client's share o
 type headerMemory struct {
 	memory reservation
 
-	mutex      sync.Mutex
-	inputBytes int
-	isStopped  bool
+	mutex                 sync.Mutex
+	inputBytes            int
+	isStopped, isDisabled bool
 }
 
 func (m *headerMemory) reserveBytes(byteCount int) error {
@@ -59,11 +59,24 @@ func (m *headerMemory) resetInput() {
 }
 
 // reserveHeaderBlock is h2filter.Config.ReserveHeaderBlock.
-func (m *headerMemory) reserveHeaderBlock() (release func(), err error) {
-	return func() { m.memory.releaseAmount() }, m.reserveBytes(headerBlockBytes)
+func (m *headerMemory) reserveHeaderBlock() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isDisabled {
+		return nil
+	}
+	return m.reserveBytes(headerBlockBytes)
 }
 
-// stopCounting is resetInput for a connection that is closed or speaks HTTP/2. Later input needs no reservation.
+// disableReservations releases the memory of a connection that is closed or from a trusted proxy, and reserves none later.
+func (m *headerMemory) disableReservations() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isStopped, m.isDisabled = true, true
+	m.memory.releaseAmount()
+}
+
+// stopCounting is resetInput for a connection that speaks HTTP/2. Later input needs no reservation.
 func (m *headerMemory) stopCounting() {
 	m.mutex.Lock()
 	m.isStopped = true

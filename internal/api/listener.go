@@ -30,9 +30,12 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			buffered.isProxy = l.server.isTrustedProxy(address)
 			buffered.headers.memory = reservation{limit: l.server.headerMemory, client: hashAddress(address), preempt: func() {
 				l.server.metrics.countProblem(errMemoryLimit)
-				_ = connection.Close() // The server's next read fails.
+				buffered.abortConnection()
 			}}
 			buffered.dispatched.totalBytes = &l.server.dispatchedBytes
+			if buffered.isProxy {
+				buffered.headers.disableReservations()
+			}
 			entry.requestCount = &buffered.requestCount // Only Accept reads the field.
 			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}, nil
 		}
@@ -59,7 +62,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *limitedConnection) Close() error {
-	c.buffered.headers.stopCounting()
+	c.buffered.headers.disableReservations()
 	c.buffered.dispatched.recordClose()
 	defer c.table.removeConnection(c.entry)
 	return c.Conn.Close()

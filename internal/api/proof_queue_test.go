@@ -32,6 +32,7 @@ func TestFloodOfOneAccountDelaysAnotherByFewProofs(t *testing.T) {
 		release()
 		cancel()
 		time.Sleep(time.Second)
+		synctest.Wait()
 		require.Empty(t, queue.counts)
 	})
 }

@@ -171,7 +171,7 @@ func (r *openRequest) abortRequest() {
 // closeConnection spares the connection of a trusted proxy, which carries the requests of other clients too.
 func (r *openRequest) closeConnection() {
 	if r.connection != nil && !r.connection.isProxy {
-		_ = r.connection.Conn.Close() // The server's next read fails, and ends its requests.
+		r.connection.abortConnection()
 	}
 }
 

@@ -35,7 +35,8 @@ func newTestConnection(connection net.Conn) *Connection {
 	return NewConnection(connection, Config{
 		MaxHeaderBytes:     testMaxHeaderBytes,
 		OnPreface:          func() {},
-		ReserveHeaderBlock: func() (func(), error) { return func() {}, nil },
+		ReserveHeaderBlock: func() error { return nil },
+		ReleaseHeaderBlock: func() {},
 		OnRequest:          func(uint32) {},
 		IsExcess:           func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
 		ChooseResponse:     func() *Response { return rejection },

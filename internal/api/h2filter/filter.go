@@ -34,8 +34,10 @@ type Config struct {
 	MaxHeaderBytes uint32
 	// OnPreface is called once the input is known to be HTTP/2.
 	OnPreface func()
-	// ReserveHeaderBlock precedes the wait for CONTINUATION frames, and release follows it. An error ends the connection.
-	ReserveHeaderBlock func() (release func(), err error)
+	// ReserveHeaderBlock precedes the handling of a header block that is large or has several frames. An error ends the connection.
+	ReserveHeaderBlock func() error
+	// ReleaseHeaderBlock is called once the server has read that block, unless the connection ends first.
+	ReleaseHeaderBlock func()
 	// OnRequest precedes each request that the server gets, and can block.
 	OnRequest func(headerBytes uint32)
 	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
@@ -56,9 +58,10 @@ type Connection struct {
 	prefaceBytes    int
 	framer          *http2.Framer // reads Conn and writes to pending; nil before the end of the preface
 	// The server reads pending, and then unparsedBytes directly from Conn.
-	pending       bytes.Buffer
-	unparsedBytes int
-	headerBlock   []byte
+	pending        bytes.Buffer
+	unparsedBytes  int
+	headerBlock    []byte
+	hasReservation bool
 	// The server does not know the streams above passedStreamID. The filter has answered those up to answeredStreamID.
 	passedStreamID, answeredStreamID uint32
 }
@@ -82,6 +85,10 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	for c.pending.Len() == 0 && c.unparsedBytes == 0 {
 		if c.pending.Cap() > maxIdleBufferBytes {
 			c.pending, c.headerBlock = bytes.Buffer{}, nil
+		}
+		if c.hasReservation {
+			c.hasReservation = false
+			c.config.ReleaseHeaderBlock()
 		}
 		if err := c.fillPending(); err != nil {
 			return 0, err
@@ -152,12 +159,8 @@ func (c *Connection) filterFrame(header http2.FrameHeader) error {
 	isAnswered := c.passedStreamID < header.StreamID && header.StreamID <= c.answeredStreamID && header.StreamID%2 == 1
 	switch {
 	case header.Type == http2.FrameHeaders:
-		if !header.Flags.Has(http2.FlagHeadersEndHeaders) {
-			release, err := c.config.ReserveHeaderBlock()
-			if err != nil {
-				return err
-			}
-			defer release()
+		if err := c.reserveHeaderBlock(!header.Flags.Has(http2.FlagHeadersEndHeaders)); err != nil {
+			return err
 		}
 		frame, err := c.framer.ReadFrameForHeader(header)
 		if err != nil {
@@ -193,12 +196,27 @@ func needsKnownStream(header http2.FrameHeader) bool {
 	return header.Type == http2.FrameData || (header.Type == http2.FrameRSTStream || header.Type == http2.FrameWindowUpdate) && header.Length == 4
 }
 
+func (c *Connection) reserveHeaderBlock(isRequired bool) error {
+	if !isRequired || c.hasReservation {
+		return nil
+	}
+	c.hasReservation = true
+	return c.config.ReserveHeaderBlock()
+}
+
 func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered bool) error {
 	if isAnswered {
 		if isTrailer := len(frame.PseudoFields()) == 0; isTrailer {
 			return nil
 		}
 		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	var headerBytes uint32
+	for _, field := range frame.Fields {
+		headerBytes += field.Size()
+	}
+	if err := c.reserveHeaderBlock(headerBytes > maxIdleBufferBytes); err != nil {
+		return err
 	}
 	if isNewStream := frame.StreamID > c.passedStreamID && frame.StreamID%2 == 1; isNewStream {
 		if !frame.Truncated && c.config.IsExcess(frame) {
@@ -209,10 +227,6 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 		}
 		c.passedStreamID = frame.StreamID
 		replaceInvalidRequest(frame)
-		var headerBytes uint32
-		for _, field := range frame.Fields {
-			headerBytes += field.Size()
-		}
 		c.config.OnRequest(headerBytes)
 	}
 	c.headerBlock = appendLiterals(c.headerBlock[:0], frame.Fields...)
