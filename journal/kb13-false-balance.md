@@ -11,3 +11,5 @@
 **Cost.** A query with one live and one silent gateway takes half of its timeout.
 
 **Tests.** `TestFastestGatewayCannotChooseTheBalance`. Expected to fail: `TestOnlyReachableGatewayCannotChooseTheBalance`.
+
+The TypeScript `getAccount` had both mistakes, and has the same fix. Two cases of "getAccount tolerates a faulty gateway" cover them.

@@ -86,10 +86,14 @@ export class Client {
     return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true };
   }
 
-  /** The answer has no proof: it is one on which two gateways agree, or else the lower median of up to three. */
+  /**
+   * The answer has no proof: it is one on which two gateways agree, or else the medians of three. If fewer answer
+   * within half of the timeout, or 5 s, it is the lower answer, which one gateway can forge.
+   */
   async getAccount(address: string, timeoutMillis = DEFAULT_TIMEOUT_MILLIS): Promise<Account> {
     const { ranking, networkCheck } = this.#context;
-    return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), signal));
+    const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
+    return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), confirmationMillis, signal));
   }
 
   async #awaitReceipt(paymentId: string, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions) {

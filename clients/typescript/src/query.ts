@@ -10,7 +10,6 @@ export interface Account {
 }
 
 const QUERY_FANOUT = 3;
-const QUERY_GRACE_MILLIS = 300;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -40,8 +39,20 @@ async function fetchBody(url: string, signal: AbortSignal): Promise<Record<strin
   return body;
 }
 
-/** Returns an answer on which two gateways agree, or else the lower median of up to three. */
-export async function queryAccount(gateways: readonly string[], networkCheck: NetworkCheck, address: string, timeoutSignal: AbortSignal): Promise<Account> {
+function compareAccounts(left: Account, right: Account): number {
+  return Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
+}
+
+/** Takes the median balance separately, because a liar can choose the median sequence number. */
+function computeMedianAccount(accounts: Account[]): Account {
+  accounts.sort(compareAccounts);
+  if (accounts.length < QUERY_FANOUT) return accounts[0]!;
+  const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
+  return { balance: balances[QUERY_FANOUT >> 1]!, nextSequence: accounts[QUERY_FANOUT >> 1]!.nextSequence };
+}
+
+/** Returns an answer on which two gateways agree, or else the medians of three. It waits confirmationMillis for those after the first. */
+export async function queryAccount(gateways: readonly string[], networkCheck: NetworkCheck, address: string, confirmationMillis: number, timeoutSignal: AbortSignal): Promise<Account> {
   const untried = [...gateways];
   const accounts: Account[] = [];
   const failures: Error[] = [];
@@ -49,7 +60,6 @@ export async function queryAccount(gateways: readonly string[], networkCheck: Ne
   const { signal } = controller;
   timeoutSignal.addEventListener("abort", () => controller.abort());
   const timers: ReturnType<typeof setTimeout>[] = [];
-  const compareAccounts = (left: Account, right: Account) => Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
   const queryGateways = async (): Promise<void> => {
     for (let gateway; !signal.aborted && (gateway = untried.shift()); ) {
       try {
@@ -58,7 +68,7 @@ export async function queryAccount(gateways: readonly string[], networkCheck: Ne
         const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
         if (accounts.some((other) => compareAccounts(account, other) === 0)) controller.abort();
         accounts.push(account);
-        timers.push(setTimeout(() => controller.abort(), QUERY_GRACE_MILLIS));
+        timers.push(setTimeout(() => controller.abort(), confirmationMillis));
         return;
       } catch (error) {
         failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
@@ -69,7 +79,7 @@ export async function queryAccount(gateways: readonly string[], networkCheck: Ne
   timers.forEach(clearTimeout);
   controller.abort();
   if (accounts.length === 0) throw new AggregateError(failures, `no gateway returned the account ${address}: ${failures[0]?.message}`);
-  return accounts.sort(compareAccounts)[(accounts.length - 1) >> 1]!;
+  return computeMedianAccount(accounts);
 }
 
 export type ReceiptVerdict = { receipt: Receipt; gateway: string } | { failure: string };

@@ -28,6 +28,9 @@ const behaviors = {
   proxyError: () => [503, {}],
   garbage: () => [200, null],
   account: () => [200, { balance: "5", next_sequence: "2" }],
+  slowAccount: () => sleep(600).then(behaviors.account),
+  laterAccount: () => [200, { balance: "4", next_sequence: "3" }],
+  inflatedBalance: () => [200, { balance: "900", next_sequence: "2" }],
   inflatedAccount: () => [200, { balance: "900", next_sequence: "90" }],
 };
 
@@ -175,7 +178,7 @@ test("getAccount ignores the gateways of another network", async (context) => {
 });
 
 test("getAccount tolerates a faulty gateway", async (context) => {
-  for (const names of ["inflatedAccount account account", "stall garbage busy account"]) {
+  for (const names of ["inflatedAccount account account", "stall garbage busy account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
     const { client } = await startClient(context, names);
     assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
   }

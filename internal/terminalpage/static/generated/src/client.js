@@ -50,7 +50,8 @@ export class Client {
     }
     async getAccount(address, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
         const { ranking, networkCheck } = this.#context;
-        return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), signal));
+        const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
+        return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), confirmationMillis, signal));
     }
     async #awaitReceipt(paymentId, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
         const { network, networkCheck, ranking } = this.#context;

@@ -2,7 +2,6 @@ import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
 import { parseUint64 } from "./values.js";
 const QUERY_FANOUT = 3;
-const QUERY_GRACE_MILLIS = 300;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -31,7 +30,17 @@ async function fetchBody(url, signal) {
         throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     return body;
 }
-export async function queryAccount(gateways, networkCheck, address, timeoutSignal) {
+function compareAccounts(left, right) {
+    return Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
+}
+function computeMedianAccount(accounts) {
+    accounts.sort(compareAccounts);
+    if (accounts.length < QUERY_FANOUT)
+        return accounts[0];
+    const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
+    return { balance: balances[QUERY_FANOUT >> 1], nextSequence: accounts[QUERY_FANOUT >> 1].nextSequence };
+}
+export async function queryAccount(gateways, networkCheck, address, confirmationMillis, timeoutSignal) {
     const untried = [...gateways];
     const accounts = [];
     const failures = [];
@@ -39,7 +48,6 @@ export async function queryAccount(gateways, networkCheck, address, timeoutSigna
     const { signal } = controller;
     timeoutSignal.addEventListener("abort", () => controller.abort());
     const timers = [];
-    const compareAccounts = (left, right) => Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
     const queryGateways = async () => {
         for (let gateway; !signal.aborted && (gateway = untried.shift());) {
             try {
@@ -50,7 +58,7 @@ export async function queryAccount(gateways, networkCheck, address, timeoutSigna
                 if (accounts.some((other) => compareAccounts(account, other) === 0))
                     controller.abort();
                 accounts.push(account);
-                timers.push(setTimeout(() => controller.abort(), QUERY_GRACE_MILLIS));
+                timers.push(setTimeout(() => controller.abort(), confirmationMillis));
                 return;
             }
             catch (error) {
@@ -63,7 +71,7 @@ export async function queryAccount(gateways, networkCheck, address, timeoutSigna
     controller.abort();
     if (accounts.length === 0)
         throw new AggregateError(failures, `no gateway returned the account ${address}: ${failures[0]?.message}`);
-    return accounts.sort(compareAccounts)[(accounts.length - 1) >> 1];
+    return computeMedianAccount(accounts);
 }
 export async function queryReceipt(gateways, networkCheck, network, paymentId, signal) {
     const idle = [...gateways];
