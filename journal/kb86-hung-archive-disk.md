@@ -6,6 +6,9 @@ the archive was blocked in `statfs`, and the stop waited for it. Another paused 
 **Fix.** A wrapper of the file system times reads and metadata operations too. It counts ten steps of 3 s, of which a pause ends only one.
 A timeout [stops the archive alone](kb19-archive-fault-ends-validator.md). A lookup waits for the archive for 2 s, and the closing of the database for 5 s.
 
+**Limit.** In the tester's case the validator now logs "validator stopped" and exits, but the kernel keeps one thread in FUSE's
+`request_wait_answer`, so the parent sees no exit while that server is paused.
+
 **Cost.** One timer per disk operation. On a disk that takes over 2 s, an old payment's lookup finds no record.
 
 The tests are `TestHungOperationIsReportedAfterTheTimeout` and `TestHungDiskBlocksNoCaller` in `internal/archive`. No test pauses the process.
