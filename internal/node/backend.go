@@ -68,13 +68,13 @@ type history interface {
 	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
 }
 
-// searchHistory calls find with the store, and then with the archive, which is open while a store is.
+// searchHistory calls find with the store, and then with the archive, whose disk must not delay the closing of the store.
 func (n *node) searchHistory(find func(history) (isKnown bool)) {
-	n.readStore(func(store *storage.Store) {
-		if !find(store) && n.archive != nil {
-			find(n.archive)
-		}
-	})
+	isMissing := false
+	n.readStore(func(store *storage.Store) { isMissing = !find(store) })
+	if isMissing && n.archive != nil { // n.archive is set before the first store.
+		find(n.archive)
+	}
 }
 
 // readStore calls read with the store, unless that is closed.
