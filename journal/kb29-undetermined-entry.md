@@ -14,7 +14,7 @@ and a report is signed once. So R8 rejected every proposal until the absent vali
 | A second report that adds votes | Not built. A validator that has voted for a rival, such as a cancellation, cannot add the vote, and a bare quorum needs nearly all |
 | A second signed statement, "no lock on a rival" | Not built. It needs a further message, signature and round, and the prepare votes can say the same |
 | Accept a void without a proof only with no lock on any credit | Built, and it passed the deterministic tests. On real processes, 10 validators after a vouch stayed blocked in 3 of 3 runs: the rounds of the open epoch go on, and a busy account soon has a locked credit |
-| Compare the locked credits with the target's shortfall | Chosen |
+| Compare the locked credits with the target's shortfall | Chosen. Its first version counted a payment to the payer itself as a debit, with which a model reviewer's faulty leader got a funded payment refused. It also overlooked a payee that an earlier payment creates (`TestEarlierPaymentDoesNotJustifyVoid`) |
 
 **Cost.** Two flags in the version of a proposal, and one record kind. A faulty leader can make validators fetch and verify up to 32 MiB of batches that a batcher has signed, and can close the rivals of their entries in
 the open epoch. While the rounds stall, it can also exclude an epoch's payments, which gateways then retry. A voter executes a proposal with provisional entries once more, on its event loop.

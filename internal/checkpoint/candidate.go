@@ -33,12 +33,14 @@ type candidateState struct {
 	holders []protocol.ValidatorIndex
 	// reportCount is the number of reports that the pool had for candidate.
 	reportCount int
-	// missingCount is the number of missing batches since progressTime.
-	missingCount int
-	progressTime time.Time
+	// missingCount is the number of batches that candidate lacked at candidateTime.
+	missingCount                      int
+	candidateTime, firstCandidateTime time.Time
 
 	// hasOwnVeto means that an earlier candidate lacked or contradicted a final payment of this validator.
 	hasOwnVeto bool
+	// hasTriedHeldBatches means that an earlier candidate had buildPolicy.heldBatches.
+	hasTriedHeldBatches bool
 	// Later candidates list the entries in these two sets only if R8 cannot exclude them.
 	rejectedEntries    map[EntryKey]bool
 	unavailableBatches map[protocol.Hash]bool
@@ -50,6 +52,8 @@ type buildPolicy struct {
 	listsUndetermined bool
 	// retainsLocks does so for every entry with a lock. If over a fifth have lost their votes, such an entry can be decided.
 	retainsLocks bool
+	// heldBatches, unless it is nil, limits retainsLocks to the batches that need no fetch.
+	heldBatches map[protocol.Hash]bool
 	// requiresLocks is Draft.RequiresLocks. It removes the rivals for which those validators have voted since.
 	requiresLocks bool
 	// decidedEntries are retained too. They are this validator's, whose report lacks a decision by adoption after the freeze.
@@ -57,16 +61,39 @@ type buildPolicy struct {
 }
 
 // choosePolicy retains locks in at most every other view after the first ones, because false locks can fail such a view.
-func (c *Coordinator) choosePolicy(lead *leadership, elapsed time.Duration) buildPolicy {
+// Liars can also send their batches slowly. So it fetches for half of the view's timeout, and stops retaining after another quarter.
+func (c *Coordinator) choosePolicy(now time.Time, lead *leadership) buildPolicy {
 	hasFailedViews := c.proposedViewCount >= failedViewThreshold
 	isVetoLikely := lead.hasOwnVeto || (hasFailedViews && lead.view%2 == 1)
 	retainsLocks := isVetoLikely || (!hasFailedViews && c.config.Reviewer.IsRecovering())
 	// Further reports usually determine every entry, at a lower cost.
-	policy := buildPolicy{listsUndetermined: elapsed >= c.config.ViewTimeout/4, retainsLocks: retainsLocks, requiresLocks: isVetoLikely}
+	policy := buildPolicy{listsUndetermined: now.Sub(lead.quorumTime) >= c.config.ViewTimeout/4, retainsLocks: retainsLocks, requiresLocks: isVetoLikely}
 	if lead.hasOwnVeto {
 		policy.decidedEntries = c.config.Reviewer.GetDecidedEntries()
 	}
+	if !retainsLocks || lead.firstCandidateTime.IsZero() {
+		return policy
+	}
+	switch elapsed, timeout := now.Sub(lead.firstCandidateTime), c.voter.GetTimeout(lead.view); {
+	case elapsed >= timeout*3/4 && !lead.hasOwnVeto && lead.hasTriedHeldBatches:
+		return buildPolicy{listsUndetermined: true}
+	case elapsed >= timeout/2:
+		policy.heldBatches, lead.hasTriedHeldBatches = c.getHeldBatches(), true
+	}
 	return policy
+}
+
+func (c *Coordinator) getHeldBatches() map[protocol.Hash]bool {
+	isHeld := map[protocol.Hash]bool{}
+	for hash := range c.holdings.fetched {
+		isHeld[hash] = true
+	}
+	for laneIndex := range c.config.Genesis.LaneCount {
+		for _, batch := range c.config.Lanes.GetChain(laneIndex) {
+			isHeld[batch.Hash] = true
+		}
+	}
+	return isHeld
 }
 
 // awaitsReports reports whether a candidate that retains locks should wait for a validator whose report it lacks.
@@ -121,7 +148,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 	if (elapsed < lingerDuration && len(pool.reports) < len(g.Validators)) || now.Before(lead.nextBuildTime) {
 		return
 	}
-	policy := c.choosePolicy(lead, elapsed)
+	policy := c.choosePolicy(now, lead)
 	selection := c.newSelector(elapsed, policy)
 	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
 	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
@@ -154,7 +181,8 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 			case c.voter.GetLock() != nil:
 			case proposal.HasProvisionalEntries():
 				lead.candidate, lead.holders = c.holdings.addProposal(proposal, lead.view), holders
-				lead.reportCount, lead.progressTime = len(selection.reports), now
+				lead.reportCount, lead.missingCount, lead.candidateTime = len(selection.reports), 0, now
+				lead.firstCandidateTime = cmp.Or(lead.firstCandidateTime, now)
 				c.requestChains(now, missingChains) // for the next candidate, if this one fails
 			default:
 				c.publishUnlessVetoed(now, lead, proposal)
@@ -168,7 +196,8 @@ func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, state 
 	g := c.config.Genesis
 	if draft.RequiresLocks = policy.requiresLocks; policy.retainsLocks {
 		draft.markProvisional(g, func(key EntryKey, count voteCount) bool {
-			return (count.locks > 0 || policy.decidedEntries[key]) && !state.unavailableBatches[key.BatchHash] && !state.rejectedEntries[key]
+			isAvailable := policy.heldBatches[key.BatchHash] || (policy.heldBatches == nil && !state.unavailableBatches[key.BatchHash])
+			return (count.locks > 0 || policy.decidedEntries[key]) && isAvailable && !state.rejectedEntries[key]
 		})
 		return recountDraft(g, draft)
 	}
@@ -215,19 +244,19 @@ func (c *Coordinator) publishUnlessVetoed(now time.Time, lead *leadership, propo
 	c.publishProposal(now, lead, proposal, nil)
 }
 
-// awaitCandidateBatches discards a candidate of which no batch has arrived for a quarter of the view's timeout.
-// It also gives way to a candidate with further reports, which can need fewer batches.
+// awaitCandidateBatches discards a candidate after a quarter of the view's timeout or a further report, because the next one
+// can need fewer batches. The fetched ones stay. If none has arrived in that time, the missing ones count as unavailable.
 func (c *Coordinator) awaitCandidateBatches(now time.Time, lead *leadership) {
 	held := lead.candidate
-	if len(held.missing) != lead.missingCount {
-		lead.missingCount, lead.progressTime = len(held.missing), now
+	lead.missingCount = cmp.Or(lead.missingCount, len(held.missing))
+	isExpired := now.Sub(lead.candidateTime) >= c.voter.GetTimeout(lead.view)/4
+	if !isExpired && len(c.pool.reports) == lead.reportCount {
+		return
 	}
-	if now.Sub(lead.progressTime) >= c.voter.GetTimeout(lead.view)/4 {
+	if isExpired && len(held.missing) == lead.missingCount {
 		for hash := range held.missing {
 			lead.unavailableBatches[hash] = true
 		}
-	} else if len(c.pool.reports) == lead.reportCount {
-		return
 	}
 	c.discardCandidate(now, lead, fmt.Errorf("the reporters of %d batches have not sent them", len(held.missing)))
 }

@@ -49,7 +49,7 @@ type Audit struct {
 	eligible []*lane.Payment
 	// kept and applied are nil until they are needed.
 	kept, applied *coinIndex
-	// earlierDebits holds, by position in applied, the sum of the payer's earlier applied payments.
+	// earlierDebits holds, by position in applied, the sum of the payer's earlier applied payments to other accounts.
 	earlierDebits []uint64
 	// reversals covers the first checkedCounts final payments of each live epoch.
 	checkedCounts [2]int
@@ -70,7 +70,9 @@ func (a *Audit) getApplied() *coinIndex {
 	a.applied, a.earlierDebits = newCoinIndex(payments), make([]uint64, len(payments))
 	for position := 1; position < len(payments); position++ {
 		if previous := payments[position-1]; previous.Payer == payments[position].Payer {
-			a.earlierDebits[position] = addSaturated(a.earlierDebits[position-1], previous.Amount)
+			if a.earlierDebits[position] = a.earlierDebits[position-1]; isCredit(previous) {
+				a.earlierDebits[position] = addSaturated(a.earlierDebits[position], previous.Amount)
+			}
 		}
 	}
 	return a.applied

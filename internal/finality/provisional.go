@@ -1,6 +1,8 @@
 package finality
 
 import (
+	"slices"
+
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/payment"
@@ -20,6 +22,8 @@ type VoidCheck struct {
 	// Every quorum has an honest member whose locked credits, times creditWeight, are at least the sum of all decided ones.
 	creditWeight  uint64
 	lockedCredits map[payment.Address]uint64
+	// firstSequences holds, by payer and payee, the sequence number of the first applied payment. It is nil until it is needed.
+	firstSequences map[[2]payment.Address]uint64
 }
 
 // NewVoidCheck returns the VoidCheck for the proposal of audit. isLocked reports whether this validator has locked an entry of a payment.
@@ -35,13 +39,25 @@ func (g *VoidGuard) NewVoidCheck(p *params.Parameters, audit *Audit, isLocked fu
 func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
 	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
 	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
-	if payee.index == lane.NoIndex && target.Amount < t.minFirstDeposit && !c.canCreditsReach(payee, t.minFirstDeposit) {
+	if payee.index == lane.NoIndex && target.Amount < t.minFirstDeposit && !c.hasEarlierDeposit(target) && !c.canCreditsReach(payee, t.minFirstDeposit) {
 		return true
 	}
 	position, _ := c.audit.getApplied().findPosition(entry)
 	applied, _ := t.getApplied(payer)
 	requiredBalance := addSaturated(c.audit.earlierDebits[position], target.Amount)
 	return requiredBalance > applied.Balance && !c.canCreditsReach(payer, requiredBalance-applied.Balance)
+}
+
+// hasEarlierDeposit reports whether the snapshot applies an earlier payment of the target's payer to its payee.
+func (c *VoidCheck) hasEarlierDeposit(target *lane.Payment) bool {
+	if c.firstSequences == nil {
+		c.firstSequences = map[[2]payment.Address]uint64{}
+		for _, applied := range slices.Backward(c.audit.getApplied().payments) {
+			c.firstSequences[[2]payment.Address{applied.Payer, applied.Payee}] = applied.Sequence
+		}
+	}
+	sequence, isFound := c.firstSequences[[2]payment.Address{target.Payer, target.Payee}]
+	return isFound && sequence < target.Sequence
 }
 
 // canCreditsReach reports whether the locked live credits of account, times creditWeight, are at least shortfall, which is positive.

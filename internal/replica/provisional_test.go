@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/agreement"
@@ -74,6 +75,58 @@ func TestFalseLockOfLeaderGetsNoQuorum(t *testing.T) {
 			require.Less(t, n.now.Sub(startTime), 10*time.Second)
 		})
 	}
+}
+
+// R15. The leader also lists the payer's earlier payment, which leaves the target of the void payable.
+func TestEarlierPaymentDoesNotJustifyVoid(t *testing.T) {
+	const newWallet, minFirstDeposit = testWalletCount + 1, 10
+	for name, test := range map[string]struct{ earlierPayee, earlierAmount, payee, amount uint64 }{
+		"payment to the payer itself": {1, testBalance, 0, testBalance},
+		"creation of the payee":       {newWallet, minFirstDeposit, newWallet, 1},
+	} {
+		n := newTestNetwork(t, 5)
+		n.genesis.MinFirstDeposit = minFirstDeposit
+		n.genesis.Seal()
+		n.restartValidators(listRange(0, 5))
+		n.waitForCheckpoint(0, 3)
+		n.runFor(500 * time.Millisecond)
+		leader, others := n.splitFirstLeader()
+		n.logConfidence(leader, n.sealBatch(n.replicas[0], 4, 1, *n.signTransfer(1, 0, test.earlierPayee, test.earlierAmount)), n.genesis.Parameters.LockConfidence)
+		n.logConfidence(leader, n.sealUnpayableVoid(n.signTransfer(1, 1, test.payee, test.amount)), n.genesis.Parameters.LockConfidence)
+		n.isLost = isStatusMessage
+		n.restartValidators(listRange(0, 5))
+		n.waitForCheckpoint(others[0], 4)
+		assert.Less(t, n.replicas[others[0]].config.Ledger.GetAccount(n.findAccountIndex(1)).NextSequence, uint64(2), name)
+	}
+}
+
+// After a restart of all, a liar reports locks on a long private chain, sends one batch of it every 150 ms, and proposes nothing.
+func TestSlowBatchesOfLiarDoNotDelayRecovery(t *testing.T) {
+	runWithSizes(t, "one liar", []int{5, 10}, func(t *testing.T, n *testNetwork) {
+		liar, others := n.splitFirstLeader()
+		epoch := n.replicas[0].findEpoch(4)
+		for header := getNextHeader(epoch, 0); header.Height < n.genesis.MaxEpochBatches; header.Height++ {
+			batch := lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[0]), header, []lane.Payment{*n.signTransfer(1, uint64(header.Height), 0, 1)})
+			n.logConfidence(liar, batch, n.genesis.Parameters.LockConfidence)
+			header.PreviousHash = batch.Hash
+		}
+		sendTimes := make([]time.Time, len(n.replicas))
+		n.isLost = func(message delivery) bool {
+			kind := wire.Kind(message.payload[0])
+			if int(message.from) != liar[0] {
+				return false
+			}
+			if kind == checkpoint.KindEligible && n.now.Sub(sendTimes[message.to]) >= 150*time.Millisecond {
+				sendTimes[message.to] = n.now
+				return false
+			}
+			return kind == checkpoint.KindEligible || kind == checkpoint.KindEnvelope || kind == wire.KindShard
+		}
+		n.restartValidators(listRange(0, len(n.replicas)))
+		startTime := n.now
+		n.waitForCheckpoint(others[0], 4)
+		require.Less(t, n.now.Sub(startTime), 6*time.Second)
+	})
 }
 
 // R15. All but one validator vote for a rival in the open epoch, and their rounds resume only after their prepare votes.

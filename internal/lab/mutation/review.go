@@ -16,6 +16,8 @@ func init() {
 		{"R15 a rival can rise after a restart", "snow/provisional.go", "replica", "wire.RecordProvisional, payload)", "wire.RecordStart, payload)"},
 		{"R15 the checkpoint drops the record", "snow/provisional.go", "replica", "AppendRecord(epoch.number,", "AppendRecord(epoch.number-1,"},
 		{"R15 a funded payment can be voided", "finality/provisional.go", "replica", "requiredBalance > applied.Balance", "requiredBalance >= applied.Balance"},
+		{"R15 a payment to the payer itself is a debit", "finality/audit.go", "replica", "; isCredit(previous) {", "; true {"},
+		{"R15 an earlier payment creates no payee", "finality/provisional.go", "replica", "!c.hasEarlierDeposit(target) && ", ""},
 		{"R15 the credits that others have locked do not count", "finality/provisional.go", "replica", "(shortfall-1)/c.creditWeight", "shortfall-1"},
 		{"R15 the weight of credits is rounded down", "finality/provisional.go", "replica", "(p.Quorum + minLockCount - 1)", "p.Quorum"},
 
