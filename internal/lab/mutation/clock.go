@@ -6,7 +6,7 @@ func init() {
 		{"R13 clock: a status repeats locks for the reader's ticks", "replica/freshness.go", "", "uint32(header.RepeatMillis)", "uint32(snow.RepeatTicks*r.config.Timing.Tick.Milliseconds())"},
 		{"R13 clock: a status of another clock counts", "replica/freshness.go", "", "member.anchorTime != 0 && (age", "false && (age"},
 		{"R13 clock: the origin is the wall clock", "replica/clock.go", "", "binary.BigEndian.Uint32(clock.seed[:])", "uint32(r.contact.origin.UnixMilli())"},
-		{"R13 clock: a lease ack of an earlier start counts", "snow/lease.go", "", "l.requestOffset = randomOffset", "l.requestOffset = 0"},
+		{"R13 clock: a lease ack of an earlier start counts", "snow/lease.go", "replica", "l.requestOffset = randomOffset", "l.requestOffset = 0"},
 		{"R13 clock: a suspend ages no confirmation", "replica/clock.go", "", "Add(-contactTimeout)", "Add(0)"},
 	}...)
 }
