@@ -38,7 +38,7 @@ func (c *Client) queryAccount(ctx context.Context, query accountQuery) (accountA
 	})
 	first, err := awaitFirstValue(answers)
 	if err != nil || c.config.TrustGateways || len(c.config.Gateways) == 1 {
-		return accountAnswer{first, true}, err
+		return accountAnswer{first, err == nil}, err
 	}
 	deadline, _ := ctx.Deadline()
 	timeout := time.Until(deadline) / 2 // The caller needs the rest.

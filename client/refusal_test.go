@@ -123,7 +123,7 @@ func TestNextPurchaseNeverChargesAnEarlierSale(t *testing.T) {
 			t.Run(name+"/"+method, func(t *testing.T) {
 				runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 					path := getWalletPath(t)
-					wallet := f.openWallet(t, path, f.serveQueriesOnly(serveDecline), f.serveQueriesOnly(serveDecline))
+					wallet := f.openWallet(t, path, f.serveQueriesOnly(serveDecline))
 					failed := failSale(t, f, wallet)
 					requireValue(0, wallet.Close())
 					f.addFunds(350)

@@ -205,16 +205,18 @@ func (r *Result) setOutcome(response *payment.Response, evidence Evidence, gatew
 
 // rankCause orders failures by how much they say about the payment.
 func rankCause(err error) int {
-	_, hasStatus := errors.AsType[*statusError](err)
+	failure, hasStatus := errors.AsType[*statusError](err)
 	switch {
 	case errors.Is(err, payment.ErrInvalidSignature):
-		return 4
+		return 5
 	case errors.Is(err, ErrUnproven):
-		return 3
+		return 4
 	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errBehindGap),
 		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
+		return 3
+	case hasStatus && failure.Code != "", errors.Is(err, ErrWrongNetwork):
 		return 2
-	case hasStatus, errors.Is(err, ErrWrongNetwork):
+	case hasStatus: // from a proxy
 		return 1
 	default:
 		return 0

@@ -45,13 +45,14 @@ var (
 
 // submission is one call of Submit or of a cancellation. Its requests can outlive the call.
 type submission struct {
-	client         *Client
-	signed         payment.Signed
-	id             payment.ID
-	void           *payment.Void // replaces the payment in every request, unless it is nil
-	onDeclined     func()        // called once when two gateways have declined, unless it is nil
-	attempt        *failover.Attempt
-	wake, returned chan struct{}
+	client               *Client
+	signed               payment.Signed
+	id                   payment.ID
+	void                 *payment.Void          // replaces the payment in every request, unless it is nil
+	onDeclined           func(isConfirmed bool) // called when a further gateway has declined, unless it is nil
+	recordedDeclineCount int
+	attempt              *failover.Attempt
+	wake, returned       chan struct{}
 
 	// client.mutex guards the following fields.
 	result                                   Result

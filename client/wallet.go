@@ -125,7 +125,7 @@ func (w *Wallet) Close() error {
 // the call. It never replaces one that Cancel has named.
 //
 // Earlier payments must be settled first. Send resubmits those that it sent with an unknown outcome, and
-// cancels those that two gateways declined or that no shop has submitted. If that fails, it returns a *DeclinedError.
+// cancels those that were declined or that no shop has submitted. If that fails, it returns a *DeclinedError.
 func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Signed, Result, error) {
 	ctx, cancel := w.config.Client.limitContext(ctx)
 	defer cancel()

@@ -111,7 +111,7 @@ func (w *Wallet) storeFirstUnspent() {
 	_ = w.log.SetReportedCount(w.state.reportedCount) // The next record or Sync reports the failure.
 }
 
-// awaitAccount reports whether any gateway knows the wallet's account, now or after maxAccountAge.
+// awaitAccount reports whether any gateway knows the wallet's account, now or after maxAccountAge, and no two deny it.
 func (w *Wallet) awaitAccount(ctx context.Context) bool {
 	c := w.config.Client
 	ctx, cancel := context.WithTimeout(ctx, maxAccountAge+2*pollInterval)
@@ -125,7 +125,11 @@ func (w *Wallet) awaitAccount(ctx context.Context) bool {
 			}
 			return account, err
 		}))
-		if endRound(); err == nil {
+		var answer accountAnswer
+		if err == nil {
+			answer, _ = c.queryAccount(roundContext, accountQuery{address: w.config.Key.GetAddress()}) // A failure denies nothing.
+		}
+		if endRound(); err == nil && answer != (accountAnswer{isConfirmed: true}) {
 			return true
 		}
 		select {

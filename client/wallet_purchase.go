@@ -4,7 +4,7 @@ package client
 // earlier pending payment that has no running submission:
 //
 //	sent by the wallet, outcome unknown   is submitted again
-//	declined twice, or being cancelled    is cancelled
+//	declined, or being cancelled          is cancelled
 //	signed for a shop                     is cancelled, unless KeepSigned is set or Sign has no connection
 //
 // The wallet never submits a payment for a shop, which may have given up on it. A cancellation also

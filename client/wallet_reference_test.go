@@ -57,6 +57,19 @@ func TestSecondWalletFileFindsARecentPaymentOfTheRequest(t *testing.T) {
 	})
 }
 
+func TestReopenedSecondWalletFileFindsEachRecentPayment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		for range 2 {
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			for index := range byte(3) {
+				wallet = f.reopenWallet(t, wallet, f.serveHonestly, f.serveHonestly)
+				requireSend(t, wallet, newRequest(1, 1+index), "final", uint64(index))
+			}
+		}
+		f.requireDebit(t, 3)
+	})
+}
+
 func TestSecondWalletFilePaysOnceBeyondTheRetention(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB9", "debit is 700") {
 		return

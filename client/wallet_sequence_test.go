@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,6 +180,40 @@ func TestWalletRecoversFromAFalseSequenceNumberOfItsOnlyGateway(t *testing.T) {
 
 func TestOneDeclineDoesNotMakeResumeCancel(t *testing.T) {
 	checkResumeAfterFalseDecline(t, serveBadGateway)
+}
+
+func TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), serveBadGateway, serveBadGateway)
+		requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
+		requireSend(t, f.reopenWallet(t, wallet, f.serveHonestly), newRequest(1, 2), "final", 1)
+		f.requireDebit(t, 1)
+	})
+}
+
+func TestErrorOfOneProxyDoesNotMakeSignOffline(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		limited := delayRequests(50*time.Millisecond, func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/v1/accounts/") {
+				writeJSON(writer, http.StatusTooManyRequests, payment.Problem{Code: "rate_limited"})
+			} else {
+				f.serveHonestly(writer, request)
+			}
+		})
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		abandoned := requireSign(t, wallet, newRequest(350, 1), 0)
+		requireSign(t, f.reopenWallet(t, wallet, serveBadGateway, limited, limited), newRequest(1, 2), 1)
+		requireSubmit(t, f.newClient(t, f.serveHonestly), abandoned, "refused")
+	})
+}
+
+func TestOneFalseBalanceDoesNotMakeAnUnfundedWalletSign(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		empty := f.replaceInResponses(`"balance":"\d+"`, `"balance":"0"`)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, empty, empty)
+		_, err := wallet.Sign(t.Context(), newRequest(1, 1))
+		requireOutcome(t, err, "declined")
+	})
 }
 
 func checkResumeAfterFalseDecline(t *testing.T, secondGateway http.HandlerFunc) {

@@ -64,6 +64,9 @@ func newWalletState(content walletlog.Content) *walletState {
 			s.conflictCount = max(s.conflictCount, record.Signed.Sequence+1)
 		}
 	}
+	if content.ReportedCount > signedCount {
+		s.skipTime = time.Now()
+	}
 	return s
 }
 

@@ -48,6 +48,17 @@ func (w *Wallet) recordAbandoned(entry *walletEntry) {
 	}
 }
 
+// recordDecline keeps other purchases from submitting a payment. After one gateway's unconfirmed decline,
+// Resume and a repetition of its request still submit it. It requires the mutex.
+func (w *Wallet) recordDecline(entry *walletEntry, isConfirmed bool) {
+	if isConfirmed {
+		w.recordAbandoned(entry)
+	} else if entry.State == walletlog.StatePending && entry.HandedOverAtMillis == 0 {
+		entry.HandedOverAtMillis = walletlog.UnknownHandOverMillis
+		_ = w.recordState(entry, walletlog.StatePending) // The next Sync reports the failure.
+	}
+}
+
 // endSubmission requires the mutex.
 func (w *Wallet) endSubmission(entry *walletEntry) {
 	if entry.activeCount--; entry.activeCount == 0 && entry.State == walletlog.StatePending {
@@ -72,9 +83,9 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 		settlement.Result, settlement.Err = c.CancelWithKey(ctx, &entry.Signed, w.config.Key)
 	} else {
 		s := c.newSubmission(&entry.Signed)
-		s.onDeclined = func() {
+		s.onDeclined = func(isConfirmed bool) {
 			w.mutex.Lock()
-			w.recordAbandoned(entry)
+			w.recordDecline(entry, isConfirmed)
 			w.mutex.Unlock()
 			_ = w.log.Sync() // The next Send reports the failure.
 		}

@@ -11,3 +11,5 @@
 **Cost.** Programs that sign a series must set `KeepSigned`.
 
 **Tests.** `client/wallet_intent_test.go`. Expected to fail: `TestOfflineSignCancelsAnAbandonedSale`.
+
+**Independent test.** A model tester showed that one proxy's 502 before two 429s still made `Sign` act as offline (KB102). An error with a code now outranks one without (`TestErrorOfOneProxyDoesNotMakeSignOffline`).

@@ -7,3 +7,5 @@
 **Fix.** SIGPIPE is caught, and outcomes are printed by one function that keeps the exit code. The commands treat 0 as expired; `ParseRequest` cannot, because a test vector has that value. `payment send` accepts an output file that holds a payment of its request, and guards only against payments that the wallet has sent. Commands that change pending payments need the wallet file.
 
 **Tests.** `TestExitCodeStatesTheOutcomeOfTheSale`, `TestPaidRequestKeepsItsOutcomeAfterAFailedCompaction`.
+
+**Independent test.** A model tester showed that `wallet list` still created a mistyped file, and that a repeated `payment send -o` could replace a refused payment while the file kept the old one (KB117). `list` now creates no file, and `-o` accepts an existing file only while its payment is pending.

@@ -11,3 +11,5 @@
 **Cost.** One round trip and three queries per purchase in that period.
 
 **Tests.** `TestSecondWalletFileFindsARecentPaymentOfTheRequest`. Expected to fail: `TestSecondWalletFilePaysOnceBeyondTheRetention`.
+
+**Independent test.** A model tester showed that a restored file paid its second repeated request again in a new process, because the adopted first payment hid the skipped coins. A stored count above the signed payments now also starts the period (`TestReopenedSecondWalletFileFindsEachRecentPayment`).

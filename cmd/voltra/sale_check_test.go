@@ -97,9 +97,15 @@ func checkScannedRequest(f *payerFixture) {
 
 func checkRepeatedCommand(f *payerFixture) {
 	request, path := f.createRequest("1"), f.getPath("payment.json")
-	for range 2 {
-		f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", request, "--key", f.key, "-o", path)
+	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", request, "--key", f.key, "-o", path)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", request, "--key", f.key, "-o", path)
+	refusedRequest, refusedPath := f.createRequest("1"), f.getPath("refused.json")
+	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", refusedRequest, "--key", f.key, "-o", refusedPath)
+	f.requireOutput(cli.ExitRefused, "", "payment", "cancel", refusedPath, "--key", f.getPath("shop.key"))
+	for _, code := range []int{cli.ExitRefused, cli.ExitFailure} { // The file could not hold a replacement.
+		f.requireOutput(code, "", "payment", "send", refusedRequest, "--key", f.key, "-o", refusedPath)
 	}
+	f.requireOutput(cli.ExitSuccess, "[]", "wallet", "list", "--key", f.key, "--wallet", f.getPath("mistyped.wallet"))
 	f.requireOutput(cli.ExitFailure, "", "payment", "send", f.createRequest("1"), "--key", f.key, "-o", path)
 	f.requireOutput(cli.ExitFailure, "", "wallet", "cancel", "--key", f.key, "--wallet", f.getPath("mistyped.wallet"))
 	require.NoFileExists(f, f.getPath("mistyped.wallet"))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/payment"
 )
+
+var errWalletFile = errors.New("wallet file")
 
 // walletFlags selects a key and its wallet file.
 type walletFlags struct {
@@ -46,7 +49,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		}
 		path := cmp.Or(f.walletPath, fmt.Sprintf("%s.%.8s.wallet", keyPath, session.network.GetID()))
 		if _, err := os.Stat(path); err != nil && f.requiresFile {
-			return fmt.Errorf("wallet file: %w", err)
+			return fmt.Errorf("%w: %w", errWalletFile, err)
 		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
 			Client: session.Client, Key: payment.NewKey(seed), KeepSigned: f.keepSigned,
@@ -103,6 +106,12 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 		return err
 	}
 	return f.runWallet(command, func(session clientSession, wallet *client.Wallet) error {
+		// The wallet can replace a settled or expired payment, and an existing output file could not hold the replacement.
+		if previous := f.previousOutput; !slices.Contains(wallet.ListPending(), previous) || previous.ExpiresAt <= uint64(time.Now().Unix()) {
+			if err := checkOutputPath(f.outputPath); err != nil {
+				return err
+			}
+		}
 		return run(session, wallet, request)
 	})
 }
@@ -195,7 +204,7 @@ func newPaymentSignCommand() *cobra.Command {
 func newWalletCommand() *cobra.Command {
 	command := &cobra.Command{Use: "wallet", Short: "Manage the payments of a key whose outcome is unknown"}
 	command.AddCommand(
-		newWalletSubcommand("list", "List the payments whose outcome is unknown", cobra.NoArgs, listPendingPayments),
+		newWalletListCommand(),
 		newWalletSubcommand("resume", "Submit them again, or finish their cancellation, and verify their outcomes; exits with the highest exit code of these", cobra.NoArgs, resumePayments),
 		newWalletCancelCommand(),
 		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one whose coin is spent and whose outcome no gateway knows", cobra.ExactArgs(1), discardPayment),
@@ -204,7 +213,7 @@ func newWalletCommand() *cobra.Command {
 }
 
 func newWalletSubcommand(use, short string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, clientSession, *client.Wallet) error) *cobra.Command {
-	flags := walletFlags{requiresFile: use != "list"}
+	flags := walletFlags{requiresFile: true}
 	command := &cobra.Command{
 		Use: use + " --key FILE", Short: short, Args: checkArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -212,6 +221,21 @@ func newWalletSubcommand(use, short string, checkArguments cobra.PositionalArgs,
 		},
 	}
 	flags.addFlags(command)
+	return command
+}
+
+// newWalletListCommand creates no wallet file, because the other commands would then accept a mistyped path.
+func newWalletListCommand() *cobra.Command {
+	command := newWalletSubcommand("list", "List the payments whose outcome is unknown", cobra.NoArgs, listPendingPayments)
+	listPayments := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		err := listPayments(command, arguments)
+		if !errors.Is(err, errWalletFile) || !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		command.PrintErrln(err)
+		return cli.Print(command, []any{}, "no pending payments")
+	}
 	return command
 }
 
