@@ -83,7 +83,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		priority = g.choosePriority(spend, hasEntry)
 	}
 	if isFirstAttempt {
-		overload = g.checkLimits(priority)
+		overload = g.checkLimits(spend, priority)
 	}
 	switch {
 	case !isLive && spend.Amount > g.config.Ledger.GetHeader().TotalSupply:
@@ -146,7 +146,7 @@ func (g *Gateway) choosePriority(spend *lane.Payment, hasEntry bool) Priority {
 	if spend.Sequence < nextSequence && !hasEntry {
 		return priorityBlocked
 	}
-	if chain := g.chains.getChain(spend); spend.Sequence <= nextSequence || chain.isInWindow(spend) {
+	if chain := g.chains.getChain(spend); spend.Sequence <= nextSequence || chain.isInWindow(spend) && (hasEntry || g.findRival(spend) == nil) {
 		return chain.getPriority(spend)
 	}
 	return priorityBlocked
@@ -166,11 +166,13 @@ func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
 }
 
 // checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
-func (g *Gateway) checkLimits(priority Priority) Overload {
-	if g.pendingCount >= maxTrackedPayments {
+// At maxTrackedPayments, it evicts a payment whose payer has a lower priority than that of spend.
+func (g *Gateway) checkLimits(spend *lane.Payment, priority Priority) Overload {
+	overload := g.controller.checkLimit(priority)
+	if overload == OverloadNone && g.pendingCount >= maxTrackedPayments && !g.evictBelow(g.chains.getChain(spend).getPriority(spend)) {
 		return OverloadLanes
 	}
-	return g.controller.checkLimit(priority)
+	return overload
 }
 
 // setPriority counts the payment as pending with priority.
@@ -180,6 +182,9 @@ func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority P
 	}
 	g.changeCounts(tracked, -1)
 	tracked.isCounted, tracked.priority, tracked.prioritizedAt = true, priority, now
+	if tracked.rank = priority; priority == priorityBlocked {
+		tracked.rank = g.chains.getChain(tracked.watch.Payment).getPriority(tracked.watch.Payment)
+	}
 	g.changeCounts(tracked, 1)
 }
 
@@ -202,6 +207,9 @@ func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
 	g.controller.queuedCounts[tracked.priority] += change
 	if tracked.priority == priorityBlocked {
 		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.setBlocked(tracked, change > 0) })
+		g.blockedByRank.setMember(tracked, change > 0)
+	} else {
+		g.queuedByRank.setMember(tracked, change > 0)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -47,9 +48,10 @@ func (t *trackedPayment) getExemptionKind() exemptionKind {
 // or evicts a later payment of its payer. So a gateway keeps the lowest sequence numbers, whatever their order of arrival.
 func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
-	room := baseBlockedRoom + blockedRoomPerPriority*int(g.chains.getChain(spend).getPriority(spend))
+	priority := g.chains.getChain(spend).getPriority(spend)
+	room := computeBlockedRoom(priority)
 	blocked := g.payers[spend.Payer].blocked
-	if len(blocked) < min(baseBlockedRoom, room-g.controller.queuedCounts[priorityBlocked]) {
+	if len(blocked) < min(baseBlockedRoom, room-g.countBlocked(priority)) {
 		return true
 	}
 	key := exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
@@ -62,25 +64,46 @@ func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
 	if !exists || len(blocked) == 0 || blocked[len(blocked)-1].watch.Payment.Sequence <= spend.Sequence {
 		return false
 	}
-	g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, OverloadNone)
+	g.evictBlocked(tracked, OverloadNone)
 	return true
 }
 
-// limitBlocked evicts the last blocked payment of payer, which must have one, if there are over maxBlockedPayments.
-func (g *Gateway) limitBlocked(payer payment.Address) {
-	if blocked := g.payers[payer].blocked; g.controller.queuedCounts[priorityBlocked] > maxBlockedPayments {
-		g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, OverloadNone)
-	}
+func computeBlockedRoom(priority Priority) int {
+	return baseBlockedRoom + blockedRoomPerPriority*int(priority)
 }
 
-// markBlockedRivals marks a new blocked payment and a blocked rival as contested, which no entry will show. Any further rival is marked already.
-func (g *Gateway) markBlockedRivals(tracked *trackedPayment) {
-	payer := g.payers[tracked.watch.Payment.Payer]
-	index := payer.findBlocked(tracked)
-	for _, other := range payer.blocked[max(index-1, 0):min(index+2, len(payer.blocked))] {
-		if other != tracked && other.watch.Payment.Sequence == tracked.watch.Payment.Sequence {
-			other.isContested, tracked.isContested = true, true
+// countBlocked returns how much of the room of priority is taken. Payments that become blocked after their admission
+// can exceed their own room, and then take no more of a higher one.
+func (g *Gateway) countBlocked(priority Priority) (count int) {
+	for rank := range Priority(priorityCount) {
+		if count += len(g.blockedByRank[rank]); rank < priority {
+			count = min(count, computeBlockedRoom(rank))
 		}
+	}
+	return count
+}
+
+// findRival returns a forwarded or blocked payment that has the coin of spend and another ID, or nil.
+func (g *Gateway) findRival(spend *lane.Payment) *trackedPayment {
+	payer := g.payers[spend.Payer]
+	if rival := payer.reserved.findRival(spend); rival != nil {
+		return g.byID[rival.ID]
+	}
+	index, _ := slices.BinarySearchFunc(payer.blocked, spend.Sequence, func(blocked *trackedPayment, sequence uint64) int {
+		return cmp.Compare(blocked.watch.Payment.Sequence, sequence)
+	})
+	for _, blocked := range payer.blocked[index:min(index+2, len(payer.blocked))] {
+		if other := blocked.watch.Payment; other.Sequence == spend.Sequence && other.ID != spend.ID {
+			return blocked
+		}
+	}
+	return nil
+}
+
+// markBlockedRivals marks a new blocked payment and a rival as contested, which no entry may show. Any further rival is marked already.
+func (g *Gateway) markBlockedRivals(tracked *trackedPayment) {
+	if rival := g.findRival(tracked.watch.Payment); rival != nil {
+		rival.isContested, tracked.isContested = true, true
 	}
 }
 

@@ -214,12 +214,13 @@ func TestRivalsBehindAGapAreContested(t *testing.T) {
 // The diagnosis follows Reply.Overload.
 func TestFullGatewayReportsAnOverload(t *testing.T) {
 	f := newFixture(t)
+	f.decidePayment(0, f.createPayment(10, setAmount(genesis.TestWalletBalance-1)))
 	for wallet := range uint64(maxTrackedPayments / MaxSequenceGap) {
 		f.fillBlockedRoom(wallet, 0, func(spend *lane.Payment) { f.submitPayment(spend) })
 	}
 	require.Equal(t, maxTrackedPayments, f.CountTracked())
-	f.submitPayment(f.createPayment(10))
+	f.submitPayment(f.createPayment(10, setSequence(1)))
 	require.Equal(t, OverloadLanes, f.takeOnlyReply().Overload)
-	f.submitCancellation(f.createPayment(10))
+	f.submitCancellation(f.createPayment(10, setSequence(1)))
 	require.Equal(t, OverloadLanes, f.takeOnlyReply().Overload)
 }

@@ -60,6 +60,8 @@ type Gateway struct {
 	tracked    []*trackedPayment // in order of submission
 	payers     map[payment.Address]pendingPayer
 	exemptions map[exemption]bool
+	// blockedByRank and queuedByRank hold the payments of admissionController.queuedCounts.
+	blockedByRank, queuedByRank rankedPayments
 	// pendingCount is the number of payments with isCounted.
 	pendingCount int
 	chains       chainCache // reset at each tick
@@ -94,6 +96,9 @@ type trackedPayment struct {
 	isCounted     bool
 	priority      Priority
 	prioritizedAt time.Time
+	// rank is the priority that it had at prioritizedAt, or would have had without being blocked.
+	rank          Priority
+	rankIndex     int  // in rankedPayments
 	hasEntry      bool // of its coin
 	isReserved    bool
 	isDropped     bool

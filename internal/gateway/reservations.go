@@ -1,41 +1,58 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
 )
 
 // reservations holds the amounts of the payments that a gateway forwards for one payer. The zero value is empty.
 type reservations struct {
-	sorted []reservation // by sequence, then by amount
+	sorted []reservation // by sequence, amount and ID
 	// summedCount is the number of leading elements whose total is valid.
 	summedCount int
 }
 
 type reservation struct {
 	sequence, amount uint64
+	payment          *lane.Payment
 	// total covers the coins up to sequence, and saturates. Only one rival can apply, so each coin counts with its lowest amount.
 	total uint64
 }
 
-func (r *reservations) findIndex(sequence, amount uint64) int {
-	index, _ := slices.BinarySearchFunc(r.sorted, reservation{sequence: sequence, amount: amount}, func(first, second reservation) int {
-		return cmp.Or(cmp.Compare(first.sequence, second.sequence), cmp.Compare(first.amount, second.amount))
+func (r *reservations) findIndex(sequence, amount uint64, id payment.ID) int {
+	index, _ := slices.BinarySearchFunc(r.sorted, id, func(element reservation, id payment.ID) int {
+		if order := cmp.Or(cmp.Compare(element.sequence, sequence), cmp.Compare(element.amount, amount)); order != 0 {
+			return order
+		}
+		return bytes.Compare(element.payment.ID[:], id[:])
 	})
 	return index
 }
 
+// findRival returns a payment that has the sequence number of spend and another ID, or nil.
+func (r *reservations) findRival(spend *lane.Payment) *lane.Payment {
+	index := r.findIndex(spend.Sequence, 0, payment.ID{})
+	for _, element := range r.sorted[index:min(index+2, len(r.sorted))] {
+		if element.sequence == spend.Sequence && element.payment.ID != spend.ID {
+			return element.payment
+		}
+	}
+	return nil
+}
+
 func (r *reservations) addPayment(spend *lane.Payment) {
-	index := r.findIndex(spend.Sequence, spend.Amount)
-	r.sorted, r.summedCount = slices.Insert(r.sorted, index, reservation{sequence: spend.Sequence, amount: spend.Amount}), min(r.summedCount, index)
+	index := r.findIndex(spend.Sequence, spend.Amount, spend.ID)
+	r.sorted, r.summedCount = slices.Insert(r.sorted, index, reservation{sequence: spend.Sequence, amount: spend.Amount, payment: spend}), min(r.summedCount, index)
 }
 
 // removePayment requires an earlier addPayment of spend.
 func (r *reservations) removePayment(spend *lane.Payment) {
-	index := r.findIndex(spend.Sequence, spend.Amount)
+	index := r.findIndex(spend.Sequence, spend.Amount, spend.ID)
 	if r.summedCount = min(r.summedCount, index); index == 0 { // Payments end in sequence, and this case copies nothing.
 		r.sorted = r.sorted[1:]
 	} else {
@@ -45,7 +62,7 @@ func (r *reservations) removePayment(spend *lane.Payment) {
 
 // sumBefore returns the amount that the coins before sequence reserve.
 func (r *reservations) sumBefore(sequence uint64) uint64 {
-	count := r.findIndex(sequence, 0)
+	count := r.findIndex(sequence, 0, payment.ID{})
 	if count == 0 {
 		return 0
 	}

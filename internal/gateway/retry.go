@@ -191,7 +191,7 @@ func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 		if waitTime > timeout && tracked.priority != priorityBlocked {
 			g.setPriority(now, tracked, priorityBlocked)
 			g.editPayer(spend, func(payer *pendingPayer) { payer.nextSequence = 0 })
-			g.limitBlocked(spend.Payer)
+			g.limitBlocked()
 		}
 	case waitTime > timeout<<min(current.retryCount, maxBackoffBits), waitTime > timeout && (chain.isInWindow(spend) || chain.isNearRun(spend)):
 		laneIndex := chain.lastLane
@@ -204,7 +204,7 @@ func (g *Gateway) followGap(now time.Time, tracked *trackedPayment) {
 	// A growing chain can stay far from a payment that was admitted in an earlier, larger window.
 	if tracked.priority != priorityBlocked && !chain.isInWindow(spend) && !chain.isNearRun(spend) && spend.Sequence > g.getNextSequence(spend) {
 		g.setPriority(now, tracked, priorityBlocked)
-		g.limitBlocked(spend.Payer)
+		g.limitBlocked()
 	}
 }
 

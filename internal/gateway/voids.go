@@ -83,16 +83,19 @@ func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttem
 		return // the history has the outcome
 	}
 	if isFirstAttempt {
-		if overload := g.checkLimits(g.chains.getChain(spend).getPriority(spend)); overload != OverloadNone || !g.acquireBlockedRoom(tracked) {
+		if overload := g.checkLimits(spend, g.chains.getChain(spend).getPriority(spend)); overload != OverloadNone || !g.acquireBlockedRoom(tracked) {
 			g.declinePayment(tracked, DeclineOverloaded, overload)
 			return
 		}
 	}
+	wasUnblocked := tracked.isCounted && tracked.priority != priorityBlocked
 	if tracked.admitBy, tracked.route.isBehindGap = (time.Time{}), true; tracked.isReserved {
 		g.releasePayment(tracked)
 	}
 	g.setPriority(now, tracked, priorityBlocked)
-	g.followVoid(now, tracked.void)
+	if g.followVoid(now, tracked.void); wasUnblocked {
+		g.limitBlocked()
+	}
 }
 
 // followVoid forwards the void to one lane after another, while it has no entry or that entry stalls.
