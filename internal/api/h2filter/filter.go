@@ -26,6 +26,7 @@ const (
 	headerListOverheadBytes = 320
 	// maxIdleBufferBytes is the largest capacity that Connection.pending keeps between frames.
 	maxIdleBufferBytes = 4 << 10
+	maxFragmentBytes   = 2 << 10
 )
 
 // Config configures a Connection.
@@ -36,7 +37,7 @@ type Config struct {
 	OnPreface func()
 	// ReserveHeaderBlock precedes the handling of a header block that is large or has several frames. An error ends the connection.
 	ReserveHeaderBlock func() error
-	// ReleaseHeaderBlock is called once the server has read that block, unless the connection ends first.
+	// ReleaseHeaderBlock is called once the server has read that block, unless its buffers remain or the connection ends first.
 	ReleaseHeaderBlock func()
 	// OnRequest precedes each request that the server gets, and can block.
 	OnRequest func(headerBytes uint32)
@@ -62,6 +63,8 @@ type Connection struct {
 	unparsedBytes  int
 	headerBlock    []byte
 	hasReservation bool
+	// hasLargeBuffers tells that an HPACK decoder can hold a large buffer until the connection ends, which keeps the reservation.
+	hasLargeBuffers bool
 	// The server does not know the streams above passedStreamID. The filter has answered those up to answeredStreamID.
 	passedStreamID, answeredStreamID uint32
 }
@@ -86,7 +89,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		if c.pending.Cap() > maxIdleBufferBytes {
 			c.pending, c.headerBlock = bytes.Buffer{}, nil
 		}
-		if c.hasReservation {
+		if c.hasReservation && !c.hasLargeBuffers {
 			c.hasReservation = false
 			c.config.ReleaseHeaderBlock()
 		}
@@ -159,7 +162,8 @@ func (c *Connection) filterFrame(header http2.FrameHeader) error {
 	isAnswered := c.passedStreamID < header.StreamID && header.StreamID <= c.answeredStreamID && header.StreamID%2 == 1
 	switch {
 	case header.Type == http2.FrameHeaders:
-		if err := c.reserveHeaderBlock(!header.Flags.Has(http2.FlagHeadersEndHeaders)); err != nil {
+		c.hasLargeBuffers = c.hasLargeBuffers || !header.Flags.Has(http2.FlagHeadersEndHeaders)
+		if err := c.reserveHeaderBlock(c.hasLargeBuffers); err != nil {
 			return err
 		}
 		frame, err := c.framer.ReadFrameForHeader(header)
@@ -214,6 +218,7 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 	var headerBytes uint32
 	for _, field := range frame.Fields {
 		headerBytes += field.Size()
+		c.hasLargeBuffers = c.hasLargeBuffers || field.Size() > 2*HeaderTableBytes
 	}
 	if err := c.reserveHeaderBlock(headerBytes > maxIdleBufferBytes); err != nil {
 		return err
@@ -229,16 +234,30 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 		replaceInvalidRequest(frame)
 		c.config.OnRequest(headerBytes)
 	}
-	c.headerBlock = appendLiterals(c.headerBlock[:0], frame.Fields...)
-	const maxFragmentBytes = MaxFrameBytes - 5 // A priority takes 5 bytes.
-	block := bytes.NewBuffer(c.headerBlock)
-	fragment := block.Next(maxFragmentBytes)
-	err := c.framer.WriteHeaders(http2.HeadersFrameParam{
-		StreamID: frame.StreamID, BlockFragment: fragment, EndStream: frame.StreamEnded(), EndHeaders: block.Len() == 0, Priority: frame.Priority,
-	})
-	for err == nil && block.Len() > 0 {
-		fragment = block.Next(maxFragmentBytes)
-		err = c.framer.WriteContinuation(frame.StreamID, block.Len() == 0, fragment)
+	return c.passHeaders(frame)
+}
+
+// passHeaders ends each frame after a whole field, near maxFragmentBytes. The server keeps
+// a buffer for its largest frame, and another for the largest one that has continued a field.
+func (c *Connection) passHeaders(frame *http2.MetaHeadersFrame) (err error) {
+	const priorityBytes = 5
+	var unsent []byte
+	for fields, isFirst, isLast := frame.Fields, true, false; !isLast && err == nil; isFirst = false {
+		if len(unsent) == 0 {
+			for c.headerBlock = c.headerBlock[:0]; len(fields) > 0 && len(c.headerBlock) < maxFragmentBytes; fields = fields[1:] {
+				c.headerBlock = appendLiterals(c.headerBlock, fields[0])
+			}
+			unsent = c.headerBlock
+		}
+		fragment := unsent[:min(len(unsent), MaxFrameBytes-priorityBytes)]
+		unsent = unsent[len(fragment):]
+		if isLast = len(unsent)+len(fields) == 0; isFirst {
+			err = c.framer.WriteHeaders(http2.HeadersFrameParam{
+				StreamID: frame.StreamID, BlockFragment: fragment, EndStream: frame.StreamEnded(), EndHeaders: isLast, Priority: frame.Priority,
+			})
+		} else {
+			err = c.framer.WriteContinuation(frame.StreamID, isLast, fragment)
+		}
 	}
 	return err
 }
