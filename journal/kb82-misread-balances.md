@@ -16,3 +16,5 @@ Rejecting every row with excess empty fields was considered, but some programs e
 `address,balance,branch` reads like `A,3,50`, the file is valid CSV and is read as such.
 
 **Tests.** `TestAmbiguousBalancesAreRejectedWithTheirLine` and `TestUnambiguousBalancesAreAccepted` in `internal/accountfile`.
+
+**Independent test.** A model tester showed that the first fix refused columns of country codes, and accepted two currencies among other values, a split balance before an unlisted text column, and "in EUR cents". Those files are now cases of the two tests. The rules remain heuristics, so the printed total must be compared with the books.

@@ -14,14 +14,14 @@ var (
 	// addressPattern also matches a mistyped address.
 	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
 	// scalePattern matches a title row that gives the balances another unit.
-	scalePattern = regexp.MustCompile(`(?i)(\bin |\()((euro ?)?cents?|pence|minor units|thousands|millions)\b`)
+	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|millions)|(^|\D)['’]000s?)\b`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
 	splitNumberPattern = regexp.MustCompile(`^\+?(\d{1,3},\d{3}(\.\d+)?|\d+([. ']\d{3})*,\d{1,2})$`)
 	numericPattern     = regexp.MustCompile(`^\+?[.,]?\d`)
 	// textTitlePattern matches an empty title, and that of a column in which a number is unexpected.
-	textTitlePattern = regexp.MustCompile(`(?i)^\s*$|(note|comment|memo|remark|description|label|name|currency)s?\s*$`)
+	textTitlePattern = regexp.MustCompile(`(?i)^\s*$|(note|comment|memo|remark|description|label|name|currency)s?\s*($|\()`)
 )
 
 // checkTitleRows rejects a line above the header that holds an account or changes the unit.
@@ -48,6 +48,7 @@ type ambiguityChecker struct {
 	// splitErr is about the longest row whose balance can continue in the next field. That row has splitFieldCount fields.
 	splitErr                       error
 	splitFieldCount, minFieldCount int
+	hasTextAfterBalance            bool
 }
 
 func newAmbiguityChecker(reader *csvfile.Reader) *ambiguityChecker {
@@ -71,7 +72,10 @@ func (c *ambiguityChecker) checkRow() error {
 	balance, next := reader.GetField(balanceIndex), reader.GetField(balanceIndex+1)
 	c.recordDecimalMark(balance)
 	c.minFieldCount = min(c.minFieldCount, fieldCount)
-	if reader.GetDelimiter() == ',' && next != "" && fieldCount > c.splitFieldCount && splitNumberPattern.MatchString(balance+","+next) {
+	isNextNumeric := numericPattern.MatchString(next)
+	c.hasTextAfterBalance = c.hasTextAfterBalance || next != "" && !isNextNumeric
+	isSplit := splitNumberPattern.MatchString(balance+","+next) || balanceIndex > 0 && splitNumberPattern.MatchString(reader.GetField(balanceIndex-1)+","+balance)
+	if reader.GetDelimiter() == ',' && isNextNumeric && fieldCount > c.splitFieldCount && isSplit {
 		c.splitFieldCount = fieldCount
 		c.splitErr = reader.WrapError(balanceColumn, fmt.Errorf("the next field, %q, can be a part of it; write the balance in the form 1234.00", next))
 	}
@@ -98,7 +102,7 @@ func (c *ambiguityChecker) recordDecimalMark(balance string) {
 func (c *ambiguityChecker) checkFile() error {
 	if c.splitErr != nil {
 		nextTitle := c.reader.GetHeader()[c.reader.GetFieldIndex(balanceColumn)+1]
-		if c.splitFieldCount > c.minFieldCount || c.splitFieldCount < len(c.reader.GetHeader()) || textTitlePattern.MatchString(nextTitle) {
+		if c.splitFieldCount > c.minFieldCount || c.splitFieldCount < len(c.reader.GetHeader()) || c.hasTextAfterBalance || textTitlePattern.MatchString(nextTitle) {
 			return c.splitErr
 		}
 	}

@@ -34,6 +34,15 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"address;balance;unit\n@1;3;€\n@2;4;zł\n":                `line 3: column "unit" has "zł"`,
 		"address;balance;unit\n@1;3;US$\n@2;4;kr.\n":             `line 3: column "unit" has "kr."`,
 		"address;balance;unit\n@1;3;n/a\n@2;4;EUR\n@3;4;Dollars": `line 4: column "unit" has "Dollars"`,
+
+		"address,balance,ccy\n@1,0,-\n@2,4,USD\n@3,4,EUR\n":                 `line 4: column "ccy" has "EUR"`,
+		"address,balance,note\n@1,3,USD\n@2,4,EUR\n@3,4,new\n@1,4,moved\n":  `line 3: column "note" has "EUR"`,
+		"address,balance,currency\n@1,350,EUR cents\n":                      `line 2: column "currency" has "EUR cents"`,
+		"address,balance,holder\n@1,1,234.00\n@2,500.00,Shop\n":             `line 2: balance "1"`,
+		"address,balance,notes (optional)\n@1,1,234.00\n":                   `line 2: balance "1"`,
+		"address,limit,balance,note\n@1,1,250.00,500.00\n@2,100.00,20.00\n": `line 2: balance "250.00"`,
+		"All amounts in EUR cents\naddress,amount\n@1,1":                    `line 1 has "cents"`,
+		"£'000\naddress,amount\n@1,1":                                       `line 1 has "£'000"`,
 	} {
 		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
 		assert.ErrorContains(t, err, expected, "%q", content)
@@ -53,6 +62,13 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 		"address,Balance ($),unit\n@1,1250,CAD\n@2,3,cad\n",
 		"address,Balance (PLN),unit\n@1,1250,zł\n@2,3,PLN\n",
 		"owner,address,Balance (EUR)\nbob,@1,1250\nalice,@2,3\n",
+		"Address;Balance (EUR);Pays\n@1;1250;FR\n@2;3;FR\n",
+		"Address,Balance (CAD),Language\n@1,1250,fr\n@2,3,fr\n",
+		"Address,Balance (CHF),Country\n@1,1250,CHE\n@2,3,CHE\n",
+		"Address,Balance (EUR),Zones\n@1,1250,All\n@2,3,All\n",
+		"Address,Balance,St\n@1,1250,CT\n@2,3,CT\n",
+		"Address,Balance (￥),Currency\n@1,1250,JPY\n@2,3,JPY\n",
+		"Address,Balance (£),Currency\n@1,1250,Pound Sterling\n@2,3,GBP\n",
 		"Thousand Oaks Center\naddress,balance\n@1,1250\n@2,3\n",
 	} {
 		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"golang.org/x/text/currency"
+	"golang.org/x/text/width"
 
 	"voltra.dev/voltra/internal/csvfile"
 )
@@ -24,7 +25,10 @@ var (
 	symbolPattern      = regexp.MustCompile(`^[A-Za-z]{0,3}\p{Sc}$`)
 	titleSymbolPattern = regexp.MustCompile(`[\p{Sc}%‰]`)
 	// subunitPattern matches the fractions of a unit. GBp and GBX are pence.
-	subunitPattern = regexp.MustCompile(`^([¢￠₥₰%‰]|GBp|(?i:gbx|ct|(euro ?)?cents?|pence|minor( units?)?))$`)
+	subunitPattern = regexp.MustCompile(`^([¢￠₥₰%‰]|GBp|(?i:gbx|ct|(euro|\w+ )?cents?|pence|minor( units?)?))$`)
+	// Codes of countries, states and languages resemble those of currencies, as FR, CT and CHE do.
+	regionCodePattern  = regexp.MustCompile(`^[A-Z]{2}$`)
+	regionTitlePattern = regexp.MustCompile(`(?i)\b(country|nationality|state|province|region|zone|language|locale)s?\b`)
 )
 
 // neutralWords do not change what a column means. Any other word can, as in "Balance (cents)" or "Email address".
@@ -51,7 +55,7 @@ var getCurrencySymbols = sync.OnceValue(func() map[string]string {
 
 // getSymbolAliases returns the symbol of each lower-case symbol and common name of a currency.
 var getSymbolAliases = sync.OnceValue(func() map[string]string {
-	aliases := map[string]string{"us$": "$"}
+	aliases := map[string]string{"us$": "$", "pound sterling": "£"}
 	for name, symbol := range map[string]string{"euro": "€", "dollar": "$", "us dollar": "$", "pound": "£", "yen": "¥", "franc": "fr", "rupee": "₹"} {
 		aliases[name], aliases[name+"s"] = symbol, symbol
 	}
@@ -61,12 +65,14 @@ var getSymbolAliases = sync.OnceValue(func() map[string]string {
 	return aliases
 })
 
-func normalizeCurrency(value string) string { return strings.TrimSuffix(strings.ToLower(value), ".") }
+func normalizeCurrency(value string) string {
+	return strings.TrimSuffix(strings.ToLower(width.Fold.String(value)), ".")
+}
 
 // isCurrency reports whether value is a code, a symbol or a name of a currency or of a subunit.
 // A single ASCII letter is more often a category than a symbol.
 func isCurrency(value string) bool {
-	return len(value) <= maxCurrencyBytes && (isCurrencyCode(value) || symbolPattern.MatchString(value) || subunitPattern.MatchString(value) ||
+	return len(value) <= maxCurrencyBytes && !regionCodePattern.MatchString(value) && (isCurrencyCode(value) || symbolPattern.MatchString(value) || subunitPattern.MatchString(value) ||
 		len(value) > 1 && getSymbolAliases()[normalizeCurrency(value)] != "")
 }
 
@@ -120,13 +126,14 @@ type currencyChecker struct {
 	columns []currencyColumn // by field index
 }
 
-// currencyColumn names the currency if its title says so, or if most of its values are currencies.
+// currencyColumn names the currency if its title says so, if most of its values are currencies, or if it starts with two.
 type currencyColumn struct {
 	isTitled                  bool
 	valueCount, currencyCount int
 	currencies                currencySet
 	// conflict is about the first value that currencies did not accept.
-	conflict error
+	conflict           error
+	startsWithConflict bool
 }
 
 func newCurrencyChecker(reader *csvfile.Reader) (*currencyChecker, error) {
@@ -163,17 +170,21 @@ func (c *currencyChecker) recordRow() {
 		origin := fmt.Sprintf("line %d", c.reader.GetLine())
 		if err := column.currencies.addCurrency(value, origin); err != nil {
 			column.conflict = fmt.Errorf("%s: column %q %w", origin, c.reader.GetHeader()[index], err)
+			column.startsWithConflict = column.currencyCount == column.valueCount && column.valueCount > 1
 		}
 	}
 }
 
 func (c *currencyChecker) checkFile() error {
 	for index, column := range c.columns {
-		minCount := column.valueCount/2 + 1
-		if strings.Contains(strings.ToLower(c.reader.GetHeader()[index]), "name") { // Names such as Bob are also codes.
-			minCount = max(column.valueCount, 2)
+		hasCurrencies := column.startsWithConflict || column.currencyCount > column.valueCount/2
+		switch title := c.reader.GetHeader()[index]; {
+		case regionTitlePattern.MatchString(title):
+			hasCurrencies = false
+		case strings.Contains(strings.ToLower(title), "name"): // Names such as Bob are also codes.
+			hasCurrencies = column.currencyCount >= max(column.valueCount, 2)
 		}
-		if column.conflict != nil && (column.isTitled || column.currencyCount >= minCount) {
+		if column.conflict != nil && (column.isTitled || hasCurrencies) {
 			return column.conflict
 		}
 	}
