@@ -16,6 +16,7 @@ The survivor signed them, stayed `healthy`, and still answered `final`.
 | The veto alone | Not built. The network would wait for ever, and a quorum without the survivor would still lose the payment |
 | Retain every lock in every epoch | Not built. One liar could delay each checkpoint with locks on batches that it withholds |
 | Fetch retained batches for as long as some arrive | Built. A model reviewer found that one liar then holds up every leader after a restart of all, with one batch per 150 ms. The fetch now has a deadline (`TestSlowBatchesOfLiarDoNotDelayRecovery`) |
+| Resume the rounds at once after a vouch | Built. A model reviewer topped up the payer of a survivor's final void during the outage. The others locked that credit and rejected the void, and the survivor vetoed every proposal without it. Vouched validators now omit their claims for two checkpoints (`TestVouchingKeepsFinalVoidDespiteLaterCredit`) |
 | Veto every eligible rival | Not built. Within the fault bound, an unfunded rival can be eligible in the epoch before a final payment. So a mismatch leads to an execution of the proposal, which decides |
 | Apply the conflicting checkpoint after storing the evidence | Not built. That would delete the only copy of the payments' batches |
 

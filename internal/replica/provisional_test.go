@@ -46,6 +46,12 @@ func TestFalseLockOfLeaderGetsNoQuorum(t *testing.T) {
 			spend.Signature = n.createPayment(1, 11).Signature
 			return n.sealBatch(n.replicas[0], 4, 0, *spend)
 		},
+		"expired payment": func(n *testNetwork, _ []int) *lane.Batch {
+			fields := n.createPayment(1, 10).Payment
+			fields.ExpiresAt = n.replicas[0].header.PreviousTimeMillis / 1000
+			signed, _ := getWalletKey(1).Sign(n.genesis.NetworkID, fields)
+			return n.sealBatch(n.replicas[0], 4, 0, lane.NewPayment(n.genesis.NetworkID, &signed))
+		},
 		"unsigned batch": func(n *testNetwork, _ []int) *lane.Batch {
 			epoch := n.replicas[0].findEpoch(4)
 			return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[1]), getNextHeader(epoch, 0), []lane.Payment{*n.createPayment(1, 10)})
@@ -171,6 +177,18 @@ func TestRivalOfProvisionalEntryIsNeverLocked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProvisionalRivalsOfTwoViewsCloseEachOther(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	first, second := n.createRivals()
+	machine, rivals := n.replicas[0], []*lane.Payment{first, second}
+	for _, spend := range rivals {
+		machine.voter.CloseRivals(&machine.output.Actions, []*lane.Payment{spend})
+	}
+	n.deliverToAll(5, 0, *second)
+	n.runFor(500 * time.Millisecond)
+	require.Equal(t, []snow.Confidence{snow.None}, listConfidences(machine, second))
 }
 
 // KB17: the liars bring the locks to one below the threshold, and then sign no vote. The honest validators are a bare quorum.

@@ -136,6 +136,7 @@ func (r *Replica) composePackages(now time.Time) {
 			r.watcher.PrefetchFinal(payments)
 		},
 		ListOpposed:     func(batch *lane.Batch) []int { return r.voids.guard.AddBatch(batch, r.restart.isVoting) },
+		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{

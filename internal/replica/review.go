@@ -123,3 +123,7 @@ func (p *proposalReviewer) IsRecovering() bool {
 	isNormalPathDone := r.restart.resumeNumber != 0 && r.header.Number >= r.restart.resumeNumber
 	return r.epochs[0].number > firstBatchEpoch && !isNormalPathDone && !r.epochs[0].openedAt.After(r.rounds.votingSince)
 }
+
+// omitsClaims stops the rounds of a quorum that needs a vouched validator, until the two checkpoints of its recovery are applied.
+// A new lock on a credit would make its holder reject a void that a survivor holds as final (R15), and R16 would then block the checkpoint.
+func (r *Replica) omitsClaims() bool { return r.config.IsVouched && r.reviewer.IsRecovering() }

@@ -11,9 +11,11 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // listRange returns the validators from first up to end, exclusive.
@@ -172,7 +174,7 @@ func TestContradictoryFinalPaymentsBlockCheckpointWithReason(t *testing.T) {
 		require.Zero(t, machine.coordinator.GetLockRank())
 		require.NotEmpty(t, status.BlockReason)
 	}
-	require.Contains(t, n.replicas[0].GetStatus().BlockReason, spend.ID.String())
+	require.Regexp(t, spend.ID.String()+"|"+rival.ID.String(), n.replicas[0].GetStatus().BlockReason)
 }
 
 // The leaders never get the holder's report, as if they omitted it, and the others form a lock without the holder.
@@ -213,4 +215,27 @@ func TestHundredOf160ValidatorsFormCheckpoint(t *testing.T) {
 	startTime := n.now
 	n.requireSpender(running, 5, spend)
 	require.Less(t, n.now.Sub(startTime), 10*time.Second)
+}
+
+// The payer gets a credit during the outage. A validator that locked it before the void's checkpoint could never accept the void (R15).
+func TestVouchingKeepsFinalVoidDespiteLaterCredit(t *testing.T) {
+	for name, laggingCount := range map[string]int{"all others vouched": 0, "one lagging": 1} {
+		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			p, epoch := n.genesis.Parameters, n.replicas[0].findEpoch(5)
+			void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 0, testBalance+1).Signed)
+			n.logConfidence([]int{0}, lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[0]), getNextHeader(epoch, 0), []payment.Void{void}), p.Beta)
+			credit := n.signTransfer(2, 0, 1, 100)
+			n.logConfidence(listRange(0, p.Quorum), n.sealBatch(n.replicas[0], 5, 1, *credit), int(snow.Preferred))
+			n.restartValidators(listRange(0, p.Quorum))
+			for _, machine := range n.replicas[1+laggingCount : p.Quorum] {
+				machine.config.IsVouched = true
+			}
+			n.requireSpender(listRange(0, p.Quorum), 6, credit)
+			require.EqualValues(t, 1, n.replicas[1].config.Ledger.GetAccount(n.findAccountIndex(1)).NextSequence)
+
+			spend := n.signTransfer(3, 0, 0, 1)
+			n.submitPayment(1, spend)
+			n.expectOutcome(spend, payment.StatusFinal, 2*time.Second)
+		})
+	}
 }

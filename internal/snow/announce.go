@@ -179,6 +179,9 @@ func (v *Voter) GetRequiredStatusBytes() int { return v.requiredStatusBytes }
 
 // buildClaims returns a claim for each batch of chain. Those with exceptions are None, and added to listed if they are due.
 func (v *Voter) buildClaims(chain *laneState, isRefresh bool, listed *laneExceptions) []Claim {
+	if v.config.OmitsClaims != nil && v.config.OmitsClaims() { // LaneStatus.LockCorrection still shows the locks, on which reads rely.
+		return slices.Repeat([]Claim{{Confidence: None}}, len(chain.batches))
+	}
 	claims := make([]Claim, len(chain.batches))
 	for height, batch := range chain.batches {
 		claim, isActive := &claims[height], v.isActive(batch)

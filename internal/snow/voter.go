@@ -21,6 +21,8 @@ type Config struct {
 	IsSpent func(*lane.Payment) bool
 	// ListOpposed is called once for each batch. It returns the ascending indexes of the entries that get no new vote (R14). It can be nil.
 	ListOpposed func(*lane.Batch) []int
+	// OmitsClaims reports whether a status must have no claims, so that this validator raises no other. It can be nil.
+	OmitsClaims func() bool
 	// OnDecided is called once for each entry that reaches beta.
 	OnDecided func(epoch uint64, decided *lane.Payment)
 	// PrefetchPayers and PrefetchDecided announce the calls of IsSpent and OnDecided for a batch. Either can be nil.
