@@ -8,6 +8,7 @@ func init() {
 		{"R15 a prepare vote needs no check", "checkpoint/follower.go", "replica", "!c.acceptProvisional(held, view) || ", ""},
 		{"R15 a prepare vote precedes the freeze", "checkpoint/review.go", "", "if c.report == nil {", "if false {"},
 		{"R15 a batch is not verified", "checkpoint/review.go", "replica", "err == nil && batch.VerifySignatures()", "err == nil && batch != nil"},
+		{"R15 a batch can hold an expired payment", "checkpoint/review.go", "replica", "rules.DecodeBatch(sealed, c.config.Keys)", "sealed.Decode(rules.NetworkID, c.config.Keys, rules.AccountCount)"},
 		{"R15 a batch needs no batcher", "checkpoint/review.go", "replica", "return isKnown && c.config", "return isKnown || c.config"},
 		{"R15 the payments have no limit", "checkpoint/provisional.go", "", " || paymentCount > maxProvisionalPayments", ""},
 		{"R15 a locked rival is ignored", "replica/review.go", "", "if locks.IsRivalLocked(spend) {", "if false {"},
