@@ -50,3 +50,23 @@ func TestDamagedIndexOfVersion2IsNotMigrated(t *testing.T) {
 		require.ErrorContains(t, err, "corrupt")
 	})
 }
+
+// bbolt falls back to the previous transaction if the meta page of the last one is damaged.
+func TestMigratedIndexDoesNotFallBackToAPartialCopy(t *testing.T) {
+	for metaPage := range 2 {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			path := copyVersion2Wallet(t)
+			require.NoError(t, f.openWallet(t, path, serveBadGateway).Close())
+			index := requireValue(os.ReadFile(path + walletlog.IndexSuffix))
+			clear(index[metaPage*os.Getpagesize():][:512])
+			require.NoError(t, os.WriteFile(path+walletlog.IndexSuffix, index, 0o600))
+			wallet, err := OpenWallet(WalletConfig{Client: f.newClient(t, serveBadGateway), Key: payerKey, Path: path})
+			if err != nil {
+				require.ErrorContains(t, err, walletlog.IndexSuffix)
+				return
+			}
+			requireSend(t, wallet, newRequest(1, 1), "final", 0)
+			require.NoError(t, wallet.Close())
+		})
+	}
+}

@@ -203,7 +203,7 @@ func (w *Wallet) classifyIdle(current *purchase, existing *walletEntry) (earlier
 			if isSpent {
 				lookupCount++
 			}
-			if isHandedOver || entry.IsAbandoned {
+			if isHandedOver || entry.IsAbandoned || entry.IsDeclined {
 				earlier.cancelled = append(earlier.cancelled, entry)
 			} else {
 				earlier.resubmitted = append(earlier.resubmitted, entry)

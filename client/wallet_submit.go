@@ -53,8 +53,8 @@ func (w *Wallet) recordAbandoned(entry *walletEntry) {
 func (w *Wallet) recordDecline(entry *walletEntry, isConfirmed bool) {
 	if isConfirmed {
 		w.recordAbandoned(entry)
-	} else if entry.State == walletlog.StatePending && entry.HandedOverAtMillis == 0 {
-		entry.HandedOverAtMillis = walletlog.UnknownHandOverMillis
+	} else if entry.State == walletlog.StatePending && !entry.IsDeclined {
+		entry.IsDeclined = true
 		_ = w.recordState(entry, walletlog.StatePending) // The next Sync reports the failure.
 	}
 }

@@ -11,3 +11,5 @@
 **Cost.** 765 bytes of index per sale at 204,800 sales (one run of `BenchmarkRewrite`; about 600 before), one header write per fsync, and one fsync at `Close`. A backup by hard links blocks the wallet. A consistent older copy of both files is not detected ([KB9](kb9-second-wallet-file.md)), nor is damage to the last record that coincides with a power loss before the header is durable.
 
 **Tests.** `internal/walletlog/damage_test.go`, `TestWalletOpensVersion2`, `TestDamagedIndexOfVersion2IsNotMigrated`.
+
+**Independent test.** A model tester zeroed the newest meta page of a migrated index. bbolt fell back to an empty transaction with the right generation, and requests were paid twice. The migration now sets the generation last (`TestMigratedIndexDoesNotFallBackToAPartialCopy`).

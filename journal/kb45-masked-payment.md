@@ -8,3 +8,5 @@
 The cost is a search every 10 s while the page's own payment is final and its answer is lost.
 
 **Test.** "a sale without an outcome hides neither another sale's payment nor unmatched money" in `page.test.js` fails without the fix.
+
+**Independent test.** A model tester showed that the search never ended in its 400 ms on a link with a round trip of 450 ms, as at 78884e1. Its timeout now follows the measured round trip ("the search finds a payment over a slow link").

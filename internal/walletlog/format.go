@@ -154,8 +154,8 @@ func decodeRecord(block []byte) Record {
 }
 
 // listFlags returns the fields of the byte "flags", from its lowest bit.
-func (r *Record) listFlags() [4]*bool {
-	return [...]*bool{&r.IsVerified, &r.IsAbandoned, &r.IsCancelledByPayer, &r.IsFiller}
+func (r *Record) listFlags() [5]*bool {
+	return [...]*bool{&r.IsVerified, &r.IsAbandoned, &r.IsCancelledByPayer, &r.IsFiller, &r.IsDeclined}
 }
 
 func appendRecord(buffer []byte, record *Record) []byte {

@@ -135,11 +135,14 @@ func (x *saleIndex) createFile(source []byte, addContent func(*bbolt.DB) error) 
 			}
 		}
 		meta := transaction.Bucket(metaBucket)
-		return errors.Join(meta.Put(ownerKey, x.account.encode()), meta.Put(sourceKey, source), meta.SetSequence(x.generation),
+		return errors.Join(meta.Put(ownerKey, x.account.encode()), meta.Put(sourceKey, source),
 			writeNode(transaction.Bucket(salesBucket), saleNode{key: headKey, nextKey: headKey}))
 	})
 	if err == nil {
 		err = addContent(database)
+	}
+	if err == nil { // The generation comes last, because bbolt falls back to the previous transaction after damage.
+		err = database.Update(func(transaction *bbolt.Tx) error { return transaction.Bucket(metaBucket).SetSequence(x.generation) })
 	}
 	if err = errors.Join(err, database.Close(), x.closeFile()); err == nil {
 		err = os.Rename(temporaryPath, x.path)

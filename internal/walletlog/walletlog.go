@@ -47,6 +47,8 @@ type Record struct {
 	IsAbandoned bool
 	// IsCancelledByPayer means that the payer asked for the cancellation, so its request is not signed again.
 	IsCancelledByPayer bool
+	// IsDeclined means that one gateway has declined the payment, so another purchase cancels it.
+	IsDeclined bool
 	// IsFiller means that the wallet signed the payment only to spend a free coin.
 	IsFiller bool
 	// Epoch, Reason and IsVerified describe the outcome of a record with StateFinal or StateRefused.

@@ -13,6 +13,7 @@ export interface Progress {
 export interface BalanceCheck {
   /** When the last successful read started, by the devnet's clock. */
   timeMillis: number;
+  durationMillis: number;
   /** The part of that balance that no verified payment accounts for. */
   unverifiedAmount: bigint;
   /** The latest read got no answer. */

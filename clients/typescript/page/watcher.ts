@@ -6,7 +6,9 @@ import type { Store, StoredSale } from "./store.js";
 /** A browser opens six connections to one host, so one tab at a time keeps this many open, for WATCH_SLICE_MILLIS. */
 const FANOUT = 2;
 const WATCH_SLICE_MILLIS = 10_000;
+/** The search of one sale gets this timeout, plus SEARCH_ROUND_TRIPS times the duration of a read of the balance. */
 const SEARCH_TIMEOUT_MILLIS = 400;
+const SEARCH_ROUND_TRIPS = 4;
 const SEARCH_INTERVAL_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 
@@ -32,7 +34,7 @@ function ignoreNoPayment(error: unknown): [] {
 
 /** Stores the payments that wallets submit themselves: at once for the sale that is shown, and for the others when the balance reveals one. */
 export class Watcher {
-  balanceCheck: BalanceCheck = { timeMillis: 0, unverifiedAmount: 0n, hasFailed: false };
+  balanceCheck: BalanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
   #watched: { reference: string; controller: AbortController } | undefined;
   #search = { balance: -1n, endMillis: 0, isRunning: false };
 
@@ -68,7 +70,8 @@ export class Watcher {
   async #runSearch(balance: bigint): Promise<void> {
     for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
       if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales())) continue;
-      const findPayments = () => this.client.waitForPayments(request, { timeoutMillis: SEARCH_TIMEOUT_MILLIS, fanout: FANOUT });
+      const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
+      const findPayments = () => this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT });
       for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment)) await this.#storePayment(received);
     }
   }

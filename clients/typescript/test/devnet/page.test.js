@@ -7,6 +7,7 @@ import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import decodeQrCode from "jsqr";
 import { chromium } from "playwright-core";
@@ -364,6 +365,14 @@ test("a sale without an outcome hides neither another sale's payment nor unmatch
   await waitForText(getRowSelector("Small"), "Paid 2 times", shop);
   payFromNewWallet(uri.replace("amount=1.00", "amount=0.50"));
   await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
+}));
+
+test("the search finds a payment over a slow link", () => runWithNewShop(async (shop) => {
+  const uri = await shop.textContent("#uri");
+  await createSale("Next", "20", shop);
+  await shop.route(isValidatorRequest, (route) => sleep(450).then(() => route.continue()).catch(() => {})); // The page can have aborted it.
+  payFromNewWallet(uri);
+  await waitForRow("Flat white", "final", shop);
 }));
 
 test("a sale that the page cannot check is unknown, and the page recovers with its connection", () => runWithNewShop(async (shop) => {

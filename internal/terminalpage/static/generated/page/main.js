@@ -14,7 +14,7 @@ const DOUBLE_SPEND_AMOUNT = 500n;
 async function watchNetwork(devnet, store, watcher, shopAddress) {
     for (;; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
         await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => { });
-        const timeMillis = devnet.getTimeMillis();
+        const [timeMillis, startMillis] = [devnet.getTimeMillis(), performance.now()];
         const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
         setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
         getElement("outage-warning").hidden = account !== undefined;
@@ -26,7 +26,7 @@ async function watchNetwork(devnet, store, watcher, shopAddress) {
         }
         const unverifiedAmount = computeUnverifiedAmount(account.balance, sales);
         const unmatchedAmount = computeUnmatchedAmount(unverifiedAmount, sales);
-        watcher.balanceCheck = { timeMillis, unverifiedAmount, hasFailed: false };
+        watcher.balanceCheck = { timeMillis, durationMillis: performance.now() - startMillis, unverifiedAmount, hasFailed: false };
         const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance);
         getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched;
         if (unmatchedAmount > 0n)

@@ -4,6 +4,7 @@ import { countFinalPayments, isUnresolved } from "./status.js";
 const FANOUT = 2;
 const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
+const SEARCH_ROUND_TRIPS = 4;
 const SEARCH_INTERVAL_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 function formatCoin({ payer, sequence }) {
@@ -24,7 +25,7 @@ function ignoreNoPayment(error) {
 export class Watcher {
     client;
     store;
-    balanceCheck = { timeMillis: 0, unverifiedAmount: 0n, hasFailed: false };
+    balanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
     #watched;
     #search = { balance: -1n, endMillis: 0, isRunning: false };
     constructor(client, store) {
@@ -59,7 +60,8 @@ export class Watcher {
         for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
             if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales()))
                 continue;
-            const findPayments = () => this.client.waitForPayments(request, { timeoutMillis: SEARCH_TIMEOUT_MILLIS, fanout: FANOUT });
+            const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
+            const findPayments = () => this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT });
             for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment))
                 await this.#storePayment(received);
         }
