@@ -12,7 +12,7 @@
 **A bare quorum.** Take six validators, with a quorum of four. In one run all stop, and A, B, C and D start. In another, C and D stop, and A, B, E and F finalize payments.
 Then A and B return to images from when C and D stopped, and start with them. The four have the same disks and messages in both runs, so a rule that resumes the first forks the second, without a liar.
 Images of never-started directories give the same pair for a first start. For one restart, let A be the image and B a liar that repeats its old state, while C and D were cut off.
-So the test keeps its n - quorum + f + 1 replies.
+So the test keeps its n - quorum + f + 1 replies. Once E and F return, A and B are stale. If C and D learn that before they hear a survivor, they still have only three replies each. Either could have voted with A, B and a liar, so they wait for `vouch --disk-is-current`.
 
 **`chown` after a crash.** `cp -p` over the old files and then `chown` leaves the inodes, birth times, contents and modification times of a crash at the time of the backup, and both have new change times.
 A position in file names would survive `cp`, but not `rsync --inplace --delete`. A start and a clean stop before `chown` avoid the mark.

@@ -5,10 +5,9 @@
 **Cause.** A validator must answer before its own test has ended, or a restart of all would deadlock. Above 128 validators, an image that passes can also lack reservations that it has acked.
 
 **No rule prevents it.** The four images and the three lagging validators have the disks and messages of a quorum that stopped together at the time of the images, which must resume.
-Likewise, an image of a running validator has the bytes of a crashed one. Discounting the replies of crashed validators was tried, and stopped networks of intact disks ([KB30](kb30-unsigned-claims.md)).
+Likewise, an image of a running validator has the bytes of a crashed one. Discounting every reply after a crash stopped networks of intact disks ([KB30](kb30-unsigned-claims.md)).
 It takes more than f images and liars together.
 
 **What changed.** An image is now also marked by its own signature in any later checkpoint that it fetches, so it stops answering as soon as one survivor is reachable, whatever reservations were lost.
-For the first 10 s, no reply that can lack acks counts toward a pass by reservations.
 
-**Tests.** `TestOwnSignatureInALaterCheckpointMakesADiskStale`. `TestOldImagesDoNotConfirmEachOther` and, for the cost of KB30, `TestOldImageWithoutReservationsOrSignaturesDoesNotVote` are expected to fail.
+**Tests.** `TestOwnSignatureInALaterCheckpointMakesADiskStale`. `TestOldImagesDoNotConfirmEachOther` is expected to fail.

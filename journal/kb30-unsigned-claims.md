@@ -1,6 +1,6 @@
 # KB30: "I do not know" marked intact disks stale
 
-**Found by** three model testers, on 5, 10 and 130 validator processes.
+**Found by** three model testers, on 5, 10 and 130 validator processes. **Partly fixed:** no intact disk is marked, but two cases still wait.
 
 **Symptom.** A validator that had missed two checkpoints became stale, and the network stayed down: after a vouch, a peer's recovery, an upgrade from format 1, a crash of peers, or at a late first start.
 
@@ -12,9 +12,11 @@ That alone would turn the mark into a wait, so each source of a claim needed its
 | Source | Now |
 |---|---|
 | A network in its first checkpoints | No claim; nothing was lost |
-| A migration from a version without reservations | No claim. A signature in a later checkpoint detects an image of that version instead, and at most f such disks pass |
+| A migration from a version without reservations | The claim stays, so a lagging disk waits |
 | A recovery | The validator learns a bound for each lost reservation from the others, and stores it |
-| A vouch, or a crash above 128 validators | The reply counts after 10 s. Its sender has lost something only if it was vouched for or rolled back, and then counts toward f |
+| A vouch | The reply counts after 10 s. If its sender has lost anything, it counts toward f |
+| A crash above 128 validators, then a pass by lag and the stalled path | The same, because such an image already counts toward f |
+| Any other crash above 128 validators | As a recovery. A test that was answered before the claim keeps that answer, so validators that wait for each other pass in any order |
 
 Reading found one more fault: a recovered validator made its claim only from its next start on. It now does so at once.
 
@@ -27,11 +29,21 @@ Reading found one more fault: a recovered validator made its claim only from its
 | Letting every migrated disk pass that has no later signature | This was the first fix. A model's review reversed 40 of 40 payments with three such images among nine validators |
 | Tables after every crash | When all crash, nobody could answer |
 
-**Cost.** Two guarantees against images are narrower, because those images look exactly like the intact disks that must resume. An image of a version without reservations passes if its validator signed nothing in any
-later checkpoint that it fetches, and then counts toward f. Above 128 validators, an image that passes counts toward f in the stale tests of others ([KB2](kb2-images-answer-stale-tests.md)).
-A recovery at 2,000 validators fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. Its first vote waits up to 1 s.
+**The review.** An independent model reviewed the first fix, and found that it bought liveness with safety in two places, which were both undone. It dropped the claim of a migration; a second attempt let at most f
+migrated disks pass, but one image and one liar of five were still enough. And it counted every crashed peer's reply after 10 s. The review also found that untested disks sent tables,
+that an open test ended without a claim, and that a truthful vouch erased earlier claims. Its finds in the seal are under [KB27](kb27-partial-restore.md).
 
-**Still open.** After an upgrade from a version without reservations, lagging disks wait unmarked if over f validators can be such images. With 130 processes, ten of them stopped early, a bare quorum waited and 89 resumed in 4 s.
-`TestQuorumResumesAfterAnUpgradeWithOverAFifthLagging` is expected to fail; the 40 reversed payments above show why.
+**Still open**, because each case has the disks and messages of a run that must wait:
+
+- *A lagging disk after an upgrade.* Of five validators, A stops early, and A to D start the new binary. In the other run, A went on voting, too far away to be in any certificate, finalized a payment with B, C and E,
+  and returned to an image. If B lies, A and B exceed f. The earlier version logged nothing about A's votes at the others.
+- *A peer that has just returned from a crash.* P passes, and the network falls to a bare quorum before P has its tables. V then needs P's reply. In the other run, P and V are images, and V's later reservation
+  was acked only by P, the liars and the absent validators.
+
+Both wait unmarked, name the cause, and resume with one more validator or `vouch --disk-is-current`.
+`TestQuorumResumesAfterAnUpgradeWithALaggingDisk` and `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` are expected to fail.
+
+**Cost.** At 2,000 validators, one that returns from a crash or a stale disk fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. The first vote after a recovery waits up to 1 s.
+Above 128 validators, a vouched validator or a recent image that resumed counts toward f in stale tests for as long as a reservation lasts.
 
 **Tests.** `restart_stale_test.go` and `reservation_table_test.go`, most with two validator counts and both kinds of reservation. Scripted tests that expected a mark from unsigned replies now expect an open test without a vote.

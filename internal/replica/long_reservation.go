@@ -73,7 +73,22 @@ func (r *Replica) initializeLongReservations() error {
 // Their highest certificate was within that start's reservation, and at most one above the present one.
 func (r *Replica) claimLostAcks() {
 	if state, ownEpoch := &r.restart.reservations, r.getOwnReservedEpoch(); state.long.isEnabled && state.startEpoch == 0 && ownEpoch > 0 {
-		r.raiseLostEpoch(min(ownEpoch, r.catchUp.highestNumber+1) + r.countLongEpochs() + 2)
+		state.saved.lostEpoch = max(state.saved.lostEpoch, min(ownEpoch, r.catchUp.highestNumber+1)+r.countLongEpochs()+2)
+	}
+}
+
+// resolveLostAcks runs before the first vote. An image that passes by lag and takes the stalled path counts toward f,
+// so the claim of such a start becomes uncertain. Any other claim becomes that of a recovery, which only tables can lower.
+func (r *Replica) resolveLostAcks(isImageFaulty bool) {
+	state, saved := &r.restart.reservations, &r.restart.reservations.saved
+	if isImageFaulty && saved.lostEpoch > state.startLostEpoch {
+		saved.raiseUncertainEpoch(saved.lostEpoch)
+		saved.lostEpoch = state.startLostEpoch
+	}
+	if saved.lostEpoch > max(r.header.Number, r.countLongEpochs()) {
+		state.recoveredNumber, state.tables = max(state.recoveredNumber, saved.lostEpoch-r.countLongEpochs()), nil
+		saved.recoveredNumber, saved.bounds, saved.lostEpoch = state.recoveredNumber, nil, 0
+		saved.requestUrgentWrite()
 	}
 }
 

@@ -244,7 +244,8 @@ func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
 			require.True(t, ackedEpoch > 0 || testCase.isStopped)
 			n.replicas[1], n.disks[1] = nil, image
 			n.isLost = func(next delivery) bool {
-				return wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && next.to == 1
+				kind := wire.Kind(next.payload[0])
+				return kind == wire.KindReservation && next.from == 0 && next.to == 1 || kind == wire.KindReservationTable
 			}
 			for range testCase.lagCheckpointCount {
 				n.waitForCheckpoint(2, n.replicas[2].header.Number+1)
@@ -254,7 +255,7 @@ func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
 				n.runFor(time.Second)
 				require.True(t, machine.restart.canStore && !machine.restart.isStale, "%+v", machine.GetStatus())
 				require.True(t, ackedEpoch == 0 || ackedEpoch >= machine.catchUp.highestNumber, "the reservation is live")
-				require.Greater(t, max(machine.getReservationBound(0).lastEpoch, machine.restart.reservations.saved.lostEpoch), ackedEpoch)
+				require.Greater(t, machine.getReservationBound(0).lastEpoch, ackedEpoch)
 				n.waitUntil("validator 1 to vote", machine.isReady)
 				n.stopValidator(1)
 			}

@@ -90,6 +90,9 @@ type reservationState struct {
 
 	// recoveredNumber is Config.RecoveredNumber, or the checkpoint at which this start has cleared the stale mark.
 	recoveredNumber uint64
+	// startLostEpoch is savedState.lostEpoch at the start. earlyNonces holds each peer's last nonce that was answered during the stale test.
+	startLostEpoch uint64
+	earlyNonces    map[protocol.ValidatorIndex]uint64
 	// fenceNumber is at least the recoveredNumber of every validator that has received a table from this one.
 	fenceNumber uint64
 	tableBudget *peerbudget.Budget

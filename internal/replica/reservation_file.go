@@ -11,7 +11,7 @@ import (
 
 // The Store holds the state of R13 that outlives the records of the write-ahead log in one file:
 //
-//	as bytes, which are empty after a migration: recoveredNumber; has an open test; if so, its three fields; the bounds, if any
+//	as bytes, which are empty after a migration: recoveredNumber; uncertainEpoch; has an open test; if so, its two fields; the bounds, if any
 //	lostEpoch
 //	for each validator with a long reservation: index, last epoch, start time, signature
 
@@ -20,12 +20,14 @@ const startSaveInterval, renewalSaveInterval = 250 * time.Millisecond, 5 * time.
 
 type savedState struct {
 	openTest *openTest
-	// recoveredNumber is the checkpoint at which the normal path has last ended an open test.
+	// recoveredNumber is that of the last recovery without a stale mark: after an open test or a crash.
 	recoveredNumber uint64
 	// bounds holds, by validator, a rank that no used reservation exceeds which this validator has lost before its recovery. It can be nil.
 	bounds []reservationRank
-	// lostEpoch is above every reservation that this validator can have lost before a vouch, or in a rollback that the stale test missed.
+	// lostEpoch is above every reservation that this validator can have acked before a rollback that the stale test missed.
 	lostEpoch uint64
+	// uncertainEpoch is the same for a loss with which this validator counts toward f.
+	uncertainEpoch uint64
 
 	// hasOpenTestOnDisk is true from the end of a write with an openTest until the end of one without.
 	hasOpenTestOnDisk           bool
@@ -58,10 +60,9 @@ func (r *Replica) resetSavedState() {
 	}
 }
 
-func (r *Replica) raiseLostEpoch(epoch uint64) {
-	state := &r.restart.reservations.saved
-	state.lostEpoch = max(state.lostEpoch, epoch)
-	state.requestUrgentWrite()
+func (s *savedState) raiseUncertainEpoch(epoch uint64) {
+	s.uncertainEpoch = max(s.uncertainEpoch, epoch)
+	s.requestUrgentWrite()
 }
 
 func (r *Replica) restoreSavedState() error {
@@ -71,21 +72,19 @@ func (r *Replica) restoreSavedState() error {
 		return fmt.Errorf("restore the reservations: %w", err)
 	}
 	state.fenceNumber = r.header.Number
+	state.startLostEpoch = state.saved.lostEpoch
 	state.recoveredNumber = max(state.recoveredNumber, state.saved.recoveredNumber)
 	if r.config.IsVouched { // If it has lost reservations, it counts toward f.
 		state.saved.closeTest()
-		if state.saved.bounds == nil {
-			state.saved.bounds = make([]reservationRank, len(r.peers))
-		}
-		r.raiseLostEpoch(r.header.Number + r.countLostEpochs())
+		state.saved.raiseUncertainEpoch(r.header.Number + r.countLostEpochs())
 	}
 	return nil
 }
 
 func encodeReservations(state *savedState, reservations []reservation) []byte {
-	testAndBounds := wire.AppendBool(wire.AppendUvarint(nil, state.recoveredNumber), state.openTest != nil)
+	testAndBounds := wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(nil, state.recoveredNumber), state.uncertainEpoch), state.openTest != nil)
 	if test := state.openTest; test != nil {
-		testAndBounds = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(testAndBounds, test.number), test.startEpoch), test.isMigrated)
+		testAndBounds = wire.AppendUvarint(wire.AppendUvarint(testAndBounds, test.number), test.startEpoch)
 	}
 	for _, bound := range state.bounds {
 		testAndBounds = bound.appendTo(testAndBounds)
@@ -106,10 +105,10 @@ func decodeReservations(encoded []byte, reservations []reservation) (state saved
 	reader := wire.NewReader(encoded)
 	testAndBounds := wire.NewReader(reader.ReadBytes())
 	if testAndBounds.CountRemaining() > 0 {
-		state.recoveredNumber, state.hasOpenTestOnDisk = testAndBounds.ReadUvarint(), testAndBounds.ReadBool()
+		state.recoveredNumber, state.uncertainEpoch, state.hasOpenTestOnDisk = testAndBounds.ReadUvarint(), testAndBounds.ReadUvarint(), testAndBounds.ReadBool()
 	}
 	if state.hasOpenTestOnDisk {
-		state.openTest = &openTest{number: testAndBounds.ReadUvarint(), startEpoch: testAndBounds.ReadUvarint(), isMigrated: testAndBounds.ReadBool()}
+		state.openTest = &openTest{number: testAndBounds.ReadUvarint(), startEpoch: testAndBounds.ReadUvarint()}
 	}
 	if testAndBounds.CountRemaining() > 0 {
 		for range reservations {

@@ -86,7 +86,24 @@ func (r *Replica) getLostBound(validator protocol.ValidatorIndex) reservationRan
 
 // getReservationBound returns the latest reservation of validator that this one can have acked, unless that is below the applied checkpoint.
 func (r *Replica) getReservationBound(validator protocol.ValidatorIndex) reservationRank {
-	return slices.MaxFunc([]reservationRank{r.restart.reservations.logged[validator].getRank(), r.getLostBound(validator)}, compareRanks)
+	return r.computeBound(validator, r.restart.reservations.saved.lostEpoch)
+}
+
+func (r *Replica) computeBound(validator protocol.ValidatorIndex, lostEpoch uint64) reservationRank {
+	return slices.MaxFunc([]reservationRank{r.restart.reservations.logged[validator].getRank(), r.getLostBound(validator), {lastEpoch: lostEpoch}}, compareRanks)
+}
+
+// selectReplyBound omits this start's claim for a nonce that was answered before the claim, as a delayed copy of that answer would.
+// So validators that wait for each other all pass, whichever is first.
+func (r *Replica) selectReplyBound(requester protocol.ValidatorIndex, nonce uint64) reservationRank {
+	state := &r.restart.reservations
+	if r.restart.isTestOpen() {
+		state.earlyNonces[requester] = nonce
+	}
+	if earlyNonce, isFound := state.earlyNonces[requester]; isFound && earlyNonce == nonce {
+		return r.computeBound(requester, state.startLostEpoch)
+	}
+	return r.getReservationBound(requester)
 }
 
 // recordRecovery runs when the stale mark has been cleared, or the normal path has ended an open test.

@@ -25,7 +25,7 @@ func TestRecoveredValidatorNeverUnderstatesALostReservation(t *testing.T) {
 		require.Equal(t, lost, n.startValidator(1).getReservationBound(0), "the bound is durable")
 		n.restartAsVouched(1)
 		require.Equal(t, lost, n.replicas[1].getReservationBound(0), "a vouch keeps the bound")
-		require.Greater(t, n.replicas[1].restart.reservations.saved.lostEpoch, machine.getFenceEpoch(n.disks[1].recoveredNumber))
+		require.Greater(t, n.replicas[1].restart.reservations.saved.uncertainEpoch, machine.getFenceEpoch(n.disks[1].recoveredNumber))
 
 		n.disks[1].isStale = true
 		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }

@@ -14,7 +14,7 @@ import (
 //
 //	progress request: nonce
 //	progress:         nonce, highest certificate number, applied checkpoint, is voting, diskState, the last epoch of
-//	                  getReservationBound; optionally its start time, lostEpoch, and the requester's reservation if the log has one
+//	                  selectReplyBound; optionally its start time, uncertainEpoch, and the requester's reservation if the log has one
 const (
 	// maxCurrentLag is the most certificates that the log of a disk that is not stale is behind.
 	maxCurrentLag = 1
@@ -37,8 +37,6 @@ const (
 	// diskInformed is a stale disk whose validator has had the replies of a stale test since its start.
 	// Its number is at most two below that of any certificate that it has signed.
 	diskInformed
-	// diskPassed is diskNotStale with restartState.hasPassed.
-	diskPassed
 )
 
 type restartState struct {
@@ -54,10 +52,8 @@ type restartState struct {
 	counts          replyCounts
 
 	isStale, isInformed bool
-	// isUnused means that the disk had no checkpoint and no record at the start.
-	isUnused bool
 	// hasPassed means that the stale test or the normal path has ended without a stale mark, or that the operator has vouched.
-	hasPassed bool
+	hasPassed, hasPassedByLag bool
 	// canStore means that the disk has passed, or that the stale mark or savedState.openTest is durable.
 	canStore      bool
 	isWritingMark bool
@@ -70,10 +66,10 @@ type restartState struct {
 
 // progressReply is the latest answer of one validator to this start's nonce.
 type progressReply struct {
-	number, lostEpoch             uint64
-	reserved                      reservationRank
-	hasReply, isVoting, hasPassed bool
-	disk                          diskState
+	number, uncertainEpoch uint64
+	reserved               reservationRank
+	hasReply, isVoting     bool
+	disk                   diskState
 }
 
 func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
@@ -83,13 +79,13 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched, hasPassed: r.config.IsVouched,
 		reservations: reservationState{
 			logged: make([]reservation, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers)), ackCounts: map[uint64]int{},
-			recoveredNumber: r.config.RecoveredNumber, tableBudget: peerbudget.New(tableLimits),
+			recoveredNumber: r.config.RecoveredNumber, tableBudget: peerbudget.New(tableLimits), earlyNonces: map[protocol.ValidatorIndex]uint64{},
 		},
 	}
 	// A batch leaves before it is durable. So an earlier start can have sealed batches in the live epochs
 	// that the log lacks, and another batch at such a height would be a fork.
 	r.lanes.firstOwnEpoch = r.epochs[1].number + 1
-	if r.restart.isUnused = r.header.Number == 0 && !hasRecords; r.restart.isUnused {
+	if r.header.Number == 0 && !hasRecords {
 		r.lanes.firstOwnEpoch = firstBatchEpoch
 	}
 	if !r.config.Genesis.Parameters.IsSampleComplete() {
@@ -106,7 +102,7 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	}
 	reply := wire.NewMessage(wire.KindProgress, nonce, r.catchUp.highestNumber, r.header.Number)
 	reply = wire.AppendUvarint(wire.AppendBool(reply, r.restart.isVoting), r.restart.getDiskState())
-	reply = wire.AppendUvarint(r.getReservationBound(from).appendTo(reply), r.restart.reservations.saved.lostEpoch)
+	reply = wire.AppendUvarint(r.selectReplyBound(from, nonce).appendTo(reply), r.restart.reservations.saved.uncertainEpoch)
 	if logged := &r.restart.reservations.logged[from]; logged.lastEpoch > 0 {
 		reply = logged.appendTo(reply)
 	}
@@ -119,8 +115,6 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 
 func (s *restartState) getDiskState() diskState {
 	switch {
-	case !s.isStale && s.hasPassed:
-		return diskPassed
 	case !s.isStale:
 		return diskNotStale
 	case s.isInformed:
@@ -133,12 +127,9 @@ func (s *restartState) getDiskState() diskState {
 func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	nonce, number, applied := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskPassed)))}
-	if reply.disk == diskPassed {
-		reply.disk, reply.hasPassed = diskNotStale, true
-	}
+	reply := progressReply{number: number, hasReply: true, isVoting: reader.ReadBool(), disk: diskState(reader.ReadInt(int(diskInformed)))}
 	if reply.reserved.lastEpoch = reader.ReadUvarint(); reader.CountRemaining() > 0 {
-		reply.reserved.startMillis, reply.lostEpoch = reader.ReadUvarint(), reader.ReadUvarint()
+		reply.reserved.startMillis, reply.uncertainEpoch = reader.ReadUvarint(), reader.ReadUvarint()
 	}
 	var shown reservation
 	if reader.CountRemaining() > 0 {
@@ -208,6 +199,7 @@ func (r *Replica) tickFollower(now time.Time) {
 	case state.reservations.saved.canRestoreOpenTest() || r.isAwaitingTables(now):
 	case !r.isReserved(r.catchUp.highestNumber):
 	case isNormalPathDone || r.header.Number == r.catchUp.highestNumber && (!state.isStale && r.isNetworkStalled(now)):
+		r.resolveLostAcks(!isNormalPathDone && state.hasPassedByLag)
 		r.startVoting(now)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
@@ -24,17 +23,12 @@ type replyCounts struct {
 	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
 	// uncertainCount of those can have lost one, but only in a way for which they count toward f.
 	unreservedCount, uncertainCount int
-	// unconfirmedCount validators, this one included, have neither signed the highest certificate nor replied with the result of their test.
-	unconfirmedCount int
 	// missing holds the first validators that are not among the currentCount, and reserved the first that are not unreserved.
 	missing, reserved []protocol.ValidatorIndex
 }
 
 // openTest is the state of a disk before it has stored any checkpoint without a result of the stale test.
-type openTest struct {
-	number, startEpoch uint64
-	isMigrated         bool
-}
+type openTest struct{ number, startEpoch uint64 }
 
 func (s *restartState) isTestOpen() bool { return !s.hasPassed && !s.isStale }
 
@@ -57,13 +51,15 @@ func (r *Replica) tickStaleTest() {
 	switch highest := r.catchUp.highest; {
 	case highest != nil && r.hasLostSignature(highest.Epoch, highest.Signers):
 		r.writeStaleMark(true)
-	case hasReplies && highestNumber <= state.getTestedNumber()+maxCurrentLag,
-		r.countPassingReplies() >= r.countStaleTestReplies() && !r.hasTooManyUnconfirmed():
+	case hasReplies && highestNumber <= state.getTestedNumber()+maxCurrentLag:
+		state.hasPassedByLag = true
+		r.passStaleTest()
+	case r.countPassingReplies() >= r.countStaleTestReplies():
 		r.passStaleTest()
 	case saved.hasOpenTestOnDisk:
 		state.canStore = true
 	case saved.openTest == nil && r.catchUp.highestNumber > r.header.Number && (hasReplies || r.hasTestTimedOut()):
-		saved.openTest = &openTest{number: state.startNumber, startEpoch: state.reservations.startEpoch, isMigrated: r.isDiskMigrated()}
+		saved.openTest = &openTest{number: state.startNumber, startEpoch: state.reservations.startEpoch}
 		saved.requestUrgentWrite()
 	}
 }
@@ -81,20 +77,6 @@ func (r *Replica) countPassingReplies() int {
 		return r.restart.counts.unreservedCount
 	}
 	return r.restart.counts.unreservedCount - r.restart.counts.uncertainCount
-}
-
-// isDiskMigrated reports whether the disk was used without a reservation, as by a version that has none.
-func (r *Replica) isDiskMigrated() bool {
-	if test := r.restart.reservations.saved.openTest; test != nil {
-		return test.isMigrated
-	}
-	return !r.restart.isUnused && r.getOwnReservedEpoch() == 0
-}
-
-// hasTooManyUnconfirmed limits the passes of migrated disks, whose later votes no reservation would show.
-// Only an unconfirmed validator can be such an image, so one passes only while at most f can.
-func (r *Replica) hasTooManyUnconfirmed() bool {
-	return r.isDiskMigrated() && r.restart.counts.unconfirmedCount > r.config.Genesis.Parameters.FaultyCount
 }
 
 // hasLostSignature reports whether the sorted signers of a certified epoch prove a rollback.
@@ -166,16 +148,7 @@ func (r *Replica) countReplies() replyCounts {
 		}
 		return append(named, protocol.ValidatorIndex(index))
 	}
-	var signers []protocol.ValidatorIndex
-	if r.catchUp.highest != nil {
-		signers = r.catchUp.highest.Signers
-	} else if stored, err := agreement.DecodeCertificate(r.config.Certificate); err == nil { // There is none at the genesis.
-		signers = stored.Signers
-	}
 	for index, reply := range r.restart.replies {
-		if _, isSigner := slices.BinarySearch(signers, protocol.ValidatorIndex(index)); !isSigner && !reply.hasPassed && reply.disk < diskStale {
-			counts.unconfirmedCount++
-		}
 		if !reply.hasReply || reply.number > backedNumber {
 			counts.missing = appendNamed(counts.missing, index)
 			continue
@@ -184,7 +157,7 @@ func (r *Replica) countReplies() replyCounts {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
 			if canHoldLostVotes(reply.reserved) {
 				counts.reserved = appendNamed(counts.reserved, index)
-			} else if counts.unreservedCount++; canHoldLostVotes(reservationRank{lastEpoch: reply.lostEpoch}) {
+			} else if counts.unreservedCount++; canHoldLostVotes(reservationRank{lastEpoch: reply.uncertainEpoch}) {
 				counts.uncertainCount++
 			}
 		} else {
@@ -214,14 +187,10 @@ func (r *Replica) describeStaleTest() string {
 		description += fmt.Sprintf("; silent or stale validators include %v", counts.missing)
 	}
 	if isLagging && len(counts.reserved) > 0 {
-		description += fmt.Sprintf("; validators that cannot exclude later votes of this one include %v", counts.reserved)
-	}
-	if isLagging && r.hasTooManyUnconfirmed() {
-		description += fmt.Sprintf("; it was last used by a version without reservations, and %d validators can have such an old disk, expected at most %d",
-			counts.unconfirmedCount, r.config.Genesis.Parameters.FaultyCount)
+		description += fmt.Sprintf("; validators that cannot exclude later votes of this one, as after an upgrade, a crash or a recovery, include %v", counts.reserved)
 	}
 	if r.isCertificateOverdue(r.now) {
-		description += "; start the missing validators, or see --disk-is-current in 'voltra node vouch --help'"
+		description += "; start the silent validators; if that does not help and this disk was never rolled back, stop this one and run 'voltra node vouch --disk-is-current'"
 	}
 	return description
 }

@@ -62,7 +62,7 @@ func (n *testNetwork) eraseAndRecover(index int) {
 }
 
 func (n *testNetwork) restartAsVouched(index int) {
-	n.disks[index].isStale, n.disks[index].recoveredNumber = false, uint64(len(n.disks[index].bundles))
+	n.disks[index].isStale = false
 	machine := n.startValidator(index)
 	machine.config.IsVouched, machine.config.Reservations = true, n.disks[index].reservations
 	require.NoError(n.t, machine.initializeRestart(n.now, true))
@@ -160,47 +160,82 @@ func TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor(t *testing.T) 
 			require.Contains(t, machine.GetStatus().Detail, "3 of 4 replies that confirm the data directory; silent or stale validators include [4 5]")
 		}
 		n.startValidator(4)
+		n.isLost = func(next delivery) bool { return next.from == 4 && int(next.to) >= len(images) }
+		n.runFor(5 * time.Second) // The images hear the survivor first. Otherwise their earlier replies let the lagging disks pass.
+		n.isLost = nil
 		n.runFor(10 * time.Second)
 		for index, machine := range n.replicas[:4] {
 			require.Equal(t, index < len(images), machine.restart.isStale, "validator %d", index)
 			require.Equal(t, n.replicas[4].header.Number, machine.header.Number, "validator %d catches up", index)
 		}
+
+		// The lagging disks can have voted with the two stale ones and a liar, so three replies do not confirm them.
+		n.startValidator(5)
+		n.runFor(30 * time.Second)
+		for _, index := range []int{2, 3} {
+			require.Regexp(t, `3 of 4 replies.*stale validators include \[0 1\].*--disk-is-current`, n.replicas[index].GetStatus().Detail)
+			n.restartAsVouched(index)
+		}
+		n.requireResumption(0)
 	})
 }
 
-// stopAndRemoveReservations leaves the disks of a version without reservations.
+// stopAndRemoveReservations leaves the disks as after the migration from a version without reservations.
 func (n *testNetwork) stopAndRemoveReservations() {
 	clear(n.replicas)
 	for _, disk := range n.disks {
 		disk.records = slices.DeleteFunc(disk.records, func(record protocol.Record) bool { return record.Kind == wire.RecordReservation })
-		disk.syncedCount, disk.reservations = len(disk.records), nil
+		disk.syncedCount, disk.reservations, disk.recoveredNumber = len(disk.records), nil, uint64(len(disk.bundles))
 	}
 }
 
-func TestAtMostAFifthOfLaggingDisksPassAfterAnUpgrade(t *testing.T) {
-	for excessCount, validatorCounts := range [][]int{{5, 10}, {7, 10}} {
-		runWithBothReservations(t, validatorCounts, func(t *testing.T, n *testNetwork) {
-			laggingCount, quorum := n.genesis.Parameters.FaultyCount+excessCount, n.genesis.Parameters.Quorum
-			clear(n.replicas[:laggingCount])
-			n.runCheckpointCount(laggingCount, 3)
-			absent := n.replicas[laggingCount].catchUp.highest.Signers[:len(n.disks)-quorum]
+func TestLaggingDiskWaitsAfterAnUpgrade(t *testing.T) {
+	for _, isVouched := range []bool{false, true} {
+		runWithBothReservations(t, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			n.replicas[0] = nil
+			n.runCheckpointCount(1, 3)
 			n.stopAndRemoveReservations()
-			for range 1 + excessCount { // A second start finds the open test.
-				for index := range n.disks {
-					if !slices.Contains(absent, protocol.ValidatorIndex(index)) {
-						n.startValidator(index)
-					}
-				}
-				if excessCount == 0 {
-					n.requireResumption(len(n.disks))
-					return
-				}
-				n.runFor(30 * time.Second)
-				require.True(t, n.replicas[0].restart.isTestOpen())
-				require.Contains(t, n.replicas[0].GetStatus().Detail, "a version without reservations")
+			n.startRange(0, n.genesis.Parameters.Quorum)
+			n.runFor(30 * time.Second)
+			require.True(t, n.replicas[0].restart.isTestOpen())
+			require.Regexp(t, "after an upgrade.*--disk-is-current", n.replicas[0].GetStatus().Detail)
+			if isVouched {
+				n.restartAsVouched(0)
+			} else {
+				n.startValidator(n.genesis.Parameters.Quorum)
 			}
+			n.requireResumption(len(n.disks))
+			n.waitUntil("validator 0 to vote", n.replicas[0].isReady)
 		})
 	}
+}
+
+// returnAfterCrashedPeer starts validator 0 in a bare quorum, peerLead after validator 1. The reservations of both have ended.
+func returnAfterCrashedPeer(t *testing.T, peerLead time.Duration) *testNetwork {
+	n := startLongTestNetwork(t, 3)
+	clear(n.replicas[:2])
+	n.runCheckpointCount(2, 2*renewalMarginCount)
+	n.startValidator(1)
+	n.runFor(peerLead)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	n.startValidator(0)
+	return n
+}
+
+func TestReplyOfACrashedPeerCountsOnlyWithTables(t *testing.T) {
+	n := returnAfterCrashedPeer(t, 2*time.Second)
+	n.runFor(time.Minute)
+	require.True(t, n.replicas[0].restart.isTestOpen())
+	n = returnAfterCrashedPeer(t, 20*time.Second)
+	n.requireResumption(len(n.disks))
+}
+
+func TestQuorumResumesRightAfterAPeerHasReturnedFromACrash(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB30", `no checkpoint within 30 s.*cannot exclude later votes.*\[1\]`) {
+		return
+	}
+	n := returnAfterCrashedPeer(t, 2*time.Second)
+	n.requireResumption(len(n.disks))
 }
 
 func TestOwnSignatureInTheHighestCertificateNeedsNoBundle(t *testing.T) {
@@ -308,12 +343,12 @@ func TestOldImagesDoNotConfirmEachOther(t *testing.T) {
 	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
 }
 
-func TestQuorumResumesAfterAnUpgradeWithOverAFifthLagging(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB30", "no checkpoint within 30 s.*a version without reservations") {
+func TestQuorumResumesAfterAnUpgradeWithALaggingDisk(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB30", "no checkpoint within 30 s.*cannot exclude later votes") {
 		return
 	}
-	n := startTestNetwork(t, 7, 3)
-	clear(n.replicas[:2])
+	n := startTestNetwork(t, 5, 3)
+	n.replicas[0] = nil
 	n.runCheckpointCount(2, 3)
 	n.stopAndRemoveReservations()
 	n.startRange(0, n.genesis.Parameters.Quorum)
@@ -321,9 +356,6 @@ func TestQuorumResumesAfterAnUpgradeWithOverAFifthLagging(t *testing.T) {
 }
 
 func TestOldImageWithoutReservationsOrSignaturesDoesNotVote(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB2", "an old image votes") {
-		return
-	}
 	n := startTestNetwork(t, 5, 3)
 	image := n.disks[0].copyAfterPowerLoss()
 	n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]).IsCheckpoint() }

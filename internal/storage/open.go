@@ -34,7 +34,7 @@ type Recovery struct {
 	// IsStale is the stale mark. IsVouched reports that the operator ran Vouch since the last Open (R13).
 	IsStale, IsVouched bool
 	// RecoveredNumber is the stored checkpoint when the write-ahead log last became complete: by the end of a
-	// stale mark, by Vouch, or by the loss of a reservations file of version 3. It can lack reservations from before then.
+	// stale mark, or by a migration. It can lack reservations from before then.
 	RecoveredNumber uint64
 	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that Close followed it.
 	Reservations      []byte
@@ -259,7 +259,8 @@ func (o *opener) repairFiles() error {
 	}
 	found := o.metadata
 	o.metadata.isStale, o.metadata.isVouched = found.isStale || len(causes) > 0, false
-	if found.isVouched || o.lacksReservations {
+	isVouchedBeforeMigration := found.isVouched && found.walEnd.Sequence == 0 // Vouch has replaced the version.
+	if isVouchedBeforeMigration || found.version == 1 || o.lacksReservations {
 		o.metadata.recoveredNumber = number
 	}
 	o.recovery.IsStale, o.recovery.IsVouched = o.metadata.isStale, found.isVouched && !o.metadata.isStale

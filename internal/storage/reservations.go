@@ -54,8 +54,8 @@ func (o *opener) readReservations() error {
 	content, err := disk.ReadFile(o.options.FS, path, maxReservationsBytes)
 	switch end := len(content) - 4; {
 	case errors.Is(err, fs.ErrNotExist):
-		// Earlier versions acked no long reservation, so they have lost none.
-		o.lacksReservations = o.metadata.version == 3 && !o.options.Genesis.Parameters.IsSampleComplete()
+		// The votes of a version without long reservations count as lost ones.
+		o.lacksReservations = o.metadata.version > 0 && o.metadata.version < 4 && !o.options.Genesis.Parameters.IsSampleComplete()
 	case err != nil && !errors.Is(err, syscall.EIO):
 		return err
 	case end < headerSize || string(content[:len(reservationsMagic)]) != reservationsMagic ||

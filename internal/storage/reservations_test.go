@@ -29,14 +29,13 @@ func (d *realDirectory) saveReservations(content string) {
 	require.NoError(d.t, store.Close())
 }
 
-// Version 2 has no long reservations, so only version 3 can have lost any.
 func TestDirectoryWithoutReservationsIsMigrated(t *testing.T) {
 	t.Parallel()
-	for version, expected := range map[byte]uint64{2: 0, 3: 2} {
+	for _, version := range []byte{2, 3} {
 		d := newSampledDirectory(t)
 		d.convertToSealedVersion(version, d.chain.Genesis.NetworkID, false)
 		recovery := d.requireStale(false)
-		require.Equal(t, expected, recovery.RecoveredNumber)
+		require.EqualValues(t, 2, recovery.RecoveredNumber)
 		require.False(t, recovery.HasStoppedCleanly)
 		d.chain.RequireRoot(t, recovery.State, 2)
 	}

@@ -79,8 +79,9 @@ func TestRestoreFromBeforeARecoveryIsStale(t *testing.T) {
 	for _, restored := range []string{"wal", "reservations"} {
 		for _, isCrash := range []bool{false, true} {
 			d := newRealDirectory(t)
-			d.saveReservations("first")
-			d.saveReservations("second")
+			if restored == "reservations" {
+				d.saveReservations("first")
+			}
 			d.stopStore(d.runVotes(""), false)
 			d.runShell("mv data backup")
 			store, recovery := storagetest.OpenStore(t, d.options)
@@ -296,4 +297,16 @@ func TestUpdateOfThePositionFileIsAnObservedWrite(t *testing.T) {
 	store, _ := storagetest.OpenStore(t, d.options)
 	require.NoError(t, store.SyncRecords())
 	require.Equal(t, ".position", filepath.Ext(lastPath))
+}
+
+func TestVouchKeepsTheClaimOfAMigrationAndAddsNone(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes(""), false)
+	d.convertToVersion1()
+	for range 2 {
+		require.NoError(t, storage.Vouch(d.options.Directory))
+		require.EqualValues(t, 1, d.requireStale(false).RecoveredNumber)
+		d.stopStore(d.runVotes(""), false)
+	}
 }

@@ -185,8 +185,8 @@ func TestVersion1DirectoryIsMigrated(t *testing.T) {
 	recovery := d.requireStale(false)
 	d.chain.RequireRoot(t, recovery.State, 2)
 	require.NotEmpty(t, recovery.Records)
-	require.Zero(t, recovery.RecoveredNumber, "version 1 has acked no reservation, so it has lost none")
-	d.requireStale(false)
+	require.EqualValues(t, 2, recovery.RecoveredNumber)
+	require.EqualValues(t, 2, d.requireStale(false).RecoveredNumber)
 	d.runShell("cp -Rp data backup; rm -r data; mv backup data")
 	d.requireStale(true)
 }

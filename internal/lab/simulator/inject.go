@@ -138,8 +138,7 @@ func (v *validator) startFault(fault Fault) error {
 		v.backup = &backup
 	case FaultVouch:
 		v.stopProcess(false)
-		v.disk.setStale(false)
-		v.disk.isVouched = true
+		v.disk.isStale, v.disk.isVouched = false, true
 		v.shard.vouchCount++
 		return v.startProcess()
 	case FaultPause:
