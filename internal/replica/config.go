@@ -86,7 +86,7 @@ type Config struct {
 	IsStale     bool
 	// IsVouched means that the operator has declared the disk current (R13).
 	IsVouched bool
-	// RecoveredNumber is the checkpoint at which the disk was last vouched for, migrated or cleared of a stale mark.
+	// RecoveredNumber is the checkpoint at which the disk was last migrated or cleared of a stale mark.
 	RecoveredNumber uint64
 	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that the same start then ended without a crash.
 	Reservations      []byte
