@@ -11,7 +11,7 @@ import (
 
 type accountQuery struct {
 	address        payment.Address
-	ignoresBalance bool // two answers agree if their sequence numbers do
+	ignoresBalance bool // two answers agree if their sequence numbers do, unless only one is empty
 	// expectedSequence, unless it is 0, is a next sequence number that waits only queryHedgeDelay for confirmation.
 	expectedSequence uint64
 }
@@ -52,7 +52,8 @@ func (c *Client) queryAccount(ctx context.Context, query accountQuery) (accountA
 			continue
 		}
 		if slices.ContainsFunc(accounts, func(other payment.Account) bool {
-			return other == answer.value || query.ignoresBalance && other.NextSequence == answer.value.NextSequence
+			isEitherEmpty := other == payment.Account{} || answer.value == payment.Account{}
+			return other == answer.value || query.ignoresBalance && !isEitherEmpty && other.NextSequence == answer.value.NextSequence
 		}) {
 			return accountAnswer{answer.value, true}, nil
 		}

@@ -116,7 +116,7 @@ func (w *Wallet) awaitAccount(ctx context.Context) bool {
 	c := w.config.Client
 	ctx, cancel := context.WithTimeout(ctx, maxAccountAge+2*pollInterval)
 	defer cancel()
-	for {
+	for isDenied := false; ; {
 		roundContext, endRound := context.WithTimeout(ctx, maxAccountAge)
 		_, err := awaitFirstValue(queryGateways(roundContext, c, func(gateway string) (payment.Account, error) {
 			account, err := c.fetchAccount(roundContext, gateway, w.config.Key.GetAddress())
@@ -125,11 +125,12 @@ func (w *Wallet) awaitAccount(ctx context.Context) bool {
 			}
 			return account, err
 		}))
-		var answer accountAnswer
 		if err == nil {
-			answer, _ = c.queryAccount(roundContext, accountQuery{address: w.config.Key.GetAddress()}) // A failure denies nothing.
+			if answer, _ := c.queryAccount(roundContext, accountQuery{address: w.config.Key.GetAddress()}); answer.isConfirmed {
+				isDenied = answer.Account == payment.Account{}
+			}
 		}
-		if endRound(); err == nil && answer != (accountAnswer{isConfirmed: true}) {
+		if endRound(); err == nil && !isDenied {
 			return true
 		}
 		select {
