@@ -90,6 +90,10 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 		if time.Since(progressTime) > stallTimeout || progressTime.Sub(startTime) > rareImageTimeout && f.isImageRare() {
 			return errStalled
 		}
+		// hedgeDelay paces the attempts if peers keep offering an image that they cannot read.
+		if time.Since(progressTime) > hedgeDelay && f.isImagePruned() {
+			return errStalled
+		}
 		f.expireRequests(time.Now())
 		f.sendRequests(time.Now())
 		select {
@@ -120,6 +124,13 @@ func (f *fetcher) isImageRare() bool {
 		}
 	}
 	return lackingCount > f.config.Genesis.Parameters.FaultyCount
+}
+
+// isImagePruned reports whether the image is rare, and every peer that offered it has since answered that it lacks it.
+func (f *fetcher) isImagePruned() bool {
+	return f.isImageRare() && !slices.ContainsFunc(f.peers, func(peer *peerState) bool {
+		return !peer.lacksImage && slices.Contains(f.target.holders, peer.index)
+	})
 }
 
 // demotePeer cancels the requests of the peer at position and moves it to the end of the order.
