@@ -141,13 +141,13 @@ func (f *promisesFlags) runScenarios(command *cobra.Command) error {
 	return errors.Join(append(failures, printReports(command, reports))...)
 }
 
-// printReports returns an error if a promise has failed.
+// printReports returns an error if a promise has failed, other than by an open bug of its scenario.
 func printReports(command *cobra.Command, reports map[string]*promises.Report) error {
 	var texts, failed []string
 	code := cli.ExitFailure
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		texts = append(texts, reports[name].FormatText(name))
-		if len(reports[name].Violations) > 0 {
+		if reports[name].HasUnexpectedViolation() {
 			failed = append(failed, name)
 		}
 		if reports[name].HasSafetyViolation() {

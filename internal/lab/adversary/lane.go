@@ -112,6 +112,10 @@ func (l *Liar) driveLane(now time.Time) {
 	if l.mode == scenario.FaultyFlood {
 		payments = l.appendUnfundedPayments(payments)
 	}
+	if l.mode == scenario.FaultyFalseVoids && len(payments) > 0 {
+		l.sealFalseVoids(payments)
+		return
+	}
 	if l.mode == scenario.FaultyEquivocate && driver.tip.Height >= forkHeight && len(payments) > 0 {
 		l.sealFork(payments)
 		return
@@ -139,7 +143,21 @@ func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) *lane.Batch 
 	for index := range payments {
 		payments[index].ResolveIndexes(l.config.Ledger, l.lane.accountCount)
 	}
-	batch := lane.Seal(l.config.Genesis.NetworkID, l.config.Keyring, *tip, payments)
+	return l.advanceTip(tip, lane.Seal(l.config.Genesis.NetworkID, l.config.Keyring, *tip, payments))
+}
+
+// sealFalseVoids broadcasts a batch that calls each of payments unpayable.
+func (l *Liar) sealFalseVoids(payments []lane.Payment) {
+	voids := make([]payment.Void, len(payments))
+	for index := range payments {
+		voids[index] = payment.NewUnpayableVoid(&payments[index].Signed)
+	}
+	batch := lane.SealVoids(l.config.Genesis.NetworkID, l.config.Keyring, l.lane.tip, voids)
+	l.pending.Messages = append(l.pending.Messages, l.EncodeBatch(l.advanceTip(&l.lane.tip, batch))...)
+}
+
+// advanceTip charges the lane's budget for batch, moves tip past it, and returns it.
+func (l *Liar) advanceTip(tip *lane.Header, batch *lane.Batch) *lane.Batch {
 	l.lane.budget.Charge(batch.Sealed)
 	tip.Height, tip.PreviousHash = tip.Height+1, batch.Hash
 	return batch

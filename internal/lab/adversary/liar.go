@@ -36,7 +36,7 @@ var mixedModes = []scenario.FaultyMode{
 
 // IsLyingMode reports whether a Liar implements mode.
 func IsLyingMode(mode scenario.FaultyMode) bool {
-	return isMixedMode(mode) || slices.Contains(mixedModes, mode) || slices.Contains(attackModes, mode)
+	return isMixedMode(mode) || mode == scenario.FaultyFalseVoids || slices.Contains(mixedModes, mode) || slices.Contains(attackModes, mode)
 }
 
 func isMixedMode(mode scenario.FaultyMode) bool {

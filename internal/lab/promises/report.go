@@ -73,6 +73,8 @@ type Surge struct {
 // Report is the verdict on a record, and the amount of evidence behind it.
 type Report struct {
 	Violations map[Promise]*Violation `json:"violations"`
+	// OpenBugs names the open bug for each promise that the scenario expects to fail.
+	OpenBugs map[Promise]string `json:"open_bugs,omitempty"`
 
 	PaymentCount        int `json:"payment_count"`
 	FinalCount          int `json:"final_count"`
@@ -108,11 +110,18 @@ func (r *Report) HasSafetyViolation() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(r.Violations)), Promise.IsSafety)
 }
 
+// HasUnexpectedViolation reports whether a promise failed that is not in OpenBugs.
+func (r *Report) HasUnexpectedViolation() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(r.Violations)), func(promise Promise) bool { return r.OpenBugs[promise] == "" })
+}
+
 // FormatText returns the report under a title.
 func (r *Report) FormatText(title string) string {
 	verdict := "PASS"
-	if len(r.Violations) > 0 {
+	if r.HasUnexpectedViolation() {
 		verdict = "FAIL"
+	} else if len(r.Violations) > 0 {
+		verdict = fmt.Sprint("EXPECTED FAILURE ", slices.Sorted(maps.Values(r.OpenBugs)))
 	}
 	var windows []string
 	for _, window := range r.Windows {

@@ -30,6 +30,7 @@ const (
 	FaultyCensor     FaultyMode = "censor"
 	FaultyFlood      FaultyMode = "flood"
 	FaultyMixedBasic FaultyMode = "mixed-basic"
+	FaultyFalseVoids FaultyMode = "false-voids"
 
 	FaultyPrivateForks     FaultyMode = "private-forks"
 	FaultyInvalidBatch     FaultyMode = "invalid-batch"
@@ -43,7 +44,7 @@ const (
 // FaultyModes lists every mode.
 var FaultyModes = []FaultyMode{
 	FaultyNone, FaultySilent, FaultyCrash, FaultyLosingSide, FaultyEcho, FaultyEquivocate, FaultyCensor, FaultyFlood, FaultyMixedBasic,
-	FaultyPrivateForks, FaultyInvalidBatch, FaultyLargeEnvelopes, FaultyRepeatedRequests, FaultyPaddedStatuses, FaultyGapForwards, FaultyMixed,
+	FaultyPrivateForks, FaultyInvalidBatch, FaultyLargeEnvelopes, FaultyRepeatedRequests, FaultyPaddedStatuses, FaultyGapForwards, FaultyMixed, FaultyFalseVoids,
 }
 
 // Validate checks that the mode is one of FaultyModes.

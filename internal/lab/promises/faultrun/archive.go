@@ -1,7 +1,7 @@
 package faultrun
 
 // At 300 payments/s, archiveDiskCapMiB leaves a few seconds of bundles, and a history that outlasts the 8 s between
-// two rivals but not the run. The promise of progress does not cover a rival that arrives beyond the retention.
+// two rivals but not the run.
 const archiveDiskCapMiB = 3
 
 // injectArchiveGap stops one archive until every log has pruned what it missed. Only the other

@@ -52,12 +52,14 @@ func (r *run) injectSurge(rate int) {
 	r.sleepFor(coolDown)
 }
 
-// IsExclusive reports whether the scenario sets the affinity of this process, so that no other may run meanwhile.
-func (s Scenario) IsExclusive() bool { return s.coreCount > 0 }
+// IsExclusive reports whether the scenario sets the affinity of this process or needs all its cores, so that no other may run meanwhile.
+func (s Scenario) IsExclusive() bool {
+	return s.coreCount > 0 || s.validatorCount >= largeValidatorCount
+}
 
 // CheckCores returns an error if this process cannot give the scenario its cores.
 func (s Scenario) CheckCores() error {
-	if !s.IsExclusive() {
+	if s.coreCount == 0 {
 		return nil
 	}
 	cores, err := listCores()

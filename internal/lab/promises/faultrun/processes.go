@@ -76,6 +76,7 @@ func (r *run) fetchStatus(validator int) api.Status {
 
 // waitUntilVoting waits for the given validators, or for all if none is given.
 func (r *run) waitUntilVoting(validators ...int) {
+	r.faultEndedAt = r.recorder.GetElapsed()
 	ctx, cancel := context.WithTimeout(r.ctx, recoveryTimeout)
 	defer cancel()
 	r.requireSuccess(r.network.WaitUntilVoting(ctx, validators...))
@@ -86,7 +87,7 @@ func (r *run) waitUntilVoting(validators ...int) {
 // of the disks that nobody has altered vouch for them.
 func (r *run) vouchIfStalled() {
 	var stalled []int
-	restartedAt := r.recorder.GetElapsed()
+	r.faultEndedAt = r.recorder.GetElapsed()
 	r.waitUntil("all validators vote, or stale ones report a stall", recoveryTimeout, func() bool {
 		readyCount := 0
 		for validator := range r.options.ValidatorCount {
@@ -106,7 +107,7 @@ func (r *run) vouchIfStalled() {
 		r.vouchIfStalled()
 		return
 	}
-	r.expectations.Restarts = append(r.expectations.Restarts, restartedAt)
+	r.expectations.Restarts = append(r.expectations.Restarts, r.faultEndedAt)
 }
 
 // findBatchers returns the batchers that the receipt of a recent payment names.

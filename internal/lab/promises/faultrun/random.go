@@ -62,7 +62,10 @@ var otherFaults = []randomFault{
 // injectRandomFaults runs rounds of overlapping faults while a fifth lies. A third of the rounds end with
 // a crash of all validators. Each round must recover completely, with the liars still lying.
 func injectRandomFaults(r *run) {
-	modes := slices.DeleteFunc(listLyingModes(), func(mode scenario.FaultyMode) bool { return mode == scenario.FaultySilent })
+	// A further mode would change the faults of every seed.
+	modes := slices.DeleteFunc(listLyingModes(), func(mode scenario.FaultyMode) bool {
+		return mode == scenario.FaultySilent || mode == scenario.FaultyFalseVoids
+	})
 	drawDuration := func(limit time.Duration) time.Duration { return time.Duration(r.random.Int64N(int64(limit))) }
 	for range randomRoundCount {
 		r.random.Shuffle(len(r.honest), func(first, second int) { r.honest[first], r.honest[second] = r.honest[second], r.honest[first] })
@@ -88,6 +91,16 @@ func injectRandomFaults(r *run) {
 			r.vouchIfStalled()
 			clear(r.isSuspect)
 		})
+		r.sleepFor(coolDown)
+	}
+}
+
+// injectLiarsWithDiskFaults runs each of diskFaults on one honest validator while a fifth lies.
+func injectLiarsWithDiskFaults(r *run) {
+	r.setFaultyMode(scenario.FaultyMixed)
+	r.waitForCheckpoint(3*imageInterval, recoveryTimeout)
+	for position, fault := range diskFaults {
+		r.exemptFromLatency(settleTime, func() { r.holdFault(time.Second, fault(r, r.honest[position])) })
 		r.sleepFor(coolDown)
 	}
 }

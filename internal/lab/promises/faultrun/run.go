@@ -76,6 +76,10 @@ type run struct {
 	background sync.WaitGroup
 	// isSuspect marks the validators whose disk was altered since they last voted. Nobody may vouch for those.
 	isSuspect map[int]bool
+	// minCapacity is Scenario.capacity.
+	minCapacity int
+	// faultEndedAt is the start of the latest wait for validators to vote, which follows the end of a fault.
+	faultEndedAt promises.Millis
 }
 
 // Run starts a network, runs the scenario under load, and checks the record.
@@ -85,7 +89,7 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 		return nil, err
 	}
 	options.Rate, options.ValidatorCount = cmp.Or(definition.rate, options.Rate), cmp.Or(definition.validatorCount, options.ValidatorCount)
-	r := &run{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), client: promises.NewHTTPClient(), isSuspect: map[int]bool{}}
+	r := &run{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), client: promises.NewHTTPClient(), isSuspect: map[int]bool{}, minCapacity: definition.capacity}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	defer r.client.CloseIdleConnections()
@@ -131,6 +135,7 @@ func Run(ctx context.Context, definition Scenario, options Options) (report *pro
 	if stepError != nil {
 		report.AddViolation(promises.PromiseProgress, "%v", stepError)
 	}
+	report.OpenBugs = definition.openBugs
 	return report, record.Save(filepath.Join(options.Directory, "record.gob.gz"))
 }
 
@@ -171,7 +176,7 @@ func (r *run) startNetwork(definition Scenario) error {
 			configuration.Storage.CacheDirectory = filepath.Join(r.options.Directory, "cache")
 			configuration.API.ClientSharePercent = 100
 			if definition.archiveCount > 0 {
-				configuration.Storage.DiskCapMiB = archiveDiskCapMiB
+				configuration.Storage.DiskCapMiB = definition.diskCapMiB
 			}
 			if slices.Contains(r.honest[:definition.archiveCount], validator) {
 				configuration.Storage.ArchiveDirectory = "archive"
@@ -235,13 +240,17 @@ func (r *run) waitUntil(description string, timeout time.Duration, isDone func()
 }
 
 // exemptFromLatency runs faults that exceed the conditions of the latency promise. The exemption starts with
-// the payments that are in flight, and ends settleTime after inject returns.
-func (r *run) exemptFromLatency(settleTime time.Duration, inject func()) {
+// the payments that are in flight, and ends drainTime after inject returns, but at most settleTime after the fault.
+// So the time that restarted validators take to vote does not extend it.
+func (r *run) exemptFromLatency(drainTime time.Duration, inject func()) {
 	const inFlightTime = promises.Millis(2000)
 	from := r.recorder.GetElapsed() - inFlightTime
+	r.faultEndedAt = 0
 	inject()
-	r.sleepFor(settleTime)
-	r.expectations.Exemptions = append(r.expectations.Exemptions, promises.Period{From: from, To: r.recorder.GetElapsed()})
+	endedAt := cmp.Or(r.faultEndedAt, r.recorder.GetElapsed())
+	r.sleepFor(drainTime)
+	to := min(r.recorder.GetElapsed(), endedAt+promises.ConvertToMillis(settleTime))
+	r.expectations.Exemptions = append(r.expectations.Exemptions, promises.Period{From: from, To: to})
 }
 
 // countFifth returns f.

@@ -9,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/lab/geography"
+	"voltra.dev/voltra/internal/lab/promises"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -42,15 +43,23 @@ type Scenario struct {
 	coreCount int
 	// hasFewLanes leaves a quorum when all batchers are down. The others have the product's lane count.
 	hasFewLanes bool
-	// Unless archiveCount is 0, that many honest validators run an archive, and all have archiveDiskCapMiB.
+	// Unless archiveCount is 0, that many honest validators run an archive, and all have diskCapMiB.
 	archiveCount int
+	diskCapMiB   int64
+	// openBugs names the open bug for each promise that is expected to fail.
+	openBugs map[promises.Promise]string
 }
 
 // ListScenarios returns the long form, longest scenario first.
 func ListScenarios() []Scenario {
 	scenarios := []Scenario{
 		{Name: "random", inject: injectRandomFaults, countFaulty: countFifth},
-		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, validatorCount: 10, rate: 300},
+		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: archiveDiskCapMiB, validatorCount: 10, rate: 300},
+		{
+			Name: "archive-small-cap", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: 1, validatorCount: 10, rate: 300,
+			openBugs: map[promises.Promise]string{promises.PromiseProgress: "KB12"},
+		},
+		{Name: "liars-and-disks", inject: injectLiarsWithDiskFaults, countFaulty: countFifth},
 		{Name: "sales", inject: injectSales, countFaulty: countFifth, reservedWalletCount: customerCount * walletsPerCustomer},
 		{Name: "state-sync", inject: injectStateSync},
 		{Name: "liars", inject: injectLiars, countFaulty: countFifth},
@@ -59,6 +68,7 @@ func ListScenarios() []Scenario {
 		{Name: "twin", inject: injectTwin, countFaulty: func(int) int { return 1 }},
 		{Name: "clocks", inject: injectClockOffsets},
 		{Name: ShortName, inject: injectShortForm, countFaulty: countFifth},
+		{Name: "short-one-lane", inject: injectShortForm, countFaulty: countFifth, validatorCount: 5, rate: 100, hasFewLanes: true, openBugs: batcherLatencyBug},
 		{Name: "kill-during-image", inject: injectKillDuringImage},
 		{Name: "kill-all", inject: func(r *run) {
 			for range 3 {
@@ -78,7 +88,7 @@ func ListScenarios() []Scenario {
 		{Name: "sync-flood", inject: func(r *run) { r.holdFault(faultTime, r.floodSyncRequests()) }, countFaulty: countFifth},
 		newOverloadScenario(2), newOverloadScenario(10),
 	}
-	scenarios = append(scenarios, listMaintenanceScenarios()...)
+	scenarios = slices.Concat(scenarios, listMaintenanceScenarios(), listBatcherScenarios(), listLargeScenarios())
 	for _, fault := range []struct {
 		name        string
 		interrupt   interruption

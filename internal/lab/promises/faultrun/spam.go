@@ -60,11 +60,12 @@ func injectGapSpam(r *run) {
 	r.sleepFor(settleTime)
 }
 
-// newCrowd returns a spammer with test wallets, and the capacity that it has measured.
+// newCrowd returns a spammer with test wallets, and the capacity that it has measured. If the genesis caps are the limit,
+// the capacity is at least spamCapacity, so that a slower network cannot lower its own requirement.
 func (r *run) newCrowd() (crowd *spammer, capacity int) {
 	crowd = r.newSpammer(crowdWalletCount, func(index int) [32]byte { return r.getSpamSeed(1 + index) })
 	r.exemptFromLatency(settleTime, func() { capacity = r.measureCapacity(crowd) })
-	return crowd, capacity
+	return crowd, max(capacity, r.minCapacity)
 }
 
 // measureCapacity returns the highest rate of final payments in a ramp, which ends after two successive steps with under 95% final.
