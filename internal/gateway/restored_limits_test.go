@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/protocol"
+)
+
+func TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames(t *testing.T) {
+	const validatorCount, faultyCount = 2000, 400
+	f := newFixture(t)
+	config, network := f.config, *f.config.Genesis
+	network.Validators, config.Genesis = make([]genesis.Validator, validatorCount), &network
+	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: openEpoch}}, 100)...)
+	spend := f.createPayment(1)
+	f.decidePayment(0, spend)
+	for gateway := range protocol.ValidatorIndex(faultyCount) {
+		for range 200 {
+			attestor.HandleRequest(f.now, gateway, request)
+		}
+	}
+	require.Empty(t, attestor.due)
+	const honestShare = maxEntriesPerPeriod / validatorCount
+	for range honestShare {
+		attestor.HandleRequest(f.now, faultyCount, encodeAttestationRequest(spend))
+	}
+	require.Len(t, attestor.due, honestShare, "answers to an honest gateway")
+}
+
+// The times are literals, so that a change to overdueTime or overdueTimeouts fails this test.
+func TestLoadSheddingStartsAtTheDocumentedTime(t *testing.T) {
+	for sheddingTime, runFor := range map[time.Duration]func(*fixture, time.Duration){
+		400 * time.Millisecond:  (*fixture).runWithFullLanes,
+		1200 * time.Millisecond: (*fixture).runFor,
+	} {
+		f := newFixture(t)
+		f.submitBacklog(2 * minOverdueCount)
+		runFor(f, sheddingTime)
+		require.EqualValues(t, maxTrackedPayments, f.controller.limit, "limit after %v", sheddingTime)
+		runFor(f, testTick)
+		require.True(t, f.isNewPaymentDeclined(), "no decline one tick after %v", sheddingTime)
+	}
+}

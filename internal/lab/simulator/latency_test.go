@@ -1,0 +1,98 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/lab/history"
+	"voltra.dev/voltra/internal/lab/scenario"
+)
+
+const (
+	promisedP99    = history.Millis(2000)
+	latencyFailure = "the p99 of a window exceeds 2 s"
+)
+
+func getLatencyConfig(validatorCount int, rate, seconds float64) Config {
+	config := GetSmallConfig(1, validatorCount)
+	config.WalletCount, config.Rate, config.Seconds, config.DoubleSpendPercent, config.Timeout = 20_000, rate, seconds, 0, 8*time.Second
+	return config
+}
+
+// limitLinks makes five validators share a link that takes kilobyteCost for 1,000 bytes, and caps each batch at maxBatchPayments.
+func limitLinks(config *Config, kilobyteCost time.Duration, maxBatchPayments int) {
+	config.ValidatorsPerMachine, config.Machine.KilobyteCost, config.Machine.IdleCostFactor = 5, kilobyteCost, 1
+	config.EditGenesis = func(network *genesis.Genesis) { network.MaxBatchPayments = maxBatchPayments }
+}
+
+func requirePromisedLatency(t *testing.T, config Config) {
+	t.Helper()
+	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, latencyFailure)
+}
+
+func TestFloodingFifthKeepsTheLatencyOnLimitedLinks(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
+		return
+	}
+	config := getLatencyConfig(10, 100, 6)
+	limitLinks(&config, 200*time.Microsecond, 16)
+	config.Faulty = scenario.FaultySilent
+	require.Less(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99/2, "control with a silent fifth")
+	config.Faulty = scenario.FaultyFlood
+	requirePromisedLatency(t, config)
+}
+
+func TestOverloadOfLimitedLinksKeepsTheGoodput(t *testing.T) {
+	t.Parallel()
+	const goodputFailure = "under 80 percent of the capacity is final"
+	if knownbug.ExpectFailure(t, "KB24", goodputFailure) {
+		return
+	}
+	// The genesis has a peak rate of 200 payments/s, and the control shows that the links carry capacity.
+	const capacity, windowSeconds = 300, 10
+	config := getLatencyConfig(10, capacity, windowSeconds)
+	limitLinks(&config, 300*time.Microsecond, 5)
+	requirePromisedLatency(t, config)
+	config.Rate = 3 * capacity
+	finalCount := countFinal(runSuccessfully(t, config), 0, windowSeconds*time.Second)
+	require.GreaterOrEqual(t, finalCount, capacity*windowSeconds*80/100, goodputFailure)
+}
+
+func TestCrashOfAllBatchersKeepsTheLatency(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB25", latencyFailure) {
+		return
+	}
+	config := getLatencyConfig(40, 50, 10) // The 8 batchers are a fifth.
+	config.Faults = parseFaults(t, "crash,at=2s,for=8s,targets=batchers")
+	requirePromisedLatency(t, config)
+}
+
+func TestLargeNetworkKeepsTheLatencyWith30PercentCutOff(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB25", latencyFailure) {
+		return
+	}
+	config := getLatencyConfig(130, 30, 10)
+	config.Faults = parseFaults(t, "partition,at=2s,for=8s,targets=30%")
+	requirePromisedLatency(t, config)
+}
+
+// maxSlowSyncDuration limits only the outliers of a slow disk. Here every fsync that starts in the fault takes 100 to 300 s.
+func TestNetworkConvergesAfterFsyncsOfSeveralMinutes(t *testing.T) {
+	for _, targets := range []string{"9", "all"} {
+		t.Run(targets, func(t *testing.T) {
+			t.Parallel()
+			config := GetSmallConfig(2, 10)
+			config.SyncDuration = 20 * time.Millisecond
+			// The second fault changes no fsync. It starts ConvergenceTimeout when the longest one has ended.
+			config.Faults = parseFaults(t, "slow-disk,amount=10000,at=2s,for=5s,targets="+targets, "slow-disk,amount=1,at=306s,for=1s")
+			runSuccessfully(t, config)
+		})
+	}
+}
