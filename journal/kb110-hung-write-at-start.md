@@ -11,3 +11,5 @@
 **Cost.** One timer per operation.
 
 **Tests.** `TestEachWriteOfOpenThatDoesNotReturnIsReported` in `internal/storage`.
+
+**Independent test.** The first fix moved the timeout to the single writes. A model tester showed that an append behind a hung read then waited for ever. Reads of writable files now have the timeout too (`TestReadThatDoesNotReturnIsReported`).

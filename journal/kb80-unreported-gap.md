@@ -17,3 +17,6 @@ batches of a migration or an image can be lost with it; and the writable open de
 
 **Tests.** `TestBackupRestoredOverNewerFilesIsRefused`, `TestDamagedManifestIsRefused`, `TestDatabaseWithoutManifestMarkerIsRefused`
 and `TestObsoleteTableIsNoDamage` in `internal/archive`.
+
+**Independent test.** A model tester flipped one bit in the newest write-ahead log. Pebble took it for a torn tail, dropped 19 synced checkpoints and deleted the log.
+The file `checkpoint-count` now follows each batch, at two more fsyncs for each checkpoint (`TestLossOfTheNewestLogIsNotATornTail`).

@@ -164,6 +164,12 @@ func (f *monitoredFile) Write(buffer []byte) (_ int, err error) {
 	return f.File.Write(buffer)
 }
 
+func (f *monitoredFile) WriteAt(buffer []byte, offset int64) (_ int, err error) {
+	defer f.files.blockOnError(&err)
+	defer f.files.startWatchdog("write", f.path)()
+	return f.File.WriteAt(buffer, offset)
+}
+
 func (f *monitoredFile) Preallocate(offset, length int64) error {
 	defer f.files.startWatchdog("fallocate", f.path)()
 	return f.File.Preallocate(offset, length)

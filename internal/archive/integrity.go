@@ -54,6 +54,9 @@ func (a *Archive) checkIntegrity() (hasDatabase bool, err error) {
 	if err == nil {
 		err = a.checkUnreferencedTables(names, spans)
 	}
+	if err == nil {
+		err = a.checkCheckpointCount(spans)
+	}
 	return version != 0, err
 }
 

@@ -90,3 +90,17 @@ func TestObsoleteTableIsNoDamage(t *testing.T) {
 	archive.archiveThrough(t, 6)
 	archive.requireComplete(t, 5)
 }
+
+func TestLossOfTheNewestLogIsNotATornTail(t *testing.T) {
+	for _, keptPercent := range []int{0, 50} {
+		chain, directory := newSmallChain(t, 9), t.TempDir()
+		archiveWithRestarts(t, chain, directory, 3, 9)
+		path := findNewestFile(t, directory, "*.log")
+		content := readFiles(t, directory)[path]
+		require.NoError(t, os.WriteFile(path, content[:len(content)*keptPercent/100], 0o600))
+		requireOpenFailsWithoutWrites(t, chain, directory, "but had stored 9")
+
+		require.NoError(t, os.Remove(filepath.Join(directory, "checkpoint-count")))
+		archiveWithRestarts(t, chain, directory, 9)
+	}
+}

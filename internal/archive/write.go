@@ -88,7 +88,7 @@ func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transi
 			edited.spans[position].last = edited.spans[position+1].last
 			edited.spans = slices.Delete(edited.spans, position+1, position+2)
 		}
-		return a.writeBatch(state, func(writer *rowWriter) {
+		err := a.writeBatch(state, func(writer *rowWriter) {
 			if isJoined {
 				writer.err = writer.batch.Delete(newNumberKey(tableRanges, header.Number), nil)
 			}
@@ -99,6 +99,10 @@ func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transi
 			writer.setCreatedKeys(header.PreviousAccountCount, header.AccountCount)
 			writer.setSnapshot(edited.spans[position], certificate)
 		})
+		if err != nil {
+			return err
+		}
+		return a.storeCheckpointCount(edited.spans)
 	})
 }
 

@@ -20,7 +20,7 @@ func (s *Store) startWatchdog(path string) (stop func()) {
 	timer := time.AfterFunc(writeTimeout/2, func() {
 		time.AfterFunc(writeTimeout/2, func() {
 			if !isStopped.Load() && !s.hasTimedOut.Swap(true) {
-				s.options.OnWriteTimeout(describeFailure(s.options.Directory, fmt.Errorf("%w: a write to %s has not returned within %s", ErrWriteTimeout, path, writeTimeout)))
+				s.options.OnWriteTimeout(describeFailure(s.options.Directory, fmt.Errorf("%w: an operation on %s has not returned within %s", ErrWriteTimeout, path, writeTimeout)))
 			}
 		})
 	})

@@ -39,3 +39,23 @@ func TestFsyncThatDoesNotReturnIsReported(t *testing.T) {
 		})
 	}
 }
+
+// The read holds a mutex that the next checkpoint needs.
+func TestReadThatDoesNotReturnIsReported(t *testing.T) {
+	chain := newSmallChain(t)
+	synctest.Test(t, func(t *testing.T) {
+		var isSlow, isReported atomic.Bool
+		files, _ := buildDisk(t, chain, 6)
+		options := getSmallOptions(chain, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && isSlow.Swap(false) {
+				time.Sleep(time.Hour)
+			}
+			return nil
+		})))
+		options.OnWriteTimeout = func(error) { isReported.Store(true) }
+		store, _ := storagetest.OpenStore(t, options)
+		isSlow.Store(true)
+		_, isStored := store.ReadCheckpoint(6)
+		require.True(t, isStored && isReported.Load())
+	})
+}

@@ -67,6 +67,12 @@ func (o observedFS) Remove(path string) error {
 	return o.FS.Remove(path)
 }
 
+// ReadAt is observed too, because a write can wait for the mutex of a read.
+func (f observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.observe(f.path)()
+	return f.File.ReadAt(buffer, offset)
+}
+
 func (f observedFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.observe(f.path)()
 	return f.File.WriteAt(data, offset)
