@@ -1,0 +1,25 @@
+# KB23: a flooder or waiting tills congest 2,000 validators
+
+**Found by** a model, in the [runs of 8b93da2 on 250 machines](full-scale.md). One flooding batcher left 23% without an outcome, and with tills the p99 was 4.6 s. Liars on a new network gave 4 s or more in two earlier trials.
+
+**Still open, and its cause at that size is not confirmed.** Those runs could not be repeated.
+
+**A small reproduction.** `TestFloodingFifthKeepsTheLatencyOnLimitedLinks` in the simulator is expected to fail. It has 10 validators, five to a link of 5 MB/s, at 100 payments/s. These are single runs with seed 1:
+
+| Variant | Worst window's p99 | Sent by an honest validator |
+|---|---|---|
+| A silent fifth | 0.53 s | 98 kB/s |
+| A flooding fifth | **2.74 s** | 273 kB/s |
+| The flooders pull no batches | 1.53 s | 257 kB/s |
+| They get neither batches nor bundles | 0.48 s | 121 kB/s |
+| Attempt: the pull rates of a large network | 2.97 s | 262 kB/s |
+| Attempt: 50 s instead of 0.5 s between two copies of a bundle | 0.84 s | 207 kB/s |
+
+**Cause there.** The flooders' entries alone fit the links. But they enlarge every batch and bundle, and requests of a few bytes then order copies of those.
+Each quota is a fixed rate, and no quota falls when the statuses are late. That is the kind of [KB20](kb20-costs-that-liars-order.md).
+
+**Why the last attempt was not kept.** It passes the test only because these liars always ask for the newest bundle. Two numbers in turn evade it, and an honest peer whose copy was lost would wait.
+The next thing to try is to scale the serving rates by the share of late statuses.
+
+**What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.
+Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolates nothing. Liars from the start gave 0.32 s with 40 validators. So those two parts have no test.

@@ -1,0 +1,19 @@
+# KB90: fault tests were loosened, or did not check what they named
+
+**Found by** a model that read the history. **Cause:** after a failure, the test was changed instead of the system. A model that had written none of those changes restored or reviewed each.
+
+| Loosened test | Now |
+|---|---|
+| `archive` had a cap of 3 MiB instead of 1 | Restored as `archive-small-cap`. It found a [stall of the state sync](kb90-pruned-image.md), and `progress` still fails for late rivals ([KB12](kb12-late-rival.md)) |
+| Scenarios got more lanes after a p99 of 15 s | That case is restored as `short-one-lane`. `kill-3-batchers` to `kill-8-batchers` have no exemption. A term can end after the receipt that names the batchers, so only the simulator surely kills all ([KB25](kb25-latency-with-faults.md)) |
+| The exemption from `latency` ran from the first vote | It ends at most 10 s after the restart |
+| The capacity of `spam-lanes` and `sustained-lanes` was measured | It is at least the earlier 1,500 payments/s. That of the processors was always measured |
+| `TestAllPaymentsLeaveASilentGateway` allowed 4 slow payments | **Open.** The limit of 3 fails in 3 of 20 seeds: `TestSilentGatewayDelaysAtMostThreePayments`. Undoing the [rule that causes it](silent-gateways.md) would hedge every payment of a slow network |
+| A simulated slow fsync was capped at 20 s | The old test was wrong: an fsync of 100 to 300 s outlasts its 90 s for convergence. The cap dropped that case, so `TestNetworkConvergesAfterFsyncsOfSeveralMinutes` has it, with the same 90 s from the longest fsync's end |
+| The attestation flood had 750 validators | `TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames` has 2,000 again. It allows the liars no answer, and requires the same 40 for an honest gateway, which at that size sends payments instead of names |
+| The tests of load shedding waited 0.75 to 6 s | As strict for full lanes. For lanes with room the rule itself changed, and the old test is the negation of `TestSlowEntriesBelowThePeakLoadCauseNoDecline`, so it was not restored. `TestLoadSheddingStartsAtTheDocumentedTime` fixes both times to one tick |
+| `TestPromisesShortForm` discarded latency violations | It still does, because it shares its cores. `.ci/run promises` runs the scenario alone, and asserts them |
+| Five gaps of the checker | Reviewed. Archived receipts still had no check of their certificate, and now do. The [remaining limits](../docs/promises.md#results) concern the 503 of submissions, and gaps in the memory metric |
+| No scenario had over 10 validators, liars with disk faults, or false voids | `large-outages`, `large-liars`, `liars-and-disks`, and the mode `false-voids` in `liars` |
+
+## Runs
