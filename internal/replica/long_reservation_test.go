@@ -262,3 +262,17 @@ func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
 		})
 	}
 }
+
+func TestCrashClaimIsDurableAndOmittedOnlyForAnEarlierNonce(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	machine := n.startValidator(1)
+	n.stopValidator(0)
+	earlyBound := machine.selectReplyBound(0, 7)
+	n.runFor(time.Second)
+	claim := machine.getReservationBound(0)
+	require.Greater(t, claim.lastEpoch, machine.header.Number+machine.countLongEpochs())
+	require.Equal(t, earlyBound, machine.selectReplyBound(0, 7))
+	require.Equal(t, claim, machine.selectReplyBound(0, 8))
+	n.stopValidator(1)
+	require.Equal(t, claim, n.startValidator(1).selectReplyBound(0, 7))
+}
