@@ -32,8 +32,6 @@ type catchUpState struct {
 	highestMessage []byte // a wire.KindCertificate message, encoded on demand from highest
 	highest        *agreement.Certificate
 	certifiedAt    time.Time // when highestNumber last rose, or the start
-	// lastCurrentNumber is the last checkpoint that this start applied while a live epoch had no known certificate, or 0.
-	lastCurrentNumber uint64
 
 	// claimants have announced a certificate above highestNumber since claimedAt.
 	claimants           []protocol.ValidatorIndex
@@ -183,16 +181,17 @@ func (r *Replica) needsSnapshot() bool {
 	return isPruned || r.prefersImage()
 }
 
-// prefersImage reports whether a validator that is far behind should now leave the log for an image. A disk with
+// prefersImage reports whether a start that is far behind should now leave the log for an image. A disk with
 // checkpoints first applies those of its two live epochs, which show whether the network has kept its history (R16).
+// A voter stays with the log: after an image it would need a new stale test (R13), and lack the skipped payments.
 func (r *Replica) prefersImage() bool {
-	number := max(r.restart.startNumber, r.catchUp.lastCurrentNumber)
+	number := r.restart.startNumber
 	if number > 0 {
 		number += uint64(len(r.epochs))
 	}
 	// A host that found no image builds a new replica, which must first try the log.
-	isPermitted := !r.config.IsArchive && (!r.config.HasNoImage || r.catchUp.lastCurrentNumber > 0)
-	return isPermitted && r.header.Number >= number && r.catchUp.highestNumber > r.header.Number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
+	isPermitted := !r.config.IsArchive && !r.config.HasNoImage && !r.restart.isVoting
+	return isPermitted && r.header.Number == number && r.catchUp.highestNumber > r.header.Number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
 }
 
 // finishCatchUpStep drops the state that the applied checkpoint has made obsolete.
@@ -201,9 +200,6 @@ func (r *Replica) finishCatchUpStep() {
 	state.isApplying = false
 	delete(state.bundles, r.header.Number)
 	delete(state.pulls, r.header.Number)
-	if state.highestNumber < r.epochs[1].number {
-		state.lastCurrentNumber = r.header.Number
-	}
 	r.measureClockOffset()
 	r.rounds.reportedAt = time.Time{}
 }
