@@ -20,6 +20,7 @@ var (
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
 	splitNumberPattern = regexp.MustCompile(`^\+?(\d{1,3},\d{3}(\.\d+)?|\d+([. ']\d{3})*,\d{1,2})$`)
 	numericPattern     = regexp.MustCompile(`^\+?[.,]?\d`)
+	numberFieldPattern = regexp.MustCompile(`^[-+]?[.,]?\d[\d., ']*$`)
 	// textTitlePattern matches an empty title, and that of a column in which a number is unexpected.
 	textTitlePattern = regexp.MustCompile(`(?i)^\s*$|(note|comment|memo|remark|description|label|name|currency)s?\s*($|\()`)
 )
@@ -30,7 +31,7 @@ func checkTitleRows(reader *csvfile.Reader) error {
 		if addressPattern.MatchString(line) {
 			return fmt.Errorf("line %d has an address, but the header is on line %d; move the row below the header, or remove it", index+1, reader.GetHeaderLine())
 		}
-		if scale := scalePattern.FindString(line); scale != "" {
+		if scale := scalePattern.FindString(strings.ReplaceAll(line, "and cents", "")); scale != "" {
 			return fmt.Errorf("line %d has %q, but %s", index+1, strings.TrimPrefix(scale, "("), wholeUnitsRule)
 		}
 	}
@@ -72,7 +73,7 @@ func (c *ambiguityChecker) checkRow() error {
 	balance, next := reader.GetField(balanceIndex), reader.GetField(balanceIndex+1)
 	c.recordDecimalMark(balance)
 	c.minFieldCount = min(c.minFieldCount, fieldCount)
-	isNextNumeric := numericPattern.MatchString(next)
+	isNextNumeric := numberFieldPattern.MatchString(next)
 	c.hasTextAfterBalance = c.hasTextAfterBalance || next != "" && !isNextNumeric
 	isSplit := splitNumberPattern.MatchString(balance+","+next) || balanceIndex > 0 && splitNumberPattern.MatchString(reader.GetField(balanceIndex-1)+","+balance)
 	if reader.GetDelimiter() == ',' && isNextNumeric && fieldCount > c.splitFieldCount && isSplit {

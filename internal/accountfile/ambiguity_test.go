@@ -41,6 +41,7 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"address,balance,holder\n@1,1,234.00\n@2,500.00,Shop\n":             `line 2: balance "1"`,
 		"address,balance,notes (optional)\n@1,1,234.00\n":                   `line 2: balance "1"`,
 		"address,limit,balance,note\n@1,1,250.00,500.00\n@2,100.00,20.00\n": `line 2: balance "250.00"`,
+		"address,balance,Country ccy\n@1,3,USD\n@2,4,EUR\n":                 `line 3: column "Country ccy" has "EUR"`,
 		"All amounts in EUR cents\naddress,amount\n@1,1":                    `line 1 has "cents"`,
 		"£'000\naddress,amount\n@1,1":                                       `line 1 has "£'000"`,
 	} {
@@ -69,6 +70,9 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 		"Address,Balance,St\n@1,1250,CT\n@2,3,CT\n",
 		"Address,Balance (￥),Currency\n@1,1250,JPY\n@2,3,JPY\n",
 		"Address,Balance (£),Currency\n@1,1250,Pound Sterling\n@2,3,GBP\n",
+		"Address,Store,Balance,Street\n@1,7,1250.00,Market Square\n@2,8,3,12 High Street\n",
+		"Address,Store,Balance,Change\n@1,7,1250.00,-1.20\n@2,8,3,3.50\n",
+		"Amounts in dollars and cents\naddress,balance\n@1,1250\n@2,3\n",
 		"Thousand Oaks Center\naddress,balance\n@1,1250\n@2,3\n",
 	} {
 		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))

@@ -22,8 +22,9 @@ const (
 )
 
 var (
-	symbolPattern      = regexp.MustCompile(`^[A-Za-z]{0,3}\p{Sc}$`)
-	titleSymbolPattern = regexp.MustCompile(`[\p{Sc}%‰]`)
+	symbolPattern        = regexp.MustCompile(`^[A-Za-z]{0,3}\p{Sc}$`)
+	titleSymbolPattern   = regexp.MustCompile(`[\p{Sc}%‰]`)
+	currencyTitlePattern = regexp.MustCompile(`(?i)currency|\bccy\b`)
 	// subunitPattern matches the fractions of a unit. GBp and GBX are pence.
 	subunitPattern = regexp.MustCompile(`^([¢￠₥₰%‰]|GBp|(?i:gbx|ct|(euro|\w+ )?cents?|pence|minor( units?)?))$`)
 	// Codes of countries, states and languages resemble those of currencies, as FR, CT and CHE do.
@@ -148,7 +149,7 @@ func newCurrencyChecker(reader *csvfile.Reader) (*currencyChecker, error) {
 	}
 	for _, title := range reader.GetHeader() {
 		checker.columns = append(checker.columns, currencyColumn{
-			isTitled:   strings.Contains(strings.ToLower(title), "currency"),
+			isTitled:   currencyTitlePattern.MatchString(title),
 			currencies: currencySet{spellings: slices.Clone(units.spellings), origins: slices.Clone(units.origins)},
 		})
 	}
