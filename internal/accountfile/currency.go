@@ -159,7 +159,7 @@ func newCurrencyChecker(reader *csvfile.Reader) (*currencyChecker, error) {
 func (c *currencyChecker) recordRow() {
 	for index := range c.columns {
 		column, value := &c.columns[index], c.reader.GetField(index)
-		if value == "" || index == c.reader.GetFieldIndex(balanceColumn) {
+		if value == "" || value == "-" || index == c.reader.GetFieldIndex(balanceColumn) {
 			continue
 		}
 		if column.valueCount++; !column.isTitled && !isCurrency(value) {
