@@ -92,6 +92,7 @@ func TestEachModeSendsItsLies(t *testing.T) {
 		scenario.FaultyLosingSide: {claimsAnyBatch, packsForCensoredHalf, broadcastsProposal, decidesOneRival, splitsBatch},
 		scenario.FaultyEcho:       {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, decidesOneRival, splitsBatch, sendsTwoStatuses},
 		scenario.FaultyEquivocate: {claimsAnyBatch, votesForBatch, packsForCensoredHalf, sendsTwoStatuses, claimsLaterView, forksLane, sendsTwoProposals},
+		scenario.FaultyFalseVoids: {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, floodsExceptions, packsVoid},
 		scenario.FaultyCensor:     {},
 		scenario.FaultyFlood:      {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, floodsExceptions, packsUnfunded, forwardsUnfunded, requestsUnfunded},
 	} {

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lab/adversary"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/snow"
@@ -29,6 +30,7 @@ const (
 	forksLane             behavior = "two batches have one height"
 	splitsBatch           behavior = "a batch goes to only some validators"
 	packsUnfunded         behavior = "a batch holds payments of the liar's own unfunded wallet"
+	packsVoid             behavior = "a batch holds a void that no gateway has forwarded"
 	forwardsUnfunded      behavior = "a batcher gets a payment of that wallet"
 	requestsUnfunded      behavior = "peers are asked to attest a payment of that wallet"
 	corruptsShard         behavior = "a relayed shard differs from the received one"
@@ -211,6 +213,10 @@ func (r *recorder) inspectBatch(_ time.Time, _ protocol.ValidatorIndex, topic br
 	r.recordIf(forksLane, r.batches[topic])
 	r.batches[topic] = true
 	r.recordIf(packsUnfunded, bytes.Contains(encoded, r.unfundedPayer[:]))
+	if sealed, err := lane.ParseSealed(r.config.Genesis.NetworkID, encoded); err == nil {
+		batch, err := sealed.Decode(r.config.Genesis.NetworkID, r.config.Ledger, r.config.Ledger.GetHeader().AccountCount)
+		r.recordIf(packsVoid, err == nil && len(batch.Voids) > 0)
+	}
 	for signature, isCensored := range r.isCensored {
 		r.recordIf(packsForCensoredHalf, isCensored && bytes.Contains(encoded, signature[:32])) // A batch keeps only R.
 	}

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/lab/workload"
 )
 
 const (
@@ -81,6 +82,19 @@ func TestLargeNetworkKeepsTheLatencyWith30PercentCutOff(t *testing.T) {
 	config := getLatencyConfig(130, 30, 10)
 	config.Faults = parseFaults(t, "partition,at=2s,for=8s,targets=30%")
 	requirePromisedLatency(t, config)
+}
+
+func TestLatencyReturns10SecondsAfterARestartAmongLiars(t *testing.T) {
+	t.Parallel()
+	const killedCount, settledOffset = 25, 20 * time.Second
+	config := getLatencyConfig(130, 10, 25)
+	config.Faulty = scenario.FaultyCensor
+	config.Faults = parseFaults(t, "kill,at=2s,for=8s,targets="+joinTargets(listHonest(config)[:killedCount]))
+	for _, record := range runSuccessfully(t, config).History.Payments {
+		if record.Offset >= settledOffset {
+			require.True(t, record.Result == workload.ResultFinal && record.Latency <= 2*time.Second, "the payment at %v is not final within 2 s: %v", record.Offset, record.Latency)
+		}
+	}
 }
 
 // maxSlowSyncDuration limits only the outliers of a slow disk. Here every fsync that starts in the fault takes 100 to 300 s.
