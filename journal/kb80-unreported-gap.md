@@ -20,3 +20,4 @@ and `TestObsoleteTableIsNoDamage` in `internal/archive`.
 
 **Independent test.** A model tester flipped one bit in the newest write-ahead log. Pebble took it for a torn tail, dropped 19 synced checkpoints and deleted the log.
 The file `checkpoint-count` now follows each batch, at two more fsyncs for each checkpoint (`TestLossOfTheNewestLogIsNotATornTail`).
+A copy of a running archive can hold a later count than its log, so such a backup must omit the file.

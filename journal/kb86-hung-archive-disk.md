@@ -12,3 +12,6 @@ A timeout [stops the archive alone](kb19-archive-fault-ends-validator.md). A loo
 **Cost.** One timer per disk operation. On a disk that takes over 2 s, an old payment's lookup finds no record.
 
 The tests are `TestHungOperationIsReportedAfterTheTimeout` and `TestHungDiskBlocksNoCaller` in `internal/archive`. No test pauses the process.
+
+**Independent test.** A model tester found two remainders, neither with a test yet. Lookups by ID take 2 s for the first 30 s of a hung disk.
+An archive of version 1 that opens read-only on a full disk cannot migrate, so it serves no row proofs, and an export gets 503.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"voltra.dev/voltra/internal/knownbug"
 )
 
 func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
@@ -80,4 +82,12 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
 		}
 	}
+}
+
+func TestOtherCurrencyInAColumnOfNotesIsRejected(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB82", "An error is expected but got nil") {
+		return
+	}
+	_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace("address,Balance (EUR),note\n@1,1250,USD\n@2,5,new\n")))
+	assert.Error(t, err)
 }
