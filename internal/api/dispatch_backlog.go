@@ -12,7 +12,7 @@ const (
 	maxTotalBacklogBytes      = 16 << 20
 	// dispatchedRequestBytes is the memory of a request without its headers, before its handler runs.
 	dispatchedRequestBytes = 8 << 10
-	// dispatchTimeout ends that wait, because the server starts no handler for an invalid request.
+	// dispatchTimeout is the longest time that a request is counted, because the server starts no handler for an invalid request.
 	dispatchTimeout = time.Second
 )
 
@@ -24,6 +24,7 @@ type dispatchBacklog struct {
 	mutex                   sync.Mutex
 	requestCount, byteCount int64
 	drained                 chan struct{} // nil unless addRequest waits
+	expiryTimer             *time.Timer   // calls expireRequests; not nil while requestCount is positive
 	isClosed                bool
 }
 
@@ -35,18 +36,24 @@ func (b *dispatchBacklog) addRequest(headerBytes uint32) {
 		drained := make(chan struct{})
 		b.drained = drained
 		b.mutex.Unlock()
-		select {
-		case <-drained:
-		case <-time.After(dispatchTimeout):
-		}
+		<-drained
 		b.mutex.Lock()
-		b.removeRequests(b.requestCount)
 	}
 	if !b.isClosed {
 		requestBytes := dispatchedRequestBytes + int64(headerBytes)
 		b.requestCount, b.byteCount = b.requestCount+1, b.byteCount+requestBytes
 		b.totalBytes.Add(requestBytes)
+		if b.expiryTimer == nil {
+			b.expiryTimer = time.AfterFunc(dispatchTimeout, b.expireRequests)
+		}
 	}
+}
+
+func (b *dispatchBacklog) expireRequests() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.expiryTimer = nil
+	b.removeRequests(b.requestCount)
 }
 
 // removeRequests removes count requests of the mean size. It requires the mutex.

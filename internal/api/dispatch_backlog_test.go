@@ -29,3 +29,30 @@ func TestConnectionIsNotDecodedFarAheadOfItsHandlers(t *testing.T) {
 		require.Zero(t, f.dispatchedBytes.Load())
 	})
 }
+
+func TestRequestsWithoutAHandlerLeaveTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		client := f.servePipes(t, 100).connectFrameClient(1, 1<<16)
+		for range 2 {
+			client.sendRequest(t, "GET", "")
+			require.Positive(t, f.dispatchedBytes.Load())
+			time.Sleep(dispatchTimeout)
+			synctest.Wait()
+			require.Zero(t, f.dispatchedBytes.Load())
+		}
+	})
+}
+
+func TestInvalidURLEscapeDoesNotStallItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		f.dispatchedBytes.Store(maxTotalBacklogBytes)
+		client, start := f.servePipes(t, 100).connectFrameClient(1, 1<<16), time.Now()
+		for range 2 * maxConnectionBacklogBytes / dispatchedRequestBytes {
+			client.sendRequest(t, "GET", "/v1/accounts/100%")
+			require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez")))
+		}
+		require.Zero(t, time.Since(start))
+	})
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"runtime"
 	"slices"
 	"strings"
@@ -8,8 +9,10 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"voltra.dev/voltra/internal/api/h2filter"
 	"voltra.dev/voltra/internal/knownbug"
 )
 
@@ -42,16 +45,53 @@ func TestIdleConnectionRetainsLittleOfRepeatedHeaders(t *testing.T) {
 	})
 }
 
-func TestConnectionKeepsItsReservationAfterALargeField(t *testing.T) {
+func TestIdleConnectionsHoldNoHeaderMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
-		client := f.servePipes(t, 100).connectFrameClient(1, 1<<16)
-		require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez", hpack.HeaderField{Name: "x", Value: strings.Repeat("a", 20_000)})))
-		client.sendRequest(t, "GET", "/livez")
-		require.Equal(t, headerBlockBytes, f.headerMemory.getTotal())
-		require.NoError(t, client.socket.Close())
-		synctest.Wait()
+		server := f.servePipes(t, 10_000)
+		for range 2 * maxHeaderMemoryBytes / headerBlockBytes {
+			client := server.connectFrameClient(1, 1<<16)
+			require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez", hpack.HeaderField{Name: "x", Value: strings.Repeat("a", 20_000)})))
+		}
 		require.Zero(t, f.headerMemory.getTotal())
+	})
+}
+
+func TestHeadersOfOneFrameNeedNoHeaderMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		f.headerMemory.maxTotal = 0
+		client := f.servePipes(t, 100).connectFrameClient(1, 1<<16)
+		require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez", hpack.HeaderField{Name: "x", Value: strings.Repeat("a", 16_000)})))
+	})
+}
+
+func TestIdleConnectionRetainsLittleOfALargeField(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB121", "bytes of an idle connection") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		server := newFixture(nil).servePipes(t, 10_000)
+		measureConnection := func(valueBytes int) int {
+			var block bytes.Buffer
+			encoder := hpack.NewEncoder(&block)
+			for _, field := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", "/livez"}, {"x", strings.Repeat("~", valueBytes)}} {
+				require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+			}
+			return measureRetainedBytes(func() {
+				client := server.connectFrameClient(1, 1<<16)
+				framer := http2.NewFramer(client.socket, nil) // client.framer would retain its own buffer.
+				require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true}))
+				for fragment := range slices.Chunk(block.Bytes(), h2filter.MaxFrameBytes) {
+					require.NoError(t, framer.WriteContinuation(1, false, fragment))
+				}
+				require.NoError(t, framer.WriteContinuation(1, true, nil))
+				synctest.Wait()
+				require.Equal(t, "200", client.getStatus(1))
+			})
+		}
+		baseBytes := measureConnection(3000)
+		require.Less(t, measureConnection(60_000), baseBytes+24<<10, "bytes of an idle connection")
 	})
 }
 

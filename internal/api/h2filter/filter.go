@@ -35,11 +35,11 @@ type Config struct {
 	MaxHeaderBytes uint32
 	// OnPreface is called once the input is known to be HTTP/2.
 	OnPreface func()
-	// ReserveHeaderBlock precedes the handling of a header block that is large or has several frames. An error ends the connection.
+	// ReserveHeaderBlock precedes the handling of a header block that has several frames or decodes to over MaxFrameBytes. An error ends the connection.
 	ReserveHeaderBlock func() error
-	// ReleaseHeaderBlock is called once the server has read that block, unless its buffers remain or the connection ends first.
+	// ReleaseHeaderBlock is called once the server has read that block, unless the connection ends first.
 	ReleaseHeaderBlock func()
-	// OnRequest precedes each request that the server gets, and can block.
+	// OnRequest precedes each request that the server gets, unless its path has an invalid escape. It can block.
 	OnRequest func(headerBytes uint32)
 	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
 	// the answer cannot be written at once.
@@ -63,8 +63,6 @@ type Connection struct {
 	unparsedBytes  int
 	headerBlock    []byte
 	hasReservation bool
-	// hasLargeBuffers tells that an HPACK decoder can hold a large buffer until the connection ends, which keeps the reservation.
-	hasLargeBuffers bool
 	// The server does not know the streams above passedStreamID. The filter has answered those up to answeredStreamID.
 	passedStreamID, answeredStreamID uint32
 }
@@ -89,7 +87,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 		if c.pending.Cap() > maxIdleBufferBytes {
 			c.pending, c.headerBlock = bytes.Buffer{}, nil
 		}
-		if c.hasReservation && !c.hasLargeBuffers {
+		if c.hasReservation {
 			c.hasReservation = false
 			c.config.ReleaseHeaderBlock()
 		}
@@ -162,8 +160,7 @@ func (c *Connection) filterFrame(header http2.FrameHeader) error {
 	isAnswered := c.passedStreamID < header.StreamID && header.StreamID <= c.answeredStreamID && header.StreamID%2 == 1
 	switch {
 	case header.Type == http2.FrameHeaders:
-		c.hasLargeBuffers = c.hasLargeBuffers || !header.Flags.Has(http2.FlagHeadersEndHeaders)
-		if err := c.reserveHeaderBlock(c.hasLargeBuffers); err != nil {
+		if err := c.reserveHeaderBlock(!header.Flags.Has(http2.FlagHeadersEndHeaders)); err != nil {
 			return err
 		}
 		frame, err := c.framer.ReadFrameForHeader(header)
@@ -218,9 +215,8 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 	var headerBytes uint32
 	for _, field := range frame.Fields {
 		headerBytes += field.Size()
-		c.hasLargeBuffers = c.hasLargeBuffers || field.Size() > 2*HeaderTableBytes
 	}
-	if err := c.reserveHeaderBlock(headerBytes > maxIdleBufferBytes); err != nil {
+	if err := c.reserveHeaderBlock(headerBytes > MaxFrameBytes); err != nil {
 		return err
 	}
 	if isNewStream := frame.StreamID > c.passedStreamID && frame.StreamID%2 == 1; isNewStream {
@@ -232,7 +228,9 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 		}
 		c.passedStreamID = frame.StreamID
 		replaceInvalidRequest(frame)
-		c.config.OnRequest(headerBytes)
+		if !hasInvalidEscape(frame) {
+			c.config.OnRequest(headerBytes)
+		}
 	}
 	return c.passHeaders(frame)
 }

@@ -2,7 +2,9 @@ package h2filter
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -39,6 +41,16 @@ func findRejectionStatus(request *http2.MetaHeadersFrame) int {
 		}
 	}
 	return 0
+}
+
+// hasInvalidEscape is true only if the server resets the stream of request without starting a handler.
+func hasInvalidEscape(request *http2.MetaHeadersFrame) bool {
+	path := request.PseudoValue("path")
+	if !strings.Contains(path, "%") {
+		return false
+	}
+	_, err := url.ParseRequestURI(path)
+	return err != nil
 }
 
 func replaceInvalidRequest(request *http2.MetaHeadersFrame) {
