@@ -276,3 +276,33 @@ func TestCrashClaimIsDurableAndOmittedOnlyForAnEarlierNonce(t *testing.T) {
 	n.stopValidator(1)
 	require.Equal(t, claim, n.startValidator(1).selectReplyBound(0, 7))
 }
+
+func TestCrashClaimDiscardsTheTablesOfAnEarlierRecovery(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	n.stopValidator(0)
+	n.eraseAndRecover(1)
+	earlierBound := n.replicas[1].getReservationBound(0)
+	machine := n.startValidator(1)
+	n.runFor(time.Second)
+	claim := machine.getReservationBound(0)
+	require.Greater(t, claim.lastEpoch, earlierBound.lastEpoch)
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
+	n.waitUntil("validator 1 to vote", machine.isReady)
+	require.Equal(t, claim, machine.getReservationBound(0))
+	n.isLost = nil
+	n.runFor(5 * time.Second)
+	require.Equal(t, earlierBound, machine.getReservationBound(0), "new tables lower the claim")
+}
+
+func TestStalledPathKeepsTheCrashClaimOfAnEarlierStart(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	machine := n.startValidator(1)
+	n.runCheckpointCount(1, 1)
+	claim := machine.getReservationBound(0)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
+	machine = n.startValidator(1)
+	n.waitUntil("validator 1 to vote", machine.isReady)
+	require.Greater(t, machine.restart.reservations.saved.uncertainEpoch, claim.lastEpoch)
+	require.Equal(t, claim, machine.getReservationBound(0))
+}

@@ -120,5 +120,10 @@ func init() {
 		{"R13 a crash claim is uncertain after a pass by reservations", "replica/restart.go", "", "!isNormalPathDone && state.hasPassedByLag", "!isNormalPathDone"},
 		{"R13 a crash claim is omitted for every nonce", "replica/reservation_table.go", "", "if r.restart.isTestOpen() {", "if true {"},
 		{"R13 a restart forgets the recovery after a crash", "replica/long_reservation.go", "", "= state.recoveredNumber, nil, 0", "= 0, nil, 0"},
+		{"R13 a crash claim keeps earlier bounds", "replica/long_reservation.go", "", "= state.recoveredNumber, nil, 0", "= state.recoveredNumber, saved.bounds[:], 0"},
+		{"R13 a crash claim keeps earlier tables", "replica/long_reservation.go", "", "r.countLongEpochs()), nil", "r.countLongEpochs()), state.tables"},
+		{"R13 a stall drops the crash claim of an earlier start", "replica/long_reservation.go", "", "saved.lostEpoch = state.startLostEpoch", "saved.lostEpoch = 0"},
+		{"R13 an early nonce omits the crash claim of an earlier start", "replica/reservation_table.go", "", "requester, state.startLostEpoch)", "requester, 0)"},
+		{"R13 any nonce of an early requester omits the crash claim", "replica/reservation_table.go", "", "isFound && earlyNonce", "isFound || earlyNonce"},
 	}...)
 }
