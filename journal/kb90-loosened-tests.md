@@ -17,3 +17,20 @@
 | No scenario had over 10 validators, liars with disk faults, or false voids | `large-outages`, `large-liars`, `liars-and-disks`, and the mode `false-voids` in `liars` |
 
 ## Runs
+
+These are all runs, with seed 1, on 7 cores of a shared machine unless stated. Only the first `archive-small-cap` failed a safety promise.
+
+| Run | Result |
+|---|---|
+| The 42 earlier scenarios that share cores, at 1287756, with the old exemption | 37 passed. **`liars`** (2.6 s), **`partition-even`** (16 s), **`partition-flapping`** (14 s), **`partition-inbound`** (6.4 s) and **`restored-beyond-quorum`** (2.8 s) failed `latency`, and the last four also `overload` |
+| Nine new scenarios, at the same time | Seven passed, `kill-8-batchers` with 1.9 s. **`kill-7-batchers`** failed `latency` (5.5 s) and `overload`. **`archive-small-cap`** failed those, `progress`, `archive` and `durability` |
+| `sustained-lanes` for 10 minutes, at the same time | Stopped after 3 minutes, with two windows under 80% |
+| Controls at 422e4b9, with at most three networks at a time | All six that failed only `latency` or `overload` passed, and so did `handover`, `erased-during-outage`, `erased-beyond-quorum` and `pause-all`. `archive-small-cap` failed only `progress`, 21 times |
+| `sustained-lanes` for 10 minutes, on 3 cores of its own | Passed, with at least 1,397 of 1,500 payments/s. Repeated payments waited for over 8 minutes |
+| **`large-outages`** | Failed `latency`: 2.8 s in the window from 10 s after the restart of all |
+| **`large-liars`** | Failed `latency`, with 2.5 s under the liars alone and 22 s after the restart, and `overload`, with slow 503s. The restarted validators took up to 37 s to vote, because they wait for checkpoints of a bare quorum |
+| `saturation-5`, `saturation-10`, on 10 cores | Passed |
+
+Running the first three rows together, beside simulations and the linter, was a mistake: the cores had no idle time. The failures still show [KB24](kb24-collapse-under-overload.md).
+The simulator keeps the latency under the faults of `large-liars` (`TestLatencyReturns10SecondsAfterARestartAmongLiars`, and once with `mixed-basic`), so processors or disks are the likely limit there.
+`sustained-processors` did not run for 10 minutes, and the other scenarios with an exemption did not run under the stricter one.
