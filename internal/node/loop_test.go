@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,7 @@ type loopFixture struct {
 	stop        context.CancelFunc
 
 	output, taken replica.Output // event loop only
+	wasSuspended  atomic.Bool
 
 	mutex   sync.Mutex
 	events  []string
@@ -130,8 +132,8 @@ func (f *loopFixture) publishOutcomes([]gateway.Reply, []finality.Finalized) { f
 func (f *loopFixture) publishBatches([]*lane.Batch)                          {}
 func (f *loopFixture) publishBacklog(time.Time, bool)                        {}
 func (f *loopFixture) publishStatus(time.Time, replica.Status)               {}
-func (f *loopFixture) checkSuspend() bool                                    { return false }
-func (f *loopFixture) HandleSuspend()                                        {}
+func (f *loopFixture) checkSuspend() bool                                    { return f.wasSuspended.Swap(false) }
+func (f *loopFixture) HandleSuspend()                                        { f.addEvent("suspend") }
 func (f *loopFixture) AppendRecords([]protocol.Record) error                 { return nil }
 func (f *loopFixture) SyncRecords() error                                    { return <-f.syncResults }
 func (f *loopFixture) DropRecordsThrough(uint64) error                       { return nil }

@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,13 @@ func TestValidatorIsNotReadyBetweenASuspendAndItsNextStatus(t *testing.T) {
 	loop.handleSuspend()
 	require.True(t, n.IsReady())
 	require.Equal(t, 1, machine.suspendCount)
+}
+
+func TestEventLoopHandlesASuspendBeforeItsNextTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLoopFixture(t)
+		f.wasSuspended.Store(true)
+		time.Sleep(time.Second)
+		f.expectEvents("suspend", "tick")
+	})
 }

@@ -125,5 +125,8 @@ func init() {
 		{"R13 a stall drops the crash claim of an earlier start", "replica/long_reservation.go", "", "saved.lostEpoch = state.startLostEpoch", "saved.lostEpoch = 0"},
 		{"R13 an early nonce omits the crash claim of an earlier start", "replica/reservation_table.go", "", "requester, state.startLostEpoch)", "requester, 0)"},
 		{"R13 any nonce of an early requester omits the crash claim", "replica/reservation_table.go", "", "isFound && earlyNonce", "isFound || earlyNonce"},
+		{"R13 a suspend keeps the clocks of members", "replica/clock.go", "", "\tclear(r.freshness.members)\n", ""},
+		{"R13 a suspend keeps the report time", "replica/clock.go", "", "\tr.rounds.reportedAt = time.Time{}\n", ""},
+		{"R13 the event loop ignores a suspend", "node/loop.go", "", "\t\tl.handleSuspend()\n", ""},
 	}...)
 }
