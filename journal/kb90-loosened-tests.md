@@ -29,8 +29,9 @@ These are all runs, with seed 1, on 7 cores of a shared machine unless stated. O
 | `sustained-lanes` for 10 minutes, on 3 cores of its own | Passed, with at least 1,397 of 1,500 payments/s. Repeated payments waited for over 8 minutes |
 | **`large-outages`** | Failed `latency`: 2.8 s in the window from 10 s after the restart of all |
 | **`large-liars`** | Failed `latency`, with 2.5 s under the liars alone and 22 s after the restart, and `overload`, with slow 503s. The restarted validators took up to 37 s to vote, because they wait for checkpoints of a bare quorum |
-| `saturation-5`, `saturation-10`, on 10 cores | Passed |
+| `saturation-5`, `saturation-10`, `spam-processors` and `sustained-processors`, on 10 cores | Passed; the last with at least 84% of its capacity, for 30 s |
+| Control: `large-outages` and `large-liars` on 10 cores | Passed, with 1.2 s and 1.6 s. Under the liars, those cores too had almost no idle time |
 
 Running the first three rows together, beside simulations and the linter, was a mistake: the cores had no idle time. The failures still show [KB24](kb24-collapse-under-overload.md).
-The simulator keeps the latency under the faults of `large-liars` (`TestLatencyReturns10SecondsAfterARestartAmongLiars`, and once with `mixed-basic`), so processors or disks are the likely limit there.
+The simulator keeps the latency under the faults of `large-liars` (`TestLatencyReturns10SecondsAfterARestartAmongLiars`, and once with `mixed-basic`), so processors are the likely limit there.
 `sustained-processors` did not run for 10 minutes, and the other scenarios with an exemption did not run under the stricter one.
