@@ -7,8 +7,9 @@ Another client's connection then stalled for 1 s after each invalid URL escape o
 So the total stayed over its limit, and the other connection waited for a handler that never came.
 
 **Fix.** A timer clears a connection's backlog within 1 s. A path with an invalid escape is not counted, because ordinary HTTP clients can send one.
+That left the stall for `OPTIONS *` during a sustained flood, so the wait now ends at the connection's limit of 64 KiB, not at zero.
 The tester's batches take 200 ms instead of 1,200 ms.
 
-**Cost.** One timer per second for each active connection. While a flood keeps the total over its limit, a connection that violates HTTP/2 itself can still wait for up to 1 s.
+**Cost.** One timer per second for each active connection. While a flood keeps the total over its limit, a connection that itself sends about eight requests without a handler in a second can still wait for up to 1 s.
 
-**Tests.** `TestRequestsWithoutAHandlerLeaveTheBacklog`, `TestInvalidURLEscapeDoesNotStallItsConnection`.
+**Tests.** `TestRequestsWithoutAHandlerLeaveTheBacklog`, `TestInvalidURLEscapeDoesNotStallItsConnection`, `TestOneRequestWithoutAHandlerDoesNotProlongTheWait`.

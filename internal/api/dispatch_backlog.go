@@ -63,7 +63,7 @@ func (b *dispatchBacklog) removeRequests(count int64) {
 	}
 	removedBytes := b.byteCount * count / b.requestCount
 	b.requestCount, b.byteCount = b.requestCount-count, b.byteCount-removedBytes
-	if b.totalBytes.Add(-removedBytes); b.requestCount == 0 && b.drained != nil {
+	if b.totalBytes.Add(-removedBytes); b.byteCount <= maxConnectionBacklogBytes && b.drained != nil {
 		close(b.drained)
 		b.drained = nil
 	}

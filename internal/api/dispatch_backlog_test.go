@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,5 +55,18 @@ func TestInvalidURLEscapeDoesNotStallItsConnection(t *testing.T) {
 			require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez")))
 		}
 		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestOneRequestWithoutAHandlerDoesNotProlongTheWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backlog, start := dispatchBacklog{totalBytes: new(atomic.Int64)}, time.Now()
+		backlog.totalBytes.Store(maxTotalBacklogBytes)
+		backlog.addRequest(0)
+		for range maxConnectionBacklogBytes/dispatchedRequestBytes + 1 {
+			backlog.addRequest(0)
+			time.AfterFunc(time.Millisecond, backlog.recordHandlerStart)
+		}
+		require.Equal(t, time.Millisecond, time.Since(start))
 	})
 }
