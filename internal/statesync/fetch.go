@@ -129,7 +129,7 @@ func (f *fetcher) isImageRare() bool {
 // isImagePruned reports whether the image is rare, and every peer that offered it has since answered that it lacks it.
 func (f *fetcher) isImagePruned() bool {
 	return f.isImageRare() && !slices.ContainsFunc(f.peers, func(peer *peerState) bool {
-		return !peer.lacksImage && slices.Contains(f.target.holders, peer.index)
+		return !peer.lacksImage && !f.isBanned[peer.index] && slices.Contains(f.target.holders, peer.index)
 	})
 }
 

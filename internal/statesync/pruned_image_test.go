@@ -22,7 +22,13 @@ func TestImageThatIsPrunedAfterItsOfferIsReplacedAtOnce(t *testing.T) {
 			return true
 		}}
 		store, _ := storagetest.OpenStore(t, f.GetOptions(files))
-		_, err := f.runClient(t.Context(), store, slices.Repeat([]peer{pruning}, 9))
+		corrupting := peer{f.images[oldImage], func(reply *message) bool {
+			if reply.kind == kindChunk {
+				reply.payload = []byte{1}
+			}
+			return true
+		}}
+		_, err := f.runClient(t.Context(), store, append(slices.Repeat([]peer{pruning}, 9), corrupting))
 		require.NoError(t, err)
 		require.Less(t, time.Since(startTime), 2*time.Second)
 		f.requireSynced(t, store, files)
