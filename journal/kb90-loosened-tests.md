@@ -5,7 +5,7 @@
 | Loosened test | Now |
 |---|---|
 | `archive` had a cap of 3 MiB instead of 1 | Restored as `archive-small-cap`. It found a [stall of the state sync](kb90-pruned-image.md), and `progress` still fails for late rivals ([KB12](kb12-late-rival.md)) |
-| Scenarios got more lanes after a p99 of 15 s | That case is restored as `short-one-lane`. `kill-3-batchers` to `kill-8-batchers` have no exemption. A term can end after the receipt that names the batchers, so only the simulator surely kills all ([KB25](kb25-latency-with-faults.md)) |
+| Scenarios got more lanes after a p99 of 15 s | That case is restored as `short-one-lane`. `kill-3-batchers` to `kill-8-batchers` have no exempt period, but `latency` is an expected failure of `short-one-lane` and `kill-8-batchers`. A term can end after the receipt that names the batchers, so only the simulator surely kills all ([KB25](kb25-latency-with-faults.md)) |
 | The exemption from `latency` ran from the first vote | It ends at most 10 s after the restart |
 | The capacity of `spam-lanes` and `sustained-lanes` was measured | It is at least the earlier 1,500 payments/s. That of the processors was always measured |
 | `TestAllPaymentsLeaveASilentGateway` allowed 4 slow payments | **Open.** The limit of 3 fails in 3 of 20 seeds: `TestSilentGatewayDelaysAtMostThreePayments`. Undoing the [rule that causes it](silent-gateways.md) would hedge every payment of a slow network |

@@ -74,7 +74,7 @@ func (c *checker) checkProgress() {
 			c.AddViolation(PromiseProgress, "%s: no attested final answer among %d answers", current, len(current.Answers))
 		}
 		if current.Kind == KindRival && !isSettled(current.Payment) {
-			c.AddViolation(PromiseProgress, "%s: a rival without an attested outcome among %d answers", current, len(current.Answers))
+			c.AddViolation(PromiseRivalProgress, "%s: a rival without an attested outcome among %d answers", current, len(current.Answers))
 		}
 		if current.Kind == KindOverdraft && current.Sequence == 0 && !isSettled(current.Payment) {
 			c.AddViolation(PromiseProgress, "%s: the funded payment of an overdraft has no attested outcome among %d answers", current, len(current.Answers))

@@ -151,7 +151,7 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 		{"never attested", func(r *Record, _ *Expectations) { r.Payments[7].Answers[0].IsAttested = false }, []Promise{PromiseProgress}},
 		{"undecided conflict", func(r *Record, _ *Expectations) {
 			r.Payments[rivalIndex].Answers = []Answer{{HTTPStatus: http.StatusAccepted}}
-		}, []Promise{PromiseProgress}},
+		}, []Promise{PromiseRivalProgress}},
 		{"pending funded payment of an overdraft", func(r *Record, _ *Expectations) {
 			r.Payments[7].Kind, r.Payments[7].Answers[0].IsAttested = KindOverdraft, false
 		}, []Promise{PromiseProgress}},

@@ -28,12 +28,14 @@ const (
 
 // Liveness promises. PromiseEvidence fails if the record is too incomplete to check the others.
 const (
-	PromiseLatency      Promise = "latency"
-	PromiseProgress     Promise = "progress"
-	PromiseRecovery     Promise = "recovery"
-	PromiseOverload     Promise = "overload"
-	PromiseNextPurchase Promise = "next-purchase"
-	PromiseEvidence     Promise = "evidence"
+	PromiseLatency  Promise = "latency"
+	PromiseProgress Promise = "progress"
+	// PromiseRivalProgress is the part of PromiseProgress that concerns the outcomes of double spends.
+	PromiseRivalProgress Promise = "progress-of-rivals"
+	PromiseRecovery      Promise = "recovery"
+	PromiseOverload      Promise = "overload"
+	PromiseNextPurchase  Promise = "next-purchase"
+	PromiseEvidence      Promise = "evidence"
 )
 
 // maxExampleCount limits the examples of each promise.
@@ -41,7 +43,7 @@ const maxExampleCount = 3
 
 // IsSafety reports whether a violation is a wrong answer, rather than a late one.
 func (p Promise) IsSafety() bool {
-	return !slices.Contains([]Promise{PromiseLatency, PromiseProgress, PromiseRecovery, PromiseOverload, PromiseNextPurchase, PromiseEvidence}, p)
+	return !slices.Contains([]Promise{PromiseLatency, PromiseProgress, PromiseRivalProgress, PromiseRecovery, PromiseOverload, PromiseNextPurchase, PromiseEvidence}, p)
 }
 
 // Violation summarizes the failures of one promise.

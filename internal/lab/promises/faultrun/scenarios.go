@@ -57,7 +57,7 @@ func ListScenarios() []Scenario {
 		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: archiveDiskCapMiB, validatorCount: 10, rate: 300},
 		{
 			Name: "archive-small-cap", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: 1, validatorCount: 10, rate: 300,
-			openBugs: map[promises.Promise]string{promises.PromiseProgress: "KB12"},
+			openBugs: map[promises.Promise]string{promises.PromiseRivalProgress: "KB12"},
 		},
 		{Name: "liars-and-disks", inject: injectLiarsWithDiskFaults, countFaulty: countFifth},
 		{Name: "sales", inject: injectSales, countFaulty: countFifth, reservedWalletCount: customerCount * walletsPerCustomer},
