@@ -19,4 +19,5 @@ Rejecting every row with excess empty fields was considered, but some programs e
 
 **Independent test.** A model tester showed that the first fix refused columns of country codes, and accepted two currencies among other values, a split balance before an unlisted text column, and "in EUR cents". Those files are now cases of the two tests. The rules remain heuristics, so the printed total must be compared with the books.
 
-**Open.** One currency code among the words of a free-text column is accepted (`TestOtherCurrencyInAColumnOfNotesIsRejected`). Counting every code refused ordinary words and names, such as `All` and `Bob`.
+**Notes that name a currency.** A first attempt counted every code in every column, and refused words and names such as `All` and `Bob`. Now only upper-case codes count, except 15 that are words,
+and symbols that stand apart from any number. A column of other three-letter codes is exempt. A note such as "in dollars" is text that the command does not interpret.

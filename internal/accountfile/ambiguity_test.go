@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"voltra.dev/voltra/internal/knownbug"
 )
 
 func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
@@ -46,6 +44,12 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"address,balance,Country ccy\n@1,3,USD\n@2,4,EUR\n":                 `line 3: column "Country ccy" has "EUR"`,
 		"All amounts in EUR cents\naddress,amount\n@1,1":                    `line 1 has "cents"`,
 		"£'000\naddress,amount\n@1,1":                                       `line 1 has "£'000"`,
+
+		"address,Balance (EUR),note\n@1,1250,USD\n@2,5,new\n":                 `line 2: column "note" has "USD"`,
+		"address,Balance (EUR),note\n@1,1250,new\n@2,5,kept in $\n":           `line 3: column "note" has "$"`,
+		"address,balance,note,currency\n@1,3,new,EUR\n@2,5,really GBP!,EUR\n": `line 3: column "note" has "GBP"`,
+		"address,balance,note\n@1,3,new\n@2,5,(USD)\n":                        `line 3: column "note" has "USD", but other rows name no currency`,
+		"address,balance,note\n@1,3,\n@2,5,USD\n":                             `line 3: column "note" has "USD", but other rows name no currency`,
 	} {
 		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
 		assert.ErrorContains(t, err, expected, "%q", content)
@@ -74,6 +78,10 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 		"Address,Balance (£),Currency\n@1,1250,Pound Sterling\n@2,3,GBP\n",
 		"Address,Store,Balance,Street\n@1,7,1250.00,Market Square\n@2,8,3,12 High Street\n",
 		"Address,Store,Balance,Change\n@1,7,1250.00,-1.20\n@2,8,3,3.50\n",
+		"address,Balance (EUR),note\n@1,1250,5 € fee waived\n@2,3,new\n",
+		"address,Balance (EUR),shop\n@1,1250,TOP SHOP\n@2,3,ALL SAINTS\n",
+		"address,Balance (EUR),branch\n@1,1250,SEK\n@2,3,AMS\n",
+		"address,balance,note\n@1,1250,in USD\n@2,3,USD account\n",
 		"Amounts in dollars and cents\naddress,balance\n@1,1250\n@2,3\n",
 		"Thousand Oaks Center\naddress,balance\n@1,1250\n@2,3\n",
 	} {
@@ -82,12 +90,4 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
 		}
 	}
-}
-
-func TestOtherCurrencyInAColumnOfNotesIsRejected(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB82", "An error is expected but got nil") {
-		return
-	}
-	_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace("address,Balance (EUR),note\n@1,1250,USD\n@2,5,new\n")))
-	assert.Error(t, err)
 }

@@ -125,6 +125,9 @@ func (s *currencySet) addCurrency(value, origin string) error {
 type currencyChecker struct {
 	reader  *csvfile.Reader
 	columns []currencyColumn // by field index
+	// titleUnits holds the currency in the title of the balance column.
+	titleUnits currencySet
+	rowCount   int
 }
 
 // currencyColumn names the currency if its title says so, if most of its values are currencies, or if it starts with two.
@@ -135,12 +138,13 @@ type currencyColumn struct {
 	// conflict is about the first value that currencies did not accept.
 	conflict           error
 	startsWithConflict bool
+	mentions           currencyMentions
 }
 
 func newCurrencyChecker(reader *csvfile.Reader) (*currencyChecker, error) {
 	checker := &currencyChecker{reader: reader}
 	balanceTitle := reader.GetTitle(balanceColumn)
-	var units currencySet
+	units := &checker.titleUnits
 	origin := fmt.Sprintf("the title %q", balanceTitle)
 	for _, unit := range listTitleUnits(balanceTitle) {
 		if err := units.addCurrency(unit, origin); err != nil {
@@ -157,11 +161,13 @@ func newCurrencyChecker(reader *csvfile.Reader) (*currencyChecker, error) {
 }
 
 func (c *currencyChecker) recordRow() {
+	c.rowCount++
 	for index := range c.columns {
 		column, value := &c.columns[index], c.reader.GetField(index)
 		if value == "" || value == "-" || index == c.reader.GetFieldIndex(balanceColumn) {
 			continue
 		}
+		column.mentions.recordValue(value, c.reader.GetLine())
 		if column.valueCount++; !column.isTitled && !isCurrency(value) {
 			continue
 		}
@@ -177,6 +183,7 @@ func (c *currencyChecker) recordRow() {
 }
 
 func (c *currencyChecker) checkFile() error {
+	declared, textColumns := c.titleUnits, []int{}
 	for index, column := range c.columns {
 		hasCurrencies := column.startsWithConflict || column.currencyCount > column.valueCount/2
 		switch title := c.reader.GetHeader()[index]; {
@@ -184,9 +191,19 @@ func (c *currencyChecker) checkFile() error {
 			hasCurrencies = false
 		case strings.Contains(strings.ToLower(title), "name"): // Names such as Bob are also codes.
 			hasCurrencies = column.currencyCount >= max(column.valueCount, 2)
+		case !column.isTitled:
+			textColumns = append(textColumns, index)
 		}
 		if column.conflict != nil && (column.isTitled || hasCurrencies) {
 			return column.conflict
+		}
+		if column.isTitled || hasCurrencies && column.currencyCount > c.rowCount/2 {
+			declared = column.currencies
+		}
+	}
+	for _, index := range textColumns {
+		if err := c.columns[index].mentions.checkColumn(c.reader.GetHeader()[index], &declared, c.rowCount); err != nil {
+			return err
 		}
 	}
 	return nil
