@@ -35,6 +35,11 @@ func (e *statusError) Error() string {
 	return strings.TrimSpace(fmt.Sprintf("HTTP %d %s", e.Status, e.Problem.Error()))
 }
 
+// showsConnection is true for a validator's error, which has a code, and for any rate limit. A proxy's other errors can mean that no validator is reachable.
+func (e *statusError) showsConnection() bool {
+	return e.Code != "" || e.Status == http.StatusTooManyRequests
+}
+
 // sendRequest returns the body of a response with status 200 or 202. A nil body selects GET.
 func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([]byte, error) {
 	method, reader := http.MethodGet, io.Reader(nil)

@@ -214,7 +214,7 @@ func rankCause(err error) int {
 	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errBehindGap),
 		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
 		return 3
-	case hasStatus && failure.Code != "", errors.Is(err, ErrWrongNetwork):
+	case hasStatus && failure.showsConnection(), errors.Is(err, ErrWrongNetwork):
 		return 2
 	case hasStatus: // from a proxy
 		return 1

@@ -36,7 +36,7 @@ func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, e
 	w.isSequenceOld = false // An outcome during the query sets it again.
 	answer, err := w.fetchCurrentAccount(ctx)
 	failure, hasStatus := errors.AsType[*statusError](err)
-	w.isOffline = err != nil && (!hasStatus || failure.Code == "") // A proxy's error has no code.
+	w.isOffline = err != nil && (!hasStatus || !failure.showsConnection())
 	if err != nil && w.isSequenceKnown && ctx.Err() == nil && !errors.Is(err, ErrWrongNetwork) {
 		return !w.isOffline, false, nil
 	}

@@ -257,7 +257,9 @@ func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing 
 		return w.newBlockedError(earlier.kept[0], "is signed for a shop that has not submitted it")
 	}
 	for _, entry := range w.state.pending {
-		if entry.isCancelled && !w.state.isSpent(entry) && !w.state.isBehindWideGap(entry) {
+		if entry.isCancelled && w.state.isSpent(entry) {
+			w.state.skipTime = time.Now() // Another file's payment can have spent the coin.
+		} else if entry.isCancelled && !w.state.isBehindWideGap(entry) {
 			return w.newBlockedError(entry, fmt.Sprintf("is not cancelled yet: %v", entry.lastFailure))
 		}
 	}

@@ -70,6 +70,28 @@ func TestReopenedSecondWalletFileFindsEachRecentPayment(t *testing.T) {
 	})
 }
 
+// The offline payment takes the coin that the other file has spent, so the wallet skips no coin later.
+func TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign(t *testing.T) {
+	for _, cancellationDelay := range []time.Duration{0, 2 * spentTimeout} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			restored := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			requireSend(t, restored, newRequest(1, 1), "final", 0)
+			requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), "final", 1)
+			restored = f.reopenWallet(t, restored, serveBadGateway)
+			requireSign(t, restored, newRequest(1, 3), 1)
+			restored = f.reopenWallet(t, restored, func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == "/v1/voids" {
+					delayRequests(cancellationDelay, f.serveHonestly)(writer, request)
+				} else {
+					f.serveHonestly(writer, request)
+				}
+			})
+			requireSend(t, restored, newRequest(350, 2), "final", 1)
+			f.requireDebit(t, 351)
+		})
+	}
+}
+
 func TestSecondWalletFilePaysOnceBeyondTheRetention(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB9", "debit is 700") {
 		return

@@ -193,11 +193,12 @@ func TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined(t *testing.T) {
 	})
 }
 
-func TestErrorOfOneProxyDoesNotMakeSignOffline(t *testing.T) {
+func checkSignBehindRateLimit(t *testing.T, problem payment.Problem) {
+	t.Helper()
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		limited := delayRequests(50*time.Millisecond, func(writer http.ResponseWriter, request *http.Request) {
 			if strings.HasPrefix(request.URL.Path, "/v1/accounts/") {
-				writeJSON(writer, http.StatusTooManyRequests, payment.Problem{Code: "rate_limited"})
+				writeJSON(writer, http.StatusTooManyRequests, problem)
 			} else {
 				f.serveHonestly(writer, request)
 			}
@@ -207,6 +208,14 @@ func TestErrorOfOneProxyDoesNotMakeSignOffline(t *testing.T) {
 		requireSign(t, f.reopenWallet(t, wallet, serveBadGateway, limited, limited), newRequest(1, 2), 1)
 		requireSubmit(t, f.newClient(t, f.serveHonestly), abandoned, "refused")
 	})
+}
+
+func TestErrorOfOneProxyDoesNotMakeSignOffline(t *testing.T) {
+	checkSignBehindRateLimit(t, payment.Problem{Code: "rate_limited"})
+}
+
+func TestRateLimitOfProxiesDoesNotMakeSignOffline(t *testing.T) {
+	checkSignBehindRateLimit(t, payment.Problem{})
 }
 
 func TestOneFalseBalanceDoesNotMakeAnUnfundedWalletSign(t *testing.T) {

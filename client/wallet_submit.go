@@ -180,10 +180,11 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	}
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
-		s.conflictCount = max(s.conflictCount, nextSequence)
-		if w.storeFirstUnspent(); !entry.IsAbandoned { // The rival can be another file's payment of the same request.
+		if !entry.IsAbandoned || s.isClaimedSpent(entry) { // Unless the rival is the wallet's own void, it can be another file's payment.
 			s.skipTime = time.Now()
 		}
+		s.conflictCount = max(s.conflictCount, nextSequence)
+		w.storeFirstUnspent()
 	case result.Reason == payment.ReasonConflict && !s.isBehindWideGap(entry):
 		// One gateway claims that the coin is spent. After a filler it is, whether or not the claim is true.
 		w.signFillers(nextSequence, uint64(w.getLatestTime().Add(DefaultLifetime).Unix()))
