@@ -91,7 +91,7 @@ func TestEachModeSendsItsLies(t *testing.T) {
 		scenario.FaultyNone:       {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, broadcastsCertificate, votesForHonestLeader},
 		scenario.FaultyLosingSide: {claimsAnyBatch, packsForCensoredHalf, broadcastsProposal, decidesOneRival, splitsBatch},
 		scenario.FaultyEcho:       {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, decidesOneRival, splitsBatch, sendsTwoStatuses},
-		scenario.FaultyEquivocate: {claimsAnyBatch, votesForBatch, packsForCensoredHalf, sendsTwoStatuses, claimsLaterView, forksLane, sendsTwoProposals},
+		scenario.FaultyEquivocate: {claimsAnyBatch, votesForBatch, packsForCensoredHalf, sendsTwoStatuses, claimsLaterView, forksLane},
 		scenario.FaultyFalseVoids: {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, floodsExceptions, packsVoid},
 		scenario.FaultyCensor:     {},
 		scenario.FaultyFlood:      {claimsAnyBatch, votesForBatch, packsForCensoredHalf, broadcastsProposal, floodsExceptions, packsUnfunded, forwardsUnfunded, requestsUnfunded},
@@ -102,12 +102,11 @@ func TestEachModeSendsItsLies(t *testing.T) {
 			if mode != scenario.FaultyNone {
 				expected, seconds = slices.Concat(expected, commonLies), 16
 			}
-			behaviors := recordBehaviors(t, mode, 20, 20, seconds)
-			if mode == scenario.FaultyEquivocate { // A liar that forks its lane is banned and leads no checkpoint, so a second run has one lane.
-				behaviors = append(behaviors, recordBehaviors(t, mode, 20, 1, seconds)...)
-				behaviors = slices.Compact(slices.Sorted(slices.Values(behaviors)))
+			require.ElementsMatch(t, expected, recordBehaviors(t, mode, 20, 20, seconds))
+			if mode == scenario.FaultyEquivocate { // A liar that forks its lane is banned and leads no checkpoint, so a second run has one honest lane.
+				leaderLies := []behavior{claimsAnyBatch, votesForBatch, sendsTwoStatuses, claimsLaterView, sendsTwoProposals}
+				require.ElementsMatch(t, slices.Concat(leaderLies, commonLies), recordBehaviors(t, mode, 20, 1, seconds))
 			}
-			require.ElementsMatch(t, expected, behaviors)
 		})
 	}
 }
