@@ -60,3 +60,14 @@ func (e *OutcomeUnknownError) Error() string {
 
 // Unwrap returns Cause.
 func (e *OutcomeUnknownError) Unwrap() error { return e.Cause }
+
+// UnconfirmedAccountError means that gateways answered an account query, but none confirmed another's answer.
+type UnconfirmedAccountError struct {
+	Account payment.Account // the lower answer, which one gateway can forge
+}
+
+// Error implements error.
+func (e *UnconfirmedAccountError) Error() string {
+	return fmt.Sprintf("one gateway reports balance %s and next_sequence %d, and no second gateway confirms it; repeat when another is reachable, or list only a gateway that you trust",
+		payment.FormatAmount(e.Account.Balance), e.Account.NextSequence)
+}

@@ -22,7 +22,7 @@ func newAccountBalanceCommand() *cobra.Command {
 		Use:   "balance ADDRESS",
 		Short: "Print the balance and the next sequence number of an account",
 		Long: "Print the balance and the next sequence number of an account, from final payments only.\n" +
-			"The answer has no proof: it is one on which two gateways agree, or else the lower median of up to three.\nJSON has minor units.",
+			"The answer has no proof. With several gateways, the command fails unless a second one confirms it.\nJSON has minor units.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address, err := payment.ParseAddress(arguments[0])

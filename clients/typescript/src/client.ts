@@ -87,13 +87,14 @@ export class Client {
   }
 
   /**
-   * The answer has no proof: it is one on which two gateways agree, or else the medians of three. If fewer answer
-   * within half of the timeout, or 5 s, it is the lower answer, which one gateway can forge.
+   * The answer has no proof, but one of several gateways cannot forge it: each value equals another gateway's, or is
+   * between two such answers. Otherwise it throws an UnconfirmedAccountError, unless trustGateways is set.
    */
   async getAccount(address: string, timeoutMillis = DEFAULT_TIMEOUT_MILLIS): Promise<Account> {
-    const { ranking, networkCheck } = this.#context;
+    const { ranking, networkCheck, trustGateways } = this.#context;
     const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
-    return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(ranking.gateways, networkCheck, encodeAddress(decodeAddress(address)), confirmationMillis, signal));
+    const query = { gateways: ranking.gateways, networkCheck, trustGateways, address: encodeAddress(decodeAddress(address)), confirmationMillis };
+    return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(query, signal));
   }
 
   async #awaitReceipt(paymentId: string, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions) {

@@ -1,6 +1,6 @@
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
-export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
+export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, SaleMismatchError, UnconfirmedAccountError } from "./errors.js";
 export { type Genesis, Network } from "./network.js";
 export {
   Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,

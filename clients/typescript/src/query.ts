@@ -1,4 +1,5 @@
 // Reads from gateways: the network that they serve, accounts and receipts.
+import { UnconfirmedAccountError } from "./errors.js";
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
@@ -10,6 +11,9 @@ export interface Account {
 }
 
 const QUERY_FANOUT = 3;
+const QUERY_HEDGE_DELAY_MILLIS = 300;
+/** Bounds the queries while two gateways disagree, as they do while the account changes. */
+const MAX_ACCOUNT_QUERY_COUNT = 5;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -51,35 +55,81 @@ function computeMedianAccount(accounts: Account[]): Account {
   return { balance: balances[QUERY_FANOUT >> 1]!, nextSequence: accounts[QUERY_FANOUT >> 1]!.nextSequence };
 }
 
-/** Returns an answer on which two gateways agree, or else the medians of three. It waits confirmationMillis for those after the first. */
-export async function queryAccount(gateways: readonly string[], networkCheck: NetworkCheck, address: string, confirmationMillis: number, timeoutSignal: AbortSignal): Promise<Account> {
+interface AccountClaim {
+  account: Account;
+  gateway: string;
+}
+
+/** Reports whether both values of a claim are within the range of other gateways' claims. */
+function isBoundedBy({ account, gateway }: AccountClaim, claims: AccountClaim[]): boolean {
+  const others = claims.filter((other) => other.gateway !== gateway).map((other) => other.account);
+  return (["balance", "nextSequence"] as const).every((key) => others.some((other) => other[key] <= account[key]) && others.some((other) => other[key] >= account[key]));
+}
+
+export interface AccountQuery {
+  gateways: readonly string[];
+  networkCheck: NetworkCheck;
+  trustGateways: boolean;
+  address: string;
+  /** The wait for further answers after the first. */
+  confirmationMillis: number;
+}
+
+/** Collects answers until two agree or QUERY_FANOUT have arrived. ignoredCount counts the gateways of another network. */
+async function collectClaims({ gateways, networkCheck, address, confirmationMillis }: AccountQuery, timeoutSignal: AbortSignal) {
   const untried = [...gateways];
-  const accounts: Account[] = [];
+  const claims: AccountClaim[] = [];
   const failures: Error[] = [];
+  let ignoredCount = 0;
   const controller = new AbortController();
   const { signal } = controller;
+  const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
   timeoutSignal.addEventListener("abort", () => controller.abort());
-  const timers: ReturnType<typeof setTimeout>[] = [];
-  const queryGateways = async (): Promise<void> => {
-    for (let gateway; !signal.aborted && (gateway = untried.shift()); ) {
-      try {
-        const [body, mismatch] = await Promise.all([fetchBody(`${gateway}/v1/accounts/${address}`, signal), networkCheck.findMismatch(gateway, signal)]);
-        if (mismatch) throw new Error(mismatch);
-        const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
-        if (accounts.some((other) => compareAccounts(account, other) === 0)) controller.abort();
-        accounts.push(account);
-        timers.push(setTimeout(() => controller.abort(), confirmationMillis));
-        return;
-      } catch (error) {
-        failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
+  let confirmationTimer: ReturnType<typeof setTimeout> | undefined;
+  const queryNextGateway = async (): Promise<void> => {
+    const gateway = untried.shift();
+    if (!gateway || signal.aborted) return;
+    try {
+      const [body, mismatch] = await Promise.all([fetchBody(`${gateway}/v1/accounts/${address}`, signal), networkCheck.findMismatch(gateway, signal)]);
+      if (mismatch) {
+        ignoredCount++;
+        throw new Error(mismatch);
       }
+      const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
+      if (signal.aborted) return;
+      if (claims.length + 1 === QUERY_FANOUT || claims.some((other) => compareAccounts(account, other.account) === 0)) controller.abort();
+      claims.push({ account, gateway });
+      confirmationTimer ??= setTimeout(() => controller.abort(), confirmationMillis);
+    } catch (error) {
+      failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
+      queries.push(queryNextGateway());
     }
+    if (claims.length + failures.length === gateways.length) controller.abort();
   };
-  await Promise.all(Array.from({ length: QUERY_FANOUT }, queryGateways));
-  timers.forEach(clearTimeout);
-  controller.abort();
-  if (accounts.length === 0) throw new AggregateError(failures, `no gateway returned the account ${address}: ${failures[0]?.message}`);
-  return computeMedianAccount(accounts);
+  const queries = Array.from({ length: QUERY_FANOUT }, queryNextGateway);
+  const hedgeTimer = setInterval(() => queries.push(queryNextGateway()), QUERY_HEDGE_DELAY_MILLIS);
+  await ended;
+  clearInterval(hedgeTimer);
+  clearTimeout(confirmationTimer);
+  await Promise.all(queries);
+  return { claims, failures, ignoredCount };
+}
+
+/** Returns an account whose values each equal another gateway's, or are between two such answers. */
+export async function queryAccount(query: AccountQuery, timeoutSignal: AbortSignal): Promise<Account> {
+  const allClaims: AccountClaim[] = [];
+  let failure: Error | undefined;
+  for (let queryCount = 1; ; queryCount++) {
+    const { claims, failures, ignoredCount } = await collectClaims(query, timeoutSignal);
+    if (claims.length === 0) throw failure ?? new AggregateError(failures, `no gateway returned the account ${query.address}: ${failures[0]?.message}`);
+    const median = computeMedianAccount(claims.map(({ account }) => account));
+    if (claims.length === QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1) return median;
+    allClaims.push(...claims);
+    const bounded = allClaims.find((claim) => isBoundedBy(claim, allClaims));
+    if (bounded) return bounded.account;
+    failure = new UnconfirmedAccountError(median);
+    if (claims.length === 1 || queryCount === MAX_ACCOUNT_QUERY_COUNT || timeoutSignal.aborted) throw failure;
+  }
 }
 
 export type ReceiptVerdict = { receipt: Receipt; gateway: string } | { failure: string };

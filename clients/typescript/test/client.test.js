@@ -10,6 +10,7 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
 const paymentId = await computePaymentId(network.id, signed);
 
+let risingBalance = 0;
 const behaviors = {
   honest: (id, attestors) => attestOutcome(id, "final", attestors),
   refuse: (id, attestors) => attestOutcome(id, "refused", attestors),
@@ -29,6 +30,7 @@ const behaviors = {
   garbage: () => [200, null],
   account: () => [200, { balance: "5", next_sequence: "2" }],
   slowAccount: () => sleep(600).then(behaviors.account),
+  risingAccount: () => [200, { balance: String(++risingBalance), next_sequence: "2" }],
   laterAccount: () => [200, { balance: "4", next_sequence: "3" }],
   inflatedBalance: () => [200, { balance: "900", next_sequence: "2" }],
   inflatedAccount: () => [200, { balance: "900", next_sequence: "90" }],
@@ -177,8 +179,21 @@ test("getAccount ignores the gateways of another network", async (context) => {
   await assert.rejects(client.getAccount(payer.address), /serves the network 2222/);
 });
 
+test("getAccount returns no answer that one of several gateways has chosen", async (context) => {
+  for (const names of ["inflatedAccount stall garbage", "inflatedAccount account"]) {
+    const { client } = await startClient(context, names);
+    await assert.rejects(client.getAccount(payer.address, 2000), { name: "UnconfirmedAccountError" });
+  }
+});
+
+test("getAccount confirms a balance that changes between the answers of two gateways", async (context) => {
+  const { client } = await startClient(context, "risingAccount risingAccount");
+  const { balance } = await client.getAccount(payer.address);
+  assert.ok(balance > 1n && balance < BigInt(risingBalance), `balance is ${balance}`);
+});
+
 test("getAccount tolerates a faulty gateway", async (context) => {
-  for (const names of ["inflatedAccount account account", "stall garbage busy account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
+  for (const names of ["inflatedAccount account account", "stall garbage busy account account", "inflatedAccount stall stall account account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
     const { client } = await startClient(context, names);
     assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
   }

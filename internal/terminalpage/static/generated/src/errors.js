@@ -1,3 +1,4 @@
+import { formatAmount } from "./values.js";
 export class SaleMismatchError extends Error {
     name = "SaleMismatchError";
 }
@@ -37,4 +38,13 @@ export class NoPaymentError extends Error {
 }
 export class InvalidReceiptError extends Error {
     name = "InvalidReceiptError";
+}
+export class UnconfirmedAccountError extends Error {
+    account;
+    name = "UnconfirmedAccountError";
+    constructor(account) {
+        super(`one gateway reports balance ${formatAmount(account.balance)} and next_sequence ${account.nextSequence}, and no second gateway confirms it; ` +
+            "repeat when another is reachable, or list only a gateway that you trust");
+        this.account = account;
+    }
 }

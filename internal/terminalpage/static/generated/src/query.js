@@ -1,7 +1,10 @@
+import { UnconfirmedAccountError } from "./errors.js";
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
 import { parseUint64 } from "./values.js";
 const QUERY_FANOUT = 3;
+const QUERY_HEDGE_DELAY_MILLIS = 300;
+const MAX_ACCOUNT_QUERY_COUNT = 5;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -40,38 +43,71 @@ function computeMedianAccount(accounts) {
     const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
     return { balance: balances[QUERY_FANOUT >> 1], nextSequence: accounts[QUERY_FANOUT >> 1].nextSequence };
 }
-export async function queryAccount(gateways, networkCheck, address, confirmationMillis, timeoutSignal) {
+function isBoundedBy({ account, gateway }, claims) {
+    const others = claims.filter((other) => other.gateway !== gateway).map((other) => other.account);
+    return ["balance", "nextSequence"].every((key) => others.some((other) => other[key] <= account[key]) && others.some((other) => other[key] >= account[key]));
+}
+async function collectClaims({ gateways, networkCheck, address, confirmationMillis }, timeoutSignal) {
     const untried = [...gateways];
-    const accounts = [];
+    const claims = [];
     const failures = [];
+    let ignoredCount = 0;
     const controller = new AbortController();
     const { signal } = controller;
+    const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
     timeoutSignal.addEventListener("abort", () => controller.abort());
-    const timers = [];
-    const queryGateways = async () => {
-        for (let gateway; !signal.aborted && (gateway = untried.shift());) {
-            try {
-                const [body, mismatch] = await Promise.all([fetchBody(`${gateway}/v1/accounts/${address}`, signal), networkCheck.findMismatch(gateway, signal)]);
-                if (mismatch)
-                    throw new Error(mismatch);
-                const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
-                if (accounts.some((other) => compareAccounts(account, other) === 0))
-                    controller.abort();
-                accounts.push(account);
-                timers.push(setTimeout(() => controller.abort(), confirmationMillis));
+    let confirmationTimer;
+    const queryNextGateway = async () => {
+        const gateway = untried.shift();
+        if (!gateway || signal.aborted)
+            return;
+        try {
+            const [body, mismatch] = await Promise.all([fetchBody(`${gateway}/v1/accounts/${address}`, signal), networkCheck.findMismatch(gateway, signal)]);
+            if (mismatch) {
+                ignoredCount++;
+                throw new Error(mismatch);
+            }
+            const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
+            if (signal.aborted)
                 return;
-            }
-            catch (error) {
-                failures.push(new Error(`gateway ${gateway}: ${error.message}`, { cause: error }));
-            }
+            if (claims.length + 1 === QUERY_FANOUT || claims.some((other) => compareAccounts(account, other.account) === 0))
+                controller.abort();
+            claims.push({ account, gateway });
+            confirmationTimer ??= setTimeout(() => controller.abort(), confirmationMillis);
         }
+        catch (error) {
+            failures.push(new Error(`gateway ${gateway}: ${error.message}`, { cause: error }));
+            queries.push(queryNextGateway());
+        }
+        if (claims.length + failures.length === gateways.length)
+            controller.abort();
     };
-    await Promise.all(Array.from({ length: QUERY_FANOUT }, queryGateways));
-    timers.forEach(clearTimeout);
-    controller.abort();
-    if (accounts.length === 0)
-        throw new AggregateError(failures, `no gateway returned the account ${address}: ${failures[0]?.message}`);
-    return computeMedianAccount(accounts);
+    const queries = Array.from({ length: QUERY_FANOUT }, queryNextGateway);
+    const hedgeTimer = setInterval(() => queries.push(queryNextGateway()), QUERY_HEDGE_DELAY_MILLIS);
+    await ended;
+    clearInterval(hedgeTimer);
+    clearTimeout(confirmationTimer);
+    await Promise.all(queries);
+    return { claims, failures, ignoredCount };
+}
+export async function queryAccount(query, timeoutSignal) {
+    const allClaims = [];
+    let failure;
+    for (let queryCount = 1;; queryCount++) {
+        const { claims, failures, ignoredCount } = await collectClaims(query, timeoutSignal);
+        if (claims.length === 0)
+            throw failure ?? new AggregateError(failures, `no gateway returned the account ${query.address}: ${failures[0]?.message}`);
+        const median = computeMedianAccount(claims.map(({ account }) => account));
+        if (claims.length === QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1)
+            return median;
+        allClaims.push(...claims);
+        const bounded = allClaims.find((claim) => isBoundedBy(claim, allClaims));
+        if (bounded)
+            return bounded.account;
+        failure = new UnconfirmedAccountError(median);
+        if (claims.length === 1 || queryCount === MAX_ACCOUNT_QUERY_COUNT || timeoutSignal.aborted)
+            throw failure;
+    }
 }
 export async function queryReceipt(gateways, networkCheck, network, paymentId, signal) {
     const idle = [...gateways];
