@@ -1,10 +1,10 @@
-# KB42, KB101, KB114: links and damage made a wallet pay twice
+# KB42: links and damage made a wallet pay twice
 
-**Found** by a model tester. A request was paid again through a symbolic link; after damage to the index or to the last synced record; after the open file was replaced or its lock deleted; with an older file beside a newer index; and after a failed fsync on XFS.
+**Found** by a model tester. A request was paid again through a symbolic link, and after damage to the index.
 
-**Cause.** The lock and the index went by the typed path. bbolt has no page checksums, so a damaged key was absent. Any invalid tail counted as a torn write. A second fsync does not write the pages that a failed one has left clean.
+**Cause.** The lock and the index went by the typed path. bbolt has no page checksums, so a damaged key was absent.
 
-**Fix.** Version 3 of the [format](../docs/formats/payment.md#wallet-file). The path is resolved, the file itself is locked, hard links are rejected, and each fsync checks that the path still names the file. The header counts the synced records, and unsynced ones are written again at the next open. Index entries form a checksummed linked list, and the index names the log from which it was updated.
+**Fix.** Version 3 of the [format](../docs/formats/payment.md#wallet-file). The path is resolved, hard links are rejected, and index entries form a checksummed linked list. That version also fixes [KB101](kb101-damaged-wallet.md) and [KB114](kb114-failed-wallet-fsync.md).
 
 **Rejected.** A scan of the index at each open grows with the wallet. Checking only the neighbors of a missing key misses a damaged element count. The first version of the list accepted a link that ended at the missing key itself, which the test of every sector found.
 
