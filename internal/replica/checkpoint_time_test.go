@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,18 +12,131 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// restartWithOffsets stops all validators for downtime, and starts the first runningCount. The first offsetCount have a clock offset.
+func (n *testNetwork) restartWithOffsets(downtime time.Duration, runningCount, offsetCount int, offset time.Duration) {
+	clear(n.replicas)
+	n.now, n.clockOffsets = n.now.Add(downtime), map[int]time.Duration{}
+	for index := range offsetCount {
+		n.clockOffsets[index] = offset
+	}
+	for index := range runningCount {
+		n.startValidator(index)
+	}
+}
+
+// getCheckpointLead returns the time of validator 0's checkpoint less reference.
+func (n *testNetwork) getCheckpointLead(reference time.Time) time.Duration {
+	return time.UnixMilli(int64(n.replicas[0].header.TimeMillis)).Sub(reference)
+}
+
+func (n *testNetwork) requireCheckpointLead(expected time.Duration) {
+	n.t.Helper()
+	n.waitForCheckpoint(0, n.replicas[0].header.Number+3)
+	require.InDelta(n.t, expected.Seconds(), n.getCheckpointLead(n.now).Seconds(), 30, "seconds by which the checkpoint time is ahead")
+}
+
+// KB34
 func TestPaymentIsFinalAfterMostClocksWereAhead(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB34", "the checkpoint time is 23h.* ahead") {
+	for _, test := range []struct{ validatorCount, firstCount, aheadCount int }{{5, 5, 3}, {5, 4, 3}, {5, 3, 3}, {10, 10, 7}, {10, 7, 6}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			n := startSettledNetwork(t, test.validatorCount)
+			n.restartWithOffsets(0, test.firstCount, test.aheadCount, 24*time.Hour)
+			n.runFor(30 * time.Second)
+			for index := test.firstCount; index < test.validatorCount; index++ {
+				n.startValidator(index)
+			}
+			n.waitForCheckpoint(0, n.replicas[0].header.Number+5)
+			n.restartWithOffsets(0, test.validatorCount, 0, 0)
+			n.requireCheckpointLead(0)
+			spend := n.createPayment(1, 10)
+			n.submitPayment(4, spend)
+			require.Equal(t, payment.StatusFinal, n.waitForReply(spend).Outcome.Status)
+		})
+	}
+}
+
+func TestCheckpointTimeReturnsAfterAllValidatorsStartedAhead(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
 		return
 	}
 	n := startSettledNetwork(t, 5)
-	for _, machine := range n.replicas[:3] {
-		machine.voter.Freeze()
-		machine.coordinator.SubmitReport(n.now, machine.BuildReport(n.now.Add(24*time.Hour)))
+	n.restartWithOffsets(0, 5, 5, 24*time.Hour)
+	n.waitForCheckpoint(0, n.replicas[0].header.Number+3)
+	n.restartWithOffsets(0, 5, 0, 0)
+	n.requireCheckpointLead(0)
+}
+
+func TestClocksAheadMoveNoCheckpointTimeInSampledNetwork(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, sampledValidatorCount)
+	n.restartWithOffsets(time.Hour, sampledValidatorCount, sampledValidatorCount*3/5, 24*time.Hour)
+	n.requireCheckpointLead(0)
+}
+
+// stepWallClock adds step to the wall clock reading of now, and keeps its monotonic reading. Package time has no such function.
+func stepWallClock(t *testing.T, now time.Time, step time.Duration) time.Time {
+	t.Helper()
+	stepped := now.Add(step)
+	(*struct{ wall, monotonicNanos int64 })(unsafe.Pointer(&stepped)).monotonicNanos -= int64(step)
+	require.Zero(t, stepped.Sub(now))
+	require.Equal(t, step, stepped.Round(0).Sub(now))
+	return stepped
+}
+
+func startNetworkWithMonotonicClock(t *testing.T, validatorCount int) *testNetwork {
+	n, realTime := newTestNetwork(t, validatorCount), time.Now()
+	n.now = realTime.Add(testStartTime.Sub(realTime))
+	n.restartWithOffsets(0, validatorCount, 0, 0)
+	n.waitForCheckpoint(0, 3)
+	return n
+}
+
+func TestShortStepOfAllClocksMovesNoCheckpointTime(t *testing.T) {
+	for _, validatorCount := range []int{1, 5} {
+		n := startNetworkWithMonotonicClock(t, validatorCount)
+		n.now = stepWallClock(t, n.now, 24*time.Hour)
+		n.runFor(time.Minute)
+		n.now = stepWallClock(t, n.now, -24*time.Hour)
+		n.requireCheckpointLead(0)
 	}
+}
+
+func TestLastingStepOfAllClocksMovesTheCheckpointTime(t *testing.T) {
+	t.Parallel()
+	n := startNetworkWithMonotonicClock(t, 5)
+	n.now = stepWallClock(t, n.now, time.Hour)
+	n.runFor(maxJumpDelay - time.Minute)
+	n.requireCheckpointLead(-time.Hour)
 	n.runFor(time.Minute)
-	spend := n.createPayment(1, 10)
-	n.submitPayment(4, spend)
-	require.Equal(t, payment.StatusFinal, n.waitForReply(spend).Outcome.Status,
-		"the checkpoint time is %v ahead", time.UnixMilli(int64(n.replicas[4].header.TimeMillis)).Sub(n.now))
+	n.requireCheckpointLead(0)
+}
+
+func TestCheckpointTimeFollowsASuspendOfAllHosts(t *testing.T) {
+	n := startNetworkWithMonotonicClock(t, 5)
+	n.now = stepWallClock(t, n.now, time.Hour)
+	for _, machine := range n.replicas {
+		machine.HandleSuspend()
+	}
+	n.requireCheckpointLead(0)
+}
+
+func TestCheckpointTimeFollowsAnOutage(t *testing.T) {
+	for _, test := range []struct{ validatorCount, runningCount, behindCount int }{{5, 5, 1}, {5, 4, 0}, {10, 10, 2}, {10, 9, 1}, {10, 7, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			n := startSettledNetwork(t, test.validatorCount)
+			n.restartWithOffsets(24*time.Hour, test.runningCount, test.behindCount, -48*time.Hour)
+			n.requireCheckpointLead(0)
+		})
+	}
+}
+
+// One clock behind and one validator down are more than a fifth, and look like three clocks ahead.
+func TestClocksBehindOnlyDelayAJump(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 5)
+	n.restartWithOffsets(time.Hour, 4, 1, -48*time.Hour)
+	n.runFor(maxJumpDelay - time.Minute)
+	n.requireCheckpointLead(-time.Hour)
+	n.runFor(2 * time.Minute)
+	n.requireCheckpointLead(0)
 }

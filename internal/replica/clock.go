@@ -33,6 +33,7 @@ func (r *Replica) HandleSuspend() {
 	r.contact.origin = r.contact.origin.Add(-contactTimeout)
 	r.rounds.reportedAt = time.Time{}
 	clear(r.freshness.members)
+	r.reportClock.resetOrigins()
 	r.resetClock()
 }
 

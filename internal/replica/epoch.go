@@ -97,7 +97,7 @@ func (r *Replica) tickEpoch(now time.Time) {
 	r.logVotes()
 	r.output.AppendRecord(closing.number, wire.RecordFreeze, nil)
 	r.rounds.reportedAt = now
-	r.coordinator.SubmitReport(now, r.BuildReport(now))
+	r.coordinator.SubmitReport(now, r.BuildReport(r.chooseReportTime(now)))
 }
 
 // detectStall finds out whether too few validators take part for the rounds to decide anything.

@@ -103,7 +103,11 @@ type testNetwork struct {
 	tickCount     int // of all replicas
 	// hasLongReservations gives a small network the reservations of a sampled one.
 	hasLongReservations bool
+	// clockOffsets holds the lead of validators' clocks. A change requires a start of the validator.
+	clockOffsets map[int]time.Duration
 }
+
+func (n *testNetwork) getClock(index int) time.Time { return n.now.Add(n.clockOffsets[index]) }
 
 func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 	t.Helper()
@@ -142,7 +146,7 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 		state.Commit(transition)
 	}
 	n.startCount++
-	restored, err := New(n.now, Config{
+	restored, err := New(n.getClock(index), Config{
 		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
@@ -195,7 +199,7 @@ func (n *testNetwork) drainOutput(index int) {
 		jobs := slices.Clone(output.Jobs)
 		for _, job := range jobs {
 			if complete := job.Run(); complete != nil {
-				complete(n.now)
+				complete(n.getClock(index))
 			}
 		}
 		hasJobs = len(jobs) > 0
@@ -206,7 +210,7 @@ func (n *testNetwork) deliverMessages() {
 	for ; len(n.queue) > 0; n.queue = n.queue[1:] {
 		next := n.queue[0]
 		if (n.isLost == nil || !n.isLost(next)) && n.replicas[next.to] != nil {
-			n.replicas[next.to].HandleMessage(n.now, next.from, next.payload)
+			n.replicas[next.to].HandleMessage(n.getClock(int(next.to)), next.from, next.payload)
 			n.drainOutput(int(next.to))
 		}
 	}
@@ -215,9 +219,9 @@ func (n *testNetwork) deliverMessages() {
 func (n *testNetwork) runTick() {
 	n.now = n.now.Add(testTiming.Tick)
 	for index, machine := range n.replicas {
-		if machine != nil && (n.runsEveryTick || !n.now.Before(n.nextTicks[machine])) {
+		if machine != nil && (n.runsEveryTick || !n.getClock(index).Before(n.nextTicks[machine])) {
 			n.tickCount++
-			machine.Tick(n.now)
+			machine.Tick(n.getClock(index))
 			n.drainOutput(index)
 		}
 	}

@@ -71,6 +71,8 @@ type Replica struct {
 	contact   contactState
 	freshness freshnessState
 	idle      idleState
+
+	reportClock reportClock
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
@@ -103,6 +105,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.initializeProviders()
 	r.initializeServing()
 	r.initializeContact(now)
+	r.reportClock = newReportClock(now, r.header.TimeMillis)
 	r.freshness.members = make([]memberClock, len(r.peers))
 	r.startCheckpoint(now, nil)
 	if err := r.initializeRestart(now, len(records) > 0); err != nil {
@@ -177,10 +180,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindStatus:
 		r.handleStatus(now, from, message)
 	case wire.KindLease:
-		r.leases.HandleRequest(from, message, r.catchUp.highestNumber, r.getClockMillis(now))
+		r.leases.HandleRequest(now, from, message, r.catchUp.highestNumber, r.getClockMillis(now))
 	case wire.KindLeaseAck:
 		if ack, isValid := r.leases.HandleAck(now, from, message); isValid {
 			r.recordLeaseAck(now, from, ack)
+			r.reportClock.recordPeerClock(now, from, ack.UnixMillis)
 		}
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
@@ -244,6 +248,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.tickRestart(now)
 	r.tickContact(now)
+	r.reportClock.recordCheckpoint(now, r.header.TimeMillis)
 	r.updateFreshness()
 	if r.isIsolated() {
 		r.gateway.ExpireRequests(now)

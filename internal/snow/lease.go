@@ -42,7 +42,7 @@ type LeaseConfig struct {
 // which validators have proven that this one is in their sample.
 //
 //	lease:     period, VRF proof, time of the request
-//	lease ack: highest certificate number, period, whether the lease is granted, time of the request, clock of a status
+//	lease ack: highest certificate number, period, whether the lease is granted, time of the request, clock of a status, wall clock
 type Leases struct {
 	config  LeaseConfig
 	applied uint64
@@ -209,6 +209,7 @@ type LeaseAck struct {
 	CertificateNumber uint64
 	RequestedAt       time.Time
 	ClockMillis       uint32
+	UnixMillis        int64 // its wall clock
 }
 
 // HandleAck processes a lease ack.
@@ -216,6 +217,7 @@ func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message 
 	reader := wire.NewReader(message[1:])
 	certificateNumber, period, isGranted := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadBool()
 	requestMillis, clockMillis := reader.ReadUvarint()-l.requestOffset, uint32(reader.ReadInt(math.MaxUint32))
+	unixMillis := int64(reader.ReadInt(math.MaxInt64))
 	if reader.Finish() != nil || requestMillis > uint64(max(now.Sub(l.startedAt).Milliseconds(), 0)) {
 		return LeaseAck{}, false
 	}
@@ -229,7 +231,7 @@ func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message 
 			}
 		}
 	}
-	return LeaseAck{CertificateNumber: certificateNumber, RequestedAt: requestedAt, ClockMillis: clockMillis}, true
+	return LeaseAck{CertificateNumber: certificateNumber, RequestedAt: requestedAt, ClockMillis: clockMillis, UnixMillis: unixMillis}, true
 }
 
 // IsSampleNear reports whether any sample since the start was near. Congestion passes, and the geography does not.
@@ -237,7 +239,7 @@ func (l *Leases) IsSampleNear() bool { return l.wasNear }
 
 // HandleRequest grants a lease if its VRF proof shows that this validator is in the sample (R1).
 // It verifies at most one valid proof for each validator and period, and one invalid proof in PeriodEpochs checkpoints.
-func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, certificateNumber uint64, clockMillis uint32) {
+func (l *Leases) HandleRequest(now time.Time, from protocol.ValidatorIndex, message []byte, certificateNumber uint64, clockMillis uint32) {
 	reader := wire.NewReader(message[1:])
 	period := reader.ReadUvarint()
 	var proof protocol.VRFProof
@@ -261,7 +263,8 @@ func (l *Leases) HandleRequest(from protocol.ValidatorIndex, message []byte, cer
 		clear(l.lessees)
 	}
 	ack := wire.AppendBool(wire.NewMessage(wire.KindLeaseAck, certificateNumber, period), state.coversPeriod(period))
-	l.config.Actions.Send(wire.AppendUvarint(wire.AppendUvarint(ack, requestMillis), clockMillis), from)
+	ack = wire.AppendUvarint(wire.AppendUvarint(ack, requestMillis), clockMillis)
+	l.config.Actions.Send(wire.AppendUvarint(ack, uint64(max(now.UnixMilli(), 0))), from)
 }
 
 func (g *grant) coversPeriod(period uint64) bool {

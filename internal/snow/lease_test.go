@@ -42,8 +42,8 @@ func TestLeaseIsGrantedOnlyToProvenSamplers(t *testing.T) {
 	request := actions.Messages[0].Payload
 	for validator := range protocol.ValidatorIndex(testParameters.ValidatorCount) {
 		server, _ := createLeases(validator, 0)
-		server.HandleRequest(0, request, 0, 0)
-		server.HandleRequest(1, request, 0, 0) // the proof is not validator 1's
+		server.HandleRequest(time.Time{}, 0, request, 0, 0)
+		server.HandleRequest(time.Time{}, 1, request, 0, 0) // the proof is not validator 1's
 		var expected []protocol.ValidatorIndex
 		if slices.Contains(asker.GetSample(1).Members, validator) {
 			expected = append(expected, 0)
@@ -64,7 +64,7 @@ func TestInvalidProofIsForgottenAfterOnePeriod(t *testing.T) {
 			request[len(request)/2] ^= 1
 		}
 		server.Advance(applied)
-		server.HandleRequest(0, request, 0, 0)
+		server.HandleRequest(time.Time{}, 0, request, 0, 0)
 		if isAnswered := len(replies.Messages) > 0; isAnswered != (applied == PeriodEpochs) {
 			t.Fatalf("checkpoint %d: isAnswered is %t, expected an answer only at %d", applied, isAnswered, PeriodEpochs)
 		}

@@ -1,6 +1,6 @@
 package main
 
-// The mutations of the times by which a read judges statuses (R13).
+// The mutations of the times by which a read judges statuses (R13), and of the clock in a report (R11).
 func init() {
 	mutations = append(mutations, []mutation{
 		{"R13 clock: a status repeats locks for the reader's ticks", "replica/freshness.go", "", "uint32(header.RepeatMillis)", "uint32(snow.RepeatTicks*r.config.Timing.Tick.Milliseconds())"},
@@ -8,5 +8,9 @@ func init() {
 		{"R13 clock: the origin is the wall clock", "replica/clock.go", "", "binary.BigEndian.Uint32(clock.seed[:])", "uint32(r.contact.origin.UnixMilli())"},
 		{"R13 clock: a lease ack of an earlier start counts", "snow/lease.go", "replica", "l.requestOffset = randomOffset", "l.requestOffset = 0"},
 		{"R13 clock: a suspend ages no confirmation", "replica/clock.go", "", "Add(-contactTimeout)", "Add(0)"},
+		{"R11 clock: a report ignores the clocks of the sample", "replica/report_clock.go", "", "r.findSampleOrigin())", "origin)"},
+		{"R11 clock: a report ignores the monotonic clock", "replica/report_clock.go", "", "if clock.ownOrigin != 0 {", "if false {"},
+		{"R11 clock: a fifth can delay a jump", "replica/report_clock.go", "", "parameters.CountHonest()", "parameters.CountHonest()+1"},
+		{"R11 clock: a jump waits without end", "replica/report_clock.go", "", " && now.Sub(clock.jumpedAt) < maxJumpDelay", ""},
 	}...)
 }
