@@ -61,6 +61,23 @@ func (t *Tracker) NewAudit(eligible []*lane.Payment) *Audit {
 	return &Audit{tracker: t, eligible: eligible}
 }
 
+// SetCertifiedAudit keeps the rivals of the closing epoch's certified snapshot from becoming final, as Advance will.
+// getAudit is called only if a payment could become final before that.
+func (t *Tracker) SetCertifiedAudit(getAudit func() *Audit) { t.getCertifiedAudit = getAudit }
+
+func (a *Audit) getKept() *coinIndex {
+	if a.kept == nil {
+		a.kept = newCoinIndex(a.eligible)
+	}
+	return a.kept
+}
+
+// appliesRival reports whether the snapshot spends the coin of spend on another payment.
+func (a *Audit) appliesRival(spend *lane.Payment) bool {
+	kept := a.getKept().findSpender(spend)
+	return kept != nil && kept.ID != spend.ID && a.IsApplied(kept)
+}
+
 // getApplied executes the proposal at its first call.
 func (a *Audit) getApplied() *coinIndex {
 	if a.applied != nil {
@@ -90,10 +107,7 @@ func (a *Audit) IsApplied(spend *lane.Payment) bool {
 // after a mismatch with the kept payments.
 func (a *Audit) ListReversals() []Reversal {
 	if a.applied == nil && a.tracker.HasFinalPayments() {
-		if a.kept == nil {
-			a.kept = newCoinIndex(a.eligible)
-		}
-		if a.compareWith(a.kept); len(a.reversals) > 0 {
+		if a.compareWith(a.getKept()); len(a.reversals) > 0 {
 			a.checkedCounts, a.reversals = [2]int{}, nil
 			a.getApplied()
 		}

@@ -30,6 +30,8 @@ type Tracker struct {
 	// blockedPayers covers the payers of blocked, so that most final payments need no lookup in it.
 	blockedPayers addressFilter
 	ready         []Finalized // scratch space
+	// getCertifiedAudit is nil except between SetCertifiedAudit and Advance.
+	getCertifiedAudit func() *Audit
 }
 
 // addressFilter is a set of addresses with false positives. It has one bit for each value of a short prefix.
@@ -216,6 +218,9 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		t.blockedPayers.addAddress(&spend.Payer)
 		return true
 	}
+	if t.getCertifiedAudit != nil && t.getCertifiedAudit().appliesRival(spend) { // R16
+		return true
+	}
 	live, payeeRef := t.epochs[entry.Epoch-t.epochs[0].number], t.resolvePayee(spend)
 	live.deltas.addDelta(payerRef, -spend.Amount, 1)
 	live.deltas.addDelta(payeeRef, spend.Amount, 0)
@@ -272,6 +277,7 @@ func (t *Tracker) FindSpender(spend *lane.Payment) (Finalized, bool) {
 func (t *Tracker) Advance() {
 	reused, closing := t.epochs[0], t.epochs[1]
 	reused.spendIndex.Reset()
+	t.getCertifiedAudit = nil
 	t.epochs = [2]*epochState{closing, {
 		number: closing.number + 1, deltas: reused.deltas.reuseTable(), spendIndex: reused.spendIndex, spends: reuseSlice(reused.spends),
 	}}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -135,6 +136,8 @@ func (r *Replica) applyNextBundle() {
 	if r.detectConflict(bundle) {
 		return
 	}
+	// R16: the rounds go on during the job, and after a crash the stored checkpoint would hide a later conflict.
+	r.tracker.SetCertifiedAudit(func() *finality.Audit { return r.reviewer.getAudit(bundle.Proposal, bundle.Batches) })
 	r.catchUp.isApplying = true
 	decoded := r.epochs[0].indexBatches()
 	config := &r.config
@@ -150,9 +153,6 @@ func (r *Replica) applyNextBundle() {
 		return func(now time.Time) {
 			if err != nil {
 				r.output.Fatal = fmt.Errorf("apply checkpoint %d: %w", bundle.Certificate.Epoch, err)
-				return
-			}
-			if r.detectConflict(bundle) { // with a payment that has become final during the job
 				return
 			}
 			r.providers.refillQuotas(len(encoded))
