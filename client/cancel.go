@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 
 	"voltra.dev/voltra/payment"
 )
@@ -10,8 +9,7 @@ import (
 // NewReference returns a reference for a request, and the secret with which CancelWithSecret cancels
 // a payment of that request. Keep the secret out of the request.
 func NewReference() (payment.Reference, payment.Secret) {
-	var secret payment.Secret
-	_, _ = rand.Read(secret[:]) // It never returns an error.
+	secret := payment.NewSecret()
 	return payment.DeriveReference(secret), secret
 }
 
@@ -34,7 +32,7 @@ func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key 
 
 // CancelWithSecret is CancelWithKey for a terminal without a key. secret is from NewReference.
 func (c *Client) CancelWithSecret(ctx context.Context, signed *payment.Signed, secret payment.Secret, expected ...Sale) (Result, error) {
-	void, err := payment.NewSecretVoid(signed, secret)
+	void, err := payment.NewSecretVoid(c.config.Network.GetID(), signed, secret)
 	if err != nil {
 		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
 	}

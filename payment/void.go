@@ -2,7 +2,6 @@ package payment
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 
@@ -11,12 +10,10 @@ import (
 	"voltra.dev/voltra/internal/edverify"
 )
 
-const (
-	// VoidDomain is the prefix of the bytes that a payer or a payee signs to void a payment.
-	VoidDomain = "voltra/void/1"
-	// ReferenceDomain is the prefix of the bytes from which DeriveReference computes a reference.
-	ReferenceDomain = "voltra/reference/1"
-)
+// VoidDomain is the prefix of the bytes that are signed to void a payment.
+const VoidDomain = "voltra/void/1"
+
+var errWrongSecret = &FieldError{"proof", errors.New("is not the secret of the payment's reference")}
 
 // ErrInvalidProof is the error of Void.Verify.
 var ErrInvalidProof = errors.New("the payment's signature or the proof does not authorize this void on this network")
@@ -34,9 +31,16 @@ const (
 	AuthorityPayee
 	// AuthoritySecret needs the Secret from which the target's reference is derived.
 	AuthoritySecret
+	// AuthorityReferenceKey needs the public key whose hash is the target's reference, and its signature of the void digest.
+	AuthorityReferenceKey
 )
 
-var authorityNames = []string{AuthorityUnpayable: "unpayable", AuthorityPayer: "payer", AuthorityPayee: "payee", AuthoritySecret: "secret"}
+var authorityNames = []string{
+	AuthorityUnpayable: "unpayable", AuthorityPayer: "payer", AuthorityPayee: "payee", AuthoritySecret: "secret", AuthorityReferenceKey: "reference_key",
+}
+
+// isShop reports whether the authority cancels a payment of which it must show that the payer has signed it.
+func (a Authority) isShop() bool { return a != AuthorityUnpayable && a != AuthorityPayer }
 
 // String returns the name that the HTTP API uses.
 func (a Authority) String() string { return formatEnum(authorityNames, uint8(a)) }
@@ -56,35 +60,24 @@ func (a Authority) GetProofSize() int {
 		return len(Signature{})
 	case AuthoritySecret:
 		return len(Secret{})
+	case AuthorityReferenceKey:
+		return len(Address{}) + len(Signature{})
 	default:
 		return 0
 	}
 }
 
-// Secret lets the author of a Request void its payment without a key. It must be random.
-type Secret [32]byte
-
-// MarshalText implements encoding.TextMarshaler.
-func (s Secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
-
-// UnmarshalText accepts hex in either case.
-func (s *Secret) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }
-
-// DeriveReference returns the first 16 bytes of SHA-256(ReferenceDomain || secret).
-func DeriveReference(secret Secret) Reference {
-	digest := sha256.Sum256(append([]byte(ReferenceDomain), secret[:]...))
-	return Reference(digest[:len(Reference{})])
-}
-
-// ComputeVoidDigest returns the 32 bytes that a payer or a payee signs: SHA-256(VoidDomain || id).
+// ComputeVoidDigest returns the 32 bytes that each proof of a void signs: SHA-256(VoidDomain || id).
 func ComputeVoidDigest(id ID) Hash { return sha256.Sum256(append([]byte(VoidDomain), id[:]...)) }
 
 // Void is a rival of Target that moves no money. Once it is final, Target is refused and its coin is spent.
 type Void struct {
-	// Target has a zero signature with AuthorityPayer, so that the void cannot be turned into the payment.
+	// Target has a zero signature with AuthorityPayer or a SignatureProof, so that the void cannot be turned into the payment.
 	Target    Signed
 	Authority Authority
-	Proof     [64]byte
+	Proof     [96]byte
+	// SignatureProof is zero, or proves that the void's author has the signature of Target.
+	SignatureProof [96]byte
 }
 
 // NewUnpayableVoid returns a void that takes effect only if target lacks funds or is too small a first deposit.
@@ -93,16 +86,17 @@ func NewUnpayableVoid(target *Signed) Void {
 }
 
 // NewSecretVoid returns a void of a payment whose reference is DeriveReference(secret).
-func NewSecretVoid(target *Signed, secret Secret) (Void, error) {
-	if DeriveReference(secret) != target.Reference {
+// The error is ErrInvalidSignature if that is the error of target.Verify.
+func NewSecretVoid(network NetworkID, target *Signed, secret Secret) (Void, error) {
+	void := Void{Target: *target, Authority: AuthoritySecret}
+	if copy(void.Proof[:], secret[:]); !void.hasMatchingSecret() {
 		return Void{}, fmt.Errorf("reference %s is not derived from this secret", target.Reference)
 	}
-	void := Void{Target: *target, Authority: AuthoritySecret}
-	copy(void.Proof[:], secret[:])
-	return void, nil
+	return void.ConcealCredentials(network)
 }
 
 // SignVoid returns a void of a payment whose payer or payee is the address of the key.
+// For the payee, the error is ErrInvalidSignature if that is the error of target.Verify.
 func (k *Key) SignVoid(network NetworkID, target *Signed) (Void, error) {
 	void := Void{Target: *target}
 	switch k.GetAddress() {
@@ -113,33 +107,96 @@ func (k *Key) SignVoid(network NetworkID, target *Signed) (Void, error) {
 	default:
 		return Void{}, fmt.Errorf("the key's address %s is neither the payer nor the payee of the payment", k.GetAddress())
 	}
-	digest := ComputeVoidDigest(target.ComputeID(network))
-	void.Proof = [64]byte(ed25519.Sign(k.privateKey, digest[:]))
-	return void, nil
+	copy(void.Proof[:], k.signVoidDigest(target.ComputeID(network)))
+	return void.ConcealCredentials(network)
 }
 
-// Validate checks everything about the void but its signatures.
-func (v *Void) Validate() error {
+func (k *Key) signVoidDigest(id ID) []byte {
+	digest := ComputeVoidDigest(id)
+	return ed25519.Sign(k.privateKey, digest[:])
+}
+
+// ConcealCredentials returns the void with proofs in place of what a faulty validator could misuse:
+// the target's signature in a cancellation, and the seed of a reference key. Its only error is ErrInvalidSignature.
+func (v Void) ConcealCredentials(network NetworkID) (Void, error) {
+	if !v.Authority.isShop() {
+		return v, nil
+	}
+	id := v.Target.ComputeID(network)
+	if v.Authority == AuthoritySecret && !v.hasReferencePreimage(ReferenceDomain) {
+		key := NewKey(Secret(v.Proof[:]))
+		publicKey := key.GetAddress()
+		v.Authority, v.Proof = AuthorityReferenceKey, [96]byte(append(publicKey[:], key.signVoidDigest(id)...))
+	}
+	if !v.HasSignatureProof() {
+		proof, isValid := edverify.ProveSignature(&edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature}, ComputeVoidDigest(id))
+		if !isValid {
+			return Void{}, ErrInvalidSignature
+		}
+		v.SignatureProof, v.Target.Signature = proof, Signature{}
+	}
+	return v, nil
+}
+
+// HasSignatureProof reports whether SignatureProof replaces the signature of Target.
+func (v *Void) HasSignatureProof() bool { return v.SignatureProof != edverify.SignatureProof{} }
+
+func (v *Void) hasReferencePreimage(domain string) bool {
+	return hashReference(domain, [32]byte(v.Proof[:])) == v.Target.Reference
+}
+
+func (v *Void) hasMatchingSecret() bool {
+	return v.hasReferencePreimage(ReferenceDomain) || DeriveReference(Secret(v.Proof[:])) == v.Target.Reference
+}
+
+// validateRequest checks everything but the signatures of a void in the HTTP API, whose credentials need not be concealed.
+func (v *Void) validateRequest() error {
 	switch {
 	case int(v.Authority) >= len(authorityNames):
 		return &FieldError{"authority", fmt.Errorf("is %d, expected less than %d", v.Authority, len(authorityNames))}
 	case v.Authority == AuthorityPayer && v.Target.Signature != Signature{}:
 		return &FieldError{"signature", errors.New(`is not zero, as the authority "payer" requires`)}
-	case v.Authority == AuthoritySecret && DeriveReference(Secret(v.Proof[:len(Secret{})])) != v.Target.Reference:
-		return &FieldError{"proof", errors.New("is not the secret of the payment's reference")}
+	case v.HasSignatureProof() && !v.Authority.isShop():
+		return &FieldError{"signature_proof", fmt.Errorf("is not allowed with the authority %q", v.Authority)}
+	case v.HasSignatureProof() && v.Target.Signature != Signature{}:
+		return &FieldError{"signature", errors.New("is not zero, as signature_proof requires")}
+	case v.Authority == AuthoritySecret && !v.hasMatchingSecret():
+		return errWrongSecret
+	case v.Authority == AuthorityReferenceKey && !v.hasReferencePreimage(referenceKeyDomain):
+		return &FieldError{"proof", errors.New("does not start with the public key of the payment's reference")}
 	}
 	return v.Target.Validate()
 }
 
-// AppendSignatureItems appends the one or two signatures that authorize a void for which Validate returns nil.
+// Validate checks everything but the signatures of a void that validators exchange.
+// A result of UnmarshalJSON can need ConcealCredentials first.
+func (v *Void) Validate() error {
+	switch {
+	case v.Authority == AuthoritySecret && !v.hasReferencePreimage(ReferenceDomain):
+		return errWrongSecret
+	case v.Authority == AuthorityReferenceKey && !v.HasSignatureProof():
+		return &FieldError{"signature_proof", errors.New("is missing")}
+	}
+	return v.validateRequest()
+}
+
+// AppendSignatureItems appends the one or two signatures that authorize a void that has passed Validate or UnmarshalJSON.
 // id is the ID of v.Target.
 func (v *Void) AppendSignatureItems(items []edverify.Item, id ID) []edverify.Item {
-	if v.Authority == AuthorityPayer {
-		return append(items, edverify.Item{PublicKey: v.Target.Payer, Message: ComputeVoidDigest(id), Signature: v.Proof})
+	digest := ComputeVoidDigest(id)
+	switch {
+	case v.Authority == AuthorityPayer:
+		return append(items, edverify.Item{PublicKey: v.Target.Payer, Message: digest, Signature: Signature(v.Proof[:])})
+	case v.HasSignatureProof():
+		items = append(items, (*edverify.SignatureProof)(&v.SignatureProof).GetItem(v.Target.Payer, id, digest))
+	default:
+		items = append(items, edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature})
 	}
-	items = append(items, edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature})
 	if v.Authority == AuthorityPayee {
-		items = append(items, edverify.Item{PublicKey: v.Target.Payee, Message: ComputeVoidDigest(id), Signature: v.Proof})
+		return append(items, edverify.Item{PublicKey: v.Target.Payee, Message: digest, Signature: Signature(v.Proof[:])})
+	}
+	if v.Authority == AuthorityReferenceKey {
+		return append(items, edverify.Item{PublicKey: Address(v.Proof[:]), Message: digest, Signature: Signature(v.Proof[len(Address{}):])})
 	}
 	return items
 }

@@ -11,19 +11,22 @@ import (
 
 // MarshalJSON implements json.Marshaler. The result is the body of POST /v1/voids.
 func (v Void) MarshalJSON() ([]byte, error) {
-	if err := v.Validate(); err != nil {
+	if err := v.validateRequest(); err != nil {
 		return nil, err
 	}
 	buffer := fmt.Appendf(v.Target.AppendJSON([]byte(`{"payment":`)), `,"authority":"%s"`, v.Authority)
 	if size := v.Authority.GetProofSize(); size > 0 {
 		buffer = append(hex.AppendEncode(append(buffer, `,"proof":"`...), v.Proof[:size]), '"')
 	}
+	if v.HasSignatureProof() {
+		buffer = append(hex.AppendEncode(append(buffer, `,"signature_proof":"`...), v.SignatureProof[:]), '"')
+	}
 	return append(buffer, '}'), nil
 }
 
-// UnmarshalJSON decodes one JSON object, as strictly as Signed.UnmarshalJSON, and calls Validate.
+// UnmarshalJSON decodes one JSON object, as strictly as Signed.UnmarshalJSON. It verifies no signature.
 func (v *Void) UnmarshalJSON(data []byte) error {
-	fields, err := splitObject(data, "payment", "authority", "proof")
+	fields, err := splitObject(data, "payment", "authority", "proof", "signature_proof")
 	if err != nil {
 		return err
 	}
@@ -42,7 +45,12 @@ func (v *Void) UnmarshalJSON(data []byte) error {
 			return err
 		}
 	}
-	if err := decoded.Validate(); err != nil {
+	if fields["signature_proof"] != nil {
+		if err := decodeStringField(fields, "signature_proof", func(text []byte) error { return decodeHex(decoded.SignatureProof[:], text) }); err != nil {
+			return err
+		}
+	}
+	if err := decoded.validateRequest(); err != nil {
 		return err
 	}
 	*v = decoded

@@ -22,6 +22,7 @@ func (i *submitInput) decodeBody(body []byte) error {
 }
 
 // verifySubmission checks the signatures of void, or that of submitted if void is nil.
+// It conceals the credentials of a valid void, so that no other validator can turn a cancellation into its payment.
 func (s *Server) verifySubmission(submitted *lane.Payment, void *payment.Void) *problem {
 	if void == nil {
 		if !s.verifier.verifySignature(submitted.GetSignatureItem()) {
@@ -34,5 +35,10 @@ func (s *Server) verifySubmission(submitted *lane.Payment, void *payment.Void) *
 			return errInvalidProof
 		}
 	}
+	concealed, err := void.ConcealCredentials(s.config.NetworkID)
+	if err != nil {
+		return errInvalidProof
+	}
+	*void, submitted.Signature = concealed, concealed.Target.Signature
 	return nil
 }

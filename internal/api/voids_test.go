@@ -57,11 +57,38 @@ func TestVoidNeedsEachOfItsSignatures(t *testing.T) {
 	byPayee, _ := signVoid(t, 2)
 	forgedProof, forgedTarget := byPayee, byPayee
 	forgedProof.Proof[0] ^= 1
-	forgedTarget.Target.Signature[0] ^= 1
-	for _, void := range []payment.Void{forgedProof, forgedTarget, payment.NewUnpayableVoid(&forgedTarget.Target)} {
+	forgedTarget.SignatureProof[0] ^= 1
+	unsigned := payment.Void{Target: byPayee.Target, Authority: payment.AuthorityPayee, Proof: byPayee.Proof}
+	for _, void := range []payment.Void{forgedProof, forgedTarget, unsigned, payment.NewUnpayableVoid(&forgedTarget.Target)} {
 		expectProblem(t, f.sendRequest("POST", voidPath, encodeVoid(t, void)), http.StatusBadRequest, "invalid_signature")
 	}
 	expectProblem(t, f.sendRequest("POST", voidPath, byPayee.Target.AppendJSON(nil)), http.StatusBadRequest, "malformed_payment")
 	require.Empty(t, f.submissions)
 	require.Zero(t, f.paymentQuota.waiting.getTotal())
+}
+
+func TestGatewayConcealsTheCredentialsThatAClientSends(t *testing.T) {
+	payee := payment.NewKey([32]byte{2})
+	for _, secret := range []payment.Secret{{3}, payment.NewSecret()} {
+		target, _ := payment.NewKey([32]byte{1}).Sign(testNetwork, payment.Payment{Payee: payee.GetAddress(), Amount: 5, Reference: payment.DeriveReference(secret)})
+		byPayee, err := payee.SignVoid(testNetwork, &target)
+		require.NoError(t, err)
+		bySecret, err := payment.NewSecretVoid(testNetwork, &target, secret)
+		require.NoError(t, err)
+		withSecret := payment.Void{Target: target, Authority: payment.AuthoritySecret}
+		copy(withSecret.Proof[:], secret[:])
+		for posted, expected := range map[payment.Void]payment.Void{
+			{Target: target, Authority: payment.AuthorityPayee, Proof: byPayee.Proof}: byPayee,
+			{Target: target, Authority: bySecret.Authority, Proof: bySecret.Proof}:    bySecret,
+			withSecret: bySecret, bySecret: bySecret,
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(nil)
+				f.startRequest("POST", voidPath, encodeVoid(t, posted))
+				submission := f.answerSubmission(gateway.Reply{IsAbandoned: true})
+				require.Equal(t, &expected, submission.Void)
+				require.Zero(t, submission.Payment.Signature)
+			})
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -14,8 +13,9 @@ import (
 // R15. A proposal can list entries that have too few locks and votes to be eligible. Such a provisional
 // entry counts as eligible, and each prepare vote states that its signer locks no rival of it.
 
-// maxProvisionalPayments limits the payments of all batches with a provisional entry, so that they fill at most half of a bundle.
-const maxProvisionalPayments = wire.MaxMessageBytes / 2 / lane.MaxPaymentSize
+// maxProvisionalPayments limits the payments of all batches with a provisional entry, so that they fill at most two thirds of a bundle.
+// Stored proposals can have that many.
+const maxProvisionalPayments = 138_654
 
 // EntryKey names an entry of the Coordinator's epoch.
 type EntryKey struct {

@@ -12,7 +12,7 @@ import (
 // Submission is a terminal's request. It gets exactly one Reply that is not interim.
 type Submission struct {
 	RequestID uint64
-	// Payment has an amount of at least 1, and a verified signature unless Void has payment.AuthorityPayer.
+	// Payment has an amount of at least 1, and a verified signature unless Void is a cancellation.
 	Payment *lane.Payment
 	// Void is nil, or a verified void of Payment.
 	Void *payment.Void

@@ -166,7 +166,7 @@ func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (sele
 	}
 	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
 		chain := b.chains.getChain(&queued.entry)
-		if len(selected) < min(maxBatchVoids, target.Rules.MaxBatchPayments) && chain.canEnter(&queued.entry) && chain.epoch <= target.Epoch { // R5
+		if len(selected) < min(maxBatchVoids, target.Rules.GetMaxVoidCount()) && chain.canEnter(&queued.entry) && chain.epoch <= target.Epoch { // R5
 			chain.addEntry(&queued.entry, target.Lane, target.Epoch)
 			selected = append(selected, queued)
 		}

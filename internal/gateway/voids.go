@@ -20,7 +20,7 @@ const (
 	// In the payer's window and near its run, it is maxBatchVoids.
 	maxVoidGap = 16
 
-	voidForwardSize = forwardSize + 1 + len(payment.Void{}.Proof)
+	voidForwardSize = forwardSize + 1 + len(payment.Void{}.Proof) + len(payment.Void{}.SignatureProof)
 )
 
 // trackedVoid is a request to void a tracked payment. The outcome and the attestations are those of that payment.
@@ -164,9 +164,9 @@ func mustWaitForEntries(tracker *finality.Tracker, void *payment.Void, entries [
 	})
 }
 
-// EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proof.
+// EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proofs.
 func EncodeVoidForward(void *payment.Void) []byte {
-	return append(append(EncodeForward(&void.Target), byte(void.Authority)), void.Proof[:]...)
+	return slices.Concat(EncodeForward(&void.Target), []byte{byte(void.Authority)}, void.Proof[:], void.SignatureProof[:])
 }
 
 // IsVoidForward tells a result of EncodeVoidForward from one of EncodeForward.
@@ -182,5 +182,6 @@ func DecodeVoidForward(message []byte) (payment.Void, bool) {
 	target, _ := DecodeForward(message[:forwardSize])
 	void := payment.Void{Target: target, Authority: payment.Authority(message[forwardSize])}
 	copy(void.Proof[:void.Authority.GetProofSize()], message[forwardSize+1:])
+	copy(void.SignatureProof[:], message[forwardSize+1+len(void.Proof):])
 	return void, void.Validate() == nil
 }

@@ -9,7 +9,6 @@ import (
 	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -170,12 +169,9 @@ func TestVoidOfANewAccountEntersTheEpochOfItsDeposit(t *testing.T) {
 }
 
 func TestForwardOfACancellationHoldsNoValidPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB107", `Should be empty, but was \[payee secret\]`) {
-		return
-	}
 	f, secret := newFixture(t), payment.Secret{1}
 	spend := f.createPayment(1, func(fields *payment.Payment) { fields.Reference = payment.DeriveReference(secret) })
-	bySecret, err := payment.NewSecretVoid(&spend.Signed, secret)
+	bySecret, err := payment.NewSecretVoid(f.config.Genesis.NetworkID, &spend.Signed, secret)
 	require.NoError(t, err)
 	var chargeable []payment.Authority
 	for _, void := range []payment.Void{f.signPayerVoid(1, spend), f.signPayerVoid(0, spend), bySecret} { // Wallet 0 is the payee.

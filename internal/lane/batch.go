@@ -187,7 +187,7 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 		reader.ReadInto(decoded.Reference[:])
 		reader.ReadInto(decoded.Signature[:signatureSize])
 		if decoded.IsVoid() {
-			voids = append(voids, readVoidTail(&reader, index))
+			voids = append(voids, readVoidTail(&reader, index, &decoded.Signature))
 		}
 	}
 	var response *[32]byte

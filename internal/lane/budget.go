@@ -10,10 +10,19 @@ const (
 	// minCostDivisor makes every batch cost a share of a full one, which limits the batch rate.
 	minCostDivisor = 5
 	maxHeaderSize  = 192
+	// maxBytesPerPayment holds every entry but a void with a signature proof. The limits of proposals depend on it.
+	maxBytesPerPayment = 242
 )
 
-// GetMaxBatchSize returns the largest encoded size in bytes of a batch under these rules.
-func (r Rules) GetMaxBatchSize() int { return maxHeaderSize + r.MaxBatchPayments*MaxPaymentSize }
+// GetMaxBatchSize returns the largest encoded size in bytes of a batch that validators relay under these rules.
+func (r Rules) GetMaxBatchSize() int {
+	return maxHeaderSize + max(r.MaxBatchPayments*maxBytesPerPayment, MaxPaymentSize)
+}
+
+// GetMaxVoidCount returns how many voids of any authority fit into GetMaxBatchSize.
+func (r Rules) GetMaxVoidCount() int {
+	return max(r.MaxBatchPayments*maxBytesPerPayment/MaxPaymentSize, 1)
+}
 
 // GetBudgetBytes returns the encoded size of the full batch that a lane earns in BudgetInterval.
 func (r Rules) GetBudgetBytes() int { return maxHeaderSize + r.MaxBatchPayments*budgetBytesPerPayment }

@@ -8,10 +8,15 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// maxVoidTailSize is what a void adds to the size of its target: the amount of 0, the authority and the proof.
-const maxVoidTailSize = 1 + 1 + len(payment.Void{}.Proof)
+// maxVoidTailSize is what a void adds to the size of its target: the amount of 0, the authority, the proof and the R of a signature proof.
+const maxVoidTailSize = 1 + 1 + len(payment.Void{}.Proof) + commitmentSize
+
+// signatureProofFlag is set in the authority of a void with a signature proof. The R of that
+// proof follows the proof of the authority, and its other 64 bytes replace the target's signature.
+const signatureProofFlag = 0x80
 
 // witnessedAuthority replaces payment.AuthorityUnpayable in the encoding of a void that has a Witness.
+// payment.AuthorityReferenceKey has the same value, but always has signatureProofFlag.
 const witnessedAuthority = 4
 
 // Witness names the credits that a batcher held when it found the target of a void unpayable (R14).
@@ -51,7 +56,9 @@ func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Heade
 	for index := range voids {
 		void := &voids[index]
 		marked := NewVoidTarget(void)
-		marked.Amount = 0
+		if marked.Amount = 0; void.HasSignatureProof() {
+			marked.Signature = payment.Signature(void.SignatureProof[commitmentSize:])
+		}
 		body = appendVoidTail(appendPayment(body, marked, baseExpiry, len(marked.Signature)), void)
 		batch.Payments = append(batch.Payments, NewVoidEntry(network, &void.Target.Payment))
 		batch.Voids = append(batch.Voids, Void{Void: *void, TargetID: void.Target.ComputeID(network), Index: index})
@@ -66,12 +73,25 @@ func appendVoidTail(body []byte, void *payment.Void) []byte {
 	if witness, isWitnessed := GetWitness(void); isWitnessed {
 		return append(append(body, witnessedAuthority), witness[:]...)
 	}
-	return append(append(body, byte(void.Authority)), void.Proof[:void.Authority.GetProofSize()]...)
+	proof := void.Proof[:void.Authority.GetProofSize()]
+	if void.HasSignatureProof() {
+		return append(append(append(body, byte(void.Authority)|signatureProofFlag), proof...), void.SignatureProof[:commitmentSize]...)
+	}
+	return append(append(body, byte(void.Authority)), proof...)
 }
 
-func readVoidTail(reader *wire.Reader, index int) Void {
+// readVoidTail is the inverse of appendVoidTail. It clears signature, that of the target, if it is part of a signature proof.
+func readVoidTail(reader *wire.Reader, index int, signature *payment.Signature) Void {
 	void := Void{Index: index}
 	void.Target.Amount, void.Authority = reader.ReadUvarint(), payment.Authority(reader.ReadUint8())
+	if void.Authority&signatureProofFlag != 0 {
+		void.Authority &^= signatureProofFlag
+		reader.ReadInto(void.Proof[:void.Authority.GetProofSize()])
+		reader.ReadInto(void.SignatureProof[:commitmentSize])
+		copy(void.SignatureProof[commitmentSize:], signature[:])
+		clear(signature[:])
+		return void
+	}
 	proofSize := void.Authority.GetProofSize()
 	if void.Authority == witnessedAuthority {
 		void.Authority, proofSize = payment.AuthorityUnpayable, len(Witness{})

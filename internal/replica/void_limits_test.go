@@ -23,17 +23,16 @@ func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
 }
 
 func TestUsedSecretCancelsNoLaterPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
-		return
-	}
 	n := startTestNetwork(t, 5, 2)
 	cancelled, later := n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5)
-	void, err := payment.NewSecretVoid(&cancelled.Signed, testSecret)
+	void, err := payment.NewSecretVoid(n.genesis.NetworkID, &cancelled.Signed, testSecret)
 	require.NoError(t, err)
 	n.submitVoid(0, void)
 	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)
 	n.submitPayment(0, later)
-	void.Target = later.Signed // A faulty batcher copies the proof from the first void's batch.
+	// A faulty batcher copies the proof from the first void's batch, and has the signature of the later payment.
+	void, err = payment.Void{Target: later.Signed, Authority: void.Authority, Proof: void.Proof}.ConcealCredentials(n.genesis.NetworkID)
+	require.NoError(t, err)
 	n.deliverVoids(n.replicas[0].epochs[1], 0, void)
 	n.expectOutcome(later, payment.StatusFinal, 5*time.Second)
 }
@@ -46,7 +45,7 @@ func TestCancellationDoesNotWaitForTheExpiry(t *testing.T) {
 			}
 			n := startTestNetwork(t, 5, 2)
 			spend := n.signTransfer(test.payer, test.sequence, 2, 5)
-			void, err := payment.NewSecretVoid(&spend.Signed, testSecret)
+			void, err := payment.NewSecretVoid(n.genesis.NetworkID, &spend.Signed, testSecret)
 			require.NoError(t, err)
 			n.submitVoid(0, void)
 			n.expectOutcome(spend, payment.StatusRefused, 5*time.Second)

@@ -25,7 +25,7 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 4
+	metadataVersion  = 5 // It has the fields of version 4, whose programs cannot decode a void with a signature proof.
 	walName          = "wal"
 	logName          = "log"
 	maxMetadataBytes = 4096

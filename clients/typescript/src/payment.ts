@@ -27,7 +27,7 @@ export interface SignedPayment extends Payment {
 }
 
 const DOMAIN = encodeText("voltra/payment/1");
-const VOID_DOMAIN = encodeText("voltra/void/1");
+export const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"] as const;
 

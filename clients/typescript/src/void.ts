@@ -1,25 +1,40 @@
 // A void is a rival that moves no money. Once it is final, its target is refused for ever.
-import { computeHash, decodeHex, encodeHex, encodeText } from "./bytes.js";
-import { type Key, type SignedPayment, formatPayment } from "./payment.js";
+import { decodeAddress } from "./address.js";
+import { type Bytes, computeHash, decodeHex, encodeHex, encodeText } from "./bytes.js";
+import { OutcomeUnknownError } from "./errors.js";
+import { Key, type SignedPayment, VOID_DOMAIN, formatPayment } from "./payment.js";
+import { proveSignature } from "./signature_proof.js";
 
 const REFERENCE_DOMAIN = encodeText("voltra/reference/1");
+const REFERENCE_KEY_DOMAIN = encodeText("voltra/reference/2");
+/** Starts each secret that is the seed of a reference key. */
+const KEY_SECRET_PREFIX = encodeText("voltra/2");
 const SECRET_SIZE = 32;
+const ZERO_SIGNATURE = "0".repeat(128);
 
 /** The key of the payer or of the payee, or the secret of the reference. */
 export type CancelAuthority = Key | { secret: string };
 
-/** Returns 64 random hex digits. Whoever knows them can cancel a payment whose reference is derived from them. */
+/** Returns 64 hex digits, of which the last 48 are random. Whoever knows them can cancel a payment whose reference is derived from them. */
 export function createSecret(): string {
-  return encodeHex(crypto.getRandomValues(new Uint8Array(SECRET_SIZE)));
+  const secret = crypto.getRandomValues(new Uint8Array(SECRET_SIZE));
+  secret.set(KEY_SECRET_PREFIX);
+  return encodeHex(secret);
+}
+
+async function hashReference(domain: Bytes, preimage: Bytes): Promise<string> {
+  return encodeHex((await computeHash(domain, preimage)).subarray(0, 16));
 }
 
 /** Returns the reference of a request that a till can cancel without the payee's key. */
 export async function deriveReference(secret: string): Promise<string> {
-  return encodeHex((await computeHash(REFERENCE_DOMAIN, decodeHex(secret, SECRET_SIZE, "secret"))).subarray(0, 16));
+  const seed = decodeHex(secret, SECRET_SIZE, "secret");
+  if (!KEY_SECRET_PREFIX.every((value, index) => seed[index] === value)) return hashReference(REFERENCE_DOMAIN, seed);
+  return hashReference(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address));
 }
 
-function formatVoid(target: SignedPayment, authority: string, proof?: string): string {
-  return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof });
+function formatVoid(target: SignedPayment, authority: string, proof?: string, signatureProof?: string): string {
+  return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof, signature_proof: signatureProof });
 }
 
 /** Returns the body of a void that validators accept only if nothing that they know can fund target. */
@@ -27,17 +42,29 @@ export function formatUnpayableVoid(target: SignedPayment): string {
   return formatVoid(target, "unpayable");
 }
 
-/** Returns the body of a void of target. It throws a RangeError if authority cannot cancel target. */
-export async function formatAuthorizedVoid(target: SignedPayment, paymentId: string, authority: CancelAuthority): Promise<string> {
+async function proveAuthority(target: SignedPayment, paymentId: string, authority: CancelAuthority): Promise<[name: string, proof: string]> {
   if ("secret" in authority) {
-    if ((await deriveReference(authority.secret)) !== target.reference.toLowerCase()) {
-      throw new RangeError(`the reference ${target.reference} is not derived from secret`);
-    }
-    return formatVoid(target, "secret", authority.secret);
+    const [seed, reference] = [decodeHex(authority.secret, SECRET_SIZE, "secret"), target.reference.toLowerCase()];
+    if ((await hashReference(REFERENCE_DOMAIN, seed)) === reference) return ["secret", authority.secret];
+    if ((await deriveReference(authority.secret)) !== reference) throw new RangeError(`the reference ${target.reference} is not derived from secret`);
+    const key = await Key.importSeed(seed);
+    return ["reference_key", encodeHex(decodeAddress(key.address)) + (await key.signVoid(paymentId))];
   }
-  const proof = await authority.signVoid(paymentId);
-  // The payer omits the payment's signature, which would let the gateway charge it.
-  if (authority.address === target.payer.toLowerCase()) return formatVoid({ ...target, signature: "0".repeat(128) }, "payer", proof);
-  if (authority.address === target.payee.toLowerCase()) return formatVoid(target, "payee", proof);
-  throw new RangeError(`the key of ${authority.address} is neither the payer's nor the payee's`);
+  const role = (["payer", "payee"] as const).find((field) => authority.address === target[field].toLowerCase());
+  if (!role) throw new RangeError(`the key of ${authority.address} is neither the payer's nor the payee's`);
+  return [role, await authority.signVoid(paymentId)];
+}
+
+/**
+ * Returns the body of a void of target. It omits the signature of target, with which a gateway could charge it. It throws
+ * a RangeError if authority cannot cancel target, and an OutcomeUnknownError if it needs that signature and that is invalid.
+ */
+export async function formatAuthorizedVoid(target: SignedPayment, paymentId: string, authority: CancelAuthority): Promise<string> {
+  const [name, proof] = await proveAuthority(target, paymentId, authority);
+  const unsigned = { ...target, signature: ZERO_SIGNATURE };
+  if (name === "payer") return formatVoid(unsigned, name, proof);
+  const id = decodeHex(paymentId, 32, "paymentId");
+  const signatureProof = await proveSignature(decodeAddress(target.payer), id, decodeHex(target.signature, 64, "signature"), await computeHash(VOID_DOMAIN, id));
+  if (!signatureProof) throw new OutcomeUnknownError(paymentId, "its signature is invalid on this network, but a copy with a valid one can be final", "invalid_signature");
+  return formatVoid(unsigned, name, proof, encodeHex(signatureProof));
 }

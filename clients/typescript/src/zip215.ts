@@ -1,12 +1,13 @@
 // The network accepts signatures by ZIP-215, and WebCrypto rejects some of those. This verifier takes
-// milliseconds, so it runs only after another verifier has rejected a signature.
-import { type Bytes, concatenateBytes, encodeHex } from "./bytes.js";
+// milliseconds, so it runs only after another verifier has rejected a signature, and for a cancellation.
+// Its arithmetic does not take constant time.
+import { type Bytes, concatenateBytes, decodeHex, encodeHex } from "./bytes.js";
 
 /** Projective coordinates. */
 type Point = readonly [x: bigint, y: bigint, z: bigint];
 
 const PRIME = 2n ** 255n - 19n;
-const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
+export const GROUP_ORDER = 2n ** 252n + 27742317777372353535851937790883648493n;
 const CURVE_D = 37095705934669439343138083508754565189542113879843219016388785533085940283555n;
 const SQRT_MINUS_ONE = 19681161376707505956807079304988542015446066515923890162744021073123829784752n;
 const BASE_POINT: Point = [
@@ -15,8 +16,13 @@ const BASE_POINT: Point = [
   1n,
 ];
 
-function decodeInteger(littleEndian: Uint8Array): bigint {
+export function decodeInteger(littleEndian: Uint8Array): bigint {
   return BigInt(`0x${encodeHex(Uint8Array.from(littleEndian).reverse())}`);
+}
+
+/** Returns 32 little-endian bytes. */
+export function encodeInteger(value: bigint): Bytes {
+  return decodeHex(value.toString(16).padStart(64, "0"), 32, "value").reverse();
 }
 
 function computePower(base: bigint, exponent: bigint): bigint {
@@ -33,6 +39,12 @@ function decodePoint(encoded: Uint8Array): Point | undefined {
   const candidate = (u * computePower((u * v) % PRIME, (PRIME - 5n) / 8n)) % PRIME;
   const x = [candidate, (candidate * SQRT_MINUS_ONE) % PRIME].find((root) => (v * root * root) % PRIME === u);
   return x === undefined ? undefined : [(x & 1n) === value >> 255n ? x : -x, y, 1n];
+}
+
+function encodePoint([x, y, z]: Point): Bytes {
+  const inverse = computePower(z, PRIME - 2n);
+  const normalizeCoordinate = (coordinate: bigint) => (((coordinate * inverse) % PRIME) + PRIME) % PRIME;
+  return encodeInteger(normalizeCoordinate(y) | ((normalizeCoordinate(x) & 1n) << 255n));
 }
 
 /** Uses the complete formulas. Coordinates can be negative. */
@@ -57,12 +69,26 @@ function hasSmallOrder(point: Point): boolean {
   return x === 0n && (y - z) % PRIME === 0n;
 }
 
+/** Returns h = SHA-512(R, A, message) modulo the group order. */
+export async function computeChallenge(commitment: Bytes, publicKey: Bytes, message: Bytes): Promise<bigint> {
+  return decodeInteger(new Uint8Array(await crypto.subtle.digest("SHA-512", concatenateBytes(commitment, publicKey, message)))) % GROUP_ORDER;
+}
+
+/** Returns R + hA, or undefined if no signature is valid with this R and A. */
+async function computeResponsePoint(encodedCommitment: Bytes, publicKey: Bytes, message: Bytes): Promise<Point | undefined> {
+  const [key, commitment] = [decodePoint(publicKey), decodePoint(encodedCommitment)];
+  if (!key || !commitment || hasSmallOrder(key)) return undefined;
+  return addPoints(commitment, multiplyPoint(key, await computeChallenge(encodedCommitment, publicKey, message)));
+}
+
+/** Returns the encoding of 8(R + hA), or undefined if no signature is valid with this R and A. */
+export async function deriveProofKey(commitment: Bytes, publicKey: Bytes, message: Bytes): Promise<Bytes | undefined> {
+  const point = await computeResponsePoint(commitment, publicKey, message);
+  return point && encodePoint(multiplyPoint(point, 8n));
+}
+
 /** Checks 8(R + hA - SB) = 0, S < l, and that the key has no small order, as a validator does. */
 export async function verifyByZip215(publicKey: Bytes, message: Bytes, signature: Bytes): Promise<boolean> {
-  const encodedCommitment = signature.subarray(0, 32);
-  const [key, commitment, response] = [decodePoint(publicKey), decodePoint(encodedCommitment), decodeInteger(signature.subarray(32))];
-  if (!key || !commitment || response >= GROUP_ORDER || hasSmallOrder(key)) return false;
-  const digest = await crypto.subtle.digest("SHA-512", concatenateBytes(encodedCommitment, publicKey, message));
-  const keyTerm = multiplyPoint(key, decodeInteger(new Uint8Array(digest)) % GROUP_ORDER);
-  return hasSmallOrder(addPoints(addPoints(commitment, keyTerm), multiplyPoint(BASE_POINT, GROUP_ORDER - response)));
+  const [point, response] = [await computeResponsePoint(signature.subarray(0, 32), publicKey, message), decodeInteger(signature.subarray(32))];
+  return point !== undefined && response < GROUP_ORDER && hasSmallOrder(addPoints(point, multiplyPoint(BASE_POINT, GROUP_ORDER - response)));
 }

@@ -165,12 +165,13 @@ describe("cancelPayment", { concurrency: true }, () => {
   });
 
   test("sends nothing without authority", async (context) => {
-    const { client, requests } = await startClient(context, "refuse");
+    const { client, requests, voids } = await startClient(context, "refuse");
     for (const authority of [await Key.deriveTestWallet(2), { secret: createSecret() }]) await assert.rejects(client.cancelPayment(signed, authority), RangeError);
     assert.deepEqual(requests, []);
     const secret = createSecret();
     const cancellable = await payer.signPayment(network.id, { ...signed, reference: await deriveReference(secret) });
     await assert.rejects(client.cancelPayment(cancellable, { secret }), { name: "RefusedError" });
+    assert.equal(voids[0].authority, "reference_key");
   });
 });
 

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { chooseAttestorCounts, decodeAttestations, drawOrder, encodeAttestors } from "../dist/attestation.js";
 import * as voltra from "../dist/index.js";
 import { formatAuthorizedVoid, formatUnpayableVoid } from "../dist/void.js";
+import { GROUP_ORDER, decodeInteger, encodeInteger } from "../dist/zip215.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
 const networkId = vectors.genesis.network_id;
@@ -23,13 +24,25 @@ test("payments have the published bytes, ID, signature and request URI", async (
 });
 
 test("voids have the published bodies", async () => {
-  assert.equal(vectors.voids.length, 4);
+  assert.equal(vectors.voids.length, 8);
   for (const vector of vectors.voids) {
     const target = voltra.parsePayment(JSON.stringify(vector.payment));
     const walletIndex = vector[`${vector.authority}_test_wallet`];
     const authority = walletIndex === undefined ? { secret: vector.secret } : await voltra.Key.deriveTestWallet(walletIndex);
     const body = vector.authority === "unpayable" ? formatUnpayableVoid(target) : await formatAuthorizedVoid(target, vector.payment_id, authority);
     assert.deepEqual(JSON.parse(body), vector.body);
+    assert.equal(await voltra.deriveReference(vector.secret), target.reference);
+    assert.equal(body.includes(target.signature.slice(64)), vector.authority === "unpayable");
+  }
+});
+
+test("a shop makes no void of a payment whose signature a validator rejects", async () => {
+  const { payment, payment_id, secret } = vectors.voids[0];
+  const target = voltra.parsePayment(JSON.stringify(payment));
+  const [commitment, response] = [target.signature.slice(0, 64), target.signature.slice(64)];
+  const addToResponse = (offset) => commitment + Buffer.from(encodeInteger(decodeInteger(Buffer.from(response, "hex")) + offset)).toString("hex");
+  for (const signature of [addToResponse(1n), addToResponse(GROUP_ORDER), "02".padEnd(64, "0") + response, "0".repeat(128)]) {
+    await assert.rejects(formatAuthorizedVoid({ ...target, signature }, payment_id, { secret }), { name: "OutcomeUnknownError", code: "invalid_signature" });
   }
 });
 

@@ -4,7 +4,7 @@ import { SaleMismatchError } from "./errors.js";
 import { checkExpiry, checkUint64, formatTime, parseTime, parseUint64 } from "./values.js";
 import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/payment/1");
-const VOID_DOMAIN = encodeText("voltra/void/1");
+export const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
 const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"];
 function encodeFields(payment, minAmount = 1n) {

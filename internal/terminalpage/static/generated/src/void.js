@@ -1,30 +1,56 @@
+import { decodeAddress } from "./address.js";
 import { computeHash, decodeHex, encodeHex, encodeText } from "./bytes.js";
-import { formatPayment } from "./payment.js";
+import { OutcomeUnknownError } from "./errors.js";
+import { Key, VOID_DOMAIN, formatPayment } from "./payment.js";
+import { proveSignature } from "./signature_proof.js";
 const REFERENCE_DOMAIN = encodeText("voltra/reference/1");
+const REFERENCE_KEY_DOMAIN = encodeText("voltra/reference/2");
+const KEY_SECRET_PREFIX = encodeText("voltra/2");
 const SECRET_SIZE = 32;
+const ZERO_SIGNATURE = "0".repeat(128);
 export function createSecret() {
-    return encodeHex(crypto.getRandomValues(new Uint8Array(SECRET_SIZE)));
+    const secret = crypto.getRandomValues(new Uint8Array(SECRET_SIZE));
+    secret.set(KEY_SECRET_PREFIX);
+    return encodeHex(secret);
+}
+async function hashReference(domain, preimage) {
+    return encodeHex((await computeHash(domain, preimage)).subarray(0, 16));
 }
 export async function deriveReference(secret) {
-    return encodeHex((await computeHash(REFERENCE_DOMAIN, decodeHex(secret, SECRET_SIZE, "secret"))).subarray(0, 16));
+    const seed = decodeHex(secret, SECRET_SIZE, "secret");
+    if (!KEY_SECRET_PREFIX.every((value, index) => seed[index] === value))
+        return hashReference(REFERENCE_DOMAIN, seed);
+    return hashReference(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address));
 }
-function formatVoid(target, authority, proof) {
-    return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof });
+function formatVoid(target, authority, proof, signatureProof) {
+    return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof, signature_proof: signatureProof });
 }
 export function formatUnpayableVoid(target) {
     return formatVoid(target, "unpayable");
 }
-export async function formatAuthorizedVoid(target, paymentId, authority) {
+async function proveAuthority(target, paymentId, authority) {
     if ("secret" in authority) {
-        if ((await deriveReference(authority.secret)) !== target.reference.toLowerCase()) {
+        const [seed, reference] = [decodeHex(authority.secret, SECRET_SIZE, "secret"), target.reference.toLowerCase()];
+        if ((await hashReference(REFERENCE_DOMAIN, seed)) === reference)
+            return ["secret", authority.secret];
+        if ((await deriveReference(authority.secret)) !== reference)
             throw new RangeError(`the reference ${target.reference} is not derived from secret`);
-        }
-        return formatVoid(target, "secret", authority.secret);
+        const key = await Key.importSeed(seed);
+        return ["reference_key", encodeHex(decodeAddress(key.address)) + (await key.signVoid(paymentId))];
     }
-    const proof = await authority.signVoid(paymentId);
-    if (authority.address === target.payer.toLowerCase())
-        return formatVoid({ ...target, signature: "0".repeat(128) }, "payer", proof);
-    if (authority.address === target.payee.toLowerCase())
-        return formatVoid(target, "payee", proof);
-    throw new RangeError(`the key of ${authority.address} is neither the payer's nor the payee's`);
+    const role = ["payer", "payee"].find((field) => authority.address === target[field].toLowerCase());
+    if (!role)
+        throw new RangeError(`the key of ${authority.address} is neither the payer's nor the payee's`);
+    return [role, await authority.signVoid(paymentId)];
+}
+export async function formatAuthorizedVoid(target, paymentId, authority) {
+    const [name, proof] = await proveAuthority(target, paymentId, authority);
+    const unsigned = { ...target, signature: ZERO_SIGNATURE };
+    if (name === "payer")
+        return formatVoid(unsigned, name, proof);
+    const id = decodeHex(paymentId, 32, "paymentId");
+    const signatureProof = await proveSignature(decodeAddress(target.payer), id, decodeHex(target.signature, 64, "signature"), await computeHash(VOID_DOMAIN, id));
+    if (!signatureProof)
+        throw new OutcomeUnknownError(paymentId, "its signature is invalid on this network, but a copy with a valid one can be final", "invalid_signature");
+    return formatVoid(unsigned, name, proof, encodeHex(signatureProof));
 }

@@ -1,0 +1,17 @@
+import { decodeAddress } from "./address.js";
+import { computeHash, concatenateBytes, encodeText } from "./bytes.js";
+import { Key } from "./payment.js";
+import { GROUP_ORDER, computeChallenge, decodeInteger, deriveProofKey, encodeInteger, verifyByZip215 } from "./zip215.js";
+const NONCE_DOMAIN = encodeText("voltra/signature-proof/1");
+export async function proveSignature(publicKey, signedMessage, signature, message) {
+    const [commitment, response] = [signature.subarray(0, 32), decodeInteger(signature.subarray(32))];
+    const proofKey = await deriveProofKey(commitment, publicKey, signedMessage);
+    if (!proofKey || response >= GROUP_ORDER)
+        return undefined;
+    const seed = await computeHash(NONCE_DOMAIN, signature, proofKey, message);
+    const nonceCommitment = decodeAddress((await Key.importSeed(seed)).address);
+    const nonce = (BigInt.asUintN(254, decodeInteger(new Uint8Array(await crypto.subtle.digest("SHA-512", seed)))) & ~7n) | (1n << 254n);
+    const challenge = await computeChallenge(nonceCommitment, proofKey, message);
+    const proof = concatenateBytes(nonceCommitment, encodeInteger((nonce + challenge * 8n * response) % GROUP_ORDER));
+    return (await verifyByZip215(proofKey, message, proof)) ? concatenateBytes(commitment, proof) : undefined;
+}
