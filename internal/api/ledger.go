@@ -16,6 +16,8 @@ const (
 	genesisPath = "/v1/genesis"
 	// maxWaitingAccounts is what the event loop holds of account queries, beyond which it would fail those of every client.
 	maxWaitingAccounts = 8192
+	// queryTimeout gives a read its 503 within 1 s, also if the event loop or the sync of the log is stalled.
+	queryTimeout = 900 * time.Millisecond
 )
 
 // Account is the body of GET /v1/accounts/{address}.
@@ -28,6 +30,8 @@ type Account struct {
 type AccountQuery struct {
 	Address     payment.Address
 	RequestedAt time.Time
+	// IsForCheckpoint asks only whether the latest checkpoint is current. Result then receives an empty account, or nil.
+	IsForCheckpoint bool
 	// Result has capacity 1. It receives the account once the state behind it is durable (R4),
 	// or nil if the replica is not ready or cannot tell that the account is current.
 	Result chan *Account
@@ -83,6 +87,15 @@ func (s *Server) getAccount(ctx context.Context, input *accountInput) (*bodyOutp
 	if err != nil {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
 	}
+	account, failure := s.runQuery(ctx, AccountQuery{Address: address})
+	if failure != nil {
+		return nil, failure
+	}
+	return &bodyOutput[*Account]{account}, nil
+}
+
+// runQuery sets the time and the result channel of query, and waits for the event loop.
+func (s *Server) runQuery(ctx context.Context, query AccountQuery) (*Account, *problem) {
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
@@ -91,20 +104,20 @@ func (s *Server) getAccount(ctx context.Context, input *accountInput) (*bodyOutp
 		return nil, errTooManyWaiting
 	}
 	defer slot.releaseAmount()
-	query := AccountQuery{Address: address, RequestedAt: time.Now(), Result: make(chan *Account, 1)}
+	query.RequestedAt, query.Result = time.Now(), make(chan *Account, 1)
 	if !s.config.Backend.QueryAccount(query) {
 		return nil, errOverloaded
 	}
-	account, _ := receiveValue(ctx, query.Result, replyTimeout)
+	account, _ := receiveValue(ctx, query.Result, queryTimeout)
 	if account == nil && isWaitPreempted(ctx) {
 		return nil, errTooManyWaiting
 	} else if account == nil {
 		return nil, errNotReady
 	}
-	return &bodyOutput[*Account]{account}, nil
+	return account, nil
 }
 
-func (s *Server) getCheckpoint(_ context.Context, input *checkpointInput) (*bodyOutput[payment.Checkpoint], *problem) {
+func (s *Server) getCheckpoint(ctx context.Context, input *checkpointInput) (*bodyOutput[payment.Checkpoint], *problem) {
 	number, err := strconv.ParseUint(input.Number, 10, 64)
 	if err != nil && input.Number != "latest" {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "number is %.32q, expected an unsigned integer or latest", input.Number)
@@ -113,6 +126,9 @@ func (s *Server) getCheckpoint(_ context.Context, input *checkpointInput) (*body
 		return nil, errNotReady
 	}
 	if err != nil {
+		if _, failure := s.runQuery(ctx, AccountQuery{IsForCheckpoint: true}); failure != nil {
+			return nil, failure
+		}
 		var isCertified bool
 		if number, isCertified = s.config.Backend.GetLatestCertifiedNumber(); !isCertified {
 			return nil, errCheckpointNotFound

@@ -5,11 +5,7 @@ func (c *Coordinator) GetLockRank() uint32 { return getLockRank(c.voter.GetLock(
 
 // HoldsLockedBatches reports whether this validator has a lock, and its chains hold every eligible batch of that lock's proposal.
 func (c *Coordinator) HoldsLockedBatches() bool {
-	lock := c.voter.GetLock()
-	if lock == nil {
-		return false
-	}
-	held := c.holdings.findProposal(lock.ProposalHash)
+	held := c.findLockedProposal()
 	if held == nil {
 		return false
 	}
@@ -20,4 +16,19 @@ func (c *Coordinator) HoldsLockedBatches() bool {
 		}
 	}
 	return true
+}
+
+// ListLockedBatches returns the eligible batches of the lock's proposal, or nil if this validator lacks either.
+func (c *Coordinator) ListLockedBatches() []EligibleBatch {
+	if held := c.findLockedProposal(); held != nil {
+		return held.Eligible
+	}
+	return nil
+}
+
+func (c *Coordinator) findLockedProposal() *heldProposal {
+	if lock := c.voter.GetLock(); lock != nil {
+		return c.holdings.findProposal(lock.ProposalHash)
+	}
+	return nil
 }

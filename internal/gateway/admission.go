@@ -98,10 +98,15 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		decline = "" // the coin is being voted on, so the answer is an outcome
 	case decline != "" && now.Before(tracked.admitBy):
 		g.setPriority(now, tracked, priorityBlocked)
+		if tracked.admitBy.Sub(now) <= maxConfirmationWait {
+			g.awaitsConfirmation(now, tracked, decline) // The two waits end together.
+		}
 		return
 	}
 	if decline != "" {
-		g.declinePayment(tracked, g.confirmDecline(tracked.submittedAt, spend, decline), overload)
+		if !g.awaitsConfirmation(now, tracked, decline) {
+			g.declinePayment(tracked, g.confirmDecline(tracked.submittedAt, spend, decline), overload)
+		}
 		return
 	}
 	tracked.admitBy = time.Time{}

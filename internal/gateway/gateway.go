@@ -50,6 +50,8 @@ type Config struct {
 
 // Gateway tracks the payments that terminals have submitted to this validator.
 type Gateway struct {
+	unconfirmedVoids []unconfirmedVoid
+
 	config    Config
 	onReply   func(Reply)
 	router    router
@@ -92,6 +94,8 @@ type trackedPayment struct {
 
 	// admitBy is the end of the admission check. It is zero once the payment is admitted.
 	admitBy time.Time
+	// confirmBy is the end of the wait of a decline for its accounts.
+	confirmBy time.Time
 	// isCounted tells that the payment is pending, with priority since prioritizedAt.
 	isCounted     bool
 	priority      Priority
@@ -134,18 +138,20 @@ func (g *Gateway) CountTracked() int { return len(g.byID) }
 
 // Submit handles a terminal's request. Submitting one payment again is idempotent.
 func (g *Gateway) Submit(now time.Time, submission Submission) {
-	spend := submission.Payment
 	g.controller.hasBacklog = submission.HasBacklog
 	if submission.IsObservation || submission.IsFollowUp {
 		g.observePayment(now, &submission)
 		return
 	}
-	if submission.Void != nil {
-		if decline := g.checkVoid(now, spend); decline != "" {
-			g.onReply(Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: g.confirmDecline(now, spend, decline)})
-			return
-		}
+	if submission.Void == nil {
+		g.trackSubmission(now, submission)
+	} else if void := (unconfirmedVoid{submission, now}); !g.submitVoid(now, void) {
+		g.unconfirmedVoids = append(g.unconfirmedVoids, void)
 	}
+}
+
+func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
+	spend := submission.Payment
 	tracked := g.byID[spend.ID]
 	isNew := tracked == nil
 	if isNew {
@@ -186,6 +192,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
 	g.chains.resetChains()
+	g.retryUnconfirmedVoids(now)
 	g.lateness.overdueCount = 0
 	queuedCount, pendingCount, overdueCount := g.controller.countQueued(priorityBlocked+1), 0, 0
 	maxQueuedTime := g.congestion.getOverdueTime(now, g.router.getTimeout())

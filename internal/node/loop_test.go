@@ -116,6 +116,7 @@ func (f *loopFixture) TakeOutput() *replica.Output {
 func (f *loopFixture) Submit(time.Time, gateway.Submission)             { f.addEvent("submit") }
 func (f *loopFixture) GetStatus() replica.Status                        { return replica.Status{IsReady: true} }
 func (f *loopFixture) IsAccountCurrent(time.Time, payment.Address) bool { return true }
+func (f *loopFixture) IsCheckpointCurrent(time.Time) bool               { return true }
 func (f *loopFixture) GetAccount(payment.Address) (ledger.Account, bool) {
 	return ledger.Account{Balance: 5}, true
 }

@@ -3,7 +3,11 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // maxMeasuredEpochDuration is the longest time between two checkpoints in which all reports count as simultaneous.
@@ -28,9 +32,11 @@ func (r *Replica) resetClock() {
 	r.leases.ResetRequests(binary.BigEndian.Uint64(clock.seed[4:]))
 }
 
-// HandleSuspend implements Machine. It ages every confirmation and status as a pause of contactTimeout does (R13).
+// HandleSuspend implements Machine. It ages every confirmation and status as a pause of maxCheckpointReadAge does (R13).
 func (r *Replica) HandleSuspend() {
-	r.contact.origin = r.contact.origin.Add(-contactTimeout)
+	r.contact.origin = r.contact.origin.Add(-maxCheckpointReadAge)
+	// A reply from between the suspend and this call can omit locks from its earlier lengths.
+	r.output.Messages = slices.DeleteFunc(r.output.Messages, func(message protocol.Message) bool { return wire.Kind(message.Payload[0]) == wire.KindReadPollReply })
 	r.rounds.reportedAt = time.Time{}
 	clear(r.freshness.members)
 	r.reportClock.resetOrigins()

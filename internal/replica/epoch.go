@@ -52,6 +52,8 @@ type liveLane struct {
 	invalidBatch *lane.Sealed
 	// pulledLength is the greatest snow.Gap.Length so far.
 	pulledLength int
+	// eligibleLength ends at the last eligible batch of the checkpoint locks up to liveEpoch.heldLockRank.
+	eligibleLength int
 }
 
 // newEpoch returns the closing epoch (offset 0) or the open one (offset 1) of the applied checkpoint.

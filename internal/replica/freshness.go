@@ -10,7 +10,8 @@ import (
 
 // An account is current for a request if it reflects every payment that was final MaxReadAge earlier. That holds if
 // the statuses cover that time (snow.Voter.UpdateCoverage), and no entry that can be that old is open on the account.
-// Alpha members include one that has locked any decided entry, and one that has signed any certificate.
+// Alpha members of a complete sample include one that has locked any decided entry, and one that has signed any certificate.
+// With a partial sample, a read poll takes the place of the statuses.
 //
 // A status carries its sender's clock. No two clocks are compared: a member reads its clock for a lease ack after the
 // request has left, which gives the earliest local time of that reading, and so of every later one.
@@ -86,6 +87,10 @@ func (r *Replica) holdsCheckpointsOf(header *snow.StatusHeader) bool {
 	closing := r.epochs[0]
 	if rank := r.coordinator.GetLockRank(); rank > closing.heldLockRank && r.coordinator.HoldsLockedBatches() {
 		closing.heldLockRank = rank
+		for _, eligible := range r.coordinator.ListLockedBatches() {
+			live := &closing.lanes[eligible.Lane]
+			live.eligibleLength = max(live.eligibleLength, eligible.Height+1)
+		}
 	}
 	return header.LockRank <= closing.heldLockRank
 }
@@ -102,7 +107,13 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 	if state.coveredTime < required && state.hasNews {
 		r.updateFreshness()
 	}
-	if state.coveredTime >= required && !r.isAccountUncertain(required, address) {
+	isCovered := r.voter.GetProvenTime() >= required
+	hasOpenEntry := isCovered && r.isAccountUncertain(required, address)
+	// While the statuses are far behind, a poll would only add to the outage or the congestion.
+	if hasOpenEntry || !r.config.Genesis.Parameters.IsSampleComplete() && state.coveredTime >= required-MaxReadAge {
+		r.advanceReadPoll(requestedAt, hasOpenEntry)
+	}
+	if isCovered && !hasOpenEntry {
 		return true
 	}
 	r.idle.recordRequest(requestedAt) // The caller asks again at the next tick.
@@ -112,8 +123,8 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 func (r *Replica) isAccountUncertain(required time.Duration, address payment.Address) bool {
 	state := &r.freshness
 	if state.uncertain == nil || state.uncertainLimit < required {
-		// A batch that arrives later counts as undecided until coveredTime, so the set stays complete.
-		state.uncertain, state.uncertainLimit = map[payment.Address]struct{}{}, min(required+r.config.Timing.Tick, state.coveredTime)
+		// A batch that arrives later counts as undecided until the proven time, so the set stays complete.
+		state.uncertain, state.uncertainLimit = map[payment.Address]struct{}{}, min(required+r.config.Timing.Tick, r.voter.GetProvenTime())
 		for spend := range r.voter.IterateOpenPayments(state.uncertainLimit) {
 			if spend.Sequence >= r.tracker.GetPayer(spend).NextSequence { // No entry of a final coin changes an account.
 				state.uncertain[spend.Payer], state.uncertain[spend.Payee] = struct{}{}, struct{}{}

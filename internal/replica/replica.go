@@ -73,6 +73,7 @@ type Replica struct {
 	idle      idleState
 
 	reportClock reportClock
+	readPolls   readPollState
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
@@ -80,6 +81,8 @@ type peerState struct {
 	applied uint64
 	view    uint32
 	nonce   uint64 // of its latest start
+	// polledAt is the time of the last reply to its read poll, on the clock of contactState.
+	polledAt time.Duration
 	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
 	isFaulty bool
 }
@@ -186,6 +189,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.recordLeaseAck(now, from, ack)
 			r.reportClock.recordPeerClock(now, from, ack.UnixMillis)
 		}
+	case wire.KindReadPoll:
+		r.handlePollRequest(now, from, message)
+	case wire.KindReadPollReply:
+		r.handlePollReply(from, message)
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindLaneShard, wire.KindSampleShard:
@@ -249,6 +256,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickRestart(now)
 	r.tickContact(now)
 	r.reportClock.recordCheckpoint(now, r.header.TimeMillis)
+	r.tickReadPolls(now)
 	r.updateFreshness()
 	if r.isIsolated() {
 		r.gateway.ExpireRequests(now)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -49,15 +48,30 @@ func TestFaultyBatcherCannotKeepAPaymentUnpackedInAnOutage(t *testing.T) {
 	require.True(t, hasSpent(batcher, spend.Payer))
 }
 
-func TestBatchThatOnlyTheReaderHoldsDelaysNoRead(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB21", "the payee's account is not current") {
-		return
+// KB21: the liars claim a lock on the batch.
+func TestBatchThatOnlyTheReaderHoldsFailsNoRead(t *testing.T) {
+	t.Parallel()
+	for _, validatorCount := range []int{5, 20, 130} {
+		n := startTestNetwork(t, validatorCount, 2)
+		n.runFor(2 * refreshInterval)
+		reader, spend := n.replicas[4], n.createPayment(1, 100)
+		open := reader.epochs[1].number
+		batch := n.sealBatch(reader, open, 1, *spend)
+		n.isLost = func(next delivery) bool {
+			if wire.Kind(next.payload[0]) != wire.KindReadPollReply || int(next.from) >= n.genesis.Parameters.FaultyCount {
+				return false
+			}
+			poll := reader.readPolls.polls[0]
+			reader.HandleMessage(n.now, next.from, next.payload)
+			locks := poll.replies[slices.Index(poll.order, next.from)].findLocks(open)
+			locks.lengths[1], locks.earlierLengths[1] = batch.Height+1, batch.Height+1
+			locks.digest, _ = reader.voter.HashPrefixes(open, locks.lengths)
+			return true
+		}
+		n.deliverBatch(4, batch)
+		n.runFor(MaxReadAge + refreshInterval)
+		require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current with %d validators", validatorCount)
+		require.Less(t, reader.header.Number, open)
+		require.False(t, hasSpent(reader, spend.Payer))
 	}
-	n := startQuietNetwork(t)
-	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	open := reader.epochs[1].number
-	n.deliverBatch(4, n.sealBatch(reader, open, 1, *spend))
-	n.runFor(MaxReadAge + refreshInterval)
-	require.Less(t, reader.header.Number, open)
-	require.True(t, reader.IsAccountCurrent(n.now, spend.Payee), "the payee's account is not current")
 }

@@ -9,7 +9,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// A decided entry has the locks of so many honest validators that alpha members of a sample include one of them.
+// A decided entry has the locks of so many honest validators that alpha members of a complete sample include one of them.
 // So if this validator holds every batch that alpha members had locked at some time, it holds every entry that was
 // decided by then: that time is *covered*. Times are durations since an origin that the caller chooses.
 
@@ -27,10 +27,7 @@ func (v *Voter) recordLocks(member *memberState, parsed *section) {
 
 // computeLockCorrection returns LaneStatus.LockCorrection for claims about chain.
 func (v *Voter) computeLockCorrection(chain *laneState, claims []Claim) int {
-	lockedLength, claimedLength := len(claims), len(claims)
-	for lockedLength > 0 && !v.hasLock(chain.batches[lockedLength-1]) {
-		lockedLength--
-	}
+	lockedLength, claimedLength := v.findLockedLength(chain.batches[:len(claims)]), len(claims)
 	for claimedLength > 0 && !v.isLock(claims[claimedLength-1].Confidence) {
 		claimedLength--
 	}

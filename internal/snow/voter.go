@@ -52,6 +52,7 @@ type Voter struct {
 	medianLead     int           // by how much inbox.missingCount exceeds the same bound for the median batch
 	firstVoteCount int           // the result of computeFirstVoteCount in the latest Step
 	coveredTime    time.Duration // the last result of UpdateCoverage
+	polledTime     time.Duration // the highest argument of RecordPoll
 
 	decidedBatchCount   int
 	decidedAddedTick    int // the latest addedTick of a decided batch
@@ -112,7 +113,7 @@ type batchState struct {
 	heldTicks              int
 	addedTick, changedTick int
 	raisedTick             int
-	// undecidedUntil is the covered time at the batch's arrival. No validator had decided an entry of it before.
+	// undecidedUntil is the proven time at the batch's arrival, or a limit of MarkUndecided. No validator had decided an entry of it before.
 	undecidedUntil time.Duration
 	hasOpposed     bool // one of its entries has isOpposed
 	isUnlogged     bool
@@ -166,7 +167,7 @@ func (v *Voter) AddBatch(batch *lane.Batch) { v.RestoreBatch(batch, Claim{Confid
 func (v *Voter) RestoreBatch(batch *lane.Batch, claim Claim) {
 	epoch := v.findEpoch(batch.Epoch)
 	state := &batchState{Batch: batch, epoch: epoch, confidence: claim.Confidence, addedTick: v.tick, changedTick: v.tick, hasStaleExceptions: true}
-	state.undecidedUntil = v.coveredTime
+	state.undecidedUntil = v.GetProvenTime()
 	if len(batch.Payments) == 0 {
 		state.confidence = v.beta // an empty batch has no entry to vote on
 	}

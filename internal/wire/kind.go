@@ -21,6 +21,8 @@ const (
 	KindEntryAttestationRequest
 	KindLaneShard
 	KindSampleShard
+	KindReadPoll
+	KindReadPollReply
 )
 
 // Messages that form one checkpoint. The epoch follows the kind, as a uvarint.

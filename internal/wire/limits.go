@@ -50,6 +50,8 @@ var kindSpecs = [256]KindSpec{
 	KindAttestationRequest:      {"attestation_request", maxControlBytes, CarrierDatagram, 0},
 	KindAttestations:            {"attestations", 8 << 10, CarrierDatagram, 0},
 	KindEntryAttestationRequest: {"entry_attestation_request", maxControlBytes, CarrierDatagram, 0},
+	KindReadPoll:                {"read_poll", maxControlBytes, CarrierDatagram, 0},
+	KindReadPollReply:           {"read_poll_reply", 1 << 10, CarrierDatagram, 0},
 
 	KindFirstCheckpoint + 0:  {"", maxBroadcastBytes, CarrierAny, 0},                         // report
 	KindFirstCheckpoint + 1:  {"", maxControlBytes, CarrierDatagram, 0},                      // vote

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -78,6 +79,16 @@ func (m *skewedMachine) Tick(now time.Time) time.Time {
 func (m *skewedMachine) Submit(now time.Time, submission gateway.Submission) {
 	submission.Deadline = submission.Deadline.Add(m.offset)
 	m.Machine.Submit(now.Add(m.offset), submission)
+}
+
+// IsAccountCurrent implements replica.Machine.
+func (m *skewedMachine) IsAccountCurrent(requestedAt time.Time, address payment.Address) bool {
+	return m.Machine.IsAccountCurrent(requestedAt.Add(m.offset), address)
+}
+
+// IsCheckpointCurrent implements replica.Machine.
+func (m *skewedMachine) IsCheckpointCurrent(requestedAt time.Time) bool {
+	return m.Machine.IsCheckpointCurrent(requestedAt.Add(m.offset))
 }
 
 // TakeOutput implements replica.Machine.

@@ -156,7 +156,7 @@ var mutations = []mutation{
 
 	{"R6 a payment is its own rival", "../payment/api.go", "../client", "if spend == *refused {", "if false {"},
 	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
-	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "if state.coveredTime >= required && ", "if "},
+	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "r.voter.GetProvenTime() >= required", "true"},
 	{"R13 a read ignores open entries", "replica/freshness.go", "", "return isUncertain", "return isUncertain && false"},
 	{"R13 a decline rests on an outdated payer", "gateway/admission.go", "", "isCurrent(requestedAt, spend.Payer) && ", ""},
 	{"R13 a decline rests on an outdated payee", "gateway/admission.go", "", "decline != DeclineDepositTooSmall", "true"},
