@@ -217,7 +217,7 @@ var mutations = []mutation{
 	{"R14 a payee's void needs no proof", "../payment/void.go", "lane", "if v.Authority == AuthorityPayee {", "if false {"},
 	{"R14 a void outlives its target", "../payment/void.go", "lane", "ExpiresAt: p.ExpiresAt}", "ExpiresAt: MaxExpiresAt}"},
 
-	{"Wallet signs behind an unfinished cancellation", "../client/wallet_purchase.go", "", "if entry.isCancelled && ", "if false && "},
+	{"Wallet signs behind an unfinished cancellation", "../client/wallet_purchase.go", "", "else if entry.isCancelled && ", "else if false && "},
 	{"Wallet forgets the reference of a discarded payment", "../client/wallet.go", "", "(entry, walletlog.StateDiscarded)", "(entry, walletlog.StateRefused)"},
 	{"Wallet forgets references after a day", "../client/wallet.go", "", "31 * 24 * time.Hour", "24 * time.Hour"},
 }
