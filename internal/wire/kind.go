@@ -21,6 +21,7 @@ const (
 	KindEntryAttestationRequest
 	KindLaneShard
 	KindSampleShard
+	KindSpendProof
 	KindReadPoll
 	KindReadPollReply
 )
