@@ -55,6 +55,7 @@ type Watcher struct {
 	buckets     []*Watch
 	lookups     []*Watch
 	isLookingUp bool
+	proven      provenSpends
 }
 
 // NewWatcher returns a Watcher. The caller passes every result of tracker to HandleFinal.
@@ -138,6 +139,10 @@ func (w *Watcher) PrefetchStart(payments []*lane.Payment) {
 func (w *Watcher) Start(watch *Watch) {
 	if spender, isFinal := w.tracker.FindSpender(watch.Payment); isFinal {
 		watch.Listener.HandleOutcome(watch, deriveOutcome(watch.Payment, spender.Payment.ID, spender.Epoch))
+		return
+	}
+	if outcome, isProven := w.findProvenOutcome(watch.Payment); isProven {
+		watch.Listener.HandleOutcome(watch, outcome)
 		return
 	}
 	if 2*len(w.watches) >= len(w.buckets) {

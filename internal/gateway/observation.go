@@ -20,6 +20,9 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 		g.byID[observed.ID], g.tracked = tracked, append(g.tracked, tracked)
 		g.config.Watcher.Start(&tracked.watch)
 	}
+	if submission.SpendProof != nil {
+		g.sendSpendProof(tracked, submission)
+	}
 	g.addRequest(now, tracked, submission)
 	if tracked.hasOutcome { // A late wait does not wait for a tick as well.
 		g.requestAttestations(now, tracked)

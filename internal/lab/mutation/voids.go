@@ -7,5 +7,7 @@ func init() {
 		{"R14 an unpayable void takes a signature proof", "../payment/void.go", "lane", "v.HasSignatureProof() && !v.Authority.isShop()", "false"},
 		{"R14 a reference key signs nothing", "../payment/void.go", "lane", "if v.Authority == AuthorityReferenceKey {", "if false {"},
 		{"R14 any key is the reference key", "../payment/void.go", "lane", " && !v.hasReferencePreimage(referenceKeyDomain)", " && false"},
+
+		{"R6 a spend proof needs no receipt", "gateway/spend_proof.go", "", "if err == nil {", "if err == nil || true {"},
 	}...)
 }

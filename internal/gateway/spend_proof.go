@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerbudget"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// verifiedProofBytesPerSecond is available to any peer, and as much again is divided equally among all.
+	verifiedProofBytesPerSecond = 256 << 10
+	// minProofCostBytes is the least charge for a proof.
+	minProofCostBytes = 1 << 10
+	// maxReceiptPathLength covers a payment count of 32 bits.
+	maxReceiptPathLength = 32
+)
+
+// SpendProof shows what has spent a coin. With it, attestors that have forgotten the coin
+// can attest the refusal of a rival, and so the terminal needs neither the spender nor its receipt.
+type SpendProof struct {
+	Spender payment.Payment
+	Receipt payment.Receipt
+}
+
+// Encode returns the message that asks an attestor for the outcome of rival.
+func (p *SpendProof) Encode(rival *payment.Payment) []byte {
+	message := p.Spender.AppendFields(rival.AppendFields(wire.NewMessage(wire.KindSpendProof, p.Receipt.Epoch, uint64(p.Receipt.LeafIndex))))
+	message = wire.AppendUvarint(message, uint64(len(p.Receipt.Path)))
+	for _, node := range p.Receipt.Path {
+		message = append(message, node[:]...)
+	}
+	return wire.AppendBytes(wire.AppendBytes(message, p.Receipt.Header), p.Receipt.Certificate)
+}
+
+func decodeSpendProof(network payment.NetworkID, message []byte) (proof SpendProof, rival payment.Payment, isValid bool) {
+	reader := wire.NewReader(message[1:])
+	proof.Receipt.Epoch, proof.Receipt.LeafIndex = reader.ReadUvarint(), uint32(reader.ReadUvarint())
+	for _, decoded := range []*payment.Payment{&rival, &proof.Spender} {
+		var fields [payment.FieldsSize]byte
+		reader.ReadInto(fields[:])
+		*decoded = payment.DecodeFields(&fields)
+	}
+	proof.Receipt.PaymentID, proof.Receipt.Path = proof.Spender.ComputeID(network), make([]payment.Hash, reader.ReadInt(maxReceiptPathLength))
+	for level := range proof.Receipt.Path {
+		reader.ReadInto(proof.Receipt.Path[level][:])
+	}
+	proof.Receipt.Header, proof.Receipt.Certificate = reader.ReadBytes(), reader.ReadBytes()
+	return proof, rival, reader.Finish() == nil
+}
+
+// sendSpendProof refuses an observed rival of the proof's spender, and hands the proof to its attestors.
+func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission) {
+	rival, proof := submission.Payment, submission.SpendProof
+	if tracked.outcome.Status == payment.StatusPending {
+		g.config.Watcher.Cancel(&tracked.watch)
+		tracked.HandleOutcome(&tracked.watch, payment.Outcome{ID: rival.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: proof.Receipt.Epoch})
+	}
+	g.config.Actions.Send(proof.Encode(&rival.Payment), submission.Attestors...)
+}
+
+// SpendProofVerifier handles the messages of SpendProof.Encode for an Attestor.
+type SpendProofVerifier struct {
+	attestor *Attestor
+	// One Budget would forgive each peer's excess at the shared rate, and a proof can be far larger than a reserved share.
+	shared, reserved *peerbudget.Budget
+}
+
+// NewSpendProofVerifier returns a SpendProofVerifier.
+func NewSpendProofVerifier(attestor *Attestor) *SpendProofVerifier {
+	return &SpendProofVerifier{
+		attestor: attestor,
+		shared:   peerbudget.New(peerbudget.Limits{Shared: verifiedProofBytesPerSecond, Period: time.Second}),
+		reserved: peerbudget.New(peerbudget.Limits{Reserved: verifiedProofBytesPerSecond / len(attestor.config.Genesis.Validators), Period: time.Second}),
+	}
+}
+
+func (v *SpendProofVerifier) chargeProof(now time.Time, from protocol.ValidatorIndex, sizeBytes int) (isAdmitted bool) {
+	for _, budget := range [...]*peerbudget.Budget{v.shared, v.reserved} {
+		if budget.Renew(now); budget.GetAvailable(from) > 0 {
+			budget.Charge(from, max(sizeBytes, minProofCostBytes))
+			return true
+		}
+	}
+	return false
+}
+
+// HandleProof verifies a proof in a job. A valid one counts as a request for the outcome of its rival.
+func (v *SpendProofVerifier) HandleProof(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	if !v.chargeProof(now, from, len(message)) {
+		return
+	}
+	config, network := &v.attestor.config, v.attestor.config.Genesis
+	proof, rival, isValid := decodeSpendProof(network.NetworkID, slices.Clone(message))
+	if !isValid || len(proof.Receipt.Certificate) > agreement.GetMaxCertificateSize(len(network.Validators)) {
+		return
+	}
+	config.Actions.StartJob(protocol.JobService, func() protocol.Completion {
+		spender := lane.NewPayment(network.NetworkID, &payment.Signed{Payment: proof.Spender})
+		_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, config.Keyring, spender.ID, &proof.Receipt)
+		return func(now time.Time) {
+			if err == nil { // R6
+				config.Watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})
+				v.attestor.HandleRequest(now, from, encodeAttestationRequest(&lane.Payment{Signed: payment.Signed{Payment: rival}}))
+			}
+		}
+	})
+}
