@@ -7,7 +7,7 @@ The survivor signed them, stayed `healthy`, and still answered `final`.
 
 **Fix** ([R16](../docs/safety.md#beyond-the-fault-bound)).
 
-- A validator signs no vote for a proposal that reverses one of its final payments. The documented recovery makes an exact quorum, so this also stops a leader that omits its report.
+- A validator signs no vote for a proposal that reverses one of its final payments. The documented recovery makes an exact quorum, so this also stops a leader that omits its report. [KB141](kb141-vouching-for-too-many.md) covers a larger one.
 - After an outage, a leader makes every entry with a reported lock provisional (R15). The others fetch and verify the batches, so the network resumes with the payments.
 - A validator that gets such a certificate anyway writes `conflict.json`, applies nothing, and answers 503.
 

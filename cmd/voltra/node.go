@@ -104,7 +104,9 @@ that was never rolled back, if too few validators can confirm it in the stale te
 --accept-lost-votes: the directory can lack votes, so this validator counts as faulty
 for the next three checkpoints; above 128 validators, its replies to the others' stale
 tests do so for n/8 + 24. First run every validator until all show the same
-checkpoint. Then use this flag on only as many validators as a quorum lacks.`,
+checkpoint. Then use this flag on only as many validators as a quorum lacks.
+Until those checkpoints have formed, this validator votes only for one that keeps
+the final payments of every running validator.`,
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)
@@ -119,7 +121,11 @@ checkpoint. Then use this flag on only as many validators as a quorum lacks.`,
 			return err
 		}
 		directory := configuration.Storage.DataDirectory
-		if err := storage.Vouch(directory); err != nil {
+		vouchForDirectory := storage.Vouch
+		if *acceptsLostVotes {
+			vouchForDirectory = storage.VouchWithLostVotes
+		}
+		if err := vouchForDirectory(directory); err != nil {
 			return err
 		}
 		return cli.Print(command, map[string]any{"data_directory": directory, "vouched": true},

@@ -178,9 +178,14 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 		return
 	}
 	c.skipAbsentLeader(now)
+	c.ReplaceReport(report)
+	c.advanceState(now)
+}
+
+// ReplaceReport signs the report for the leaders of the next views. Only a veto permits a second one (R16).
+func (c *Coordinator) ReplaceReport(report Report) {
 	c.report = SignReport(c.config.Genesis, c.config.Keyring, c.config.Self, c.epoch, report)
 	c.config.Actions.AppendRecord(c.epoch, recordReport, c.report.appendTo([]byte{recordVersion}))
-	c.advanceState(now)
 }
 
 // GetView returns the view that this validator's timer has reached.

@@ -75,7 +75,7 @@ func (c *Coordinator) castVotes(now time.Time) {
 		return
 	}
 	if held := c.viewProposal; held != nil && c.viewProposalView == view && c.prepareRank <= view && c.fetchBatches(now, held, held.Reporters) {
-		if !c.acceptProvisional(held, view) || !c.keepsFinalPayments(held, view) {
+		if !c.acceptProvisional(held, view) || !c.keepsFinalPayments(held, view) || !c.hasApprovals(held, view) {
 			return
 		}
 		c.prepareRank = view + 1

@@ -39,6 +39,10 @@ const (
 	KindEligible
 	// KindInvalidBatch carries a signed invalid batch to the leader of a view.
 	KindInvalidBatch
+	// KindApprovalRequest is sent by a validator with lost votes (R16). Package replica handles it and its answer.
+	KindApprovalRequest
+	// KindApproval names the proposal that keeps the sender's final payments.
+	KindApproval
 )
 
 // Broadcast topic kinds. Topic.Index is the view, and the origin is its leader.

@@ -20,12 +20,13 @@ type receivedReport struct {
 }
 
 // reportPool is what a leader has collected for the epoch. A report is valid in every view.
-// It holds one report per validator, and one chain per report and lane.
+// It holds one report per validator, which that of a later view replaces, and one chain per received report and lane.
 type reportPool struct {
 	hasReported map[protocol.ValidatorIndex]bool
+	reportViews map[protocol.ValidatorIndex]uint32
 	unverified  []receivedReport
 	isVerifying bool
-	reports     []*SignedReport // verified; append-only, so jobs can share a prefix
+	reports     []*SignedReport // verified; never changed in place, so jobs can share it
 	forkProofs  []ForkProof     // verified; one per batcher
 
 	invalidBatch     *lane.Sealed // verified
@@ -41,16 +42,18 @@ type reportPool struct {
 
 func (c *Coordinator) handleReport(from protocol.ValidatorIndex, view uint32, message []byte) {
 	pool := &c.pool
-	if !c.isVoting || !c.canLead(view) || pool.hasReported[from] || len(message) > 32+getMaxReportSize(c.config.Genesis)+maxForkProofSize {
+	isRepeated := pool.hasReported[from] && view <= pool.reportViews[from]
+	if !c.isVoting || !c.canLead(view) || isRepeated || len(message) > 32+getMaxReportSize(c.config.Genesis)+maxForkProofSize {
 		return
 	}
 	if pool.hasReported == nil {
 		pool.hasReported, pool.chains = map[protocol.ValidatorIndex]bool{}, map[chainKey][]ChainHeader{}
 		pool.chainFetches, pool.expectedChainCounts = map[chainKey]*fetchState{}, map[protocol.ValidatorIndex]int{}
+		pool.reportViews = map[protocol.ValidatorIndex]uint32{}
 	}
 	c.openLeadership(view)
-	pool.hasReported[from] = true
-	pool.unverified = append(pool.unverified, receivedReport{from, message})
+	pool.hasReported[from], pool.reportViews[from] = true, view
+	pool.unverified = append(slices.DeleteFunc(pool.unverified, func(earlier receivedReport) bool { return earlier.from == from }), receivedReport{from, message})
 	c.verifyReports()
 }
 
@@ -82,10 +85,19 @@ func (c *Coordinator) verifyReports() {
 		reports = slices.DeleteFunc(reports, func(report *SignedReport) bool { return slices.Contains(invalid, report.Signer) })
 		return func(time.Time) {
 			c.markFaulty(append(invalid, malformed...))
-			pool.reports, pool.forkProofs, pool.isVerifying = append(pool.reports, reports...), forkProofs, false
+			pool.reports, pool.forkProofs, pool.isVerifying = mergeReports(pool.reports, reports), forkProofs, false
 			c.verifyReports()
 		}
 	})
+}
+
+// mergeReports returns a new slice, without the earlier reports of the signers of later.
+func mergeReports(earlier, later []*SignedReport) []*SignedReport {
+	isReplaced := map[protocol.ValidatorIndex]bool{}
+	for _, report := range later {
+		isReplaced[report.Signer] = true
+	}
+	return append(slices.DeleteFunc(slices.Clone(earlier), func(report *SignedReport) bool { return isReplaced[report.Signer] }), later...)
 }
 
 // mergeForkProofs runs in a job. It appends the valid candidates that accuse further batchers.

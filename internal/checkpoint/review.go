@@ -15,6 +15,8 @@ type Reviewer interface {
 	// CheckFinalPayments returns an error if the proposal's snapshot would lack or contradict a final payment (R16).
 	// It treats the entries of a nil batch as excluded.
 	CheckFinalPayments(proposal *Proposal, batches []*lane.Sealed) error
+	// CheckApprovals returns an error while this validator has lost votes and a survivor has not approved the proposal (R16).
+	CheckApprovals(proposal *Proposal) error
 	// CheckProvisional returns the provisional entries for which R15 forbids a prepare vote, and an error that describes the first.
 	CheckProvisional(proposal *Proposal, batches []*lane.Sealed) ([]EntryKey, error)
 	// CloseRivals logs and ensures that this validator never locks a rival of a provisional entry that the snapshot applies (R15).
@@ -52,9 +54,29 @@ func (c *Coordinator) recordBlockReason(format string, arguments ...any) {
 	c.review.blockReason = fmt.Sprintf(format, arguments...)
 }
 
+// CountProposedViews returns the number of views whose valid proposal has arrived since the start.
+func (c *Coordinator) CountProposedViews() int { return c.proposedViewCount }
+
+// FetchViewProposal returns the latest view's valid proposal with its eligible batches, or requests the missing ones and returns nil.
+func (c *Coordinator) FetchViewProposal(now time.Time) (*Proposal, []*lane.Sealed) {
+	if held := c.viewProposal; held != nil && c.certificate == nil && c.fetchBatches(now, held, held.Reporters) {
+		return held.Proposal, held.batches
+	}
+	return nil, nil
+}
+
 // keepsFinalPayments is R16 for a proposal whose batches are all here.
 func (c *Coordinator) keepsFinalPayments(held *heldProposal, view uint32) bool {
-	err := c.config.Reviewer.CheckFinalPayments(held.Proposal, held.batches)
+	return c.permitsVote(view, c.config.Reviewer.CheckFinalPayments(held.Proposal, held.batches))
+}
+
+// hasApprovals is true for a locked proposal, because R9 then permits no other.
+func (c *Coordinator) hasApprovals(held *heldProposal, view uint32) bool {
+	return c.voter.GetLock() != nil || c.permitsVote(view, c.config.Reviewer.CheckApprovals(held.Proposal))
+}
+
+// permitsVote reports whether the result of a check is nil, and otherwise records it.
+func (c *Coordinator) permitsVote(view uint32, err error) bool {
 	if err != nil {
 		c.recordBlockReason("this validator withholds its vote in view %d: %v", view, err)
 	}
@@ -80,10 +102,7 @@ func (c *Coordinator) acceptProvisional(held *heldProposal, view uint32) bool {
 			c.config.Reviewer.CloseRivals(held.Proposal, held.batches)
 		}
 	}
-	if review.provisionalErr != nil {
-		c.recordBlockReason("this validator withholds its vote in view %d: %v", view, review.provisionalErr)
-	}
-	return review.provisionalErr == nil
+	return c.permitsVote(view, review.provisionalErr)
 }
 
 // checkProvisional is Reviewer.CheckProvisional, and also rejects the entries of invalid batches. It follows verifyProvisionalBatches.

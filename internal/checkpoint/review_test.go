@@ -13,6 +13,7 @@ import (
 type testReviewer struct{}
 
 func (*testReviewer) CheckFinalPayments(*Proposal, []*lane.Sealed) error { return nil }
+func (*testReviewer) CheckApprovals(*Proposal) error                     { return nil }
 func (*testReviewer) CloseRivals(*Proposal, []*lane.Sealed)              {}
 func (*testReviewer) GetDecidedEntries() map[EntryKey]bool               { return nil }
 func (*testReviewer) IsRecovering() bool                                 { return false }

@@ -78,6 +78,15 @@ func (a *Audit) appliesRival(spend *lane.Payment) bool {
 	return kept != nil && kept.ID != spend.ID && a.IsApplied(kept)
 }
 
+// KeepsEntry reports whether the snapshot would be consistent with a decision of spend in a live epoch.
+func (a *Audit) KeepsEntry(epoch uint64, spend *lane.Payment) bool {
+	if epoch > a.tracker.epochs[0].number {
+		return !a.appliesRival(spend)
+	}
+	kept := a.getKept().findSpender(spend)
+	return (kept != nil && kept.ID == spend.ID) || a.tracker.IsSpent(spend)
+}
+
 // getApplied executes the proposal at its first call.
 func (a *Audit) getApplied() *coinIndex {
 	if a.applied != nil {

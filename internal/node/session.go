@@ -141,6 +141,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		Certificate:       recovery.Certificate,
 		IsStale:           recovery.IsStale,
 		IsVouched:         recovery.IsVouched,
+		HasLostVotes:      recovery.HasLostVotes,
 		RecoveredNumber:   recovery.RecoveredNumber,
 		Reservations:      recovery.Reservations,
 		HasStoppedCleanly: recovery.HasStoppedCleanly,

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // startCheckpoint prepares the forming of the checkpoint after the applied one, whose bundle is nil at a start.
@@ -55,6 +56,9 @@ func (s closingSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
 }
 
 func (r *Replica) tickCheckpoint(now time.Time) {
+	r.requestApprovals(now)
+	r.answerApprovalRequests(now)
+	r.reviewer.replaceReportAfterVeto(now)
 	r.coordinator.Tick(now)
 	r.applyNextBundle()
 	// The shards of a leader that was ahead of the timer view can be accepted now.
@@ -68,7 +72,14 @@ func (r *Replica) handleCheckpointMessage(now time.Time, from protocol.Validator
 	if epoch == r.epochs[0].number {
 		r.idle.formingEpoch = epoch
 	}
-	r.coordinator.HandleMessage(now, from, message)
+	switch wire.Kind(message[0]) {
+	case checkpoint.KindApprovalRequest:
+		r.handleApprovalRequest(from, message)
+	case checkpoint.KindApproval:
+		r.handleApproval(now, from, message)
+	default:
+		r.coordinator.HandleMessage(now, from, message)
+	}
 }
 
 // queueBundle accepts a certified checkpoint, from the coordinator or from a peer.
@@ -182,6 +193,7 @@ func (r *Replica) commitCheckpoint(now time.Time, bundle *checkpoint.Bundle, tra
 	r.watcher.HandleCheckpoint(transition)
 	r.recordCertifiedReport(bundle)
 	r.finishCatchUpStep()
+	r.advanceLostVotes()
 	r.coordinator.Close()
 	r.startCheckpoint(now, bundle)
 	r.broadcaster.DropThrough(r.header.Number)

@@ -62,6 +62,8 @@ type Store interface {
 	SetStale(isStale bool) error
 	// SaveReservations replaces Config.Reservations and clears Config.HasStoppedCleanly. It is durable on return.
 	SaveReservations(encoded []byte) error
+	// ClearLostVotes clears Config.HasLostVotes.
+	ClearLostVotes() error
 }
 
 // Config holds the dependencies of a Replica, and what its disk held at the start.
@@ -86,6 +88,8 @@ type Config struct {
 	IsStale     bool
 	// IsVouched means that the operator has declared the disk current (R13).
 	IsVouched bool
+	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start (R16).
+	HasLostVotes bool
 	// RecoveredNumber is the checkpoint at which the disk was last migrated or cleared of a stale mark.
 	RecoveredNumber uint64
 	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that the same start then ended without a crash.

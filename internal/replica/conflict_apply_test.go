@@ -66,3 +66,21 @@ func TestProvisionalBatchIsVerifiedByRulesOfClosingEpoch(t *testing.T) {
 		n.requireSpender(quorum, 4, &spend)
 	})
 }
+
+// KB125: the steps of docs/operations.md for the side that has detected the fork. startValidator restores no Conflict.
+func TestKeptHistoryResumesWithoutItsEvidence(t *testing.T) {
+	n, spend := forkFromOldDisks(t)
+	kept, discarded := listRange(4, 7), []int{0, 1, 2, 3, 7, 8, 9}
+	for _, index := range slices.Repeat(kept, 2) {
+		machine := n.startValidator(index)
+		n.waitUntil("a conflict while the other history runs", func() bool { return machine.GetStatus().Conflict != nil })
+	}
+	for _, index := range discarded {
+		n.disks[index] = &testDisk{isStale: true}
+	}
+	n.restartValidators(listRange(0, len(n.replicas)))
+	n.runFor(20 * time.Second)
+	n.vouchWithLostVotes(discarded)
+	n.requireSpender(listRange(0, len(n.replicas)), 15, spend)
+	n.waitUntil("a kept validator to be ready", n.replicas[kept[0]].isReady)
+}

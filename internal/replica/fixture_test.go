@@ -34,8 +34,8 @@ type testDisk struct {
 	certificate []byte
 	records     []protocol.Record
 	// syncedCount records precede the last output that had to wait for the log.
-	syncedCount int
-	isStale     bool
+	syncedCount           int
+	isStale, hasLostVotes bool
 	// staleMarkNumber is the number of stored checkpoints when the mark was last set.
 	staleMarkNumber int
 	recoveredNumber uint64
@@ -67,6 +67,11 @@ func (d *testDisk) SetStale(isStale bool) error {
 
 func (d *testDisk) SaveReservations(encoded []byte) error {
 	d.reservations, d.hasSaved, d.hasStoppedCleanly = encoded, true, false
+	return nil
+}
+
+func (d *testDisk) ClearLostVotes() error {
+	d.hasLostVotes = false
 	return nil
 }
 
@@ -150,7 +155,7 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
-		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly,
+		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly, HasLostVotes: disk.hasLostVotes,
 	})
 	require.NoError(n.t, err)
 	if n.hasLongReservations {

@@ -62,6 +62,7 @@ type restartState struct {
 	isVoting     bool
 
 	reservations reservationState
+	lostVotes    lostVoteState
 }
 
 // progressReply is the latest answer of one validator to this start's nonce.
@@ -88,6 +89,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	if r.header.Number == 0 && !hasRecords {
 		r.lanes.firstOwnEpoch = firstBatchEpoch
 	}
+	r.initializeLostVotes()
 	if !r.config.Genesis.Parameters.IsSampleComplete() {
 		return r.initializeLongReservations()
 	}

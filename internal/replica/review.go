@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/finality"
@@ -20,6 +21,11 @@ type proposalReviewer struct {
 	hash    protocol.Hash // zero if the audit lacks a batch
 	batches []*lane.Batch // by index in Proposal.Eligible
 	audit   *finality.Audit
+	// isLockKept is the result of keepsLocks for the proposal with lockCheckHash.
+	lockCheckHash protocol.Hash
+	isLockKept    bool
+	// vetoedViewCount and replacedViewCount are Coordinator.CountProposedViews at the last veto and at the last replaceReportAfterVeto.
+	vetoedViewCount, replacedViewCount int
 }
 
 // indexBatches returns the batches of the epoch's chains, by hash.
@@ -58,8 +64,34 @@ func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sea
 	if len(reversals) == 0 {
 		return nil
 	}
+	p.vetoedViewCount = p.replica.coordinator.CountProposedViews()
 	p.replica.output.Veto = fmt.Errorf("the proposal for checkpoint %d would reverse %d payments that are final here, such as %s", proposal.Epoch, len(reversals), reversals[0].Payment.ID)
 	return p.replica.output.Veto
+}
+
+// replaceReportAfterVeto shows the next leaders the entries that this validator has adopted since its report.
+func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
+	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.restart.isVoting && r.coordinator.HasReport() {
+		p.replacedViewCount = p.vetoedViewCount
+		r.logVotes()
+		r.coordinator.ReplaceReport(r.BuildReport(now))
+	}
+}
+
+// keepsLocks reports whether R10 keeps each payment that this validator has locked in the closing epoch, and applies no rival of one in the open epoch.
+func (p *proposalReviewer) keepsLocks(proposal *checkpoint.Proposal, sealed []*lane.Sealed) bool {
+	if p.lockCheckHash == proposal.Hash {
+		return p.isLockKept
+	}
+	p.lockCheckHash, p.isLockKept = proposal.Hash, false
+	audit := p.getAudit(proposal, sealed)
+	for batch, index := range p.replica.voter.IterateLocked() {
+		if !audit.KeepsEntry(batch.Epoch, &batch.Payments[index]) {
+			return false
+		}
+	}
+	p.isLockKept = true
+	return true
 }
 
 func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (rejected []checkpoint.EntryKey, err error) {
@@ -126,4 +158,7 @@ func (p *proposalReviewer) IsRecovering() bool {
 
 // omitsClaims stops the rounds of a quorum that needs a vouched validator, until the two checkpoints of its recovery are applied.
 // A new lock on a credit would make its holder reject a void that a survivor holds as final (R15), and R16 would then block the checkpoint.
-func (r *Replica) omitsClaims() bool { return r.config.IsVouched && r.reviewer.IsRecovering() }
+// Validators with lost votes could also decide a rival of a survivor's final payment.
+func (r *Replica) omitsClaims() bool {
+	return r.hasLostVotes() || (r.config.IsVouched && r.reviewer.IsRecovering())
+}

@@ -76,6 +76,29 @@ func (v *Voter) IterateDecided() iter.Seq2[*lane.Batch, int] {
 	}
 }
 
+// IterateLocked yields the batch and the index of each locked entry of both live epochs.
+func (v *Voter) IterateLocked() iter.Seq2[*lane.Batch, int] {
+	return func(yield func(*lane.Batch, int) bool) {
+		for _, epoch := range v.epochs {
+			for _, batch := range epoch.batches {
+				for index := range batch.Payments {
+					if v.isLock(batch.getConfidence(index)) && !yield(batch.Batch, index) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// HasLocks reports whether IterateLocked yields an entry.
+func (v *Voter) HasLocks() bool {
+	for range v.IterateLocked() {
+		return true
+	}
+	return false
+}
+
 // CloseRivals stops every rise of the present and future entries of the open epoch that are rivals of payments, and logs that (R4).
 // It releases no vote (R2).
 func (v *Voter) CloseRivals(actions *protocol.Actions, payments []*lane.Payment) {

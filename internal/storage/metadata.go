@@ -185,7 +185,9 @@ func Format(fileSystem vfs.FS, directory string, publicKey [32]byte) (err error)
 
 // Vouch is the operator's command of R13, for a validator that is stopped. It clears the stale mark, accepts
 // a copied directory, and sets Recovery.IsVouched for the next Open, unless that Open finds damage.
-func Vouch(directory string) (err error) {
+func Vouch(directory string) error { return vouchForDirectory(directory, false) }
+
+func vouchForDirectory(directory string, hasLostVotes bool) (err error) {
 	fileSystem := getDefaultFileSystem()
 	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, walName)); err != nil {
 		return fmt.Errorf("%s is not the data directory of a validator that has run: %w", directory, err)
@@ -198,6 +200,11 @@ func Vouch(directory string) (err error) {
 	vouched, err := readMetadata(fileSystem, directory)
 	if err != nil {
 		return fmt.Errorf("vouch for %s: %w", directory, err)
+	}
+	if hasLostVotes {
+		if err := disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, lostVotesName), nil); err != nil {
+			return fmt.Errorf("vouch for %s: %w", directory, err)
+		}
 	}
 	vouched.isStale, vouched.isVouched = false, true
 	return writeSealedMetadata(fileSystem, directory, &vouched, closedSeal)

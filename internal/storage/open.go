@@ -33,6 +33,8 @@ type Recovery struct {
 	Certificate []byte
 	// IsStale is the stale mark. IsVouched reports that the operator ran Vouch since the last Open (R13).
 	IsStale, IsVouched bool
+	// HasLostVotes holds from VouchWithLostVotes until Store.ClearLostVotes (R16).
+	HasLostVotes bool
 	// RecoveredNumber is the stored checkpoint when the write-ahead log last became complete: by the end of a
 	// stale mark, or by a migration. It can lack reservations from before then.
 	RecoveredNumber uint64
@@ -80,7 +82,7 @@ func Open(options Options) (*Store, *Recovery, error) {
 	}
 	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval = time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
-	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
+	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readLostVotes, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {
 		if err := step(); err != nil {
 			return nil, nil, errors.Join(describeFailure(options.Directory, err), store.Close())
 		}

@@ -74,6 +74,34 @@ func TestRestoreOfTheWriteAheadLogIsStale(t *testing.T) {
 	}
 }
 
+// The later writes move the stored end of the log beyond the restored content.
+func TestRestoreUnderRunningValidatorLosesNoVoteUnnoticed(t *testing.T) {
+	countRecords := func(t *testing.T, script string, tickCount int, isCrash bool) (recordCount int, isStale bool) {
+		d := newRealDirectory(t)
+		store, running := d.runVotes("cp -Rp data backup; sleep 0.15"), &workload{chain: d.chain}
+		d.runShell(script)
+		for range tickCount {
+			require.NoError(t, running.runTick(store, store.GetStoredNumber()))
+		}
+		d.stopStore(store, isCrash)
+		_, recovery := storagetest.OpenStore(t, d.options)
+		return len(recovery.Records), recovery.IsStale
+	}
+	for _, tickCount := range []int{1, 20} {
+		for _, isCrash := range []bool{false, true} {
+			expectedCount, isStale := countRecords(t, "", tickCount, isCrash)
+			require.False(t, isStale)
+			for name, script := range partialRestores {
+				t.Run(fmt.Sprintf("%s/ticks=%d,crash=%t", name, tickCount, isCrash), func(t *testing.T) {
+					t.Parallel()
+					recordCount, isStale := countRecords(t, script, tickCount, isCrash)
+					require.True(t, isStale, "the directory has %d of %d records", recordCount, expectedCount)
+				})
+			}
+		}
+	}
+}
+
 // A rebuilt log starts again at its first segment, so the backup ends beyond it and has a higher generation.
 func TestRestoreFromBeforeARecoveryIsStale(t *testing.T) {
 	for _, restored := range []string{"wal", "reservations"} {

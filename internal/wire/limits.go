@@ -67,6 +67,8 @@ var kindSpecs = [256]KindSpec{
 	KindFirstCheckpoint + 11: {"", 32 << 10, CarrierDatagram, 0},                             // eligible request
 	KindFirstCheckpoint + 12: {"", maxBroadcastBytes, CarrierAny, KindFirstCheckpoint + 11},  // eligible batch
 	KindFirstCheckpoint + 13: {"", maxBroadcastBytes, CarrierAny, 0},                         // invalid batch
+	KindFirstCheckpoint + 14: {"", maxControlBytes, CarrierDatagram, 0},                      // approval request
+	KindFirstCheckpoint + 15: {"", maxControlBytes, CarrierDatagram, 0},                      // approval
 
 	KindProgressRequest:    {"progress_request", maxControlBytes, CarrierDatagram, 0},
 	KindProgress:           {"progress", maxControlBytes, CarrierDatagram, 0},

@@ -23,6 +23,7 @@ type disk struct {
 	recoveredNumber    uint64
 	reservations       []byte
 	hasStoppedCleanly  bool
+	hasLostVotes       bool
 }
 
 // copyDurable returns a copy of the disk without its unsynced records.
@@ -118,6 +119,12 @@ func (s memoryStore) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, 
 
 func (s memoryStore) SetStale(isStale bool) error {
 	s.owner.disk.setStale(isStale)
+	s.owner.process.jobCost += s.owner.drawSyncDuration()
+	return nil
+}
+
+func (s memoryStore) ClearLostVotes() error {
+	s.owner.disk.hasLostVotes = false
 	s.owner.process.jobCost += s.owner.drawSyncDuration()
 	return nil
 }

@@ -138,7 +138,7 @@ func (v *validator) startFault(fault Fault) error {
 		v.backup = &backup
 	case FaultVouch:
 		v.stopProcess(false)
-		v.disk.isStale, v.disk.isVouched = false, true
+		v.disk.isStale, v.disk.isVouched, v.disk.hasLostVotes = false, true, v.disk.hasLostVotes || v.disk.isStale
 		v.shard.vouchCount++
 		return v.startProcess()
 	case FaultPause:

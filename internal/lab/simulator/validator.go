@@ -88,7 +88,7 @@ func (v *validator) startProcess() error {
 	config := replica.Config{
 		Genesis: s.genesis, Self: v.index, Keyring: s.GetKeyring(v.index), Cache: s.cache, Ledger: started.ledger, Store: memoryStore{v},
 		Timing: s.timing, Preference: s.config.Preference, MaxMessageBytes: transport.GetMaxMessageBytes(s.plan.MaxDatagramBytes),
-		Certificate: v.disk.certificate, IsStale: v.disk.isStale, IsVouched: v.disk.isVouched, RecoveredNumber: v.disk.recoveredNumber,
+		Certificate: v.disk.certificate, IsStale: v.disk.isStale, IsVouched: v.disk.isVouched, HasLostVotes: v.disk.hasLostVotes, RecoveredNumber: v.disk.recoveredNumber,
 		Records: slices.Clone(v.disk.records), Reservations: v.disk.reservations, HasStoppedCleanly: v.disk.hasStoppedCleanly,
 	}
 	for offset := 0; offset < len(config.Seed); offset += 8 {

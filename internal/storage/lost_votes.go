@@ -1,0 +1,32 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+
+	"voltra.dev/voltra/internal/storage/disk"
+)
+
+// lostVotesName is an empty file whose presence is Recovery.HasLostVotes.
+const lostVotesName = "lost-votes"
+
+// VouchWithLostVotes is Vouch for a directory that can lack votes. It also sets Recovery.HasLostVotes until Store.ClearLostVotes.
+func VouchWithLostVotes(directory string) error { return vouchForDirectory(directory, true) }
+
+func (o *opener) readLostVotes() error {
+	_, err := o.options.FS.Stat(o.options.FS.PathJoin(o.options.Directory, lostVotesName))
+	if o.recovery.HasLostVotes = err == nil; errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// ClearLostVotes durably clears Recovery.HasLostVotes.
+func (s *Store) ClearLostVotes() error {
+	return s.runWrite(func() error {
+		if err := s.options.FS.Remove(s.options.FS.PathJoin(s.options.Directory, lostVotesName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return disk.SyncDirectory(s.options.FS, s.options.Directory)
+	})
+}
