@@ -50,6 +50,7 @@ var kindSpecs = [256]KindSpec{
 	KindAttestationRequest:      {"attestation_request", maxControlBytes, CarrierDatagram, 0},
 	KindAttestations:            {"attestations", 8 << 10, CarrierDatagram, 0},
 	KindEntryAttestationRequest: {"entry_attestation_request", maxControlBytes, CarrierDatagram, 0},
+	KindSpendProof:              {"spend_proof", maxCertificateBytes, CarrierAny, 0},
 	KindReadPoll:                {"read_poll", maxControlBytes, CarrierDatagram, 0},
 	KindReadPollReply:           {"read_poll_reply", 1 << 10, CarrierDatagram, 0},
 
