@@ -54,6 +54,7 @@ type Replica struct {
 	gateway     *gateway.Gateway
 	batcher     *gateway.Batcher
 	attestor    *gateway.Attestor
+	spendProofs *gateway.SpendProofVerifier
 	broadcaster *broadcast.Broadcaster
 	sampleRoute *broadcast.SampleRoute // nil in a small network
 	coordinator *checkpoint.Coordinator
@@ -152,6 +153,7 @@ func (r *Replica) composePackages(now time.Time) {
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
+	r.spendProofs = gateway.NewSpendProofVerifier(r.attestor)
 	r.voids.batcher = gateway.NewVoidBatcher(shared, r.batcher, r.voids.guard)
 	if broadcast.UsesSamples(len(network.Validators), network.Parameters.SampleSize, network.LaneCount) {
 		r.sampleRoute = r.buildSampleRoute()
@@ -212,6 +214,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
 		if r.restart.isVoting && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
+		}
+	case wire.KindSpendProof:
+		if r.restart.isVoting {
+			r.spendProofs.HandleProof(now, from, message)
 		}
 	case wire.KindAttestations:
 		r.gateway.HandleAttestations(now, from, message)
