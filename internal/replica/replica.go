@@ -216,7 +216,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.attestor.HandleRequest(now, from, message)
 		}
 	case wire.KindSpendProof:
-		if r.restart.isVoting {
+		if !r.isBehind() && r.restart.isVoting {
 			r.spendProofs.HandleProof(now, from, message)
 		}
 	case wire.KindAttestations:
