@@ -72,7 +72,7 @@ func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts)
 	if err != nil {
 		return err
 	}
-	s := &session{node: n, store: store, syncServer: statesync.NewServer(syncSource{Store: store, archive: n.archive}, n.transport.Send)}
+	s := &session{node: n, store: store, syncServer: statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Genesis.Validators), n.archive != nil, n.transport.Send)}
 	n.setStore(store)
 	defer func() {
 		s.syncServer.Close()

@@ -1,6 +1,8 @@
 package statesync
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,13 +14,10 @@ import (
 )
 
 func TestPeerCannotDrawAnImageWithoutEnd(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB20", "copies of the image in one minute") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const imageBytes = 1 << 20
 		sentBytes := 0
-		server := NewServer(&image{number: 1, chunks: [][]byte{make([]byte, imageBytes)}}, func(messages []protocol.Message) {
+		server := NewServer(&image{number: 1, chunks: [][]byte{make([]byte, imageBytes)}}, validatorCount, false, func(messages []protocol.Message) {
 			sentBytes += len(messages[0].Payload)
 		})
 		for range 600 {
@@ -28,4 +27,77 @@ func TestPeerCannotDrawAnImageWithoutEnd(t *testing.T) {
 		server.Close()
 		require.LessOrEqual(t, sentBytes/imageBytes, int(time.Minute/requestTimeout), "copies of the image in one minute")
 	})
+}
+
+// floodSource has many chunks and checkpoints of one size.
+type floodSource struct{ image }
+
+func (s *floodSource) ReadCheckpoint(uint64) ([]byte, bool) { return s.chunks[0], true }
+
+// floodedServer gets requests for new chunks or checkpoints from validators 1 to liarCount.
+type floodedServer struct {
+	*Server
+	sentBytes, honestReplyCount atomic.Int64
+	liarCount, requestCount     int
+}
+
+func newFloodedServer(validatorCount, liarCount int, isArchive bool) *floodedServer {
+	f := &floodedServer{liarCount: liarCount}
+	source := &floodSource{image{number: 1, chunks: slices.Repeat([][]byte{make([]byte, 1<<20)}, 4000)}}
+	f.Server = NewServer(source, validatorCount, isArchive, func(messages []protocol.Message) {
+		if f.sentBytes.Add(int64(len(messages[0].Payload))); messages[0].To[0] == 0 {
+			f.honestReplyCount.Add(1)
+		}
+	})
+	return f
+}
+
+// runFlood returns the upload in bytes per second.
+func (f *floodedServer) runFlood(duration time.Duration) int {
+	f.sentBytes.Store(0)
+	for range duration / time.Second {
+		f.requestCount++
+		for liar := 1; liar <= f.liarCount; liar++ {
+			f.HandleMessage(protocol.ValidatorIndex(liar), message{kind: kindCheckpointRequest, number: uint64(f.requestCount)}.encode())
+			f.HandleMessage(protocol.ValidatorIndex(liar), message{kind: kindChunkRequest, number: 1, chunkIndex: f.requestCount}.encode())
+		}
+		time.Sleep(time.Second)
+	}
+	return int(f.sentBytes.Load()) / int(duration/time.Second)
+}
+
+func requireLowUploadUnderALastingFlood(t *testing.T, validatorCount int, isArchive bool) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFloodedServer(validatorCount, 1, isArchive)
+		defer f.Close()
+		f.runFlood(time.Minute)
+		require.Less(t, validatorCount/5*f.runFlood(time.Duration(validatorCount)*time.Second), 512<<10, "upload in bytes per second to a fifth")
+	})
+}
+
+func TestLastingFloodDrawsLittleUpload(t *testing.T) {
+	requireLowUploadUnderALastingFlood(t, 200, false)
+	requireLowUploadUnderALastingFlood(t, 2000, false)
+}
+
+func TestLastingFloodDrawsLittleUploadFromAnArchive(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB20", "upload in bytes per second") {
+		return
+	}
+	requireLowUploadUnderALastingFlood(t, 200, true)
+}
+
+func TestFloodDelaysNoOtherPeerBeyondItsTimeouts(t *testing.T) {
+	for _, validatorCount := range []int{200, 2000} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFloodedServer(validatorCount, validatorCount/5, true)
+			defer f.Close()
+			f.runFlood(time.Minute)
+			f.HandleMessage(0, message{kind: kindOfferRequest}.encode())
+			f.HandleMessage(0, message{kind: kindChunkRequest, number: 1}.encode())
+			f.runFlood(offerTimeout)
+			require.EqualValues(t, 2, f.honestReplyCount.Load())
+		})
+	}
 }

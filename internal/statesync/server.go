@@ -15,6 +15,8 @@ const (
 	peerBytesPerSecond  = 4 << 20
 	// minReplyCostBytes is charged for a smaller reply, which bounds the request rate.
 	minReplyCostBytes = 32 << 10
+	// droppedRequestDelay paces the requests that the quota refuses.
+	droppedRequestDelay = 250 * time.Millisecond
 	// maxQueuedRequests is per peer. Further requests are dropped.
 	maxQueuedRequests = 2 * maxPeerRequests
 )
@@ -27,27 +29,37 @@ type ImageSource interface {
 	ReadCheckpoint(number uint64) (encoded []byte, isStored bool)
 }
 
-// Server answers state sync requests. Each peer with queued requests has one goroutine, and these
-// take turns in FIFO order, so peers get equal shares and one reply is read at a time.
+// Server answers state sync requests, one at a time. The peer that has used the least of its quota goes first,
+// so peers that request without end delay only each other.
 type Server struct {
-	source  ImageSource
-	send    func([]protocol.Message)
-	ctx     context.Context
-	cancel  context.CancelFunc
-	turn    chan struct{} // a semaphore of capacity 1
-	workers sync.WaitGroup
+	source ImageSource
+	send   func([]protocol.Message)
+	quota  quota
+	ctx    context.Context
+	cancel context.CancelFunc
+	wakeUp chan struct{} // has capacity 1
+	worker sync.WaitGroup
 
-	mutex  sync.Mutex
-	queues map[protocol.ValidatorIndex][]message // has a key exactly while that peer's goroutine runs
+	mutex sync.Mutex
+	peers []servedPeer // by validator
 }
 
-// NewServer returns a server that replies through send, which must not block.
-func NewServer(source ImageSource, send func([]protocol.Message)) *Server {
+type servedPeer struct {
+	requests []message
+	// Only the worker uses the following fields. The peer's rate permits its next reply at readyAt.
+	readyAt time.Time
+	usage   peerUsage
+}
+
+// NewServer returns a server that replies through send, which must not block. isArchive tells that source keeps every checkpoint.
+func NewServer(source ImageSource, validatorCount int, isArchive bool, send func([]protocol.Message)) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{
-		source: source, send: send, ctx: ctx, cancel: cancel,
-		turn: make(chan struct{}, 1), queues: make(map[protocol.ValidatorIndex][]message),
+	s := &Server{
+		source: source, send: send, quota: quota{validatorCount: validatorCount, isArchive: isArchive}, ctx: ctx, cancel: cancel,
+		wakeUp: make(chan struct{}, 1), peers: make([]servedPeer, validatorCount),
 	}
+	s.worker.Go(s.serveRequests)
+	return s
 }
 
 // HandleMessage queues a request without blocking, and ignores any other message.
@@ -58,47 +70,61 @@ func (s *Server) HandleMessage(from protocol.ValidatorIndex, encoded []byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue, isActive := s.queues[from]
-	if len(queue) >= maxQueuedRequests || s.ctx.Err() != nil {
-		return
-	}
-	s.queues[from] = append(queue, request)
-	if !isActive {
-		s.workers.Go(func() { s.servePeer(from) })
+	if peer := &s.peers[from]; len(peer.requests) < maxQueuedRequests {
+		peer.requests = append(peer.requests, request)
+		select {
+		case s.wakeUp <- struct{}{}:
+		default:
+		}
 	}
 }
 
-func (s *Server) takeRequest(peer protocol.ValidatorIndex) (request message, isFound bool) {
+// takeRequest removes the next request. Without one that is ready, it returns the time after which to try again.
+func (s *Server) takeRequest(now time.Time) (from protocol.ValidatorIndex, request message, delay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	queue := s.queues[peer]
-	if len(queue) == 0 || s.ctx.Err() != nil {
-		delete(s.queues, peer)
-		return message{}, false
-	}
-	s.queues[peer] = queue[1:]
-	return queue[0], true
-}
-
-func (s *Server) servePeer(peer protocol.ValidatorIndex) {
-	for request, isFound := s.takeRequest(peer); isFound; request, isFound = s.takeRequest(peer) {
-		s.turn <- struct{}{}
-		var costBytes time.Duration
-		if s.ctx.Err() == nil {
-			reply := s.buildReply(request).encode()
-			s.send([]protocol.Message{{To: []protocol.ValidatorIndex{peer}, Payload: reply}})
-			costBytes = time.Duration(max(len(reply), minReplyCostBytes))
+	var next *servedPeer
+	delay = time.Hour
+	for index := range s.peers {
+		switch peer := &s.peers[index]; {
+		case len(peer.requests) == 0:
+		case peer.readyAt.After(now):
+			delay = min(delay, peer.readyAt.Sub(now))
+		case next == nil || peer.usage.paidAt.Before(next.usage.paidAt):
+			next, from = peer, protocol.ValidatorIndex(index)
 		}
-		turnDuration := costBytes * time.Second / totalBytesPerSecond
-		s.waitFor(turnDuration)
-		<-s.turn
-		s.waitFor(costBytes*time.Second/peerBytesPerSecond - turnDuration)
+	}
+	if next == nil {
+		return 0, message{}, delay
+	}
+	request, next.requests = next.requests[0], next.requests[1:]
+	return from, request, 0
+}
+
+func (s *Server) serveRequests() {
+	for s.ctx.Err() == nil {
+		now := time.Now()
+		from, request, delay := s.takeRequest(now)
+		if peer := &s.peers[from]; delay > 0 {
+			s.waitFor(delay, s.wakeUp)
+		} else if !s.quota.admitRequest(now, &peer.usage, request) {
+			peer.readyAt = now.Add(droppedRequestDelay)
+		} else {
+			reply := s.buildReply(request)
+			encoded := reply.encode()
+			s.send([]protocol.Message{{To: []protocol.ValidatorIndex{from}, Payload: encoded}})
+			costBytes := max(len(encoded), minReplyCostBytes)
+			s.quota.chargeReply(now, &peer.usage, request, reply, costBytes)
+			peer.readyAt = time.Now().Add(time.Duration(costBytes) * time.Second / peerBytesPerSecond)
+			s.waitFor(time.Duration(costBytes)*time.Second/totalBytesPerSecond, nil)
+		}
 	}
 }
 
-func (s *Server) waitFor(duration time.Duration) {
+func (s *Server) waitFor(duration time.Duration, wakeUp <-chan struct{}) {
 	select {
 	case <-time.After(duration):
+	case <-wakeUp:
 	case <-s.ctx.Done():
 	}
 }
@@ -123,8 +149,6 @@ func (s *Server) buildReply(request message) message {
 
 // Close drops the queued requests and returns once the source is no longer in use.
 func (s *Server) Close() {
-	s.mutex.Lock()
 	s.cancel()
-	s.mutex.Unlock()
-	s.workers.Wait()
+	s.worker.Wait()
 }

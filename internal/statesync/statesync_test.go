@@ -90,7 +90,7 @@ func (f *fixture) runClient(ctx context.Context, store *storage.Store, peers []p
 		}
 	}})
 	for position, serving := range peers {
-		servers[position+1] = NewServer(serving.source, func(messages []protocol.Message) {
+		servers[position+1] = NewServer(serving.source, validatorCount, false, func(messages []protocol.Message) {
 			reply, _ := decodeMessage(slices.Clone(messages[0].Payload))
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -247,13 +247,13 @@ func TestServerLimitsEachPeerAndTheTotal(t *testing.T) {
 	for _, peerCount := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {
 			sentBytes := make([]int, peerCount)
-			server := NewServer(&image{number: 1, chunks: [][]byte{make([]byte, chunkBytes)}}, func(messages []protocol.Message) {
+			server := NewServer(&image{number: 1, chunks: slices.Repeat([][]byte{make([]byte, chunkBytes)}, seconds*100)}, validatorCount, false, func(messages []protocol.Message) {
 				sentBytes[messages[0].To[0]] += len(messages[0].Payload)
 			})
-			for range seconds * 100 {
+			for chunkIndex := range seconds * 100 {
 				for requester := range peerCount {
 					for range 1 + 100*requester {
-						server.HandleMessage(protocol.ValidatorIndex(requester), message{kind: kindChunkRequest, number: 1}.encode())
+						server.HandleMessage(protocol.ValidatorIndex(requester), message{kind: kindChunkRequest, number: 1, chunkIndex: chunkIndex}.encode())
 					}
 				}
 				time.Sleep(10 * time.Millisecond)
