@@ -18,8 +18,10 @@ const (
 	sectionOverheadBytes = 42
 	// headerShareDivisor sets the share of a section's bytes for headers that no other report shares.
 	headerShareDivisor = 10
-	// minExceptionBytes is the least budget beyond one byte for each batch of the longest chain.
-	minExceptionBytes = 128
+	// minLevelBytes holds the batches of a usual epoch, at one byte each. Only a genesis with over 8 lanes needs it.
+	minLevelBytes = 64
+	// loggedExceptionBytes and one byte for each batch was the least budget up to wire version 6, whose locks a log can hold.
+	loggedExceptionBytes = 128
 )
 
 // Budget limits one section of an honest report.
@@ -30,12 +32,18 @@ type Budget struct {
 	UnsharedBatchCount int
 }
 
-// ComputeBudget returns the Budget of a network. In one that is too large for it, the floor on LevelBytes
-// keeps the rounds intact, and the reports no longer fit in the worst case.
+// ComputeBudget returns the Budget of a network. In a very large one, LevelBytes is less than the
+// batches that a long epoch can have. The payments of the later batches then need an entry in the next epoch.
 func ComputeBudget(g *genesis.Genesis) Budget {
 	sectionBytes := (reportsBytes/len(g.Validators)-reportOverheadBytes)/g.LaneCount - sectionOverheadBytes
 	unsharedCount := max(1, sectionBytes/headerShareDivisor/maxHeaderSize)
-	return Budget{LevelBytes: max(sectionBytes-unsharedCount*maxHeaderSize, g.MaxEpochBatches+minExceptionBytes), UnsharedBatchCount: unsharedCount}
+	return Budget{LevelBytes: max(sectionBytes-unsharedCount*maxHeaderSize, minLevelBytes), UnsharedBatchCount: unsharedCount}
+}
+
+// getAcceptedReportSize returns the size in bytes up to which a leader keeps a report: twice that of the largest honest one.
+func getAcceptedReportSize(g *genesis.Genesis) int {
+	levelBytes := max(ComputeBudget(g).LevelBytes, g.MaxEpochBatches+loggedExceptionBytes)
+	return min(getMaxReportSize(g), 2*(reportOverheadBytes+g.LaneCount*(sectionOverheadBytes+levelBytes)))
 }
 
 // FitLane returns the report on chain with every lock of batches (R7), and the votes that fit the budget,

@@ -73,8 +73,14 @@ func TestFitLaneKeepsEveryLockAndInventsNothing(t *testing.T) {
 // Every lane has a faulty batcher. All validators share a prefix whose locks use the whole budget and whose votes
 // are random, and each has its own fork up to the genesis cap. Every one of the reports must fit the proposal.
 func TestWorstCaseReportsFitOneBroadcast(t *testing.T) {
+	requireWorstCaseReportsFit(t, 2000)
+	requireWorstCaseReportsFit(t, 4000) // KB18
+}
+
+func requireWorstCaseReportsFit(t *testing.T, validatorCount int) {
+	t.Helper()
 	const sharedLength, variantCount = 60, 16
-	f, random := newFixture(t, 2000, 8), rand.New(rand.NewPCG(1, 3))
+	f, random := newFixture(t, validatorCount, 8), rand.New(rand.NewPCG(1, 3))
 	g, budget := f.genesis, ComputeBudget(f.genesis)
 	lockedCount := budget.LevelBytes / (3 + g.MaxBatchPayments/8)
 	var locked, voted []BatchReport

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/params"
 )
 
@@ -29,8 +28,10 @@ func TestReportsFitAtEverySizeOfNewGenesis(t *testing.T) {
 }
 
 func TestReportsFitInLargeGenesisWithEightLanes(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB18", "the reports of 3000 validators with 8 lanes can have") {
-		return
+	g := *newFixture(t, 3000, 8).genesis
+	validators := make([]genesis.Validator, params.MaxValidatorCount)
+	for count := g.LaneCount; count <= len(validators); count++ {
+		g.Validators = validators[:count]
+		requireReportsFit(t, &g)
 	}
-	requireReportsFit(t, newFixture(t, 3000, 8).genesis)
 }
