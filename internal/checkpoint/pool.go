@@ -43,7 +43,7 @@ type reportPool struct {
 func (c *Coordinator) handleReport(from protocol.ValidatorIndex, view uint32, message []byte) {
 	pool := &c.pool
 	isRepeated := pool.hasReported[from] && view <= pool.reportViews[from]
-	if !c.isVoting || !c.canLead(view) || isRepeated || len(message) > 32+getMaxReportSize(c.config.Genesis)+maxForkProofSize {
+	if !c.isVoting || !c.canLead(view) || isRepeated || len(message) > 32+getAcceptedReportSize(c.config.Genesis)+maxForkProofSize {
 		return
 	}
 	if pool.hasReported == nil {
