@@ -1,12 +1,22 @@
-# KB12: a late rival has no outcome (open)
+# KB12: a late rival had no outcome (partly open)
 
-A model tester showed this documented limit: beyond the retention, a rival of a payment to another shop stays `pending`, also at an archive.
-If one validator still remembers the winner, its refusal has no proof, and the commands exit with 5.
+**Found by** a model tester, on validator processes.
 
-The only lasting proof of a refusal is the winner's fields and receipt, and those would show the payer's purchase to another shop.
-A snapshot proves that the coin is spent, but not that this payment did not spend it.
+**Symptom.** Beyond the retention, a rival of a payment to another shop stayed `pending`, also at an archive. If one validator still remembered the winner, its refusal had no proof, and the commands exited with 5.
 
-No fix was built. A private proof could consist of the payer's sequence numbers in two adjacent snapshots and all leaf hashes of that checkpoint,
-which is about 1 MB at the peak rate. It needs a new response, and its verification in both SDKs.
+**Cause.** The only lasting proof of a refusal is the winner's fields and receipt, and those would show the payer's purchase to another shop.
 
-`TestLateRivalOfPaymentToAnotherPayeeIsRefused` in `cmd/voltra` is expected to fail.
+**Fix.** Validators see all payments anyway. So the gateway sends that proof to the client's attestors, which verify it and attest the refusal. It takes the winner from its archive, or from its checkpoint log
+once the attestors have stayed silent for `wait_ms`. Clients of every release verify the result.
+
+| Option | Why not |
+|---|---|
+| Refuse it after its expiry | A validator that has forgotten the coin cannot tell the rival from the winner, and would refuse a final payment |
+| The payer's account in two adjacent snapshots, and all leaf hashes of that checkpoint | About 1 MB, a new verifier in both SDKs, and the two balances show the amount |
+
+**Cost.** A new message, of 78 KB for each attestor with 2,000 validators. An attestor verifies at most 512 KiB of them a second.
+
+**Tests.** `TestLateRivalOfPaymentToAnotherPayeeIsRefused` and `TestLateRivalIsRefusedIfOnlyItsGatewayRemembersTheCoin` in `cmd/voltra`, and `internal/gateway/spend_proof_test.go`.
+
+**Open.** The rival stays `pending` if none of the client's gateways has the winner. Without any archive, no fix is possible: the accounts are the same whether a payer paid 1.00 to a shop by this payment or by one with another reference.
+Expected failures: `TestLateRivalIsRefusedWithoutAnArchive`, and the scenario `archive-small-cap`, whose terminals need not ask an archive.

@@ -12,7 +12,6 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -27,10 +26,9 @@ func startArchiveFixture(t *testing.T) *networkFixture {
 	return f
 }
 
-func (f *networkFixture) removeHistories(lastEpoch uint64) {
+func (f *networkFixture) removeHistories(lastEpoch uint64, indexes ...int) {
 	// A start without the history knows only the payments after its newest image.
 	f.waitUntilArchived(lastEpoch + 24)
-	indexes := []int{0, 1, 2, 3, 4}
 	f.KillValidators(indexes...)
 	for _, validator := range f.GetManifest().Validators {
 		require.NoError(f.t, os.RemoveAll(filepath.Join(validator.DataDirectory, "history")))
@@ -39,19 +37,27 @@ func (f *networkFixture) removeHistories(lastEpoch uint64) {
 }
 
 func TestLateRivalOfPaymentToAnotherPayeeIsRefused(t *testing.T) {
-	t.Setenv(runMainVariable, "") // The child process must run this test, and its own children the command.
-	if knownbug.ExpectFailure(t, "KB12", "the late rival has exit code 4") {
-		return
-	}
-	t.Setenv(runMainVariable, "1")
+	t.Parallel()
 	f := startArchiveFixture(t)
 	_, _, epoch := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
 	rivalBody, _ := f.signPayment(0, newTestPayment(0, 2, 350))
-	f.removeHistories(epoch)
+	f.removeHistories(epoch, 0, 1, 2, 3, 4)
 	path := filepath.Join(t.TempDir(), "payment.json")
 	require.NoError(t, os.WriteFile(path, rivalBody, 0o600))
 	result := runVoltra(t, "payment", "submit", path, "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
 	require.Equal(t, cli.ExitRefused, result.exitCode, "the late rival has exit code %d", result.exitCode)
+}
+
+func TestLateRivalIsRefusedIfOnlyItsGatewayRemembersTheCoin(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixture(t)
+	_, _, epoch := f.finalizePayment(1, 0, newTestPayment(0, 1, 350))
+	rivalBody, _ := f.signPayment(0, newTestPayment(0, 2, 350))
+	f.removeHistories(epoch, 0, 2, 3, 4) // Validator 1 is no archive.
+	path := filepath.Join(t.TempDir(), "payment.json")
+	require.NoError(t, os.WriteFile(path, rivalBody, 0o600))
+	result := runVoltra(t, "payment", "submit", path, "--timeout", "30s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[1])
+	require.Equal(t, cli.ExitRefused, result.exitCode, "%+v", result)
 }
 
 func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
@@ -67,7 +73,7 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 	f.sendRequest("POST", f.urls[1]+"/v1/voids?wait_ms=30000", voidBody, &refusal)
 	require.Equal(t, "refused", refusal.Status)
 
-	f.removeHistories(refusal.Epoch)
+	f.removeHistories(refusal.Epoch, 0, 1, 2, 3, 4)
 	require.Equal(t, "pending", f.postPayment(1, rivalBody, 5000).Status)
 
 	for _, testCase := range []struct {
@@ -84,11 +90,16 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 
 	// Only the payer learns of its payment to another payee.
 	var response payment.Response
-	require.Equal(t, http.StatusAccepted, f.sendRequest("POST", f.urls[0]+"/v1/payments?wait_ms=5000", otherPayee.AppendJSON(nil), &response))
-	require.Equal(t, payment.Response{PaymentID: otherPayee.ComputeID(f.Genesis.NetworkID), IsForgotten: true}, response)
+	for _, attestors := range [][]uint16{nil, {1, 2, 3, 4}} {
+		url := f.urls[0] + "/v1/payments?wait_ms=5000&attestors=" + payment.EncodeAttestors(attestors)
+		require.Equal(t, http.StatusOK, f.sendRequest("POST", url, otherPayee.AppendJSON(nil), &response))
+		require.Equal(t, payment.StatusRefused, response.Status)
+		require.Nil(t, response.Rival)
+		require.Equal(t, attestors != nil, response.Attestations != nil)
+	}
 	path := filepath.Join(t.TempDir(), "payment.json")
 	require.NoError(t, os.WriteFile(path, otherPayee.AppendJSON(nil), 0o600))
-	for wallet, exitCode := range map[string]int{"0": cli.ExitRefused, "2": cli.ExitUnknown} {
+	for wallet, exitCode := range map[string]int{"0": cli.ExitRefused, "2": cli.ExitRefused} {
 		keyPath := filepath.Join(t.TempDir(), "wallet.key")
 		require.Zero(t, runVoltra(t, "key", "create", keyPath, "--test-wallet", wallet).exitCode)
 		result := runVoltra(t, "payment", "cancel", path, "--key", keyPath, "--timeout", "3s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])

@@ -10,7 +10,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"voltra.dev/voltra/internal/archive"
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -149,39 +148,6 @@ func queryArchive[T any](s *Server, query func(*archive.Archive) (T, error)) (*b
 	}
 	s.config.Logger.Error("an archive query failed", "error", err)
 	return nil, newProblem(http.StatusInternalServerError, "archive_failed", "the archive cannot read its database; the validator's log has the cause")
-}
-
-// findArchivedOutcome replaces outcome if the archive knows what has spent the coin, which the attestors can have forgotten.
-// It returns the rival of a refused payment. The proof is the receipt of the payment or of that rival.
-// A rival is a row of the payer's history, so one to a third party is shown only for a void that the payer has signed.
-func (s *Server) findArchivedOutcome(ctx context.Context, submitted *lane.Payment, void *payment.Void, outcome *payment.Outcome) (rival *payment.Rival) {
-	if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
-		*outcome = newFinalOutcome(submitted.ID, epoch)
-		return nil
-	}
-	release, isAcquired := s.archive.acquireProofPermit(ctx, submitted.Payer)
-	if !isAcquired {
-		return nil
-	}
-	defer release()
-	s.archive.mutex.RLock()
-	defer s.archive.mutex.RUnlock()
-	if s.archive.archive == nil {
-		return nil
-	}
-	spend, epoch, isKnown := s.archive.archive.FindSpend(submitted.GetCoin())
-	switch {
-	case !isKnown:
-		return nil
-	case spend == submitted.Payment: // The index by ID is still being migrated.
-		*outcome = newFinalOutcome(submitted.ID, epoch)
-		return nil
-	case !spend.IsVoid() && spend.Payee != submitted.Payee && (void == nil || void.Authority != payment.AuthorityPayer):
-		return nil
-	}
-	*outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
-	s.outcomes.recordOutcome(*outcome)
-	return payment.NewRival(s.config.NetworkID, &spend)
 }
 
 func (s *Server) getArchiveCoverage(context.Context, *struct{}) (*bodyOutput[statement.Coverage], *problem) {

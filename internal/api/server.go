@@ -61,6 +61,8 @@ type Backend interface {
 	QueryAccount(AccountQuery) bool
 
 	FindPayment(id payment.ID) (epoch uint64, isKnown bool)
+	// ReadSpend returns the payment or the void entry that spent coin, if the checkpoint log has its bundle.
+	ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool)
 	GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool)
 	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
 	GetLatestCertifiedNumber() (uint64, bool)
@@ -95,6 +97,7 @@ type Server struct {
 	scrapeQuota    *quota
 	rejectionQuota *quota
 	receipts       *clientQueue
+	spendProofs    spendProofQueue
 	accountSlots   *preemptiveLimit
 	metrics        *serverMetrics
 	archive        archiveHandle
@@ -119,6 +122,7 @@ func NewServer(configuration Config) *Server {
 		rejectionQuota: newQuota(immediateRejectionsPerSecond, limits.MaxWaitingQueries, limits.ClientSharePercent),
 		accountSlots:   newPreemptiveLimit(maxWaitingAccounts, limits.ClientSharePercent),
 		receipts:       newClientQueue(maxConcurrentReceipts),
+		spendProofs:    newSpendProofQueue(),
 
 		paymentMemory:   newPreemptiveLimit(maxPaymentMemoryBytes, limits.ClientSharePercent),
 		queryMemory:     newPreemptiveLimit(maxQueryMemoryBytes, limits.ClientSharePercent),

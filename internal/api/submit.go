@@ -115,6 +115,24 @@ func readPayment(body io.Reader, input *submitInput) *problem {
 	return nil
 }
 
+// awaitReply queues submission, and returns the zero Reply, which is pending, if none arrives.
+// completeSubmission releases slot, also if the client disconnects first.
+func (s *Server) awaitReply(ctx context.Context, submission gateway.Submission, slot *reservation, wait time.Duration) (reply gateway.Reply, isQueued bool) {
+	now := time.Now()
+	requestID, replies := s.submissions.addRequest(now, submission.Payment, slot)
+	submission.RequestID, submission.Deadline, submission.IsCancelled = requestID, now.Add(wait), new(atomic.Bool)
+	defer submission.IsCancelled.Store(true)
+	if !s.queueSubmission(submission) {
+		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
+		return reply, false
+	}
+	reply, isReceived := receiveValue(ctx, replies, wait+replyTimeout)
+	if !isReceived && isWaitPreempted(ctx) {
+		s.metrics.recordRejection(errTooManyWaiting) // The answer is pending, because the payment is admitted.
+	}
+	return reply, true
+}
+
 func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymentOutput, *problem) {
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
@@ -128,19 +146,9 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 		slot.releaseAmount()
 		return nil, failure
 	}
-
-	// From here on, completeSubmission releases the slot, also if the client disconnects first.
-	now, wait := time.Now(), s.limitWait(input.waitMillis)
-	requestID, replies := s.submissions.addRequest(now, &submitted, slot)
-	isCancelled := new(atomic.Bool)
-	defer isCancelled.Store(true)
-	if !s.queueSubmission(gateway.Submission{RequestID: requestID, Payment: &submitted, Void: input.void, Attestors: input.attestors, Deadline: now.Add(wait), IsCancelled: isCancelled}) {
-		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
+	reply, isQueued := s.awaitReply(ctx, gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors}, slot, s.limitWait(input.waitMillis))
+	if !isQueued {
 		return nil, errOverloaded
-	}
-	reply, isReceived := receiveValue(ctx, replies, wait+replyTimeout) // The zero Reply is pending.
-	if !isReceived && isWaitPreempted(ctx) {
-		s.metrics.recordRejection(errTooManyWaiting) // The answer is pending, because the payment is admitted.
 	}
 	if reply.Decline != "" {
 		return nil, s.chooseDecline(&reply)
@@ -149,7 +157,7 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	var rival *payment.Rival
 	isUnattested := reply.Outcome.Reason == payment.ReasonConflict && len(input.attestors) > 0 && reply.Attestations == nil
 	if reply.IsForgotten || isUnattested {
-		rival = s.findArchivedOutcome(ctx, &submitted, input.void, &reply.Outcome)
+		rival = s.resolveOldCoin(ctx, &submitted, input, &reply)
 	}
 	response := newResponse(reply.Outcome)
 	if response.Status == payment.StatusPending {

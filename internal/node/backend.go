@@ -37,6 +37,23 @@ func (n *node) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
 	return epoch, isKnown
 }
 
+// ReadSpend implements api.Backend.
+func (n *node) ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
+	n.readStore(func(store *storage.Store) {
+		id, number, isSpent := store.FindSpend(coin)
+		if !isSpent {
+			return
+		}
+		applied, _ := store.ReadApplied(number, n.storeKeys)
+		for _, candidate := range applied {
+			if candidate.ID == id {
+				spend, epoch, isKnown = candidate.Payment, number, true
+			}
+		}
+	})
+	return spend, epoch, isKnown
+}
+
 // GetPaymentPath implements api.Backend.
 func (n *node) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {
 	n.searchHistory(func(source history) bool {
@@ -87,10 +104,10 @@ func (n *node) readStore(read func(*storage.Store)) {
 }
 
 // setStore returns once nothing reads the previous store.
-func (n *node) setStore(store *storage.Store) {
+func (n *node) setStore(store *storage.Store, keys *ledger.State) {
 	n.storeMutex.Lock()
 	defer n.storeMutex.Unlock()
-	n.store = store
+	n.store, n.storeKeys = store, keys
 }
 
 // offerValue sends value if channel has room, and reports whether it did.

@@ -27,6 +27,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/internal/keyring"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
@@ -78,6 +79,7 @@ type node struct {
 	result chan error
 
 	storeMutex sync.RWMutex
+	storeKeys  *ledger.State  // resolves the account indexes of store
 	store      *storage.Store // nil between sessions
 }
 

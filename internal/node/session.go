@@ -73,10 +73,10 @@ func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts)
 		return err
 	}
 	s := &session{node: n, store: store, syncServer: statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Genesis.Validators), n.archive != nil, n.transport.Send)}
-	n.setStore(store)
+	n.setStore(store, recovery.State)
 	defer func() {
 		s.syncServer.Close()
-		n.setStore(nil)
+		n.setStore(nil, nil)
 		err = errors.Join(err, store.Close())
 	}()
 	defer n.startArchiving(ctx, store)()

@@ -1,0 +1,121 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// spendProofKiBPerSecond limits what this validator sends to attestors, over all clients.
+	spendProofKiBPerSecond = 4 << 10
+	// minSpendProofCostKiB limits their number, because each can cost a read of a whole checkpoint.
+	minSpendProofCostKiB = spendProofKiBPerSecond / 20
+	// maxSpendProofCostKiB is the burst, which holds one proof for 160 attestors of 2,000 validators.
+	maxSpendProofCostKiB = 4 * spendProofKiBPerSecond
+	// spendProofTimeout is how long the attestors get for a proof.
+	spendProofTimeout = time.Second
+)
+
+// spendProofQueue lets the clients take turns within the rate of spend proofs.
+type spendProofQueue struct {
+	clients *clientQueue
+	limiter *rate.Limiter
+}
+
+func newSpendProofQueue() spendProofQueue {
+	return spendProofQueue{clients: newClientQueue(1), limiter: rate.NewLimiter(spendProofKiBPerSecond, maxSpendProofCostKiB)}
+}
+
+// resolveOldCoin completes a reply about a spent coin that this validator or the attestors have forgotten.
+// It returns the rival of a refused payment if the client may see it, and can then verify its receipt.
+// A rival is a row of the payer's history, so one to a third party is shown only for a void that the payer has signed.
+func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, input *submitInput, reply *gateway.Reply) (rival *payment.Rival) {
+	if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
+		reply.Outcome = newFinalOutcome(submitted.ID, epoch)
+		return nil
+	}
+	spend, epoch, isArchived := s.findArchivedSpend(ctx, submitted.GetCoin())
+	switch {
+	case !isArchived:
+		if latest, isCertified := s.config.Backend.GetLatestCertifiedNumber(); !reply.IsForgotten && input.waitMillis > 0 && isCertified && reply.Outcome.Epoch <= latest {
+			s.attestRefusal(ctx, submitted, input.attestors, s.config.Backend.ReadSpend, reply)
+		}
+		return nil
+	case spend == submitted.Payment: // The index by ID is still being migrated.
+		reply.Outcome = newFinalOutcome(submitted.ID, epoch)
+		return nil
+	case spend.IsVoid() || spend.Payee == submitted.Payee || input.void != nil && input.void.Authority == payment.AuthorityPayer:
+		rival = payment.NewRival(s.config.NetworkID, &spend)
+	case len(input.attestors) > 0:
+		reply.IsForgotten = false // A repeated request can get the attestations.
+		s.attestRefusal(ctx, submitted, input.attestors, func(payment.Coin) (payment.Payment, uint64, bool) { return spend, epoch, true }, reply)
+		return nil
+	}
+	reply.Outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
+	s.outcomes.recordOutcome(reply.Outcome)
+	return rival
+}
+
+func (s *Server) findArchivedSpend(ctx context.Context, coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
+	release, isAcquired := s.archive.acquireProofPermit(ctx, coin.Payer)
+	if !isAcquired {
+		return spend, 0, false
+	}
+	defer release()
+	s.archive.mutex.RLock()
+	defer s.archive.mutex.RUnlock()
+	if s.archive.archive == nil {
+		return spend, 0, false
+	}
+	return s.archive.archive.FindSpend(coin)
+}
+
+type spendReader func(payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool)
+
+// attestRefusal shows the attestors what has spent the coin of submitted, and replaces reply if they attest its refusal.
+func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, attestors []uint16, readSpend spendReader, reply *gateway.Reply) {
+	proof := s.buildSpendProof(ctx, submitted, len(attestors), readSpend)
+	if proof == nil {
+		return
+	}
+	slot := acquireWaitingSlot(ctx, s.paymentQuota.waiting)
+	if slot == nil {
+		return
+	}
+	observation := gateway.Submission{Payment: submitted, Attestors: attestors, IsObservation: true, SpendProof: proof}
+	if attested, _ := s.awaitReply(ctx, observation, slot, spendProofTimeout); attested.Attestations != nil {
+		*reply = attested
+	}
+}
+
+// buildSpendProof returns nil unless a rival has spent the coin of submitted, and the rate allows recipientCount copies of its proof.
+func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *gateway.SpendProof {
+	release, isAcquired := s.spendProofs.clients.acquirePermit(ctx)
+	if !isAcquired {
+		return nil
+	}
+	defer release()
+	spender, epoch, isKnown := readSpend(submitted.GetCoin())
+	if !isKnown || spender == submitted.Payment {
+		return nil
+	}
+	id := spender.ComputeID(s.config.NetworkID)
+	header, certificate, isCertified := s.config.Backend.GetCertifiedHeader(epoch)
+	_, index, path, hasPath := s.config.Backend.GetPaymentPath(id)
+	if !isCertified || !hasPath {
+		return nil
+	}
+	proof := &gateway.SpendProof{Spender: spender, Receipt: receipt.Build(id, header, certificate, index, path)}
+	costKiB := recipientCount * len(proof.Encode(&submitted.Payment)) >> 10
+	if s.spendProofs.limiter.WaitN(ctx, min(max(costKiB, minSpendProofCostKiB), maxSpendProofCostKiB)) != nil {
+		return nil
+	}
+	return proof
+}
