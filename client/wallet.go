@@ -73,7 +73,8 @@ type Wallet struct {
 	cancellations                  map[*walletEntry]<-chan struct{} // that a purchase has started; each channel closes at the end
 	recordCount, rewriteThreshold  int
 	isSequenceKnown, isSequenceOld bool
-	isOffline                      bool // no gateway answered the latest account query
+	isOffline                      bool      // no gateway answered the latest account query
+	queryRetryTime                 time.Time // from which purchases repeat a failed account query; zero after a success
 	isClosed                       bool
 }
 

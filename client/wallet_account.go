@@ -19,9 +19,10 @@ const (
 	maxAccountAge = time.Second
 )
 
-// refreshSequence asks the gateways for the next sequence number if isSequenceOld is set. Without
+// refreshSequence asks the gateways for the next sequence number if isSequenceOld is set or an earlier query has failed. Without
 // a connection it fails only if the wallet has never known that number, or if ctx ends.
 func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, err error) {
+	startTime := time.Now()
 	select {
 	case w.refreshSlot <- struct{}{}:
 		defer func() { <-w.refreshSlot }()
@@ -30,14 +31,16 @@ func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, e
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.isSequenceOld || w.isClosed {
+	isRetryDue := !w.queryRetryTime.IsZero() && startTime.After(w.queryRetryTime)
+	if !w.isSequenceOld && !isRetryDue || w.isClosed {
 		return !w.isOffline, false, nil
 	}
-	w.isSequenceOld = false // An outcome during the query sets it again.
+	w.isSequenceOld, w.queryRetryTime = false, time.Time{} // An outcome during the query sets isSequenceOld again.
 	answer, err := w.fetchCurrentAccount(ctx)
 	failure, hasStatus := errors.AsType[*statusError](err)
 	w.isOffline = err != nil && (!hasStatus || !failure.showsConnection())
 	if err != nil && w.isSequenceKnown && ctx.Err() == nil && !errors.Is(err, ErrWrongNetwork) {
+		w.queryRetryTime = time.Now().Add(pollInterval) // Concurrent purchases and a series share the failure.
 		return !w.isOffline, false, nil
 	}
 	if err == nil {

@@ -192,6 +192,23 @@ func TestKeepSignedCancelsNothingByADeviceClockThatIsAhead(t *testing.T) {
 	})
 }
 
+func TestOpenWalletSettlesEarlierPaymentsAfterAnOutage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		gateway := newSwitchableGateway(f.serveHonestly)
+		wallet, till := f.openWallet(t, getWalletPath(t), gateway.serveRequest), f.newClient(t, f.serveHonestly)
+		wallet.config.KeepSigned = true
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		gateway.setHandler(serveBadGateway)
+		requireSend(t, wallet, newLastingRequest(1, 2), "unknown", 1)
+		offline := requireSign(t, wallet, newLastingRequest(1, 3), 2)
+		gateway.setHandler(f.serveHonestly)
+		time.Sleep(time.Second)
+		connected := requireSign(t, wallet, newLastingRequest(1, 4), 3)
+		requireSubmit(t, till, offline, "final")
+		requireSubmit(t, till, connected, "final")
+	})
+}
+
 func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
