@@ -30,6 +30,8 @@ type saleWait struct {
 	client  *Client
 	sale    Sale
 	changed chan struct{} // capacity 1
+	// confirming closes when WaitForPayments has a result that awaits a second gateway.
+	confirming chan struct{}
 
 	mutex        sync.Mutex
 	received     []ReceivedPayment         // only appended to
@@ -85,6 +87,7 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 					onPayment(added)
 				}
 			} else if deliveredCount == 0 {
+				close(w.confirming)
 				confirmationTimer, proofTimer = time.After(confirmationTimeout), time.After(failover.WaitSliceTimeout)
 			}
 			isConfirmed := confirmingCount >= min(2, len(c.config.Gateways)) || (isOverdue && !awaitsProof)
@@ -109,7 +112,10 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == *collector }), 0, *collector)
 	}
 	count := min(failover.WaitFanout, len(gateways))
-	w := &saleWait{client: c, sale: sale, changed: make(chan struct{}, 1), reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:])}
+	w := &saleWait{
+		client: c, sale: sale, changed: make(chan struct{}, 1), confirming: make(chan struct{}),
+		reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:]),
+	}
 	for rank, gateway := range gateways[:count] {
 		go w.pollGateways(ctx, gateway, rank, collector == nil || c.config.TrustGateways)
 	}

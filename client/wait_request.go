@@ -72,6 +72,9 @@ func (w *saleWait) replaceGateway(previous int, err error) int {
 func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Duration) (hasProgress bool, err error) {
 	requestContext, cancel := context.WithTimeout(ctx, failover.WaitSliceTimeout)
 	defer cancel()
+	if delay == 0 && !w.client.config.TrustGateways {
+		go w.fetchMissingReport(requestContext, gateway)
+	}
 	reported, err := w.fetchPayments(requestContext, w.client.config.Gateways[gateway], delay == 0)
 	if len(reported) == 0 {
 		return false, err
@@ -92,6 +95,21 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 	}
 	w.recordAnswer(gateway, reported, verified)
 	return err == nil, err
+}
+
+// fetchMissingReport asks a gateway that still collects attestations for further payments, because the collection can outlast confirmationTimeout.
+func (w *saleWait) fetchMissingReport(ctx context.Context, gateway int) {
+	select {
+	case <-w.confirming:
+	case <-ctx.Done():
+		return
+	}
+	reported, _ := w.fetchPayments(ctx, w.client.config.Gateways[gateway], false) // The request for attestations reports a failure.
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(reported) > 0 && ctx.Err() == nil {
+		w.reports[gateway] = reported
+	}
 }
 
 // verifyClaim sets the evidence of claim. The receipt is the fallback when too few attestors answer.

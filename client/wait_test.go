@@ -130,6 +130,22 @@ func TestWaitProvesASecondPaymentThatADistantGatewayReports(t *testing.T) {
 	}
 }
 
+func TestWaitProvesASecondPaymentWhoseAttestationsAreSlow(t *testing.T) {
+	for _, collector := range []*int{nil, new(1)} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSaleFixture(t, 0, 0)
+			c := f.newClient(t, f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Query().Has("attestors") {
+					sleepFor(request.Context(), time.Second)
+				}
+				f.serveSale(2, 350)(writer, request)
+			})
+			c.collectingGateway.Store(collector)
+			f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
+		})
+	}
+}
+
 func TestWaitEndsSoonWithOneHonestGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSaleFixture(t, 0, 0)

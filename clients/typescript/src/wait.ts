@@ -48,6 +48,8 @@ export class SaleWait {
   /** The latest answer of each gateway that was not empty. */
   readonly #reports = new Map<string, ReportedPayment[]>();
   readonly #completion = new AbortController();
+  /** Aborts when a result awaits a second gateway. */
+  readonly #confirming = new AbortController();
   #idleGateways: string[] = [];
   #requiredGatewayCount = 0;
   readonly #timers: ReturnType<typeof setTimeout>[] = [];
@@ -105,7 +107,10 @@ export class SaleWait {
    */
   async #askGateway(gateway: string, proofDelayMillis: number, signal: AbortSignal): Promise<boolean> {
     const asksForProof = proofDelayMillis === 0;
-    const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#fetchPayments(gateway, asksForProof, requestSignal));
+    const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => {
+      if (asksForProof && !this.context.trustGateways) void this.#fetchMissingReport(gateway, requestSignal);
+      return this.#fetchPayments(gateway, asksForProof, requestSignal);
+    });
     if (reported.length === 0) return false;
     this.#reports.set(gateway, reported);
     this.#checkCompletion();
@@ -121,6 +126,14 @@ export class SaleWait {
     return true;
   }
 
+  /** Asks a gateway that still collects attestations for further payments, because the collection can outlast CONFIRMATION_TIMEOUT_MILLIS. */
+  async #fetchMissingReport(gateway: string, signal: AbortSignal): Promise<void> {
+    const confirming = this.#confirming.signal;
+    if (!confirming.aborted) await new Promise((resolve) => confirming.addEventListener("abort", resolve, { signal }));
+    const reported = await this.#fetchPayments(gateway, false, signal).catch(() => []); // The request for attestations reports a failure.
+    if (reported.length > 0 && !signal.aborted) this.#reports.set(gateway, reported);
+  }
+
   #areVerified(reported: ReportedPayment[]): boolean {
     return reported.every(({ paymentId }) => this.#received.has(paymentId));
   }
@@ -132,6 +145,7 @@ export class SaleWait {
     // An exception of the callback must not count as a failure of the gateway.
     queueMicrotask(() => this.onPayment?.(received));
     if (!this.onPayment && this.#received.size === 1) {
+      this.#confirming.abort();
       const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
       this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
     }

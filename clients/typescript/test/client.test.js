@@ -194,7 +194,7 @@ test("getAccount confirms a balance that changes between the answers of two gate
 });
 
 test("getAccount tolerates a faulty gateway", async (context) => {
-  for (const names of ["inflatedAccount account account", "stall garbage busy account account", "inflatedAccount stall stall account account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
+  for (const names of ["inflatedAccount account account", "stall garbage busy account account", "inflatedAccount stall stall account account", "stall stall stall account account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
     const { client } = await startClient(context, names);
     assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
   }

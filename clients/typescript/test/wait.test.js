@@ -59,7 +59,7 @@ test("a wait returns all payments of an answer, and later waits ask one gateway 
 
 test("a wait proves a second payment that the collecting gateway omits", async (context) => {
   const { client } = await startClient(context, ["hideSecond", "slowProof"]);
-  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2, "a new client asks both for attestations");
   assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
 });
 

@@ -21,6 +21,7 @@ export class SaleWait {
     #received = new Map();
     #reports = new Map();
     #completion = new AbortController();
+    #confirming = new AbortController();
     #idleGateways = [];
     #requiredGatewayCount = 0;
     #timers = [];
@@ -77,7 +78,11 @@ export class SaleWait {
     }
     async #askGateway(gateway, proofDelayMillis, signal) {
         const asksForProof = proofDelayMillis === 0;
-        const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#fetchPayments(gateway, asksForProof, requestSignal));
+        const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => {
+            if (asksForProof && !this.context.trustGateways)
+                void this.#fetchMissingReport(gateway, requestSignal);
+            return this.#fetchPayments(gateway, asksForProof, requestSignal);
+        });
         if (reported.length === 0)
             return false;
         this.#reports.set(gateway, reported);
@@ -95,6 +100,14 @@ export class SaleWait {
         }
         return true;
     }
+    async #fetchMissingReport(gateway, signal) {
+        const confirming = this.#confirming.signal;
+        if (!confirming.aborted)
+            await new Promise((resolve) => confirming.addEventListener("abort", resolve, { signal }));
+        const reported = await this.#fetchPayments(gateway, false, signal).catch(() => []);
+        if (reported.length > 0 && !signal.aborted)
+            this.#reports.set(gateway, reported);
+    }
     #areVerified(reported) {
         return reported.every(({ paymentId }) => this.#received.has(paymentId));
     }
@@ -106,6 +119,7 @@ export class SaleWait {
         this.#received.set(received.paymentId, received);
         queueMicrotask(() => this.onPayment?.(received));
         if (!this.onPayment && this.#received.size === 1) {
+            this.#confirming.abort();
             const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
             this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
         }
