@@ -46,6 +46,8 @@ type bundlePull struct {
 	// noticedBytes is the size in that notice, or 0 after a request.
 	noticedBytes   int
 	verifyingCount int
+	// latestNoticedBytes is the size in the latest notice, also after a further request.
+	latestNoticedBytes int
 }
 
 // downloadBundles requests the missing bundles of the window. Only the lowest one is requested again after
@@ -74,12 +76,39 @@ func (r *Replica) isOverdue(now time.Time, pull *bundlePull) bool {
 	timeout := bundleHedgeDelay
 	if pull.noticedBytes > 0 {
 		bytesPerSecond := max(minBytesPerSecond, r.catchUp.downloadBytesPerSecond/2)
-		timeout = min(timeout+time.Duration(pull.noticedBytes)*time.Second/time.Duration(bytesPerSecond), maxFirstTimeout)
+		timeout = min(timeout+time.Duration(r.limitNoticedBytes(pull.noticedBytes))*time.Second/time.Duration(bytesPerSecond), maxFirstTimeout)
 		for range len(pull.senders) - 1 {
 			timeout = min(2*timeout, maxTransferTimeout)
 		}
 	}
 	return now.Sub(pull.waitingSince) >= timeout && (len(pull.senders) == 0 || now.Sub(r.catchUp.downloadedAt) >= timeout)
+}
+
+// limitNoticedBytes keeps a false notice from extending its sender's timeout. The limit follows from
+// the median notice of the window, and from the batches that this validator holds of a live epoch.
+func (r *Replica) limitNoticedBytes(noticedBytes int) int {
+	const maxSizeFactor = 8
+	var sizes []int
+	for _, pull := range r.catchUp.pulls {
+		if pull.latestNoticedBytes > 0 {
+			sizes = append(sizes, pull.latestNoticedBytes)
+		}
+	}
+	if len(sizes) == 0 {
+		return noticedBytes
+	}
+	slices.Sort(sizes)
+	expectedBytes := sizes[len(sizes)/2]
+	for _, epoch := range r.epochs {
+		heldBytes := 0
+		for index := range epoch.lanes {
+			for _, batch := range epoch.lanes[index].chain.GetBatches() {
+				heldBytes += len(batch.Encoded)
+			}
+		}
+		expectedBytes = max(expectedBytes, heldBytes)
+	}
+	return min(noticedBytes, maxSizeFactor*expectedBytes)
 }
 
 func (r *Replica) requestBundle(now time.Time, pull *bundlePull, number uint64) {
@@ -179,7 +208,7 @@ func (r *Replica) handleBundleNotice(now time.Time, from protocol.ValidatorIndex
 		return
 	}
 	pull.isWaiting, pull.waitingSince, pull.noticedBytes = true, now, size
-	pull.senders = append(pull.senders, from)
+	pull.senders, pull.latestNoticedBytes = append(pull.senders, from), size
 }
 
 func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byte) {
