@@ -19,13 +19,29 @@ and a report is signed once. So R8 rejected every proposal until the absent vali
 **Cost.** Two flags in the version of a proposal, and one record kind. A faulty leader can make validators fetch and verify up to 32 MiB of batches that a batcher has signed, and can close the rivals of their entries in
 the open epoch. While the rounds stall, it can also exclude an epoch's payments, which gateways then retry. A voter executes a proposal with provisional entries once more, on its event loop.
 
-**Still open: a void without a proof whose target has a large credit.** At n = 10, let 7 validators run. Two report a lock on the void V, and two others have locked a credit C that funds its target.
+## Two later fixes
 
-- In one run, the two and the three absent validators have locked V with two faulty ones that now deny it. V is decided, and C came later. The checkpoint must hold V.
-- In another, the two are faulty. C was final before the target was submitted, and a faulty batcher made V. The checkpoint must not hold V.
+**A credit during the outage.** The validators that returned locked a new credit of a void's payer before they saw the proposal, and then rejected the void for ever.
+Its holders now omit their claims until the checkpoint (`replica/outage_voids.go`). The rounds can then stall for two more checkpoints. Reacting to stalled rounds instead of a missing quorum was not built: the omission would sustain itself.
 
-Both runs give the same reports. So no rule that reads only the reports can settle V, and the network waits for more validators.
-The rule also waits for credits from 1/w of the shortfall, where a rule with knowledge of all locked credits could go on.
+**Over 138,654 payments in flight,** which is 9 s at the default peak rate. That limit bounds what a faulty leader can order, and was part of a proposal's format. From view 6 on it is now a whole epoch.
+In one run of the replicas in virtual time, 199,680 undetermined entries in 23.5 MB were settled after 37 s with 10 validators, and 32 s with 20. It was not run on real processes.
+A faulty leader of such a view can make the others fetch for as long as its view lasts.
 
-**Tests.** `TestBareQuorumSettlesUndeterminedEntry` (10, 20 and 130 validators, also with votes for a rival), `TestBareQuorumSettlesUndeterminedVoid`, `TestFalseLockOfLeaderGetsNoQuorum`,
+## Still open: a credit that was locked before the outage
+
+At n = 10, let validators 0 to 6 run. 0 and 1 report a lock on the void V, and 2 and 3 have locked a credit C that funds its target. 4 to 6 have neither.
+
+| Run | Faulty | Before the outage | The checkpoint |
+|---|---|---|---|
+| 1 | None | Neither V nor C was decided | Should form |
+| 2 | 2 and 3 | They decided V with 0, 1 and 7 to 9. C came later | Must hold V |
+| 3 | 0 and 1 | They decided C with 2, 3 and 7 to 9, before the target was submitted | Must not hold V |
+
+Statuses are unsigned, so the faulty pair can act exactly as in run 1. The honest validators of runs 2 and 3 then have the state and messages of run 1, and would form its checkpoint, which is wrong in one of them.
+So no rule can settle V, and the network waits for more validators. Leaving V to a later checkpoint would break run 2, whose attested epoch and dependent payments need it in this one.
+The rule also waits for credits from 1/w of the shortfall, where one that knew all locked credits could go on. That gap has no proof.
+
+**Tests.** `TestBareQuorumSettlesUndeterminedEntry` (10, 20 and 130 validators, also with votes for a rival), `TestBareQuorumSettlesUndeterminedVoid`, `TestBareQuorumSettlesUndeterminedVoidWithLaterCredit`,
+`TestBareQuorumSettlesManyUndeterminedEntries`, `TestFirstViewRejectsManyProvisionalPayments`, `TestFalseLockOfLeaderGetsNoQuorum`,
 `TestRivalOfProvisionalEntryIsNeverLocked` and the mutations of R15. `TestBareQuorumSettlesUndeterminedVoidWithLockedCredit` is expected to fail.

@@ -33,9 +33,7 @@ Reading found one more fault: a recovered validator made its claim only from its
 migrated disks pass, but one image and one liar of five were still enough. And it counted every crashed peer's reply after 10 s. The review also found that untested disks sent tables,
 that an open test ended without a claim, and that a truthful vouch erased earlier claims. Its finds in the seal are under [KB27](kb27-partial-restore.md).
 
-A second review found no unsafe run within f, five surviving mutations, which now have tests, and one lead by reading, which is not reproduced or closed. An image that passes has lost the fence of any table that it sent after the snapshot.
-It could then ack a delayed reservation that a recovered validator's bound omits. Harm needs that image, a second one, an erased disk and f liars. A higher fence at the pass could reject
-the current reservation of a lagging validator in a stalled network, so it was not added.
+A second review found no unsafe run within f, five surviving mutations, which now have tests, and [KB144](kb144-lost-fence.md).
 
 **Still open**, because each case has the disks and messages of a run that must wait:
 

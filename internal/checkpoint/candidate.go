@@ -160,7 +160,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 				draft.addHeaders(chain)
 			}
 		}
-		proposal, err := c.recountWithPolicy(draft, policy, &lead.candidateState)
+		proposal, err := c.recountWithPolicy(draft, policy, lead.view, &lead.candidateState)
 		var holders []protocol.ValidatorIndex
 		if err == nil {
 			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
@@ -192,10 +192,10 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 }
 
 // recountWithPolicy runs in a job. The sets of state change only while there is a candidate, and so no job.
-func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, state *candidateState) (*Proposal, error) {
+func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, view uint32, state *candidateState) (*Proposal, error) {
 	g := c.config.Genesis
 	if draft.RequiresLocks = policy.requiresLocks; policy.retainsLocks {
-		draft.markProvisional(g, func(key EntryKey, count voteCount) bool {
+		draft.markProvisional(g, view, func(key EntryKey, count voteCount) bool {
 			isAvailable := policy.heldBatches[key.BatchHash] || (policy.heldBatches == nil && !state.unavailableBatches[key.BatchHash])
 			return (count.locks > 0 || policy.decidedEntries[key]) && isAvailable && !state.rejectedEntries[key]
 		})
@@ -203,7 +203,7 @@ func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, state 
 	}
 	proposal, err := recountDraft(g, draft)
 	if policy.listsUndetermined && errors.Is(err, errUndetermined) {
-		draft.markProvisional(g, nil)
+		draft.markProvisional(g, view, nil)
 		return recountDraft(g, draft)
 	}
 	return proposal, err

@@ -148,7 +148,7 @@ func (c *Coordinator) verifyEnvelope(encoded []byte) (*Envelope, *Proposal) {
 		return nil, nil
 	}
 	proposal, err := VerifyProposal(c.config.Genesis, c.config.Keyring, c.config.Cache, c.config.Previous, c.config.Keys, envelope.Proposal)
-	if err != nil {
+	if err != nil || proposal.countProvisionalPayments() > getMaxProvisionalPayments(c.config.Genesis, envelope.View) {
 		return nil, nil
 	}
 	return envelope, proposal

@@ -13,9 +13,22 @@ import (
 // R15. A proposal can list entries that have too few locks and votes to be eligible. Such a provisional
 // entry counts as eligible, and each prepare vote states that its signer locks no rival of it.
 
-// maxProvisionalPayments limits the payments of all batches with a provisional entry, so that they fill at most two thirds of a bundle.
-// Stored proposals can have that many.
-const maxProvisionalPayments = 138_654
+// These limit the payments of all batches with a provisional entry, which a faulty leader can make every validator fetch and verify.
+const (
+	// baseProvisionalPayments fill at most two thirds of a bundle.
+	baseProvisionalPayments = 138_654
+	// fullEpochView is the first view that permits a whole epoch. Faulty leaders alone seldom reach it.
+	fullEpochView = 6
+	// maxProvisionalPayments keeps the bitmaps within the part of a broadcast that the reports leave.
+	maxProvisionalPayments = 1 << 22
+)
+
+func getMaxProvisionalPayments(g *genesis.Genesis, view uint32) int {
+	if view < fullEpochView {
+		return baseProvisionalPayments
+	}
+	return min(max(g.LaneCount*g.MaxEpochBatches*g.MaxBatchPayments, baseProvisionalPayments), maxProvisionalPayments)
+}
 
 // EntryKey names an entry of the Coordinator's epoch.
 type EntryKey struct {
@@ -36,7 +49,7 @@ func getMaxProvisionalBatches(g *genesis.Genesis) int {
 
 // getMaxProvisionalSize bounds the result of appendProvisional: 3 bytes for the count and each index, and the bitmaps.
 func getMaxProvisionalSize(g *genesis.Genesis) int {
-	return 3 + 4*getMaxProvisionalBatches(g) + maxProvisionalPayments/8
+	return 3 + 4*getMaxProvisionalBatches(g) + getMaxProvisionalPayments(g, fullEpochView)/8
 }
 
 func (d *Draft) appendProvisional(table []byte) []byte {
@@ -54,7 +67,7 @@ func readProvisional(g *genesis.Genesis, reader *wire.Reader, headers []ChainHea
 	provisional, nextIndex, paymentCount := map[int]entryBitmap{}, 0, 0
 	for range reader.ReadInt(min(getMaxProvisionalBatches(g), len(headers))) {
 		headerIndex := reader.ReadInt(len(headers) - 1)
-		if paymentCount += headers[headerIndex].PaymentCount; headerIndex < nextIndex || paymentCount > maxProvisionalPayments {
+		if paymentCount += headers[headerIndex].PaymentCount; headerIndex < nextIndex || paymentCount > getMaxProvisionalPayments(g, fullEpochView) {
 			reader.Fail()
 		}
 		provisional[headerIndex], nextIndex = slices.Clone(reader.ReadFixed(getBitmapSize(headers[headerIndex].PaymentCount))), headerIndex+1
@@ -74,8 +87,8 @@ func (d *Draft) addHeaders(chain []ChainHeader) {
 }
 
 // markProvisional lists the entries that are neither eligible nor excludable, and then the excludable ones
-// for which isRetained holds, as far as the limits allow. isRetained can be nil.
-func (d *Draft) markProvisional(g *genesis.Genesis, isRetained func(EntryKey, voteCount) bool) {
+// for which isRetained holds, as far as the limits of view allow. isRetained can be nil.
+func (d *Draft) markProvisional(g *genesis.Genesis, view uint32, isRetained func(EntryKey, voteCount) bool) {
 	counts, err := countBatches(d)
 	if err != nil {
 		return // recountEntries returns the same error.
@@ -92,7 +105,7 @@ func (d *Draft) markProvisional(g *genesis.Genesis, isRetained func(EntryKey, vo
 					continue
 				}
 				if d.provisional[headerIndex] == nil {
-					if paymentCount+header.PaymentCount > maxProvisionalPayments || len(d.provisional) == getMaxProvisionalBatches(g) {
+					if paymentCount+header.PaymentCount > getMaxProvisionalPayments(g, view) || len(d.provisional) == getMaxProvisionalBatches(g) {
 						break
 					}
 					d.provisional[headerIndex], paymentCount = make(entryBitmap, getBitmapSize(header.PaymentCount)), paymentCount+header.PaymentCount
@@ -110,6 +123,15 @@ func (d *Draft) markProvisional(g *genesis.Genesis, isRetained func(EntryKey, vo
 // HasProvisionalEntries reports whether R15 applies to the proposal.
 func (t *Tally) HasProvisionalEntries() bool {
 	return slices.ContainsFunc(t.Eligible, func(batch EligibleBatch) bool { return len(batch.ProvisionalIndexes) > 0 })
+}
+
+func (t *Tally) countProvisionalPayments() (count int) {
+	for _, batch := range t.Eligible {
+		if len(batch.ProvisionalIndexes) > 0 {
+			count += batch.PaymentCount
+		}
+	}
+	return count
 }
 
 func (h *ChainHeader) formatPosition() string {

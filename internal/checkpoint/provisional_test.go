@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 )
 
 func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
@@ -36,10 +37,10 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []EligibleBatch{{ChainHeader: draft.Headers[0], IsEligible: isEligible, ProvisionalIndexes: provisionalIndexes}}, proposal.Eligible)
 	}
-	draft.markProvisional(f.genesis, nil)
+	draft.markProvisional(f.genesis, 0, nil)
 	requireTally([]bool{true, true, true, false, false}, 2)
 	draft.RequiresLocks = true
-	draft.markProvisional(f.genesis, func(_ EntryKey, count voteCount) bool { return count.locks > 0 })
+	draft.markProvisional(f.genesis, 0, func(_ EntryKey, count voteCount) bool { return count.locks > 0 })
 	requireTally([]bool{true, false, true, true, false}, 2, 3)
 
 	for _, provisional := range []map[int]entryBitmap{{1: {1}}, {0: {}}, {0: {4, 0}}} {
@@ -53,13 +54,13 @@ func TestProvisionalPaymentsHaveLimit(t *testing.T) {
 	f := newFixture(t, 5, 1)
 	g := *f.genesis
 	g.MaxBatchPayments, f.genesis = lane.MaxPaymentCount, &g
-	draft, batchCount := f.buildDraft(make([]Report, g.Parameters.Quorum)), maxProvisionalPayments/g.MaxBatchPayments
+	draft, batchCount := f.buildDraft(make([]Report, g.Parameters.Quorum)), getMaxProvisionalPayments(&g, fullEpochView)/g.MaxBatchPayments
 	header := lane.Header{Epoch: testEpoch, PaymentCount: g.MaxBatchPayments}
 	for ; header.Height <= batchCount; header.Height++ {
 		draft.Headers = append(draft.Headers, ChainHeader{header, header.ComputeHash(g.NetworkID)})
 		header.PreviousHash = draft.Headers[header.Height].Hash
 	}
-	draft.markProvisional(&g, func(EntryKey, voteCount) bool { return true })
+	draft.markProvisional(&g, fullEpochView, func(EntryKey, voteCount) bool { return true })
 	proposal, err := f.verifyDraft(draft)
 	require.NoError(t, err)
 	require.Len(t, proposal.Eligible, batchCount)
@@ -67,6 +68,40 @@ func TestProvisionalPaymentsHaveLimit(t *testing.T) {
 	draft.provisional[batchCount] = slices.Clone(draft.provisional[0])
 	_, err = f.verifyDraft(draft)
 	require.ErrorContains(t, err, "decode proposal")
+}
+
+// buildOversizedChain returns a chain of lane 0 with more than baseProvisionalPayments.
+func (n *testNetwork) buildOversizedChain() []*lane.Batch {
+	size := n.genesis.MaxBatchPayments
+	return n.extendChain(nil, 0, 0, slices.Repeat([]int{size}, baseProvisionalPayments/size+1)...)
+}
+
+func TestFirstViewRejectsManyProvisionalPayments(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+	draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), n.buildOversizedChain())
+	c := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+	for _, view := range []uint32{0, fullEpochView} {
+		draft.markProvisional(n.genesis, view, func(EntryKey, voteCount) bool { return true })
+		_, proposal := c.verifyEnvelope((&Envelope{Proposal: draft.Encode()}).Encode())
+		require.Equal(t, view == 0, proposal != nil, "validity in view 0 with the limit of view %d", view)
+	}
+}
+
+// KB29: every entry of a long epoch is undetermined.
+func TestBareQuorumSettlesManyUndeterminedEntries(t *testing.T) {
+	for _, validatorCount := range []int{10, 20} {
+		n := newTestNetwork(t, newFixture(t, validatorCount, 1), 1)
+		p, chain := n.genesis.Parameters, n.buildOversizedChain()
+		for index := range p.Quorum {
+			var report Report
+			if index < p.EligibleLocks-1 {
+				report.Lanes = []LaneReport{buildLaneReport(chain, LevelLock, nil)}
+			}
+			n.addNode(index, [][]*lane.Batch{chain}, report).start()
+		}
+		n.requireBundles(30 * testViewTimeout)
+		require.Len(t, n.nodes[0].bundle.Proposal.Eligible, len(chain))
+	}
 }
 
 // KB29 after a partition, in which no validator has restarted.

@@ -26,7 +26,7 @@ func TestProvisionalEntryGetsNoVoteBeforeFreeze(t *testing.T) {
 	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
 	chain := n.extendChain(nil, 0, 0, 1)
 	draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), chain)
-	draft.markProvisional(n.genesis, func(EntryKey, voteCount) bool { return true })
+	draft.markProvisional(n.genesis, 0, func(EntryKey, voteCount) bool { return true })
 	proposal, err := n.verifyDraft(draft)
 	require.NoError(t, err)
 

@@ -5,6 +5,7 @@ import (
 
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
 )
 
 // Reversal is a final payment that a snapshot lacks although it must hold it, or whose coin it spends on a rival.
@@ -49,6 +50,7 @@ type Audit struct {
 	eligible []*lane.Payment
 	// kept and applied are nil until they are needed.
 	kept, applied *coinIndex
+	eligibleIDs   map[payment.ID]bool // nil until it is needed
 	// earlierDebits holds, by position in applied, the sum of the payer's earlier applied payments to other accounts.
 	earlierDebits []uint64
 	// reversals covers the first checkedCounts final payments of each live epoch.
@@ -70,6 +72,17 @@ func (a *Audit) getKept() *coinIndex {
 		a.kept = newCoinIndex(a.eligible)
 	}
 	return a.kept
+}
+
+// IsEligible reports whether an entry of the payment is eligible.
+func (a *Audit) IsEligible(id payment.ID) bool {
+	if a.eligibleIDs == nil {
+		a.eligibleIDs = make(map[payment.ID]bool, len(a.eligible))
+		for _, spend := range a.eligible {
+			a.eligibleIDs[spend.ID] = true
+		}
+	}
+	return a.eligibleIDs[id]
 }
 
 // appliesRival reports whether the snapshot spends the coin of spend on another payment.

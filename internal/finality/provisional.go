@@ -48,6 +48,17 @@ func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
 	return requiredBalance > applied.Balance && !c.canCreditsReach(payer, requiredBalance-applied.Balance)
 }
 
+// CanCreditsOppose reports whether the locked credits can make PermitsVoid false for some proposal. It needs no audit.
+func (c *VoidCheck) CanCreditsOppose(void *lane.Void) bool {
+	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
+	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
+	if payee.index == lane.NoIndex && target.Amount < t.minFirstDeposit {
+		return c.canCreditsReach(payee, t.minFirstDeposit)
+	}
+	applied, _ := t.getApplied(payer)
+	return c.canCreditsReach(payer, max(target.Amount, applied.Balance+1)-applied.Balance)
+}
+
 // hasEarlierDeposit reports whether the snapshot applies an earlier payment of the target's payer to its payee.
 func (c *VoidCheck) hasEarlierDeposit(target *lane.Payment) bool {
 	if c.firstSequences == nil {

@@ -177,8 +177,18 @@ func (r *Replica) needsSnapshot() bool {
 		return false
 	}
 	pull := state.pulls[r.header.Number+1]
-	isPruned := pull != nil && len(pull.prunedBy) >= min(prunedAnswerCount, network.Parameters.FaultyCount+1)
-	return isPruned || r.prefersImage()
+	return (pull != nil && r.isPruned(pull)) || r.prefersImage()
+}
+
+// isPruned reports whether the peers have pruned a bundle. A network without a quorum can have a single surviving log,
+// so there one answer suffices once every holder has had the time to send the bundle.
+func (r *Replica) isPruned(pull *bundlePull) bool {
+	requiredCount := min(prunedAnswerCount, r.config.Genesis.Parameters.FaultyCount+1)
+	hasNoHolder := len(pull.senders)+pull.verifyingCount == 0 && r.now.Sub(pull.startedAt) >= 2*requestLifetime
+	if hasNoHolder && !r.restart.isVoting && r.isCertificateOverdue(r.now) {
+		requiredCount = 1
+	}
+	return len(pull.prunedBy) >= requiredCount
 }
 
 // prefersImage reports whether a start that is far behind should now leave the log for an image. A disk with

@@ -95,7 +95,7 @@ func (r *Replica) resolveLostAcks(isImageFaulty bool) {
 // tickLongReservation makes no reservation for a stale disk: only after the normal path is a new one later than all that it has lost.
 func (r *Replica) tickLongReservation(now time.Time) {
 	state := &r.restart.reservations.long
-	canBeFenced := state.failedPassCount >= maxFailedPassCount && r.getOwnReservedEpoch() <= r.getFenceEpoch(r.catchUp.highestNumber)
+	canBeFenced := state.failedPassCount >= maxFailedPassCount && r.getOwnReservedEpoch() <= r.getFenceEpoch(r.catchUp.highestNumber+1)
 	if !r.restart.isStale && (state.startMillis == 0 || r.isRenewalDue() || canBeFenced) {
 		own := &r.restart.reservations.logged[r.config.Self]
 		if state.startMillis == 0 { // The clock only helps a disk that was vouched for although it lacks a reservation.
@@ -119,9 +119,11 @@ func (r *Replica) takeLongAcks() []protocol.Message {
 		return nil
 	}
 	state := &r.restart.reservations.long
-	acks := make([]protocol.Message, len(state.unacked))
+	acks := make([]protocol.Message, 0, len(state.unacked))
 	for index, peer := range state.unacked {
-		acks[index] = protocol.Message{To: state.unacked[index : index+1], Payload: r.restart.reservations.logged[peer].encodeAck()}
+		if acked := &r.restart.reservations.logged[peer]; !r.isBehindLostFence(acked) {
+			acks = append(acks, protocol.Message{To: state.unacked[index : index+1], Payload: acked.encodeAck()})
+		}
 		state.isUnacked[peer] = false
 	}
 	state.unacked = nil
@@ -176,6 +178,7 @@ func (r *Replica) handleLongReservation(from protocol.ValidatorIndex, received r
 		*logged, file.isDirty = received, true
 	}
 	switch {
+	case r.isBehindLostFence(logged):
 	case !file.isWritePending() && r.canAck():
 		r.output.SendAfterSync(logged.encodeAck(), from)
 	case !state.isUnacked[from]:

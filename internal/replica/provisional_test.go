@@ -236,7 +236,68 @@ func TestBareQuorumSettlesUndeterminedVoidWithLockedCredit(t *testing.T) {
 	require.Greater(t, n.replicas[2].header.Number, uint64(3), n.replicas[2].GetStatus().BlockReason)
 }
 
-// With partial samples, liars can give honest locks to two rivals.
+// KB29: the payer gets a credit while the void's holders have no quorum. The validators that return lack the void.
+func TestBareQuorumSettlesUndeterminedVoidWithLaterCredit(t *testing.T) {
+	for name, restartsHolders := range map[string]bool{"holders run": false, "holders restart": true} {
+		runWithSizes(t, name, []int{10, 15}, func(t *testing.T, n *testNetwork) {
+			p, credit := n.genesis.Parameters, n.signTransfer(2, 0, 1, 1)
+			holderCount := p.EligibleLocks - 1
+			n.logConfidence(listRange(0, holderCount), n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1)), p.LockConfidence)
+			creditBatch := n.sealBatch(n.replicas[0], 5, 1, *credit)
+			if restartsHolders {
+				n.logConfidence(listRange(0, p.Quorum), creditBatch, int(snow.Preferred))
+			}
+			n.restartValidators(listRange(0, p.Quorum))
+			if !restartsHolders {
+				n.isLost = func(message delivery) bool {
+					return isStatusMessage(message) || wire.Kind(message.payload[0]).IsCheckpoint()
+				}
+				n.runFor(12 * time.Second)
+				for index, machine := range n.replicas[:p.Quorum] {
+					require.True(t, machine.restart.isVoting)
+					machine.restart.outageVoids = outageVoidState{}
+					n.deliverBatch(index, creditBatch)
+				}
+				n.isLost = nil
+			}
+			n.requireSpender(listRange(0, p.Quorum), 5, credit)
+			require.EqualValues(t, 1, n.replicas[0].config.Ledger.GetAccount(n.findAccountIndex(1)).NextSequence)
+			n.waitForCheckpoint(0, 6)
+			later := n.signTransfer(3, 0, 1, 1)
+			n.submitPayment(0, later)
+			n.expectOutcome(later, payment.StatusFinal, time.Second)
+		})
+	}
+}
+
+// R15. The leader lists a rival that R10 prefers to a payment which the others have locked.
+func TestProvisionalEntryDoesNotDisplaceEligibleLock(t *testing.T) {
+	runWithSizes(t, "closing epoch", []int{5, 10}, func(_ *testing.T, n *testNetwork) {
+		spend, rival := n.createRivals()
+		leader, others := n.splitFirstLeader()
+		n.logConfidence(others, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.LockConfidence)
+		n.logConfidence(leader, n.sealBatch(n.replicas[0], 4, 1, *rival), n.genesis.Parameters.LockConfidence)
+		n.isLost = isStatusMessage
+		n.restartValidators(listRange(0, len(n.replicas)))
+		n.requireSpender(others, 4, spend)
+	})
+}
+
+// KB17: with partial samples, liars can give honest locks to two rivals. Here the reports exclude one of them.
+func TestBareQuorumSettlesEntryDespiteLockOnExcludedRival(t *testing.T) {
+	runWithSizes(t, "closing epoch", []int{10, 130}, func(t *testing.T, n *testNetwork) {
+		p := n.genesis.Parameters
+		spend, rival := n.createRivals()
+		n.logConfidence([]int{0}, n.sealBatch(n.replicas[0], 4, 1, *rival), p.LockConfidence)
+		n.logConfidence(listRange(1, 2+p.Quorum-p.ExcludeReports), n.sealBatch(n.replicas[0], 4, 0, *spend), p.LockConfidence)
+		n.restartValidators(listRange(0, p.Quorum))
+		startTime := n.now
+		n.requireSpender([]int{0}, 4, spend)
+		require.Less(t, n.now.Sub(startTime), 30*time.Second)
+	})
+}
+
+// journal/kb17-liars-between-thresholds.md shows that either rival can be decided.
 func TestBareQuorumSettlesLocksOnTwoRivals(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB17", "this validator has locked a rival") {
 		return
@@ -244,8 +305,9 @@ func TestBareQuorumSettlesLocksOnTwoRivals(t *testing.T) {
 	n := startSettledNetwork(t, 130)
 	p := n.genesis.Parameters
 	spend, rival := n.createRivals()
-	n.logConfidence([]int{0}, n.sealBatch(n.replicas[0], 4, 1, *rival), p.LockConfidence)
-	n.logConfidence(listRange(1, 2+p.Quorum-p.ExcludeReports), n.sealBatch(n.replicas[0], 4, 0, *spend), p.LockConfidence)
+	lockCount := p.Quorum - p.ExcludeReports + 1
+	n.logConfidence(listRange(0, lockCount), n.sealBatch(n.replicas[0], 4, 1, *rival), p.LockConfidence)
+	n.logConfidence(listRange(lockCount, 2*lockCount), n.sealBatch(n.replicas[0], 4, 0, *spend), p.LockConfidence)
 	n.restartValidators(listRange(0, p.Quorum))
 	n.runFor(30 * time.Second)
 	require.Greater(t, n.replicas[0].header.Number, uint64(3), n.replicas[0].GetStatus().BlockReason)

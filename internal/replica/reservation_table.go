@@ -71,6 +71,14 @@ func (r *Replica) isFenced(received *reservation) bool {
 	return received.lastEpoch <= r.getFenceEpoch(r.restart.reservations.fenceNumber)
 }
 
+// isBehindLostFence reports whether this validator can have fenced a long reservation before a rollback. It had then applied
+// at most the second checkpoint before that of its claim or recovery. It logs such a reservation, which only raises its replies, but sends no ack.
+func (r *Replica) isBehindLostFence(logged *reservation) bool {
+	state := &r.restart.reservations
+	number := max(state.recoveredNumber, state.saved.lostEpoch-min(state.saved.lostEpoch, r.countLongEpochs()))
+	return logged.lastEpoch+2 <= r.getFenceEpoch(number)
+}
+
 // getLostBound returns a rank that no used reservation of validator exceeds which this one has lost before its recovery.
 func (r *Replica) getLostBound(validator protocol.ValidatorIndex) reservationRank {
 	state := &r.restart.reservations

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -169,4 +170,47 @@ func TestNormalPathEndsAnOpenTestAsARecovery(t *testing.T) {
 	n.waitUntil("validator 0 to vote", machine.isReady)
 	require.Equal(t, expected, machine.getLostBound(6))
 	require.Equal(t, expected, n.startValidator(0).getLostBound(6))
+}
+
+// KB144: validator 0 sends a table, and returns to an image from before it. A reservation that the table has fenced then arrives.
+func TestImageAcksNoReservationThatItHadFenced(t *testing.T) {
+	for _, validatorCount := range []int{7, 10} {
+		n := newTestNetwork(t, validatorCount)
+		n.hasLongReservations = true
+		n.startRange(0, validatorCount)
+		n.waitForCheckpoint(0, 3)
+		n.stopValidator(6)
+		n.runCheckpointCount(0, 4)
+		image := n.disks[0].copyAfterPowerLoss()
+		n.runCheckpointCount(0, 1)
+		number := n.replicas[0].header.Number
+		require.NotEmpty(t, n.requestTable(number))
+		fenced := reservation{lastEpoch: n.replicas[0].getFenceEpoch(number)}
+		n.disks[0], n.isLost = image, func(next delivery) bool {
+			require.False(t, next.from == 0 && bytes.Equal(next.payload, fenced.encodeAck()), "validator 0 acks the fenced reservation")
+			return false
+		}
+		for range 2 {
+			machine := n.startValidator(0)
+			n.waitUntil("validator 0 to vote", func() bool {
+				machine.HandleMessage(n.now, 6, fenced.appendTo(wire.NewMessage(wire.KindReservation)))
+				return machine.isReady()
+			})
+			n.runFor(time.Second)
+			n.stopValidator(0)
+		}
+	}
+}
+
+// The others pass their stale tests one certificate after validator 0 has made its reservation.
+func TestReservationBehindLostFencesIsReplaced(t *testing.T) {
+	n := startLongTestNetwork(t, 3)
+	n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]) == wire.KindReservation }
+	machine := n.startValidator(0)
+	n.runCheckpointCount(1, 1)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	n.replicas[1].restart.reservations.recoveredNumber = n.replicas[1].header.Number + 3
+	require.True(t, n.replicas[1].isBehindLostFence(&machine.restart.reservations.logged[0]))
+	n.isLost = nil
+	n.requireResumption(len(n.disks))
 }

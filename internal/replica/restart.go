@@ -63,6 +63,7 @@ type restartState struct {
 
 	reservations reservationState
 	lostVotes    lostVoteState
+	outageVoids  outageVoidState
 }
 
 // progressReply is the latest answer of one validator to this start's nonce.
@@ -160,6 +161,7 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 }
 
 func (r *Replica) tickRestart(now time.Time) {
+	r.recordOutageVoids(now)
 	if !r.restart.isVoting {
 		r.tickFollower(now)
 	}

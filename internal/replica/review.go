@@ -115,7 +115,8 @@ func (p *proposalReviewer) findObjection(batch *lane.Batch, index int, locks sno
 	if r.tracker.IsSpent(spend) {
 		return ""
 	}
-	if locks.IsRivalLocked(spend) {
+	// R8 shows that a rival which the proposal excludes is never decided.
+	if locks.IsRivalLocked(spend, p.audit.IsEligible) {
 		return "this validator has locked a rival"
 	}
 	position, isVoid := slices.BinarySearchFunc(batch.Voids, index, func(void lane.Void, index int) int { return cmp.Compare(void.Index, index) })
@@ -160,5 +161,5 @@ func (p *proposalReviewer) IsRecovering() bool {
 // A new lock on a credit would make its holder reject a void that a survivor holds as final (R15), and R16 would then block the checkpoint.
 // Validators with lost votes could also decide a rival of a survivor's final payment.
 func (r *Replica) omitsClaims() bool {
-	return r.hasLostVotes() || (r.config.IsVouched && r.reviewer.IsRecovering())
+	return r.hasLostVotes() || (r.config.IsVouched && r.reviewer.IsRecovering()) || r.hasFundableOutageVoid()
 }

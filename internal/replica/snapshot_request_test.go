@@ -36,3 +36,26 @@ func TestValidatorThatWasCutOffForLongCompletesABareQuorum(t *testing.T) {
 		n.requireResumption(validatorCount)
 	}
 }
+
+type prunedStore struct{ Store }
+
+func (prunedStore) ReadCheckpoint(uint64) ([]byte, bool) { return nil, false }
+
+// KB131: validator 2 starts on an old backup in a network without a quorum. Validator 0 has pruned its log, or says so.
+func TestOnePrunedAnswerSufficesOnlyWithoutAHolder(t *testing.T) {
+	for name, hasHolder := range map[string]bool{"one survivor": false, "second survivor with the log": true} {
+		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			n.genesis.ImageInterval = 4
+			backup := n.disks[2].copyAfterPowerLoss()
+			n.waitForCheckpoint(0, 10)
+			clear(n.replicas[1:])
+			if hasHolder {
+				n.startValidator(1)
+			}
+			n.replicas[0].config.Store, n.disks[2], backup.isStale = prunedStore{n.disks[0]}, backup, true
+			machine := n.startValidator(2)
+			n.runFor(30 * time.Second)
+			require.Equal(t, !hasHolder, machine.catchUp.isAwaitingImage, "request for an image")
+		})
+	}
+}

@@ -32,35 +32,41 @@ func (v *Voter) listCoinEntries(spend *lane.Payment) []coinEntry {
 // LockIndex finds the locks of a coin. It reads the entries of each coin once, because a faulty batcher
 // can pack any number of them. It is valid until the Voter changes.
 type LockIndex struct {
-	voter     *Voter
-	lockedIDs map[payment.Coin][]payment.ID
+	voter *Voter
+	locks map[payment.Coin][]lockedPayment
+}
+
+type lockedPayment struct {
+	id        payment.ID
+	isClosing bool
 }
 
 // NewLockIndex returns an index of the locks in both live epochs.
-func (v *Voter) NewLockIndex() LockIndex { return LockIndex{v, map[payment.Coin][]payment.ID{}} }
+func (v *Voter) NewLockIndex() LockIndex { return LockIndex{v, map[payment.Coin][]lockedPayment{}} }
 
-func (x LockIndex) listLockedIDs(spend *lane.Payment) []payment.ID {
-	ids, isKnown := x.lockedIDs[spend.GetCoin()]
+func (x LockIndex) listLocks(spend *lane.Payment) []lockedPayment {
+	locks, isKnown := x.locks[spend.GetCoin()]
 	if isKnown {
-		return ids
+		return locks
 	}
 	for _, entry := range x.voter.listCoinEntries(spend) {
-		if id := entry.getPayment().ID; x.voter.isLock(entry.batch.getConfidence(entry.index)) && !slices.Contains(ids, id) {
-			ids = append(ids, id)
+		lock := lockedPayment{id: entry.getPayment().ID, isClosing: entry.batch.epoch == x.voter.epochs[0]}
+		if x.voter.isLock(entry.batch.getConfidence(entry.index)) && !slices.Contains(locks, lock) {
+			locks = append(locks, lock)
 		}
 	}
-	x.lockedIDs[spend.GetCoin()] = ids
-	return ids
+	x.locks[spend.GetCoin()] = locks
+	return locks
 }
 
 // IsLocked reports whether an entry of spend has a lock.
 func (x LockIndex) IsLocked(spend *lane.Payment) bool {
-	return slices.Contains(x.listLockedIDs(spend), spend.ID)
+	return slices.ContainsFunc(x.listLocks(spend), func(lock lockedPayment) bool { return lock.id == spend.ID })
 }
 
-// IsRivalLocked reports whether an entry of a rival of spend has a lock.
-func (x LockIndex) IsRivalLocked(spend *lane.Payment) bool {
-	return slices.ContainsFunc(x.listLockedIDs(spend), func(id payment.ID) bool { return id != spend.ID })
+// IsRivalLocked reports whether a rival of spend has a lock in the open epoch, or in the closing epoch if isEligible holds for it.
+func (x LockIndex) IsRivalLocked(spend *lane.Payment, isEligible func(payment.ID) bool) bool {
+	return slices.ContainsFunc(x.listLocks(spend), func(lock lockedPayment) bool { return lock.id != spend.ID && (!lock.isClosing || isEligible(lock.id)) })
 }
 
 // IterateDecided yields the batch and the index of each decided entry of the closing epoch.

@@ -106,6 +106,8 @@ func init() {
 		{"R13 a restart forgets the recovery of an open test", "replica/reservation_file.go", "", ", state.saved.recoveredNumber)", ", 0)"},
 		{"R13 the replies of a vouched disk are certain", "replica/reservation_file.go", "", "state.saved.raiseUncertainEpoch(r.header.Number + r.countLostEpochs())", ""},
 		{"R13 a fenced reservation is logged", "replica/reservation.go", "", " && !r.isFenced(&received)", ""},
+		{"R13 an image acks behind its lost fence at once", "replica/long_reservation.go", "", "case r.isBehindLostFence(logged):", ""},
+		{"R13 an image acks behind its lost fence after a save", "replica/long_reservation.go", "", "!r.isBehindLostFence(acked)", "true"},
 		{"R13 a fenced long reservation is logged", "replica/long_reservation.go", "", " && !r.isFenced(&received)", ""},
 		{"R13 a log from before a recovery passes", "storage/seal.go", "", "case found.walEnd.Sequence != 0 && ", "case false && "},
 		{"R13 reservations from before a recovery pass", "storage/open.go", "", "&& o.reservationsWALID != expected", "&& false"},
