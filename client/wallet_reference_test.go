@@ -70,9 +70,25 @@ func TestReopenedSecondWalletFileFindsEachRecentPayment(t *testing.T) {
 	})
 }
 
+func TestRestoredWalletFileFindsOldPaymentsNewestFirst(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		for index := range byte(3) {
+			requireSend(t, wallet, newRequest(1, 1+index), "final", uint64(index))
+		}
+		time.Sleep(2 * foreignCheckPeriod)
+		wallet = f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		for _, index := range []byte{2, 1, 0} {
+			wallet = f.reopenWallet(t, wallet, f.serveHonestly, f.serveHonestly)
+			requireSend(t, wallet, newRequest(1, 1+index), "final", uint64(index))
+		}
+		f.requireDebit(t, 3)
+	})
+}
+
 // The offline payment takes the coin that the other file has spent, so the wallet skips no coin later.
 func TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign(t *testing.T) {
-	for _, cancellationDelay := range []time.Duration{0, 2 * spentTimeout} {
+	for _, cancellationDelay := range []time.Duration{0, time.Millisecond, 2 * spentTimeout} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			restored := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 			requireSend(t, restored, newRequest(1, 1), "final", 0)
@@ -86,6 +102,10 @@ func TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign(t *testing.T) {
 					f.serveHonestly(writer, request)
 				}
 			})
+			if cancellationDelay == time.Millisecond { // Another process learns of the conflict.
+				requireValue(restored.Resume(t.Context()))
+				restored = f.reopenWallet(t, restored, f.serveHonestly)
+			}
 			requireSend(t, restored, newRequest(350, 2), "final", 1)
 			f.requireDebit(t, 351)
 		})

@@ -45,15 +45,17 @@ type walletState struct {
 
 func newWalletState(content walletlog.Content) *walletState {
 	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedCount: content.ReportedCount}
-	signedCount := content.SpentCount
+	signedCount, hasSkipped := content.SpentCount, false
 	for _, record := range content.Records {
-		if record.Signed.Sequence > signedCount {
-			s.skipTime = time.Unix(min(int64(record.Signed.ExpiresAt), time.Now().Unix()), 0)
-		}
+		hasSkipped = hasSkipped || record.Signed.Sequence > signedCount || record.Reason == payment.ReasonConflict
 		signedCount = max(signedCount, record.Signed.Sequence+1)
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
 			entry = &walletEntry{}
+			// The skip precedes the expiry of the next payment that this file signs. An adopted payment can have expired before it.
+			if hasSkipped && record.State == walletlog.StatePending {
+				s.skipTime, hasSkipped = time.Unix(min(int64(record.Signed.ExpiresAt), time.Now().Unix()), 0), false
+			}
 		}
 		entry.Record = record
 		s.setState(entry, record.State)
@@ -64,7 +66,7 @@ func newWalletState(content walletlog.Content) *walletState {
 			s.conflictCount = max(s.conflictCount, record.Signed.Sequence+1)
 		}
 	}
-	if content.ReportedCount > signedCount {
+	if hasSkipped || content.ReportedCount > signedCount {
 		s.skipTime = time.Now()
 	}
 	return s

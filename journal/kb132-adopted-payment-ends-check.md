@@ -1,0 +1,9 @@
+# KB132: a restored wallet file paid older invoices again
+
+**Found** by a model tester. It repeated three paid invoices, newest first. It found the newest, and paid the other two again, although the gateways listed them.
+
+**Cause.** A reopened wallet dated the period of [KB9](kb9-second-wallet-file.md) by the expiry of the record after the skipped coin. That of an adopted payment can be long past.
+
+**Fix.** Only the expiry of a payment that this file has signed dates the period. A stored conflict starts it too.
+
+**Tests.** `TestRestoredWalletFileFindsOldPaymentsNewestFirst`, `TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign`.
