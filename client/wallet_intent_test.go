@@ -209,6 +209,17 @@ func TestOpenWalletSettlesEarlierPaymentsAfterAnOutage(t *testing.T) {
 	})
 }
 
+func TestWalletThatOnlySignsLearnsOfSubmittedPayments(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, till := f.openWallet(t, getWalletPath(t), f.serveHonestly), f.newClient(t, f.serveHonestly)
+		wallet.config.KeepSigned = true
+		for sequence := range uint64(maxSpentLookupCount + 1) {
+			requireSubmit(t, till, requireSign(t, wallet, newLastingRequest(1, 0), sequence), "final")
+		}
+		require.EqualValues(t, maxSpentLookupCount, wallet.state.getFirstUnspent(), "maxPendingCount counts from this coin")
+	})
+}
+
 func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)

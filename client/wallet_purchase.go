@@ -117,7 +117,9 @@ func (w *Wallet) startPayment(ctx context.Context, current *purchase) (startedSu
 		}
 		// The replacement of a refused payment follows the later payments too, so it needs another preparation.
 		earlier := w.classifyIdle(current, existing)
-		w.isSequenceOld = w.isSequenceOld || len(earlier.cancelled) > 0 || earlier.isRepeated || earlier.hasSigned && !current.isHandOver
+		// A wallet that only signs for shops must also learn which coins are spent, or it would reach maxPendingCount.
+		isLookupDue := !current.isHandOver || (w.state.findFreeSequence()-w.state.getFirstUnspent())%maxSpentLookupCount == 0
+		w.isSequenceOld = w.isSequenceOld || len(earlier.cancelled) > 0 || earlier.isRepeated || earlier.hasSigned && isLookupDue
 		w.mutex.Unlock()
 		obstacle, err = w.preparePurchase(ctx, current, existing)
 		w.mutex.Lock()
