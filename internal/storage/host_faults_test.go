@@ -1,6 +1,8 @@
 package storage_test
 
 import (
+	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -92,9 +94,14 @@ func TestStoreRecoversFromEachUnreadableBlock(t *testing.T) {
 
 // On a copy-on-write file system, an overwrite needs space too.
 func TestLoweredCapIsAppliedBeforeTheFirstWrite(t *testing.T) {
+	checkLoweredCap(t, func(*testing.T, vfs.FS, *storagetest.Chain) {})
+}
+
+func checkLoweredCap(t *testing.T, editDisk func(*testing.T, vfs.FS, *storagetest.Chain)) {
 	chain := newSmallChain(t)
 	synctest.Test(t, func(t *testing.T) {
 		memory, progress := buildDisk(t, chain, chainLength-1)
+		editDisk(t, memory, chain)
 		diskBytes := measureFiles(t, memory)
 		options := getSmallOptions(chain, storagetest.InterceptWrites(memory, func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWriteAt && measureFiles(t, memory) >= diskBytes {
@@ -126,6 +133,23 @@ func TestEachWriteOfOpenThatDoesNotReturnIsReported(t *testing.T) {
 			options.OnWriteTimeout = func(error) { isReported.Store(true) }
 			storagetest.OpenStore(t, options)
 			require.True(t, isReported.Load(), "operation %+v", blocked)
+		}
+	})
+}
+
+func TestLoweredCapIsAppliedDespiteOldDamageToTheLog(t *testing.T) {
+	checkLoweredCap(t, func(t *testing.T, files vfs.FS, chain *storagetest.Chain) {
+		storagetest.EditFile(t, files, storagetest.ListFiles(t, files, storagetest.Directory+"/log")[0], func(content []byte) []byte {
+			content[blockSize] ^= 1 // the header of the first frame
+			return content
+		})
+		for range 2 {
+			var output strings.Builder
+			options := getSmallOptions(chain, files)
+			options.Logger = slog.New(slog.NewTextHandler(&output, nil))
+			store, _ := storagetest.OpenStore(t, options)
+			require.NoError(t, store.Close())
+			require.Contains(t, output.String(), "recovery did not need")
 		}
 	})
 }
