@@ -71,18 +71,30 @@ func TestValidatorExitsAfterAnErrorWithABlockedStderr(t *testing.T) {
 func TestValidatorSurvivesSIGHUPWhileItReadsTheGenesis(t *testing.T) {
 	t.Parallel()
 	files := initializeNode(t)
-	require.NoError(t, syscall.Mkfifo(files.GenesisPath, 0o600))
+	sendSIGHUPDuringRead(t, files, files.GenesisPath)
+}
+
+func TestValidatorSurvivesSIGHUPWhileItReadsTheConfiguration(t *testing.T) {
+	t.Parallel()
+	files := initializeNode(t)
+	require.NoError(t, os.Remove(files.ConfigPath))
+	sendSIGHUPDuringRead(t, files, files.ConfigPath)
+}
+
+func sendSIGHUPDuringRead(t *testing.T, files nodeInitResult, path string) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Under nohup, child processes would otherwise ignore the signal.
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
 	command := newVoltraCommand(t, "node", "run", "--config", files.ConfigPath)
 	require.NoError(t, command.Start())
 	var writer *os.File
-	waitUntil(t, "the validator opens the genesis", func() bool {
-		writer, _ = os.OpenFile(files.GenesisPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+	waitUntil(t, "the validator opens "+path, func() bool {
+		writer, _ = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
 		return writer != nil
 	})
 	require.NoError(t, command.Process.Signal(syscall.SIGHUP))
 	time.Sleep(100 * time.Millisecond)
 	require.NoError(t, writer.Close())
-	require.EqualError(t, command.Wait(), "exit status 1", "expected the error of an empty genesis")
+	require.EqualError(t, command.Wait(), "exit status 1", "expected the error of an empty or missing genesis")
 }
 
 func TestValidatorSurvivesSIGHUPBeforeItsMainFunction(t *testing.T) {
