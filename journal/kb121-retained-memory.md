@@ -1,22 +1,29 @@
-# KB121: idle connections and held requests take hundreds of MiB
+# KB121: one address takes gigabytes with held requests and connections
 
 **Found by** a model tester. From one address, 5,000 idle HTTP/2 connections took 752 MiB after one request each with repeated headers, and 33,900 held requests took 951 MiB.
 
-## Header buffers: fixed for repeated fields
+**Cause.** Only counts bounded them, and one address had half of each: 35,000 requests and 16,384 connections. A held submission has 17 KB of heap and stack, a wait for a sale 26 KB, and an HTTP/2 connection
+about 50 KB. A connection also keeps buffers of its largest frames, which x/net never frees: 160 KB after a field of 60 KB, and a whole response if the client allows frames of that size.
 
-**Cause.** The filter cut the expanded headers into frames of 16 KiB, in the middle of a field. Both framers then kept 16 KiB, and the server's HPACK decoder a larger buffer.
+**Fix** (`api/client_memory.go`).
 
-**Fix.** The filter ends each frame after a whole field, near 2 KiB.
-The 5,000 connections now peak at 485 MiB, and 9,000 at 777 MiB. Those had exhausted 1 GiB.
+- The connections and open requests of one client share `max_client_memory_mib`. The default of 280 holds the 16,384 submissions of one connection.
+  Connections, payments and queries each keep a sixteenth of it, so none shuts out the others.
+- The estimate of a connection rises with its largest frame or request line. Without room it displaces an idle connection of its client. An earlier attempt closed the new one, which was [KB122](kb122-large-header-connections.md).
+- The filter ends each header frame after a whole field, near 2 KiB, and responses have frames of 4 KiB. Only 128 connections at a time buffer output.
+- The collector's extra headroom shrinks by that memory. Without this, the last two rows had 619 and 774 MiB.
 
-**Open.** After one field of 60 KB, an idle connection keeps about 160 KB more, in buffers of x/net that cannot be freed from outside.
-Counting them against the memory for headers caused [KB122](kb122-large-header-connections.md), and was undone.
+| Peak of the validator, one run each on 2 cores | Before, MiB | After, MiB |
+|---|---|---|
+| 33,900 held requests | 951 | 405 |
+| Idle connections | 777 with 9,000 | 329 with 16,000 |
+| 75,000 held submissions in 25 s | | 483 |
+| The same, with 6,000 connections that send a field of 60 KB, and 75,000 unread responses | 2,076 | 638 |
 
-**Tests.** `TestIdleConnectionRetainsLittleOfRepeatedHeaders`. `TestIdleConnectionRetainsLittleOfALargeField` is expected to fail.
+**Rejected.** Holding a request without its goroutine needs [a server of our own](api-cost.md#a-server-of-our-own), and does nothing for connections.
 
-## Held requests and plain connections: open
+**Cost.** One address gets about 16,800 held submissions instead of 25,000, or 10,000 connections over HTTP/1.1, 3,500 over HTTP/2 and 2,200 with TLS instead of 16,384.
+The counts for all clients together are unchanged, so many addresses can still take the gigabytes that those allow.
 
-Each has goroutine stacks and the buffers of net/http, and only the configured counts bound them. One address may hold 35,000 requests and 16,384 connections by default.
-A memory limit on them would be a lower count than the documented one. Keeping both needs a server that holds a request without a goroutine, which was not attempted.
-
-**Test.** `TestHeldRequestsOfOneClientFitInto512MiB` is expected to fail.
+**Tests.** `internal/api/client_memory_test.go`, `TestIdleConnectionRetainsLittleOfALargeResponse`, `TestMemoryOfClientsGetsNoExtraGCHeadroom`.
+`TestOneClientHoldsBoundedMemory` measures a client's total. It replaces two expected failures, which measured one request and one connection.

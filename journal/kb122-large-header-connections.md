@@ -10,7 +10,7 @@ In four bursts on 1,000 connections, all 4,000 requests are now answered, instea
 
 **Rejected.** Closing the client's oldest connection instead would still limit all clients together to 256 such connections.
 
-**Cost.** Only the connection limit bounds the buffers that a large field leaves, so that part of KB121 is open.
+**Cost.** Until the fix of KB121, only the connection limit bounded the buffers that a large field leaves.
 A flood of 12 KB headers from 2,000 addresses peaks at 677 MiB instead of 562 MiB, in one run each.
 
 **Tests.** `TestIdleConnectionsHoldNoHeaderMemory`, `TestHeadersOfOneFrameNeedNoHeaderMemory`.

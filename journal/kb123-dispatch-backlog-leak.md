@@ -6,10 +6,12 @@ Another client's connection then stalled for 1 s after each invalid URL escape o
 **Cause.** A request counted in the dispatch backlog until its handler started, and the server starts none for an invalid request.
 So the total stayed over its limit, and the other connection waited for a handler that never came.
 
-**Fix.** A timer clears a connection's backlog within 1 s. A path with an invalid escape is not counted, because ordinary HTTP clients can send one.
-That left the stall for `OPTIONS *` during a sustained flood, so the wait now ends at the connection's limit of 64 KiB, not at zero.
-The tester's batches take 200 ms instead of 1,200 ms.
+**Fix.** The filter does not count a malformed request, and passes the server one that it is certain to reset, so no request escapes the count. `OPTIONS *` now reaches the handler.
+The tester's batches take under 310 ms instead of 1,200 ms.
 
-**Cost.** One timer per second for each active connection. While a flood keeps the total over its limit, a connection that itself sends about eight requests without a handler in a second can still wait for up to 1 s.
+**The first version** exempted only invalid escapes, and cleared the backlog with a timer. A connection with about eight other malformed requests a second still stalled.
+The timer stays for streams after a `GOAWAY` or beyond the announced limit.
 
-**Tests.** `TestRequestsWithoutAHandlerLeaveTheBacklog`, `TestInvalidURLEscapeDoesNotStallItsConnection`, `TestOneRequestWithoutAHandlerDoesNotProlongTheWait`.
+**Cost.** The filter repeats the server's checks of the pseudo-headers. A seeded test compares the two.
+
+**Tests.** `TestMalformedRequestsDoNotStallTheirConnection`, `TestMalformedRequestsAreThoseThatTheServerResets`, `TestRequestsWithoutAHandlerLeaveTheBacklog`.

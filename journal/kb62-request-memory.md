@@ -19,6 +19,6 @@ A connection now waits for its handlers. 2,000 connections then still exhausted 
 peaks at 387 MiB with the large headers and at 824 MiB without them, of which 304 MB are live heap. So the memory is bounded, but many addresses can bring it over 512 MiB.
 
 **Cost.** An HTTP/2 response has one more, empty frame, and that of a query has no `Content-Length`. The SDKs take a 429 without a body for a failed gateway.
-Connections and waiting slots are bounded by their counts only, whose defaults still allow gigabytes.
+[KB121](kb121-retained-memory.md) covers connections and waiting slots.
 
 **Tests.** `TestOpenRequestsOfEveryRouteHaveBoundedMemory`, `TestStalledResponsesOfManyClientsLeaveMemoryForAnother`, `TestIncompleteHeadersHaveBoundedMemory`, `TestConnectionIsNotDecodedFarAheadOfItsHandlers`.

@@ -16,6 +16,8 @@ import (
 const (
 	// maxPendingBytes of output that the socket has not taken block further writes.
 	maxPendingBytes = 64 << 10
+	// Beyond maxFlushingConnections with such output, a connection buffers none, and its writes wait for the socket.
+	maxFlushingConnections = 128
 	// closeTimeout is how long Close waits for the socket to take the pending output.
 	closeTimeout = 100 * time.Millisecond
 	// An HTTP/2 connection with busySubmissionCount waiting submissions is not read for readInterval after its input
@@ -24,6 +26,8 @@ const (
 	readInterval        = 5 * time.Millisecond
 	// With over maxQueuedResponses, a connection is not read. The HTTP/2 server would read far ahead of its writes.
 	maxQueuedResponses = 64
+	// With over maxUnwrittenQueries, the filter keeps the further requests of a connection undecoded.
+	maxUnwrittenQueries = 512
 	// An HTTP/2 connection whose input has had a backlog for maxInputBacklogTime gets only rejections until that has drained.
 	maxInputBacklogTime = 100 * time.Millisecond
 )
@@ -42,11 +46,16 @@ type bufferedConnection struct {
 	isHTTP2 atomic.Bool
 	// requestCount counts the running handlers.
 	requestCount atomic.Int64
+	memory       connectionMemory
 	headers      headerMemory
 	dispatched   dispatchBacklog
 	isAborted    atomic.Bool
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
+	// unwrittenQueryCount counts the requests other than POST that are in streamWriter.Write.
+	unwrittenQueryCount atomic.Int64
+	// flushingCount counts the connections of the server that have isFlushing.
+	flushingCount *atomic.Int64
 	// queuedCount counts the responses that wait in queuedWriter. dequeued signals that it is maxQueuedResponses.
 	queuedCount atomic.Int64
 	dequeued    chan struct{}
@@ -57,16 +66,16 @@ type bufferedConnection struct {
 	// isFiltered tells that the HTTP/2 filter has answered a request, so the handler leaves rejectSubmission to it.
 	isFiltered atomic.Bool
 
-	mutex      sync.Mutex
-	flushed    sync.Cond // signals a change of the following fields
-	pending    *[]byte   // nil if no output waits
-	isFlushing bool
-	writeError error
+	mutex                         sync.Mutex
+	flushed                       sync.Cond // signals a change of the following fields
+	pending                       *[]byte   // nil if no output waits
+	isFlushing, isWritingDirectly bool
+	writeError                    error
 }
 
 func newBufferedConnection(connection net.Conn) *bufferedConnection {
 	c := &bufferedConnection{Conn: connection, input: backlogReader{socket: connection}, dequeued: make(chan struct{}, 1)}
-	c.writePermits = make(chan struct{}, maxConcurrentWrites)
+	c.writePermits, c.flushingCount = make(chan struct{}, maxConcurrentWrites), new(atomic.Int64)
 	c.reader, c.flushed.L = bufio.NewReader(&c.input), &c.mutex
 	return c
 }
@@ -92,6 +101,12 @@ func getConnection(request *http.Request) *bufferedConnection {
 // requests of a connection in order, so only quick rejections shorten the wait of those in its socket.
 func (c *bufferedConnection) rejectSubmission(hasBacklog bool) bool {
 	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime || c.throttle.rejectSubmission(time.Now(), hasBacklog)
+}
+
+// hasQueryBacklog is h2filter.Config.HasBacklog. A trusted proxy has none, because the unread responses of one client would delay the others.
+func (c *bufferedConnection) hasQueryBacklog() bool {
+	unwrittenCount := c.unwrittenQueryCount.Load()
+	return unwrittenCount > 0 && !c.isProxy && unwrittenCount+c.dispatched.countRequests() > maxUnwrittenQueries
 }
 
 // abortConnection fails the server's next read, also of buffered input, which ends its requests.
@@ -149,25 +164,44 @@ func (c *bufferedConnection) Write(data []byte) (int, error) {
 	if c.writeError != nil {
 		return 0, c.writeError
 	}
+	if !c.isFlushing && c.flushingCount.Load() >= maxFlushingConnections {
+		return c.writeDirectly(data)
+	}
 	if c.pending == nil {
 		c.pending = outputPool.Get().(*[]byte)
 	}
 	*c.pending = append(*c.pending, data...)
 	if !c.isFlushing {
 		c.isFlushing = true
+		c.flushingCount.Add(1)
 		go c.flushOutput()
+	}
+	return len(data), nil
+}
+
+// writeDirectly requires the mutex, and unlocks it during the write.
+func (c *bufferedConnection) writeDirectly(data []byte) (int, error) {
+	c.isWritingDirectly = true
+	c.mutex.Unlock()
+	err := c.writeOutput(data)
+	c.mutex.Lock()
+	c.isWritingDirectly, c.writeError = false, err
+	if c.flushed.Broadcast(); err != nil {
+		c.abortConnection()
+		return 0, err
 	}
 	return len(data), nil
 }
 
 // waitForOutputRoom requires the mutex.
 func (c *bufferedConnection) waitForOutputRoom() {
-	for c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
+	for c.isWritingDirectly || c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
 		c.flushed.Wait()
 	}
 }
 
 func (c *bufferedConnection) flushOutput() {
+	defer c.flushingCount.Add(-1)
 	var err error
 	for {
 		runtime.Gosched() // The handlers that are ready add their frames first.

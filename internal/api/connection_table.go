@@ -36,10 +36,9 @@ type connectedClient struct {
 type connectionEntry struct {
 	socket io.Closer
 	// hasInput is set by each read, and cleared when the entry is passed over for eviction.
-	hasInput     atomic.Bool
-	requestCount *atomic.Int64    // of the running handlers; can be nil
-	client       *connectedClient // nil once the entry is removed
-	element      *list.Element
+	hasInput atomic.Bool
+	client   *connectedClient // nil once the entry is removed
+	element  *list.Element
 }
 
 func newConnectionTable(maxTotal, clientSharePercent int) *connectionTable {
@@ -72,14 +71,36 @@ func (t *connectionTable) addConnection(socket io.Closer, prefix netip.Prefix, i
 	return added, evicted
 }
 
-func (e *connectionEntry) isBusy() bool { return e.requestCount != nil && e.requestCount.Load() > 0 }
+func (e *connectionEntry) isBusy() bool {
+	socket, isServed := e.socket.(evictableSocket)
+	return isServed && socket.buffered.requestCount.Load() > 0
+}
+
+// evictIdleSibling closes another connection of the client of entry, and reports whether it found an idle one.
+func (t *connectionTable) evictIdleSibling(entry *connectionEntry) bool {
+	t.mutex.Lock()
+	var idle *connectionEntry
+	if client := entry.client; client != nil {
+		entry.hasInput.Store(true)
+		client.connections.MoveToBack(entry.element)
+		idle = client.selectIdleConnection(min(2*client.connections.Len(), maxScannedConnections))
+	}
+	isFound := idle != nil && idle != entry && !idle.isBusy()
+	if isFound {
+		t.removeEntry(idle)
+	}
+	if t.mutex.Unlock(); isFound {
+		_ = idle.socket.Close() // The server's next read fails.
+	}
+	return isFound
+}
 
 // selectEvictedConnection returns a busy connection only if it finds no idle one among the clients that have the most.
 func (t *connectionTable) selectEvictedConnection() *connectionEntry {
 	first := t.ranking[0]
 	for scannedCount := 0; ; {
 		client := t.ranking[0]
-		entry := client.selectIdleConnection()
+		entry := client.selectIdleConnection(2 * client.connections.Len())
 		if scannedCount += client.connections.Len(); !entry.isBusy() || scannedCount >= maxScannedConnections {
 			return entry
 		}
@@ -91,9 +112,9 @@ func (t *connectionTable) selectEvictedConnection() *connectionEntry {
 	}
 }
 
-// selectIdleConnection is the second-chance algorithm. It returns a busy connection only if all are.
-func (c *connectedClient) selectIdleConnection() *connectionEntry {
-	for range 2 * c.connections.Len() {
+// selectIdleConnection is the second-chance algorithm. With a maxScannedCount of twice the connections, it returns a busy one only if all are.
+func (c *connectedClient) selectIdleConnection(maxScannedCount int) *connectionEntry {
+	for range maxScannedCount {
 		oldest := c.connections.Front()
 		if entry := oldest.Value.(*connectionEntry); !entry.isBusy() && !entry.hasInput.Swap(false) {
 			break

@@ -12,7 +12,7 @@ const (
 	maxTotalBacklogBytes      = 16 << 20
 	// dispatchedRequestBytes is the memory of a request without its headers, before its handler runs.
 	dispatchedRequestBytes = 8 << 10
-	// dispatchTimeout is the longest time that a request is counted, because the server starts no handler for an invalid request.
+	// dispatchTimeout is the longest time that a request is counted, because the server starts no handler after its GOAWAY or beyond its stream limit.
 	dispatchTimeout = time.Second
 )
 
@@ -47,6 +47,12 @@ func (b *dispatchBacklog) addRequest(headerBytes uint32) {
 			b.expiryTimer = time.AfterFunc(dispatchTimeout, b.expireRequests)
 		}
 	}
+}
+
+func (b *dispatchBacklog) countRequests() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.requestCount
 }
 
 func (b *dispatchBacklog) expireRequests() {

@@ -11,12 +11,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2/hpack"
+
+	"voltra.dev/voltra/internal/config"
 )
 
 func TestConnectionIsNotDecodedFarAheadOfItsHandlers(t *testing.T) {
+	t.Run("terminal", func(t *testing.T) { checkDispatchBacklog(t, nil) })
+	t.Run("trusted proxy", func(t *testing.T) { checkDispatchBacklog(t, trustPipeClients) })
+}
+
+func checkDispatchBacklog(t *testing.T, editLimits func(*config.API)) {
 	synctest.Test(t, func(t *testing.T) {
 		const startDelay, headerBytes = 500 * time.Millisecond, 60_000
-		f := newFixture(nil)
+		f := newFixture(editLimits)
 		server := f.serveHandler(t, 100, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			time.Sleep(startDelay)
 			f.ServeHTTP(writer, request)
@@ -34,9 +41,9 @@ func TestConnectionIsNotDecodedFarAheadOfItsHandlers(t *testing.T) {
 func TestRequestsWithoutAHandlerLeaveTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
-		client := f.servePipes(t, 100).connectFrameClient(1, 1<<16)
+		client := f.serveHandler(t, 100, http.NotFoundHandler()).connectFrameClient(1, 1<<16)
 		for range 2 {
-			client.sendRequest(t, "GET", "")
+			client.sendRequest(t, "GET", "/livez")
 			require.Positive(t, f.dispatchedBytes.Load())
 			time.Sleep(dispatchTimeout)
 			synctest.Wait()
@@ -45,16 +52,19 @@ func TestRequestsWithoutAHandlerLeaveTheBacklog(t *testing.T) {
 	})
 }
 
-func TestInvalidURLEscapeDoesNotStallItsConnection(t *testing.T) {
+func TestMalformedRequestsDoNotStallTheirConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(nil)
 		f.dispatchedBytes.Store(maxTotalBacklogBytes)
 		client, start := f.servePipes(t, 100).connectFrameClient(1, 1<<16), time.Now()
-		for range 2 * maxConnectionBacklogBytes / dispatchedRequestBytes {
-			client.sendRequest(t, "GET", "/v1/accounts/100%")
-			require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez")))
+		for _, request := range [][2]string{{"GET", "/v1/accounts/100%"}, {"GET", ""}, {"GET", "livez"}, {"", "/"}, {"CONNECT", "/"}, {"OPTIONS", "*"}} {
+			for range 2 * maxConnectionBacklogBytes / dispatchedRequestBytes {
+				client.sendRequest(t, request[0], request[1])
+				require.Equal(t, "200", client.getStatus(client.sendRequest(t, "GET", "/livez")))
+			}
+			require.Zero(t, time.Since(start), request)
 		}
-		require.Zero(t, time.Since(start))
+		require.Equal(t, "200", client.getStatus(client.sendRequest(t, "OPTIONS", "*")))
 	})
 }
 

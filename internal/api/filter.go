@@ -40,11 +40,11 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 		OnPreface:          buffered.headers.stopCounting,
 		ReserveHeaderBlock: buffered.headers.reserveHeaderBlock,
 		ReleaseHeaderBlock: buffered.headers.memory.releaseAmount,
-		OnRequest: func(headerBytes uint32) {
-			if !buffered.isProxy { // The invalid requests of one client would delay the others.
-				buffered.dispatched.addRequest(headerBytes)
-			}
-		},
+		ReserveBuffers:     func(byteCount int) error { return buffered.memory.raiseEstimate(layerHTTP, byteCount) },
+		OnRequest:          buffered.dispatched.addRequest,
+		HasBacklog:         buffered.hasQueryBacklog,
+		ReserveReadAhead:   buffered.headers.reserveReadAhead,
+		ReleaseReadAhead:   buffered.headers.readAhead.releaseAmount,
 		IsExcess: func(request *http2.MetaHeadersFrame) bool {
 			return isPlainSubmission(request) && buffered.rejectSubmission(s.saturation.hasBacklog.Load())
 		},

@@ -21,6 +21,8 @@ var errHeaderMemory = errors.New("incomplete headers exceed the client's share o
 // headerMemory is the reservation of a connection for its incomplete headers. Its preemption closes the connection.
 type headerMemory struct {
 	memory reservation
+	// readAhead covers the undecoded HTTP/2 frames behind a backlog of queries.
+	readAhead reservation
 
 	mutex                 sync.Mutex
 	inputBytes            int
@@ -68,11 +70,19 @@ func (m *headerMemory) reserveHeaderBlock() error {
 	return m.reserveBytes(headerBlockBytes)
 }
 
-// disableReservations releases the memory of a connection that is closed or from a trusted proxy, and reserves none later.
+// reserveReadAhead is h2filter.Config.ReserveReadAhead.
+func (m *headerMemory) reserveReadAhead(capacityBytes int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.isDisabled && m.readAhead.increaseAmount(max(capacityBytes-m.readAhead.getAmount(), 0))
+}
+
+// disableReservations releases the memory of a closed connection, and reserves none later.
 func (m *headerMemory) disableReservations() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.isStopped, m.isDisabled = true, true
+	m.readAhead.releaseAmount()
 	m.memory.releaseAmount()
 }
 

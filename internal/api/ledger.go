@@ -103,8 +103,8 @@ func (s *Server) runQuery(ctx context.Context, query AccountQuery) (*Account, *p
 	if slot == nil {
 		return nil, errTooManyWaiting
 	}
-	defer slot.releaseAmount()
 	query.RequestedAt, query.Result = time.Now(), make(chan *Account, 1)
+	defer getOpenRequest(ctx).retainSlot(ctx, slot)
 	if !s.config.Backend.QueryAccount(query) {
 		return nil, errOverloaded
 	}

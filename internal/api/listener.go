@@ -20,27 +20,50 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		address := getIPAddress(connection.RemoteAddr())
-		entry, evicted := l.table.addConnection(connection, getClientPrefix(address), l.server.isTrustedProxy(address))
-		if evicted != nil {
-			_ = evicted.Close() // The server's next read fails, and ends its requests.
-		}
-		if entry != nil {
-			buffered := newBufferedConnection(connection)
-			buffered.isProxy = l.server.isTrustedProxy(address)
-			buffered.headers.memory = reservation{limit: l.server.headerMemory, client: hashAddress(address), preempt: func() {
-				l.server.metrics.countProblem(errMemoryLimit)
-				buffered.abortConnection()
-			}}
-			buffered.dispatched.totalBytes = &l.server.dispatchedBytes
-			if buffered.isProxy {
-				buffered.headers.disableReservations()
-			}
-			entry.requestCount = &buffered.requestCount // Only Accept reads the field.
-			return &limitedConnection{Conn: l.server.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}, nil
+		if limited := l.admitConnection(connection); limited != nil {
+			return limited, nil
 		}
 		_ = connection.Close() // Nothing was written to it.
 	}
+}
+
+// admitConnection returns nil if the client has no room for connection.
+func (l *limitedListener) admitConnection(connection net.Conn) *limitedConnection {
+	s, address, buffered := l.server, getIPAddress(connection.RemoteAddr()), newBufferedConnection(connection)
+	buffered.isProxy, buffered.dispatched.totalBytes, buffered.flushingCount = s.isTrustedProxy(address), &s.dispatchedBytes, &s.flushingCount
+	entry, evicted := l.table.addConnection(evictableSocket{buffered}, getClientPrefix(address), buffered.isProxy)
+	if evicted != nil {
+		_ = evicted.Close() // The server's next read fails, and ends its requests.
+	}
+	if entry == nil {
+		return nil
+	}
+	abort := func() {
+		s.metrics.countProblem(errMemoryLimit)
+		buffered.abortConnection()
+	}
+	headers := reservation{limit: s.headerMemory, client: hashAddress(address), preempt: abort}
+	if buffered.isProxy { // Incomplete headers name no client yet, so each connection counts as one.
+		headers.limit, headers.client = s.proxyHeaderMemory, clientIndex(s.proxyConnectionCount.Add(1))
+	} else {
+		buffered.memory.setLimit(s.clientMemory, headers.client, abort, func() bool { return l.table.evictIdleSibling(entry) })
+	}
+	buffered.headers.memory, buffered.headers.readAhead = headers, headers
+	if buffered.memory.raiseEstimate(layerSocket, connectionBytes) != nil {
+		l.table.removeConnection(entry)
+		return nil
+	}
+	return &limitedConnection{Conn: s.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}
+}
+
+// evictableSocket is the socket of a connectionEntry.
+type evictableSocket struct{ buffered *bufferedConnection }
+
+// Close releases the memory at once, because the caller needs that room.
+func (s evictableSocket) Close() error {
+	s.buffered.memory.releaseLayers()
+	s.buffered.abortConnection()
+	return nil
 }
 
 type limitedConnection struct {
@@ -64,6 +87,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 func (c *limitedConnection) Close() error {
 	c.buffered.headers.disableReservations()
 	c.buffered.dispatched.recordClose()
+	defer c.buffered.memory.releaseLayers()
 	defer c.table.removeConnection(c.entry)
 	return c.Conn.Close()
 }

@@ -53,7 +53,7 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 		if slot == nil {
 			return nil, errTooManyWaiting
 		}
-		defer slot.releaseAmount()
+		defer getOpenRequest(ctx).retainSlot(ctx, slot)
 		if _, isResolved := receiveValue(ctx, waiters.resolved, wait); isResolved {
 			return newPaymentOutput(newResponse(waiters.outcome)), nil
 		}

@@ -91,6 +91,12 @@ func (l *preemptiveLimit) canPreempt(requested int) bool {
 	return len(l.ranking) > 0 && l.ranking[0].total > requested && l.preemptedTotal <= l.maxTotal/maxPreemptedDivisor
 }
 
+func (r *reservation) getAmount() int {
+	r.limit.mutex.Lock()
+	defer r.limit.mutex.Unlock()
+	return r.amount
+}
+
 // setAmount ignores the limit.
 func (r *reservation) setAmount(amount int) {
 	r.limit.mutex.Lock()

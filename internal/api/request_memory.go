@@ -44,9 +44,10 @@ type openRequest struct {
 	// hasSharedBody tells that all responses of the route write the same slice.
 	hasSharedBody bool
 
-	mutex      sync.Mutex
-	isFinished bool
-	abortTimer *time.Timer
+	mutex        sync.Mutex
+	isFinished   bool
+	abortTimer   *time.Timer
+	retainedSlot *reservation
 }
 
 func estimateRequestBytes(request *http.Request) int {
@@ -70,15 +71,21 @@ func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *htt
 		s.metrics.countProblem(errMemoryLimit)
 		open.abortRequest()
 	}}
+	class, clientBytes := classQuery, openQueryBytes
 	if request.Method == http.MethodPost {
-		open.memory.limit = s.paymentMemory
+		open.memory.limit, class, clientBytes = s.paymentMemory, classPayment, openPaymentBytes
 	}
 	defer open.finishRequest()
 	if open.connection != nil && request.ProtoMajor == 2 {
 		open.ResponseWriter = newStreamWriter(writer, request, open.connection)
 	}
 	requestBytes := estimateRequestBytes(request)
-	isAdmitted := open.reserveBytes(requestBytes)
+	clientBytes += requestBytes - baseRequestBytes
+	isAdmitted := s.clientMemory.reserveBytes(open.memory.client, class, clientBytes)
+	if isAdmitted {
+		defer s.clientMemory.releaseBytes(open.memory.client, class, clientBytes)
+		isAdmitted = open.reserveBytes(requestBytes)
+	}
 	if !isAdmitted {
 		if open.memory.limit = s.rejectionMemory; !open.reserveBytes(requestBytes) {
 			open.closeConnection() // The client does not read its rejections.
@@ -124,7 +131,27 @@ func acquireWaitingSlot(ctx context.Context, limit *preemptiveLimit) *reservatio
 	return limit.acquireSlot(getClient(ctx), getOpenRequest(ctx).preemptWait)
 }
 
-func (r *openRequest) preemptWait() { r.cancel(errWaitPreempted) }
+func (r *openRequest) preemptWait() {
+	r.mutex.Lock()
+	r.cancel(errWaitPreempted)
+	isWriting := r.retainedSlot != nil
+	if r.mutex.Unlock(); isWriting {
+		r.memory.preempt()
+	}
+}
+
+// retainSlot lets the slot of a finished wait cover baseRequestBytes until the response is written. Many waits can end
+// at once, and would leave no room for the client's next request.
+func (r *openRequest) retainSlot(ctx context.Context, slot *reservation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isWaitPreempted(ctx) || r.retainedSlot != nil {
+		slot.releaseAmount()
+		return
+	}
+	r.retainedSlot, r.reservedBytes = slot, r.reservedBytes-baseRequestBytes
+	r.memory.setAmount(r.reservedBytes)
+}
 
 func isWaitPreempted(ctx context.Context) bool {
 	return errors.Is(context.Cause(ctx), errWaitPreempted)
@@ -182,5 +209,7 @@ func (r *openRequest) finishRequest() {
 		r.abortTimer.Stop()
 	}
 	r.cancel(nil)
-	r.memory.releaseAmount()
+	if r.memory.releaseAmount(); r.retainedSlot != nil {
+		r.retainedSlot.releaseAmount()
+	}
 }

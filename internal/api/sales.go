@@ -95,7 +95,7 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	if slot == nil {
 		return nil, errTooManyWaiting
 	}
-	defer slot.releaseAmount()
+	defer getOpenRequest(ctx).retainSlot(ctx, slot)
 	query.client, query.cancel, query.isEnded = getClient(ctx), slot.preempt, new(atomic.Bool)
 	defer query.isEnded.Store(true)
 	wait := s.sales.addWait(query.sale)

@@ -6,6 +6,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -102,7 +103,12 @@ type Server struct {
 	metrics        *serverMetrics
 	archive        archiveHandle
 
-	paymentMemory, queryMemory, rejectionMemory, headerMemory *preemptiveLimit
+	paymentMemory, queryMemory, rejectionMemory, headerMemory, proxyHeaderMemory *preemptiveLimit
+
+	clientMemory         *clientMemory
+	proxyConnectionCount atomic.Uint64
+	// flushingCount is bufferedConnection.flushingCount.
+	flushingCount atomic.Int64
 	// dispatchedBytes is dispatchBacklog.totalBytes.
 	dispatchedBytes atomic.Int64
 }
@@ -124,10 +130,12 @@ func NewServer(configuration Config) *Server {
 		receipts:       newClientQueue(maxConcurrentReceipts),
 		spendProofs:    newSpendProofQueue(),
 
-		paymentMemory:   newPreemptiveLimit(maxPaymentMemoryBytes, limits.ClientSharePercent),
-		queryMemory:     newPreemptiveLimit(maxQueryMemoryBytes, limits.ClientSharePercent),
-		headerMemory:    newPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
-		rejectionMemory: newPreemptiveLimit(maxRejectionMemoryBytes, limits.ClientSharePercent),
+		paymentMemory:     newPreemptiveLimit(maxPaymentMemoryBytes, limits.ClientSharePercent),
+		queryMemory:       newPreemptiveLimit(maxQueryMemoryBytes, limits.ClientSharePercent),
+		headerMemory:      newPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
+		proxyHeaderMemory: newPreemptiveLimit(maxHeaderMemoryBytes, limits.ClientSharePercent),
+		clientMemory:      newClientMemory(limits),
+		rejectionMemory:   newPreemptiveLimit(maxRejectionMemoryBytes, limits.ClientSharePercent),
 	}
 	s.archive.proofClients, s.archive.pages = newClientQueue(maxProofsPerAccount), newClientQueue(maxConcurrentPages)
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
@@ -164,8 +172,14 @@ func (s *Server) NewHTTPServer(handler http.Handler) *http.Server {
 		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			ctx = context.WithValue(ctx, clientIndexKey{}, hashClient(connection.RemoteAddr()))
-			return context.WithValue(ctx, connectionKey{}, findBufferedConnection(connection))
+			buffered := findBufferedConnection(connection)
+			if _, isTLS := connection.(*tls.Conn); isTLS && buffered != nil {
+				_ = buffered.memory.raiseEstimate(layerTLS, tlsBufferBytes) // If it fails, so does the handshake.
+			}
+			return context.WithValue(ctx, connectionKey{}, buffered)
 		},
+		// Every well-formed request must reach the handler, which ends its part of the dispatchBacklog.
+		DisableGeneralOptionsHandler: true,
 	}
 	s.configureHTTP2(server)
 	return server
@@ -180,6 +194,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			connection.isHTTP2.Store(true)
 		} else {
 			connection.headers.resetInput()
+			// net/http keeps the last request line. A failure closes the connection.
+			_ = connection.memory.raiseEstimate(layerHTTP, len(request.Method)+len(request.RequestURI)-includedLineBytes)
 		}
 	}
 	writer.Header()["Cache-Control"] = cacheControl
@@ -190,6 +206,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	if failure := headerProblems[h2filter.GetRejectionStatus(request)]; failure != nil {
 		s.writeProblem(writer, failure)
+		return
+	}
+	if request.Method == http.MethodOptions && request.RequestURI == "*" { // Load balancers use it as a probe.
+		writer.Header().Set("Content-Length", "0")
+		writer.WriteHeader(http.StatusOK)
 		return
 	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {

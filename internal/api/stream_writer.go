@@ -11,23 +11,28 @@ const (
 	maxConcurrentWrites = 64
 	// A larger body can exhaust the window of its own stream, which must not stop the other streams.
 	maxSmallBodyBytes = 16 << 10
+	// maxDataFrameBytes bounds the buffer that a connection keeps for its largest frame, which a client can allow to be 16 MiB.
+	maxDataFrameBytes = 4 << 10
 )
 
 // streamWriter writes an HTTP/2 response before its handler returns, so that the limits of the handler cover the wait for the client.
 type streamWriter struct {
 	queuedWriter
-	requestBody  io.Closer
-	streamClosed <-chan struct{}
-	hasHeader    bool
-	writtenBytes int
+	requestBody        io.Closer
+	streamClosed       <-chan struct{}
+	isQuery, hasHeader bool
+	writtenBytes       int
 }
 
 // newStreamWriter closes a request body that no route reads. An unread one holds a part of the connection's receive window.
 func newStreamWriter(writer http.ResponseWriter, request *http.Request, connection *bufferedConnection) *streamWriter {
-	if request.Method != http.MethodPost {
+	isQuery := request.Method != http.MethodPost
+	if isQuery {
 		_ = request.Body.Close() // It cannot fail over HTTP/2.
 	}
-	return &streamWriter{queuedWriter: queuedWriter{ResponseWriter: writer, connection: connection}, requestBody: request.Body, streamClosed: request.Context().Done()}
+	return &streamWriter{
+		queuedWriter: queuedWriter{ResponseWriter: writer, connection: connection}, requestBody: request.Body, streamClosed: request.Context().Done(), isQuery: isQuery,
+	}
 }
 
 // WriteHeader implements http.ResponseWriter.
@@ -42,6 +47,10 @@ func (w *streamWriter) WriteHeader(status int) {
 // Write implements http.ResponseWriter.
 func (w *streamWriter) Write(data []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
+	if w.isQuery {
+		w.connection.unwrittenQueryCount.Add(1)
+		defer w.connection.unwrittenQueryCount.Add(-1)
+	}
 	if w.writtenBytes += len(data); w.writtenBytes <= maxSmallBodyBytes {
 		select {
 		case w.connection.writePermits <- struct{}{}:
@@ -50,11 +59,12 @@ func (w *streamWriter) Write(data []byte) (int, error) {
 			return 0, io.ErrClosedPipe
 		}
 	}
-	count, err := w.ResponseWriter.Write(data)
-	if err != nil {
-		return count, err
+	for offset := 0; offset < len(data); offset += maxDataFrameBytes {
+		if count, err := w.ResponseWriter.Write(data[offset:min(offset+maxDataFrameBytes, len(data))]); err != nil {
+			return offset + count, err
+		}
 	}
-	return count, http.NewResponseController(w.ResponseWriter).Flush()
+	return len(data), http.NewResponseController(w.ResponseWriter).Flush()
 }
 
 // Unwrap serves http.ResponseController.

@@ -70,6 +70,7 @@ type API struct {
 	PaymentsPerSecond  int      `toml:"payments_per_second" comment:"Submissions from all clients."`
 	QueriesPerSecond   int      `toml:"queries_per_second" comment:"GET requests under /v1 from all clients."`
 	ClientSharePercent int      `toml:"client_share_percent" comment:"One IPv4 address or IPv6 /64 can use this share of max_connections, and of what other clients leave of these four limits."`
+	MaxClientMemoryMiB int      `toml:"max_client_memory_mib" comment:"The estimated memory of the connections and open requests of one such client. It does not apply if client_share_percent is 100."`
 
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Reverse proxies, such as ['127.0.0.1/32']. Their requests count for the client in X-Forwarded-For."`
 }
@@ -103,6 +104,7 @@ func GetDefault() *Config {
 			PaymentsPerSecond:  20000,
 			QueriesPerSecond:   10000,
 			ClientSharePercent: 50,
+			MaxClientMemoryMiB: 280,
 			TrustedProxies:     []netip.Prefix{},
 		},
 		Log: Log{Level: "info", Format: "text"},
@@ -193,6 +195,7 @@ func (c *Config) Validate() error {
 	requireRange("api.max_waiting_queries", c.API.MaxWaitingQueries, 1, maxLimit)
 	requireRange("api.payments_per_second", c.API.PaymentsPerSecond, 1, maxLimit)
 	requireRange("api.queries_per_second", c.API.QueriesPerSecond, 1, maxLimit)
+	requireRange("api.max_client_memory_mib", c.API.MaxClientMemoryMiB, 8, 1<<20)
 	requireRange("api.client_share_percent", c.API.ClientSharePercent, 1, 100)
 	for _, prefix := range c.API.TrustedProxies {
 		require(prefix.IsValid(), "api.trusted_proxies", prefix.String(), "a prefix such as 127.0.0.1/32")

@@ -38,7 +38,8 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	}
 	stopReloading := certificates.reloadOnHangup()
 	stopServing := serveHTTP(n.server.NewHTTPServer(handler), listener, fail)
-	stopAPI := func() { stopServing(); stopReloading() }
+	runningServer.Store(n.server)
+	stopAPI := func() { stopServing(); stopReloading(); runningServer.Store(nil) }
 	address := n.options.Config.Runtime.PprofAddress
 	if address == "" {
 		return stopAPI, nil

@@ -34,7 +34,8 @@ import (
 	"voltra.dev/voltra/internal/transport"
 )
 
-const queryQueueLength = 1024
+// queryQueueLength holds every account query that the API admits, so that one late iteration rejects none.
+const queryQueueLength = maxWaitingQueries
 
 // Options configures Run. Only Config is required. The other fields exist for experiments and tests.
 type Options struct {

@@ -6,6 +6,9 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
+
+	"voltra.dev/voltra/internal/api"
 )
 
 const (
@@ -18,6 +21,9 @@ const (
 
 var startGCTuning = sync.OnceFunc(tuneGC)
 
+// runningServer is the API of this process, or nil.
+var runningServer atomic.Pointer[api.Server]
+
 // tuneCollector sets the garbage collector's target for the whole process, unless the environment variable GOGC does.
 func tuneCollector() {
 	if os.Getenv("GOGC") == "" {
@@ -29,7 +35,11 @@ func tuneCollector() {
 func tuneGC() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
+	var clientBytes uint64
+	if server := runningServer.Load(); server != nil {
+		clientBytes = uint64(server.GetClientMemoryBytes())
+	}
+	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), clientBytes))
 	// The sentinel holds a pointer, which keeps the runtime from allocating it together with live objects.
 	// A cleanup would not do: it is queued on one processor, and stays there if threadPolicy then removes that processor.
 	runtime.SetFinalizer(new(*byte), func(**byte) { tuneGC() })
@@ -38,7 +48,8 @@ func tuneGC() {
 // computeGCPercent returns the GOGC value at which the heap grows by baseHeadroomBytes, scannableBytes
 // and the extra headroom between cycles. The cost of a cycle follows scannableBytes, so pointer-free
 // arrays, such as the payment index, need no headroom however much of liveBytes they are.
-func computeGCPercent(liveBytes, scannableBytes uint64) int {
-	headroomBytes := baseHeadroomBytes + scannableBytes + min(extraHeadroomFactor*scannableBytes, maxExtraHeadroomBytes)
+// clientBytes reduces the extra headroom, which would otherwise multiply the memory that one client can hold.
+func computeGCPercent(liveBytes, scannableBytes, clientBytes uint64) int {
+	headroomBytes := baseHeadroomBytes + scannableBytes + min(extraHeadroomFactor*scannableBytes, maxExtraHeadroomBytes-min(clientBytes, maxExtraHeadroomBytes))
 	return int(min(max(100*headroomBytes/max(liveBytes, 1), 1), maxGCPercent))
 }

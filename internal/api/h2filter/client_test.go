@@ -37,6 +37,8 @@ func newTestConnection(connection net.Conn) *Connection {
 		OnPreface:          func() {},
 		ReserveHeaderBlock: func() error { return nil },
 		ReleaseHeaderBlock: func() {},
+		ReserveBuffers:     func(int) error { return nil },
+		HasBacklog:         func() bool { return false },
 		OnRequest:          func(uint32) {},
 		IsExcess:           func(request *http2.MetaHeadersFrame) bool { return request.PseudoValue("path") == excessPath },
 		ChooseResponse:     func() *Response { return rejection },

@@ -11,7 +11,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -27,6 +29,10 @@ const (
 	// maxIdleBufferBytes is the largest capacity that Connection.pending keeps between frames.
 	maxIdleBufferBytes = 4 << 10
 	maxFragmentBytes   = 2 << 10
+	// baseBufferBytes is the memory of HTTP/2 for a connection whose frames have at most maxFragmentBytes. For a larger frame,
+	// the framers and HPACK decoders of the filter and the server together keep up to retainedCopyCount times its length.
+	baseBufferBytes   = 52 << 10
+	retainedCopyCount = 4
 )
 
 // Config configures a Connection.
@@ -39,8 +45,15 @@ type Config struct {
 	ReserveHeaderBlock func() error
 	// ReleaseHeaderBlock is called once the server has read that block, unless the connection ends first.
 	ReleaseHeaderBlock func()
-	// OnRequest precedes each request that the server gets, unless its path has an invalid escape. It can block.
+	// ReserveBuffers precedes each rise of byteCount, the memory that the filter and the server keep until the connection ends. An error ends it.
+	ReserveBuffers func(byteCount int) error
+	// OnRequest precedes each well-formed request that the server gets. It can block.
 	OnRequest func(headerBytes uint32)
+	// HasBacklog reports whether the server should write responses before it gets further requests.
+	HasBacklog func() bool
+	// ReserveReadAhead reports whether there is room for a buffer of capacityBytes, which replaces any previous one, until ReleaseReadAhead.
+	ReserveReadAhead func(capacityBytes int) bool
+	ReleaseReadAhead func()
 	// IsExcess selects the requests to answer, and must not retain request. The server gets one nevertheless if
 	// the answer cannot be written at once.
 	IsExcess func(request *http2.MetaHeadersFrame) bool
@@ -57,19 +70,26 @@ type Connection struct {
 	// Only Read uses the following fields.
 	isOtherProtocol bool
 	prefaceBytes    int
-	framer          *http2.Framer // reads Conn and writes to pending; nil before the end of the preface
-	// The server reads pending, and then unparsedBytes directly from Conn.
+	framer          *http2.Framer // reads input and writes to pending; nil before the end of the preface
+	// The server reads pending, and then unparsedBytes directly from input.
 	pending        bytes.Buffer
 	unparsedBytes  int
 	headerBlock    []byte
 	hasReservation bool
+	bufferBytes    int // of the last call of ReserveBuffers
+	input          readAheadBuffer
+	// backlogDeadline ends the wait for the current backlog. It is zero without one.
+	backlogDeadline time.Time
 	// The server does not know the streams above passedStreamID. The filter has answered those up to answeredStreamID.
 	passedStreamID, answeredStreamID uint32
 }
 
 // NewConnection returns a Connection that reads from and writes to connection.
 func NewConnection(connection net.Conn, config Config) *Connection {
-	return &Connection{Conn: connection, config: config, output: outputState{connection: connection}}
+	return &Connection{
+		Conn: connection, config: config, output: outputState{connection: connection},
+		input: readAheadBuffer{source: connection, onDrained: config.ReleaseReadAhead},
+	}
 }
 
 // Write implements net.Conn.
@@ -98,7 +118,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if c.pending.Len() > 0 {
 		return c.pending.Read(buffer)
 	}
-	count, err := c.Conn.Read(buffer[:min(len(buffer), c.unparsedBytes)])
+	count, err := c.input.Read(buffer[:min(len(buffer), c.unparsedBytes)])
 	c.unparsedBytes -= count
 	return count, err
 }
@@ -108,21 +128,31 @@ func (c *Connection) readPreface(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer[:min(len(buffer), len(expected))])
 	c.prefaceBytes += count
 	if c.isOtherProtocol = !strings.HasPrefix(expected, string(buffer[:count])); !c.isOtherProtocol && count == len(expected) {
-		c.framer = http2.NewFramer(&c.pending, c.Conn)
+		c.framer = http2.NewFramer(&c.pending, &c.input)
 		c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(HeaderTableBytes, nil), c.config.MaxHeaderBytes+headerListOverheadBytes
 		c.framer.SetMaxReadFrameSize(MaxFrameBytes)
 		c.output.isHTTP2.Store(true)
 		c.config.OnPreface()
+		if reserveErr := c.reserveBuffers(http2.FrameHeader{}); reserveErr != nil {
+			return 0, reserveErr
+		}
 	}
 	return count, err
 }
 
 // fillPending handles at most one frame, which can leave pending empty.
 func (c *Connection) fillPending() error {
-	if increment := c.output.releaseWindow(); increment > 0 {
+	increment := c.waitForBacklog()
+	if increment == 0 {
+		increment = c.output.releaseWindow()
+	}
+	if increment > 0 {
 		return c.framer.WriteWindowUpdate(0, increment)
 	}
 	header, err := c.framer.ReadFrameHeader()
+	if err == nil {
+		err = c.reserveBuffers(header)
+	}
 	if err == nil {
 		err = c.filterFrame(header)
 	}
@@ -130,6 +160,19 @@ func (c *Connection) fillPending() error {
 		return c.passError(header.StreamID, err)
 	}
 	return nil
+}
+
+func (c *Connection) reserveBuffers(header http2.FrameHeader) error {
+	length := min(header.Length, MaxFrameBytes)
+	if header.Type == http2.FrameHeaders && !header.Flags.Has(http2.FlagHeadersEndHeaders) {
+		length = c.config.MaxHeaderBytes
+	}
+	byteCount := baseBufferBytes + retainedCopyCount*max(int(length)-maxFragmentBytes, 0)
+	if byteCount <= c.bufferBytes {
+		return nil
+	}
+	c.bufferBytes = byteCount
+	return c.config.ReserveBuffers(byteCount)
 }
 
 // passError gives the server a frame that causes the protocol error err, and returns any other err. The server of
@@ -228,7 +271,9 @@ func (c *Connection) filterHeaders(frame *http2.MetaHeadersFrame, isAnswered boo
 		}
 		c.passedStreamID = frame.StreamID
 		replaceInvalidRequest(frame)
-		if !hasInvalidEscape(frame) {
+		if isMalformed(frame) {
+			frame.Fields = []hpack.HeaderField{{Name: ":method", Value: http.MethodGet}} // The server resets a request without a path.
+		} else {
 			c.config.OnRequest(headerBytes)
 		}
 	}

@@ -49,6 +49,7 @@ type outputState struct {
 	isHTTP2    atomic.Bool
 	// grantedBytes is the sum of the increments of the server's connection window.
 	grantedBytes atomic.Int64
+	sentBytes    atomic.Int64 // scanner.dataBytes
 	// hasShare is set while the filter withholds a share of the window. isServerBlocked ends that share.
 	hasShare, isServerBlocked atomic.Bool
 
@@ -88,6 +89,11 @@ func (o *outputState) releaseWindow() (increment uint32) {
 	return increment
 }
 
+// isWindowExhausted reports whether the server has used its whole connection window.
+func (o *outputState) isWindowExhausted() bool {
+	return o.sentBytes.Load() >= initialWindowBytes+o.grantedBytes.Load()
+}
+
 func (o *outputState) applySettings(settings []http2.Setting) {
 	for _, setting := range settings {
 		if setting.ID == http2.SettingInitialWindowSize {
@@ -107,8 +113,8 @@ func (o *outputState) writeFromServer(data []byte) (int, error) {
 	if o.scanner.scanBytes(data[:count]); err == nil {
 		err = o.flushRefund()
 	}
-	isExhausted := o.scanner.dataBytes >= initialWindowBytes+o.grantedBytes.Load()
-	if err == nil && isExhausted && o.scanner.isAtBoundary() && o.hasShare.Load() && !o.isServerBlocked.Swap(true) {
+	o.sentBytes.Store(o.scanner.dataBytes)
+	if err == nil && o.isWindowExhausted() && o.scanner.isAtBoundary() && o.hasShare.Load() && !o.isServerBlocked.Swap(true) {
 		// The acknowledgment unblocks Connection.Read, which calls releaseWindow. The server ignores it.
 		err = o.writeFrames(func(framer *http2.Framer) error { return framer.WritePing(false, [8]byte{}) })
 	}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
@@ -43,14 +44,34 @@ func findRejectionStatus(request *http2.MetaHeadersFrame) int {
 	return 0
 }
 
-// hasInvalidEscape is true only if the server resets the stream of request without starting a handler.
-func hasInvalidEscape(request *http2.MetaHeadersFrame) bool {
-	path := request.PseudoValue("path")
-	if !strings.Contains(path, "%") {
+// isMalformed is true for every request whose stream the server would reset for its content, without starting a handler (RFC 9113, section 8.3.1).
+func isMalformed(request *http2.MetaHeadersFrame) bool {
+	method, scheme, path := request.PseudoValue("method"), request.PseudoValue("scheme"), request.PseudoValue("path")
+	switch {
+	case request.PseudoValue("protocol") != "", request.Priority.StreamDep == request.StreamID, !hasValidAuthority(request):
+		return true
+	case method == http.MethodConnect:
+		return path != "" || scheme != "" || request.PseudoValue("authority") == ""
+	case method == "", scheme != "http" && scheme != "https", !strings.HasPrefix(path, "/") && path != "*":
+		return true
+	case !strings.ContainsAny(path, "%\t"): // A field value has no other control characters.
 		return false
 	}
 	_, err := url.ParseRequestURI(path)
 	return err != nil
+}
+
+func hasValidAuthority(request *http2.MetaHeadersFrame) bool {
+	authority, hasHost := request.PseudoValue("authority"), false
+	for _, field := range request.RegularFields() {
+		if field.Name == "host" {
+			if hasHost || authority != "" && field.Value != authority {
+				return false
+			}
+			authority, hasHost = field.Value, true
+		}
+	}
+	return httpguts.ValidHostHeader(authority)
 }
 
 func replaceInvalidRequest(request *http2.MetaHeadersFrame) {
