@@ -75,6 +75,8 @@ type Archive struct {
 	isOpen      atomic.Bool
 	wasDiskFull atomic.Bool // at the last check
 	trees       treeCache
+	// Up to confirmedNumber, nothing contradicts the validator's history. Lookups ignore later checkpoints, for which its store answers.
+	confirmedNumber atomic.Uint64
 
 	readWarningLimiter rate.Sometimes
 
@@ -102,7 +104,7 @@ func New(options Options) *Archive {
 	}
 	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys())}
 	archive.readWarningLimiter.Interval = time.Minute
-	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault}
+	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault, stalledReadCount: new(atomic.Int64)}
 	archive.operations = semaphore.NewWeighted(maxOperationCount)
 	archive.lifetime, archive.stop = context.WithCancelCause(context.Background())
 	archive.view.Store(&view{})
@@ -120,6 +122,9 @@ func (a *Archive) Open() error {
 }
 
 func (a *Archive) openDirectory() error {
+	if err := a.checkOtherHistoryFile(); err != nil {
+		return err
+	}
 	hasDatabase, err := a.checkIntegrity()
 	if err != nil {
 		return err

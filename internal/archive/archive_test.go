@@ -39,6 +39,14 @@ func (s *chainSource) ReadCheckpoint(number uint64) ([]byte, bool) {
 	return s.chain.Checkpoints[number].Bundle, true
 }
 
+func (s *chainSource) GetLatestCertifiedNumber() (uint64, bool) {
+	return max(s.storedNumber, 1) - 1, s.storedNumber > 0
+}
+
+func (s *chainSource) GetCertifiedHeader(number uint64) (*ledger.Header, []byte, bool) {
+	return s.chain.Checkpoints[number].Header, nil, number >= s.firstNumber && number < s.storedNumber
+}
+
 func (s *chainSource) ListImages() []uint64 { return slices.Sorted(maps.Keys(s.images)) }
 
 func (s *chainSource) RestoreSnapshot(number uint64) (*ledger.State, error) {

@@ -3,6 +3,7 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -110,4 +112,27 @@ func TestOnlyTheOwnerCanReadTheFiles(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, info.Mode()&0o077, path)
 	}
+}
+
+func TestHungDiskDoesNotDelayLookupsByTheirTimeout(t *testing.T) {
+	chain, memory := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 100, PaymentCount: 500}, 6), vfs.NewMem()
+	first := openArchive(t, chain, memory, "/archive")
+	first.archiveThrough(t, 6)
+	first.close()
+	var diskMutex sync.RWMutex
+	archive := openArchive(t, chain, errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+		diskMutex.RLock()
+		defer diskMutex.RUnlock()
+		return nil
+	})), "/archive")
+	archive.archiveThrough(t, 6)
+	diskMutex.Lock()
+	id, start := chain.Checkpoints[3].Applied[0].ID, time.Now()
+	for range 5 {
+		_, isKnown := archive.FindPayment(id)
+		assert.False(t, isKnown, "the lookup has needed no disk")
+	}
+	assert.Less(t, time.Since(start), lookupTimeout)
+	diskMutex.Unlock()
+	require.Eventually(t, func() bool { _, isKnown := archive.FindPayment(id); return isKnown }, 10*time.Second, time.Millisecond)
 }

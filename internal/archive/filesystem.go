@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,9 @@ const (
 	diskTimeout = 30 * time.Second
 	// The timeout is measured in timeoutStepCount steps, because a pause of the whole process ends any single timer.
 	timeoutStepCount = 10
+	// While a read is older than stalledReadTime, each lookup ends within stallPollInterval. That of a new payment searches the archive too.
+	stalledReadTime   = 500 * time.Millisecond
+	stallPollInterval = 50 * time.Millisecond
 
 	directoryMode, fileMode = 0o700, 0o600
 )
@@ -25,17 +29,39 @@ const (
 // monitoredFS reports each failed write and each operation that exceeds diskTimeout, and creates files that only their owner can read.
 type monitoredFS struct {
 	vfs.FS
-	onFault func(error)
+	onFault          func(error)
+	stalledReadCount *atomic.Int64
 }
 
 func (m monitoredFS) startWatchdog(operation, path string) (stop func()) {
+	return startSteppedTimer(diskTimeout, func() { m.onFault(fmt.Errorf("%s %s has not returned within %s", operation, path, diskTimeout)) })
+}
+
+// startReadWatchdog is startWatchdog for an operation that a lookup can need.
+func (m monitoredFS) startReadWatchdog(operation, path string) (stop func()) {
+	stopWatchdog, timer := m.startWatchdog(operation, path), time.AfterFunc(stalledReadTime, func() { m.stalledReadCount.Add(1) })
+	return func() {
+		if stopWatchdog(); !timer.Stop() {
+			m.stalledReadCount.Add(-1)
+		}
+	}
+}
+
+// waitForStalledRead also returns when ctx ends.
+func (m monitoredFS) waitForStalledRead(ctx context.Context) {
+	for m.stalledReadCount.Load() <= 0 && ctx.Err() == nil {
+		time.Sleep(stallPollInterval)
+	}
+}
+
+func startSteppedTimer(timeout time.Duration, onTimeout func()) (stop func()) {
 	var isStopped atomic.Bool
-	timer := time.AfterFunc(diskTimeout/timeoutStepCount, func() {
+	timer := time.AfterFunc(timeout/timeoutStepCount, func() {
 		for step := 1; step < timeoutStepCount && !isStopped.Load(); step++ {
-			time.Sleep(diskTimeout / timeoutStepCount)
+			time.Sleep(timeout / timeoutStepCount)
 		}
 		if !isStopped.Load() {
-			m.onFault(fmt.Errorf("%s %s has not returned within %s", operation, path, diskTimeout))
+			onTimeout()
 		}
 	})
 	return func() {
@@ -54,7 +80,7 @@ func (m monitoredFS) blockOnError(err *error) {
 }
 
 func (m monitoredFS) openFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	defer m.startWatchdog("open", path)()
+	defer m.startReadWatchdog("open", path)()
 	file, err := open()
 	if err != nil {
 		return nil, err
@@ -154,7 +180,7 @@ func (f *monitoredFile) Read(buffer []byte) (int, error) {
 }
 
 func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	defer f.files.startWatchdog("read", f.path)()
+	defer f.files.startReadWatchdog("read", f.path)()
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -176,7 +202,7 @@ func (f *monitoredFile) Preallocate(offset, length int64) error {
 }
 
 func (f *monitoredFile) Stat() (vfs.FileInfo, error) {
-	defer f.files.startWatchdog("stat", f.path)()
+	defer f.files.startReadWatchdog("stat", f.path)()
 	return f.File.Stat()
 }
 

@@ -15,6 +15,8 @@ const pollInterval = 200 * time.Millisecond
 // Source is the part of storage.Store that an Archive reads.
 type Source interface {
 	GetStoredNumber() uint64
+	GetLatestCertifiedNumber() (number uint64, isKnown bool)
+	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
 	ReadCheckpoint(number uint64) (bundle []byte, isStored bool)
 	ListImages() []uint64
 	RestoreSnapshot(number uint64) (*ledger.State, error)
@@ -75,6 +77,9 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 	} else if len(current.spans) == 0 {
 		return false, nil
 	}
+	if err := a.compareHistory(source, current.spans); err != nil {
+		return false, err
+	}
 	last := current.spans[len(current.spans)-1].last
 	if current.keys == nil {
 		state, err := a.restoreState(last)
@@ -90,6 +95,9 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		bundle, err := checkpoint.DecodeBundle(a.options.Genesis, nil, encoded)
 		if err != nil {
 			return false, fmt.Errorf("decode checkpoint %d: %w", last+1, err)
+		}
+		if err := a.compareRoot(last, bundle.Certificate.PreviousRoot); err != nil {
+			return false, err
 		}
 		return true, a.applyBundle(current.keys, bundle)
 	}

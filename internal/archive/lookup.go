@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -52,9 +53,10 @@ func (a *Archive) findPosition(id payment.ID) (number uint64, leafIndex int, isK
 	}
 	ctx, cancel := context.WithTimeout(a.lifetime, lookupTimeout)
 	defer cancel()
+	defer time.AfterFunc(stallPollInterval, func() { a.files.waitForStalledRead(ctx); cancel() }).Stop()
 	found, err := runGuarded(ctx, a, func() (lookupResult, error) { return a.searchIDs(keys, id) })
 	a.reportReadError(err)
-	return found.number, found.leafIndex, found.isKnown
+	return found.number, found.leafIndex, found.isKnown && found.number <= a.confirmedNumber.Load()
 }
 
 // lookupResult is an applied payment and its position, if isKnown.
@@ -90,7 +92,7 @@ func (a *Archive) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
 
 // GetCertifiedHeader returns the header of snapshot number and certificate number+1, which certifies it.
 func (a *Archive) GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool) {
-	if !a.view.Load().hasSnapshot(number) {
+	if !a.view.Load().hasSnapshot(number) || number > a.confirmedNumber.Load() {
 		return nil, nil, false
 	}
 	manifest, _, certificate, err := a.readCertifiedManifest(number)
@@ -121,7 +123,7 @@ func (a *Archive) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [
 	return epoch, index, a.trees.tree.GetPath(index), true
 }
 
-// readApplied returns the payments of the checkpoint of header, in order. They are incomplete during the migration.
+// readApplied returns the payments of the checkpoint of header, in order.
 func (a *Archive) readApplied(header *ledger.Header) (applied []payment.Payment, isComplete bool) {
 	keys := a.view.Load().keys
 	if keys == nil {
@@ -133,9 +135,12 @@ func (a *Archive) readApplied(header *ledger.Header) (applied []payment.Payment,
 			applied = append(applied, fields)
 			return true, err
 		})
+		if err == nil && len(applied) != int(header.PaymentCount) {
+			return a.rebuildApplied(keys, header)
+		}
 		return applied, err
 	})
-	return applied, !a.reportReadError(err) && len(applied) == int(header.PaymentCount)
+	return applied, !a.reportReadError(err)
 }
 
 func (a *Archive) buildPaymentsTree(applied []payment.Payment) merkle.Tree {

@@ -49,7 +49,7 @@ func (p *pageProver) addCheckpoint(number uint64) error {
 	}
 	applied, isComplete := p.archive.readApplied(manifest.GetHeader())
 	if !isComplete {
-		return fmt.Errorf("%w, or is migrating checkpoint %d from format version 1", ErrLoading, number)
+		return fmt.Errorf("%w, or cannot read the payments of checkpoint %d", ErrLoading, number)
 	}
 	certified := statement.CertifiedHeader{Header: manifest.GetHeader().Encode(), Certificate: certificate}
 	p.page.Checkpoints = append(p.page.Checkpoints, certified)

@@ -74,15 +74,16 @@ func (a *Archive) FillGaps(ctx context.Context, peers Peers) error {
 		var state *ledger.State // a second copy of the accounts, so it is restored only once a peer has answered
 		for number := spans[position].last + 1; number <= spans[position+1].first && a.canWrite(); number++ {
 			var apply applyFunc
+			var previousRoot [32]byte
 			if !peers.FetchCheckpoint(ctx, number, func(encoded []byte) bool {
 				var err error
-				apply, err = a.verifyCheckpoint(number, encoded)
+				apply, previousRoot, err = a.verifyCheckpoint(number, encoded)
 				return err == nil
 			}) {
 				break
 			}
-			var err error
-			if state == nil {
+			err := a.compareRoot(number-1, previousRoot)
+			if err == nil && state == nil {
 				state, err = a.restoreState(number - 1)
 			}
 			if err == nil {
@@ -100,20 +101,20 @@ func (a *Archive) FillGaps(ctx context.Context, peers Peers) error {
 }
 
 // verifyCheckpoint accepts only what a quorum has certified as checkpoint number.
-func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (applyFunc, error) {
+func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (_ applyFunc, previousRoot [32]byte, _ error) {
 	network := a.options.Genesis
 	if len(encoded) > 0 && encoded[0] == extractTag {
 		return a.verifyExtract(number, encoded[1:])
 	}
 	bundle, err := checkpoint.DecodeBundle(network, nil, encoded)
 	if err != nil {
-		return nil, err
+		return nil, previousRoot, err
 	}
 	if bundle.Certificate.Epoch != number {
-		return nil, fmt.Errorf("the bundle is of checkpoint %d, expected %d", bundle.Certificate.Epoch, number)
+		return nil, previousRoot, fmt.Errorf("the bundle is of checkpoint %d, expected %d", bundle.Certificate.Epoch, number)
 	}
 	apply := func(state *ledger.State) error { return a.applyBundle(state, bundle) }
-	return apply, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)
+	return apply, bundle.Certificate.PreviousRoot, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)
 }
 
 // ReadExtract returns checkpoint number in the form that another archive fills a gap with.
@@ -137,18 +138,18 @@ func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
 }
 
 // verifyExtract relies on R10: executing only the payments that a checkpoint applied gives the same snapshot.
-func (a *Archive) verifyExtract(number uint64, encoded []byte) (applyFunc, error) {
+func (a *Archive) verifyExtract(number uint64, encoded []byte) (_ applyFunc, previousRoot [32]byte, _ error) {
 	network, reader := a.options.Genesis, wire.NewReader(encoded)
 	header, err := ledger.DecodeHeader(reader.ReadBytes())
 	certificate, nextCertificate, fields := reader.ReadBytes(), reader.ReadBytes(), reader.ReadRemaining()
 	if err != nil || reader.HasFailed() || header.Number != number || len(fields) != int(header.PaymentCount)*payment.FieldsSize {
-		return nil, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
+		return nil, previousRoot, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
 	}
 	if err := errors.Join(
 		receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, nextCertificate),
 		agreement.VerifyRoot(network.NetworkID, network.Parameters.Quorum, a.verifier, certificate, number, header.PreviousRoot),
 	); err != nil {
-		return nil, err
+		return nil, previousRoot, err
 	}
 	applied, eligible := make([]payment.Payment, header.PaymentCount), make([]*lane.Payment, header.PaymentCount)
 	for index := range applied {
@@ -156,7 +157,7 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (applyFunc, error
 		eligible[index] = new(lane.NewPayment(network.NetworkID, &payment.Signed{Payment: applied[index]}))
 	}
 	if a.buildPaymentsTree(applied).GetRoot() != header.PaymentsRoot {
-		return nil, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
+		return nil, previousRoot, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
 	}
 	return func(state *ledger.State) error {
 		root := header.ComputeRoot()
@@ -165,5 +166,5 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (applyFunc, error
 			return fmt.Errorf("its payments give root %x, expected %x", computed, root)
 		}
 		return a.commitTransition(state, transition, certificate)
-	}, nil
+	}, header.PreviousRoot, nil
 }

@@ -127,9 +127,8 @@ func TestCrashAtEveryWriteOfRepairResumes(t *testing.T) {
 	}
 }
 
-// Version 1 is version 2 without tableIDs and tableLeaves.
-func TestVersion1IsMigrated(t *testing.T) {
-	chain, files := newSmallChain(t, 7), vfs.NewMem()
+// writeVersion1 archives 5 checkpoints. Version 1 is version 2 without tableIDs and tableLeaves.
+func writeVersion1(t *testing.T, chain *storagetest.Chain, files vfs.FS) {
 	archive := openArchive(t, chain, files, "/archive")
 	archive.archiveThrough(t, 5)
 	for _, table := range []byte{tableIDs, tableLeaves} {
@@ -137,17 +136,35 @@ func TestVersion1IsMigrated(t *testing.T) {
 	}
 	require.NoError(t, archive.database.Set([]byte{tableIdentity}, append([]byte{1}, chain.Genesis.NetworkID[:]...), pebble.Sync))
 	archive.close()
+}
+
+func TestVersion1OnAFullDiskServesStatements(t *testing.T) {
+	chain, files := newSmallChain(t, 5), vfs.NewMem()
+	writeVersion1(t, chain, files)
+	archive := openArchive(t, chain, &smallDisk{FS: files}, "/archive")
+	archive.archiveThrough(t, 5)
+	require.True(t, archive.GetHealth().NeedsRestart)
+	for index := range chain.Checkpoints[4].Header.AccountCount {
+		archive.requireStatement(t, chain.State.GetKey(index), newRange(1, 4))
+	}
+}
+
+func TestVersion1IsMigrated(t *testing.T) {
+	chain, files := newSmallChain(t, 7), vfs.NewMem()
+	writeVersion1(t, chain, files)
 	openArchive(t, chain, files, "/archive").close() // a restart before the migration
-	archive = openArchive(t, chain, files, "/archive")
+	archive := openArchive(t, chain, files, "/archive")
 	archive.archiveThrough(t, 7)
-	_, isStored := archive.ReadExtract(3)
-	require.False(t, isStored, "an extract before the migration")
+	rebuilt, isStored := archive.ReadExtract(3)
+	require.True(t, isStored, "an extract before the migration")
 	for isDone := false; !isDone; {
 		var err error
 		isDone, err = archive.migrateRows(chain.State, 17)
 		require.NoError(t, err)
 	}
 	archive.requireComplete(t, 6)
+	migrated, _ := archive.ReadExtract(3)
+	require.Equal(t, migrated, rebuilt)
 }
 
 // smallDisk reports a size of 1,000 bytes, of which freeBytes are available.

@@ -95,6 +95,16 @@ func (s archiveSource) GetStoredNumber() (number uint64) {
 	return number
 }
 
+func (s archiveSource) GetLatestCertifiedNumber() (number uint64, isKnown bool) {
+	s.readIfOpen(func() { number, isKnown = s.store.GetLatestCertifiedNumber() })
+	return number, isKnown
+}
+
+func (s archiveSource) GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool) {
+	s.readIfOpen(func() { header, certificate, isKnown = s.store.GetCertifiedHeader(number) })
+	return header, certificate, isKnown
+}
+
 func (s archiveSource) ReadCheckpoint(number uint64) (bundle []byte, isStored bool) {
 	s.readIfOpen(func() { bundle, isStored = s.store.ReadCheckpoint(number) })
 	return bundle, isStored

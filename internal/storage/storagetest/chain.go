@@ -115,6 +115,9 @@ func (c *Chain) drawPayments() []lane.Payment {
 	return payments
 }
 
+// Reseed changes the payments of the following checkpoints, so that the chain forks from one with the same options.
+func (c *Chain) Reseed(seed uint64) { c.random = rand.New(rand.NewPCG(seed, 0)) }
+
 // AppendCheckpoint extends the chain by one checkpoint, 2 s after the last one.
 func (c *Chain) AppendCheckpoint(t testing.TB) {
 	t.Helper()

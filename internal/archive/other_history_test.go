@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/ledger"
+)
+
+func TestArchiveOfAnotherHistoryServesNothing(t *testing.T) {
+	kept, discarded := newSmallChain(t, 3), newSmallChain(t, 9)
+	kept.Reseed(7)
+	images := map[uint64]*ledger.State{}
+	for kept.State.GetHeader().Number < 14 {
+		if kept.AppendCheckpoint(t); kept.State.GetHeader().Number == 12 {
+			images[12] = kept.State.Clone()
+		}
+	}
+	reversed, log := discarded.Checkpoints[4].Applied[0], &chainSource{chain: kept, firstNumber: 1, storedNumber: 14}
+	pruned := &chainSource{chain: kept, firstNumber: 13, storedNumber: 14, images: images}
+	for name, source := range map[string]*chainSource{
+		"shorter chain": {chain: kept, storedNumber: 5}, "equal length": {chain: kept, storedNumber: 9}, "longer chain": log, "pruned log": pruned,
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := vfs.NewMem()
+			archive := openArchive(t, discarded, files, "/archive")
+			archive.archiveThrough(t, 9)
+			archive.close()
+			archive = openArchive(t, discarded, files, "/archive")
+			requireUnknown := func() {
+				_, isFinal := archive.FindPayment(reversed.ID)
+				_, _, isSpent := archive.FindSpend(reversed.GetCoin())
+				_, _, isCertified := archive.GetCertifiedHeader(4)
+				require.Equal(t, [3]bool{}, [3]bool{isFinal, isSpent, isCertified})
+			}
+			require.NoError(t, archive.CatchUp(t.Context(), &chainSource{chain: kept, storedNumber: 4}), "before the fork is certified")
+			requireUnknown()
+
+			err := archive.CatchUp(t.Context(), source)
+			if source == pruned {
+				err = archive.FillGaps(t.Context(), peerFunc(log.ReadCheckpoint))
+			}
+			require.ErrorIs(t, err, errOtherHistory)
+			require.ErrorIs(t, archive.GetHealth().Failure, errOtherHistory)
+			requireUnknown()
+			_, err = archive.Archive.ListPayments(Query{Address: reversed.Payee})
+			require.ErrorIs(t, err, ErrFailed)
+			require.ErrorIs(t, New(archive.options).Open(), errOtherHistory)
+		})
+	}
+}
+
+func TestArchiveAheadOfItsValidatorContinues(t *testing.T) {
+	chain, files := newSmallChain(t, 9), vfs.NewMem()
+	archive := openArchive(t, chain, files, "/archive")
+	archive.archiveThrough(t, 7)
+	archive.close()
+	archive = openArchive(t, chain, files, "/archive")
+	for number := range uint64(10) {
+		archive.archiveThrough(t, number)
+		archive.requireStatement(t, chain.State.GetKey(0), newRange(1, 6))
+	}
+	archive.requireComplete(t, 8)
+}

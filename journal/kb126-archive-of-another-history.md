@@ -1,0 +1,15 @@
+# KB126: an archive served a discarded history
+
+**Found by** a model tester, on validator processes, by following the procedure for conflicting checkpoints. The validator started on an empty data directory and kept its archive.
+It was `healthy`, answered `final` for a reversed payment, and gave verified statements of it.
+
+**Cause.** The archive compared no root until the validator's chain passed its end.
+
+**Fix** (`archive/other_history.go`). At each step it compares its root with the validator's newest certified one, and at a gap with that of the first missing checkpoint.
+A difference stops it, and a file keeps it stopped after the validator has pruned that header. Lookups ignore the checkpoints beyond the compared one.
+
+**Limit.** Until the validator has a certified checkpoint after the fork, nothing tells the histories apart, and statements are served. The same holds behind a gap that no peer can fill.
+
+**Cost.** Two reads of a manifest for each checkpoint.
+
+**Tests.** `TestArchiveOfAnotherHistoryServesNothing`, `TestArchiveAheadOfItsValidatorContinues`.
