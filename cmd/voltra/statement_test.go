@@ -1,18 +1,23 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/cli"
@@ -105,7 +110,12 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 		require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(body), response.Body.Close()))
 		return response.StatusCode
 	}
-	own := statement.NewAccountCredential(f.Genesis.NetworkID, seed)(time.Now())
+	signHeader := func(signer [32]byte) string {
+		expiresAt := time.Now().Add(5 * time.Minute).Unix()
+		text := fmt.Appendf(nil, "voltra/history/1 %s %s %d", f.Genesis.NetworkID, address, expiresAt)
+		return fmt.Sprintf("Voltra %d.%x", expiresAt, ed25519.Sign(ed25519.NewKeyFromSeed(signer[:]), text))
+	}
+	own := signHeader(seed)
 	var page statement.Page
 	if status := fetch("/payments?reference="+sale.Reference.String(), own, &page); status != http.StatusOK ||
 		len(page.Payments) != 1 || page.Payments[0].PaymentID != saleID {
@@ -117,8 +127,32 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 		}
 	}
 	for _, path := range []string{"/payments", "/balances/1"} {
-		for _, authorization := range []string{"", "Bearer guess", statement.NewAccountCredential(f.Genesis.NetworkID, [32]byte{1})(time.Now())} {
+		for _, authorization := range []string{"", "Bearer guess", signHeader([32]byte{1})} {
 			require.Equal(t, http.StatusUnauthorized, fetch(path, authorization, new(payment.Problem)), "%s with %q", path, authorization)
 		}
 	}
+
+	t.Run("a gateway cannot read the history with the headers that it receives", func(t *testing.T) {
+		var replayCount atomic.Int32
+		relay := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			header := request.Header.Get("Authorization")
+			if header == "" {
+				http.Redirect(writer, request, f.urls[0]+request.RequestURI, http.StatusFound)
+				return
+			}
+			replayCount.Add(1)
+			var body map[string]json.RawMessage
+			status := fetch(strings.TrimPrefix(f.urls[0]+request.RequestURI, accountURL), header, &body)
+			if status == http.StatusOK {
+				assert.Equal(t, []string{"ciphertext"}, slices.Collect(maps.Keys(body)))
+			}
+			assert.Equal(t, http.StatusUnauthorized, fetch("/payments?limit=1", header, new(payment.Problem)))
+			writer.WriteHeader(status)
+			assert.NoError(t, json.NewEncoder(writer).Encode(body))
+		}))
+		defer relay.Close()
+		result := runVoltra(t, "statement", "export", address, "--key", keyPath, "--genesis", f.GetManifest().GenesisPath, "--gateway", relay.URL)
+		require.Contains(t, result.stdout, saleID.String(), result.stderr)
+		require.Positive(t, replayCount.Load())
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,7 +44,24 @@ func (h *archiveHandle) acquireProofPermit(ctx context.Context, account payment.
 // ArchiveAccountInput names an account, and proves the right to read its history. huma reads only exported embedded types.
 type ArchiveAccountInput struct {
 	Address       string `path:"address" doc:"bech32m with the prefix vlt"`
-	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE' by the account's key, or 'Bearer TOKEN' of the archive's operator"`
+	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE' by the account's key, or 'Bearer TOKEN' of the archive's operator. With 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY', a body with status 200 is encrypted, as the only field ciphertext"`
+	// target is the path and the query of the request.
+	target string
+}
+
+// Resolve implements huma.Resolver.
+func (i *ArchiveAccountInput) Resolve(ctx huma.Context) []error {
+	location := ctx.URL()
+	i.target = location.RequestURI()
+	return nil
+}
+
+// encryptHistory is the huma.Transformer of the routes that take an ArchiveAccountInput.
+func encryptHistory(ctx huma.Context, status string, body any) (any, error) {
+	if status != "200" || !strings.HasPrefix(ctx.Operation().Path, "/v1/archive/accounts/") {
+		return body, nil
+	}
+	return statement.EncryptResponse(ctx.Header("Authorization"), body)
 }
 
 type archivePaymentsInput struct {
@@ -109,7 +127,7 @@ func (s *Server) authorizeAccount(input *ArchiveAccountInput) (payment.Address, 
 	if err := s.archive.archive.CheckAvailable(); err != nil { // The token is not loaded before the archive is open.
 		return address, newArchiveUnavailableProblem(err)
 	}
-	if err := statement.VerifyAuthorization(input.Authorization, s.config.NetworkID, address, s.archive.operatorToken, time.Now()); err != nil {
+	if err := statement.VerifyAuthorization(input.Authorization, input.target, s.config.NetworkID, address, s.archive.operatorToken, time.Now()); err != nil {
 		failure := newProblem(http.StatusUnauthorized, "unauthorized", "%v", err)
 		failure.header = http.Header{"Www-Authenticate": {"Voltra, Bearer"}}
 		return address, failure

@@ -139,7 +139,9 @@ func NewServer(configuration Config) *Server {
 	}
 	s.archive.proofClients, s.archive.pages = newClientQueue(maxProofsPerAccount), newClientQueue(maxConcurrentPages)
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
-	s.routes = humago.New(s.mux, newHumaConfig())
+	humaConfig := newHumaConfig()
+	humaConfig.Transformers = append(humaConfig.Transformers, encryptHistory)
+	s.routes = humago.New(s.mux, humaConfig)
 	s.registerPaymentRoutes()
 	s.registerSaleRoutes()
 	s.registerLedgerRoutes()

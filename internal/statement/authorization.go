@@ -2,6 +2,7 @@ package statement
 
 import (
 	"crypto/ed25519"
+	"crypto/hpke"
 	"crypto/subtle"
 	"encoding/hex"
 	"errors"
@@ -27,26 +28,42 @@ const (
 	schemeOperator               = "Bearer"
 )
 
-// Credential returns the Authorization header of a request that is sent at now.
-type Credential func(now time.Time) string
-
-// getSignedText is ASCII, and no other signed message has its prefix.
-func getSignedText(network payment.NetworkID, address payment.Address, expiresAtSeconds int64) []byte {
-	return fmt.Appendf(nil, "voltra/history/1 %s %s %d", network, address, expiresAtSeconds)
+// Authorization is the Authorization header of one request, and the key that decrypts its response.
+type Authorization struct {
+	Header      string
+	responseKey hpke.PrivateKey // nil if the response is not encrypted
 }
 
-// NewAccountCredential grants access to the history of the account of seed.
+// Credential authorizes a request that is sent at now. target is its path, from /v1/archive on, with its query.
+type Credential func(now time.Time, target string) (Authorization, error)
+
+// getSignedText is ASCII, and no other signed message has its prefix. Without a responseKey it omits target.
+func getSignedText(network payment.NetworkID, address payment.Address, expiresAtSeconds int64, responseKey, target string) []byte {
+	if responseKey == "" {
+		return fmt.Appendf(nil, "voltra/history/1 %s %s %d", network, address, expiresAtSeconds)
+	}
+	return fmt.Appendf(nil, "voltra/history/2 %s %s %d %s %s", network, address, expiresAtSeconds, responseKey, target)
+}
+
+// NewAccountCredential grants access to the history of the account of seed. Whoever replays one of its headers cannot decrypt the response.
 func NewAccountCredential(network payment.NetworkID, seed [32]byte) Credential {
 	key, address := ed25519.NewKeyFromSeed(seed[:]), payment.NewKey(seed).GetAddress()
-	return func(now time.Time) string {
-		expiresAt := now.Add(maxSignatureLifetime / 2).Unix()
-		return fmt.Sprintf("%s %d.%x", schemeAccount, expiresAt, ed25519.Sign(key, getSignedText(network, address, expiresAt)))
+	return func(now time.Time, target string) (Authorization, error) {
+		responseKey, err := responseKEM.GenerateKey()
+		if err != nil {
+			return Authorization{}, err
+		}
+		expiresAt, publicKey := now.Add(maxSignatureLifetime/2).Unix(), hex.EncodeToString(responseKey.PublicKey().Bytes())
+		signature := ed25519.Sign(key, getSignedText(network, address, expiresAt, publicKey, target))
+		return Authorization{Header: fmt.Sprintf("%s %d.%x.%s", schemeAccount, expiresAt, signature, publicKey), responseKey: responseKey}, nil
 	}
 }
 
 // NewOperatorCredential grants access to every account at the archive whose token it is.
 func NewOperatorCredential(token string) Credential {
-	return func(time.Time) string { return schemeOperator + " " + token }
+	return func(time.Time, string) (Authorization, error) {
+		return Authorization{Header: schemeOperator + " " + token}, nil
+	}
 }
 
 // ReadToken returns the operator token in the file at path.
@@ -67,7 +84,8 @@ func ReadToken(path string) (string, error) {
 }
 
 // VerifyAuthorization checks that an Authorization header grants access to the history of address. An empty operatorToken matches nothing.
-func VerifyAuthorization(header string, network payment.NetworkID, address payment.Address, operatorToken string, now time.Time) error {
+// The caller must pass its response through EncryptResponse.
+func VerifyAuthorization(header, target string, network payment.NetworkID, address payment.Address, operatorToken string, now time.Time) error {
 	scheme, value, _ := strings.Cut(header, " ")
 	if strings.EqualFold(scheme, schemeOperator) {
 		if operatorToken == "" || subtle.ConstantTimeCompare([]byte(value), []byte(operatorToken)) != 1 {
@@ -76,6 +94,7 @@ func VerifyAuthorization(header string, network payment.NetworkID, address payme
 		return nil
 	}
 	expiryText, signatureText, _ := strings.Cut(value, ".")
+	signatureText, responseKey, _ := strings.Cut(signatureText, ".")
 	expiresAt, expiryErr := strconv.ParseInt(expiryText, 10, 64)
 	signature, signatureErr := hex.DecodeString(signatureText)
 	switch {
@@ -83,8 +102,11 @@ func VerifyAuthorization(header string, network payment.NetworkID, address payme
 		return errors.New("an account's history needs the Authorization header 'Voltra EXPIRY.SIGNATURE' by its key, or 'Bearer TOKEN' of the archive's operator")
 	case expiresAt < now.Unix() || expiresAt > now.Add(maxSignatureLifetime).Unix():
 		return fmt.Errorf("the signature expires at Unix time %d, expected %d to %d; check this device's clock", expiresAt, now.Unix(), now.Add(maxSignatureLifetime).Unix())
-	case !ed25519.Verify(address[:], getSignedText(network, address, expiresAt), signature):
-		return fmt.Errorf("the signature is not by account %s for network %s", address, network)
+	case !ed25519.Verify(address[:], getSignedText(network, address, expiresAt, responseKey, target), signature):
+		return fmt.Errorf("the signature is not by account %s for network %s and this request", address, network)
+	}
+	if _, err := EncryptResponse(header, nil); err != nil {
+		return fmt.Errorf("the response key is not 64 hex digits of an X25519 public key: %w", err)
 	}
 	return nil
 }

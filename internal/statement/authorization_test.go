@@ -1,21 +1,38 @@
 package statement
 
 import (
+	"crypto/ed25519"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
 func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
-	const token = "OPERATORTOKEN0123456789"
+	const token, target = "OPERATORTOKEN0123456789", "/v1/archive/accounts/a/payments"
 	network, seed, now := payment.NetworkID{1}, [32]byte{2}, time.Unix(1_800_000_000, 0)
-	address, sign := payment.NewKey(seed).GetAddress(), NewAccountCredential(network, seed)
-	for _, header := range []string{sign(now), sign(now.Add(-4 * time.Minute)), sign(now.Add(4 * time.Minute)), NewOperatorCredential(token)(now)} {
-		require.NoError(t, VerifyAuthorization(header, network, address, token, now), header)
+	getHeader := func(credential Credential, now time.Time, target string) string {
+		authorization, err := credential(now, target)
+		require.NoError(t, err)
+		return authorization.Header
+	}
+	sign := func(now time.Time) string { return getHeader(NewAccountCredential(network, seed), now, target) }
+	address, withoutKey := payment.NewKey(seed).GetAddress(), sign(now)[:len(sign(now))-65]
+	// signText follows docs/statements.md.
+	signText := func(version int, suffix string) string {
+		text := fmt.Appendf(nil, "voltra/history/%d %s %s 1800000100%s", version, network, address, suffix)
+		return fmt.Sprintf("Voltra 1800000100.%x", ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), text))
+	}
+	validKey, zeroKey := strings.Repeat("09", 32), strings.Repeat("00", 32)
+	for _, header := range []string{
+		sign(now), sign(now.Add(-4 * time.Minute)), sign(now.Add(4 * time.Minute)), getHeader(NewOperatorCredential(token), now, target),
+		signText(1, ""), signText(2, " "+validKey+" "+target) + "." + validKey,
+	} {
+		require.NoError(t, VerifyAuthorization(header, target, network, address, token, now), header)
 	}
 	for header, cause := range map[string]string{
 		"":                              "Authorization header",
@@ -24,21 +41,16 @@ func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
 		"Bearer " + token[1:]:           "operator token",
 		sign(now.Add(-6 * time.Minute)): "clock",
 		sign(now.Add(6 * time.Minute)):  "clock",
-		"Voltra 1800000301" + sign(now)[len("Voltra 1800000300"):]: "not by account",
-		NewAccountCredential(network, [32]byte{3})(now):            "not by account",
-		NewAccountCredential(payment.NetworkID{9}, seed)(now):      "not by account",
+		"Voltra 1800000301" + sign(now)[len("Voltra 1800000300"):]:         "not by account",
+		getHeader(NewAccountCredential(network, [32]byte{3}), now, target): "not by account",
+		withoutKey:                  "not by account",
+		withoutKey + ".":            "not by account",
+		withoutKey + "." + validKey: "not by account",
+		signText(2, " "+zeroKey+" "+target) + "." + zeroKey:                      "X25519",
+		getHeader(NewAccountCredential(network, seed), now, target+"?to=1"):      "not by account",
+		getHeader(NewAccountCredential(payment.NetworkID{9}, seed), now, target): "not by account",
 	} {
-		require.ErrorContains(t, VerifyAuthorization(header, network, address, token, now), cause, header)
+		require.ErrorContains(t, VerifyAuthorization(header, target, network, address, token, now), cause, header)
 	}
-	require.Error(t, VerifyAuthorization("Bearer ", network, address, "", now), "an archive without a token")
-}
-
-func TestAuthorizationCannotBeReplayedAtAnotherArchive(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB22", "the second archive accepts the header") {
-		return
-	}
-	network, seed, now := payment.NetworkID{1}, [32]byte{2}, time.Unix(1_800_000_000, 0)
-	address, header := payment.NewKey(seed).GetAddress(), NewAccountCredential(network, seed)(now)
-	require.NoError(t, VerifyAuthorization(header, network, address, "FIRSTARCHIVETOKEN", now))
-	require.Error(t, VerifyAuthorization(header, network, address, "SECONDARCHIVETOKEN", now.Add(time.Minute)), "the second archive accepts the header")
+	require.Error(t, VerifyAuthorization("Bearer ", target, network, address, "", now), "an archive without a token")
 }

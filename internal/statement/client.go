@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxResponseBytes exceeds a full page, and a certificate of 10,000 validators in base64.
-	maxResponseBytes = 4 << 20
+	// maxResponseBytes exceeds a full page, and a certificate of 10,000 validators in base64, as an EncryptedResponse.
+	maxResponseBytes = 6 << 20
 	requestTimeout   = 30 * time.Second
 	// A request that gets status 429 or 503 is made up to maxAttempts times, retryDelay apart.
 	maxAttempts = 10
@@ -59,7 +59,7 @@ type Client struct {
 
 // NewClient returns a client of the validator at baseURL. The requests about an account need credential.
 func NewClient(baseURL string, credential Credential) *Client {
-	return &Client{baseURL: strings.TrimSuffix(baseURL, "/") + "/v1/archive", httpClient: &http.Client{Timeout: requestTimeout}, credential: credential}
+	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), httpClient: &http.Client{Timeout: requestTimeout}, credential: credential}
 }
 
 // GetCoverage returns the checkpoints that the archive covers.
@@ -90,9 +90,10 @@ func (c *Client) ProveBalance(ctx context.Context, address payment.Address, numb
 }
 
 func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
-	location := strings.TrimSuffix(c.baseURL+path+"?"+query.Encode(), "?")
+	target := strings.TrimSuffix("/v1/archive"+path+"?"+query.Encode(), "?")
+	location := c.baseURL + target
 	for attempt := 1; ; attempt++ {
-		status, body, err := c.fetchBody(ctx, location, strings.HasPrefix(path, "/accounts/"))
+		status, body, err := c.fetchBody(ctx, target, strings.HasPrefix(path, "/accounts/"))
 		switch {
 		case err != nil:
 			return nil, err
@@ -116,18 +117,25 @@ func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Val
 	}
 }
 
-func (c *Client) fetchBody(ctx context.Context, location string, needsCredential bool) (status int, body []byte, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+func (c *Client) fetchBody(ctx context.Context, target string, needsCredential bool) (status int, body []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+target, nil)
 	if err != nil {
 		return 0, nil, err
 	}
+	var authorization Authorization
 	if needsCredential && c.credential != nil {
-		request.Header.Set("Authorization", c.credential(time.Now()))
+		if authorization, err = c.credential(time.Now(), target); err != nil {
+			return 0, nil, err
+		}
+		request.Header.Set("Authorization", authorization.Header)
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err == nil && response.StatusCode == http.StatusOK {
+		body, err = authorization.DecryptResponse(body)
+	}
 	return response.StatusCode, body, errors.Join(err, response.Body.Close())
 }
