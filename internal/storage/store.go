@@ -280,6 +280,7 @@ func (s *Store) GetDiskUsage() int64 {
 // Close abandons an image that is being written, records the clean stop unless a write has failed, and releases
 // the directory. It syncs no record.
 func (s *Store) Close() error {
+	defer s.startWatchdog(s.options.Directory)()
 	s.stopImageWriter()
 	for _, mutex := range []*sync.Mutex{&s.logMutex, &s.walMutex, &s.metadataMutex} {
 		mutex.Lock()

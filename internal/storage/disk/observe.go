@@ -43,6 +43,10 @@ func (o observedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, o
 	return o.openFile(path, func() (vfs.File, error) { return o.FS.OpenReadWrite(path, category, options...) })
 }
 
+func (o observedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return o.openFile(path, func() (vfs.File, error) { return o.FS.Open(path, options...) })
+}
+
 func (o observedFS) OpenDir(path string) (vfs.File, error) {
 	return o.openFile(path, func() (vfs.File, error) { return o.FS.OpenDir(path) })
 }
@@ -76,6 +80,11 @@ func (f observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (f observedFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.observe(f.path)()
 	return f.File.WriteAt(data, offset)
+}
+
+func (f observedFile) Close() error {
+	defer f.observe(f.path)()
+	return f.File.Close()
 }
 
 func (f observedFile) Sync() error {
