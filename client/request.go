@@ -122,7 +122,7 @@ func (s *submission) classifyFailure(ctx context.Context, gateway string, err er
 	case failure.Status == http.StatusUnprocessableEntity:
 		result.answer.Kind = failover.AnswerDeclined
 	case failure.Status == http.StatusTooManyRequests, failure.Status == http.StatusServiceUnavailable:
-		result.answer.Kind = failover.AnswerUnavailable
+		result.answer.Kind, result.answer.IsOverloaded = failover.AnswerUnavailable, failure.Status == http.StatusTooManyRequests
 	case failure.Status == http.StatusBadRequest:
 		// Validators attest only validly signed payments, so the signature needs no check until now.
 		if _, err := s.signed.Verify(s.client.config.Network.GetID()); err != nil {

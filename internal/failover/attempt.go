@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -44,6 +45,8 @@ const (
 type Answer struct {
 	Kind       AnswerKind
 	RetryAfter time.Duration
+	// IsOverloaded tells that an AnswerUnavailable is HTTP 429.
+	IsOverloaded bool
 }
 
 // Verdict is the result of an Attempt.
@@ -80,6 +83,7 @@ type triedGateway struct {
 type Attempt struct {
 	terminal            *Terminal
 	order               *Order
+	payer               payment.Address
 	startTime, deadline time.Time
 	verdict             Verdict
 
@@ -126,7 +130,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 	}
 	if a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
-		if best := int(a.terminal.ranking[0]); a.terminal.gateways[best].isProven && a.findTried(best) == nil {
+		if best := int(a.terminal.ranking[0]); a.terminal.gateways[best].isProven && a.findTried(best) == nil && !a.terminal.isRetryHeld(now) {
 			requests = append(requests, a.startRequest(now, best))
 		} else {
 			next = getEarlier(next, now.Add(retryDelay))
@@ -139,6 +143,10 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		}
 		if readyTime = getLater(readyTime, a.nextSendTime); readyTime.After(now) {
 			next = getEarlier(next, readyTime)
+			break
+		}
+		if a.requestCount > 0 && a.terminal.isRetryHeld(now) {
+			next = getEarlier(next, now.Add(retryDelay))
 			break
 		}
 		if a.requestCount > 0 && !a.terminal.budget.TakeRequests(1) && !a.takeReserve(now) {
@@ -172,7 +180,10 @@ func (a *Attempt) getSilenceTime(now time.Time) (silenceTime time.Time, isPossib
 		return time.Time{}, false
 	}
 	oldest, isFound := a.terminal.findOldestUnanswered(now, a.tried[0].request.Gateway)
-	return a.terminal.computeSilenceTime(a.tried[0].request.Gateway, oldest), isFound && oldest.Before(a.tried[0].sendTime)
+	// A payment that has waited for half of the hedge delay leaves even if earlier requests are still answered.
+	delay := a.terminal.hedgeDelay
+	latestTime := getLater(oldest.Add(delay), a.tried[0].sendTime.Add(delay/2))
+	return getEarlier(a.terminal.computeSilenceTime(a.tried[0].request.Gateway, oldest), latestTime), isFound && oldest.Before(a.tried[0].sendTime)
 }
 
 // awaitsOnlyUnproven reports whether the payment is overdue and waits only for gateways that have never delivered.
@@ -250,6 +261,9 @@ func (a *Attempt) startRequest(now time.Time, gateway int) Request {
 	tried.request, tried.sendTime, tried.isInFlight = request, now, true
 	a.terminal.recordRequest(now, gateway)
 	a.lastSendTime, a.overloadGap = now, 0
+	if a.requestCount > 0 {
+		a.terminal.overload.payerTimes[a.payer] = now
+	}
 	a.requestCount++
 	a.inFlightCount++
 	if excess := a.requestCount - maxFanout; excess >= 0 {
@@ -292,6 +306,9 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 		}
 	case AnswerUnavailable:
 		a.overloadGap = min(answer.RetryAfter, maxOverloadGap)
+		if answer.IsOverloaded {
+			a.recordOverload(now, request)
+		}
 	case AnswerVerified, AnswerFailed, AnswerUnproven:
 	}
 }
@@ -318,6 +335,7 @@ func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKin
 // rankGateways compares the other gateways with the one that delivered the outcome.
 func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 	a.verdict = VerdictVerified
+	a.terminal.overload.recordVerified(now, a.payer)
 	if now.Sub(a.startTime) <= a.terminal.hedgeDelay {
 		a.terminal.lastPromptStartTime = getLater(a.terminal.lastPromptStartTime, a.startTime)
 	}
@@ -327,10 +345,10 @@ func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 		a.terminal.reserve.RecordOnTime(now)
 	}
 	latency := now.Sub(winner.sendTime)
-	lag := min(max(latency/3, minLag), maxLag)
+	lag := computeLag(latency)
 	for index := range a.tried {
 		switch tried := &a.tried[index]; {
-		case index == 0 && a.isFirstGatewaySuspect():
+		case index == 0 && (a.detectWithholding(now.Sub(a.startTime)) || a.isFirstGatewaySuspect()):
 			a.terminal.demoteGateway(tried.request.Gateway)
 		case tried == winner:
 		case tried.isInFlight:

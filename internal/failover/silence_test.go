@@ -27,8 +27,8 @@ func runGatewayFailure(seed uint64, failedCount int, hasBudget bool) []time.Dura
 func TestAllPaymentsLeaveASilentGateway(t *testing.T) {
 	for seed := range uint64(20) {
 		slowCount := len(slices.DeleteFunc(runGatewayFailure(seed, 1, true), func(latency time.Duration) bool { return latency < 1100*time.Millisecond }))
-		if slowCount > 4 {
-			t.Errorf("seed %d: %d payments take 1.1 s or more, expected at most 4", seed, slowCount)
+		if slowCount > 3 {
+			t.Errorf("seed %d: %d payments take 1.1 s or more, expected at most 3", seed, slowCount)
 		}
 	}
 }

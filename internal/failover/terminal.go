@@ -4,6 +4,7 @@
 // A host drives one Attempt per payment:
 //
 //	attempt := terminal.Begin(now, deadline)
+//	attempt.SetPayer(payer)
 //	requests, next := attempt.Poll(now) // send these; call again at next and after each answer
 //	attempt.HandleAnswer(now, request, answer)
 //	attempt.GetVerdict()                // stop polling once it is not VerdictOpen
@@ -48,8 +49,9 @@ const (
 	probeInterval = 32
 	maxIdleTime   = 5 * time.Minute
 
-	// baseRequestBalance is the budget of hedges and retries that a terminal starts with.
-	baseRequestBalance = 32
+	// The budget of hedges and retries starts at initialRequestBalance, because many new terminals would otherwise
+	// triple the load of a busy network. Up to baseRequestBalance, what payments add does not decay.
+	initialRequestBalance, baseRequestBalance = 8, 32
 	// A payment is on time within onTimeFactor hedge delays, which include a successful hedge, and within maxHedgeDelay.
 	onTimeFactor = 2
 
@@ -96,6 +98,8 @@ type Terminal struct {
 	lateRequests []lateRequest
 	// reserve pays, once budget is empty, for leaving silent gateways. Only payments that are on time refill it.
 	budget, reserve retrybudget.Budget
+	overload        overloadMeter
+	solo            soloLatencies
 
 	paymentCount     uint64
 	lastVerifiedTime time.Time
@@ -113,9 +117,12 @@ func NewTerminal(config Config) *Terminal {
 		ranking:    make([]int32, config.GatewayCount),
 		gateways:   make([]gatewayState, config.GatewayCount),
 		hedgeDelay: initialHedgeDelay,
+		overload:   newOverloadMeter(),
 		budget:     retrybudget.New(baseRequestBalance),
 		reserve:    retrybudget.New(baseRequestBalance),
 	}
+	terminal.budget.TakeRequests(baseRequestBalance - initialRequestBalance)
+	terminal.reserve.TakeRequests(baseRequestBalance - initialRequestBalance)
 	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {
 		terminal.ranking[gateway] = int32(gateway)

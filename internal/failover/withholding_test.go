@@ -38,3 +38,24 @@ func TestWithholdingGatewayLosesTheFirstRank(t *testing.T) {
 		require.Equal(t, 1, slowCount, "payments that waited for a hedge")
 	}
 }
+
+// Gateway 0 delays each payment by 1% more than the previous one, unless another gateway has it too.
+func TestGraduallyWithholdingGatewayLosesTheFirstRank(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	terminal := NewTerminal(Config{GatewayCount: 3, ValidatorCount: 5, Random: rand.New(rand.NewPCG(1, 0))})
+	now, delay := startTime, 300*time.Millisecond
+	for index := range 300 {
+		begin, attempt := now, terminal.Begin(now, now.Add(10*time.Second))
+		requests, _ := attempt.Poll(now)
+		if delay += delay / 100; len(requests) == 1 && requests[0].Gateway == 0 {
+			now = now.Add(delay)
+		}
+		now = now.Add(latency)
+		for _, request := range requests {
+			attempt.HandleAnswer(now, request, Answer{Kind: AnswerVerified})
+		}
+		if index >= probeInterval {
+			require.Equal(t, latency, now.Sub(begin), "latency of payment %d", index)
+		}
+	}
+}

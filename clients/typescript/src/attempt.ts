@@ -1,14 +1,16 @@
-import type { Ranking } from "./ranking.js";
+import { computeLagMillis, type Ranking } from "./ranking.js";
 
 /** The result of one request. */
 export type Answer<T> =
   | { kind: "verified"; value: T }
-  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number };
+  | { kind: "pending" | "failed" | "unavailable"; detail: string; retryAfterMillis?: number; isOverloaded?: boolean };
 
 export type Verdict<T> = { kind: "verified"; value: T } | { kind: "unknown"; detail: string };
 
 export interface AttemptOptions<T> {
   ranking: Ranking;
+  /** Any text that identifies the payer. */
+  payer: string;
   timeoutMillis: number;
   signal: AbortSignal | undefined;
   /** Never rejects, and settles soon after signal aborts. */
@@ -25,7 +27,7 @@ const MAX_REQUEST_GAP_MILLIS = 1000;
 const MAX_OVERLOAD_GAP_MILLIS = 4000;
 const RETRY_DELAY_MILLIS = 250;
 
-/** The submission of one payment. It follows the Go package internal/failover, without its probes of random gateways. */
+/** The submission of one payment. It follows the Go package internal/failover. */
 export class Attempt<T> {
   readonly #options: AttemptOptions<T>;
   readonly #startMillis = performance.now();
@@ -33,6 +35,7 @@ export class Attempt<T> {
   /** When each tried gateway can get its next request. */
   readonly #retryMillis = new Map<string, number>();
   #fanout: number;
+  readonly #probedGateway: string | undefined;
   #requestCount = 0;
   #lastSendMillis = 0;
   #nextSendMillis = 0;
@@ -48,7 +51,9 @@ export class Attempt<T> {
 
   constructor(options: AttemptOptions<T>) {
     this.#options = options;
-    this.#fanout = options.ranking.chooseFanout();
+    const { fanout, probedGateway } = options.ranking.chooseFanout();
+    this.#fanout = fanout;
+    this.#probedGateway = probedGateway;
   }
 
   async awaitVerdict(): Promise<Verdict<T>> {
@@ -87,7 +92,7 @@ export class Attempt<T> {
     const { ranking } = this.#options;
     const [only] = this.#inFlight;
     if (!only || this.#retryMillis.size > 1 || this.#fanout > 1) return Infinity;
-    const silenceMillis = ranking.getSilenceMillis(only[0]);
+    const silenceMillis = ranking.getLeaveMillis(only[0], only[1].sendMillis);
     return silenceMillis < only[1].sendMillis + ranking.getHedgeDelayMillis() ? silenceMillis : Infinity;
   }
 
@@ -99,7 +104,7 @@ export class Attempt<T> {
     const isStranded = isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway));
     if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
     const best = ranking.gateways[0]!;
-    if (!ranking.isProven(best) || this.#retryMillis.has(best)) return now + RETRY_DELAY_MILLIS;
+    if (!ranking.isProven(best) || this.#retryMillis.has(best) || ranking.overload.isRetryHeld(now)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
     this.#startRequest(best, now, deadline);
     return Infinity;
@@ -112,9 +117,11 @@ export class Attempt<T> {
       const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
       if (idle.length === 0) break;
       const responsive = idle.find((gateway) => getReadyTime(gateway) === 0 && this.#options.ranking.getSilenceMillis(gateway) > now);
-      const gateway = responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
+      const probed = this.#requestCount === 1 ? idle.find((gateway) => gateway === this.#probedGateway) : undefined;
+      const gateway = probed ?? responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
       const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
       if (readyTime > now) return readyTime;
+      if (this.#requestCount > 0 && this.#options.ranking.overload.isRetryHeld(now)) return now + RETRY_DELAY_MILLIS;
       if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
         for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
@@ -130,12 +137,14 @@ export class Attempt<T> {
   #startRequest(gateway: string, now: number, deadline: number): void {
     this.#lastSendMillis = now;
     this.#overloadGapMillis = 0;
+    if (this.#requestCount > 0) this.#options.ranking.overload.recordRepetition(this.#options.payer, now);
     if (++this.#requestCount >= MAX_FANOUT) this.#nextSendMillis = now + Math.min(50 * 2 ** (this.#requestCount - MAX_FANOUT), MAX_REQUEST_GAP_MILLIS);
     void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)));
   }
 
   async #runRequest(gateway: string, sendMillis: number, waitMillis: number): Promise<void> {
-    const { ranking, sendRequest } = this.#options;
+    const { ranking, payer, sendRequest } = this.#options;
+    const isProbe = this.#requestCount === 2 && gateway === this.#probedGateway;
     const controller = new AbortController();
     const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
     this.#inFlight.set(gateway, request);
@@ -156,6 +165,8 @@ export class Attempt<T> {
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
       if (answer.kind === "unavailable") this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
+      // Probes reach every faulty gateway of the list in turn.
+      if (answer.isOverloaded && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now);
     }
     this.#wake();
   }
@@ -163,12 +174,15 @@ export class Attempt<T> {
   /** Shortens the timeouts of the other requests, so that a slow gateway fails. */
   #finishAttempt(verdict: Verdict<T>, now: number, latencyMillis: number): void {
     this.#verdict = verdict;
-    const { ranking } = this.#options;
+    const { ranking, payer } = this.#options;
+    ranking.overload.recordVerified(payer, now);
     ranking.recordLatency(now - this.#startMillis);
     // A gateway that withholds the payment learns the outcome as early as the one that submits it, so the time of its answer is no evidence.
     const [best, second = ""] = ranking.gateways;
-    if (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second)) ranking.demoteGateway((this.#suspectGateway = best!));
-    const lagMillis = Math.min(Math.max(latencyMillis / 3, 100), 300);
+    const [first] = this.#retryMillis.keys();
+    const isWithholding = ranking.detectWithholding(first!, this.#retryMillis.size === 1, now - this.#startMillis);
+    if (isWithholding || (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second))) ranking.demoteGateway((this.#suspectGateway = best!));
+    const lagMillis = computeLagMillis(latencyMillis);
     for (const request of this.#inFlight.values()) {
       clearTimeout(request.timer);
       request.timer = setTimeout(() => request.controller.abort(), Math.max(request.sendMillis + latencyMillis - now, 0) + lagMillis);

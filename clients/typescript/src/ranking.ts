@@ -1,3 +1,5 @@
+import { OverloadMeter } from "./overload.js";
+
 /** Until the first p95, the hedge delay is this, or 3/2 of the lowest latency if that is longer. */
 const INITIAL_HEDGE_DELAY_MILLIS = 700;
 const MAX_HEDGE_DELAY_MILLIS = 3000;
@@ -9,6 +11,8 @@ const P95_FACTOR = 1.125;
 const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
+/** Many new clients would triple the load of a busy network if each started with MAX_REQUEST_BALANCE. */
+const INITIAL_REQUEST_BALANCE = 8;
 const MAX_REQUEST_BALANCE = 32;
 /** Each payment earns PAYMENT_CREDIT extra requests, and ON_TIME_CREDIT more if it finishes on time. */
 const PAYMENT_CREDIT = 0.1;
@@ -17,10 +21,16 @@ const ON_TIME_CREDIT = 0.4;
 const ON_TIME_FACTOR = 2;
 const MAX_LOOKUPS_PER_SECOND = 20;
 
+/** Returns the time by which a gateway must exceed latencyMillis to be slow. */
+export function computeLagMillis(latencyMillis: number): number {
+  return Math.min(Math.max(latencyMillis / 3, 100), 300);
+}
+
 /** What a client has learned about its gateways. */
 export class Ranking {
   /** Best first. */
   readonly gateways: string[];
+  readonly overload: OverloadMeter;
   /** The gateways that have delivered a verified outcome since their last demotion. */
   readonly #proven = new Set<string>();
   readonly #overdue = new Set<string>();
@@ -28,26 +38,46 @@ export class Ranking {
   readonly #unanswered = new Map<string, number[]>();
   readonly #answerMillis = new Map<string, number>();
   readonly #latencies: number[] = [];
+  /** The latest MIN_LATENCY_COUNT latencies of the payments that one gateway had alone. */
+  #solo = { gateway: "", latencies: [] as number[] };
   #lastVerifiedMillis = 0;
   /** The start of the latest payment that finished within the hedge delay. */
   #lastPromptStartMillis = -Infinity;
   #paymentCount = 0;
   #lookupWindow = { second: 0, count: 0 };
-  #requestBalance = MAX_REQUEST_BALANCE;
+  #requestBalance = INITIAL_REQUEST_BALANCE;
   /** Pays, once #requestBalance is empty, for leaving silent gateways. Only payments that are on time refill it. */
-  #reserveBalance = MAX_REQUEST_BALANCE;
+  #reserveBalance = INITIAL_REQUEST_BALANCE;
 
   constructor(gateways: string[]) {
     this.gateways = gateways;
+    this.overload = new OverloadMeter(gateways.length);
   }
 
   /** Returns how many gateways get the next payment at once. More than one exposes a bad gateway before a payment depends on it. */
-  chooseFanout(): number {
+  chooseFanout(): { fanout: number; probedGateway?: string | undefined } {
     this.#addCredit(PAYMENT_CREDIT);
     const first = this.gateways[0]!;
-    if (!this.#proven.has(first) || (this.#overdue.has(first) && this.#overdue.has(this.gateways[1] ?? ""))) return 3;
-    const isProbeDue = ++this.#paymentCount % PROBE_INTERVAL === 0 || performance.now() - this.#lastVerifiedMillis > MAX_IDLE_MILLIS;
-    return isProbeDue || this.#overdue.has(first) ? 2 : 1;
+    if (!this.#proven.has(first) || (this.#overdue.has(first) && this.#overdue.has(this.gateways[1] ?? ""))) return { fanout: 3 };
+    const isProbeDue = ++this.#paymentCount % PROBE_INTERVAL === 0;
+    if (this.#overdue.has(first) || performance.now() - this.#lastVerifiedMillis > MAX_IDLE_MILLIS) return { fanout: 2 };
+    // The second best gateway can be as faulty as the best one.
+    return isProbeDue ? { fanout: 2, probedGateway: this.gateways[1 + Math.floor(Math.random() * (this.gateways.length - 1))] } : { fanout: 1 };
+  }
+
+  /**
+   * Takes the latency of a verified payment whose first request went to gateway, and reports whether that is the best one and clearly slower alone.
+   * A gateway that withholds payments can raise its delay so slowly that the hedge delay follows, and it loses no race.
+   */
+  detectWithholding(gateway: string, isSolo: boolean, latencyMillis: number): boolean {
+    if (gateway !== this.gateways[0]) return false;
+    if (gateway !== this.#solo.gateway) this.#solo = { gateway, latencies: [] };
+    const { latencies } = this.#solo;
+    if (isSolo && latencies.push(latencyMillis) > MIN_LATENCY_COUNT) latencies.shift();
+    if (isSolo || latencies.length < MIN_LATENCY_COUNT) return false;
+    const isSlower = latencies.reduce((sum, millis) => sum + millis) / MIN_LATENCY_COUNT > latencyMillis + 2 * computeLagMillis(latencyMillis);
+    if (isSlower) latencies.length = 0;
+    return isSlower;
   }
 
   /** Reports whether the budget allows a hedge or a retry. Without it they would multiply the load during an overload. */
@@ -101,6 +131,13 @@ export class Ranking {
     if (oldestMillis === undefined) return Infinity;
     const delayMillis = this.getHedgeDelayMillis();
     return Math.max(oldestMillis + delayMillis, (this.#answerMillis.get(gateway) ?? -Infinity) + delayMillis / 2);
+  }
+
+  /** Returns when a payment that the gateway got at sendMillis leaves it: at its silence, or after half of the hedge delay if an earlier request is overdue. */
+  getLeaveMillis(gateway: string, sendMillis: number): number {
+    const delayMillis = this.getHedgeDelayMillis();
+    const oldestMillis = this.#unanswered.get(gateway)?.[0] ?? Infinity;
+    return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
   }
 
   /** Takes one request from the reserve if a payment waits for a silent gateway, and for at most one other. */

@@ -67,6 +67,7 @@ func (s *shard) startSale(item workload.Item) {
 	spend := lane.NewPayment(s.genesis.NetworkID, &signed)
 	now := s.getTime()
 	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, attempt: owner.policy.Begin(now, now.Add(item.LimitTimeout(s.plan.Timeout)))}
+	started.attempt.SetPayer(spend.Payer)
 	started.isAttested = s.isAttested(&item)
 	if started.isAttested && item.Index != probeIndex && s.plan.Tills.IsAwaited(&item) {
 		started.scheduleTill()
@@ -157,7 +158,7 @@ func (r *terminalRequest) handleReply(reply gateway.Reply) {
 	reply.Outcome.ID = current.payment.ID
 	switch {
 	case reply.Decline == gateway.DeclineOverloaded || reply.Decline == gateway.DeclineNotReady:
-		answer = failover.Answer{Kind: failover.AnswerUnavailable, RetryAfter: retryAfter}
+		answer = failover.Answer{Kind: failover.AnswerUnavailable, RetryAfter: retryAfter, IsOverloaded: reply.Decline == gateway.DeclineOverloaded}
 	case reply.Decline != "":
 		answer.Kind, current.isDeclined = failover.AnswerDeclined, current.record.Class == workload.ClassUnfunded
 	case reply.Outcome.Status == payment.StatusPending:

@@ -1,3 +1,4 @@
+import { computeLagMillis } from "./ranking.js";
 const MAX_FANOUT = 4;
 const SILENCE_FANOUT = 3;
 const MAX_TRIED_COUNT = 16;
@@ -12,6 +13,7 @@ export class Attempt {
     #inFlight = new Map();
     #retryMillis = new Map();
     #fanout;
+    #probedGateway;
     #requestCount = 0;
     #lastSendMillis = 0;
     #nextSendMillis = 0;
@@ -24,7 +26,9 @@ export class Attempt {
     #wake = () => { };
     constructor(options) {
         this.#options = options;
-        this.#fanout = options.ranking.chooseFanout();
+        const { fanout, probedGateway } = options.ranking.chooseFanout();
+        this.#fanout = fanout;
+        this.#probedGateway = probedGateway;
     }
     async awaitVerdict() {
         const { ranking, timeoutMillis, signal } = this.#options;
@@ -65,7 +69,7 @@ export class Attempt {
         const [only] = this.#inFlight;
         if (!only || this.#retryMillis.size > 1 || this.#fanout > 1)
             return Infinity;
-        const silenceMillis = ranking.getSilenceMillis(only[0]);
+        const silenceMillis = ranking.getLeaveMillis(only[0], only[1].sendMillis);
         return silenceMillis < only[1].sendMillis + ranking.getHedgeDelayMillis() ? silenceMillis : Infinity;
     }
     #moveIfStranded(now, deadline) {
@@ -76,7 +80,7 @@ export class Attempt {
         if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT)
             return Infinity;
         const best = ranking.gateways[0];
-        if (!ranking.isProven(best) || this.#retryMillis.has(best))
+        if (!ranking.isProven(best) || this.#retryMillis.has(best) || ranking.overload.isRetryHeld(now))
             return now + RETRY_DELAY_MILLIS;
         this.#startRequest(best, now, deadline);
         return Infinity;
@@ -88,10 +92,13 @@ export class Attempt {
             if (idle.length === 0)
                 break;
             const responsive = idle.find((gateway) => getReadyTime(gateway) === 0 && this.#options.ranking.getSilenceMillis(gateway) > now);
-            const gateway = responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
+            const probed = this.#requestCount === 1 ? idle.find((gateway) => gateway === this.#probedGateway) : undefined;
+            const gateway = probed ?? responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
             const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
             if (readyTime > now)
                 return readyTime;
+            if (this.#requestCount > 0 && this.#options.ranking.overload.isRetryHeld(now))
+                return now + RETRY_DELAY_MILLIS;
             if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
                 for (const [awaited, { sendMillis }] of this.#inFlight)
                     this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
@@ -108,12 +115,15 @@ export class Attempt {
     #startRequest(gateway, now, deadline) {
         this.#lastSendMillis = now;
         this.#overloadGapMillis = 0;
+        if (this.#requestCount > 0)
+            this.#options.ranking.overload.recordRepetition(this.#options.payer, now);
         if (++this.#requestCount >= MAX_FANOUT)
             this.#nextSendMillis = now + Math.min(50 * 2 ** (this.#requestCount - MAX_FANOUT), MAX_REQUEST_GAP_MILLIS);
         void this.#runRequest(gateway, now, Math.floor(Math.min(Math.max(deadline - now - 100, 0), MAX_WAIT_MILLIS)));
     }
     async #runRequest(gateway, sendMillis, waitMillis) {
-        const { ranking, sendRequest } = this.#options;
+        const { ranking, payer, sendRequest } = this.#options;
+        const isProbe = this.#requestCount === 2 && gateway === this.#probedGateway;
         const controller = new AbortController();
         const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
         this.#inFlight.set(gateway, request);
@@ -138,17 +148,22 @@ export class Attempt {
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
             if (answer.kind === "unavailable")
                 this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
+            if (answer.isOverloaded && !isProbe && !this.#verdict)
+                ranking.overload.recordOverload(payer, gateway, now);
         }
         this.#wake();
     }
     #finishAttempt(verdict, now, latencyMillis) {
         this.#verdict = verdict;
-        const { ranking } = this.#options;
+        const { ranking, payer } = this.#options;
+        ranking.overload.recordVerified(payer, now);
         ranking.recordLatency(now - this.#startMillis);
         const [best, second = ""] = ranking.gateways;
-        if (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second))
+        const [first] = this.#retryMillis.keys();
+        const isWithholding = ranking.detectWithholding(first, this.#retryMillis.size === 1, now - this.#startMillis);
+        if (isWithholding || (best === this.#soleGateway && this.#retryMillis.size > 1 && ranking.isProven(second)))
             ranking.demoteGateway((this.#suspectGateway = best));
-        const lagMillis = Math.min(Math.max(latencyMillis / 3, 100), 300);
+        const lagMillis = computeLagMillis(latencyMillis);
         for (const request of this.#inFlight.values()) {
             clearTimeout(request.timer);
             request.timer = setTimeout(() => request.controller.abort(), Math.max(request.sendMillis + latencyMillis - now, 0) + lagMillis);

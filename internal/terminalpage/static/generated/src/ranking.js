@@ -1,3 +1,4 @@
+import { OverloadMeter } from "./overload.js";
 const INITIAL_HEDGE_DELAY_MILLIS = 700;
 const MAX_HEDGE_DELAY_MILLIS = 3000;
 const LATENCY_WINDOW_SIZE = 128;
@@ -6,34 +7,58 @@ const P95_FACTOR = 1.125;
 const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
+const INITIAL_REQUEST_BALANCE = 8;
 const MAX_REQUEST_BALANCE = 32;
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 const ON_TIME_FACTOR = 2;
 const MAX_LOOKUPS_PER_SECOND = 20;
+export function computeLagMillis(latencyMillis) {
+    return Math.min(Math.max(latencyMillis / 3, 100), 300);
+}
 export class Ranking {
     gateways;
+    overload;
     #proven = new Set();
     #overdue = new Set();
     #unanswered = new Map();
     #answerMillis = new Map();
     #latencies = [];
+    #solo = { gateway: "", latencies: [] };
     #lastVerifiedMillis = 0;
     #lastPromptStartMillis = -Infinity;
     #paymentCount = 0;
     #lookupWindow = { second: 0, count: 0 };
-    #requestBalance = MAX_REQUEST_BALANCE;
-    #reserveBalance = MAX_REQUEST_BALANCE;
+    #requestBalance = INITIAL_REQUEST_BALANCE;
+    #reserveBalance = INITIAL_REQUEST_BALANCE;
     constructor(gateways) {
         this.gateways = gateways;
+        this.overload = new OverloadMeter(gateways.length);
     }
     chooseFanout() {
         this.#addCredit(PAYMENT_CREDIT);
         const first = this.gateways[0];
         if (!this.#proven.has(first) || (this.#overdue.has(first) && this.#overdue.has(this.gateways[1] ?? "")))
-            return 3;
-        const isProbeDue = ++this.#paymentCount % PROBE_INTERVAL === 0 || performance.now() - this.#lastVerifiedMillis > MAX_IDLE_MILLIS;
-        return isProbeDue || this.#overdue.has(first) ? 2 : 1;
+            return { fanout: 3 };
+        const isProbeDue = ++this.#paymentCount % PROBE_INTERVAL === 0;
+        if (this.#overdue.has(first) || performance.now() - this.#lastVerifiedMillis > MAX_IDLE_MILLIS)
+            return { fanout: 2 };
+        return isProbeDue ? { fanout: 2, probedGateway: this.gateways[1 + Math.floor(Math.random() * (this.gateways.length - 1))] } : { fanout: 1 };
+    }
+    detectWithholding(gateway, isSolo, latencyMillis) {
+        if (gateway !== this.gateways[0])
+            return false;
+        if (gateway !== this.#solo.gateway)
+            this.#solo = { gateway, latencies: [] };
+        const { latencies } = this.#solo;
+        if (isSolo && latencies.push(latencyMillis) > MIN_LATENCY_COUNT)
+            latencies.shift();
+        if (isSolo || latencies.length < MIN_LATENCY_COUNT)
+            return false;
+        const isSlower = latencies.reduce((sum, millis) => sum + millis) / MIN_LATENCY_COUNT > latencyMillis + 2 * computeLagMillis(latencyMillis);
+        if (isSlower)
+            latencies.length = 0;
+        return isSlower;
     }
     takeRequest() {
         if (this.#requestBalance < 1)
@@ -83,6 +108,11 @@ export class Ranking {
             return Infinity;
         const delayMillis = this.getHedgeDelayMillis();
         return Math.max(oldestMillis + delayMillis, (this.#answerMillis.get(gateway) ?? -Infinity) + delayMillis / 2);
+    }
+    getLeaveMillis(gateway, sendMillis) {
+        const delayMillis = this.getHedgeDelayMillis();
+        const oldestMillis = this.#unanswered.get(gateway)?.[0] ?? Infinity;
+        return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
     }
     takeReserve(awaitedGateways, nowMillis) {
         const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;

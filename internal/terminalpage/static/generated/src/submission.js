@@ -43,7 +43,7 @@ export class Submission {
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
             void this.#pollNotices(watch.signal);
-        const verdict = await new Attempt({ ranking, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
+        const verdict = await new Attempt({ ranking, payer: this.signed.payer, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
         this.#hasEnded = true;
         watch?.abort();
         const code = this.#declineCode;
@@ -112,7 +112,7 @@ export class Submission {
             if (code === "invalid_signature")
                 return await this.#explainInvalidSignature(gateway, signal);
             if (!code || (status !== 422 && status !== 400)) {
-                return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis };
+                return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
             }
             this.#recordDecline(response, gateway, code);
             if (voidBody || !UNPAYABLE_CODES.includes(code))

@@ -1,0 +1,57 @@
+/** This many gateways, or all of a shorter list, must have reported an overload within OVERLOAD_MILLIS. One or two can be faulty. */
+const MIN_OVERLOADED_GATEWAYS = 3;
+const OVERLOAD_MILLIS = 5000;
+const WINDOW_MILLIS = 1000;
+
+/** Limits the repeated requests of all payments during an overload. It follows internal/failover/overload.go, which has the reasons. */
+export class OverloadMeter {
+  /** The latest decline or repetition of each payer that has had no verified payment since, oldest first. */
+  readonly #payerMillis = new Map<string, number>();
+  readonly #gatewayMillis = new Map<string, number>();
+  readonly #verifiedMillis: number[] = [];
+  readonly #gatewayCount: number;
+
+  constructor(gatewayCount: number) {
+    this.#gatewayCount = gatewayCount;
+  }
+
+  recordRepetition(payer: string, nowMillis: number): void {
+    this.#dropExpired(nowMillis);
+    setLatest(this.#payerMillis, payer, nowMillis);
+  }
+
+  recordOverload(payer: string, gateway: string, nowMillis: number): void {
+    this.recordRepetition(payer, nowMillis);
+    setLatest(this.#gatewayMillis, gateway, nowMillis);
+  }
+
+  recordVerified(payer: string, nowMillis: number): void {
+    this.#dropExpired(nowMillis);
+    this.#verifiedMillis.push(nowMillis);
+    this.#payerMillis.delete(payer);
+  }
+
+  /** Reports whether an overload forbids every request but a payment's first. */
+  isRetryHeld(nowMillis: number): boolean {
+    this.#dropExpired(nowMillis);
+    return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
+  }
+
+  #dropExpired(nowMillis: number): void {
+    deleteBefore(this.#payerMillis, nowMillis - WINDOW_MILLIS);
+    deleteBefore(this.#gatewayMillis, nowMillis - OVERLOAD_MILLIS);
+    while ((this.#verifiedMillis[0] ?? Infinity) < nowMillis - WINDOW_MILLIS) this.#verifiedMillis.shift();
+  }
+}
+
+function setLatest(times: Map<string, number>, key: string, nowMillis: number): void {
+  times.delete(key);
+  times.set(key, nowMillis);
+}
+
+function deleteBefore(times: Map<string, number>, limitMillis: number): void {
+  for (const [key, millis] of times) {
+    if (millis >= limitMillis) return;
+    times.delete(key);
+  }
+}

@@ -1,0 +1,63 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Attempt } from "../dist/attempt.js";
+import { OverloadMeter } from "../dist/overload.js";
+import { Ranking } from "../dist/ranking.js";
+
+async function countRequestsInOverload(getPayer) {
+  const ranking = new Ranking(["a", "b", "c", "d"]);
+  let requestCount = 0;
+  const sendRequest = async () => (requestCount++, await sleep(1), { kind: "unavailable", detail: "HTTP 429", retryAfterMillis: 1000, isOverloaded: true });
+  const verdicts = [];
+  for (let index = 0; index < 100; index++) {
+    verdicts.push(new Attempt({ ranking, payer: getPayer(index), timeoutMillis: 3000, sendRequest }).awaitVerdict());
+    await sleep(2);
+  }
+  await Promise.all(verdicts);
+  return requestCount;
+}
+
+test("an overload holds the retries of many payers, but not those of one", async () => {
+  const [manyCount, oneCount] = await Promise.all([countRequestsInOverload(String), countRequestsInOverload(() => "payer")]);
+  assert.ok(manyCount < 140 && oneCount >= 200, `${manyCount} requests of many payers, and ${oneCount} of one`);
+});
+
+test("each verified retry makes room for two more", () => {
+  const meter = new OverloadMeter(1);
+  meter.recordOverload("first", "gateway", 0);
+  meter.recordRepetition("second", 0);
+  assert.equal(meter.isRetryHeld(1), true);
+  meter.recordVerified("second", 2);
+  for (const payer of ["third", "fourth"]) {
+    assert.equal(meter.isRetryHeld(3), false);
+    meter.recordRepetition(payer, 3);
+  }
+  assert.equal(meter.isRetryHeld(3), true);
+  assert.equal(meter.isRetryHeld(1004), false);
+});
+
+test("a gateway that raises its delay gradually loses the first rank at a probe", async (context) => {
+  let nowMillis = 1;
+  context.mock.method(performance, "now", () => nowMillis);
+  const ranking = new Ranking(["faulty", "b", "c"]);
+  for (let index = 0, delayMillis = 300; index < 40; index++, delayMillis *= 1.01) {
+    const startMillis = nowMillis;
+    const gateways = [];
+    const sendRequest = async (gateway) => {
+      gateways.push(gateway);
+      await Promise.resolve();
+      nowMillis = startMillis + 200 + (gateways.join() === "faulty" ? Math.round(delayMillis) : 0);
+      return { kind: "verified", value: gateway };
+    };
+    await new Attempt({ ranking, payer: "payer", timeoutMillis: 10_000, sendRequest }).awaitVerdict();
+    if (index > 32) assert.equal(nowMillis - startMillis, 200);
+  }
+});
+
+test("a payment leaves a gateway after half of the hedge delay once an earlier request is overdue", () => {
+  const ranking = new Ranking(["a", "b"]);
+  for (const sendMillis of [0, 100, 400, 700]) ranking.recordRequest("a", sendMillis);
+  ranking.recordAnswer("a", 0, 600);
+  assert.deepEqual([ranking.getLeaveMillis("a", 400), ranking.getLeaveMillis("a", 700)], [800, 950]);
+});

@@ -1,0 +1,69 @@
+package failover
+
+import (
+	"maps"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+// A request uses the validators' links before a gateway can decline it, so repeated requests can displace all useful traffic.
+// Once several gateways have reported an overload, a terminal therefore repeats a payment only while it has verified as many
+// payments as it has seen payers declined or repeated. Each success makes room for two more, so a backlog drains exponentially.
+// It counts payers, because gateways decline one payer's later payments until the first of them is repeated.
+// See journal/kb24-collapse-under-overload.md.
+const (
+	// minOverloadedGateways, or all of a shorter list, must have reported an overload within overloadDuration. One or two can be faulty.
+	minOverloadedGateways = 3
+	overloadDuration      = 5 * time.Second
+	// The counts cover overloadWindow, and expire in steps of expiryInterval.
+	overloadWindow = time.Second
+	expiryInterval = overloadWindow / 16
+)
+
+type overloadMeter struct {
+	// payerTimes holds the latest decline or repetition of each payer that has had no verified payment since.
+	payerTimes    map[payment.Address]time.Time
+	gatewayTimes  map[int]time.Time
+	verifiedTimes []time.Time
+	expiryTime    time.Time
+}
+
+func newOverloadMeter() overloadMeter {
+	return overloadMeter{payerTimes: map[payment.Address]time.Time{}, gatewayTimes: map[int]time.Time{}}
+}
+
+func (m *overloadMeter) dropExpired(now time.Time) {
+	if now.Sub(m.expiryTime) < expiryInterval {
+		return
+	}
+	m.expiryTime = now
+	maps.DeleteFunc(m.payerTimes, func(_ payment.Address, at time.Time) bool { return now.Sub(at) > overloadWindow })
+	maps.DeleteFunc(m.gatewayTimes, func(_ int, at time.Time) bool { return now.Sub(at) > overloadDuration })
+	for len(m.verifiedTimes) > 0 && now.Sub(m.verifiedTimes[0]) > overloadWindow {
+		m.verifiedTimes = m.verifiedTimes[1:]
+	}
+}
+
+func (m *overloadMeter) recordVerified(now time.Time, payer payment.Address) {
+	m.dropExpired(now)
+	m.verifiedTimes = append(m.verifiedTimes, now)
+	delete(m.payerTimes, payer)
+}
+
+// isRetryHeld reports whether an overload forbids every request but a payment's first.
+func (t *Terminal) isRetryHeld(now time.Time) bool {
+	meter := &t.overload
+	meter.dropExpired(now)
+	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1
+}
+
+// SetPayer names the payer of the payment. Call it before the first Poll.
+func (a *Attempt) SetPayer(payer payment.Address) { a.payer = payer }
+
+// recordOverload ignores probes, which reach every faulty gateway of the list in turn.
+func (a *Attempt) recordOverload(now time.Time, request Request) {
+	if a.probeRank == 0 || request.Number != 1 {
+		a.terminal.overload.payerTimes[a.payer], a.terminal.overload.gatewayTimes[request.Gateway] = now, now
+	}
+}

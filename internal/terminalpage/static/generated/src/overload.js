@@ -1,0 +1,46 @@
+const MIN_OVERLOADED_GATEWAYS = 3;
+const OVERLOAD_MILLIS = 5000;
+const WINDOW_MILLIS = 1000;
+export class OverloadMeter {
+    #payerMillis = new Map();
+    #gatewayMillis = new Map();
+    #verifiedMillis = [];
+    #gatewayCount;
+    constructor(gatewayCount) {
+        this.#gatewayCount = gatewayCount;
+    }
+    recordRepetition(payer, nowMillis) {
+        this.#dropExpired(nowMillis);
+        setLatest(this.#payerMillis, payer, nowMillis);
+    }
+    recordOverload(payer, gateway, nowMillis) {
+        this.recordRepetition(payer, nowMillis);
+        setLatest(this.#gatewayMillis, gateway, nowMillis);
+    }
+    recordVerified(payer, nowMillis) {
+        this.#dropExpired(nowMillis);
+        this.#verifiedMillis.push(nowMillis);
+        this.#payerMillis.delete(payer);
+    }
+    isRetryHeld(nowMillis) {
+        this.#dropExpired(nowMillis);
+        return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
+    }
+    #dropExpired(nowMillis) {
+        deleteBefore(this.#payerMillis, nowMillis - WINDOW_MILLIS);
+        deleteBefore(this.#gatewayMillis, nowMillis - OVERLOAD_MILLIS);
+        while ((this.#verifiedMillis[0] ?? Infinity) < nowMillis - WINDOW_MILLIS)
+            this.#verifiedMillis.shift();
+    }
+}
+function setLatest(times, key, nowMillis) {
+    times.delete(key);
+    times.set(key, nowMillis);
+}
+function deleteBefore(times, limitMillis) {
+    for (const [key, millis] of times) {
+        if (millis >= limitMillis)
+            return;
+        times.delete(key);
+    }
+}
