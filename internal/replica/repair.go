@@ -86,6 +86,9 @@ func (r *Replica) handleBatchRequest(from protocol.ValidatorIndex, message []byt
 	batches, pulls := epoch.lanes[laneIndex].chain.GetBatches(), &r.serving.pulls
 	pulls.shares.Renew(r.now)
 	for _, batch := range batches[min(height, len(batches)):min(height+count, len(batches))] {
+		if !r.serving.laneRateQuota.acquireBatch(r.now, from, batch) {
+			return
+		}
 		queue := pulls.beyondShare
 		if pulls.shares.GetAvailable(from) > 0 {
 			pulls.shares.Charge(from, max(len(batch.Encoded), minPulledBytes))

@@ -42,6 +42,7 @@ type servingQueues struct {
 	// checkpointParts is served by the coordinator.
 	checkpointParts *checkpoint.RequestQueue
 	pulls           pullQueues
+	laneRateQuota   laneRateQuota
 }
 
 type servedBundle struct {
@@ -72,6 +73,7 @@ func (r *Replica) initializeServing() {
 		lastBundles:          map[protocol.ValidatorIndex]servedBundle{},
 		checkpointParts:      checkpoint.NewRequestQueue(len(r.peers)),
 		pulls:                r.newPullQueues(),
+		laneRateQuota:        r.newLaneRateQuota(),
 	}
 }
 
@@ -97,6 +99,7 @@ func (r *Replica) handleBundleRequest(now time.Time, from protocol.ValidatorInde
 		return
 	}
 	switch isProvider := r.isProviderOf(from); {
+	case r.isBundleOverQuota(now, from, number):
 	case isProvider && number <= r.header.Number && r.providers.usedBytes[from] < providerBurstBytes:
 		r.serving.providedBundles.AddRequest(now, from, number, 0)
 	case isProvider || r.isBackupOf(now, from):
@@ -113,6 +116,7 @@ func (q *servingQueues) hasRequests() bool {
 }
 
 func (r *Replica) tickServing(now time.Time) {
+	r.tickLaneRateQuota(now)
 	r.servePulls(now, r.serving.pulls.withinShare)
 	r.servePulls(now, r.serving.pulls.beyondShare)
 	r.serveCertificates(now, r.serving.certificates)
@@ -145,6 +149,9 @@ func (r *Replica) serveBundle(now time.Time, queue *servingQueue) {
 					r.output.Send(wire.NewMessage(wire.KindBundleNotice, number, uint64(size)), peer)
 				}
 				r.output.Send(message, peer)
+				if r.isBundleMetered(now, number) {
+					r.serving.laneRateQuota.usedBytes.Charge(peer, len(message))
+				}
 				if chargedBytes := queue.ChargeAnswer(now, len(message)); queue == r.serving.providedBundles {
 					r.providers.usedBytes[peer] += chargedBytes
 					r.serving.lastBundles[peer] = servedBundle{number, now}

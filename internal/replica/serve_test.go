@@ -130,6 +130,7 @@ func TestLiarsThatUseTheirQuotasDrawLittleAndDelayNoOtherPeer(t *testing.T) {
 func TestPeerThatIsErasedTwiceIsServedAtFullSpeedTwice(t *testing.T) {
 	s := newServerScript(t)
 	provided, _ := s.splitPeers()
+	s.server.header.Number = 128
 	for range 2 {
 		// The log from an image has 128 bundles, and 8 of the providers answer.
 		for range 128 / 8 {
