@@ -134,7 +134,7 @@ func (g *Gateway) followMissingEntry(now time.Time, tracked *trackedPayment) {
 	}
 	isBatcherReplaced := g.router.lanes[current.firstLane].batcher != current.firstBatcher
 	switch {
-	case current.startedAt.IsZero() && !wasLeftOut, isBatcherReplaced && current.retryCount == 0 && !current.isBehindGap && !wasLeftOut:
+	case current.startedAt.IsZero() && !wasLeftOut, isBatcherReplaced && !current.isBehindGap && !wasLeftOut:
 		g.startRoute(now, spend, current)
 	case (wasLeftOut || current.isBehindGap || now.Sub(current.retriedAt) > timeout) && !g.canApply(spend):
 		g.followGap(now, tracked)

@@ -93,6 +93,18 @@ func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
 	}
 }
 
+// AvoidBatchers avoids each lane whose batcher isSilent until the given time.
+func (g *Gateway) AvoidBatchers(until time.Time, isSilent func(protocol.ValidatorIndex) bool) {
+	for laneIndex, health := range g.router.lanes {
+		if isSilent(health.batcher) {
+			g.router.avoidLane(laneIndex, until)
+		}
+	}
+}
+
+// HasQueuedPayments reports whether a payment that is not blocked waits for an entry.
+func (g *Gateway) HasQueuedPayments() bool { return g.controller.countQueued(priorityBlocked+1) > 0 }
+
 // RecordRoundTimeout notes that a round has not got its answers. All lanes are then late, and retries would add to the backlog.
 // So the timeouts double until the payments that are in flight can have an outcome.
 func (g *Gateway) RecordRoundTimeout() { g.router.slowTickCount = g.config.Genesis.Parameters.Beta + 3 }

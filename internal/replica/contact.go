@@ -51,6 +51,7 @@ type confirmationTimes struct{ latest, latestConfirmed time.Duration }
 
 func (r *Replica) initializeContact(now time.Time) {
 	r.contact = contactState{origin: now.Add(-contactTimeout), tickedAt: contactTimeout, peers: make([]confirmationTimes, len(r.peers))}
+	r.rounds.silence = silenceState{statusTimes: make([]time.Time, len(r.peers))}
 	r.resetClock()
 }
 
@@ -142,5 +143,8 @@ func (r *Replica) hasContact() bool { return r.getContactDuration() > 0 }
 // isIsolated reports whether most of the sample has been silent for snow.ResponseTimeout, with no confirmation in that time.
 // The local state is still fresh enough to read, but a payment would wait here until the contact expires.
 func (r *Replica) isIsolated() bool {
+	if r.rounds.silence.isInMinority && r.restart.isVoting { // The others then need a checkpoint, so its terminals have less time.
+		return true
+	}
 	return r.getContactDuration() < contactTimeout-snow.ResponseTimeout && 2*r.leases.CountResponsive(r.now) < r.config.Genesis.Parameters.SampleSize
 }

@@ -82,6 +82,7 @@ func (r *Replica) findEpoch(number uint64) *liveEpoch {
 // tickEpoch freezes and reports the closing epoch when its grace period is over (R7).
 func (r *Replica) tickEpoch(now time.Time) {
 	progress := r.voter.GetProgress()
+	r.detectSilence(now)
 	r.detectStall(now, progress)
 	for _, laneIndex := range r.voter.ListImpairedLanes() {
 		r.gateway.RecordImpairment(now, laneIndex)
@@ -118,6 +119,8 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 		rounds.waitingSince = now
 	case now.Sub(rounds.waitingSince) > stallTimeout, now.Sub(rounds.waitingSince) > snow.ResponseTimeout && r.coordinator.IsOutage():
 		rounds.isStalled = true
+	case now.Sub(rounds.waitingSince) > refreshInterval && r.isOutageStarting():
+		rounds.isStalled = true
 	case now.Sub(rounds.votingSince) > snow.ResponseTimeout && r.leases.CountResponsive(now) < r.config.Genesis.Parameters.Alpha:
 		rounds.isStalled = true
 	}
@@ -125,6 +128,9 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 
 func (r *Replica) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 	timing, age := r.config.Timing, now.Sub(r.epochs[1].openedAt)
+	if r.rounds.silence.areLanesDown {
+		return true // only checkpoints replace the batchers, and no batch is on its way
+	}
 	if r.rounds.isStalled && progress.PendingEntryCount > 0 {
 		return age >= stalledGracePeriod // only checkpoints finalize payments, so they run back to back
 	}

@@ -147,6 +147,7 @@ func (r *Replica) addBatch(batch *lane.Batch) {
 		r.lanes.unlogged = append(r.lanes.unlogged, linked)
 		r.voter.AddBatch(linked)
 		r.output.Batches = append(r.output.Batches, linked)
+		r.rounds.silence.batchTime = r.now
 		r.gateway.RecordBatch(linked.Lane)
 		r.gateway.RecordEntries(r.now, linked.Payments)
 		// Every holder of this chain ends it at the same batch, whatever the order of arrival.

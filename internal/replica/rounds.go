@@ -46,6 +46,7 @@ type roundState struct {
 	votingSince  time.Time
 	// lastReportOffset is the latest measurement of measureClockOffset.
 	lastReportOffset time.Duration
+	silence          silenceState
 }
 
 func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -54,6 +55,7 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 		return
 	}
 	r.leases.RecordStatus(now, from)
+	r.rounds.silence.statusTimes[from] = now
 	r.recordConfirmation(now, from, header.Applied, header.IsConfirmed)
 	r.recordStatusTime(now, from, &header)
 	peer := &r.peers[from]
@@ -133,6 +135,7 @@ func (r *Replica) runRound(now time.Time) {
 	rounds.isPermitted, rounds.mayDecide, rounds.ranAt, rounds.medianReadyAt = false, true, now, time.Time{}
 	r.voter.Step()
 	r.tickEpoch(now)
+	r.skipOverdueLeader(now)
 	r.logVotes()
 	r.sendStatus(now)
 	r.relayBatches(now)

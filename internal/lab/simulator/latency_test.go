@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,9 +38,6 @@ func requirePromisedLatency(t *testing.T, config Config) {
 
 func TestFloodingFifthKeepsTheLatencyOnLimitedLinks(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
-		return
-	}
 	config := getLatencyConfig(10, 100, 6)
 	limitLinks(&config, 200*time.Microsecond, 16)
 	config.Faulty = scenario.FaultySilent
@@ -51,9 +49,6 @@ func TestFloodingFifthKeepsTheLatencyOnLimitedLinks(t *testing.T) {
 func TestOverloadOfLimitedLinksKeepsTheGoodput(t *testing.T) {
 	t.Parallel()
 	const goodputFailure = "under 80 percent of the capacity is final"
-	if knownbug.ExpectFailure(t, "KB24", goodputFailure) {
-		return
-	}
 	// The genesis has a peak rate of 200 payments/s, and the control shows that the links carry capacity.
 	const capacity, windowSeconds = 300, 10
 	config := getLatencyConfig(10, capacity, windowSeconds)
@@ -66,22 +61,38 @@ func TestOverloadOfLimitedLinksKeepsTheGoodput(t *testing.T) {
 
 func TestCrashOfAllBatchersKeepsTheLatency(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "KB25", latencyFailure) {
-		return
-	}
 	config := getLatencyConfig(40, 50, 10) // The 8 batchers are a fifth.
 	config.Faults = parseFaults(t, "crash,at=2s,for=8s,targets=batchers")
 	requirePromisedLatency(t, config)
 }
 
+// The time of the crash within the epoch decides how many checkpoints the replacement takes.
+func TestCrashOfAllBatchersLateInAnEpochKeepsTheLatency(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(5); seed <= 8; seed++ {
+		config := getLatencyConfig(40, 50, 10)
+		config.Seed, config.Faults = seed, parseFaults(t, fmt.Sprintf("crash,at=%dms,for=8s,targets=batchers", 1770+230*seed))
+		requirePromisedLatency(t, config)
+	}
+}
+
 func TestLargeNetworkKeepsTheLatencyWith30PercentCutOff(t *testing.T) {
+	t.Parallel()
+	config := getLatencyConfig(130, 30, 10)
+	config.Faults = parseFaults(t, "partition,at=2s,for=8s,targets=30%")
+	requirePromisedLatency(t, config)
+}
+
+func TestLargeNetworkKeepsTheLatencyWith38PercentCutOff(t *testing.T) {
 	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB25", latencyFailure) {
 		return
 	}
-	config := getLatencyConfig(130, 30, 10)
-	config.Faults = parseFaults(t, "partition,at=2s,for=8s,targets=30%")
-	requirePromisedLatency(t, config)
+	for seed := uint64(3); seed <= 10; seed++ {
+		config := getLatencyConfig(130, 30, 10)
+		config.Seed, config.Faults = seed, parseFaults(t, "partition,at=2s,for=8s,targets=38%")
+		requirePromisedLatency(t, config)
+	}
 }
 
 func TestLatencyReturns10SecondsAfterARestartAmongLiars(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"voltra.dev/voltra/internal/lab/promises"
 	"voltra.dev/voltra/internal/lab/scenario"
 )
 
@@ -15,9 +14,6 @@ const (
 	minKilledBatchers, productLaneCount = 3, 8
 	batcherScenarioRate                 = 100
 )
-
-// batcherLatencyBug applies if all batchers are down: payments then wait for the checkpoints that replace them.
-var batcherLatencyBug = map[promises.Promise]string{promises.PromiseLatency: "KB25"}
 
 // listBatcherScenarios kills batchers in networks of which they are a fifth, so the latency promise applies throughout.
 func listBatcherScenarios() (scenarios []Scenario) {
@@ -31,7 +27,6 @@ func listBatcherScenarios() (scenarios []Scenario) {
 			},
 		})
 	}
-	scenarios[len(scenarios)-1].openBugs = batcherLatencyBug
 	return scenarios
 }
 

@@ -68,7 +68,7 @@ func ListScenarios() []Scenario {
 		{Name: "twin", inject: injectTwin, countFaulty: func(int) int { return 1 }},
 		{Name: "clocks", inject: injectClockOffsets},
 		{Name: ShortName, inject: injectShortForm, countFaulty: countFifth},
-		{Name: "short-one-lane", inject: injectShortForm, countFaulty: countFifth, validatorCount: 5, rate: 100, hasFewLanes: true, openBugs: batcherLatencyBug},
+		{Name: "short-one-lane", inject: injectShortForm, countFaulty: countFifth, validatorCount: 5, rate: 100, hasFewLanes: true},
 		{Name: "kill-during-image", inject: injectKillDuringImage},
 		{Name: "kill-all", inject: func(r *run) {
 			for range 3 {
