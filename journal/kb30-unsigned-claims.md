@@ -1,6 +1,6 @@
 # KB30: "I do not know" marked intact disks stale
 
-**Found by** three model testers, on 5, 10 and 130 validator processes. **Partly fixed:** no intact disk is marked, but two cases still wait.
+**Found by** three model testers, on 5, 10 and 130 validator processes. **Partly fixed:** no intact disk is marked, but some cases still wait.
 
 **Symptom.** A validator that had missed two checkpoints became stale, and the network stayed down: after a vouch, a peer's recovery, an upgrade from format 1, a crash of peers, or at a late first start.
 
@@ -35,17 +35,28 @@ that an open test ended without a claim, and that a truthful vouch erased earlie
 
 A second review found no unsafe run within f, five surviving mutations, which now have tests, and [KB144](kb144-lost-fence.md).
 
-**Still open**, because each case has the disks and messages of a run that must wait:
+**Cosigning.** An unconfirmed disk cannot be told from an image, but that does not force a wait. Where n+f is even, the rest of a quorum shares an honest member with every earlier quorum.
+So one such validator now [adds its signature](../docs/safety.md#cosigning) to the checkpoint votes of all the others, and states nothing of its own. The disk does not pass, which is the difference from the fixes that were undone.
+The upgrade of five validator processes with one lagging disk then resumed. The review's run with three images among nine still waited, and lost none of 40 payments.
 
-- *A lagging disk after an upgrade.* Of five validators, A stops early, and A to D start the new binary. In the other run, A went on voting, too far away to be in any certificate, finalized a payment with B, C and E,
-  and returned to an image. If B lies, A and B exceed f. The earlier version logged nothing about A's votes at the others.
-- *A peer that has just returned from a crash.* P passes, and the network falls to a bare quorum before P has its tables. V then needs P's reply. In the other run, P and V are images, and V's later reservation
-  was acked only by P, the liars and the absent validators.
+| Option, not built | Why |
+|---|---|
+| The cosigner signs an empty report | It would count as "no lock", so a liar could get a final payment excluded. A proposal can lack one report instead |
+| It copies the others' locks into its report | A copied false lock makes an entry eligible |
+| It trusts the others' signatures, without a nonce | Two validators that lose their votes could each cosign the other's earlier vote |
 
-Both wait unmarked, name the cause, and resume with one more validator or `vouch --disk-is-current`.
-`TestQuorumResumesAfterAnUpgradeWithALaggingDisk` and `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` are expected to fail.
+**Still open.** These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
 
-**Cost.** At 2,000 validators, one that returns from a crash or a stale disk fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. The first vote after a recovery waits up to 1 s.
+- *A quorum needs two unconfirmed disks, or one where n+f is odd* ([KB16](kb16-intact-disks-wait.md)). No fix is possible. Of ten validators, A and B stop early, and A to G start the new binary.
+  In the other run, A and B went on voting, too far away to be in any certificate, finalized a payment with C, D and the three absent validators, and returned to images. C and D lie. The earlier version logged nothing about those votes at E, F or G,
+  so the five honest validators have the same disks and messages in both runs. `TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks` is expected to fail.
+- *Above 128 validators, a peer has just returned from a crash.* P passes, and the network falls to a bare quorum before P has its tables. V then needs P's reply. In the other run, P and V are images, and V's later reservation
+  was acked only by P, the liars and the absent validators. With two validators like V, the same proof applies. A single one could cosign, but that was not built: an image cannot make a long reservation that is later than all that it has lost.
+  `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` is expected to fail.
+- *A void without a proof is undetermined.* A cosigner cannot make the check of R15 for it.
+
+**Cost.** At 2,000 validators, one that returns from a crash or a stale disk fetches 40,000 datagrams of under 1 KB in about a minute, by calculation. The first vote after a recovery waits up to 1 s. Cosigning adds two message kinds, and permits proposals with one report fewer.
 Above 128 validators, a vouched validator or a recent image that resumed counts toward f in stale tests for as long as a reservation lasts.
 
-**Tests.** `restart_stale_test.go` and `reservation_table_test.go`, most with two validator counts and both kinds of reservation. Scripted tests that expected a mark from unsigned replies now expect an open test without a vote.
+**Tests.** `restart_stale_test.go`, `cosigning_test.go` and `reservation_table_test.go`, most with two validator counts and both kinds of reservation. Scripted tests that expected a mark from unsigned replies now expect an open test without a vote.
+With cosigning, the test of a waiting upgrade has two lagging disks, and that of an old image requires its first vote to follow its lost epochs. An open test may reserve after 10 s, and `TestProposalNeedsEnoughReports` has the new threshold.

@@ -78,6 +78,9 @@ func (v *Voter) GetTimerView() uint32 { return v.timerView }
 // GetLock returns the prepare certificate of the highest view, or nil.
 func (v *Voter) GetLock() *Certificate { return v.lock }
 
+// GetPreparedHash returns the proposal hash of the prepare vote in the current view, or zero.
+func (v *Voter) GetPreparedHash() protocol.Hash { return v.preparedHash }
+
 // GetTimeout returns the duration of view.
 func (v *Voter) GetTimeout(view uint32) time.Duration {
 	return v.config.BaseTimeout + v.config.BaseTimeout*time.Duration(min(view-min(view, v.baseView), maxTimeoutSteps*viewsPerTimeoutStep))/viewsPerTimeoutStep

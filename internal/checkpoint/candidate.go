@@ -138,7 +138,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		c.reviewCandidate(now, lead)
 		return
 	}
-	if len(pool.reports) < g.Parameters.Quorum || lead.isBuilding {
+	if len(pool.reports) < c.countRequiredReports(c.config.ViewTimeout) || lead.isBuilding {
 		return
 	}
 	if lead.quorumTime.IsZero() {
@@ -176,7 +176,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 			case err != nil:
 				c.recordBlockReason("this validator has no valid proposal for view %d: %v", lead.view, err)
 				c.requestChains(now, missingChains)
-			case policy.retainsLocks && c.awaitsReports(proposal, elapsed):
+			case len(proposal.Reporters) < c.countRequiredReports(elapsed), policy.retainsLocks && c.awaitsReports(proposal, elapsed):
 				c.requestChains(now, missingChains)
 			case c.voter.GetLock() != nil:
 			case proposal.HasProvisionalEntries():

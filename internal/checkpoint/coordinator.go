@@ -77,6 +77,7 @@ type Coordinator struct {
 	retryInterval time.Duration
 
 	isVoting, isClosed bool
+	hasCosigner        bool
 	report             *SignedReport
 	// announcedRank is 1 + the last timer view whose leader was sent the report; prepareRank
 	// and commitRank are 1 + the last view of such a vote. All are 0 for none since the start.

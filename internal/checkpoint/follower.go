@@ -65,7 +65,7 @@ func (c *Coordinator) castVotes(now time.Time) {
 		if c.commitRank > view {
 			return
 		}
-		if held := c.fetchCertified(now, lock); held != nil && c.keepsFinalPayments(held, view) {
+		if held := c.fetchCertified(now, lock); held != nil && c.keepsFinalPayments(held, view) && c.canSignVote(agreement.PhaseCommit, view, held) {
 			c.commitRank = view + 1
 			c.logProposal(held)
 			if vote, isSigned := c.voter.SignCommit(); isSigned {
@@ -75,7 +75,7 @@ func (c *Coordinator) castVotes(now time.Time) {
 		return
 	}
 	if held := c.viewProposal; held != nil && c.viewProposalView == view && c.prepareRank <= view && c.fetchBatches(now, held, held.Reporters) {
-		if !c.acceptProvisional(held, view) || !c.keepsFinalPayments(held, view) || !c.hasApprovals(held, view) {
+		if !c.canSignVote(agreement.PhasePrepare, view, held) || !c.acceptProvisional(held, view) || !c.keepsFinalPayments(held, view) || !c.hasApprovals(held, view) {
 			return
 		}
 		c.prepareRank = view + 1
@@ -90,7 +90,7 @@ func (c *Coordinator) castVotes(now time.Time) {
 func (c *Coordinator) handleVoteRequest(now time.Time, from protocol.ValidatorIndex, reader *wire.Reader) {
 	view, phase := readView(reader), agreement.Phase(reader.ReadInt(int(agreement.PhaseCommit)))
 	c.repeatedBytes.Renew(now)
-	if reader.Finish() != nil || !c.isVoting || c.certificate != nil || from != c.leaders.GetLeader(view) ||
+	if reader.Finish() != nil || (!c.isVoting && !c.config.Reviewer.IsCosigning()) || c.certificate != nil || from != c.leaders.GetLeader(view) ||
 		view < c.voter.GetView() || !c.isInWindow(view) || c.repeatedBytes.GetAvailable(from) == 0 {
 		return
 	}

@@ -43,6 +43,10 @@ const (
 	KindApprovalRequest
 	// KindApproval names the proposal that keeps the sender's final payments.
 	KindApproval
+	// KindSignedVotesRequest is sent by a cosigner (R13). Package replica handles it and its answer.
+	KindSignedVotesRequest
+	// KindSignedVotes carries the SignedVotes of a voting validator.
+	KindSignedVotes
 )
 
 // Broadcast topic kinds. Topic.Index is the view, and the origin is its leader.

@@ -62,7 +62,7 @@ func (c *Coordinator) handleReport(from protocol.ValidatorIndex, view uint32, me
 func (c *Coordinator) verifyReports() {
 	const efficientBatchSize = 64
 	pool, g := &c.pool, c.config.Genesis
-	if pool.isVerifying || len(pool.unverified) == 0 || (len(pool.unverified) < efficientBatchSize && len(pool.hasReported) < g.Parameters.Quorum) ||
+	if pool.isVerifying || len(pool.unverified) == 0 || (len(pool.unverified) < efficientBatchSize && len(pool.hasReported) < c.countRequiredReports(c.config.ViewTimeout)) ||
 		!slices.ContainsFunc(c.leaderships, func(lead *leadership) bool { return lead.envelope == nil }) {
 		return
 	}

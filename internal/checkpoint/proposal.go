@@ -92,7 +92,7 @@ func checkProposal(g *genesis.Genesis, cache protocol.Cache, namespace string, e
 
 // recountDraft applies R8 and returns a Proposal without Encoded and Hash.
 func recountDraft(g *genesis.Genesis, draft *Draft) (*Proposal, error) {
-	if len(draft.Reports) < max(g.Parameters.Quorum, 1) {
+	if len(draft.Reports) < getMinReportCount(&g.Parameters) {
 		return nil, fmt.Errorf("proposal has %d reports, quorum is %d", len(draft.Reports), g.Parameters.Quorum)
 	}
 	tally, err := recountEntries(g, draft)

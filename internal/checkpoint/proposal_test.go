@@ -43,7 +43,7 @@ func TestInvalidProposalsAreRejected(t *testing.T) {
 	}
 	for name, mutate := range map[string]func(d *Draft){
 		"none":                 nil,
-		"below quorum":         func(d *Draft) { d.Reports = d.Reports[1:] },
+		"too few reports":      func(d *Draft) { d.Reports = d.Reports[2:] },
 		"repeated reporter":    func(d *Draft) { d.Reports[1] = d.Reports[0] },
 		"unknown reporter":     func(d *Draft) { d.Reports[3] = SignReport(f.genesis, getKeyring(5), 5, testEpoch, Report{}) },
 		"report of next epoch": func(d *Draft) { d.Reports[3] = SignReport(f.genesis, getKeyring(3), 3, testEpoch+1, Report{}) },
@@ -167,4 +167,15 @@ func FuzzProposalTable(fuzz *testing.F) {
 			t.Fatalf("recount error is %v, but %v after encoding again", firstErr, err)
 		}
 	})
+}
+
+// R8, R13. A proposal can lack the report of a cosigner where n+f is even and the samples are complete.
+func TestProposalNeedsEnoughReports(t *testing.T) {
+	for validatorCount, minCount := range map[int]int{5: 3, 6: 4, 8: 5, 10: 6, 20: 12, 130: 79} {
+		f := newFixture(t, validatorCount, 1)
+		_, err := f.verifyDraft(f.buildDraft(make([]Report, minCount)))
+		require.NoError(t, err, "%d validators", validatorCount)
+		_, err = f.verifyDraft(f.buildDraft(make([]Report, minCount-1)))
+		require.ErrorContains(t, err, "reports, quorum is", "%d validators", validatorCount)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -26,6 +27,9 @@ type Reviewer interface {
 	// IsRecovering reports whether this validator resumed voting in this epoch without the normal path of R13.
 	// The other validators can then have done the same, with lost votes.
 	IsRecovering() bool
+	// IsCosigning reports whether this validator, which is not voting, answers vote requests. CanCosign permits one such vote (R13).
+	IsCosigning() bool
+	CanCosign(phase agreement.Phase, view uint32, proposal *Proposal, batches []*lane.Sealed) bool
 }
 
 // reviewState holds the results of the checks that precede a vote.
@@ -85,8 +89,8 @@ func (c *Coordinator) permitsVote(view uint32, err error) bool {
 
 // acceptProvisional is R15 for a proposal whose batches are all here. If it returns true, this validator may sign a prepare vote.
 func (c *Coordinator) acceptProvisional(held *heldProposal, view uint32) bool {
-	// The signers of a lock have made the statement of R15, and one quorum suffices.
-	if lock := c.voter.GetLock(); !held.HasProvisionalEntries() || (lock != nil && lock.ProposalHash == held.Hash) {
+	// The signers of a lock have made the statement of R15, and one quorum suffices. A cosigner makes none.
+	if lock := c.voter.GetLock(); !c.isVoting || !held.HasProvisionalEntries() || (lock != nil && lock.ProposalHash == held.Hash) {
 		return true
 	}
 	if c.report == nil { // Before the freeze, a round could still lock a rival in this epoch.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -17,6 +18,9 @@ func (*testReviewer) CheckApprovals(*Proposal) error                     { retur
 func (*testReviewer) CloseRivals(*Proposal, []*lane.Sealed)              {}
 func (*testReviewer) GetDecidedEntries() map[EntryKey]bool               { return nil }
 func (*testReviewer) IsRecovering() bool                                 { return false }
+func (*testReviewer) IsCosigning() bool                                  { return false }
+
+func (*testReviewer) CanCosign(agreement.Phase, uint32, *Proposal, []*lane.Sealed) bool { return false }
 
 func (*testReviewer) CheckProvisional(*Proposal, []*lane.Sealed) ([]EntryKey, error) {
 	return nil, nil

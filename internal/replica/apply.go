@@ -77,6 +77,10 @@ func (r *Replica) handleCheckpointMessage(now time.Time, from protocol.Validator
 		r.handleApprovalRequest(from, message)
 	case checkpoint.KindApproval:
 		r.handleApproval(now, from, message)
+	case checkpoint.KindSignedVotesRequest:
+		r.handleSignedVotesRequest(from, message)
+	case checkpoint.KindSignedVotes:
+		r.handleSignedVotes(from, message)
 	default:
 		r.coordinator.HandleMessage(now, from, message)
 	}

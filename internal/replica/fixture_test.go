@@ -191,7 +191,8 @@ func (n *testNetwork) drainOutput(index int) {
 			disk.syncedCount = len(disk.records)
 		}
 		for position, message := range slices.Concat(output.Messages, output.SyncedMessages) {
-			if isBinding(message.Payload) && (position < len(output.Messages) || !machine.restart.isVoting) {
+			isPermitted := machine.restart.isVoting || (machine.restart.isCosigning() && wire.Kind(message.Payload[0]) == checkpoint.KindVote)
+			if isBinding(message.Payload) && (position < len(output.Messages) || !isPermitted) {
 				n.t.Fatalf("validator %d sends kind %d ahead of the log (R4) or while it follows (R13)", index, message.Payload[0])
 			}
 			if kind := wire.Kind(message.Payload[0]); position < len(output.Messages) && (kind == wire.KindReservation || kind == wire.KindReservationAck) {

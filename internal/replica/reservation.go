@@ -148,6 +148,9 @@ func (r *Replica) restoreReservation(record protocol.Record) error {
 	}
 	state.logged[validator] = restored // The epochs of one validator rise along the log.
 	state.startEpoch = r.getOwnReservedEpoch()
+	if test := state.saved.openTest; test != nil && state.startEpoch > test.startEpoch { // A cosigner's reservation does not confirm its disk.
+		state.startEpoch, r.restart.cosigning.lastEpoch = test.startEpoch, state.startEpoch
+	}
 	return nil
 }
 
@@ -155,7 +158,7 @@ func (r *Replica) restoreReservation(record protocol.Record) error {
 // A follower reserves too, because its acks bind it as votes do.
 func (r *Replica) tickReservation(now time.Time) {
 	defer r.saveReservations(now)
-	if r.collectTables(now); r.restart.isTestOpen() || r.restart.isWritingMark {
+	if r.collectTables(now); (r.restart.isTestOpen() && !r.restart.isCosigning()) || r.restart.isWritingMark {
 		return
 	}
 	state, self := &r.restart.reservations, r.config.Self
@@ -168,13 +171,16 @@ func (r *Replica) tickReservation(now time.Time) {
 	if isNew {
 		r.logReservation(self, r.signReservation(reservation{lastEpoch: lastEpoch}))
 	}
+	if r.restart.isCosigning() {
+		r.restart.cosigning.lastEpoch = lastEpoch
+	}
 	r.recordReservationAck(self, lastEpoch)
 	if !isNew && (state.confirmedEpoch >= lastEpoch || now.Sub(state.requestedAt) < reservationRetryInterval) {
 		return
 	}
 	var targets []protocol.ValidatorIndex
 	for index, ackedEpoch := range state.ackedEpochs {
-		if ackedEpoch < lastEpoch {
+		if ackedEpoch < lastEpoch && r.prepareReservationFor(protocol.ValidatorIndex(index)) {
 			targets = append(targets, protocol.ValidatorIndex(index))
 		}
 	}
@@ -193,13 +199,13 @@ func (r *Replica) handleReservation(from protocol.ValidatorIndex, message []byte
 		r.handleLongReservation(from, received)
 		return
 	}
-	if r.restart.isTestOpen() || received.startMillis != 0 {
+	if r.restart.cosigning.hasReserved[from] = true; (r.restart.isTestOpen() && !r.restart.isCosigning()) || received.startMillis != 0 {
 		return
 	}
 	if received.lastEpoch > state.logged[from].lastEpoch && received.lastEpoch <= r.getOwnReservedEpoch()+1 && !r.isFenced(&received) {
 		r.logReservation(from, received)
 	}
-	if r.canAck() {
+	if r.canAck() || r.restart.isCosigning() {
 		r.output.SendAfterSync(state.logged[from].encodeAck(), from)
 	}
 }

@@ -51,9 +51,10 @@ func TestUnsignedClaimsKeepTheTestOpenWithoutAMark(t *testing.T) {
 		s.reservedEpoch = scriptReservedEpoch
 		s.sendReplies(claimCount+1, 4, scriptStartNumber+2, true, diskNotStale)
 		s.sendReplies(6, 6, scriptStartNumber+2, false, diskStale)
-		s.runFor(2 * stalledNetworkTimeout)
+		s.runFor(stalledNetworkTimeout - time.Second)
+		require.EqualValues(t, scriptReservedEpoch, s.machine.getOwnReservedEpoch(), "an open test makes no reservation before it cosigns")
+		s.runFor(stalledNetworkTimeout + time.Second)
 		s.expectState(StateFollowing, false)
-		require.EqualValues(t, scriptReservedEpoch, s.machine.getOwnReservedEpoch(), "an open test makes no reservation")
 
 		s.sendReplies(1, 4, scriptStartNumber+2, true, diskNotStale)
 		s.runFor(2 * startSaveInterval)

@@ -63,6 +63,7 @@ type restartState struct {
 
 	reservations reservationState
 	lostVotes    lostVoteState
+	cosigning    cosigningState
 	outageVoids  outageVoidState
 }
 
@@ -78,7 +79,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 	r.restart = restartState{
 		nonce: r.random.Uint64(), startedAt: now, startNumber: r.header.Number, replies: make([]progressReply, len(r.peers)), hasNewReply: true,
 		queriedAt: now.Add(-firstQueryInterval), queryInterval: firstQueryInterval,
-		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched, hasPassed: r.config.IsVouched,
+		isStale: r.config.IsStale, canStore: r.config.IsStale || r.config.IsVouched, hasPassed: r.config.IsVouched, cosigning: newCosigningState(),
 		reservations: reservationState{
 			logged: make([]reservation, len(r.peers)), ackedEpochs: make([]uint64, len(r.peers)), ackCounts: map[uint64]int{},
 			recoveredNumber: r.config.RecoveredNumber, tableBudget: peerbudget.New(tableLimits), earlyNonces: map[protocol.ValidatorIndex]uint64{},
@@ -148,6 +149,9 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 		return
 	}
 	if !r.restart.isVoting {
+		if earlier, isKept := r.restart.cosigning.earlierReplies[from]; isKept && compareRanks(earlier.reserved, reply.reserved) < 0 {
+			reply.reserved, reply.uncertainEpoch = earlier.reserved, earlier.uncertainEpoch
+		}
 		r.restart.replies[from], r.restart.hasNewReply = reply, true
 		if !r.restart.isStale && !r.config.IsVouched && r.provesRollback(from, shown) {
 			r.writeStaleMark(true)
@@ -185,6 +189,7 @@ func (r *Replica) tickFollower(now time.Time) {
 	if !state.canStore || state.isWritingMark {
 		return
 	}
+	r.tickCosigning(now)
 	if state.resumeNumber == 0 && state.counts.votingCount >= r.countNormalPathReplies() {
 		state.resumeNumber = state.counts.highestVoting + bindingEpochs
 	}
@@ -213,6 +218,9 @@ func (r *Replica) tickFollower(now time.Time) {
 // at n = 5. The lower count includes an honest signer of every certificate, as in the stale test.
 func (r *Replica) countNormalPathReplies() int {
 	parameters := &r.config.Genesis.Parameters
+	if r.restart.isCosigning() {
+		return countCoveringReplies(parameters)
+	}
 	if r.restart.isStale || !r.restart.hasPassed {
 		return min(parameters.Quorum, max(parameters.CountHonest()-1, 1))
 	}

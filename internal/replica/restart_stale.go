@@ -11,7 +11,7 @@ import (
 
 // R13. The stale test has three results. Enough replies let a disk pass. Only the validator's own signature on
 // something that the disk lacks makes it stale. Otherwise the test stays open: the validator catches up, but
-// makes no reservation, so it votes only after more replies or after the normal path.
+// votes only after more replies or after the normal path, which cosigning.go can complete.
 
 // maxNamedValidators limits each list of validators in the status.
 const maxNamedValidators = 10
@@ -83,7 +83,7 @@ func (r *Replica) countPassingReplies() int {
 // A validator signs a report or a checkpoint vote of an epoch only after it has stored the previous checkpoint.
 func (r *Replica) hasLostSignature(epoch uint64, signers []protocol.ValidatorIndex) bool {
 	state := &r.restart
-	if state.isStale || r.config.IsVouched || epoch <= state.getTestedNumber()+1 {
+	if state.isStale || r.config.IsVouched || epoch <= state.getTestedNumber()+1 || epoch <= state.cosigning.lastEpoch {
 		return false
 	}
 	_, isSigner := slices.BinarySearch(signers, r.config.Self)

@@ -189,11 +189,11 @@ func (n *testNetwork) stopAndRemoveReservations() {
 	}
 }
 
-func TestLaggingDiskWaitsAfterAnUpgrade(t *testing.T) {
+func TestTwoLaggingDisksWaitAfterAnUpgrade(t *testing.T) {
 	for _, isVouched := range []bool{false, true} {
-		runWithBothReservations(t, []int{5, 10}, func(t *testing.T, n *testNetwork) {
-			n.replicas[0] = nil
-			n.runCheckpointCount(1, 3)
+		runWithBothReservations(t, []int{7, 10}, func(t *testing.T, n *testNetwork) {
+			clear(n.replicas[:2])
+			n.runCheckpointCount(2, 3)
 			n.stopAndRemoveReservations()
 			n.startRange(0, n.genesis.Parameters.Quorum)
 			n.runFor(30 * time.Second)
@@ -201,8 +201,9 @@ func TestLaggingDiskWaitsAfterAnUpgrade(t *testing.T) {
 			require.Regexp(t, "after an upgrade.*--disk-is-current", n.replicas[0].GetStatus().Detail)
 			if isVouched {
 				n.restartAsVouched(0)
+				n.restartAsVouched(1)
 			} else {
-				n.startValidator(n.genesis.Parameters.Quorum)
+				n.startRange(n.genesis.Parameters.Quorum, n.genesis.Parameters.Quorum+2)
 			}
 			n.requireResumption(len(n.disks))
 			n.waitUntil("validator 0 to vote", n.replicas[0].isReady)
@@ -344,9 +345,6 @@ func TestOldImagesDoNotConfirmEachOther(t *testing.T) {
 }
 
 func TestQuorumResumesAfterAnUpgradeWithALaggingDisk(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB30", "no checkpoint within 30 s.*cannot exclude later votes") {
-		return
-	}
 	n := startTestNetwork(t, 5, 3)
 	n.replicas[0] = nil
 	n.runCheckpointCount(2, 3)
@@ -361,8 +359,9 @@ func TestOldImageWithoutReservationsOrSignaturesDoesNotVote(t *testing.T) {
 	n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]).IsCheckpoint() }
 	n.runCheckpointCount(1, 5)
 	n.disks[0], n.isLost = image, nil
+	lastVotedEpoch := n.replicas[0].epochs[1].number
 	n.stopAndRemoveReservations()
 	n.startRange(0, n.genesis.Parameters.Quorum)
-	n.runFor(30 * time.Second)
-	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
+	n.waitUntil("validator 0 to vote", func() bool { return n.replicas[0].restart.isVoting })
+	require.Greater(t, n.replicas[0].header.Number, lastVotedEpoch, "an old image votes in an epoch of its lost votes")
 }

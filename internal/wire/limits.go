@@ -70,6 +70,8 @@ var kindSpecs = [256]KindSpec{
 	KindFirstCheckpoint + 13: {"", maxBroadcastBytes, CarrierAny, 0},                         // invalid batch
 	KindFirstCheckpoint + 14: {"", maxControlBytes, CarrierDatagram, 0},                      // approval request
 	KindFirstCheckpoint + 15: {"", maxControlBytes, CarrierDatagram, 0},                      // approval
+	KindFirstCheckpoint + 16: {"", maxControlBytes, CarrierDatagram, 0},                      // signed votes request
+	KindFirstCheckpoint + 17: {"", maxControlBytes, CarrierDatagram, 0},                      // signed votes
 
 	KindProgressRequest:    {"progress_request", maxControlBytes, CarrierDatagram, 0},
 	KindProgress:           {"progress", maxControlBytes, CarrierDatagram, 0},

@@ -105,7 +105,7 @@ var mutations = []mutation{
 	{"R7 locks have no budget", "snow/budget.go", "", "if budget == 0 ||", "if true ||"},
 	{"R7 the replica sets no budget for locks", "replica/replica.go", "", "checkpoint.ComputeBudget(network).LevelBytes", "0"},
 
-	{"R8 the quorum of reports is one lower", "checkpoint/proposal.go", "", "< max(g.Parameters.Quorum, 1)", "< max(g.Parameters.Quorum-1, 1)"},
+	{"R8 the quorum of reports is one lower", "checkpoint/proposal.go", "", "< getMinReportCount(&g.Parameters)", "< getMinReportCount(&g.Parameters)-1"},
 	{"R8 eligible votes are one lower", "checkpoint/recount.go", "", ">= p.EligibleVotes", ">= p.EligibleVotes-1"},
 	{"R8 eligible locks are one lower", "checkpoint/recount.go", "", ">= p.EligibleLocks", ">= p.EligibleLocks-1"},
 	{"R8 excluding reports are one lower", "checkpoint/recount.go", "", ">= p.ExcludeReports", ">= p.ExcludeReports-1"},

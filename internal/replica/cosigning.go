@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// R13. A disk with an open test can be an image. Where n+f is even, quorum-1 others share an honest member with every quorum.
+// So its validator can still *cosign*: it signs a checkpoint vote that quorum-1 voting validators have signed since its start.
+// It signs no report and sends no claim. That forms the three checkpoints of its normal path.
+//
+//	signed votes request: epoch, nonce
+//	signed votes:         epoch, nonce, view, the hashes of the prepare vote and the commit vote, or zero
+const signedVotesInterval = 100 * time.Millisecond
+
+type cosigningState struct {
+	isStarted bool
+	// lastEpoch is the last that this disk has reserved with an open test, and so the last that it can have cosigned.
+	lastEpoch uint64
+	// hasReserved marks the validators that have sent a reservation, and so have ended their own stale test.
+	hasReserved map[protocol.ValidatorIndex]bool
+	// earlierReplies holds each validator's last reply before it was sent a reservation, which hides any lost one.
+	earlierReplies map[protocol.ValidatorIndex]progressReply
+	signedVotes    map[protocol.ValidatorIndex]checkpoint.SignedVotes
+	requestedAt    time.Time
+}
+
+func newCosigningState() cosigningState {
+	return cosigningState{
+		hasReserved: map[protocol.ValidatorIndex]bool{}, earlierReplies: map[protocol.ValidatorIndex]progressReply{},
+		signedVotes: map[protocol.ValidatorIndex]checkpoint.SignedVotes{},
+	}
+}
+
+func (s *restartState) isCosigning() bool { return s.cosigning.isStarted && !s.isStale && !s.isVoting }
+
+// canStartCosigning reports whether the network has stalled with enough validators that have passed their tests. The open test is durable by then.
+func (r *Replica) canStartCosigning(now time.Time) bool {
+	state, parameters := &r.restart, &r.config.Genesis.Parameters
+	if !checkpoint.PermitsCosigning(parameters) || state.reservations.long.isEnabled || !state.reservations.saved.hasOpenTestOnDisk ||
+		r.header.Number < r.catchUp.highestNumber || !r.isCertificateOverdue(now) {
+		return false
+	}
+	passedCount := 0
+	for index, reply := range state.replies {
+		isCurrent := reply.hasReply && reply.disk == diskNotStale && reply.number <= r.catchUp.highestNumber
+		if isCurrent && (reply.isVoting || state.cosigning.hasReserved[protocol.ValidatorIndex(index)]) {
+			passedCount++
+		}
+	}
+	return passedCount >= parameters.Quorum-1
+}
+
+func (r *Replica) tickCosigning(now time.Time) {
+	state := &r.restart.cosigning
+	if !r.restart.isCosigning() {
+		if !r.restart.isTestOpen() || !r.canStartCosigning(now) {
+			return
+		}
+		// A lost run can have sent a table for the checkpoint above the highest one of the replies.
+		state.isStarted, r.restart.reservations.fenceNumber = true, r.catchUp.highestNumber+1
+	}
+	r.followSampleView(now)
+	if now.Sub(state.requestedAt) < signedVotesInterval {
+		return
+	}
+	var targets []protocol.ValidatorIndex
+	for index, reply := range r.restart.replies {
+		if reply.hasReply {
+			targets = append(targets, protocol.ValidatorIndex(index))
+		}
+	}
+	state.requestedAt = now
+	r.output.Send(wire.NewMessage(checkpoint.KindSignedVotesRequest, r.epochs[0].number, r.restart.nonce), targets...)
+}
+
+// prepareReservationFor reports whether peer may get this validator's reservation. With an open test, it first keeps the peer's reply.
+func (r *Replica) prepareReservationFor(peer protocol.ValidatorIndex) bool {
+	state := &r.restart
+	if _, isKept := state.cosigning.earlierReplies[peer]; isKept || !state.isTestOpen() {
+		return true
+	}
+	reply := state.replies[peer]
+	if !reply.hasReply || reply.disk != diskNotStale {
+		return false
+	}
+	state.cosigning.earlierReplies[peer] = reply
+	return true
+}
+
+func (r *Replica) handleSignedVotesRequest(from protocol.ValidatorIndex, message []byte) {
+	reader := wire.NewReader(message[1:])
+	epoch, nonce := reader.ReadUvarint(), reader.ReadUvarint()
+	if reader.Finish() != nil || epoch != r.epochs[0].number || !r.restart.isVoting {
+		return
+	}
+	r.coordinator.RecordCosigner()
+	votes := r.coordinator.GetSignedVotes()
+	if votes.PreparedHash != (protocol.Hash{}) || votes.CommittedHash != (protocol.Hash{}) {
+		r.output.SendAfterSync(slices.Concat(wire.NewMessage(checkpoint.KindSignedVotes, epoch, nonce, uint64(votes.View)), votes.PreparedHash[:], votes.CommittedHash[:]), from) // R4
+	}
+}
+
+// handleSignedVotes needs no epoch, because the hash of a proposal covers it.
+func (r *Replica) handleSignedVotes(from protocol.ValidatorIndex, message []byte) {
+	reader := wire.NewReader(message[1:])
+	_, nonce, votes := reader.ReadUvarint(), reader.ReadUvarint(), checkpoint.SignedVotes{View: uint32(reader.ReadInt(agreement.MaxView))}
+	reader.ReadInto(votes.PreparedHash[:])
+	reader.ReadInto(votes.CommittedHash[:])
+	if reader.Finish() == nil && nonce == r.restart.nonce && r.restart.isCosigning() {
+		r.restart.cosigning.signedVotes[from] = votes
+	}
+}
+
+func (p *proposalReviewer) IsCosigning() bool { return p.replica.restart.isCosigning() }
+
+func (p *proposalReviewer) CanCosign(phase agreement.Phase, view uint32, proposal *checkpoint.Proposal, sealed []*lane.Sealed) bool {
+	r, signerCount := p.replica, 0
+	for _, votes := range r.restart.cosigning.signedVotes {
+		hash := votes.PreparedHash
+		if phase == agreement.PhaseCommit {
+			hash = votes.CommittedHash
+		}
+		if votes.View == view && hash == proposal.Hash {
+			signerCount++
+		}
+	}
+	return signerCount >= r.config.Genesis.Parameters.Quorum-1 && r.isReserved(r.header.Number) && !p.hasProvisionalUnprovenVoid(proposal, sealed)
+}
+
+// hasProvisionalUnprovenVoid reports whether R15 needs the checks of a whole quorum, which a cosigner cannot make.
+func (p *proposalReviewer) hasProvisionalUnprovenVoid(proposal *checkpoint.Proposal, sealed []*lane.Sealed) bool {
+	p.getAudit(proposal, sealed)
+	for position, eligible := range proposal.Eligible {
+		batch := p.batches[position]
+		if batch == nil || slices.ContainsFunc(batch.Voids, func(void lane.Void) bool {
+			return void.Authority == payment.AuthorityUnpayable && slices.Contains(eligible.ProvisionalIndexes, void.Index)
+		}) {
+			return true
+		}
+	}
+	return false
+}
