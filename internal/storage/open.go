@@ -180,8 +180,8 @@ func (o *opener) readFiles() (err error) {
 	if err = errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
-	if len(o.imageDamages)+len(o.logDamages) == 0 {
-		// Resume and replay write, so a lowered cap must free its space on a full disk first.
+	if !slices.ContainsFunc(o.listDamages(), func(damage checkpointlog.Damage) bool { return damage.Number > o.imageNumber }) {
+		// Resume and replay write, so a lowered cap must free its space on a full disk first. Only later damage can mark the disk stale.
 		o.storedNumber.Store(o.imageNumber)
 		if err := o.pruneFiles(); err != nil {
 			return err
@@ -214,6 +214,15 @@ func (o *opener) restoreNewestImage() (err error) {
 	return err
 }
 
+// listDamages returns the damage to the checkpoint log and to the images.
+func (o *opener) listDamages() []checkpointlog.Damage {
+	damages := slices.Clone(o.logDamages)
+	for imageNumber, cause := range o.imageDamages {
+		damages = append(damages, checkpointlog.Damage{Number: imageNumber, Cause: cause})
+	}
+	return damages
+}
+
 // listStaleCauses returns the damage that can have cost a vote or a checkpoint. It logs all other damage.
 func (o *opener) listStaleCauses() []error {
 	number := o.recovery.State.GetHeader().Number
@@ -234,11 +243,7 @@ func (o *opener) listStaleCauses() []error {
 	if nextLogNumber > number+1 {
 		causes = append(causes, fmt.Errorf("the log reaches checkpoint %d, but checkpoint %d cannot be replayed", nextLogNumber-1, number+1))
 	}
-	damages := slices.Clone(o.logDamages)
-	for imageNumber, cause := range o.imageDamages {
-		damages = append(damages, checkpointlog.Damage{Number: imageNumber, Cause: cause})
-	}
-	for _, damage := range damages {
+	for _, damage := range o.listDamages() {
 		if damage.Number > number {
 			causes = append(causes, damage.Cause)
 		} else {
