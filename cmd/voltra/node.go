@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +40,7 @@ func newNodeRunCommand() *cobra.Command {
 	}
 	configPath := addConfigFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // Reading the configuration can wait for a disk.
 		configuration, err := config.Load(*configPath)
 		if err != nil {
 			return err
