@@ -4,9 +4,18 @@
 
 No money moves in either case, and the shop gets a verified refusal.
 
-**A void of an unfunded rival refuses a funded payment,** because it spends their coin. Honest batchers pack no such void while the funded payment has an entry. A validator that has not seen that payment cannot tell this run from one without it,
-in which it must vote. So a fix needs a refusal that spends no coin, and with it a record for each refused payment in the snapshot, which anyone could fill; see [voids.md](voids.md#refusals-that-wait-for-the-expiry).
-Expected failure: `TestVoidOfAnUnfundedRivalRefusesNoFundedPayment`.
+**A void of an unfunded rival refuses a funded payment (open),** because it spends their coin. No complete fix is possible. A validator that has not seen the funded payment cannot tell this run from one without it,
+in which it must vote. And the void must spend the coin: released wallets then sign the next sequence number, and released clients take the void's receipt as the refusal of every payment of that coin.
+
+One attempt was built: a validator opposes a void without a proof while it holds an entry of a payable rival. The table counts the funded payments that became final, of 20 each, with five replicas in virtual time and a tick of 50 ms.
+
+| The void follows the funded payment after | 0, 20 or 40 ms | 60, 80 or 100 ms | 150 or 200 ms |
+|---|---|---|---|
+| Through an honest gateway, with or without the attempt | 20 | 20 | 20 |
+| From a faulty batcher | 0 | 0 | 20 |
+| The same, with the attempt | 0 | 20 | 20 |
+
+It was not kept. It changes R14, and a faulty batcher that sends its void two ticks earlier loses nothing. Expected failure: `TestVoidOfAnUnfundedRivalRefusesNoFundedPayment`.
 
 **A used secret cancelled later payments with its reference,** because the proof was the secret itself and named no payment.
 The reference is now the hash of a public key, which signs each void (`reference_key`). Tests: `TestUsedSecretCancelsNoLaterPayment`, `TestSecretOfAnEarlierReleaseKeepsItsReference`.

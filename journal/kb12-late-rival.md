@@ -17,6 +17,7 @@ once the attestors have stayed silent for `wait_ms`. Clients of every release ve
 **Cost.** A new message, of 78 KB for each attestor with 2,000 validators. An attestor verifies at most 512 KiB of them a second.
 
 **Tests.** `TestLateRivalOfPaymentToAnotherPayeeIsRefused` and `TestLateRivalIsRefusedIfOnlyItsGatewayRemembersTheCoin` in `cmd/voltra`, and `internal/gateway/spend_proof_test.go`.
+The scenario `archive-small-cap`, which was expected to fail, passed with three seeds of three.
 
 **Open.** The rival stays `pending` if none of the client's gateways has the winner. Without any archive, no fix is possible: the accounts are the same whether a payer paid 1.00 to a shop by this payment or by one with another reference.
-Expected failures: `TestLateRivalIsRefusedWithoutAnArchive`, and the scenario `archive-small-cap`, whose terminals need not ask an archive.
+A validator that has pruned the winner's bundle, but not its ID, has no proof to send, so its refusal still exits with 5. Expected failure: `TestLateRivalIsRefusedWithoutAnArchive`.
