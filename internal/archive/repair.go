@@ -33,8 +33,11 @@ type Peers interface {
 	FetchCheckpoint(ctx context.Context, number uint64, isValid func(encoded []byte) bool) (isFound bool)
 }
 
-// applyFunc applies a verified checkpoint to the state that precedes it, and archives it.
-type applyFunc func(*ledger.State) error
+type verifiedCheckpoint struct {
+	previousRoot [32]byte
+	// applyTo applies the checkpoint to the state that precedes it, and archives it.
+	applyTo func(*ledger.State) error
+}
 
 // Repair fills the gaps from peers and migrates an older format, until ctx ends, when it returns nil. It runs beside Follow.
 func (a *Archive) Repair(ctx context.Context, peers Peers) error {
@@ -73,21 +76,20 @@ func (a *Archive) FillGaps(ctx context.Context, peers Peers) error {
 	for position := len(spans) - 2; position >= 0; position-- {
 		var state *ledger.State // a second copy of the accounts, so it is restored only once a peer has answered
 		for number := spans[position].last + 1; number <= spans[position+1].first && a.canWrite(); number++ {
-			var apply applyFunc
-			var previousRoot [32]byte
+			var verified *verifiedCheckpoint
 			if !peers.FetchCheckpoint(ctx, number, func(encoded []byte) bool {
 				var err error
-				apply, previousRoot, err = a.verifyCheckpoint(number, encoded)
+				verified, err = a.verifyCheckpoint(number, encoded)
 				return err == nil
 			}) {
 				break
 			}
-			err := a.compareRoot(number-1, previousRoot)
+			err := a.compareRoot(number-1, verified.previousRoot)
 			if err == nil && state == nil {
 				state, err = a.restoreState(number - 1)
 			}
 			if err == nil {
-				err = apply(state)
+				err = verified.applyTo(state)
 			}
 			if err != nil {
 				return fmt.Errorf("archive %s: fill the gap at checkpoint %d: %w", a.options.Directory, number, err)
@@ -101,20 +103,20 @@ func (a *Archive) FillGaps(ctx context.Context, peers Peers) error {
 }
 
 // verifyCheckpoint accepts only what a quorum has certified as checkpoint number.
-func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (_ applyFunc, previousRoot [32]byte, _ error) {
+func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (*verifiedCheckpoint, error) {
 	network := a.options.Genesis
 	if len(encoded) > 0 && encoded[0] == extractTag {
 		return a.verifyExtract(number, encoded[1:])
 	}
 	bundle, err := checkpoint.DecodeBundle(network, nil, encoded)
 	if err != nil {
-		return nil, previousRoot, err
+		return nil, err
 	}
 	if bundle.Certificate.Epoch != number {
-		return nil, previousRoot, fmt.Errorf("the bundle is of checkpoint %d, expected %d", bundle.Certificate.Epoch, number)
+		return nil, fmt.Errorf("the bundle is of checkpoint %d, expected %d", bundle.Certificate.Epoch, number)
 	}
-	apply := func(state *ledger.State) error { return a.applyBundle(state, bundle) }
-	return apply, bundle.Certificate.PreviousRoot, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)
+	apply := &verifiedCheckpoint{bundle.Certificate.PreviousRoot, func(state *ledger.State) error { return a.applyBundle(state, bundle) }}
+	return apply, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)
 }
 
 // ReadExtract returns checkpoint number in the form that another archive fills a gap with.
@@ -138,18 +140,18 @@ func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
 }
 
 // verifyExtract relies on R10: executing only the payments that a checkpoint applied gives the same snapshot.
-func (a *Archive) verifyExtract(number uint64, encoded []byte) (_ applyFunc, previousRoot [32]byte, _ error) {
+func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpoint, error) {
 	network, reader := a.options.Genesis, wire.NewReader(encoded)
 	header, err := ledger.DecodeHeader(reader.ReadBytes())
 	certificate, nextCertificate, fields := reader.ReadBytes(), reader.ReadBytes(), reader.ReadRemaining()
 	if err != nil || reader.HasFailed() || header.Number != number || len(fields) != int(header.PaymentCount)*payment.FieldsSize {
-		return nil, previousRoot, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
+		return nil, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
 	}
 	if err := errors.Join(
 		receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, nextCertificate),
 		agreement.VerifyRoot(network.NetworkID, network.Parameters.Quorum, a.verifier, certificate, number, header.PreviousRoot),
 	); err != nil {
-		return nil, previousRoot, err
+		return nil, err
 	}
 	applied, eligible := make([]payment.Payment, header.PaymentCount), make([]*lane.Payment, header.PaymentCount)
 	for index := range applied {
@@ -157,14 +159,14 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (_ applyFunc, pre
 		eligible[index] = new(lane.NewPayment(network.NetworkID, &payment.Signed{Payment: applied[index]}))
 	}
 	if a.buildPaymentsTree(applied).GetRoot() != header.PaymentsRoot {
-		return nil, previousRoot, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
+		return nil, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
 	}
-	return func(state *ledger.State) error {
+	return &verifiedCheckpoint{header.PreviousRoot, func(state *ledger.State) error {
 		root := header.ComputeRoot()
 		transition := state.Prepare(ledger.Input{TimeMillis: header.TimeMillis, Schedule: header.Schedule, Eligible: eligible})
 		if computed := transition.Header.ComputeRoot(); computed != root {
 			return fmt.Errorf("its payments give root %x, expected %x", computed, root)
 		}
 		return a.commitTransition(state, transition, certificate)
-	}, header.PreviousRoot, nil
+	}}, nil
 }
