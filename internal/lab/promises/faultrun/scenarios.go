@@ -55,10 +55,7 @@ func ListScenarios() []Scenario {
 	scenarios := []Scenario{
 		{Name: "random", inject: injectRandomFaults, countFaulty: countFifth},
 		{Name: "archive", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: archiveDiskCapMiB, validatorCount: 10, rate: 300},
-		{
-			Name: "archive-small-cap", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: 1, validatorCount: 10, rate: 300,
-			openBugs: map[promises.Promise]string{promises.PromiseRivalProgress: "KB12"},
-		},
+		{Name: "archive-small-cap", inject: injectArchiveGap, archiveCount: 2, diskCapMiB: 1, validatorCount: 10, rate: 300},
 		{Name: "liars-and-disks", inject: injectLiarsWithDiskFaults, countFaulty: countFifth},
 		{Name: "sales", inject: injectSales, countFaulty: countFifth, reservedWalletCount: customerCount * walletsPerCustomer},
 		{Name: "state-sync", inject: injectStateSync},
