@@ -74,7 +74,7 @@ func (c *Coordinator) castVotes(now time.Time) {
 		}
 		return
 	}
-	if held := c.viewProposal; held != nil && c.viewProposalView == view && c.prepareRank <= view && c.fetchBatches(now, held, held.Reporters) {
+	if held := c.viewProposal; held != nil && c.viewProposalView == view && c.prepareRank <= view && c.permitsFetch(held, view) && c.fetchBatches(now, held, held.Reporters) {
 		if !c.canSignVote(agreement.PhasePrepare, view, held) || !c.acceptProvisional(held, view) || !c.keepsFinalPayments(held, view) || !c.hasApprovals(held, view) {
 			return
 		}

@@ -87,6 +87,32 @@ func TestFirstViewRejectsManyProvisionalPayments(t *testing.T) {
 	}
 }
 
+// KB134: a faulty leader lists a private chain as provisional.
+func TestEarlyViewFetchesFewProvisionalBatches(t *testing.T) {
+	for _, validatorCount := range []int{5, 20} {
+		for _, test := range []struct {
+			view       uint32
+			batchCount int
+			isFetched  bool
+		}{{0, 4, true}, {0, 5, false}, {2, 5, false}, {3, 16, true}, {3, 17, false}} {
+			n := newTestNetwork(t, newFixture(t, validatorCount, 1), 1)
+			draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), n.extendChain(nil, 0, 0, slices.Repeat([]int{n.genesis.MaxBatchPayments}, test.batchCount)...))
+			draft.markProvisional(n.genesis, test.view, func(EntryKey, voteCount) bool { return true })
+			proposal, err := n.verifyDraft(draft)
+			require.NoError(t, err)
+
+			var actions protocol.Actions
+			c := n.addNode(validatorCount-1, [][]*lane.Batch{nil}, Report{}).restoreCoordinator(&actions)
+			c.SubmitReport(n.now, Report{})
+			c.acceptProposal(n.now, test.view, proposal)
+			c.EnableVoting(n.now)
+			c.FetchViewProposal(n.now)
+			isFetched := slices.ContainsFunc(actions.Messages, func(message protocol.Message) bool { return message.Payload[0] == byte(KindEligibleRequest) })
+			require.Equal(t, test.isFetched, isFetched, "%+v", test)
+		}
+	}
+}
+
 // KB29: every entry of a long epoch is undetermined.
 func TestBareQuorumSettlesManyUndeterminedEntries(t *testing.T) {
 	for _, validatorCount := range []int{10, 20} {

@@ -63,10 +63,28 @@ func (c *Coordinator) CountProposedViews() int { return c.proposedViewCount }
 
 // FetchViewProposal returns the latest view's valid proposal with its eligible batches, or requests the missing ones and returns nil.
 func (c *Coordinator) FetchViewProposal(now time.Time) (*Proposal, []*lane.Sealed) {
-	if held := c.viewProposal; held != nil && c.certificate == nil && c.fetchBatches(now, held, held.Reporters) {
+	if held := c.viewProposal; held != nil && c.certificate == nil && c.permitsFetch(held, c.viewProposalView) && c.fetchBatches(now, held, held.Reporters) {
 		return held.Proposal, held.batches
 	}
 	return nil, nil
+}
+
+// permitsFetch limits the provisional batches outside this validator's chains, which no lane's budget has paced. Every validator must fetch those of a lock.
+// Only an outage makes many of them necessary, and that leads to late views or to the stalled path of R13.
+func (c *Coordinator) permitsFetch(held *heldProposal, view uint32) bool {
+	const baseBatchCount, doublingsPerView = 4, 2
+	if view >= fullEpochView || c.config.Reviewer.IsRecovering() || (c.voter.GetLock() != nil && c.voter.GetLock().ProposalHash == held.Hash) {
+		return true
+	}
+	paymentCount, maxCount := 0, baseBatchCount*c.config.Genesis.MaxBatchPayments<<(doublingsPerView*max(int(view)+1-scheduledLeaderCount, 0))
+	for index := range held.Eligible {
+		eligible := &held.Eligible[index]
+		isInOwnChain := c.findBatch(eligible.Lane, eligible.Height, eligible.Hash) != c.holdings.fetched[eligible.Hash]
+		if len(eligible.ProvisionalIndexes) > 0 && !isInOwnChain {
+			paymentCount += eligible.PaymentCount
+		}
+	}
+	return paymentCount <= maxCount || c.permitsVote(view, fmt.Errorf("the provisional batches that it lacks have %d payments, and this view permits %d", paymentCount, maxCount))
 }
 
 // keepsFinalPayments is R16 for a proposal whose batches are all here.

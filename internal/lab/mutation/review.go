@@ -12,6 +12,7 @@ func init() {
 		{"R15 a batch has the rules of the open epoch", "checkpoint/review.go", "replica", "c.config.Previous, 0)", "c.config.Previous, 1)"},
 		{"R15 a batch needs no batcher", "checkpoint/review.go", "replica", "return isKnown && c.config", "return isKnown || c.config"},
 		{"R15 the payments have no limit", "checkpoint/follower.go", "", " || proposal.countProvisionalPayments() > getMaxProvisionalPayments(c.config.Genesis, envelope.View)", ""},
+		{"R15 private batches have no limit", "checkpoint/follower.go", "", " && c.permitsFetch(held, view)", ""},
 		{"R15 a locked rival is ignored", "replica/review.go", "", "if locks.IsRivalLocked(spend, p.audit.IsEligible) {", "if false {"},
 		{"R15 a locked rival in the open epoch is ignored", "snow/provisional.go", "replica", "!lock.isClosing || ", ""},
 		{"R15 an eligible locked rival is ignored", "snow/provisional.go", "replica", " || isEligible(lock.id)", ""},
