@@ -220,6 +220,20 @@ func TestWalletThatOnlySignsLearnsOfSubmittedPayments(t *testing.T) {
 	})
 }
 
+// Behind it, the purchase would wait for the refusal and then for a filler.
+func TestPurchaseCancelsAnUndeliveredPaymentThatHasExpired(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
+		time.Sleep(2 * DefaultLifetime)
+		_, _, err := f.reopenWallet(t, wallet, f.serveHonestly).Send(t.Context(), newRequest(1, 3))
+		require.NoError(t, err)
+		require.Len(t, f.applied, 2)
+	})
+}
+
 func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)

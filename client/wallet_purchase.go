@@ -4,7 +4,7 @@ package client
 // earlier pending payment that has no running submission:
 //
 //	sent by the wallet, outcome unknown   is submitted again
-//	declined, or being cancelled          is cancelled
+//	declined, expired or being cancelled  is cancelled
 //	signed for a shop                     is cancelled, unless KeepSigned is set or Sign has no connection
 //
 // The wallet never submits a payment for a shop, which may have given up on it. A cancellation also
@@ -205,7 +205,7 @@ func (w *Wallet) classifyIdle(current *purchase, existing *walletEntry) (earlier
 			if isSpent {
 				lookupCount++
 			}
-			if isHandedOver || entry.IsAbandoned || entry.IsDeclined {
+			if isHandedOver || entry.IsAbandoned || entry.IsDeclined || hasExpired && !isSpent {
 				earlier.cancelled = append(earlier.cancelled, entry)
 			} else {
 				earlier.resubmitted = append(earlier.resubmitted, entry)
