@@ -10,6 +10,8 @@ const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
 const SEARCH_ROUND_TRIPS = 4;
 const SEARCH_INTERVAL_MILLIS = 10_000;
+/** The search takes turns with the retries of sales, and starts no further sale after this much of its turn. */
+const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 
 function formatCoin({ payer, sequence }: Payment): string {
@@ -68,11 +70,17 @@ export class Watcher {
   }
 
   async #runSearch(balance: bigint): Promise<void> {
-    for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
+    const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
+    while (remainingSales.length > 0) await navigator.locks.request("retry", () => this.#searchSlice(balance, remainingSales));
+  }
+
+  /** Removes the sales that it has searched from remainingSales. */
+  async #searchSlice(balance: bigint, remainingSales: StoredSale[]): Promise<void> {
+    for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis; ) {
+      const { request } = remainingSales.shift()!;
       if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales())) continue;
       const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
-      const findPayments = () => this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT });
-      for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment)) await this.#storePayment(received);
+      for (const received of await this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT }).catch(ignoreNoPayment)) await this.#storePayment(received);
     }
   }
 

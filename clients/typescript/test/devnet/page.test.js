@@ -367,6 +367,22 @@ test("a sale without an outcome hides neither another sale's payment nor unmatch
   await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
 }));
 
+test("the search does not wait for the retries of other sales before each sale", () => runWithNewShop(async (shop) => {
+  const uri = await shop.textContent("#uri");
+  for (let index = 0; index < 3; index++) await createSale(`Later ${index}`, "1", shop);
+  // The retries have an unending turn after the first one of the search.
+  await shop.evaluate(() => {
+    const requestLock = navigator.locks.request.bind(navigator.locks);
+    navigator.locks.request = (name, ...rest) => {
+      const result = requestLock(name, ...rest);
+      if (name === "retry") void requestLock(name, () => new Promise(() => {}));
+      return result;
+    };
+  });
+  payFromNewWallet(uri);
+  await waitForRow("Flat white", "final", shop);
+}));
+
 test("the search finds a payment over a slow link", () => runWithNewShop(async (shop) => {
   const uri = await shop.textContent("#uri");
   await createSale("Next", "20", shop);

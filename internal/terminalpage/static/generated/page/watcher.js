@@ -6,6 +6,7 @@ const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
 const SEARCH_ROUND_TRIPS = 4;
 const SEARCH_INTERVAL_MILLIS = 10_000;
+const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 function formatCoin({ payer, sequence }) {
     return `${payer}/${sequence}`;
@@ -57,12 +58,17 @@ export class Watcher {
         return hasEnded;
     }
     async #runSearch(balance) {
-        for (const { request } of (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES)) {
+        const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
+        while (remainingSales.length > 0)
+            await navigator.locks.request("retry", () => this.#searchSlice(balance, remainingSales));
+    }
+    async #searchSlice(balance, remainingSales) {
+        for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis;) {
+            const { request } = remainingSales.shift();
             if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales()))
                 continue;
             const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
-            const findPayments = () => this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT });
-            for (const received of await navigator.locks.request("retry", findPayments).catch(ignoreNoPayment))
+            for (const received of await this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT }).catch(ignoreNoPayment))
                 await this.#storePayment(received);
         }
     }
