@@ -32,7 +32,7 @@ func (c *Client) CancelWithKey(ctx context.Context, signed *payment.Signed, key 
 
 // CancelWithSecret is CancelWithKey for a terminal without a key. secret is from NewReference.
 func (c *Client) CancelWithSecret(ctx context.Context, signed *payment.Signed, secret payment.Secret, expected ...Sale) (Result, error) {
-	void, err := payment.NewSecretVoid(c.config.Network.GetID(), signed, secret)
+	void, err := secret.SignVoid(c.config.Network.GetID(), signed)
 	if err != nil {
 		return Result{PaymentID: signed.ComputeID(c.config.Network.GetID())}, err
 	}

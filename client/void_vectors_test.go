@@ -40,12 +40,12 @@ func buildVoidVectors(t *testing.T, network payment.NetworkID) (vectors []object
 	addVector(&target, payment.NewUnpayableVoid(&target))
 	addVector(&target, requireValue(payer.SignVoid(network, &target)))
 	addVector(&target, requireValue(payee.SignVoid(network, &target)))
-	addVector(&target, requireValue(payment.NewSecretVoid(network, &target, secret)))
+	addVector(&target, requireValue(secret.SignVoid(network, &target)))
 
 	secret = payment.Secret([]byte(payment.KeySecretPrefix + "seed of a reference key."))
 	fields.Reference = payment.DeriveReference(secret)
 	target, _ = payer.Sign(network, fields)
-	addVector(&target, requireValue(payment.NewSecretVoid(network, &target, secret)))
+	addVector(&target, requireValue(secret.SignVoid(network, &target)))
 
 	// R is a point of order 8, the identity with a sign bit, and the identity with y = p + 1.
 	orderEight := new(curve.CompressedEdwardsY).SetEdwardsPoint(curve.EIGHT_TORSION[3])

@@ -15,7 +15,7 @@
 | A uniform nonce | WebCrypto multiplies only by clamped scalars. TypeScript would need a runtime dependency, or its own multiplication by a secret. The clamped nonce costs one bit of security |
 
 **Cost.** Wire version 7 and data directory 5. A shop's void has 32 more bytes in a batch, and each validator computes one more point multiplication for it. The largest entry grew from 242 to 306 bytes.
-`payment.NewSecretVoid` needs the network ID. A client that sends the signature itself must still trust its gateways not to submit the payment.
+The proof needs the network ID, so `payment.NewSecretVoid` keeps the signature, and `Secret.SignVoid` is new. A client that sends the signature itself must still trust its gateways not to submit the payment.
 
 **Tests.** `TestForwardOfACancellationHoldsNoValidPayment`, `TestGatewayConcealsTheCredentialsThatAClientSends`, `TestNoRequestOfACancellationHoldsTheSignature`, `internal/edverify/knowledge_test.go`, and the voids of `testdata/vectors.json` in both SDKs.
 In the tester's case, whose client sends the signature, 90 of 90 cancellations now end refused.

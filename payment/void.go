@@ -86,11 +86,20 @@ func NewUnpayableVoid(target *Signed) Void {
 }
 
 // NewSecretVoid returns a void of a payment whose reference is DeriveReference(secret).
-// The error is ErrInvalidSignature if that is the error of target.Verify.
-func NewSecretVoid(network NetworkID, target *Signed, secret Secret) (Void, error) {
+// It holds secret and the signature, so its gateway must be trusted; Secret.SignVoid conceals them.
+func NewSecretVoid(target *Signed, secret Secret) (Void, error) {
 	void := Void{Target: *target, Authority: AuthoritySecret}
 	if copy(void.Proof[:], secret[:]); !void.hasMatchingSecret() {
 		return Void{}, fmt.Errorf("reference %s is not derived from this secret", target.Reference)
+	}
+	return void, nil
+}
+
+// SignVoid is NewSecretVoid followed by ConcealCredentials. The error is ErrInvalidSignature if that is the error of target.Verify.
+func (s Secret) SignVoid(network NetworkID, target *Signed) (Void, error) {
+	void, err := NewSecretVoid(target, s)
+	if err != nil {
+		return Void{}, err
 	}
 	return void.ConcealCredentials(network)
 }

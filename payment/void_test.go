@@ -12,7 +12,7 @@ import (
 func TestVoidJSONIsStrict(t *testing.T) {
 	network, payer, secret := NetworkID{1}, NewKey([32]byte{2}), Secret{3}
 	target, _ := payer.Sign(network, Payment{Payee: Address{4}, Amount: 5, Reference: DeriveReference(secret)})
-	bySecret, err := NewSecretVoid(network, &target, secret)
+	bySecret, err := secret.SignVoid(network, &target)
 	require.NoError(t, err)
 	byPayer, err := payer.SignVoid(network, &target)
 	require.NoError(t, err)
@@ -44,7 +44,7 @@ func TestVoidJSONIsStrict(t *testing.T) {
 	} {
 		require.ErrorContains(t, new(Void).UnmarshalJSON([]byte(strings.Replace(valid, edit.original, edit.replacement, 1))), edit.expected)
 	}
-	_, err = NewSecretVoid(network, &target, Secret{})
+	_, err = Secret{}.SignVoid(network, &target)
 	require.ErrorContains(t, err, "not derived")
 	_, err = NewKey([32]byte{9}).SignVoid(network, &target)
 	require.ErrorContains(t, err, "neither the payer nor the payee")
@@ -58,13 +58,13 @@ func TestVoidOfANewSecretRevealsNeitherItNorTheSignature(t *testing.T) {
 	network, secret := NetworkID{1}, NewSecret()
 	require.NotEqual(t, secret, NewSecret())
 	target, _ := NewKey([32]byte{2}).Sign(network, Payment{Payee: Address{4}, Amount: 5, Reference: DeriveReference(secret)})
-	void, err := NewSecretVoid(network, &target, secret)
+	void, err := secret.SignVoid(network, &target)
 	require.NoError(t, err)
 	require.NoError(t, void.Verify(network))
 	encoded, err := json.Marshal(void)
 	require.NoError(t, err)
 	require.NotContains(t, string(encoded), hex.EncodeToString(secret[len(KeySecretPrefix):]))
 	require.NotContains(t, string(encoded), hex.EncodeToString(target.Signature[32:]))
-	_, err = NewSecretVoid(NetworkID{2}, &target, secret)
+	_, err = secret.SignVoid(NetworkID{2}, &target)
 	require.ErrorIs(t, err, ErrInvalidSignature)
 }

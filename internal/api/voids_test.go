@@ -73,7 +73,7 @@ func TestGatewayConcealsTheCredentialsThatAClientSends(t *testing.T) {
 		target, _ := payment.NewKey([32]byte{1}).Sign(testNetwork, payment.Payment{Payee: payee.GetAddress(), Amount: 5, Reference: payment.DeriveReference(secret)})
 		byPayee, err := payee.SignVoid(testNetwork, &target)
 		require.NoError(t, err)
-		bySecret, err := payment.NewSecretVoid(testNetwork, &target, secret)
+		bySecret, err := secret.SignVoid(testNetwork, &target)
 		require.NoError(t, err)
 		withSecret := payment.Void{Target: target, Authority: payment.AuthoritySecret}
 		copy(withSecret.Proof[:], secret[:])

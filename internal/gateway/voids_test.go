@@ -171,7 +171,7 @@ func TestVoidOfANewAccountEntersTheEpochOfItsDeposit(t *testing.T) {
 func TestForwardOfACancellationHoldsNoValidPayment(t *testing.T) {
 	f, secret := newFixture(t), payment.Secret{1}
 	spend := f.createPayment(1, func(fields *payment.Payment) { fields.Reference = payment.DeriveReference(secret) })
-	bySecret, err := payment.NewSecretVoid(f.config.Genesis.NetworkID, &spend.Signed, secret)
+	bySecret, err := secret.SignVoid(f.config.Genesis.NetworkID, &spend.Signed)
 	require.NoError(t, err)
 	var chargeable []payment.Authority
 	for _, void := range []payment.Void{f.signPayerVoid(1, spend), f.signPayerVoid(0, spend), bySecret} { // Wallet 0 is the payee.

@@ -26,8 +26,8 @@ func createVoids(t *testing.T) []payment.Void {
 	target := signLargestTarget(secret)
 	byPayer, payerErr := testPayer.SignVoid(testNetwork, &target)
 	byPayee, payeeErr := testPayee.SignVoid(testNetwork, &target)
-	bySecret, secretErr := payment.NewSecretVoid(testNetwork, &target, secret)
-	byKey, keyErr := payment.NewSecretVoid(testNetwork, new(signLargestTarget(keySecret)), keySecret)
+	bySecret, secretErr := secret.SignVoid(testNetwork, &target)
+	byKey, keyErr := keySecret.SignVoid(testNetwork, new(signLargestTarget(keySecret)))
 	require.Equal(t, []error{nil, nil, nil, nil}, []error{payerErr, payeeErr, secretErr, keyErr})
 	return []payment.Void{
 		payment.NewUnpayableVoid(&target), byPayer, byPayee, bySecret, byKey,

@@ -25,7 +25,7 @@ func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
 func TestUsedSecretCancelsNoLaterPayment(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	cancelled, later := n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5)
-	void, err := payment.NewSecretVoid(n.genesis.NetworkID, &cancelled.Signed, testSecret)
+	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
 	require.NoError(t, err)
 	n.submitVoid(0, void)
 	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)
@@ -45,7 +45,7 @@ func TestCancellationDoesNotWaitForTheExpiry(t *testing.T) {
 			}
 			n := startTestNetwork(t, 5, 2)
 			spend := n.signTransfer(test.payer, test.sequence, 2, 5)
-			void, err := payment.NewSecretVoid(n.genesis.NetworkID, &spend.Signed, testSecret)
+			void, err := testSecret.SignVoid(n.genesis.NetworkID, &spend.Signed)
 			require.NoError(t, err)
 			n.submitVoid(0, void)
 			n.expectOutcome(spend, payment.StatusRefused, 5*time.Second)

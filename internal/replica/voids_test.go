@@ -107,7 +107,7 @@ func TestPaymentIsCancelledWithEachProof(t *testing.T) {
 	targets := []*lane.Payment{n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5), n.signTransfer(1, 2, 2, 5)}
 	byPayer, payerErr := getWalletKey(1).SignVoid(n.genesis.NetworkID, &targets[0].Signed)
 	byPayee, payeeErr := getWalletKey(2).SignVoid(n.genesis.NetworkID, &targets[1].Signed)
-	bySecret, secretErr := payment.NewSecretVoid(n.genesis.NetworkID, &targets[2].Signed, testSecret)
+	bySecret, secretErr := testSecret.SignVoid(n.genesis.NetworkID, &targets[2].Signed)
 	require.Equal(t, []error{nil, nil, nil}, []error{payerErr, payeeErr, secretErr})
 	for index, void := range []payment.Void{byPayer, byPayee, bySecret} {
 		n.submitVoid(index, void)
@@ -118,7 +118,7 @@ func TestPaymentIsCancelledWithEachProof(t *testing.T) {
 	paid := n.signTransfer(1, 3, 2, 5)
 	n.submitPayment(0, paid)
 	n.expectOutcome(paid, payment.StatusFinal, time.Second)
-	late, err := payment.NewSecretVoid(n.genesis.NetworkID, &paid.Signed, testSecret)
+	late, err := testSecret.SignVoid(n.genesis.NetworkID, &paid.Signed)
 	require.NoError(t, err)
 	n.submitVoid(1, late)
 	n.expectOutcome(paid, payment.StatusFinal, time.Second)
@@ -207,7 +207,7 @@ func TestRaceOfPaymentAndVoidHasOneOutcome(t *testing.T) {
 		n.isLost = func(delivery) bool { return random.IntN(20) == 0 }
 		n.runFor(time.Duration(random.IntN(40)) * testTiming.Tick)
 		target, credit := n.signTransfer(1, 0, 2, testBalance+seed%2), n.signTransfer(3, 0, 1, 1)
-		void, err := payment.NewSecretVoid(n.genesis.NetworkID, &target.Signed, testSecret)
+		void, err := testSecret.SignVoid(n.genesis.NetworkID, &target.Signed)
 		require.NoError(t, err)
 		n.submitVoid(0, void)
 		n.submitVoid(1, payment.NewUnpayableVoid(&target.Signed))
@@ -238,7 +238,7 @@ func TestRefusalNeedsNoCheckpoint(t *testing.T) {
 		n.expectOutcome(spend, payment.StatusFinal, time.Second)
 	}
 	cancelled, unfunded := n.signTransfer(1, 1, 2, 5), n.signTransfer(1, 2, 2, testBalance+3)
-	void, err := payment.NewSecretVoid(n.genesis.NetworkID, &cancelled.Signed, testSecret)
+	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
 	require.NoError(t, err)
 	n.submitVoid(0, void)
 	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)
@@ -251,7 +251,7 @@ func TestVoidInAStalledLaneIsRetried(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	n.blockCheckpoints()
 	cancelled, open := n.signTransfer(1, 0, 2, 5), n.replicas[0].epochs[1]
-	void, err := payment.NewSecretVoid(n.genesis.NetworkID, &cancelled.Signed, testSecret)
+	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
 	require.NoError(t, err)
 	n.isLost = func(next delivery) bool {
 		kind := wire.Kind(next.payload[0])
