@@ -315,7 +315,7 @@ func (c *Connection) passSettings(frame *http2.SettingsFrame) error {
 }
 
 func (c *Connection) discardPayload(header http2.FrameHeader) error {
-	if _, err := io.CopyN(io.Discard, c.Conn, int64(header.Length)); err != nil || header.Type != http2.FrameData {
+	if _, err := io.CopyN(io.Discard, &c.input, int64(header.Length)); err != nil || header.Type != http2.FrameData {
 		return err
 	}
 	if !header.Flags.Has(http2.FlagDataEndStream) {
