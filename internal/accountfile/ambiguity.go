@@ -5,16 +5,22 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"voltra.dev/voltra/internal/csvfile"
 )
 
+const majorCodes = `(eur|usd|gbp|chf|jpy|cad|aud|sek|nok|dkk|pln|czk|inr)`
+
 var (
 	// addressPattern also matches a mistyped address.
 	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
 	// scalePattern matches a title row that gives the balances another unit.
-	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|millions)|(^|\D)['’]000s?)\b`)
+	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|millions)|(^|\D)['’]000s?)\b|` +
+		`\bin (thousand|million)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mn|mio|thousand|million)\b|\b(k|t|m|(mn|mio\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
+	// periodBalancePattern matches the title of the balance at the end of a period.
+	periodBalancePattern = regexp.MustCompile(`(?i)(closing|ending|end|final|current|new)[ _-]*balance`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
@@ -25,8 +31,12 @@ var (
 	textTitlePattern = regexp.MustCompile(`(?i)^\s*$|(note|comment|memo|remark|description|label|name|currency)s?\s*($|\()`)
 )
 
-// checkTitleRows rejects a line above the header that holds an account or changes the unit.
+// checkTitleRows rejects a line above the header that holds an account or changes the unit, and a header with a later balance.
 func checkTitleRows(reader *csvfile.Reader) error {
+	if index := slices.IndexFunc(reader.GetHeader(), periodBalancePattern.MatchString); index >= 0 {
+		return fmt.Errorf("line %d: both %q and %q can hold the balances; remove one, and name the other \"balance\"",
+			reader.GetHeaderLine(), reader.GetTitle(balanceColumn), reader.GetHeader()[index])
+	}
 	for index, line := range reader.GetTitleRows() {
 		if addressPattern.MatchString(line) {
 			return fmt.Errorf("line %d has an address, but the header is on line %d; move the row below the header, or remove it", index+1, reader.GetHeaderLine())

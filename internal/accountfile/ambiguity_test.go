@@ -45,6 +45,13 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"All amounts in EUR cents\naddress,amount\n@1,1":                    `line 1 has "cents"`,
 		"£'000\naddress,amount\n@1,1":                                       `line 1 has "£'000"`,
 
+		"in EUR thousand\naddress,amount\n@1,1":           `line 1 has "EUR thousand"`,
+		"Balances in kEUR\naddress,amount\n@1,1":          `line 1 has "kEUR"`,
+		"Balances, TEUR\naddress,amount\n@1,1":            `line 1 has "TEUR"`,
+		"Balances (€m)\naddress,amount\n@1,1":             `line 1 has "€m"`,
+		"in million USD\naddress,amount\n@1,1":            `line 1 has "in million"`,
+		"address,Opening balance,Closing balance\n@1,1,2": `line 1: both "Opening balance" and "Closing balance"`,
+
 		"address,Balance (EUR),note\n@1,1250,USD\n@2,5,new\n":                 `line 2: column "note" has "USD"`,
 		"address,Balance (EUR),note\n@1,1250,new\n@2,5,kept in $\n":           `line 3: column "note" has "$"`,
 		"address,balance,note,currency\n@1,3,new,EUR\n@2,5,really GBP!,EUR\n": `line 3: column "note" has "GBP"`,
