@@ -21,3 +21,5 @@ The scenario `archive-small-cap`, which was expected to fail, passed with three 
 
 **Open.** The rival stays `pending` if none of the client's gateways has the winner. Without any archive, no fix is possible: the accounts are the same whether a payer paid 1.00 to a shop by this payment or by one with another reference.
 A validator that has pruned the winner's bundle, but not its ID, has no proof to send, so its refusal still exits with 5. Expected failure: `TestLateRivalIsRefusedWithoutAnArchive`.
+
+**Independent test.** A model tester ordered 220 reads of a checkpoint a second by disconnecting, because the rate limit followed the read. It now precedes it (`TestAbandonedRequestsCannotExceedTheRateOfCheckpointReads`).

@@ -102,6 +102,9 @@ func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, r
 		return nil
 	}
 	defer release()
+	if s.spendProofs.limiter.WaitN(ctx, minSpendProofCostKiB) != nil { // An abandoned wait is refunded, so it precedes the read.
+		return nil
+	}
 	spender, epoch, isKnown := readSpend(submitted.GetCoin())
 	if !isKnown || spender == submitted.Payment {
 		return nil
@@ -114,7 +117,7 @@ func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, r
 	}
 	proof := &gateway.SpendProof{Spender: spender, Receipt: receipt.Build(id, header, certificate, index, path)}
 	costKiB := recipientCount * len(proof.Encode(&submitted.Payment)) >> 10
-	if s.spendProofs.limiter.WaitN(ctx, min(max(costKiB, minSpendProofCostKiB), maxSpendProofCostKiB)) != nil {
+	if s.spendProofs.limiter.WaitN(ctx, min(max(costKiB, minSpendProofCostKiB), maxSpendProofCostKiB)-minSpendProofCostKiB) != nil {
 		return nil
 	}
 	return proof
