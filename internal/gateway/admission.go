@@ -83,7 +83,9 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		priority = g.choosePriority(spend, hasEntry)
 	}
 	if isFirstAttempt {
-		overload = g.checkLimits(spend, priority)
+		if overload = g.checkLimits(spend, priority); overload != OverloadNone && decline == "" && !isLive && g.acquireSuccessor(tracked) {
+			overload = OverloadNone
+		}
 	}
 	switch {
 	case !isLive && spend.Amount > g.config.Ledger.GetHeader().TotalSupply:

@@ -106,6 +106,7 @@ type trackedPayment struct {
 	hasEntry      bool // of its coin
 	isReserved    bool
 	isDropped     bool
+	isPaired      bool          // by acquireSuccessor
 	isObserved    bool          // it is not forwarded, and can lack a signature; see observePayment
 	exemptionKind exemptionKind // of the exemption that it holds
 	isContested   bool
