@@ -2,9 +2,9 @@
 
 **Found by** a model, in the [runs of 8b93da2 on 250 machines](full-scale.md). One flooding batcher left 23% without an outcome, and with tills the p99 was 4.6 s. Liars on a new network gave 4 s or more in two earlier trials.
 
-**Still open, and its cause at that size is not confirmed.** Those runs could not be repeated.
+**Partly fixed, and its cause at that size is not confirmed.** Those runs could not be repeated.
 
-**A small reproduction.** `TestFloodingFifthKeepsTheLatencyOnLimitedLinks` in the simulator is expected to fail. It has 10 validators, five to a link of 5 MB/s, at 100 payments/s. These are single runs with seed 1:
+**A small reproduction.** `TestFloodingFifthKeepsTheLatencyOnLimitedLinks` in the simulator has 10 validators, five to a link of 5 MB/s, at 100 payments/s. These are single runs with seed 1, before the fix:
 
 | Variant | Worst window's p99 | Sent by an honest validator |
 |---|---|---|
@@ -19,7 +19,19 @@
 Each quota is a fixed rate, and no quota falls when the statuses are late. That is the kind of [KB20](kb20-costs-that-liars-order.md).
 
 **Why the last attempt was not kept.** It passes the test only because these liars always ask for the newest bundle. Two numbers in turn evade it, and an honest peer whose copy was lost would wait.
-The next thing to try is to scale the serving rates by the share of late statuses.
+
+**Fix.** Each peer has a further quota at each server: the byte rate of all lanes, divided among its providers (`replica/lane_rate_quota.go`). These are runs of 20 s with seeds 1 to 4:
+
+| The quota covers, cumulatively | Worst window's p99 |
+|---|---|
+| Everything, for a minute after a third of the statuses were late | 2.3 to 2.7 s: the queue has formed by then |
+| Always, what the peer has had before | 1.1 to 2.1 s: every provider still sends one copy of each bundle |
+| **Always, repeated batches and the newest 8 bundles** in place of repeated bundles | 0.65 to 0.83 s |
+
+**Cost.** For a minute after a congestion, a peer catches up at no more than twice the peak load.
+
+**Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnLimitedLinks`. In 100 s that caused two delays of about 3 s each, with a p99 of 2.1 s.
+A permanent quota for those would slow every catch-up.
 
 **What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.
 Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolates nothing. Liars from the start gave 0.32 s with 40 validators. So those two parts have no test.

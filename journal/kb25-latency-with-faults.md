@@ -1,16 +1,38 @@
 # KB25: the p99 exceeds 2 s under four faults
 
-**Found by** models, in the [runs of 8b93da2 with 2,000 validators](full-scale.md) and in the [first fault scenarios](fault-testing.md). **Still open.** The simulator's figures are single runs.
+**Found by** models, in the [runs of 8b93da2 with 2,000 validators](full-scale.md) and in the [first fault scenarios](fault-testing.md). **Partly fixed.** Nothing could be run again at that size.
 
-| Fault | On one machine | Expected failure in the simulator |
-|---|---|---|
-| All batchers crash | Worst window's p99 of 3.8 and 4.1 s with 8 of 40 simulated validators | `TestCrashOfAllBatchersKeepsTheLatency` |
-| 30% are cut off | 2.9 s with 130 simulated validators at 30 payments/s | `TestLargeNetworkKeepsTheLatencyWith30PercentCutOff` |
-| Worldwide, with liars | Not reproduced: 0.87 s with 40 simulated validators, and 1.44 s with 130 | None |
-| 400 crash | Not attempted at that size. The [guess](full-scale.md) is a stall of the virtual machines | None |
+These are the worst window's p99 in the simulator:
 
-**All batchers.** Only a batcher can give a payment an entry. A checkpoint replaces one whose lane was inactive, for the epoch after the next, and a crashed batcher can also be that checkpoint's leader.
-So the gap is at least one checkpoint, and usually two. A bound of 2 s needs standby batchers or entries without a lane, which changes the schedule in the snapshot and R12. That was not built.
+| Fault | Before | After | Test |
+|---|---|---|---|
+| All batchers crash, 8 of 40; eight seeds and times | 1.9 to 6.9 s | 1.0 to 1.8 s | `TestCrashOfAllBatchersKeepsTheLatency`, `TestCrashOfAllBatchersLateInAnEpochKeepsTheLatency` |
+| 30% of 130 are cut off | 2.0 to 2.4 s, three seeds | 1.6 to 1.9 s, seven seeds | `TestLargeNetworkKeepsTheLatencyWith30PercentCutOff` |
+| 38% of 130 are cut off | | 1.4 to **2.2 s**, three seeds | Expected failure: `TestLargeNetworkKeepsTheLatencyWith38PercentCutOff` |
+| Worldwide, with liars | Not reproduced: 0.87 s with 40 validators, and 1.44 s with 130 | | None |
+| 400 crash | Not attempted at that size. The [guess](full-scale.md) is a stall of the virtual machines | | None |
 
-**30% cut off.** Above 128 validators, the rest of a sample is less than alpha, so only checkpoints finalize, and a payment waits for two of them. A lower alpha would give up the safety bound.
-[Four earlier changes](silent-gateways.md#with-30-cut-off) removed the other waits, and no further one was tried.
+On real processes, in single runs, `short-one-lane` fell from 3.7 to 1.3 s and `kill-8-batchers` from 1.8 to 1.1 s. Neither may fail any longer.
+
+**All batchers.** Only a batcher can give a payment an entry, and a checkpoint replaces only one whose lane was empty. Both live epochs have batches at the crash, so that takes three checkpoints, and each waited for its grace period.
+A crashed batcher could also be their leader. The gateways' retries had backed off by then.
+
+**30% cut off.** Above 128 validators only checkpoints then finalize. The stall was detected after 1.2 s, and cut-off gateways held their payments for as long.
+
+**Fix** (`replica/silence.go`). A member is overdue after one missing refresh, about 550 ms. No safety rule depends on these times.
+
+| Observation | Response |
+|---|---|
+| No batch for that time, and over three quarters of the batchers are overdue or the gateway's payments have had no entry | The grace period ends at once |
+| A quarter of the sample has just become overdue, and nothing was decided for 400 ms | The rounds count as stalled |
+| In either case, a scheduled leader is overdue | Its view ends |
+| A batcher is overdue, or replaced | Gateways avoid its lane, or forward without a backoff |
+| Most of a partial sample is overdue, while others' statuses arrive | The gateway answers 503 |
+
+**Cost.** A wrong guess ends an epoch or a view early, or sends terminals to another gateway.
+
+**Not kept.** Stalling only with fewer than alpha members left missed the 30% of 130, where many samples keep alpha and still decide nothing.
+A leader that lists undetermined entries at once in an outage, and parity by the overdue members, changed nothing measurable.
+Replacing batchers that lack a report would save two checkpoints. It was rejected on paper, because a faulty leader could then replace them all.
+
+**Still open.** With more cut off, a terminal can meet several such gateways in turn, and its payment then still needs two checkpoints.
