@@ -74,6 +74,7 @@ const (
 	RecordFreeze
 	RecordReservation
 	RecordProvisional
+	RecordEarlierReply
 )
 
 // Records of one checkpoint, which package checkpoint assigns.
