@@ -45,6 +45,11 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"All amounts in EUR cents\naddress,amount\n@1,1":                    `line 1 has "cents"`,
 		"£'000\naddress,amount\n@1,1":                                       `line 1 has "£'000"`,
 
+		"$000\naddress,amount\n@1,1":                      `line 1 has "$000"`,
+		"EUR (000)\naddress,amount\n@1,1":                 `line 1 has "000"`,
+		"in 1,000 EUR\naddress,amount\n@1,1":              `line 1 has "in 1,000"`,
+		"HUF thousand\naddress,amount\n@1,1":              `line 1 has "HUF thousand"`,
+		"address,balance,balance (closing)\n@1,1,2":       `line 1: both`,
 		"in EUR thousand\naddress,amount\n@1,1":           `line 1 has "EUR thousand"`,
 		"Balances in kEUR\naddress,amount\n@1,1":          `line 1 has "kEUR"`,
 		"Balances, TEUR\naddress,amount\n@1,1":            `line 1 has "TEUR"`,
@@ -89,6 +94,9 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 		"address,Balance (EUR),shop\n@1,1250,TOP SHOP\n@2,3,ALL SAINTS\n",
 		"address,Balance (EUR),branch\n@1,1250,SEK\n@2,3,AMS\n",
 		"address,balance,note\n@1,1250,in USD\n@2,3,USD account\n",
+		"address,balance,pending_balance\n@1,1250.00,0\n@2,3.00,0\n",
+		"address,Balance (EUR),company\n@1,1250,CAD Design Ltd\n@2,3,Bakery\n",
+		"Limit 10,000 or 10 000\naddress,balance\n@1,1250\n@2,3\n",
 		"Amounts in dollars and cents\naddress,balance\n@1,1250\n@2,3\n",
 		"Thousand Oaks Center\naddress,balance\n@1,1250\n@2,3\n",
 	} {

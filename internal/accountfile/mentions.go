@@ -30,8 +30,10 @@ func hasCodeForm(word string) bool {
 
 func (m *currencyMentions) recordValue(value string, line int) {
 	var spellings []string
-	for _, word := range splitWords(value) {
-		if hasCodeForm(word) && getCurrencySymbols()[strings.ToLower(word)] != "" && !slices.Contains(ambiguousCodes, word) {
+	words := splitWords(value)
+	for index, word := range words {
+		startsName := index+1 < len(words) && strings.IndexFunc(words[index+1], unicode.IsUpper) == 0 // as in "CAD Design"
+		if hasCodeForm(word) && !startsName && getCurrencySymbols()[strings.ToLower(word)] != "" && !slices.Contains(ambiguousCodes, word) {
 			spellings = append(spellings, word)
 		}
 	}
