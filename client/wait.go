@@ -103,7 +103,7 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 	}
 }
 
-// startWait asks all of its gateways for attestations until one has been the first to deliver some.
+// startWait asks for attestations right after each report, until one gateway has been the first to deliver some.
 func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	c.mutex.Lock()
 	gateways, collector := c.terminal.GetBestGateways(maxQueryGatewayCount), c.collectingGateway.Load()
@@ -117,7 +117,7 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 		reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:]),
 	}
 	for rank, gateway := range gateways[:count] {
-		go w.pollGateways(ctx, gateway, rank, collector == nil || c.config.TrustGateways)
+		go w.pollGateways(ctx, gateway, rank, collector != nil)
 	}
 	return w
 }

@@ -21,10 +21,12 @@ type reportedPayment struct {
 }
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
-func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, isCollecting bool) {
+func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, hasCollector bool) {
 	delay := time.Duration(rank) * failover.ProofDelay
-	if isCollecting {
+	if w.client.config.TrustGateways {
 		delay = 0
+	} else if !hasCollector {
+		delay = min(delay, time.Millisecond)
 	}
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
 	for minInterval := time.Duration(0); ctx.Err() == nil; {

@@ -130,20 +130,31 @@ func TestWaitProvesASecondPaymentThatADistantGatewayReports(t *testing.T) {
 	}
 }
 
+func (f *saleFixture) serveSlowAttestations(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Query().Has("attestors") {
+		sleepFor(request.Context(), time.Second)
+	}
+	f.serveSale(2, 350)(writer, request)
+}
+
 func TestWaitProvesASecondPaymentWhoseAttestationsAreSlow(t *testing.T) {
 	for _, collector := range []*int{nil, new(1)} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newSaleFixture(t, 0, 0)
-			c := f.newClient(t, f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
-				if request.URL.Query().Has("attestors") {
-					sleepFor(request.Context(), time.Second)
-				}
-				f.serveSale(2, 350)(writer, request)
-			})
+			c := f.newClient(t, f.serveSale(1, 350), f.serveSlowAttestations)
 			c.collectingGateway.Store(collector)
 			f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
 		})
 	}
+}
+
+func TestNewClientOnASlowLinkProvesASecondPayment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0, 0)
+		honest := delayRequests(2*confirmationTimeout, f.serveSlowAttestations)
+		c := f.newClient(t, delayRequests(2*confirmationTimeout, f.serveSale(1, 350)), honest, honest)
+		f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
+	})
 }
 
 func TestWaitEndsSoonWithOneHonestGateway(t *testing.T) {

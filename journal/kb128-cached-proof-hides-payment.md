@@ -4,6 +4,8 @@
 
 **Cause.** A new client asks every gateway for attestations, so no honest one reported within the 200 ms of [KB48](kb48-hidden-second-payment.md).
 
-**Fix.** Once a payment is verified, both SDKs ask each gateway that still collects for a report without attestations. That costs up to three more requests for each wait.
+**Fix.** In both SDKs only the first gateway collects ahead of the outcome, so a new client needs one more round trip if that gateway is faulty. Once a payment is verified, a gateway that still collects is asked for a report too.
+
+**Failed attempt.** That last request alone came too late on a link with a round trip of over 200 ms, as a second model tester showed.
 
 **Tests.** `TestWaitProvesASecondPaymentWhoseAttestationsAreSlow`, and "a wait proves a second payment that the collecting gateway omits" in `wait.test.js`.

@@ -70,9 +70,10 @@ export class SaleWait {
     const completeWait = () => this.#completion.abort();
     signal?.addEventListener("abort", completeWait);
     if (signal?.aborted) completeWait();
-    // All gateways are asked for attestations until one has been the first to deliver some.
+    // Attestations are requested right after each report, until one gateway has been the first to deliver some.
+    const delayStepMillis = this.context.trustGateways ? 0 : collector ? PROOF_DELAY_MILLIS : 1;
     await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) =>
-      Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, collector && !this.context.trustGateways ? rank * PROOF_DELAY_MILLIS : 0, rank === 0, pollSignal))));
+      Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal))));
     signal?.removeEventListener("abort", completeWait);
     this.#timers.forEach(clearTimeout);
     if (this.#received.size === 0) throw new NoPaymentError(this.#failure);

@@ -46,7 +46,8 @@ export class SaleWait {
         signal?.addEventListener("abort", completeWait);
         if (signal?.aborted)
             completeWait();
-        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, collector && !this.context.trustGateways ? rank * PROOF_DELAY_MILLIS : 0, rank === 0, pollSignal))));
+        const delayStepMillis = this.context.trustGateways ? 0 : collector ? PROOF_DELAY_MILLIS : 1;
+        await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal))));
         signal?.removeEventListener("abort", completeWait);
         this.#timers.forEach(clearTimeout);
         if (this.#received.size === 0)
