@@ -85,6 +85,9 @@ func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, 
 			}
 			return true
 		}
+		if start > 0 && f.isGroupSilent(f.peers[start:min(start+size, len(f.peers))]) { // Its copies can be filling this validator's link.
+			timeout = min(2*timeout, maxTransferTimeout)
+		}
 	}
 	f.transferTime = 0
 	return false
@@ -119,4 +122,13 @@ func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.Valid
 		}
 	}
 	return false
+}
+
+func (f *CheckpointFetcher) isGroupSilent(group []protocol.ValidatorIndex) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return !slices.ContainsFunc(group, func(peer protocol.ValidatorIndex) bool {
+		_, isAwaited := f.awaited[peer]
+		return !isAwaited
+	})
 }

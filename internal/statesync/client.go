@@ -49,6 +49,8 @@ type Client struct {
 	inbox  *inbox
 	// isBanned marks the peers that sent an invalid descriptor or chunk. Only Run uses it.
 	isBanned []bool
+	// owesOffer marks the peers whose offer is outstanding. On a slow link it arrives in a later round.
+	owesOffer []bool
 }
 
 // target is a verified image.
@@ -65,7 +67,7 @@ func NewClient(config ClientConfig) *Client {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	validatorCount := len(config.Genesis.Validators)
-	return &Client{config: config, inbox: newInbox(validatorCount), isBanned: make([]bool, validatorCount)}
+	return &Client{config: config, inbox: newInbox(validatorCount), isBanned: make([]bool, validatorCount), owesOffer: make([]bool, validatorCount)}
 }
 
 // HandleMessage queues a reply without blocking, and ignores any other message. It retains encoded.
@@ -89,6 +91,7 @@ func (c *Client) Run(ctx context.Context) error {
 			emptyRoundCount++
 			continue
 		}
+		clear(c.owesOffer) // Otherwise faulty peers could save up a majority of the offers.
 		if err := c.fetchImage(ctx, selected); !errors.Is(err, errStalled) {
 			return err
 		}
@@ -122,6 +125,9 @@ func (c *Client) collectOffers(ctx context.Context, timeout time.Duration) (offe
 	storedNumber, peers := c.config.Store.GetStoredNumber(), c.shufflePeers()
 	peers = peers[:min(len(peers), offerPeerCount)]
 	c.sendRequest(message{kind: kindOfferRequest, number: storedNumber}, peers...)
+	for _, peer := range peers {
+		c.owesOffer[peer] = true
+	}
 	deadline := time.After(timeout)
 	for len(offers) == 0 || 4*len(offers) < 3*len(peers) {
 		select {
@@ -132,8 +138,9 @@ func (c *Client) collectOffers(ctx context.Context, timeout time.Duration) (offe
 		case reply := <-c.inbox.replies:
 			c.inbox.releaseReply(reply)
 			isRepeated := slices.ContainsFunc(offers, func(offer received) bool { return offer.from == reply.from })
-			if reply.kind == kindOffer && reply.number > storedNumber && !isRepeated && slices.Contains(peers, reply.from) {
-				offers = append(offers, reply)
+			isExpected := slices.Contains(peers, reply.from) || c.owesOffer[reply.from] && !c.isBanned[reply.from]
+			if reply.kind == kindOffer && reply.number > storedNumber && !isRepeated && isExpected {
+				offers, c.owesOffer[reply.from] = append(offers, reply), false
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,6 +16,7 @@ const (
 	// maxActivePeers bounds the parallel transfers, and so the TCP connections.
 	maxActivePeers = 16
 	// requestTimeout frees the position of a peer that stalls. Its reply is still accepted later.
+	// A fetchWindow extends it, hedgeDelay and stallTimeout on a slow link.
 	requestTimeout = 4 * time.Second
 	// hedgeDelay is the age from which an idle peer is asked for a chunk that another peer owes.
 	hedgeDelay = 500 * time.Millisecond
@@ -41,6 +43,8 @@ type peerState struct {
 	requests    []chunkRequest // oldest first
 	backoffTime time.Time      // the peer is not asked before this time
 	lacksImage  bool           // its last reply had no chunk
+	// sendTimes holds, by chunk, the first unanswered request, also after its timeout.
+	sendTimes map[int]time.Time
 }
 
 // fetcher downloads the chunks of one image.
@@ -52,7 +56,9 @@ type fetcher struct {
 	peers []*peerState
 	// requestTimes holds, for each missing chunk, the time of its latest open request, or zero.
 	requestTimes []time.Time
-	missing      []int // ascending
+	missing      []int  // ascending
+	wasRequested []bool // by chunk
+	window       fetchWindow
 }
 
 func (c *Client) fetchImage(ctx context.Context, selected *target) (err error) {
@@ -62,6 +68,7 @@ func (c *Client) fetchImage(ctx context.Context, selected *target) (err error) {
 		return err
 	}
 	f := &fetcher{Client: c, target: selected, download: download, requestTimes: make([]time.Time, chunkCount)}
+	f.wasRequested, f.window.peerCount = make([]bool, chunkCount), initialActivePeers
 	for index := range chunkCount {
 		if !download.HasChunk(index) {
 			f.missing = append(f.missing, index)
@@ -69,7 +76,7 @@ func (c *Client) fetchImage(ctx context.Context, selected *target) (err error) {
 	}
 	others := slices.DeleteFunc(c.shufflePeers(), func(peer protocol.ValidatorIndex) bool { return slices.Contains(selected.holders, peer) })
 	for _, peer := range slices.Concat(selected.holders, others) {
-		f.peers = append(f.peers, &peerState{index: peer})
+		f.peers = append(f.peers, &peerState{index: peer, sendTimes: map[int]time.Time{}})
 	}
 	c.config.Logger.Info("downloading an image", "checkpoint", number, "chunk_count", chunkCount, "missing_chunk_count", len(f.missing))
 	if err = f.fetchChunks(ctx); err == nil {
@@ -87,7 +94,8 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 	defer progressTicker.Stop()
 	startTime := time.Now()
 	for progressTime := startTime; len(f.missing) > 0; {
-		if time.Since(progressTime) > stallTimeout || progressTime.Sub(startTime) > rareImageTimeout && f.isImageRare() {
+		isStalled := time.Since(progressTime) > stallTimeout
+		if isStalled && time.Since(progressTime) > 2*f.window.getRequestTimeout() || (isStalled || progressTime.Sub(startTime) > rareImageTimeout) && f.isImageRare() {
 			return errStalled
 		}
 		// hedgeDelay paces the attempts if peers keep offering an image that they cannot read.
@@ -146,8 +154,10 @@ func (f *fetcher) demotePeer(now time.Time, position int) {
 }
 
 func (f *fetcher) expireRequests(now time.Time) {
+	timeout := f.window.getRequestTimeout()
 	for position := len(f.peers) - 1; position >= 0; position-- {
-		if requests := f.peers[position].requests; len(requests) > 0 && now.Sub(requests[0].sendTime) > requestTimeout {
+		if requests := f.peers[position].requests; len(requests) > 0 && now.Sub(requests[0].sendTime) > timeout {
+			f.window.recordTimeout(now, requests[0].sendTime)
 			f.demotePeer(now, position)
 		}
 	}
@@ -159,7 +169,7 @@ func (f *fetcher) sendRequests(now time.Time) {
 		if f.isBanned[peer.index] || now.Before(peer.backoffTime) {
 			continue
 		}
-		if activeCount++; activeCount > maxActivePeers {
+		if activeCount++; activeCount > f.window.peerCount {
 			return
 		}
 		for len(peer.requests) < maxPeerRequests {
@@ -167,21 +177,23 @@ func (f *fetcher) sendRequests(now time.Time) {
 			if !isFound {
 				break
 			}
-			f.requestTimes[chunkIndex] = now
+			f.requestTimes[chunkIndex], f.wasRequested[chunkIndex] = now, true
+			peer.sendTimes[chunkIndex] = cmp.Or(peer.sendTimes[chunkIndex], now)
 			peer.requests = append(peer.requests, chunkRequest{chunkIndex: chunkIndex, sendTime: now})
 			f.sendRequest(message{kind: kindChunkRequest, number: f.target.manifest.GetHeader().Number, chunkIndex: chunkIndex}, peer.index)
 		}
 	}
 }
 
-// selectChunk returns a chunk that nobody owes or else, for an idle peer, one that is overdue.
+// selectChunk returns a chunk that was never requested or else, for an idle peer, the one that is most overdue.
 func (f *fetcher) selectChunk(now time.Time, peer *peerState) (chunkIndex int, isFound bool) {
+	limit := now.Add(-f.window.getHedgeDelay())
 	for _, candidate := range f.missing {
-		if f.requestTimes[candidate].IsZero() {
+		if !f.wasRequested[candidate] {
 			return candidate, true
 		}
-		if !isFound && len(peer.requests) == 0 && now.Sub(f.requestTimes[candidate]) > hedgeDelay {
-			chunkIndex, isFound = candidate, true
+		if len(peer.requests) == 0 && f.requestTimes[candidate].Before(limit) {
+			chunkIndex, isFound, limit = candidate, true, f.requestTimes[candidate]
 		}
 	}
 	return chunkIndex, isFound
@@ -193,7 +205,10 @@ func (f *fetcher) handleReply(now time.Time, reply received) error {
 	if position < 0 || f.isBanned[reply.from] || reply.kind != kindChunk || reply.number != f.target.manifest.GetHeader().Number {
 		return nil
 	}
-	f.peers[position].lacksImage = len(reply.payload) == 0
+	peer := f.peers[position]
+	sendTime, wasAsked := peer.sendTimes[reply.chunkIndex]
+	delete(peer.sendTimes, reply.chunkIndex)
+	peer.lacksImage = len(reply.payload) == 0
 	if len(reply.payload) == 0 {
 		f.demotePeer(now, position)
 		return nil
@@ -208,8 +223,13 @@ func (f *fetcher) handleReply(now time.Time, reply received) error {
 			return err
 		}
 		f.missing = slices.Delete(f.missing, missingPosition, missingPosition+1)
+		if wasAsked {
+			f.window.recordDelivery(now, sendTime)
+		}
 	}
-	peer := f.peers[position]
 	peer.requests = slices.DeleteFunc(peer.requests, func(request chunkRequest) bool { return request.chunkIndex == reply.chunkIndex })
+	if wasAsked && now.Sub(sendTime) > requestTimeout { // Otherwise faulty peers could fill the window and extend their own timeouts.
+		f.peers = append(slices.Delete(f.peers, position, position+1), peer)
+	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 const (
 	// minStreamBytesPerSecond sets the deadline of a message, so that a slow sender releases the storage.
+	// A requested message only needs one record in each streamTimeout, because this validator's own link can be the slow one.
 	minStreamBytesPerSecond = 1 << 20
 	inboxPollInterval       = 5 * time.Millisecond
 )
@@ -165,7 +166,11 @@ func (s *streams) receiveMessage(lifetime context.Context, connection net.Conn, 
 	var held *reservation
 	startTime := time.Now()
 	for offset := 0; offset < size; offset += maxRecordBytes {
-		if err := connection.SetDeadline(startTime.Add(streamTimeout + time.Duration(offset)*time.Second/minStreamBytesPerSecond)); err != nil {
+		deadline := startTime.Add(streamTimeout + time.Duration(offset)*time.Second/minStreamBytesPerSecond)
+		if held != nil && held.isRequested && time.Until(deadline) < streamTimeout {
+			deadline = time.Now().Add(streamTimeout)
+		}
+		if err := connection.SetDeadline(deadline); err != nil {
 			return err
 		}
 		record := make([]byte, min(maxRecordBytes, size-offset))
