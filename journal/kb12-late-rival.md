@@ -23,3 +23,5 @@ The scenario `archive-small-cap`, which was expected to fail, passed with three 
 A validator that has pruned the winner's bundle, but not its ID, has no proof to send, so its refusal still exits with 5. Expected failure: `TestLateRivalIsRefusedWithoutAnArchive`.
 
 **Independent test.** A model tester ordered 220 reads of a checkpoint a second by disconnecting, because the rate limit followed the read. It now precedes it (`TestAbandonedRequestsCannotExceedTheRateOfCheckpointReads`).
+A proof that arrived during an attestor's lookup waited for the next request (`TestSpendProofResolvesARequestDuringItsLookup`).
+A validator that is no archive sends its proof only after `wait_ms`, so a timeout of up to 3 s still ends without an outcome.

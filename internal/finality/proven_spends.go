@@ -14,7 +14,7 @@ type provenSpends struct {
 	coins  []payment.Coin // oldest first
 }
 
-// RecordProvenSpend makes later watches of the spender's coin independent of the history. The caller has verified its receipt (R6).
+// RecordProvenSpend makes the watches of the spender's coin independent of the history. The caller has verified its receipt (R6).
 func (w *Watcher) RecordProvenSpend(spender Finalized) {
 	proven, coin := &w.proven, spender.Payment.GetCoin()
 	if _, isKnown := proven.byCoin[coin]; isKnown {
@@ -28,6 +28,7 @@ func (w *Watcher) RecordProvenSpend(spender Finalized) {
 		proven.coins = proven.coins[1:]
 	}
 	proven.byCoin[coin], proven.coins = spender, append(proven.coins, coin)
+	w.HandleFinal(spender)
 }
 
 func (w *Watcher) findProvenOutcome(watched *lane.Payment) (outcome payment.Outcome, isProven bool) {

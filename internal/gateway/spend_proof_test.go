@@ -55,6 +55,15 @@ func TestSpendProofRefusesTheRivalsAndNotTheSpender(t *testing.T) {
 	}
 }
 
+func TestSpendProofResolvesARequestDuringItsLookup(t *testing.T) {
+	f := newFixture(t)
+	attestor, rival := NewAttestor(f.config), f.createPayment(1, setAmount(2))
+	proof := f.applyWithProof(f.createPayment(1), f.config.Genesis.Parameters.Quorum)
+	NewSpendProofVerifier(attestor).HandleProof(f.now, 5, proof.Encode(&rival.Payment))
+	attestor.HandleRequest(f.now, 5, encodeAttestationRequest(rival))
+	require.Contains(t, f.takeAttestedStatuses(attestor), payment.StatusRefused)
+}
+
 func TestInvalidSpendProofGetsNoAttestation(t *testing.T) {
 	for name, missingSignerCount := range map[string]int{"no quorum": 1, "another spender": 0} {
 		f := newFixture(t)
