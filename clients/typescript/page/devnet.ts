@@ -1,5 +1,6 @@
 import { decodeHex } from "../src/bytes.js";
-import { Client, type Genesis, Key, Network, type PaymentRequest, type SignedPayment, createReference, createSecret } from "../src/index.js";
+import { Client, type Genesis, Key, Network, type PaymentRequest, type SignedPayment, createReference } from "../src/index.js";
+import { createSeed } from "./seed.js";
 
 const REQUEST_LIFETIME_SECONDS = 300;
 /** The Date header has whole seconds, and arrives with a delay. */
@@ -8,7 +9,7 @@ const CLOCK_TOLERANCE_MILLIS = 3000;
 type DevnetGenesis = Genesis & { accounts: { count: number } };
 
 /** Returns the key of a seed in hex, or a new key. */
-export function importKey(seed = createSecret()): Promise<Key> {
+export function importKey(seed = createSeed()): Promise<Key> {
   return Key.importSeed(decodeHex(seed, 32, "seed"));
 }
 

@@ -1,5 +1,6 @@
 // The page's durable state, in one IndexedDB database per network. All tabs of a browser share it.
-import { type PaymentRequest, type SignedPayment, createSecret } from "../src/index.js";
+import type { PaymentRequest, SignedPayment } from "../src/index.js";
+import { createSeed } from "./seed.js";
 
 /** The page sends at most one payment for a sale, and stores it first. Wallets can send further ones. */
 export interface StoredSale {
@@ -81,7 +82,7 @@ export class Store {
 
   /** Returns the seed of a key in hex, which it draws at the first use of name. */
   getSeed(name: string): Promise<string> {
-    return this.#updateRecord<string>("seeds", name, (seed) => seed ?? createSecret());
+    return this.#updateRecord<string>("seeds", name, (seed) => seed ?? createSeed());
   }
 
   #announceChange(): void {

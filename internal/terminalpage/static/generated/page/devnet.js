@@ -1,8 +1,9 @@
 import { decodeHex } from "../src/bytes.js";
-import { Client, Key, Network, createReference, createSecret } from "../src/index.js";
+import { Client, Key, Network, createReference } from "../src/index.js";
+import { createSeed } from "./seed.js";
 const REQUEST_LIFETIME_SECONDS = 300;
 const CLOCK_TOLERANCE_MILLIS = 3000;
-export function importKey(seed = createSecret()) {
+export function importKey(seed = createSeed()) {
     return Key.importSeed(decodeHex(seed, 32, "seed"));
 }
 export class Devnet {

@@ -1,4 +1,4 @@
-import { createSecret } from "../src/index.js";
+import { createSeed } from "./seed.js";
 const DATABASE_VERSION = 1;
 function awaitRequest(request) {
     return new Promise((resolve, reject) => {
@@ -46,7 +46,7 @@ export class Store {
         this.#announceChange();
     }
     getSeed(name) {
-        return this.#updateRecord("seeds", name, (seed) => seed ?? createSecret());
+        return this.#updateRecord("seeds", name, (seed) => seed ?? createSeed());
     }
     #announceChange() {
         this.channel.postMessage(null);

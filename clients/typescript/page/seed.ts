@@ -1,0 +1,5 @@
+import { encodeHex } from "../src/bytes.js";
+
+export function createSeed(): string {
+  return encodeHex(crypto.getRandomValues(new Uint8Array(32)));
+}
