@@ -172,16 +172,6 @@ func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
 	return spend.Sequence > g.config.Tracker.GetPayer(spend).NextSequence && spend.Sequence > g.getNextSequence(spend) // The first test is cheaper.
 }
 
-// checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
-// At maxTrackedPayments, it evicts a payment whose payer has a lower priority than that of spend.
-func (g *Gateway) checkLimits(spend *lane.Payment, priority Priority) Overload {
-	overload := g.controller.checkLimit(priority)
-	if overload == OverloadNone && g.pendingCount >= maxTrackedPayments && !g.evictBelow(g.chains.getChain(spend).getPriority(spend)) {
-		return OverloadLanes
-	}
-	return overload
-}
-
 // setPriority counts the payment as pending with priority.
 func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority Priority) {
 	if tracked.isCounted && tracked.priority == priority {
@@ -190,7 +180,7 @@ func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority P
 	g.changeCounts(tracked, -1)
 	tracked.isCounted, tracked.priority, tracked.prioritizedAt = true, priority, now
 	if tracked.rank = priority; priority == priorityBlocked {
-		tracked.rank = g.chains.getChain(tracked.watch.Payment).getPriority(tracked.watch.Payment)
+		tracked.rank = g.computeBlockedRank(tracked)
 	}
 	g.changeCounts(tracked, 1)
 }
@@ -214,10 +204,10 @@ func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
 	g.controller.queuedCounts[tracked.priority] += change
 	if tracked.priority == priorityBlocked {
 		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.setBlocked(tracked, change > 0) })
-		g.blockedByRank.setMember(tracked, change > 0)
-	} else {
-		g.queuedByRank.setMember(tracked, change > 0)
+	} else if tracked.usesReserve {
+		g.controller.reserveCount += change
 	}
+	g.selectRanking(tracked).setMember(tracked, change > 0)
 }
 
 // releasePayment ends what a pending payment holds of the admission limit and of its payer's funds.

@@ -40,12 +40,14 @@ const (
 type Attestor struct {
 	config           Config
 	watches, entries *peerbudget.Budget
-	missingEntries   *peerbudget.Budget // counts missing
-	queue            []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
-	nextExpiry       time.Time
-	lateAnswerAt     time.Time
-	missing          []missingEntry
-	found            []*lane.Payment // scratch space
+	// settledWatches counts those beyond watches whose outcome needs at most a lookup, so that no pending payment can fill it.
+	settledWatches *peerbudget.Budget
+	missingEntries *peerbudget.Budget // counts missing
+	queue          []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
+	nextExpiry     time.Time
+	lateAnswerAt   time.Time
+	missing        []missingEntry
+	found          []*lane.Payment // scratch space
 	// due holds the unsent outcomes. dueGateways lists their gateways, and dueCounts counts them by gateway.
 	due         []dueOutcome
 	dueGateways []protocol.ValidatorIndex
@@ -62,6 +64,7 @@ type dueOutcome struct {
 type attestorRequest struct {
 	attestor    *Attestor
 	gateway     protocol.ValidatorIndex
+	budget      *peerbudget.Budget
 	expiresAt   time.Time
 	watches     []finality.Watch
 	activeCount int
@@ -80,6 +83,7 @@ func NewAttestor(config Config) *Attestor {
 	return &Attestor{
 		config: config, dueCounts: make([]int32, validatorCount),
 		watches:        peerbudget.New(peerbudget.Limits{Reserved: guaranteedWatches, Shared: maxSharedWatches}),
+		settledWatches: peerbudget.New(peerbudget.Limits{Reserved: guaranteedWatches}),
 		entries:        peerbudget.New(getEntryLimits(validatorCount)),
 		missingEntries: peerbudget.New(peerbudget.Limits{Reserved: max(minGuaranteedEntries, maxSharedEntries/validatorCount), Shared: maxSharedEntries}),
 	}
@@ -142,14 +146,20 @@ func (a *Attestor) findPayment(location *entryLocation) *lane.Payment {
 }
 
 func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, payments ...*lane.Payment) {
-	if len(payments) == 0 || a.watches.GetAvailable(gateway) == 0 {
+	budget := a.watches
+	if budget.GetAvailable(gateway) == 0 {
+		budget, payments = a.settledWatches, slices.DeleteFunc(payments, func(spend *lane.Payment) bool {
+			return spend.Sequence >= a.config.Tracker.GetPayer(spend).NextSequence && !lane.IsExpired(spend.ExpiresAt, a.config.Ledger.GetHeader().PreviousTimeMillis)
+		})
+	}
+	if len(payments) == 0 || budget.GetAvailable(gateway) == 0 {
 		return
 	}
 	created := &attestorRequest{
-		attestor: a, gateway: gateway, expiresAt: now.Add(watchLifetime), watches: make([]finality.Watch, len(payments)), activeCount: len(payments),
+		attestor: a, gateway: gateway, budget: budget, expiresAt: now.Add(watchLifetime), watches: make([]finality.Watch, len(payments)), activeCount: len(payments),
 	}
 	a.queue = append(a.queue, created)
-	a.watches.Charge(gateway, len(payments))
+	budget.Charge(gateway, len(payments))
 	a.config.Watcher.PrefetchStart(payments)
 	for index, spend := range payments {
 		created.watches[index] = finality.Watch{Payment: spend, Listener: created}
@@ -167,7 +177,7 @@ func (r *attestorRequest) HandleOutcome(_ *finality.Watch, outcome payment.Outco
 
 func (r *attestorRequest) endWatch() {
 	if r.activeCount--; r.activeCount == 0 {
-		r.attestor.watches.Release(r.gateway, len(r.watches))
+		r.budget.Release(r.gateway, len(r.watches))
 	}
 }
 

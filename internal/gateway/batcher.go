@@ -184,6 +184,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	}
 	b.skipInactive(now)
 	b.sortQueue()
+	b.promoteOccasional(limit)
 	b.blocked = b.blocked[:0]
 	for _, next := range b.takeQueue() {
 		chain := b.chains.getChain(&next.Payment)

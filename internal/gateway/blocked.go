@@ -44,27 +44,56 @@ func (t *trackedPayment) getExemptionKind() exemptionKind {
 	return exemptionCancellation
 }
 
-// acquireBlockedRoom reports whether a new payment or void may count as blocked. If the room is full, it takes an exemption,
-// or evicts a later payment of its payer. So a gateway keeps the lowest sequence numbers, whatever their order of arrival.
+// computeBlockedRank is the priority that a payment would have without being blocked. Unless it has an exemption,
+// its payer's other blocked payments count as earlier ones, because rivals would all have one rank.
+func (g *Gateway) computeBlockedRank(tracked *trackedPayment) Priority {
+	spend := tracked.watch.Payment
+	chain := g.chains.getChain(spend)
+	if tracked.exemptionKind != exemptionNone {
+		return chain.getPriority(spend)
+	}
+	return min(chain.getPriority(spend), chain.computePriority(uint64(len(g.payers[spend.Payer].blocked))))
+}
+
+// acquireBlockedRoom reports whether a new payment or void may count as blocked. If the room is full, it evicts a later payment
+// of its payer, or else another payer's of a lower rank. So a gateway keeps the lowest sequence numbers, whatever their order of arrival.
 func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
-	priority := g.chains.getChain(spend).getPriority(spend)
-	room := computeBlockedRoom(priority)
-	blocked := g.payers[spend.Payer].blocked
-	if len(blocked) < min(baseBlockedRoom, room-g.countBlocked(priority)) {
+	_, exists := g.config.Tracker.GetAccount(&spend.Payer)
+	if exists && g.acquireExemption(tracked) {
 		return true
 	}
-	key := exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
-	account, exists := g.config.Tracker.GetAccount(&spend.Payer)
-	isNext := spend.Sequence == account.NextSequence || spend.Sequence == g.chains.getChain(spend).nextSequence
-	if exists && isNext && !g.exemptions[key] && len(g.exemptions) < room {
-		g.exemptions[key], tracked.exemptionKind = true, key.kind
+	rank, blocked := g.computeBlockedRank(tracked), g.payers[spend.Payer].blocked
+	if len(blocked) < min(baseBlockedRoom, computeBlockedRoom(rank)-g.countBlocked(rank)) {
 		return true
 	}
-	if !exists || len(blocked) == 0 || blocked[len(blocked)-1].watch.Payment.Sequence <= spend.Sequence {
+	if exists && len(blocked) > 0 && blocked[len(blocked)-1].watch.Payment.Sequence > spend.Sequence {
+		g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, OverloadNone)
+		return true
+	}
+	lowest := g.blockedByRank.findLowest(rank)
+	if lowest == nil || lowest.watch.Payment.Payer == spend.Payer || len(blocked) >= baseBlockedRoom {
 		return false
 	}
-	g.evictBlocked(tracked, OverloadNone)
+	g.evictBlocked(lowest, OverloadNone)
+	return true
+}
+
+// acquireExemption reports whether tracked has got one. If their room is full, it evicts a holder of a lower priority.
+func (g *Gateway) acquireExemption(tracked *trackedPayment) bool {
+	spend := tracked.watch.Payment
+	chain, key := g.chains.getChain(spend), exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
+	if spend.Sequence != chain.finalSequence && spend.Sequence != chain.nextSequence || g.exemptions[key] {
+		return false
+	}
+	if priority := chain.getPriority(spend); len(g.exemptions) >= computeBlockedRoom(priority) {
+		lowest := g.exemptByRank.findLowest(priority)
+		if lowest == nil {
+			return false
+		}
+		g.declinePayment(lowest, DeclineOverloaded, OverloadNone)
+	}
+	g.exemptions[key], tracked.exemptionKind = true, key.kind
 	return true
 }
 

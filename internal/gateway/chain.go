@@ -77,6 +77,10 @@ func (c *payerChain) addEntry(spend *lane.Payment, laneIndex int, epoch uint64) 
 // getPriority never rises with the sequence number, and never returns priorityBlocked.
 func (c *payerChain) getPriority(spend *lane.Payment) Priority {
 	earlierCount := c.recentSpendCount + min(max(spend.Sequence, c.finalSequence)-c.finalSequence, MaxSequenceGap)
+	return c.computePriority(earlierCount)
+}
+
+func (c *payerChain) computePriority(earlierCount uint64) Priority {
 	return Priority(1 + bits.Len64(c.finalBalance/(1+earlierCount)))
 }
 

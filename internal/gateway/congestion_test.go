@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -162,9 +161,6 @@ func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 }
 
 func TestSmallBalanceIsAdmittedDuringASurgeOfRicherPayers(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB26", "Decline:overloaded") {
-		return
-	}
 	f := newFixture(t)
 	f.decidePayment(0, f.createPayment(testWalletCount-1, setAmount(genesis.TestWalletBalance-2)))
 	f.submitBacklog(2 * minOverdueCount)

@@ -47,6 +47,8 @@ type admissionController struct {
 	overload Overload
 	// queuedCounts is by priority. It includes blocked payments that have an entry.
 	queuedCounts [priorityCount]int
+	// reserveCount counts those of them that have trackedPayment.usesReserve.
+	reserveCount int
 	// hasBacklog is Submission.HasBacklog of the latest submission since the last tick.
 	hasBacklog  bool
 	backlogTime time.Duration

@@ -1,5 +1,11 @@
 package gateway
 
+import (
+	"slices"
+
+	"voltra.dev/voltra/internal/lane"
+)
+
 // rankedPayments holds payments by trackedPayment.rank.
 type rankedPayments [priorityCount][]*trackedPayment
 
@@ -26,19 +32,57 @@ func (r *rankedPayments) findLowest(limit Priority) *trackedPayment {
 	return nil
 }
 
-// evictBlocked declines the highest blocked sequence number of the payer of tracked.
-func (g *Gateway) evictBlocked(tracked *trackedPayment, overload Overload) {
-	blocked := g.payers[tracked.watch.Payment.Payer].blocked
-	g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, overload)
+func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
+	switch {
+	case tracked.priority != priorityBlocked:
+		return &g.queuedByRank
+	case tracked.exemptionKind != exemptionNone:
+		return &g.exemptByRank
+	}
+	return &g.blockedByRank
 }
 
-// evictBelow declines one blocked payment, or else a queued one, whose rank is below limit. It reports whether there was one.
-func (g *Gateway) evictBelow(limit Priority) bool {
+// checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
+// At maxTrackedPayments, it evicts a payment that ranks below spend, which must be tracked.
+func (g *Gateway) checkLimits(spend *lane.Payment, priority Priority) Overload {
+	added, overload := g.byID[spend.ID], g.controller.checkLimit(priority)
+	if overload != OverloadNone && priority != priorityBlocked && added.void == nil &&
+g.chains.getChain(spend).isOccasional(spend.Sequence) && g.controller.hasReserve(priority) {
+		overload, added.usesReserve = OverloadNone, true
+	}
+	if overload == OverloadNone && g.pendingCount >= maxTrackedPayments && !g.evictBelow(added, priority) {
+		return OverloadLanes
+	}
+	return overload
+}
+
+// evictBlocked declines the highest sequence number that the payer of tracked has in blockedByRank, which must hold tracked.
+func (g *Gateway) evictBlocked(tracked *trackedPayment, overload Overload) {
+	for _, blocked := range slices.Backward(g.payers[tracked.watch.Payment.Payer].blocked) {
+		if blocked.exemptionKind == exemptionNone {
+			g.declinePayment(blocked, DeclineOverloaded, overload)
+			return
+		}
+	}
+}
+
+// evictBelow declines one payment to make room for added, and reports whether there was one. Whatever the balances,
+// a payment or void that can get an entry ranks above the blocked ones.
+func (g *Gateway) evictBelow(added *trackedPayment, priority Priority) bool {
+	spend, limit := added.watch.Payment, Priority(priorityCount)
+	isBlocked := priority == priorityBlocked || g.isExpired(added.submittedAt, spend) ||
+		added.void != nil && (spend.Sequence > g.getNextSequence(spend) || g.findRival(spend) != nil)
+	if isBlocked {
+		limit = g.computeBlockedRank(added)
+	}
 	if lowest := g.blockedByRank.findLowest(limit); lowest != nil {
 		g.evictBlocked(lowest, OverloadLanes)
 		return true
 	}
-	lowest := g.queuedByRank.findLowest(limit)
+	lowest := g.exemptByRank.findLowest(min(limit, priority))
+	if lowest == nil && !isBlocked {
+		lowest = g.queuedByRank.findLowest(priority)
+	}
 	if lowest != nil {
 		g.declinePayment(lowest, DeclineOverloaded, OverloadLanes)
 	}

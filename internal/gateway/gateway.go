@@ -62,8 +62,8 @@ type Gateway struct {
 	tracked    []*trackedPayment // in order of submission
 	payers     map[payment.Address]pendingPayer
 	exemptions map[exemption]bool
-	// blockedByRank and queuedByRank hold the payments of admissionController.queuedCounts.
-	blockedByRank, queuedByRank rankedPayments
+	// The following hold the payments of admissionController.queuedCounts. exemptByRank has the blocked ones with an exemption.
+	blockedByRank, exemptByRank, queuedByRank rankedPayments
 	// pendingCount is the number of payments with isCounted.
 	pendingCount int
 	chains       chainCache // reset at each tick
@@ -105,6 +105,7 @@ type trackedPayment struct {
 	rankIndex     int  // in rankedPayments
 	hasEntry      bool // of its coin
 	isReserved    bool
+	usesReserve   bool // it was admitted by admissionController.hasReserve
 	isDropped     bool
 	isPaired      bool          // by acquireSuccessor
 	isObserved    bool          // it is not forwarded, and can lack a signature; see observePayment

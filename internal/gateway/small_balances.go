@@ -1,0 +1,37 @@
+package gateway
+
+import "slices"
+
+// Strict priority would starve a small balance for as long as richer payers fill the lanes. So 1/reserveDivisor
+// of a gateway's admission limit and of each full batch goes to occasional payers, whatever their balance.
+const reserveDivisor = 16
+
+// isOccasional reports whether sequence is the payer's next one, and at most its second since the applied checkpoint.
+func (c *payerChain) isOccasional(sequence uint64) bool {
+	return sequence == c.finalSequence && c.recentSpendCount <= 1
+}
+
+// hasReserve reports whether the reserve has room for a payment that higher priorities keep from the limit.
+func (c *admissionController) hasReserve(priority Priority) bool {
+	lowerCount := c.countQueued(priorityBlocked+1) - c.countQueued(priority+1)
+	return float64(max(c.reserveCount, lowerCount)) < c.limit/reserveDivisor
+}
+
+// promoteOccasional moves the oldest occasional payments that a batch of limit would omit to the front of the sorted queue.
+func (b *Batcher) promoteOccasional(limit int) {
+	if len(b.queue) <= limit {
+		return
+	}
+	var promoted []*queuedPayment
+	for _, queued := range b.queue[limit:] {
+		if chain := b.chains.getChain(&queued.Payment); chain.isOccasional(queued.Sequence) && queued.Sequence == chain.nextSequence && chain.canEnter(&queued.Payment) {
+			promoted = append(promoted, queued)
+		}
+	}
+	slices.SortStableFunc(promoted, func(first, second *queuedPayment) int { return first.queuedAt.Compare(second.queuedAt) })
+	promoted = promoted[:min(len(promoted), (limit+b.packCount%reserveDivisor)/reserveDivisor)] // Small batches take turns.
+	for _, queued := range promoted {
+		queued.priority = priorityCount
+	}
+	b.queue = slices.Insert(slices.DeleteFunc(b.queue, func(queued *queuedPayment) bool { return queued.priority == priorityCount }), 0, promoted...)
+}
