@@ -1,17 +1,21 @@
-# KB86 and KB105: the timeout of the archive's disk
+# KB86: a hung disk of the archive
 
-A model tester paused an archive's FUSE file system. No fault was reported, and SIGTERM had no effect (KB86): Pebble times only writes,
-the archive was blocked in `statfs`, and the stop waited for it. Another paused the process for 33 s during an fsync, which counted as a disk fault (KB105).
+**Found by** a model tester, who paused an archive's FUSE file system. No fault was reported, and SIGTERM had no effect.
 
-**Fix.** A wrapper of the file system times reads and metadata operations too. It counts ten steps of 3 s, of which a pause ends only one.
-A timeout [stops the archive alone](kb19-archive-fault-ends-validator.md). A lookup waits for the archive for 2 s, and the closing of the database for 5 s.
+**Cause.** Pebble times only writes, the archive was blocked in `statfs`, and the stop waited for it.
 
-**Limit.** In the tester's case the validator now logs "validator stopped" and exits, but the kernel keeps one thread in FUSE's
-`request_wait_answer`, so the parent sees no exit while that server is paused.
+**Fix.** A wrapper of the file system times reads and metadata operations too. A timeout [stops the archive alone](kb19-archive-fault-ends-validator.md).
+A lookup waits for the archive for 2 s, and the closing of the database for 5 s. Another model tester found two remainders:
 
-**Cost.** One timer per disk operation. On a disk that takes over 2 s, an old payment's lookup finds no record.
+- Lookups of new payments took those 2 s until the timeout. A lookup now ends within 50 ms while any read is over 500 ms old. The tester's took 290 ms, as without the fault, instead of 2,010 ms.
+- An archive of version 1 on a full disk cannot migrate, so exports got 503. It now rebuilds a checkpoint's payments from the rows of the accounts that the checkpoint changed.
+  An archive of e5cc682 then gave the same statement.
 
-The tests are `TestHungOperationIsReportedAfterTheTimeout` and `TestHungDiskBlocksNoCaller` in `internal/archive`. No test pauses the process.
+**Still open.** The validator stops, and a new one can take its ports and its data directory. But the kernel keeps one thread until the FUSE server answers, so the parent sees no exit.
+The kernel cancels no request that the server has read, whatever the signal. A separate process for the archive would stay in the same way, and aborting the connection
+would break the mount for all its users, so neither was built.
 
-**Independent test.** A model tester found two remainders, neither with a test yet. Lookups by ID take 2 s for the first 30 s of a hung disk.
-An archive of version 1 that opens read-only on a full disk cannot migrate, so it serves no row proofs, and an export gets 503.
+**Cost.** Up to two timers per disk operation. While a read takes over 500 ms, an old payment's lookup finds no record.
+
+**Tests.** `TestHungOperationIsReportedAfterTheTimeout`, `TestHungDiskBlocksNoCaller`, `TestHungDiskDoesNotDelayLookupsByTheirTimeout` and `TestVersion1OnAFullDiskServesStatements` in `internal/archive`.
+`TestRootValidatorExitsWhileTheFUSEServerOfItsArchiveHangs` in `cmd/voltra` needs root, and is expected to fail.

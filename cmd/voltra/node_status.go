@@ -2,8 +2,11 @@ package main
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,7 +46,7 @@ func newNodeStatusCommand() *cobra.Command {
 			if configuration, err = config.Load(*configPath); err != nil {
 				return fmt.Errorf("%w; pass --config or --api", err)
 			}
-			if ownClient, err = newLocalClient(&configuration.API); err != nil {
+			if ownClient, err = newLocalClient(command, &configuration.API); err != nil {
 				return err
 			}
 			result.APIURL = configuration.API.GetLocalURL()
@@ -77,9 +80,9 @@ func checkStatusIdentity(status *api.Status, configuration *config.Config) error
 	return nil
 }
 
-// newLocalClient returns a client for the validator's own API. With TLS it accepts exactly the
-// configured certificate, whose names need not include the loopback address.
-func newLocalClient(settings *config.API) (*http.Client, error) {
+// newLocalClient returns a client for the validator's own API. With TLS it accepts the configured certificate, whose
+// names need not include the loopback address, and with a warning one that it has renewed. The client sends no secret.
+func newLocalClient(command *cobra.Command, settings *config.API) (*http.Client, error) {
 	transport := &http.Transport{}
 	if settings.TLSCertificatePath != "" {
 		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificatePath, settings.TLSKeyPath)
@@ -89,14 +92,24 @@ func newLocalClient(settings *config.API) (*http.Client, error) {
 		transport.TLSClientConfig = &tls.Config{
 			InsecureSkipVerify: true, // VerifyConnection replaces the check of the chain and the name.
 			VerifyConnection: func(state tls.ConnectionState) error {
-				if !state.PeerCertificates[0].Equal(certificate.Leaf) {
-					return fmt.Errorf("the server's certificate is not %s", settings.TLSCertificatePath)
+				switch served := state.PeerCertificates[0]; {
+				case served.Equal(certificate.Leaf):
+				case hasCommonName(served, certificate.Leaf):
+					command.PrintErrf("the validator does not serve the certificate in %s yet; SIGHUP reloads it\n", settings.TLSCertificatePath)
+				default:
+					return fmt.Errorf("the server's certificate is not %s, and has none of its names", settings.TLSCertificatePath)
 				}
 				return nil
 			},
 		}
 	}
 	return &http.Client{Timeout: statusTimeout, Transport: transport}, nil
+}
+
+func hasCommonName(first, second *x509.Certificate) bool {
+	return first.Subject.CommonName != "" && first.Subject.CommonName == second.Subject.CommonName ||
+		slices.ContainsFunc(first.DNSNames, func(name string) bool { return slices.Contains(second.DNSNames, name) }) ||
+		slices.ContainsFunc(first.IPAddresses, func(address net.IP) bool { return slices.ContainsFunc(second.IPAddresses, address.Equal) })
 }
 
 // fetchPeerStatuses returns the statuses of the peers that answer, and reports the others on stderr.

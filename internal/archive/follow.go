@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
@@ -138,6 +139,11 @@ func (a *Archive) applyBundle(state *ledger.State, bundle *checkpoint.Bundle) er
 }
 
 func (a *Archive) commitTransition(state *ledger.State, transition *ledger.Transition, certificate []byte) error {
+	if header := transition.Header; slices.ContainsFunc(a.view.Load().spans, func(next span) bool { return next.first == header.Number }) {
+		if err := a.compareRoot(header.Number, header.ComputeRoot()); err != nil { // Peers can have filled the gap with another history.
+			return err
+		}
+	}
 	state.Commit(transition)
 	if err := a.writeCheckpoint(state, transition, certificate); err != nil {
 		return fmt.Errorf("write checkpoint %d: %w", transition.Header.Number, err)

@@ -64,3 +64,21 @@ func TestArchiveAheadOfItsValidatorContinues(t *testing.T) {
 	}
 	archive.requireComplete(t, 8)
 }
+
+func TestGapIsNotJoinedWithAnotherHistory(t *testing.T) {
+	source, discarded, files := newPrunedSource(t), newSmallChain(t, 3), vfs.NewMem()
+	for discarded.Reseed(7); discarded.State.GetHeader().Number < 10; {
+		discarded.AppendCheckpoint(t)
+	}
+	other := openArchive(t, discarded, files, "/other")
+	other.archiveThrough(t, 10)
+	archive := openArchive(t, source.chain, files, "/archive")
+	require.NoError(t, archive.CatchUp(t.Context(), source))
+	require.ErrorIs(t, archive.FillGaps(t.Context(), peerFunc(other.ReadExtract)), errOtherHistory)
+
+	other.close()
+	other = openArchive(t, discarded, files, "/other")
+	require.NoError(t, other.CatchUp(t.Context(), &chainSource{chain: source.chain}))
+	_, isServed := other.ReadExtract(4)
+	require.False(t, isServed, "a checkpoint that the archive's validator has not confirmed")
+}

@@ -121,7 +121,7 @@ func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (*verifiedChec
 
 // ReadExtract returns checkpoint number in the form that another archive fills a gap with.
 func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
-	if current := a.view.Load(); !current.hasSnapshot(number) || !current.hasSnapshot(number-1) {
+	if current := a.view.Load(); !current.hasSnapshot(number) || !current.hasSnapshot(number-1) || number > a.confirmedNumber.Load() {
 		return nil, false
 	}
 	manifest, certificate, nextCertificate, err := a.readCertifiedManifest(number)
