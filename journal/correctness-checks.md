@@ -31,7 +31,6 @@ A reviewer compared each replaced test with its original. These gaps remain:
 
 - `TestEachModeSendsItsLies/equivocate` asserts the union of two runs, so a lie can be missing from one.
 - No test writes between a restore under a running validator and its clean stop. The reviewer's own run of that case found no loss.
-- Only an expected failure covers the memory that a connection keeps after a large header (KB121).
 - No test covers the epoch offset in `verifyProvisionalBatches`, or the second call of `detectConflict`.
 
 ## Leads
@@ -42,6 +41,4 @@ These come from reading, or from one observation. None is reproduced.
 - Two survivors that adopted different payments after their reports can veto each other's proposals.
 - A vouched batcher can fork its own lane, and use up one of the f bans.
 - An account read at a bare quorum of 130 validators got no answer for 20 s.
-- A full gateway can evict a funded payment for a richer payer's blocked one. Trusted proxies bypass the memory limits of headers.
 - A restored wallet file that first signs offline skips the check of KB9, and `Sign` acts as offline if every proxy answers 429 without a code.
-- Skipped damage in the checkpoint log is never repaired, so later starts omit the early pruning for a lowered cap.

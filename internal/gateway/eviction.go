@@ -47,7 +47,7 @@ func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
 func (g *Gateway) checkLimits(spend *lane.Payment, priority Priority) Overload {
 	added, overload := g.byID[spend.ID], g.controller.checkLimit(priority)
 	if overload != OverloadNone && priority != priorityBlocked && added.void == nil &&
-g.chains.getChain(spend).isOccasional(spend.Sequence) && g.controller.hasReserve(priority) {
+		g.chains.getChain(spend).isOccasional(spend.Sequence) && g.controller.hasReserve(priority) {
 		overload, added.usesReserve = OverloadNone, true
 	}
 	if overload == OverloadNone && g.pendingCount >= maxTrackedPayments && !g.evictBelow(added, priority) {
