@@ -15,6 +15,8 @@
 
 Bundle downloads already doubled their timeouts. A first version started with 16 peers, and failed in over half of the test's runs at 1 Mbit/s, where the first chunk took about a minute.
 
+The tester's validator is now ready after 20 s and 11 MB.
+
 **Cost.** If no peer answers at all, an attempt ends after 64 s instead of 20 s.
 
 **Tests.** `TestImageArrivesOverASlowLinkWithFewCopies`, in which an image of 20 s and 80 s takes 21 s and 83 s; `TestRequestedMessageCanOutlastTheStreamTimeout`; `TestSilentGroupsSlowTheSearchForACheckpoint`.
