@@ -218,3 +218,15 @@ func TestApprovalCountsForOneProposal(t *testing.T) {
 	require.NoError(t, machine.reviewer.CheckApprovals(&approved))
 	require.ErrorContains(t, machine.reviewer.CheckApprovals(&checkpoint.Proposal{Hash: protocol.Hash{1}}), "validators [0]")
 }
+
+// The statuses of the vouched validators alone would confirm an account that lacks the survivor's payment.
+func TestValidatorWithLostVotesServesNoOldAccount(t *testing.T) {
+	runWithSizes(t, "pause", []int{5, 10}, func(t *testing.T, n *testNetwork) {
+		spend := n.loseAllOtherDisks(5, n.genesis.Parameters.Beta)
+		n.dropFromSurvivor(8*time.Second, isAnyKind)
+		machine := n.replicas[1]
+		n.waitUntil("a current account", func() bool { return machine.isReady() && machine.IsAccountCurrent(n.now, spend.Payer) })
+		account, _ := machine.GetAccount(spend.Payer)
+		require.EqualValues(t, 1, account.NextSequence)
+	})
+}
