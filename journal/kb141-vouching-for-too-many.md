@@ -19,7 +19,8 @@ The same two runs then kept all payments, and resumed within 3.6 s of the pause'
 | Wait for a validator that has never answered | A host that is gone for good would stop the recovery for ever |
 | Approve only a proposal with all of the survivor's locks, in every view | A locked void that another survivor rejects would block a recovery that needs neither (`TestLockThatNoProposalCanKeepDoesNotBlockRecovery`) |
 
-None of these was built.
+None of these was built. The first fix also waited for ever for a stale validator that had stopped, with which a model reviewer blocked an exact recovery. Its answer now expires.
+The vouched validators also confirmed each other's old accounts, and now answer no read until their mark ends.
 
 **Cost.** Two message kinds and an empty file. A recovery takes up to 10 s longer if a validator is offline, and its rounds resume after three checkpoints instead of two.
 It waits if a survivor stops during it, or if only a stale disk holds a final payment. Vouching for one more validator no longer outvotes a liar; the operators must stop or block it.

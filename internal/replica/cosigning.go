@@ -18,6 +18,7 @@ import (
 //
 //	signed votes request: epoch, nonce
 //	signed votes:         epoch, nonce, view, the hashes of the prepare vote and the commit vote, or zero
+//	earlier reply record: the tested checkpoint, validator index, last reserved epoch, uncertain epoch
 const signedVotesInterval = 100 * time.Millisecond
 
 type cosigningState struct {
@@ -27,14 +28,16 @@ type cosigningState struct {
 	// hasReserved marks the validators that have sent a reservation, and so have ended their own stale test.
 	hasReserved map[protocol.ValidatorIndex]bool
 	// earlierReplies holds each validator's last reply before it was sent a reservation, which hides any lost one.
-	earlierReplies map[protocol.ValidatorIndex]progressReply
+	earlierReplies map[protocol.ValidatorIndex]earlierReply
 	signedVotes    map[protocol.ValidatorIndex]checkpoint.SignedVotes
 	requestedAt    time.Time
 }
 
+type earlierReply struct{ reservedEpoch, uncertainEpoch, recordEpoch uint64 }
+
 func newCosigningState() cosigningState {
 	return cosigningState{
-		hasReserved: map[protocol.ValidatorIndex]bool{}, earlierReplies: map[protocol.ValidatorIndex]progressReply{},
+		hasReserved: map[protocol.ValidatorIndex]bool{}, earlierReplies: map[protocol.ValidatorIndex]earlierReply{},
 		signedVotes: map[protocol.ValidatorIndex]checkpoint.SignedVotes{},
 	}
 }
@@ -81,18 +84,45 @@ func (r *Replica) tickCosigning(now time.Time) {
 	r.output.Send(wire.NewMessage(checkpoint.KindSignedVotesRequest, r.epochs[0].number, r.restart.nonce), targets...)
 }
 
-// prepareReservationFor reports whether peer may get this validator's reservation. With an open test, it first keeps the peer's reply.
+// prepareReservationFor reports whether peer may get this validator's reservation. With an open test, it first logs the peer's earlier reply.
 func (r *Replica) prepareReservationFor(peer protocol.ValidatorIndex) bool {
 	state := &r.restart
-	if _, isKept := state.cosigning.earlierReplies[peer]; isKept || !state.isTestOpen() {
+	if !state.isTestOpen() {
 		return true
 	}
-	reply := state.replies[peer]
-	if !reply.hasReply || reply.disk != diskNotStale {
-		return false
+	earlier, isKept := state.cosigning.earlierReplies[peer]
+	if reply := state.replies[peer]; !isKept {
+		if !reply.hasReply || reply.disk != diskNotStale {
+			return false
+		}
+		earlier = earlierReply{reservedEpoch: reply.reserved.lastEpoch, uncertainEpoch: reply.uncertainEpoch}
 	}
-	state.cosigning.earlierReplies[peer] = reply
+	if recordEpoch := r.getOwnReservedEpoch() + 1; earlier.recordEpoch < recordEpoch {
+		earlier.recordEpoch = recordEpoch
+		payload := wire.AppendUvarint(wire.AppendUvarint(nil, state.getTestedNumber()), peer)
+		r.output.AppendRecord(recordEpoch, wire.RecordEarlierReply, wire.AppendUvarint(wire.AppendUvarint(payload, earlier.reservedEpoch), earlier.uncertainEpoch))
+	}
+	state.cosigning.earlierReplies[peer] = earlier
 	return true
+}
+
+// restoreEarlierReply ignores the record of a test that has ended.
+func (r *Replica) restoreEarlierReply(record protocol.Record) error {
+	reader := wire.NewReader(record.Payload)
+	testedNumber, peer := reader.ReadUvarint(), protocol.ValidatorIndex(reader.ReadInt(len(r.peers)-1))
+	earlier := earlierReply{reservedEpoch: reader.ReadUvarint(), uncertainEpoch: reader.ReadUvarint(), recordEpoch: record.Epoch}
+	if test := r.restart.reservations.saved.openTest; test != nil && test.number == testedNumber {
+		r.restart.cosigning.earlierReplies[peer] = earlier
+	}
+	return reader.Finish()
+}
+
+// applyEarlierReply replaces a reservation that this disk can have made as a cosigner by the one that it hides.
+func (r *Replica) applyEarlierReply(from protocol.ValidatorIndex, reply *progressReply) {
+	earlier, isKept := r.restart.cosigning.earlierReplies[from]
+	if isKept && earlier.reservedEpoch < reply.reserved.lastEpoch && reply.reserved.lastEpoch <= r.getOwnReservedEpoch() {
+		reply.reserved, reply.uncertainEpoch = reservationRank{lastEpoch: earlier.reservedEpoch}, max(earlier.uncertainEpoch, reply.uncertainEpoch)
+	}
 }
 
 func (r *Replica) handleSignedVotesRequest(from protocol.ValidatorIndex, message []byte) {

@@ -121,21 +121,40 @@ func TestRestartOfCosignerNeitherConfirmsNorMarksItsDisk(t *testing.T) {
 
 // Two liars keep the tests of validators 0 and 1 open until those have reserved, and then fall silent. Validator 8 completes an honest quorum.
 func TestCosignersStillPassWithFurtherReplies(t *testing.T) {
-	n := startSettledNetwork(t, 10)
-	clear(n.replicas[:2])
-	n.waitForCheckpoint(2, 8)
-	clear(n.replicas[8:])
-	for _, liar := range n.replicas[2:4] {
-		liar.restart.reservations.saved.lostEpoch = 1000
+	for _, restartedCount := range []int{0, 2} {
+		n := startSettledNetwork(t, 10)
+		clear(n.replicas[:2])
+		n.waitForCheckpoint(2, 8)
+		clear(n.replicas[8:])
+		for _, liar := range n.replicas[2:4] {
+			liar.restart.reservations.saved.lostEpoch = 1000
+		}
+		n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhasePrepare) }
+		n.startRange(0, 2)
+		n.runFor(20 * time.Second)
+		require.True(t, n.replicas[0].restart.isCosigning() && n.replicas[1].restart.isCosigning())
+		clear(n.replicas[2:4])
+		n.isLost = nil
+		n.startRange(0, restartedCount)
+		n.startValidator(8)
+		n.requireResumption(len(n.disks))
 	}
-	n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhasePrepare) }
-	n.startRange(0, 2)
-	n.runFor(20 * time.Second)
-	require.True(t, n.replicas[0].restart.isCosigning() && n.replicas[1].restart.isCosigning())
-	clear(n.replicas[2:4])
-	n.isLost = nil
-	n.startValidator(8)
-	n.requireResumption(len(n.disks))
+}
+
+func TestEarlierReplyHidesOnlyTheReservationsOfItsTest(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.startCosigningWithoutCommits()
+	getCountedEpoch := func(machine *Replica, lastEpoch uint64) uint64 {
+		reply := progressReply{reserved: reservationRank{lastEpoch: lastEpoch}}
+		machine.applyEarlierReply(1, &reply)
+		return reply.reserved.lastEpoch
+	}
+	const ownEpoch = upgradeNumber + reservedEpochCount
+	machine := n.startValidator(0)
+	require.EqualValues(t, upgradeNumber+lostEpochCount, getCountedEpoch(machine, ownEpoch))
+	require.EqualValues(t, ownEpoch+1, getCountedEpoch(machine, ownEpoch+1))
+	n.disks[0].reservations = encodeReservations(&savedState{openTest: &openTest{number: upgradeNumber}}, nil)
+	require.EqualValues(t, ownEpoch, getCountedEpoch(n.startValidator(0), ownEpoch))
 }
 
 func TestCosignerRejectsProvisionalVoidWithoutProof(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // So each signs a prepare vote only with the *approval* of every running validator that holds a lock or a final payment.
 //
 //	approval request: epoch
-//	approval:         epoch, is required, the hash of the approved proposal or zero
+//	approval:         epoch, is required, is stale, the hash of the approved proposal or zero
 const (
 	// The interval between requests to a validator whose approval is missing grows with the validator count.
 	baseApprovalInterval, approvalIntervalPerValidator = 100 * time.Millisecond, 400 * time.Microsecond
@@ -38,8 +38,9 @@ type lostVoteState struct {
 
 // approval is the latest answer of one validator.
 type approval struct {
-	isRequired   bool
-	proposalHash protocol.Hash
+	isRequired, isStale bool
+	receivedAt          time.Time
+	proposalHash        protocol.Hash
 }
 
 func (r *Replica) initializeLostVotes() {
@@ -119,7 +120,7 @@ func (r *Replica) answerApprovalRequests(now time.Time) {
 		epoch := requestedEpochs[peer]
 		// A second certificate of an epoch would fork the chain.
 		isRequired := epoch <= r.catchUp.highestNumber || (isSurvivor && epoch <= r.epochs[1].number)
-		r.output.Send(append(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), proposalHash[:]...), peer)
+		r.output.Send(append(wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), r.restart.isStale), proposalHash[:]...), peer)
 	}
 	clear(requestedEpochs)
 }
@@ -139,7 +140,7 @@ func (r *Replica) findApprovedProposal(now time.Time) protocol.Hash {
 
 func (r *Replica) handleApproval(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	state, reader := &r.restart.lostVotes, wire.NewReader(message[1:])
-	epoch, answer := reader.ReadUvarint(), approval{isRequired: reader.ReadBool()}
+	epoch, answer := reader.ReadUvarint(), approval{isRequired: reader.ReadBool(), isStale: reader.ReadBool(), receivedAt: now}
 	reader.ReadInto(answer.proposalHash[:])
 	if reader.Finish() != nil || !r.hasLostVotes() || epoch != r.epochs[0].number {
 		return
@@ -149,7 +150,7 @@ func (r *Replica) handleApproval(now time.Time, from protocol.ValidatorIndex, me
 	}
 }
 
-// CheckApprovals takes a validator for offline only if it has never answered this start. One that falls silent can be paused or restarting.
+// CheckApprovals takes a surviving disk for offline only if it has never answered this start. One that falls silent can be paused or restarting.
 func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	r, state := p.replica, &p.replica.restart.lostVotes
 	if !r.hasLostVotes() {
@@ -158,7 +159,9 @@ func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	hasTimedOut := !state.quorumTime.IsZero() && r.now.Sub(state.quorumTime) >= stalledNetworkTimeout
 	var missing []protocol.ValidatorIndex
 	for peer := protocol.ValidatorIndex(0); int(peer) < len(r.peers) && len(missing) < maxNamedValidators; peer++ {
-		if answer, hasAnswered := state.approvals[peer]; (!hasAnswered && !hasTimedOut) || (answer.isRequired && answer.proposalHash != proposal.Hash) {
+		answer, hasAnswered := state.approvals[peer]
+		hasExpired := answer.isStale && r.now.Sub(answer.receivedAt) >= stalledNetworkTimeout
+		if (!hasAnswered && !hasTimedOut) || (answer.isRequired && !hasExpired && answer.proposalHash != proposal.Hash) {
 			missing = append(missing, peer)
 		}
 	}

@@ -230,3 +230,18 @@ func TestValidatorWithLostVotesServesNoOldAccount(t *testing.T) {
 		require.EqualValues(t, 1, account.NextSequence)
 	})
 }
+
+func TestStaleValidatorThatStopsDoesNotBlockRecovery(t *testing.T) {
+	runWithSizes(t, "second holder", []int{5, 10}, func(_ *testing.T, n *testNetwork) {
+		spend, last := n.signTransfer(1, 0, 0, 10), n.genesis.Parameters.Quorum
+		n.logConfidence([]int{0, 1}, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.Beta)
+		n.disks[1].isStale = true
+		n.restartValidators([]int{0, 1})
+		n.vouchWithLostVotes(listRange(2, last))
+		n.runFor(time.Second)
+		n.replicas[1] = nil
+		n.vouchWithLostVotes([]int{last})
+		n.requireResumption(1)
+		n.requireSpender([]int{0, last}, 5, spend)
+	})
+}

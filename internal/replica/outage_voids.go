@@ -48,12 +48,13 @@ func (r *Replica) recordOutageVoids(now time.Time) {
 
 // hasFundableOutageVoid reports whether locks on all live credits could make a validator reject one of the recorded voids.
 func (r *Replica) hasFundableOutageVoid() bool {
-	state := &r.restart.outageVoids
-	if len(state.voids) == 0 {
+	state, p := &r.restart.outageVoids, &r.config.Genesis.Parameters
+	// That many reports leave no entry undetermined (R8).
+	if len(state.voids) == 0 || r.leases.CountResponsive(r.now)*p.ValidatorCount >= (p.EligibleLocks+p.ExcludeReports-1)*p.SampleSize {
 		return false
 	}
 	if !state.checkedAt.Equal(r.now) {
-		check := r.voids.guard.NewVoidCheck(&r.config.Genesis.Parameters, nil, func(*lane.Payment) bool { return true })
+		check := r.voids.guard.NewVoidCheck(p, nil, func(*lane.Payment) bool { return true })
 		state.checkedAt, state.hasCredit = r.now, slices.ContainsFunc(state.voids, func(void lockedVoid) bool { return check.CanCreditsOppose(void.Void) })
 	}
 	return state.hasCredit

@@ -149,9 +149,7 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 		return
 	}
 	if !r.restart.isVoting {
-		if earlier, isKept := r.restart.cosigning.earlierReplies[from]; isKept && compareRanks(earlier.reserved, reply.reserved) < 0 {
-			reply.reserved, reply.uncertainEpoch = earlier.reserved, earlier.uncertainEpoch
-		}
+		r.applyEarlierReply(from, &reply)
 		r.restart.replies[from], r.restart.hasNewReply = reply, true
 		if !r.restart.isStale && !r.config.IsVouched && r.provesRollback(from, shown) {
 			r.writeStaleMark(true)

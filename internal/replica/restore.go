@@ -34,6 +34,8 @@ func (r *Replica) restoreRecords(records []protocol.Record) error {
 			err = r.restoreBatch(record, claims)
 		case record.Kind == wire.RecordReservation:
 			err = r.restoreReservation(record)
+		case record.Kind == wire.RecordEarlierReply:
+			err = r.restoreEarlierReply(record)
 		case record.Kind == wire.RecordFreeze && isClosing:
 			isFrozen = true
 		case wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && isClosing:

@@ -86,6 +86,8 @@ func init() {
 		{"R13 a cosigner has no fence", "replica/cosigning.go", "", "true, r.catchUp.highestNumber+1", "true, r.catchUp.highestNumber"},
 		{"R13 a follower states its votes to a cosigner", "replica/cosigning.go", "", " || !r.restart.isVoting {", " {"},
 		{"R13 a cosigner's reservation confirms its disk", "replica/reservation.go", "", "= test.startEpoch, state.startEpoch", "= state.startEpoch, state.startEpoch"},
+		{"R13 an earlier reply hides a lost reservation", "replica/cosigning.go", "", " && reply.reserved.lastEpoch <= r.getOwnReservedEpoch()", ""},
+		{"R13 an earlier reply counts in a later test", "replica/cosigning.go", "", "test.number == testedNumber", "test.number >= testedNumber"},
 		{"R13 cosigning needs no common honest validator", "checkpoint/cosigning.go", "", " && 2*p.Quorum-1-p.ValidatorCount > p.FaultyCount && p.ExcludeReports < p.Quorum", ""},
 		{"R13 a vote precedes the end of an open test", "replica/restart.go", "", "state.reservations.saved.canRestoreOpenTest() || ", ""},
 		{"R13 a later checkpoint vote proves nothing", "replica/restart_stale.go", "", "r.hasLostSignature(epoch, bundle.Certificate.Signers) || ", ""},
