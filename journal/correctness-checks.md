@@ -30,15 +30,10 @@ The independent tests of the fixes found regressions in every area, among them t
 A reviewer compared each replaced test with its original. These gaps remain:
 
 - `TestEachModeSendsItsLies/equivocate` asserts the union of two runs, so a lie can be missing from one.
-- No test writes between a restore under a running validator and its clean stop. The reviewer's own run of that case found no loss.
-- No test covers the epoch offset in `verifyProvisionalBatches`, or the second call of `detectConflict`.
 
 ## Leads
 
 These come from reading, or from one observation. None is reproduced.
 
-- The second `detectConflict` follows the storing of the checkpoint, so a crash between them loses the evidence.
-- Two survivors that adopted different payments after their reports can veto each other's proposals.
-- A vouched batcher can fork its own lane, and use up one of the f bans.
 - An account read at a bare quorum of 130 validators got no answer for 20 s.
 - A restored wallet file that first signs offline skips the check of KB9, and `Sign` acts as offline if every proxy answers 429 without a code.
