@@ -18,8 +18,8 @@ var (
 	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
 	// scalePattern matches a title row that gives the balances another unit.
 	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|millions)|(^|\D)['’]000s?)\b|` +
-		`[(\p{Sc}]000s?\b|\b000s\b|\bin 1[,. ]?000\b|(?-i:\b[A-Z]{3} (thousand|million)\b)|` +
-		`\bin (thousand|million)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mn|mio|thousand|million)\b|\b(k|t|m|(mn|mio\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
+		`[(\p{Sc}]000s?\b|\b000s\b|\b(in |x ?)1[,. ]?000\b|(?-i:\b[A-Z]{3} (thousand|million)\b)|` +
+		`\bin (thousand|million)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
 	// periodBalancePattern matches the title of the balance at the end of a period.
 	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*balance|balance[^a-z]*(closing|ending|final)`)
 
