@@ -10,6 +10,7 @@ about 50 KB. A connection also keeps buffers of its largest frames, which x/net 
 - The connections and open requests of one client share `max_client_memory_mib`. The default of 280 holds the 16,384 submissions of one connection.
   Connections, payments and queries each keep a sixteenth of it, so none shuts out the others.
 - The estimate of a connection rises with its largest frame or request line. Without room it displaces an idle connection of its client. An earlier attempt closed the new one, which was [KB122](kb122-large-header-connections.md).
+- A request displaces idle connections too. A model tester found that the first version answered 429 to 411 of 1,100 waits beside 2,200 connections with TLS.
 - The filter ends each header frame after a whole field, near 2 KiB, and responses have frames of 4 KiB. Only 128 connections at a time buffer output.
 - The collector's extra headroom shrinks by that memory. Without this, the last two rows had 619 and 774 MiB.
 
@@ -23,6 +24,7 @@ about 50 KB. A connection also keeps buffers of its largest frames, which x/net 
 **Rejected.** Holding a request without its goroutine needs [a server of our own](api-cost.md#a-server-of-our-own), and does nothing for connections.
 
 **Cost.** One address gets about 16,800 held submissions instead of 25,000, or 10,000 connections over HTTP/1.1, 3,500 over HTTP/2 and 2,200 with TLS instead of 16,384.
+A request that crosses the closing of its idle connection fails and must be repeated, which hit one of those 1,100.
 The counts for all clients together are unchanged, so many addresses can still take the gigabytes that those allow.
 
 **Tests.** `internal/api/client_memory_test.go`, `TestIdleConnectionRetainsLittleOfALargeResponse`, `TestMemoryOfClientsGetsNoExtraGCHeadroom`.

@@ -9,7 +9,7 @@ which follows all requests that the client has already written. For the same rea
 **Fix.**
 
 - With over 512 unwritten responses to queries, the filter keeps further frames undecoded, and passes only the connection's `WINDOW_UPDATE` frames (`h2filter/read_ahead.go`).
-  A queued request then takes its bytes on the wire instead of 26 KB.
+  A queued request then takes its bytes on the wire instead of 26 KB. The first version exempted trusted proxies, through which a model tester still got 429.
 - A query keeps its waiting slot until its response is written. Waits that ended together had filled the query memory.
 - The event loop's queue of account queries had 1,024 places for 8,192 admitted ones. After the first two changes, it still rejected up to 2% of 20 bursts.
 

@@ -184,3 +184,18 @@ func TestIncompleteHeadersOfATrustedProxyHaveBoundedMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestIdleConnectionsYieldTheirMemoryToRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waitCount = 500
+		server := newSmallClientFixture().servePipes(t, 10_000)
+		for range 300 {
+			server.sendRawInput(1, encodeHTTP2Probe(t, 1))
+		}
+		waiting := server.connectFrameClient(1, 1<<16)
+		for range waitCount {
+			waiting.sendRequest(t, "GET", heldSalePath)
+		}
+		require.Equal(t, waitCount, waiting.countOpenStreams())
+	})
+}

@@ -52,7 +52,7 @@ type bufferedConnection struct {
 	isAborted    atomic.Bool
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
-	// unwrittenQueryCount counts the requests other than POST that are in streamWriter.Write.
+	// unwrittenQueryCount counts the requests other than POST that hold or wait for one of writePermits.
 	unwrittenQueryCount atomic.Int64
 	// flushingCount counts the connections of the server that have isFlushing.
 	flushingCount *atomic.Int64
@@ -103,10 +103,10 @@ func (c *bufferedConnection) rejectSubmission(hasBacklog bool) bool {
 	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime || c.throttle.rejectSubmission(time.Now(), hasBacklog)
 }
 
-// hasQueryBacklog is h2filter.Config.HasBacklog. A trusted proxy has none, because the unread responses of one client would delay the others.
+// hasQueryBacklog is h2filter.Config.HasBacklog. It applies to a trusted proxy too, because every body would wait behind those responses.
 func (c *bufferedConnection) hasQueryBacklog() bool {
 	unwrittenCount := c.unwrittenQueryCount.Load()
-	return unwrittenCount > 0 && !c.isProxy && unwrittenCount+c.dispatched.countRequests() > maxUnwrittenQueries
+	return unwrittenCount > 0 && unwrittenCount+c.dispatched.countRequests() > maxUnwrittenQueries
 }
 
 // abortConnection fails the server's next read, also of buffered input, which ends its requests.

@@ -30,9 +30,10 @@ func TestQueryBurstWithinTheRateShareIsAnswered(t *testing.T) {
 	for _, test := range []struct {
 		queryCount int
 		increment  uint32
-	}{{2000, 1 << 30}, {4500, 1 << 30}, {5000, 32 << 10}} {
+		editLimits func(*config.API)
+	}{{2000, 1 << 30, nil}, {4500, 1 << 30, nil}, {5000, 32 << 10, nil}, {4500, 32 << 10, trustPipeClients}} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(nil)
+			f := newFixture(test.editLimits)
 			client := f.servePipes(t, 100).connectFrameClient(1, 1<<16)
 			// The first WINDOW_UPDATE of a client follows all requests that it has already written.
 			client.sendStatusQueries(t, test.queryCount)

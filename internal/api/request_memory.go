@@ -82,6 +82,9 @@ func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *htt
 	requestBytes := estimateRequestBytes(request)
 	clientBytes += requestBytes - baseRequestBytes
 	isAdmitted := s.clientMemory.reserveBytes(open.memory.client, class, clientBytes)
+	for !isAdmitted && open.connection != nil && open.connection.memory.evictIdle != nil && open.connection.memory.evictIdle() {
+		isAdmitted = s.clientMemory.reserveBytes(open.memory.client, class, clientBytes)
+	}
 	if isAdmitted {
 		defer s.clientMemory.releaseBytes(open.memory.client, class, clientBytes)
 		isAdmitted = open.reserveBytes(requestBytes)

@@ -47,11 +47,11 @@ func (w *streamWriter) WriteHeader(status int) {
 // Write implements http.ResponseWriter.
 func (w *streamWriter) Write(data []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	if w.isQuery {
-		w.connection.unwrittenQueryCount.Add(1)
-		defer w.connection.unwrittenQueryCount.Add(-1)
-	}
 	if w.writtenBytes += len(data); w.writtenBytes <= maxSmallBodyBytes {
+		if w.isQuery {
+			w.connection.unwrittenQueryCount.Add(1)
+			defer w.connection.unwrittenQueryCount.Add(-1)
+		}
 		select {
 		case w.connection.writePermits <- struct{}{}:
 			defer func() { <-w.connection.writePermits }()
