@@ -3,7 +3,7 @@ package main
 func init() {
 	mutations = append(mutations, []mutation{
 		{"Wallet submits a payment that it signed for a shop", "../client/wallet_purchase.go", "", "if isHandedOver || entry.IsAbandoned ||", "if entry.IsAbandoned ||"},
-		{"Wallet resubmits a declined payment", "../client/wallet_purchase.go", "", "if isHandedOver || entry.IsAbandoned || entry.IsDeclined {", "if isHandedOver {"},
+		{"Wallet resubmits a declined payment", "../client/wallet_purchase.go", "", "entry.IsAbandoned || entry.IsDeclined ||", "entry.IsAbandoned ||"},
 		{"Wallet replaces a payment that Send has waited for", "../client/wallet_purchase.go", "", "(p.isHandOver || p.replaceable", "(true || p.replaceable"},
 		{"Wallet signs a cancelled request again", "../client/wallet_purchase.go", "", " && !entry.IsCancelledByPayer && ", " && "},
 		{"Wallet cancels after one decline", "../client/notice.go", "", "count >= min(2, len(c.config.Gateways))", "count >= 1"},
