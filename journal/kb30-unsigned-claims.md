@@ -39,6 +39,7 @@ A second review found no unsafe run within f, five surviving mutations, which no
 So one such validator now [adds its signature](../docs/safety.md#cosigning) to the checkpoint votes of all the others, and states nothing of its own. The disk does not pass, which is the difference from the fixes that were undone.
 The upgrade of five validator processes with one lagging disk then resumed. The review's run with three images among nine still waited, and lost none of 40 payments.
 A model reviewer then stalled an intact quorum with two liars and a restart of two cosigners: each took its own new reservation for a lost one. The replies from before it are now logged.
+The reviewer found no unsafe run within f. By reading, a cosigner can complete a quorum with more than f recent images, where the network used to wait.
 
 | Option, not built | Why |
 |---|---|

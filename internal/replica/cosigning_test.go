@@ -181,3 +181,30 @@ func TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks(t *testing.T) {
 	n.startRange(0, n.genesis.Parameters.Quorum)
 	n.requireResumption(len(n.disks))
 }
+
+func TestCosignerSendsNoReservationBeforeAReply(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.upgradeWithLaggingDisks(1)
+	n.startRange(0, 4)
+	machine := n.replicas[0]
+	n.isLost = func(message delivery) bool {
+		isReservation := message.from == 0 && message.to == 4 && wire.Kind(message.payload[0]) == wire.KindReservation
+		require.False(t, isReservation && machine.restart.isTestOpen(), "validator 0 hides a reservation that validator 4 can hold")
+		return false
+	}
+	n.waitUntil("validator 0 to vote", machine.isReady)
+}
+
+func TestNormalPathOfCosignerNeedsCoveringReplies(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	n.upgradeWithLaggingDisks(1)
+	n.startRange(0, n.genesis.Parameters.Quorum)
+	// Validator 1 cannot vote without acks.
+	n.isLost = func(message delivery) bool {
+		return message.to == 1 && wire.Kind(message.payload[0]) == wire.KindReservationAck
+	}
+	n.runFor(30 * time.Second)
+	state := &n.replicas[0].restart
+	require.Equal(t, n.genesis.Parameters.Quorum-2, state.counts.votingCount)
+	require.Zero(t, state.resumeNumber)
+}

@@ -174,7 +174,7 @@ func (n *testNetwork) startValidator(index int) *Replica {
 // isBinding reports whether a message states a confidence, an outcome, a report or a checkpoint vote.
 func isBinding(payload []byte) bool {
 	kind := wire.Kind(payload[0])
-	return kind == wire.KindStatus || kind == wire.KindAttestations || kind == checkpoint.KindReport || kind == checkpoint.KindVote
+	return kind == wire.KindStatus || kind == wire.KindAttestations || kind == checkpoint.KindReport || kind == checkpoint.KindVote || kind == checkpoint.KindSignedVotes
 }
 
 // drainOutput acts as the host of one replica. It checks the rules that hold for every output.

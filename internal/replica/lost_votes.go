@@ -15,7 +15,7 @@ import (
 // So each signs a prepare vote only with the *approval* of every running validator that holds a lock or a final payment.
 //
 //	approval request: epoch
-//	approval:         epoch, is required, is stale, the hash of the approved proposal or zero
+//	approval:         epoch, is required, can expire, the hash of the approved proposal or zero
 const (
 	// The interval between requests to a validator whose approval is missing grows with the validator count.
 	baseApprovalInterval, approvalIntervalPerValidator = 100 * time.Millisecond, 400 * time.Microsecond
@@ -38,9 +38,9 @@ type lostVoteState struct {
 
 // approval is the latest answer of one validator.
 type approval struct {
-	isRequired, isStale bool
-	receivedAt          time.Time
-	proposalHash        protocol.Hash
+	isRequired, canExpire bool
+	receivedAt            time.Time
+	proposalHash          protocol.Hash
 }
 
 func (r *Replica) initializeLostVotes() {
@@ -116,11 +116,13 @@ func (r *Replica) answerApprovalRequests(now time.Time) {
 	if isSurvivor {
 		proposalHash = r.findApprovedProposal(now)
 	}
+	// The recovery needs a stale disk only after its veto. Its operator then stops it in order to vouch.
+	canExpire := r.restart.isStale && (r.reviewer.vetoedViewCount == 0 || proposalHash != protocol.Hash{})
 	for _, peer := range slices.Sorted(maps.Keys(requestedEpochs)) {
 		epoch := requestedEpochs[peer]
 		// A second certificate of an epoch would fork the chain.
 		isRequired := epoch <= r.catchUp.highestNumber || (isSurvivor && epoch <= r.epochs[1].number)
-		r.output.Send(append(wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), r.restart.isStale), proposalHash[:]...), peer)
+		r.output.Send(append(wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), canExpire), proposalHash[:]...), peer)
 	}
 	clear(requestedEpochs)
 }
@@ -140,7 +142,7 @@ func (r *Replica) findApprovedProposal(now time.Time) protocol.Hash {
 
 func (r *Replica) handleApproval(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	state, reader := &r.restart.lostVotes, wire.NewReader(message[1:])
-	epoch, answer := reader.ReadUvarint(), approval{isRequired: reader.ReadBool(), isStale: reader.ReadBool(), receivedAt: now}
+	epoch, answer := reader.ReadUvarint(), approval{isRequired: reader.ReadBool(), canExpire: reader.ReadBool(), receivedAt: now}
 	reader.ReadInto(answer.proposalHash[:])
 	if reader.Finish() != nil || !r.hasLostVotes() || epoch != r.epochs[0].number {
 		return
@@ -160,7 +162,7 @@ func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	var missing []protocol.ValidatorIndex
 	for peer := protocol.ValidatorIndex(0); int(peer) < len(r.peers) && len(missing) < maxNamedValidators; peer++ {
 		answer, hasAnswered := state.approvals[peer]
-		hasExpired := answer.isStale && r.now.Sub(answer.receivedAt) >= stalledNetworkTimeout
+		hasExpired := answer.canExpire && r.now.Sub(answer.receivedAt) >= stalledNetworkTimeout
 		if (!hasAnswered && !hasTimedOut) || (answer.isRequired && !hasExpired && answer.proposalHash != proposal.Hash) {
 			missing = append(missing, peer)
 		}

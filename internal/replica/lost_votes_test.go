@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -120,7 +121,8 @@ func TestRecoveryWaitsForFinalPaymentOfStaleDisk(t *testing.T) {
 		spend := n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
 		n.runFor(30 * time.Second)
 		require.Contains(t, n.replicas[1].GetStatus().BlockReason, "validators [0], which can hold final payments")
-		n.disks[0].hasLostVotes = true
+		n.replicas[0], n.disks[0].hasLostVotes = nil, true
+		n.runFor(2 * stalledNetworkTimeout)
 		n.restartAsVouched(0)
 		n.requireSpender(listRange(0, len(n.replicas)), 6, spend)
 	})
@@ -244,4 +246,18 @@ func TestStaleValidatorThatStopsDoesNotBlockRecovery(t *testing.T) {
 		n.requireResumption(1)
 		n.requireSpender([]int{0, last}, 5, spend)
 	})
+}
+
+// Validator 0 claims a final payment, and never shows it. journal/kb146-liar-blocks-recovery.md
+func TestVouchedQuorumResumesDespiteLiar(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB146", `validators \[0\], which can hold final payments`) {
+		return
+	}
+	n := startSettledNetwork(t, 5)
+	n.logConfidence([]int{0}, n.sealBatch(n.replicas[0], 4, 0, *n.createPayment(1, 10)), n.genesis.Parameters.Beta)
+	n.restartValidators(listRange(0, 3))
+	n.vouchWithLostVotes([]int{3, 4})
+	n.dropFromSurvivor(time.Hour, func(kind wire.Kind) bool { return kind != checkpoint.KindApproval })
+	n.runFor(time.Minute)
+	require.Greater(t, n.replicas[3].header.Number, uint64(3), n.replicas[3].GetStatus().BlockReason)
 }
