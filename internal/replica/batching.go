@@ -27,7 +27,7 @@ func (r *Replica) tickBatcher(now time.Time) {
 // Liars that report an old checkpoint cost nothing: half of the grace period remains for the last batches.
 func (r *Replica) selectBatchEpoch(now time.Time) *liveEpoch {
 	closing, open := r.epochs[0], r.epochs[1]
-	if age := now.Sub(open.openedAt); !open.isBatching && age >= switchDelay {
+	if age := now.Sub(open.openedAt); !open.isBatching && (age >= switchDelay || r.voter.IsFrozen(closing.number)) {
 		canStay := age < r.getGracePeriod()/2 && !r.rounds.isStalled && !r.voter.IsFrozen(closing.number) &&
 			closing.number >= r.lanes.firstOwnEpoch && (r.sampleRoute != nil || slices.Contains(closing.batchers, r.config.Self))
 		if open.isBatching = !canStay || !r.isSampleBehind(); open.isBatching {

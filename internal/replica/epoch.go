@@ -129,7 +129,8 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 func (r *Replica) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 	timing, age := r.config.Timing, now.Sub(r.epochs[1].openedAt)
 	if r.rounds.silence.areLanesDown {
-		return true // only checkpoints replace the batchers, and no batch is on its way
+		// Only checkpoints replace the batchers. On fast links, those could end each epoch before the first batch of a new one.
+		return now.Sub(r.epochs[0].openedAt) >= stalledGracePeriod
 	}
 	if r.rounds.isStalled && progress.PendingEntryCount > 0 {
 		return age >= stalledGracePeriod // only checkpoints finalize payments, so they run back to back

@@ -66,6 +66,17 @@ func TestCrashOfAllBatchersKeepsTheLatency(t *testing.T) {
 	requirePromisedLatency(t, config)
 }
 
+// Without link delays, a checkpoint takes less time than a new batcher needs for its first batch.
+func TestPauseOfTheOnlyBatcherKeepsTheLatencyWithoutLinkDelays(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		config := getLatencyConfig(5, 50, 10)
+		config.Seed, config.LaneCount, config.Geography = seed, 1, "none"
+		config.Faults = parseFaults(t, "pause,at=2s,for=1500ms,targets=batchers")
+		requirePromisedLatency(t, config)
+	}
+}
+
 // The time of the crash within the epoch decides how many checkpoints the replacement takes.
 func TestCrashOfAllBatchersLateInAnEpochKeepsTheLatency(t *testing.T) {
 	t.Parallel()

@@ -45,8 +45,10 @@ func TestRequestsForOldBundlesKeepTheLatencyOnLimitedLinks(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
 		return
 	}
-	config := getLatencyConfig(10, 200, 80)
+	config := getLatencyConfig(10, 400, 80)
+	config.Seed = 2
 	limitLinks(&config, 200*time.Microsecond, 16)
+	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99/2, "control without requests")
 	config.Adversary = &bundleRequester{}
 	requirePromisedLatency(t, config)
 }
