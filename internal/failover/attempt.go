@@ -128,9 +128,12 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 	if silenceTime, isPossible := a.getSilenceTime(now); isPossible && !now.Before(silenceTime) {
 		a.fanout = coldFanout // The next gateway can have failed too.
 	}
-	if a.awaitsOnlyUnproven() {
+	if isRejected := a.inFlightCount == 0 && a.overloadGap > 0 && len(a.tried) < maxTriedCount; isRejected || a.awaitsOnlyUnproven() {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
-		if best := int(a.terminal.ranking[0]); a.terminal.gateways[best].isProven && a.findTried(best) == nil && !a.terminal.isRetryHeld(now) {
+		// A rejected payment gets it if the gateway may have room, because faulty ones can have taken the whole budget.
+		best := int(a.terminal.ranking[0])
+		isUsable := !isRejected && a.terminal.gateways[best].isProven || isRejected && a.terminal.mayHaveRoom(now, best)
+		if isUsable && a.findTried(best) == nil && !a.terminal.isRetryHeld(now, best) {
 			requests = append(requests, a.startRequest(now, best))
 		} else {
 			next = getEarlier(next, now.Add(retryDelay))
@@ -145,7 +148,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			next = getEarlier(next, readyTime)
 			break
 		}
-		if a.requestCount > 0 && a.terminal.isRetryHeld(now) {
+		if a.requestCount > 0 && a.terminal.isRetryHeld(now, gateway) {
 			next = getEarlier(next, now.Add(retryDelay))
 			break
 		}
@@ -285,6 +288,9 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 		a.inFlightCount--
 		a.terminal.recordAnswer(now, request.Gateway, tried.sendTime)
 		a.rankGateway(now, tried, answer.Kind)
+		if answer.Kind == AnswerVerified && now.Sub(tried.sendTime) <= min(a.terminal.hedgeDelay, overloadWindow) {
+			a.terminal.gateways[request.Gateway].promptTime = now
+		}
 	}
 	if a.verdict != VerdictOpen {
 		return

@@ -51,11 +51,32 @@ func (m *overloadMeter) recordVerified(now time.Time, payer payment.Address) {
 	delete(m.payerTimes, payer)
 }
 
-// isRetryHeld reports whether an overload forbids every request but a payment's first.
-func (t *Terminal) isRetryHeld(now time.Time) bool {
+// isRetryHeld reports whether an overload forbids a request to gateway, unless it is a payment's first.
+func (t *Terminal) isRetryHeld(now time.Time, gateway int) bool {
 	meter := &t.overload
-	meter.dropExpired(now)
-	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1
+	if meter.dropExpired(now); t.hasOverloadEnded(now) {
+		clear(meter.gatewayTimes)
+	}
+	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1 &&
+		!t.mayHaveRoom(now, gateway)
+}
+
+// hasOverloadEnded reports whether no gateway has reported one for overloadWindow. The report of a silent one can be in a link's queue.
+func (t *Terminal) hasOverloadEnded(now time.Time) bool {
+	for gateway, reportTime := range t.overload.gatewayTimes {
+		if now.Sub(reportTime) < overloadWindow || t.isSilent(now, gateway) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveRoom reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered
+// an outcome promptly. So faulty gateways cannot keep a terminal from the others.
+func (t *Terminal) mayHaveRoom(now time.Time, gateway int) bool {
+	_, hasReported := t.overload.gatewayTimes[gateway]
+	_, hasRequest := t.findOldestUnanswered(now, gateway)
+	return len(t.overload.gatewayTimes) > 0 && !hasReported && (!hasRequest || now.Sub(t.gateways[gateway].promptTime) <= 2*retryDelay)
 }
 
 // SetPayer names the payer of the payment. Call it before the first Poll.

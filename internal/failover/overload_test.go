@@ -9,11 +9,18 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// runOverload starts a payment every 20 ms during the 10 s in which all gateways answer 429, and then runs until all are verified.
-// It returns the requests per payment of those 10 s, and the time that the backlog takes after them.
-func runOverload(t *testing.T, getPayer func(index int) payment.Address) (requestRatio float64, drainTime time.Duration) {
-	const paymentCount, interval, latency = 500, 20 * time.Millisecond, 300 * time.Millisecond
-	m, endTime, verifiedCount := newModel(1, make([]behavior, 8)), startTime.Add(paymentCount*interval), 0
+// overloadCase starts paymentCount payments at a new terminal with 8 gateways. They all answer 429 until the last one has started,
+// and the first faultyCount of them always do.
+type overloadCase struct {
+	paymentCount, payerCount, faultyCount int
+	interval, retryAfter                  time.Duration
+}
+
+// runOverload returns the declined requests per payment, and the time from the last start until all payments are verified.
+func runOverload(t *testing.T, test overloadCase) (requestRatio float64, drainTime time.Duration) {
+	const declineLatency, latency = 20 * time.Millisecond, 300 * time.Millisecond
+	paymentCount, interval := test.paymentCount, test.interval
+	m, endTime, verifiedCount := newModel(1, make([]behavior, 8)), startTime.Add(time.Duration(paymentCount)*interval), 0
 	for index := range paymentCount {
 		var attempt *Attempt
 		var pollTime time.Time
@@ -22,8 +29,8 @@ func runOverload(t *testing.T, getPayer func(index int) payment.Address) (reques
 			requests, next := attempt.Poll(m.now)
 			for _, request := range requests {
 				answer, delay := Answer{Kind: AnswerVerified}, latency
-				if m.now.Before(endTime) {
-					answer, delay = Answer{Kind: AnswerUnavailable, RetryAfter: time.Second, IsOverloaded: true}, interval
+				if m.now.Before(endTime) || request.Gateway < test.faultyCount {
+					answer, delay = Answer{Kind: AnswerUnavailable, RetryAfter: test.retryAfter, IsOverloaded: true}, declineLatency
 					m.requestCount++
 				}
 				m.scheduleEvent(m.now.Add(delay), func() {
@@ -45,26 +52,35 @@ func runOverload(t *testing.T, getPayer func(index int) payment.Address) (reques
 		}
 		m.scheduleEvent(startTime.Add(time.Duration(index)*interval), func() {
 			attempt = m.terminal.Begin(m.now, m.now.Add(time.Minute))
-			attempt.SetPayer(getPayer(index))
+			attempt.SetPayer(payment.Address{byte(index % test.payerCount), byte(index % test.payerCount >> 8)})
 			poll()
 		})
 	}
 	m.runPayments(0, 0)
 	require.Equal(t, paymentCount, verifiedCount)
-	return float64(m.requestCount) / paymentCount, drainTime
+	return float64(m.requestCount) / float64(paymentCount), drainTime
 }
 
 func TestOverloadHoldsRetriesAndItsBacklogDrainsQuickly(t *testing.T) {
-	requestRatio, drainTime := runOverload(t, func(index int) payment.Address { return payment.Address{byte(index), byte(index >> 8)} })
+	requestRatio, drainTime := runOverload(t, overloadCase{paymentCount: 500, payerCount: 500, interval: 20 * time.Millisecond, retryAfter: time.Second})
 	t.Logf("%.2f requests per payment, and the backlog takes %v", requestRatio, drainTime)
 	require.Less(t, requestRatio, 1.1)
-	require.Less(t, drainTime, 6*time.Second)
+	require.Less(t, drainTime, 2*time.Second)
 }
 
 // Gateways decline a payer's later payments until the first one is repeated, so holding that one would never end.
 func TestDeclinesOfOnePayerHoldNoRetry(t *testing.T) {
-	requestRatio, drainTime := runOverload(t, func(int) payment.Address { return payment.Address{1} })
+	requestRatio, drainTime := runOverload(t, overloadCase{paymentCount: 500, payerCount: 1, interval: 20 * time.Millisecond, retryAfter: time.Second})
 	t.Logf("%.2f requests per payment, and the backlog takes %v", requestRatio, drainTime)
 	require.Greater(t, requestRatio, 5.0)
 	require.Less(t, drainTime, 2*time.Second)
+}
+
+func TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers(t *testing.T) {
+	for faultyCount := 1; faultyCount <= 5; faultyCount++ {
+		for _, paymentCount := range []int{1, 8, 16, 100} {
+			_, drainTime := runOverload(t, overloadCase{paymentCount: paymentCount, payerCount: paymentCount, faultyCount: faultyCount, retryAfter: maxOverloadGap})
+			require.Less(t, drainTime, 1200*time.Millisecond, "%d faulty gateways and %d payments", faultyCount, paymentCount)
+		}
+	}
 }

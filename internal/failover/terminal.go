@@ -49,7 +49,7 @@ const (
 	probeInterval = 32
 	maxIdleTime   = 5 * time.Minute
 
-	// The budget of hedges and retries starts at initialRequestBalance, because many new terminals would otherwise
+	// The budget of hedges and retries starts at initialRequestBalance and the reserve at 0, because many new terminals would otherwise
 	// triple the load of a busy network. Up to baseRequestBalance, what payments add does not decay.
 	initialRequestBalance, baseRequestBalance = 8, 32
 	// A payment is on time within onTimeFactor hedge delays, which include a successful hedge, and within maxHedgeDelay.
@@ -76,6 +76,7 @@ type gatewayState struct {
 	// unanswered holds the send times of the requests after the latest one that it has answered, oldest first.
 	unanswered []time.Time
 	answerTime time.Time // of its latest answer
+	promptTime time.Time // of its latest verified outcome within the hedge delay and overloadWindow
 }
 
 // lateRequest is a request that was in flight when another gateway delivered the outcome.
@@ -122,7 +123,7 @@ func NewTerminal(config Config) *Terminal {
 		reserve:    retrybudget.New(baseRequestBalance),
 	}
 	terminal.budget.TakeRequests(baseRequestBalance - initialRequestBalance)
-	terminal.reserve.TakeRequests(baseRequestBalance - initialRequestBalance)
+	terminal.reserve.TakeRequests(baseRequestBalance)
 	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {
 		terminal.ranking[gateway] = int32(gateway)

@@ -96,15 +96,17 @@ export class Attempt<T> {
     return silenceMillis < only[1].sendMillis + ranking.getHedgeDelayMillis() ? silenceMillis : Infinity;
   }
 
-  /** Sends a payment that is overdue, and waits only for unproven gateways, to a proven one. Returns when to check again. */
+  /** Sends a payment that was rejected, or is overdue and waits only for unproven gateways, to a proven one. Returns when to check again. */
   #moveIfStranded(now: number, deadline: number): number {
     const { ranking } = this.#options;
     const requests = [...this.#inFlight];
     const isOverdue = requests.some(([, request]) => request.sendMillis < this.#lastHedgeMillis);
-    const isStranded = isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway));
+    const isRejected = requests.length === 0 && this.#overloadGapMillis > 0;
+    const isStranded = isRejected || (isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway)));
     if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
     const best = ranking.gateways[0]!;
-    if (!ranking.isProven(best) || this.#retryMillis.has(best) || ranking.overload.isRetryHeld(now)) return now + RETRY_DELAY_MILLIS;
+    const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
+    if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
     this.#startRequest(best, now, deadline);
     return Infinity;
@@ -121,7 +123,7 @@ export class Attempt<T> {
       const gateway = probed ?? responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
       const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
       if (readyTime > now) return readyTime;
-      if (this.#requestCount > 0 && this.#options.ranking.overload.isRetryHeld(now)) return now + RETRY_DELAY_MILLIS;
+      if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now)) return now + RETRY_DELAY_MILLIS;
       if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
         for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
@@ -157,6 +159,7 @@ export class Attempt<T> {
     const now = performance.now();
 
     if (answer.kind === "verified") {
+      ranking.recordOutcome(gateway, sendMillis, now);
       if (gateway !== this.#suspectGateway) ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
       if (!this.#verdict) this.#finishAttempt(answer, now, now - sendMillis);
     } else {

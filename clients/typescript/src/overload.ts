@@ -31,10 +31,15 @@ export class OverloadMeter {
     this.#payerMillis.delete(payer);
   }
 
-  /** Reports whether an overload forbids every request but a payment's first. */
-  isRetryHeld(nowMillis: number): boolean {
+  /** Reports whether an overload forbids every request but a payment's first. The report of a silent gateway can be in a link's queue. */
+  isRetryHeld(nowMillis: number, isSilent: (gateway: string) => boolean): boolean {
     this.#dropExpired(nowMillis);
+    if (![...this.#gatewayMillis].some(([reporter, millis]) => nowMillis - millis < WINDOW_MILLIS || isSilent(reporter))) this.#gatewayMillis.clear();
     return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
+  }
+
+  isReportedOnlyByOthers(gateway: string): boolean {
+    return this.#gatewayMillis.size > 0 && !this.#gatewayMillis.has(gateway);
   }
 
   #dropExpired(nowMillis: number): void {

@@ -19,6 +19,8 @@ const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 /** A payment is on time within ON_TIME_FACTOR hedge delays, which include a successful hedge, and within MAX_HEDGE_DELAY_MILLIS. */
 const ON_TIME_FACTOR = 2;
+const MAX_PROMPT_AGE_MILLIS = 500;
+const MAX_PROMPT_LATENCY_MILLIS = 1000;
 const MAX_LOOKUPS_PER_SECOND = 20;
 
 /** Returns the time by which a gateway must exceed latencyMillis to be slow. */
@@ -37,6 +39,8 @@ export class Ranking {
   /** The send times of each gateway's requests after the latest one that it has answered, oldest first. */
   readonly #unanswered = new Map<string, number[]>();
   readonly #answerMillis = new Map<string, number>();
+  /** When each gateway last delivered a verified outcome within the hedge delay. */
+  readonly #promptMillis = new Map<string, number>();
   readonly #latencies: number[] = [];
   /** The latest MIN_LATENCY_COUNT latencies of the payments that one gateway had alone. */
   #solo = { gateway: "", latencies: [] as number[] };
@@ -47,7 +51,7 @@ export class Ranking {
   #lookupWindow = { second: 0, count: 0 };
   #requestBalance = INITIAL_REQUEST_BALANCE;
   /** Pays, once #requestBalance is empty, for leaving silent gateways. Only payments that are on time refill it. */
-  #reserveBalance = INITIAL_REQUEST_BALANCE;
+  #reserveBalance = 0;
 
   constructor(gateways: string[]) {
     this.gateways = gateways;
@@ -78,6 +82,22 @@ export class Ranking {
     const isSlower = latencies.reduce((sum, millis) => sum + millis) / MIN_LATENCY_COUNT > latencyMillis + 2 * computeLagMillis(latencyMillis);
     if (isSlower) latencies.length = 0;
     return isSlower;
+  }
+
+  /** Reports whether an overload forbids a further request of a payment to gateway. */
+  isRetryHeld(gateway: string, nowMillis: number): boolean {
+    return this.overload.isRetryHeld(nowMillis, (reporter) => this.getSilenceMillis(reporter) <= nowMillis) && !this.mayHaveRoom(gateway, nowMillis);
+  }
+
+  /** Reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered an outcome promptly. */
+  mayHaveRoom(gateway: string, nowMillis: number): boolean {
+    const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
+    return this.overload.isReportedOnlyByOthers(gateway) && (isPrompt || !this.#unanswered.get(gateway)?.length);
+  }
+
+  /** Notes a verified outcome of the request that was sent at sendMillis. */
+  recordOutcome(gateway: string, sendMillis: number, nowMillis: number): void {
+    if (nowMillis - sendMillis <= Math.min(this.getHedgeDelayMillis(), MAX_PROMPT_LATENCY_MILLIS)) this.#promptMillis.set(gateway, nowMillis);
   }
 
   /** Reports whether the budget allows a hedge or a retry. Without it they would multiply the load during an overload. */

@@ -27,14 +27,14 @@ test("each verified retry makes room for two more", () => {
   const meter = new OverloadMeter(1);
   meter.recordOverload("first", "gateway", 0);
   meter.recordRepetition("second", 0);
-  assert.equal(meter.isRetryHeld(1), true);
+  assert.equal(meter.isRetryHeld(1, () => false), true);
   meter.recordVerified("second", 2);
   for (const payer of ["third", "fourth"]) {
-    assert.equal(meter.isRetryHeld(3), false);
+    assert.equal(meter.isRetryHeld(3, () => false), false);
     meter.recordRepetition(payer, 3);
   }
-  assert.equal(meter.isRetryHeld(3), true);
-  assert.equal(meter.isRetryHeld(1004), false);
+  assert.equal(meter.isRetryHeld(3, () => false), true);
+  assert.equal(meter.isRetryHeld(1004, () => false), false);
 });
 
 test("a gateway that raises its delay gradually loses the first rank at a probe", async (context) => {
@@ -61,3 +61,15 @@ test("a payment leaves a gateway after half of the hedge delay once an earlier r
   ranking.recordAnswer("a", 0, 600);
   assert.deepEqual([ranking.getLeaveMillis("a", 400), ranking.getLeaveMillis("a", 700)], [800, 950]);
 });
+
+for (const faultyCount of [1, 3]) {
+  test(`${faultyCount} leading gateways that answer 429 keep no payment from the others`, async () => {
+    const ranking = new Ranking([..."01234567"]);
+    const sendRequest = async (gateway) => {
+      await sleep(gateway < faultyCount ? 1 : 50);
+      return gateway < faultyCount ? { kind: "unavailable", detail: "HTTP 429", retryAfterMillis: 4000, isOverloaded: true } : { kind: "verified" };
+    };
+    const verdicts = Array.from({ length: 16 }, (_, index) => new Attempt({ ranking, payer: String(index), timeoutMillis: 2000, sendRequest }).awaitVerdict());
+    for (const { kind } of await Promise.all(verdicts)) assert.equal(kind, "verified");
+  });
+}

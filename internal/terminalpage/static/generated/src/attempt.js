@@ -76,11 +76,13 @@ export class Attempt {
         const { ranking } = this.#options;
         const requests = [...this.#inFlight];
         const isOverdue = requests.some(([, request]) => request.sendMillis < this.#lastHedgeMillis);
-        const isStranded = isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway));
+        const isRejected = requests.length === 0 && this.#overloadGapMillis > 0;
+        const isStranded = isRejected || (isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway)));
         if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT)
             return Infinity;
         const best = ranking.gateways[0];
-        if (!ranking.isProven(best) || this.#retryMillis.has(best) || ranking.overload.isRetryHeld(now))
+        const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
+        if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now))
             return now + RETRY_DELAY_MILLIS;
         this.#startRequest(best, now, deadline);
         return Infinity;
@@ -97,7 +99,7 @@ export class Attempt {
             const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
             if (readyTime > now)
                 return readyTime;
-            if (this.#requestCount > 0 && this.#options.ranking.overload.isRetryHeld(now))
+            if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now))
                 return now + RETRY_DELAY_MILLIS;
             if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
                 for (const [awaited, { sendMillis }] of this.#inFlight)
@@ -135,6 +137,7 @@ export class Attempt {
         this.#inFlight.delete(gateway);
         const now = performance.now();
         if (answer.kind === "verified") {
+            ranking.recordOutcome(gateway, sendMillis, now);
             if (gateway !== this.#suspectGateway)
                 ranking.promoteGateway(gateway, sendMillis < this.#lastHedgeMillis);
             if (!this.#verdict)

@@ -22,9 +22,14 @@ export class OverloadMeter {
         this.#verifiedMillis.push(nowMillis);
         this.#payerMillis.delete(payer);
     }
-    isRetryHeld(nowMillis) {
+    isRetryHeld(nowMillis, isSilent) {
         this.#dropExpired(nowMillis);
+        if (![...this.#gatewayMillis].some(([reporter, millis]) => nowMillis - millis < WINDOW_MILLIS || isSilent(reporter)))
+            this.#gatewayMillis.clear();
         return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
+    }
+    isReportedOnlyByOthers(gateway) {
+        return this.#gatewayMillis.size > 0 && !this.#gatewayMillis.has(gateway);
     }
     #dropExpired(nowMillis) {
         deleteBefore(this.#payerMillis, nowMillis - WINDOW_MILLIS);

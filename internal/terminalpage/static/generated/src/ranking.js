@@ -12,6 +12,8 @@ const MAX_REQUEST_BALANCE = 32;
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 const ON_TIME_FACTOR = 2;
+const MAX_PROMPT_AGE_MILLIS = 500;
+const MAX_PROMPT_LATENCY_MILLIS = 1000;
 const MAX_LOOKUPS_PER_SECOND = 20;
 export function computeLagMillis(latencyMillis) {
     return Math.min(Math.max(latencyMillis / 3, 100), 300);
@@ -23,6 +25,7 @@ export class Ranking {
     #overdue = new Set();
     #unanswered = new Map();
     #answerMillis = new Map();
+    #promptMillis = new Map();
     #latencies = [];
     #solo = { gateway: "", latencies: [] };
     #lastVerifiedMillis = 0;
@@ -30,7 +33,7 @@ export class Ranking {
     #paymentCount = 0;
     #lookupWindow = { second: 0, count: 0 };
     #requestBalance = INITIAL_REQUEST_BALANCE;
-    #reserveBalance = INITIAL_REQUEST_BALANCE;
+    #reserveBalance = 0;
     constructor(gateways) {
         this.gateways = gateways;
         this.overload = new OverloadMeter(gateways.length);
@@ -59,6 +62,17 @@ export class Ranking {
         if (isSlower)
             latencies.length = 0;
         return isSlower;
+    }
+    isRetryHeld(gateway, nowMillis) {
+        return this.overload.isRetryHeld(nowMillis, (reporter) => this.getSilenceMillis(reporter) <= nowMillis) && !this.mayHaveRoom(gateway, nowMillis);
+    }
+    mayHaveRoom(gateway, nowMillis) {
+        const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
+        return this.overload.isReportedOnlyByOthers(gateway) && (isPrompt || !this.#unanswered.get(gateway)?.length);
+    }
+    recordOutcome(gateway, sendMillis, nowMillis) {
+        if (nowMillis - sendMillis <= Math.min(this.getHedgeDelayMillis(), MAX_PROMPT_LATENCY_MILLIS))
+            this.#promptMillis.set(gateway, nowMillis);
     }
     takeRequest() {
         if (this.#requestBalance < 1)
