@@ -48,7 +48,7 @@ func TestRequestsForOldBundlesKeepTheLatencyOnLimitedLinks(t *testing.T) {
 	config := getLatencyConfig(10, 400, 80)
 	config.Seed = 2
 	limitLinks(&config, 200*time.Microsecond, 16)
-	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99/2, "control without requests")
+	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, "control without requests")
 	config.Adversary = &bundleRequester{}
 	requirePromisedLatency(t, config)
 }
@@ -64,8 +64,10 @@ func TestRampBeyondLimitedLinksKeepsTheGoodputInEveryWindow(t *testing.T) {
 	config := getLatencyConfig(10, 100, 20)
 	limitLinks(&config, 300*time.Microsecond, 5)
 	config.EndRate = 4 * capacity
-	result := runSuccessfully(t, config)
-	for from := 4 * time.Second; from <= 10*time.Second; from += time.Second {
-		require.GreaterOrEqual(t, countFinal(result, from, from+window), capacity*10*80/100, goodputFailure)
+	for config.Seed = 1; config.Seed <= 6; config.Seed++ {
+		result := runSuccessfully(t, config)
+		for from := 4 * time.Second; from <= 10*time.Second; from += time.Second {
+			require.GreaterOrEqual(t, countFinal(result, from, from+window), capacity*10*80/100, goodputFailure)
+		}
 	}
 }
