@@ -4,8 +4,8 @@
 
 **Cause.** The checkpoint time is the median of the reports' clocks, and never decreases (R11).
 
-**Fix.** R11 is unchanged, and a validator is more careful about the clock that it reports (`replica/report_clock.go`). It omits a lead of over 5 s on the checkpoint time for 15 minutes
-if its wall clock has stepped against its monotonic clock, or if the clocks of its sample contradict the lead. Lease acks now carry those clocks, so the second test also works after a reboot.
+**Fix.** R11 is unchanged, and a validator is more careful about the clock that it reports (`replica/report_clock.go`). It omits a lead of over 5 s on the checkpoint time for up to 15 minutes
+while more than f clocks contradict that lead. Lease acks now carry those clocks.
 
 | Option | Why not |
 |---|---|
@@ -13,13 +13,15 @@ if its wall clock has stepped against its monotonic clock, or if the clocks of i
 | Limit the rise of each checkpoint | After every real outage, payments that expired long ago could be charged until the time has caught up |
 | No vote for a time far ahead of the own clock | One wrong clock would halt a bare quorum, and the wrong reports are signed for the epoch |
 | Take the (f+1)-th lowest clock of the reports | One proposal without both right clocks still makes the jump. The liars and one slow clock could stop all expiry |
-| Only the monotonic clock | The tester's case restarts the validators, which removes that reference |
+| Omit a step against the monotonic clock | Built and removed. A model tester corrected all clocks by an hour: the time followed 15 minutes late, and all reported `clock_skew` |
+| Require the support of n - f clocks, or of all that answer | Built and removed. After an outage of an hour, with a fifth still down, that tester held the time back with one slow clock, and a payment became final 55 minutes after its expiry |
 
-**Cost.** 6 bytes in a lease ack, and wire version 7. The checkpoint time keeps its rate, but follows a real jump up to 15 minutes late in two cases: most clocks step forward while their validators run,
-or after an outage more than a fifth are down or behind, at least one of them behind. Meanwhile cutoffs are early by the jump, and refusals by expiry wait. Gateways still decline by their own clocks.
+**Cost.** 6 bytes in a lease ack, and wire version 7. A real jump can take one more checkpoint, or 3 s more if over a fifth have just stopped. It takes up to 15 minutes if over a fifth of the clocks have missed it, which the median alone tolerated up to half.
+Meanwhile cutoffs are early by the jump, and an expired payment can become final through a gateway with such a clock.
 
-**Still open** if four fifths of the validators, or all that run, *start* with clocks ahead, or if most stay ahead for 15 minutes. No rule can cover the first case: the validators have
-exactly the inputs of a real outage with a faulty fifth, after which payments must expire.
+**Still open** if at most f right clocks run, or if most stay ahead for 15 minutes. No rule can cover the first case: the validators have
+exactly the inputs of a real outage or a correction with f slow clocks, after which payments must expire.
 
 **Tests.** `TestPaymentIsFinalAfterMostClocksWereAhead` and the others in `replica/checkpoint_time_test.go`. The first one used to sign wrong reports by itself, which bypassed any choice of the clock; it now restarts validators with offsets, as the tester did.
-`TestCheckpointTimeReturnsAfterAllValidatorsStartedAhead` is expected to fail.
+It lost the cases with one right clock in the first quorum, which mirror those of `TestCheckpointTimeFollowsAnOutage`.
+`TestCheckpointTimeReturnsAfterAllValidatorsStartedAhead` and `TestShortStepOfAllClocksMovesNoCheckpointTime` are expected to fail.

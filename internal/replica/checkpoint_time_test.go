@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -37,7 +38,7 @@ func (n *testNetwork) requireCheckpointLead(expected time.Duration) {
 
 // KB34
 func TestPaymentIsFinalAfterMostClocksWereAhead(t *testing.T) {
-	for _, test := range []struct{ validatorCount, firstCount, aheadCount int }{{5, 5, 3}, {5, 4, 3}, {5, 3, 3}, {10, 10, 7}, {10, 7, 6}} {
+	for _, test := range []struct{ validatorCount, firstCount, aheadCount int }{{5, 5, 3}, {5, 3, 3}, {10, 10, 7}, {10, 6, 6}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			n := startSettledNetwork(t, test.validatorCount)
 			n.restartWithOffsets(0, test.firstCount, test.aheadCount, 24*time.Hour)
@@ -92,23 +93,28 @@ func startNetworkWithMonotonicClock(t *testing.T, validatorCount int) *testNetwo
 }
 
 func TestShortStepOfAllClocksMovesNoCheckpointTime(t *testing.T) {
-	for _, validatorCount := range []int{1, 5} {
-		n := startNetworkWithMonotonicClock(t, validatorCount)
-		n.now = stepWallClock(t, n.now, 24*time.Hour)
-		n.runFor(time.Minute)
-		n.now = stepWallClock(t, n.now, -24*time.Hour)
-		n.requireCheckpointLead(0)
+	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
+		return
 	}
+	n := startNetworkWithMonotonicClock(t, 5)
+	n.now = stepWallClock(t, n.now, 24*time.Hour)
+	n.runFor(time.Minute)
+	n.now = stepWallClock(t, n.now, -24*time.Hour)
+	n.requireCheckpointLead(0)
 }
 
-func TestLastingStepOfAllClocksMovesTheCheckpointTime(t *testing.T) {
-	t.Parallel()
-	n := startNetworkWithMonotonicClock(t, 5)
-	n.now = stepWallClock(t, n.now, time.Hour)
-	n.runFor(maxJumpDelay - time.Minute)
-	n.requireCheckpointLead(-time.Hour)
-	n.runFor(time.Minute)
-	n.requireCheckpointLead(0)
+func TestCheckpointTimeFollowsACorrectionOfAllClocks(t *testing.T) {
+	for _, test := range []struct{ validatorCount, runningCount int }{{1, 1}, {5, 5}, {10, 7}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			n := startNetworkWithMonotonicClock(t, test.validatorCount)
+			clear(n.replicas[test.runningCount:])
+			n.now = stepWallClock(t, n.now, time.Hour)
+			if test.runningCount < test.validatorCount {
+				n.runFor(2 * clockRenewalTimeout)
+			}
+			n.requireCheckpointLead(0)
+		})
+	}
 }
 
 func TestCheckpointTimeFollowsASuspendOfAllHosts(t *testing.T) {
@@ -121,20 +127,44 @@ func TestCheckpointTimeFollowsASuspendOfAllHosts(t *testing.T) {
 }
 
 func TestCheckpointTimeFollowsAnOutage(t *testing.T) {
-	for _, test := range []struct{ validatorCount, runningCount, behindCount int }{{5, 5, 1}, {5, 4, 0}, {10, 10, 2}, {10, 9, 1}, {10, 7, 0}} {
+	for _, test := range []struct{ validatorCount, runningCount, behindCount int }{{5, 5, 1}, {5, 4, 0}, {5, 4, 1}, {10, 10, 2}, {10, 9, 1}, {10, 7, 0}, {10, 7, 2}, {15, 12, 1}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			n := startSettledNetwork(t, test.validatorCount)
-			n.restartWithOffsets(24*time.Hour, test.runningCount, test.behindCount, -48*time.Hour)
-			n.requireCheckpointLead(0)
+			for _, offset := range []time.Duration{-24 * time.Hour, -48 * time.Hour} {
+				n := startSettledNetwork(t, test.validatorCount)
+				n.restartWithOffsets(24*time.Hour, test.runningCount, test.behindCount, offset)
+				n.requireCheckpointLead(0)
+			}
 		})
 	}
 }
 
-// One clock behind and one validator down are more than a fifth, and look like three clocks ahead.
+func TestWithheldLeaseAcksDelayNoJump(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.isLost = func(message delivery) bool {
+		return message.from == 3 && message.to != 3 && wire.Kind(message.payload[0]) == wire.KindLeaseAck
+	}
+	n.restartWithOffsets(time.Hour, 4, 0, 0)
+	n.requireCheckpointLead(0)
+}
+
+func TestClocksBehindTheCheckpointTimeDelayNoJump(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	n.restartWithOffsets(time.Hour, 10, 3, -48*time.Hour)
+	n.requireCheckpointLead(0)
+}
+
+func TestSlowFifthDelaysNoJumpInSampledNetwork(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, sampledValidatorCount)
+	n.restartWithOffsets(time.Hour, sampledValidatorCount-sampledValidatorCount/5, sampledValidatorCount/5, -time.Hour)
+	n.requireCheckpointLead(0)
+}
+
+// Three of ten clocks that have missed an outage look like seven clocks ahead.
 func TestClocksBehindOnlyDelayAJump(t *testing.T) {
 	t.Parallel()
-	n := startSettledNetwork(t, 5)
-	n.restartWithOffsets(time.Hour, 4, 1, -48*time.Hour)
+	n := startSettledNetwork(t, 10)
+	n.restartWithOffsets(time.Hour, 10, 3, -time.Hour)
 	n.runFor(maxJumpDelay - time.Minute)
 	n.requireCheckpointLead(-time.Hour)
 	n.runFor(2 * time.Minute)

@@ -39,7 +39,7 @@ func (r *Replica) HandleSuspend() {
 	r.output.Messages = slices.DeleteFunc(r.output.Messages, func(message protocol.Message) bool { return wire.Kind(message.Payload[0]) == wire.KindReadPollReply })
 	r.rounds.reportedAt = time.Time{}
 	clear(r.freshness.members)
-	r.reportClock.resetOrigins()
+	clear(r.reportClock.readings)
 	r.resetClock()
 }
 

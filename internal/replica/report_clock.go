@@ -9,13 +9,14 @@ import (
 
 // The checkpoint time never decreases (R11), so a majority of clocks that is ahead for one report would expire every
 // new payment until the real time has caught up. A report therefore omits a *jump*, a lead of the wall clock over the
-// checkpoint time, while the monotonic clock or the clocks of the sample contradict it. The reported time
-// then advances from the checkpoint time at the monotonic rate, so no peer can stop it.
+// checkpoint time, while more members of the sample contradict it than can be faulty. A silent member contradicts nothing.
 const (
 	// maxClockLead is the largest lead that is not a jump. It exceeds the time from a report to its checkpoint.
 	maxClockLead = 5 * time.Second
 	// maxJumpDelay is the time after which a report has a jump in spite of any contradiction.
 	maxJumpDelay = 15 * time.Minute
+	// clockRenewalTimeout is how long a reading counts after the request for a newer one.
+	clockRenewalTimeout = 3 * time.Second
 )
 
 // reportClock describes each clock by its *origin*: its reading, in Unix milliseconds, at startedAt.
@@ -23,15 +24,20 @@ type reportClock struct {
 	startedAt time.Time
 	// checkpointOrigin is the highest origin that a checkpoint's time has shown.
 	checkpointOrigin int64
-	// ownOrigin is that of the wall clock at its last use, or 0 after a suspend.
-	ownOrigin   int64
-	peerOrigins map[protocol.ValidatorIndex]int64
-	// jumpedAt is the time of the first report since which a jump is contradicted, or zero.
+	readings         map[protocol.ValidatorIndex]clockReading
+	// jumpedAt is the time of the first report since the jump, or zero without a jump.
 	jumpedAt time.Time
 }
 
+// clockReading is the wall clock in a peer's last lease ack.
+type clockReading struct {
+	origin int64
+	// expiresAt is zero until a newer reading is requested.
+	expiresAt time.Time
+}
+
 func newReportClock(now time.Time, checkpointMillis uint64) reportClock {
-	return reportClock{startedAt: now, checkpointOrigin: int64(checkpointMillis), ownOrigin: now.UnixMilli(), peerOrigins: map[protocol.ValidatorIndex]int64{}}
+	return reportClock{startedAt: now, checkpointOrigin: int64(checkpointMillis), readings: map[protocol.ValidatorIndex]clockReading{}}
 }
 
 // computeOrigin returns the origin of a clock that reads unixMillis at now.
@@ -40,57 +46,59 @@ func (c *reportClock) computeOrigin(now time.Time, unixMillis int64) int64 {
 }
 
 func (c *reportClock) recordPeerClock(now time.Time, peer protocol.ValidatorIndex, unixMillis int64) {
-	c.peerOrigins[peer] = c.computeOrigin(now, unixMillis)
-}
-
-// resetOrigins follows a time that the monotonic clock has not measured.
-func (c *reportClock) resetOrigins() {
-	c.ownOrigin = 0
-	clear(c.peerOrigins)
-}
-
-// findSampleOrigin returns the highest origin that all members have reached, apart from as many as can be faulty.
-// Those without a reading count among the latter, so the result is the lowest origin once that many lack one.
-// It is 0 if too few have a reading for a checkpoint to form.
-func (r *Replica) findSampleOrigin() int64 {
-	parameters := &r.config.Genesis.Parameters
-	minCount, requiredCount := parameters.SampleSize/2, parameters.Alpha
-	if parameters.IsSampleComplete() {
-		minCount, requiredCount = parameters.Quorum, parameters.CountHonest()
-	}
-	var origins []int64
-	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
-		if origin, isKnown := r.reportClock.peerOrigins[member]; isKnown {
-			origins = append(origins, origin)
-		}
-	}
-	if len(origins) < max(minCount, 1) {
-		return 0
-	}
-	slices.Sort(origins)
-	return origins[max(len(origins)-requiredCount, 0)]
-}
-
-// chooseReportTime returns the clock for the report of the closing epoch. It is never after now.
-func (r *Replica) chooseReportTime(now time.Time) time.Time {
-	clock := &r.reportClock
-	origin := clock.computeOrigin(now, now.UnixMilli())
-	supportedOrigin := max(clock.checkpointOrigin, r.findSampleOrigin())
-	if clock.ownOrigin != 0 {
-		supportedOrigin = max(clock.checkpointOrigin, min(supportedOrigin, clock.ownOrigin))
-	}
-	if supportedOrigin >= origin-maxClockLead.Milliseconds() {
-		clock.jumpedAt = time.Time{}
-	} else if clock.jumpedAt.IsZero() {
-		clock.jumpedAt = now
-	}
-	if !clock.jumpedAt.IsZero() && now.Sub(clock.jumpedAt) < maxJumpDelay {
-		return time.UnixMilli(now.UnixMilli() - origin + supportedOrigin)
-	}
-	clock.ownOrigin = origin
-	return now
+	c.readings[peer] = clockReading{origin: c.computeOrigin(now, unixMillis)}
 }
 
 func (c *reportClock) recordCheckpoint(now time.Time, checkpointMillis uint64) {
 	c.checkpointOrigin = max(c.checkpointOrigin, c.computeOrigin(now, int64(checkpointMillis)))
+}
+
+// collectContradictions returns the sample's origins below minOrigin in ascending order, and the number of all its readings.
+// It requests new readings from those members, whose clocks can have stepped too.
+// A clock behind the checkpoint time is wrong whether or not the jump is real, and does not count.
+func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, readingCount int) {
+	clock := &r.reportClock
+	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
+		reading, isKnown := clock.readings[member]
+		if !isKnown || (!reading.expiresAt.IsZero() && now.After(reading.expiresAt)) {
+			continue
+		}
+		readingCount++
+		if reading.origin < minOrigin && reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
+			origins = append(origins, reading.origin)
+			if reading.expiresAt.IsZero() {
+				clock.readings[member] = clockReading{origin: reading.origin, expiresAt: now.Add(clockRenewalTimeout)}
+				r.leases.ExpireGrants(member)
+			}
+		}
+	}
+	slices.Sort(origins)
+	return origins, readingCount
+}
+
+// chooseReportTime returns the clock for the report of the closing epoch. It is never after now.
+func (r *Replica) chooseReportTime(now time.Time) time.Time {
+	clock, parameters := &r.reportClock, &r.config.Genesis.Parameters
+	origin := clock.computeOrigin(now, now.UnixMilli())
+	minOrigin, isFirstReport := origin-maxClockLead.Milliseconds(), clock.jumpedAt.IsZero()
+	switch {
+	case clock.checkpointOrigin >= minOrigin:
+		clock.jumpedAt = time.Time{}
+		return now
+	case isFirstReport:
+		clock.jumpedAt = now
+	case now.Sub(clock.jumpedAt) >= maxJumpDelay:
+		return now
+	}
+	minReadingCount, faultyCount := parameters.SampleSize/2, parameters.SampleSize-parameters.Alpha
+	if parameters.IsSampleComplete() {
+		minReadingCount, faultyCount = parameters.Quorum, parameters.FaultyCount
+	}
+	reportedOrigin := origin
+	if origins, readingCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {
+		reportedOrigin = max(origins[faultyCount], clock.checkpointOrigin)
+	} else if isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
+		reportedOrigin = clock.checkpointOrigin
+	}
+	return time.UnixMilli(now.UnixMilli() - origin + reportedOrigin)
 }
