@@ -25,3 +25,7 @@ A validator that has pruned the winner's bundle, but not its ID, has no proof to
 **Independent test.** A model tester ordered 220 reads of a checkpoint a second by disconnecting, because the rate limit followed the read. It now precedes it (`TestAbandonedRequestsCannotExceedTheRateOfCheckpointReads`).
 A proof that arrived during an attestor's lookup waited for the next request (`TestSpendProofResolvesARequestDuringItsLookup`).
 A validator that is no archive sends its proof only after `wait_ms`, so a timeout of up to 3 s still ends without an outcome.
+
+**Floods of proofs.** A model that read the code saw that one liar can empty an attestor's shared budget. The fixed share of an honest archive then admitted 2 of 600 proofs in 10 minutes at 2,000 validators.
+That half of the budget is now divided among the peers that use it, and all 600 are admitted (`TestFewLiarsDelayNoLargeSpendProof`). Against 400 liars an equal share is still only 5.
+Excluding senders of invalid proofs would not help, because liars can send valid ones. Expected failure: `TestFaultyFifthDelaysALargeSpendProofUnderAMinute`.

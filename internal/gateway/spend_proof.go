@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// verifiedProofBytesPerSecond is available to any peer, and as much again is divided equally among all.
+	// verifiedProofBytesPerSecond is available to any peer, and as much again is divided equally among the peers that need more.
 	verifiedProofBytesPerSecond = 256 << 10
 	// minProofCostBytes is the least charge for a proof.
 	minProofCostBytes = 1 << 10
@@ -69,8 +70,10 @@ func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission
 // SpendProofVerifier handles the messages of SpendProof.Encode for an Attestor.
 type SpendProofVerifier struct {
 	attestor *Attestor
-	// One Budget would forgive each peer's excess at the shared rate, and a proof can be far larger than a reserved share.
-	shared, reserved *peerbudget.Budget
+	shared   *peerbudget.Budget
+	// paidAt holds, for each peer with a proof beyond shared, the time at which its share has covered that proof.
+	// A fixed share for each of 2,000 validators would take 10 minutes.
+	paidAt map[protocol.ValidatorIndex]time.Time
 }
 
 // NewSpendProofVerifier returns a SpendProofVerifier.
@@ -78,18 +81,22 @@ func NewSpendProofVerifier(attestor *Attestor) *SpendProofVerifier {
 	return &SpendProofVerifier{
 		attestor: attestor,
 		shared:   peerbudget.New(peerbudget.Limits{Shared: verifiedProofBytesPerSecond, Period: time.Second}),
-		reserved: peerbudget.New(peerbudget.Limits{Reserved: verifiedProofBytesPerSecond / len(attestor.config.Genesis.Validators), Period: time.Second}),
+		paidAt:   map[protocol.ValidatorIndex]time.Time{},
 	}
 }
 
 func (v *SpendProofVerifier) chargeProof(now time.Time, from protocol.ValidatorIndex, sizeBytes int) (isAdmitted bool) {
-	for _, budget := range [...]*peerbudget.Budget{v.shared, v.reserved} {
-		if budget.Renew(now); budget.GetAvailable(from) > 0 {
-			budget.Charge(from, max(sizeBytes, minProofCostBytes))
-			return true
-		}
+	costBytes := max(sizeBytes, minProofCostBytes)
+	if v.shared.Renew(now); v.shared.GetAvailable(from) > 0 {
+		v.shared.Charge(from, costBytes)
+		return true
 	}
-	return false
+	if v.paidAt[from].After(now) {
+		return false
+	}
+	maps.DeleteFunc(v.paidAt, func(_ protocol.ValidatorIndex, paidAt time.Time) bool { return !paidAt.After(now) })
+	v.paidAt[from] = now.Add(time.Duration(costBytes) * time.Second / verifiedProofBytesPerSecond * time.Duration(len(v.paidAt)+1))
+	return true
 }
 
 // HandleProof verifies a proof in a job. A valid one counts as a request for the outcome of its rival.

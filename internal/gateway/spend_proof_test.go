@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
@@ -93,6 +94,40 @@ func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 	require.LessOrEqual(t, jobCount, 2*verifiedProofBytesPerSecond/minProofCostBytes)
 	verifier.HandleProof(f.now, 6, message)
 	require.Len(t, f.actions.Jobs, jobCount+1)
+}
+
+// countAdmittedProofs offers a proof for 2,000 validators from peer 0 each second for 10 minutes, behind those of liarCount peers.
+func countAdmittedProofs(t *testing.T, liarCount int) (honestCount int) {
+	t.Helper()
+	const proofBytes, durationSeconds = 78_000, 600
+	verifier := NewSpendProofVerifier(&Attestor{config: Config{Genesis: &genesis.Genesis{Validators: make([]genesis.Validator, 2000)}}})
+	totalCount := 0
+	for step := range int64(10 * durationSeconds) {
+		now := time.UnixMilli(100 * step)
+		for index := range 5 * liarCount {
+			if verifier.chargeProof(now, protocol.ValidatorIndex(1+index/5), proofBytes) {
+				totalCount++
+			}
+		}
+		if step%10 == 5 && verifier.chargeProof(now, 0, proofBytes) {
+			totalCount++
+			honestCount++
+		}
+	}
+	require.LessOrEqual(t, totalCount, (2*verifiedProofBytesPerSecond/proofBytes+2)*durationSeconds+2*liarCount, "proofs of all peers")
+	return honestCount
+}
+
+func TestFewLiarsDelayNoLargeSpendProof(t *testing.T) {
+	require.Equal(t, 600, countAdmittedProofs(t, 1))
+	require.GreaterOrEqual(t, countAdmittedProofs(t, 10), 150)
+}
+
+func TestFaultyFifthDelaysALargeSpendProofUnderAMinute(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB12", "honest proofs in 10 minutes") {
+		return
+	}
+	require.GreaterOrEqual(t, countAdmittedProofs(t, 400), 10, "honest proofs in 10 minutes")
 }
 
 func TestLateRivalIsRefusedWithoutAnArchive(t *testing.T) {
