@@ -9,7 +9,10 @@ Liars drew 8 MiB/s from each validator without end. All peers took turns, so an 
 **Fix.** Each peer has a [quota](../docs/storage.md#state-sync), and the one that has used the least goes first. A fifth gets the full rate for 7 to 14 minutes at up to 2,000 validators, and then 0.4 MiB/s.
 **Cost:** at 2,000 validators, a client changes its server after 16 MiB, which takes a timeout. **Tests:** `statesync/repeated_chunks_test.go`. `TestServerLimitsEachPeerAndTheTotal` now requests different chunks.
 
-**Open:** an archive serves checkpoints beyond the quota, because a new archive can need the whole history from that one server, and a liar can send the same requests. Expected failure: `TestLastingFloodDrawsLittleUploadFromAnArchive`.
+An archive serves checkpoints beyond the quota, because a new archive can need the whole history from that one server. That now ends after three copies for each peer, counted in ranges of 1,024 checkpoints.
+A rule that numbers must ascend would not do, since an archive fills its newest gap first. **Cost:** 2 bytes for each range and peer, and a fourth fill of one validator's archive runs at the quota's rate until the server restarts. **Test:** `TestPeerCannotDrawAnArchiveWithoutEnd`.
+
+**Open:** those copies still leave at up to 8 MiB/s, which takes 6 minutes for each liar and GiB of an even history, and longer if the liar repeats the largest checkpoints of a range. A server cannot tell a liar's first copy from a new archive's. Expected failure: `TestLastingFloodDrawsLittleUploadFromAnArchive`.
 
 ## Reports at a leader: fixed
 

@@ -11,6 +11,9 @@ const (
 	// A peer gets maxCopyCount copies of one chunk or checkpoint in each copyPeriod.
 	maxCopyCount = 4
 	copyPeriod   = time.Minute
+	// Beyond its quota, a peer gets as many checkpoints of each range of historyRangeLength as maxHistoryCopyCount new archives need.
+	historyRangeLength  = 1024
+	maxHistoryCopyCount = 3
 )
 
 // peerUsage is what one peer has drawn from a Server.
@@ -19,6 +22,8 @@ type peerUsage struct {
 	paidAt          time.Time
 	copyCounts      map[requestKey]int
 	copyPeriodStart time.Time
+	// exemptCounts holds the number of checkpoints sent beyond the quota, by range.
+	exemptCounts []uint16
 }
 
 type requestKey struct {
@@ -44,9 +49,16 @@ func (q quota) getMaxDebt() time.Duration {
 
 func (u *peerUsage) getDebt(now time.Time) time.Duration { return max(u.paidAt.Sub(now), 0) }
 
+// isExempt reports whether request gets a reply beyond the quota.
+func (q quota) isExempt(usage *peerUsage, request message) bool {
+	rangeIndex := request.number / historyRangeLength
+	return q.isArchive && request.kind == kindCheckpointRequest &&
+		(rangeIndex >= uint64(len(usage.exemptCounts)) || usage.exemptCounts[rangeIndex] < maxHistoryCopyCount*historyRangeLength)
+}
+
 // admitRequest reports whether the peer gets a reply.
 func (q quota) admitRequest(now time.Time, usage *peerUsage, request message) bool {
-	if usage.getDebt(now) > q.getMaxDebt() && (!q.isArchive || request.kind != kindCheckpointRequest) {
+	if usage.getDebt(now) > q.getMaxDebt() && !q.isExempt(usage, request) {
 		return false
 	}
 	if now.Sub(usage.copyPeriodStart) >= copyPeriod {
@@ -57,6 +69,11 @@ func (q quota) admitRequest(now time.Time, usage *peerUsage, request message) bo
 
 // chargeReply keeps the debt within twice the limit, which only exempt replies reach.
 func (q quota) chargeReply(now time.Time, usage *peerUsage, request, reply message, costBytes int) {
+	if usage.getDebt(now) > q.getMaxDebt() && len(reply.payload) > 0 { // The checkpoint exists, which bounds rangeIndex.
+		rangeIndex := int(request.number / historyRangeLength)
+		usage.exemptCounts = append(usage.exemptCounts, make([]uint16, max(rangeIndex+1-len(usage.exemptCounts), 0))...)
+		usage.exemptCounts[rangeIndex]++
+	}
 	usage.paidAt = now.Add(min(usage.getDebt(now), 2*q.getMaxDebt()) + q.getRefillDuration(costBytes))
 	if request.kind != kindOfferRequest && len(reply.payload) > 0 {
 		usage.copyCounts[request.getKey()]++

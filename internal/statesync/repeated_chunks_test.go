@@ -88,6 +88,31 @@ func TestLastingFloodDrawsLittleUploadFromAnArchive(t *testing.T) {
 	requireLowUploadUnderALastingFlood(t, 200, true)
 }
 
+// KB20
+func TestPeerCannotDrawAnArchiveWithoutEnd(t *testing.T) {
+	for _, validatorCount := range []int{200, 2000} {
+		synctest.Test(t, func(t *testing.T) {
+			const checkpointCount = 2048
+			f := newFloodedServer(validatorCount, 0, true)
+			f.source.(*floodSource).chunks[0] = make([]byte, 64<<10)
+			defer f.Close()
+			countReplies := func() int {
+				f.honestReplyCount.Store(0)
+				for index := range uint64(checkpointCount) { // An archive fills its newest gap first.
+					f.HandleMessage(0, message{kind: kindCheckpointRequest, number: index ^ (checkpointCount - 64)}.encode())
+					time.Sleep(20 * time.Millisecond)
+				}
+				return int(f.honestReplyCount.Load())
+			}
+			for range 3 {
+				require.Equal(t, checkpointCount, countReplies(), "replies to a new archive")
+			}
+			countReplies() // uses the rest of the quota
+			require.Less(t, countReplies(), checkpointCount/100, "replies after four copies of the history")
+		})
+	}
+}
+
 func TestFloodDelaysNoOtherPeerBeyondItsTimeouts(t *testing.T) {
 	for _, validatorCount := range []int{200, 2000} {
 		synctest.Test(t, func(t *testing.T) {
