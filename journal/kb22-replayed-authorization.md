@@ -13,7 +13,7 @@ could read that history at any real one for up to 10 minutes.
 **Fix.** `statement export` signs a new X25519 key and the request's path and query, and the archive encrypts its response with HPKE.
 Without the query in the text, the length of a response would tell whether any chosen reference was paid. Neither SDK signs this header.
 
-**Limit.** The header without a key stays valid, because programs that follow the released docs sign it. Those programs can still be replayed until they add a key.
+**Limit.** The header without a key stays valid, because programs that follow the released docs sign it. Those programs can still be replayed until they add a key (`TestAuthorizationWithoutAResponseKeyCannotBeReplayed` is expected to fail).
 The command never falls back to it. A replay also still shows the length of the one response.
 
 **Cost.** A response is a third larger. The new command gets 401 from an earlier archive.

@@ -22,7 +22,17 @@ func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
 	n.expectOutcome(funded, payment.StatusFinal, 5*time.Second)
 }
 
-func TestUsedSecretCancelsNoLaterPayment(t *testing.T) {
+func TestUsedSecretCancelsNoLaterPayment(t *testing.T) { checkUsedSecret(t) }
+
+func TestUsedSecretWithoutThePrefixCancelsNoLaterPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
+		return
+	}
+	testSecret = payment.Secret{1} // The process runs only this test.
+	checkUsedSecret(t)
+}
+
+func checkUsedSecret(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	cancelled, later := n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5)
 	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)

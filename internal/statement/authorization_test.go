@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -53,4 +54,16 @@ func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
 		require.ErrorContains(t, VerifyAuthorization(header, target, network, address, token, now), cause, header)
 	}
 	require.Error(t, VerifyAuthorization("Bearer ", target, network, address, "", now), "an archive without a token")
+}
+
+func TestAuthorizationWithoutAResponseKeyCannotBeReplayed(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB22", "the header also authorizes another request") {
+		return
+	}
+	network, seed, now := payment.NetworkID{1}, [32]byte{2}, time.Unix(1_800_000_000, 0)
+	address := payment.NewKey(seed).GetAddress()
+	text := fmt.Appendf(nil, "voltra/history/1 %s %s 1800000100", network, address)
+	header := fmt.Sprintf("Voltra 1800000100.%x", ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), text))
+	require.NoError(t, VerifyAuthorization(header, "/v1/archive/accounts/a/payments?to=1", network, address, "", now))
+	require.Error(t, VerifyAuthorization(header, "/v1/archive/accounts/a/payments", network, address, "", now), "the header also authorizes another request")
 }
