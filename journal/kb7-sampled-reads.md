@@ -27,6 +27,9 @@ The reduced run polls only the validators that it simulates. With a fifth of 2,0
 
 130 real processes answered all of 60 account reads, `latest` reads and declines, with all running and with a fifth killed. The accounts had a median of 108 and 71 ms.
 
+**Distant validators.** A model tester gave a tenth of 130 validators a round trip of 900 ms. Every retry of a read was 503 there, because the poll outlasted the read and was over 1 s old at the retry.
+Polls now continue for 2 s after a slow one (`TestRetryOfAReadSucceedsIfThePollOutlastsItsWait`). Beyond a round trip of about 600 ms, the first read after an idle time is still 503, which it was not before the polls.
+
 **A lead** said that a read at a bare quorum got no answer for 20 s. That did not repeat: with 79 of those 130, each read ended within 700 ms. But the API waited 5 s for a stalled event loop or log, and now answers 503 after 900 ms.
 
 **Tests.** `sampled_reads_test.go` and `read_poll_test.go` in `internal/replica`, `TestDeclineWaitsForItsAccount`, `TestReadGets503WithinOneSecondFromAStalledEventLoop`, and the mutations `R13 poll`.

@@ -23,6 +23,9 @@ const (
 	pollRetryThresholdCount = 3
 	// maxCheckpointReadAge is within the 5 s of the freshness promise.
 	maxCheckpointReadAge = 4500 * time.Millisecond
+	// A poll that is incomplete after slowPollAge can outlast its read, and be too old for the client's retry after 1 s.
+	// So polls then continue for slowPollExtension after the read.
+	slowPollAge, slowPollExtension = 500 * time.Millisecond, 2 * time.Second
 )
 
 // readPollState holds times on the clock of contactState.
@@ -32,6 +35,8 @@ type readPollState struct {
 	// confirmedAt is the start of the latest poll that has shown no certificate more than maxCertificateLag ahead.
 	confirmedAt time.Duration
 	snapshots   []lockSnapshot // oldest first
+	// readAt is the last time at which a read needed a poll, and slowAt the last at which the latest poll was slow.
+	readAt, slowAt time.Duration
 }
 
 type readPoll struct {
@@ -57,6 +62,22 @@ func (r *Replica) IsCheckpointCurrent(requestedAt time.Time) bool {
 
 // advanceReadPoll starts a poll or retries the latest, if either is due. hasOpenEntry tells that a read waits for an entry.
 func (r *Replica) advanceReadPoll(requestedAt time.Time, hasOpenEntry bool) {
+	r.readPolls.readAt = max(r.now.Sub(r.contact.origin), requestedAt.Sub(r.contact.origin))
+	r.sendDuePollRequests(requestedAt, hasOpenEntry)
+}
+
+// extendSlowPolls prepares the evidence for the retry of a read that has timed out.
+func (r *Replica) extendSlowPolls(now time.Time) {
+	state, elapsed := &r.readPolls, now.Sub(r.contact.origin)
+	if poll := state.polls[0]; poll != nil && poll.sufficientIndex < 0 && elapsed-poll.startedAt >= slowPollAge {
+		state.slowAt = elapsed
+	}
+	if elapsed-min(state.readAt, state.slowAt) < slowPollExtension {
+		r.sendDuePollRequests(now, false)
+	}
+}
+
+func (r *Replica) sendDuePollRequests(requestedAt time.Time, hasOpenEntry bool) {
 	state, elapsed := &r.readPolls, max(r.now.Sub(r.contact.origin), requestedAt.Sub(r.contact.origin))
 	poll, timeout := state.polls[0], distantRoundTimeout
 	if r.leases.IsSampleNear() {
@@ -155,6 +176,9 @@ func (r *Replica) tickReadPolls(now time.Time) {
 			earlierTime := poll.startedAt - earlierLockAge - earlierLockAge/clockDriftDivisor
 			r.markUnlockedBatches(poll, earlierTime, func(locks *epochLocks) []int { return locks.earlierLengths })
 		}
+	}
+	if !r.config.Genesis.Parameters.IsSampleComplete() {
+		r.extendSlowPolls(now)
 	}
 }
 

@@ -168,3 +168,37 @@ func TestPollCountsNoReplyWithAForkOrALaterCertificate(t *testing.T) {
 	require.Negative(t, poll.sufficientIndex)
 	require.Less(t, reader.readPolls.confirmedAt, poll.startedAt)
 }
+
+func TestRetryOfAReadSucceedsIfThePollOutlastsItsWait(t *testing.T) {
+	t.Parallel()
+	const roundTrip, retryDelay = 900 * time.Millisecond, time.Second
+	n := startTestNetwork(t, 130, 1)
+	reader, address := n.replicas[0], getTestAccounts().GetKey(1)
+	var replies []delivery
+	var dueTimes []time.Time
+	n.isLost = func(next delivery) bool {
+		isReply := wire.Kind(next.payload[0]) == wire.KindReadPollReply
+		if isReply {
+			replies, dueTimes = append(replies, next), append(dueTimes, n.now.Add(roundTrip))
+		}
+		return isReply
+	}
+	deliverReplies := func() {
+		for ; len(replies) > 0 && !n.now.Before(dueTimes[0]); replies, dueTimes = replies[1:], dueTimes[1:] {
+			reader.HandleMessage(n.now, replies[0].from, replies[0].payload)
+		}
+	}
+	isCurrent := func(requestedAt time.Time) bool {
+		deliverReplies()
+		return reader.IsAccountCurrent(requestedAt, address)
+	}
+	require.False(t, n.waitForRead(reader, isCurrent))
+	for end := n.now.Add(retryDelay); n.now.Before(end); n.runTick() {
+		deliverReplies()
+	}
+	require.True(t, n.waitForRead(reader, isCurrent), "the retry is served")
+	n.runFor(3 * time.Second)
+	lastPoll := reader.readPolls.polls[0]
+	n.runFor(2 * readPollInterval)
+	require.Same(t, lastPoll, reader.readPolls.polls[0], "the polls end without reads")
+}
