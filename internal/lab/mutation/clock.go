@@ -12,5 +12,16 @@ func init() {
 		{"R11 clock: a fifth can delay a jump", "replica/report_clock.go", "", "parameters.FaultyCount", "max(parameters.FaultyCount-1, 0)"},
 		{"R11 clock: silence delays a jump", "replica/report_clock.go", "", "isFirstReport && ", ""},
 		{"R11 clock: a jump waits without end", "replica/report_clock.go", "", "now.Sub(clock.jumpedAt) >= maxJumpDelay", "false"},
+		{"R13 poll: a partial sample proves a time", "snow/locked_chains.go", "replica", "return v.polledTime", "return v.coveredTime"},
+		{"R13 poll: the statuses date a new batch", "snow/voter.go", "replica", "state.undecidedUntil = v.GetProvenTime()", "state.undecidedUntil = v.coveredTime"},
+		{"R13 poll: any checkpoint is current", "replica/read_poll.go", "", "max(requestedAt.Sub(r.contact.origin)-maxCheckpointReadAge, 1)", "0"},
+		{"R13 poll: a reply that is ahead confirms", "replica/read_poll.go", "", "reply.progress.Applied < r.header.Number+maxCertificateLag", "true"},
+		{"R13 poll: an earlier reply counts", "replica/read_poll.go", "", "poll.nonce == nonce", "nonce != 0"},
+		{"R13 poll: an eligible batch holds no account", "replica/read_poll.go", "", "max(firstHeight, live.eligibleLength)", "firstHeight"},
+		{"R13 poll: a locked batch holds no account", "replica/read_poll.go", "", "[laneIndex] <= height", "[laneIndex] <= height+1"},
+		{"R13 poll: a follower replies", "replica/read_poll_reply.go", "", " || !r.restart.isVoting", ""},
+		{"R13 poll: a lock on a fork is held", "replica/read_poll_reply.go", "", "digest != locks.digest", "digest != digest"},
+		{"R13 poll: a later certificate is held", "replica/read_poll_reply.go", "", "return r.holdsCheckpointsOf(&reply.progress)", "return true"},
+		{"R13 poll: all validators need one reply less", "params/poll.go", "", "p.CountUninformed() + 1", "p.CountUninformed()"},
 	}...)
 }
