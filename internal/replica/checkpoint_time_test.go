@@ -127,7 +127,7 @@ func TestCheckpointTimeFollowsASuspendOfAllHosts(t *testing.T) {
 }
 
 func TestCheckpointTimeFollowsAnOutage(t *testing.T) {
-	for _, test := range []struct{ validatorCount, runningCount, behindCount int }{{5, 5, 1}, {5, 4, 0}, {5, 4, 1}, {10, 10, 2}, {10, 9, 1}, {10, 7, 0}, {10, 7, 2}, {15, 12, 1}} {
+	for _, test := range []struct{ validatorCount, runningCount, behindCount int }{{4, 4, 1}, {5, 5, 1}, {5, 4, 0}, {5, 4, 1}, {10, 10, 2}, {10, 9, 1}, {10, 7, 0}, {10, 7, 2}, {15, 12, 1}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			for _, offset := range []time.Duration{-24 * time.Hour, -48 * time.Hour} {
 				n := startSettledNetwork(t, test.validatorCount)
@@ -168,5 +168,14 @@ func TestClocksBehindOnlyDelayAJump(t *testing.T) {
 	n.runFor(maxJumpDelay - time.Minute)
 	n.requireCheckpointLead(-time.Hour)
 	n.runFor(2 * time.Minute)
+	n.requireCheckpointLead(0)
+}
+
+func TestCheckpointTimeFollowsAnOutageWithMostClocksRight(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
+		return
+	}
+	n := startSettledNetwork(t, 10)
+	n.restartWithOffsets(time.Hour, 10, 3, -time.Hour)
 	n.requireCheckpointLead(0)
 }

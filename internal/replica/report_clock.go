@@ -92,7 +92,7 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	}
 	minReadingCount, faultyCount := parameters.SampleSize/2, parameters.SampleSize-parameters.Alpha
 	if parameters.IsSampleComplete() {
-		minReadingCount, faultyCount = parameters.Quorum, parameters.FaultyCount
+		minReadingCount, faultyCount = parameters.Quorum, max(parameters.FaultyCount, 1) // The median tolerates one wrong clock even if f is 0.
 	}
 	reportedOrigin := origin
 	if origins, readingCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {

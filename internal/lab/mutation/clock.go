@@ -9,7 +9,7 @@ func init() {
 		{"R13 clock: a lease ack of an earlier start counts", "snow/lease.go", "replica", "l.requestOffset = randomOffset", "l.requestOffset = 0"},
 		{"R13 clock: a suspend ages no confirmation", "replica/clock.go", "", "Add(-maxCheckpointReadAge)", "Add(0)"},
 		{"R11 clock: a report ignores the clocks of the sample", "replica/report_clock.go", "", "max(origins[faultyCount], clock.checkpointOrigin)", "origin"},
-		{"R11 clock: a fifth can delay a jump", "replica/report_clock.go", "", "parameters.FaultyCount", "max(parameters.FaultyCount-1, 0)"},
+		{"R11 clock: a fifth can delay a jump", "replica/report_clock.go", "", "max(parameters.FaultyCount, 1)", "max(parameters.FaultyCount-1, 1)"},
 		{"R11 clock: silence delays a jump", "replica/report_clock.go", "", "isFirstReport && ", ""},
 		{"R11 clock: a jump waits without end", "replica/report_clock.go", "", "now.Sub(clock.jumpedAt) >= maxJumpDelay", "false"},
 		{"R13 poll: a partial sample proves a time", "snow/locked_chains.go", "replica", "return v.polledTime", "return v.coveredTime"},
