@@ -74,7 +74,7 @@ func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
 	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.restart.isVoting && r.coordinator.HasReport() {
 		p.replacedViewCount = p.vetoedViewCount
 		r.logVotes()
-		r.coordinator.ReplaceReport(r.BuildReport(now))
+		r.coordinator.ReplaceReport(r.BuildReport(r.chooseReportTime(now)))
 	}
 }
 
