@@ -31,6 +31,8 @@ const (
 	// Congestion ends congestionHoldTime after its last sign.
 	congestionHoldTime = 2 * time.Second
 	rateWindow         = 400 * time.Millisecond
+	// minPauseDuration between two ticks is a pause, unless the previous interval was as long.
+	minPauseDuration = 700 * time.Millisecond
 	// congestedRetryInterval exceeds maxQueueTime, so that a payment waits in one lane at a time.
 	congestedRetryInterval = maxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
@@ -40,6 +42,9 @@ const (
 type congestion struct {
 	endsAt, lanesFullAt time.Time
 	areLanesFull        bool
+	// resumedAt is the end of the latest pause, and tickInterval the time before the latest tick.
+	resumedAt    time.Time
+	tickInterval time.Duration
 	// These are moving sums over rateWindow: all entries, and all final payments, which a flooding batcher cannot inflate.
 	recentLaneEntryCount, recentFinalCount float64
 }
@@ -98,8 +103,20 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Co
 	}
 	decay := 1 - min(1, elapsed.Seconds()/rateWindow.Seconds())
 	c.recentLaneEntryCount, c.recentFinalCount = decay*c.recentLaneEntryCount, decay*c.recentFinalCount
+	if c.detectPause(now, elapsed) {
+		return false
+	}
 	if hasLaneDelay = areLinksFull || overdueCount > minOverdueCount+pendingCount/overdueDivisor; hasLaneDelay {
 		c.endsAt = now.Add(congestionHoldTime)
 	}
 	return hasLaneDelay
+}
+
+// detectPause reports whether this process was paused within congestionHoldTime. Its payments and the statuses are then late without any queue.
+func (c *congestion) detectPause(now time.Time, elapsed time.Duration) bool {
+	if elapsed >= minPauseDuration && c.tickInterval > 0 && c.tickInterval < minPauseDuration {
+		c.resumedAt = now
+	}
+	c.tickInterval = elapsed
+	return now.Sub(c.resumedAt).Abs() < congestionHoldTime
 }
