@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -177,5 +178,21 @@ func TestCheckpointTimeFollowsAnOutageWithMostClocksRight(t *testing.T) {
 	}
 	n := startSettledNetwork(t, 10)
 	n.restartWithOffsets(time.Hour, 10, 3, -time.Hour)
+	n.requireCheckpointLead(0)
+}
+
+func TestReplacedReportOmitsAContradictedJump(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.restartWithOffsets(0, 5, 3, 24*time.Hour)
+	n.requireCheckpointLead(0)
+	n.isLost = isKind(checkpoint.KindReport)
+	n.runFor(5 * time.Second)
+	for index, machine := range n.replicas {
+		require.True(t, machine.coordinator.HasReport())
+		machine.reviewer.vetoedViewCount = 1
+		machine.reviewer.replaceReportAfterVeto(n.getClock(index))
+		n.drainOutput(index)
+	}
+	n.isLost = nil
 	n.requireCheckpointLead(0)
 }
