@@ -20,7 +20,8 @@ The same two runs then kept all payments, and resumed within 3.6 s of the pause'
 | Approve only a proposal with all of the survivor's locks, in every view | A locked void that another survivor rejects would block a recovery that needs neither (`TestLockThatNoProposalCanKeepDoesNotBlockRecovery`) |
 
 None of these was built. The first fix also waited for ever for a stale validator that had stopped, with which a model reviewer blocked an exact recovery. Its answer then expired after 10 s, which lost 20 of 20 payments if the only holder was stopped that long for its own vouch.
-It now expires only without a veto. The reviewer found the rule sound otherwise. A survivor that was cut off for 20 s from before the vouch still lost all 20 ([KB1](kb01-old-images.md)).
+It now expires only without a veto. A model tester then lost all 20 by restarting that holder, which forgot its veto, so the vouched validators keep it (`TestRestartOfStaleHolderDoesNotWithdrawItsVeto`).
+The reviewer found the rule sound otherwise. A survivor that was cut off for 20 s from before the vouch still lost all 20 ([KB1](kb01-old-images.md)).
 The vouched validators also confirmed each other's old accounts, and now answer no read until their mark ends.
 
 **Cost.** Two message kinds and an empty file. A recovery takes up to 10 s longer if a validator is offline, and its rounds resume after three checkpoints instead of two.

@@ -128,6 +128,22 @@ func TestRecoveryWaitsForFinalPaymentOfStaleDisk(t *testing.T) {
 	})
 }
 
+func TestRestartOfStaleHolderDoesNotWithdrawItsVeto(t *testing.T) {
+	runWithSizes(t, "only holder", []int{5, 10}, func(t *testing.T, n *testNetwork) {
+		n.disks[0].isStale = true
+		spend := n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+		n.runFor(30 * time.Second)
+		n.replicas[0] = nil
+		n.startValidator(0)
+		n.runFor(300 * time.Millisecond)
+		require.Zero(t, n.replicas[0].reviewer.vetoedViewCount)
+		n.replicas[0], n.disks[0].hasLostVotes = nil, true
+		n.runFor(6 * stalledNetworkTimeout)
+		n.restartAsVouched(0)
+		n.requireSpender(listRange(0, len(n.replicas)), 6, spend)
+	})
+}
+
 // The stale validator casts no vote, so it must follow the views in order to get the proposal.
 func TestStaleDiskApprovesProposalWithItsFinalPayment(t *testing.T) {
 	runWithSizes(t, "second holder", []int{5, 10}, func(_ *testing.T, n *testNetwork) {

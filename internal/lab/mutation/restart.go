@@ -88,6 +88,7 @@ func init() {
 		{"R13 a cosigner's reservation confirms its disk", "replica/reservation.go", "", "= test.startEpoch, state.startEpoch", "= state.startEpoch, state.startEpoch"},
 		{"R13 an earlier reply hides a lost reservation", "replica/cosigning.go", "", " && reply.reserved.lastEpoch <= r.getOwnReservedEpoch()", ""},
 		{"R13 an earlier reply counts in a later test", "replica/cosigning.go", "", "test.number == testedNumber", "test.number >= testedNumber"},
+		{"R16 a restart withdraws the veto of a stale disk", "replica/lost_votes.go", "", "previous.isRequired && !previous.canExpire", "previous.isRequired && false"},
 		{"R13 a cosigner reserves without a reply", "replica/cosigning.go", "", "if !reply.hasReply || reply.disk != diskNotStale {", "if false {"},
 		{"R13 a cosigner's normal path needs one reply fewer", "replica/restart.go", "", "return countCoveringReplies(parameters)", "return countCoveringReplies(parameters) - 1"},
 		{"R4 the votes for a cosigner leave before the log", "replica/cosigning.go", "", "r.output.SendAfterSync(", "r.output.Send("},
