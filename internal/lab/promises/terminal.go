@@ -142,8 +142,7 @@ func (r *Recorder) suspendGateway(gateway int) {
 	r.suspendedUntil[gateway].Store(int64(r.GetElapsed() + suspensionTime))
 }
 
-// chooseGateway returns a random gateway other than previous, preferably one that is not suspended. Only a first request, whose
-// previous is -1, is the trial of a suspended gateway: the SDKs too ask a gateway that has failed only after all others.
+// chooseGateway returns a random gateway other than previous, preferably one that is not suspended.
 func (r *Recorder) chooseGateway(previous int, acceptsSuspended bool) (gateway int) {
 	const maxDrawCount = 16
 	for range maxDrawCount {
@@ -153,7 +152,7 @@ func (r *Recorder) chooseGateway(previous int, acceptsSuspended bool) (gateway i
 		case gateway == previous:
 		case until == 0 || acceptsSuspended:
 			return gateway
-		case previous < 0 && until <= r.GetElapsed():
+		case until <= r.GetElapsed():
 			r.suspendGateway(gateway) // Only this payment tries it.
 			return gateway
 		}
