@@ -302,6 +302,7 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	if !isCurrent {
 		return
 	}
+	a.terminal.overload.failureTime = now
 	tried.retryTime = now.Add(min(max(answer.RetryAfter, retryDelay), maxRetryAfter))
 	switch answer.Kind {
 	case AnswerDeclined:

@@ -274,7 +274,7 @@ func TestOneProbeReplacesSeveralSlowGateways(t *testing.T) {
 func TestRetryAfterPacesAPaymentWithoutBudget(t *testing.T) {
 	for retryAfter, expectedGap := range map[time.Duration]time.Duration{0: maxRequestGap, 3 * time.Second: 3 * time.Second, time.Hour: maxOverloadGap} {
 		terminal := newModel(1, make([]behavior, 8)).terminal
-		terminal.budget.TakeRequests(initialRequestBalance)
+		terminal.budget.TakeRequests(baseRequestBalance)
 		attempt := terminal.Begin(startTime, startTime.Add(time.Minute))
 		requests, _ := attempt.Poll(startTime)
 		attempt.HandleAnswer(startTime, requests[0], Answer{Kind: AnswerUnavailable, RetryAfter: retryAfter})

@@ -27,6 +27,7 @@ type overloadMeter struct {
 	gatewayTimes  map[int]time.Time
 	verifiedTimes []time.Time
 	expiryTime    time.Time
+	failureTime   time.Time // of the latest answer without a verified outcome
 }
 
 func newOverloadMeter() overloadMeter {
@@ -61,10 +62,14 @@ func (t *Terminal) isRetryHeld(now time.Time, gateway int) bool {
 		!t.mayHaveRoom(now, gateway)
 }
 
-// hasOverloadEnded reports whether no gateway has reported one for overloadWindow. The report of a silent one can be in a link's queue.
+// hasOverloadEnded reports whether no request has failed for overloadWindow, and no gateway is silent.
+// On full links, gateways also lose their contact, and their answers wait in queues.
 func (t *Terminal) hasOverloadEnded(now time.Time) bool {
-	for gateway, reportTime := range t.overload.gatewayTimes {
-		if now.Sub(reportTime) < overloadWindow || t.isSilent(now, gateway) {
+	if len(t.overload.gatewayTimes) == 0 || now.Sub(t.overload.failureTime) < overloadWindow {
+		return false
+	}
+	for gateway := range t.gateways {
+		if t.isSilent(now, gateway) {
 			return false
 		}
 	}

@@ -49,9 +49,8 @@ const (
 	probeInterval = 32
 	maxIdleTime   = 5 * time.Minute
 
-	// The budget of hedges and retries starts at initialRequestBalance and the reserve at 0, because many new terminals would otherwise
-	// triple the load of a busy network. Up to baseRequestBalance, what payments add does not decay.
-	initialRequestBalance, baseRequestBalance = 8, 32
+	// baseRequestBalance is the budget of hedges and retries that a terminal starts with.
+	baseRequestBalance = 32
 	// A payment is on time within onTimeFactor hedge delays, which include a successful hedge, and within maxHedgeDelay.
 	onTimeFactor = 2
 
@@ -122,8 +121,6 @@ func NewTerminal(config Config) *Terminal {
 		budget:     retrybudget.New(baseRequestBalance),
 		reserve:    retrybudget.New(baseRequestBalance),
 	}
-	terminal.budget.TakeRequests(baseRequestBalance - initialRequestBalance)
-	terminal.reserve.TakeRequests(baseRequestBalance)
 	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {
 		terminal.ranking[gateway] = int32(gateway)

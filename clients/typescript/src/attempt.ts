@@ -168,6 +168,7 @@ export class Attempt<T> {
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
       if (answer.kind === "unavailable") this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
+      if (!this.#verdict) ranking.overload.recordFailure(now);
       // Probes reach every faulty gateway of the list in turn.
       if (answer.isOverloaded && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now);
     }

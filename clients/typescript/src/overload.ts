@@ -10,9 +10,15 @@ export class OverloadMeter {
   readonly #gatewayMillis = new Map<string, number>();
   readonly #verifiedMillis: number[] = [];
   readonly #gatewayCount: number;
+  #failureMillis = -Infinity;
 
   constructor(gatewayCount: number) {
     this.#gatewayCount = gatewayCount;
+  }
+
+  /** Notes an answer without a verified outcome. */
+  recordFailure(nowMillis: number): void {
+    this.#failureMillis = nowMillis;
   }
 
   recordRepetition(payer: string, nowMillis: number): void {
@@ -31,10 +37,10 @@ export class OverloadMeter {
     this.#payerMillis.delete(payer);
   }
 
-  /** Reports whether an overload forbids every request but a payment's first. The report of a silent gateway can be in a link's queue. */
-  isRetryHeld(nowMillis: number, isSilent: (gateway: string) => boolean): boolean {
+  /** Reports whether an overload forbids every request but a payment's first. It ends early if no request fails and no gateway is silent. */
+  isRetryHeld(nowMillis: number, isAnyGatewaySilent: () => boolean): boolean {
     this.#dropExpired(nowMillis);
-    if (![...this.#gatewayMillis].some(([reporter, millis]) => nowMillis - millis < WINDOW_MILLIS || isSilent(reporter))) this.#gatewayMillis.clear();
+    if (this.#gatewayMillis.size > 0 && nowMillis - this.#failureMillis >= WINDOW_MILLIS && !isAnyGatewaySilent()) this.#gatewayMillis.clear();
     return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
   }
 

@@ -11,8 +11,6 @@ const P95_FACTOR = 1.125;
 const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
-/** Many new clients would triple the load of a busy network if each started with MAX_REQUEST_BALANCE. */
-const INITIAL_REQUEST_BALANCE = 8;
 const MAX_REQUEST_BALANCE = 32;
 /** Each payment earns PAYMENT_CREDIT extra requests, and ON_TIME_CREDIT more if it finishes on time. */
 const PAYMENT_CREDIT = 0.1;
@@ -49,9 +47,9 @@ export class Ranking {
   #lastPromptStartMillis = -Infinity;
   #paymentCount = 0;
   #lookupWindow = { second: 0, count: 0 };
-  #requestBalance = INITIAL_REQUEST_BALANCE;
+  #requestBalance = MAX_REQUEST_BALANCE;
   /** Pays, once #requestBalance is empty, for leaving silent gateways. Only payments that are on time refill it. */
-  #reserveBalance = 0;
+  #reserveBalance = MAX_REQUEST_BALANCE;
 
   constructor(gateways: string[]) {
     this.gateways = gateways;
@@ -86,7 +84,7 @@ export class Ranking {
 
   /** Reports whether an overload forbids a further request of a payment to gateway. */
   isRetryHeld(gateway: string, nowMillis: number): boolean {
-    return this.overload.isRetryHeld(nowMillis, (reporter) => this.getSilenceMillis(reporter) <= nowMillis) && !this.mayHaveRoom(gateway, nowMillis);
+    return this.overload.isRetryHeld(nowMillis, () => this.gateways.some((other) => this.getSilenceMillis(other) <= nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
   }
 
   /** Reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered an outcome promptly. */

@@ -25,6 +25,7 @@ test("an overload holds the retries of many payers, but not those of one", async
 
 test("each verified retry makes room for two more", () => {
   const meter = new OverloadMeter(1);
+  meter.recordFailure(0);
   meter.recordOverload("first", "gateway", 0);
   meter.recordRepetition("second", 0);
   assert.equal(meter.isRetryHeld(1, () => false), true);

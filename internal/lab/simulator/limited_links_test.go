@@ -42,6 +42,15 @@ func (b *bundleRequester) Tick(now time.Time) time.Time {
 
 func TestRequestsForOldBundlesKeepTheLatencyOnLimitedLinks(t *testing.T) {
 	t.Parallel()
+	config := getLatencyConfig(10, 200, 80)
+	limitLinks(&config, 200*time.Microsecond, 16)
+	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99/2, "control without requests")
+	config.Adversary = &bundleRequester{}
+	requirePromisedLatency(t, config)
+}
+
+func TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks(t *testing.T) {
+	t.Parallel()
 	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
 		return
 	}
@@ -70,4 +79,13 @@ func TestRampBeyondLimitedLinksKeepsTheGoodputInEveryWindow(t *testing.T) {
 			require.GreaterOrEqual(t, countFinal(result, from, from+window), capacity*10*80/100, goodputFailure)
 		}
 	}
+}
+
+// TestOverloadOfLimitedLinksKeepsTheGoodput covers the first 10 s.
+func TestGoodputReturnsDuringAnOverloadOfLimitedLinks(t *testing.T) {
+	t.Parallel()
+	const capacity = 300
+	config := getLatencyConfig(10, 3*capacity, 30)
+	limitLinks(&config, 300*time.Microsecond, 5)
+	require.GreaterOrEqual(t, countFinal(runSuccessfully(t, config), 10*time.Second, 30*time.Second), capacity*20*80/100)
 }

@@ -151,6 +151,8 @@ export class Attempt {
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
             if (answer.kind === "unavailable")
                 this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
+            if (!this.#verdict)
+                ranking.overload.recordFailure(now);
             if (answer.isOverloaded && !isProbe && !this.#verdict)
                 ranking.overload.recordOverload(payer, gateway, now);
         }

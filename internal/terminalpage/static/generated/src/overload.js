@@ -6,8 +6,12 @@ export class OverloadMeter {
     #gatewayMillis = new Map();
     #verifiedMillis = [];
     #gatewayCount;
+    #failureMillis = -Infinity;
     constructor(gatewayCount) {
         this.#gatewayCount = gatewayCount;
+    }
+    recordFailure(nowMillis) {
+        this.#failureMillis = nowMillis;
     }
     recordRepetition(payer, nowMillis) {
         this.#dropExpired(nowMillis);
@@ -22,9 +26,9 @@ export class OverloadMeter {
         this.#verifiedMillis.push(nowMillis);
         this.#payerMillis.delete(payer);
     }
-    isRetryHeld(nowMillis, isSilent) {
+    isRetryHeld(nowMillis, isAnyGatewaySilent) {
         this.#dropExpired(nowMillis);
-        if (![...this.#gatewayMillis].some(([reporter, millis]) => nowMillis - millis < WINDOW_MILLIS || isSilent(reporter)))
+        if (this.#gatewayMillis.size > 0 && nowMillis - this.#failureMillis >= WINDOW_MILLIS && !isAnyGatewaySilent())
             this.#gatewayMillis.clear();
         return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
     }

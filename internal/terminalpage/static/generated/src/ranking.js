@@ -7,7 +7,6 @@ const P95_FACTOR = 1.125;
 const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
-const INITIAL_REQUEST_BALANCE = 8;
 const MAX_REQUEST_BALANCE = 32;
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
@@ -32,8 +31,8 @@ export class Ranking {
     #lastPromptStartMillis = -Infinity;
     #paymentCount = 0;
     #lookupWindow = { second: 0, count: 0 };
-    #requestBalance = INITIAL_REQUEST_BALANCE;
-    #reserveBalance = 0;
+    #requestBalance = MAX_REQUEST_BALANCE;
+    #reserveBalance = MAX_REQUEST_BALANCE;
     constructor(gateways) {
         this.gateways = gateways;
         this.overload = new OverloadMeter(gateways.length);
@@ -64,7 +63,7 @@ export class Ranking {
         return isSlower;
     }
     isRetryHeld(gateway, nowMillis) {
-        return this.overload.isRetryHeld(nowMillis, (reporter) => this.getSilenceMillis(reporter) <= nowMillis) && !this.mayHaveRoom(gateway, nowMillis);
+        return this.overload.isRetryHeld(nowMillis, () => this.gateways.some((other) => this.getSilenceMillis(other) <= nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
     }
     mayHaveRoom(gateway, nowMillis) {
         const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
