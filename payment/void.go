@@ -158,8 +158,8 @@ func (v *Void) hasMatchingSecret() bool {
 	return v.hasReferencePreimage(ReferenceDomain) || DeriveReference(Secret(v.Proof[:])) == v.Target.Reference
 }
 
-// validateRequest checks everything but the signatures of a void in the HTTP API, whose credentials need not be concealed.
-func (v *Void) validateRequest() error {
+// Validate checks everything but the signatures of a void in the HTTP API, whose credentials need not be concealed.
+func (v *Void) Validate() error {
 	switch {
 	case int(v.Authority) >= len(authorityNames):
 		return &FieldError{"authority", fmt.Errorf("is %d, expected less than %d", v.Authority, len(authorityNames))}
@@ -177,19 +177,19 @@ func (v *Void) validateRequest() error {
 	return v.Target.Validate()
 }
 
-// Validate checks everything but the signatures of a void that validators exchange.
+// ValidateForBatch is Validate for a void that validators exchange.
 // A result of UnmarshalJSON can need ConcealCredentials first.
-func (v *Void) Validate() error {
+func (v *Void) ValidateForBatch() error {
 	switch {
 	case v.Authority == AuthoritySecret && !v.hasReferencePreimage(ReferenceDomain):
 		return errWrongSecret
 	case v.Authority == AuthorityReferenceKey && !v.HasSignatureProof():
 		return &FieldError{"signature_proof", errors.New("is missing")}
 	}
-	return v.validateRequest()
+	return v.Validate()
 }
 
-// AppendSignatureItems appends the one or two signatures that authorize a void that has passed Validate or UnmarshalJSON.
+// AppendSignatureItems appends the one or two signatures that authorize a void that has passed Validate.
 // id is the ID of v.Target.
 func (v *Void) AppendSignatureItems(items []edverify.Item, id ID) []edverify.Item {
 	digest := ComputeVoidDigest(id)

@@ -11,7 +11,7 @@ import (
 
 // MarshalJSON implements json.Marshaler. The result is the body of POST /v1/voids.
 func (v Void) MarshalJSON() ([]byte, error) {
-	if err := v.validateRequest(); err != nil {
+	if err := v.Validate(); err != nil {
 		return nil, err
 	}
 	buffer := fmt.Appendf(v.Target.AppendJSON([]byte(`{"payment":`)), `,"authority":"%s"`, v.Authority)
@@ -50,7 +50,7 @@ func (v *Void) UnmarshalJSON(data []byte) error {
 			return err
 		}
 	}
-	if err := decoded.validateRequest(); err != nil {
+	if err := decoded.Validate(); err != nil {
 		return err
 	}
 	*v = decoded

@@ -68,3 +68,12 @@ func TestVoidOfANewSecretRevealsNeitherItNorTheSignature(t *testing.T) {
 	_, err = secret.SignVoid(NetworkID{2}, &target)
 	require.ErrorIs(t, err, ErrInvalidSignature)
 }
+
+func TestUnconcealedVoidOfANewSecretVerifies(t *testing.T) {
+	network, secret := NetworkID{1}, NewSecret()
+	target, _ := NewKey([32]byte{2}).Sign(network, Payment{Payee: Address{4}, Amount: 5, Reference: DeriveReference(secret)})
+	void, err := NewSecretVoid(&target, secret)
+	require.NoError(t, err)
+	require.NoError(t, void.Verify(network))
+	require.Error(t, void.ValidateForBatch())
+}

@@ -183,5 +183,5 @@ func DecodeVoidForward(message []byte) (payment.Void, bool) {
 	void := payment.Void{Target: target, Authority: payment.Authority(message[forwardSize])}
 	copy(void.Proof[:void.Authority.GetProofSize()], message[forwardSize+1:])
 	copy(void.SignatureProof[:], message[forwardSize+1+len(void.Proof):])
-	return void, void.Validate() == nil
+	return void, void.ValidateForBatch() == nil
 }

@@ -97,7 +97,7 @@ func TestVoidByReferenceKeyNeedsASignatureProof(t *testing.T) {
 	void := createVoids(t)[payment.AuthorityReferenceKey]
 	void.Target, _ = testPayer.Sign(testNetwork, void.Target.Payment)
 	clear(void.SignatureProof[:])
-	require.ErrorContains(t, void.Verify(testNetwork), "signature_proof")
+	require.ErrorContains(t, void.ValidateForBatch(), "signature_proof")
 }
 
 // R11: after its expiry the target's coin is free for another payment, which the void must not refuse.

@@ -213,7 +213,7 @@ var mutations = []mutation{
 	{"R14 an opposed void is a rival", "snow/voter.go", "replica", "v.withdrawEntry(state, index) // It", "v.withdrawEntry(state, index)\nv.indexEntry(state, index) // It"},
 	{"R14 a restart drops the vote for a void", "snow/voter.go", "replica", "isOpposed && state.getConfidence(index) < Voted", "isOpposed"},
 	{"R14 a void needs no signature", "lane/verify.go", "", "group.AddSignatures(b.Voids[index].AppendSignatureItems(nil, b.Voids[index].TargetID)...)", "_ = index"},
-	{"R14 a void needs no secret", "lane/void.go", "", "return v.Validate()", "return nil"},
+	{"R14 a void needs no secret", "lane/void.go", "", "return v.ValidateForBatch()", "return nil"},
 	{"R14 a payee's void needs no proof", "../payment/void.go", "lane", "if v.Authority == AuthorityPayee {", "if false {"},
 	{"R14 a void outlives its target", "../payment/void.go", "lane", "ExpiresAt: p.ExpiresAt}", "ExpiresAt: MaxExpiresAt}"},
 
