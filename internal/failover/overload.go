@@ -59,21 +59,28 @@ func (t *Terminal) isRetryHeld(now time.Time, gateway int) bool {
 		clear(meter.gatewayTimes)
 	}
 	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1 &&
-		!t.mayHaveRoom(now, gateway)
+		!t.mayHaveRoom(now, gateway) && !t.isBudgetedFailover(now, gateway)
+}
+
+// isBudgetedFailover reports whether the budget pays for a request to a gateway without a report, while no silence suggests full links.
+func (t *Terminal) isBudgetedFailover(now time.Time, gateway int) bool {
+	_, hasReported := t.overload.gatewayTimes[gateway]
+	return !hasReported && t.budget.HasRequests(1) && !t.isAnyGatewaySilent(now)
 }
 
 // hasOverloadEnded reports whether no request has failed for overloadWindow, and no gateway is silent.
 // On full links, gateways also lose their contact, and their answers wait in queues.
 func (t *Terminal) hasOverloadEnded(now time.Time) bool {
-	if len(t.overload.gatewayTimes) == 0 || now.Sub(t.overload.failureTime) < overloadWindow {
-		return false
-	}
+	return len(t.overload.gatewayTimes) > 0 && now.Sub(t.overload.failureTime) >= overloadWindow && !t.isAnyGatewaySilent(now)
+}
+
+func (t *Terminal) isAnyGatewaySilent(now time.Time) bool {
 	for gateway := range t.gateways {
 		if t.isSilent(now, gateway) {
-			return false
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // mayHaveRoom reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered

@@ -84,3 +84,8 @@ func TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers(t *testin
 		}
 	}
 }
+
+func TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers(t *testing.T) {
+	_, drainTime := runOverload(t, overloadCase{paymentCount: 10, payerCount: 10, faultyCount: 3, retryAfter: time.Second})
+	require.Less(t, drainTime, 400*time.Millisecond)
+}

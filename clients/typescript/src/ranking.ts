@@ -84,7 +84,9 @@ export class Ranking {
 
   /** Reports whether an overload forbids a further request of a payment to gateway. */
   isRetryHeld(gateway: string, nowMillis: number): boolean {
-    return this.overload.isRetryHeld(nowMillis, () => this.gateways.some((other) => this.getSilenceMillis(other) <= nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
+    // The budget still pays for leaving the reporters, unless a silence suggests full links.
+    if (this.#requestBalance >= 1 && this.overload.isReportedOnlyByOthers(gateway) && !this.#isAnyGatewaySilent(nowMillis)) return false;
+    return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
   }
 
   /** Reports whether only other gateways have reported an overload, while gateway has no open request or has just delivered an outcome promptly. */
@@ -192,6 +194,10 @@ export class Ranking {
     this.#moveGateway(gateway, this.gateways.length);
     this.#proven.delete(gateway);
     this.#overdue.delete(gateway);
+  }
+
+  #isAnyGatewaySilent(nowMillis: number): boolean {
+    return this.gateways.some((gateway) => this.getSilenceMillis(gateway) <= nowMillis);
   }
 
   #addCredit(credit: number): void {

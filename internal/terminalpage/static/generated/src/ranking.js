@@ -63,7 +63,9 @@ export class Ranking {
         return isSlower;
     }
     isRetryHeld(gateway, nowMillis) {
-        return this.overload.isRetryHeld(nowMillis, () => this.gateways.some((other) => this.getSilenceMillis(other) <= nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
+        if (this.#requestBalance >= 1 && this.overload.isReportedOnlyByOthers(gateway) && !this.#isAnyGatewaySilent(nowMillis))
+            return false;
+        return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
     }
     mayHaveRoom(gateway, nowMillis) {
         const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
@@ -158,6 +160,9 @@ export class Ranking {
         this.#moveGateway(gateway, this.gateways.length);
         this.#proven.delete(gateway);
         this.#overdue.delete(gateway);
+    }
+    #isAnyGatewaySilent(nowMillis) {
+        return this.gateways.some((gateway) => this.getSilenceMillis(gateway) <= nowMillis);
     }
     #addCredit(credit) {
         this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);
