@@ -8,11 +8,13 @@
 | The first three do so | Their reports held the retries to every gateway | 2.5 s; 0.50 s |
 | All do so for 0.5 s | The pacing lasted for 5 s | 3.8 s; 1.6 s |
 
-**Fix.** A gateway that has reported no overload gets one rejected payment without a budget, and all of them after a prompt outcome. The pacing ends 1 s after the last 429, unless one of those gateways is silent.
+A second tester found that a new client whose first gateway is down still took 2.5 s for 12 payments on a slow network.
 
-**Failed attempt.** Exempting every gateway without a report brought the collapse back, with 62 to 69 payments/s: all waiting retries went to one such gateway at once.
+**Fix.** The first budget is 32 again, and pays for requests to gateways that have reported no overload, unless one is silent. Without a budget such a gateway gets one rejected payment, and all of them after a prompt outcome.
+The pacing ends after 1 s without a failed request or a silent gateway. The second tester's cases then take at most 1.3 s.
 
-**Cost.** The goodput of that test fell to between 197 and 243/s. With a reserve that starts empty it is 234 to 287/s in four seeds, so one is below the required 240.
-A new client with 12 payments at once, whose first gateway is down, takes 1.2 s.
+**Failed attempts.** Three exemptions each brought the collapse back: for every gateway without a report; for those while none is silent; and for all after 1 s without a 429.
 
-**Tests.** `TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers`, `TestOverloadHoldsRetriesAndItsBacklogDrainsQuickly`, and `overload.test.js`.
+**Cost.** The first 10 s of an overload of the links are [open again](kb24-collapse-under-overload.md#limited-links).
+
+**Tests.** `TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers`, `TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers`, `TestOverloadHoldsRetriesAndItsBacklogDrainsQuickly`, and `overload.test.js`.

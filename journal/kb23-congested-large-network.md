@@ -30,7 +30,7 @@ Each quota is a fixed rate, and no quota falls when the statuses are late. That 
 
 **Cost.** For a minute after a congestion, a peer catches up at no more than twice the peak load.
 
-**Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnLimitedLinks`. In 100 s that caused two delays of about 3 s each, with a p99 of 2.1 s.
+**Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks`. At 400 payments/s, three seeds had a p99 of 2.7 s, 6.6 s and over 8 s. At 200/s one had 1.7 s.
 A permanent quota for those would slow every catch-up.
 
 **What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.

@@ -20,7 +20,7 @@ So a small excess multiplies until it displaces the statuses and batches.
 
 **Why the backoff was not kept.** It helps only near the capacity, binds only the SDK, and would add up to 8 s to the end of every outage. A full fix needs separate or prioritized links for terminals and peers, which a validator cannot arrange by itself.
 
-**Fix, in both SDKs.** Once three gateways have answered 429, a terminal repeats payments only as fast as it gets others verified (`failover/overload.go`). A new terminal starts with 8 extra requests in its budget and its reserve, instead of 32.
+**Fix, in both SDKs.** Once three gateways have answered 429, a terminal repeats payments only as fast as it gets others verified (`failover/overload.go`).
 These are the final payments per second in the test's first 10 s, at 900/s offered, with up to four seeds:
 
 | Variant | Final/s |
@@ -30,11 +30,13 @@ These are the final payments per second in the test's first 10 s, at 900/s offer
 | A retry counts as a decline until it succeeds | About 115, and 290 afterwards. The 100 new terminals first send 3,000 extra requests |
 | That, and one or more of: `Retry-After` overrides the budget; no hedges after 429s; a faster fall of the admission limit | 70 to 133; not kept |
 | That, and only a new terminal's first payments go to three gateways | 49 to 100; not kept |
-| **That, and the smaller first budget** | 264 to 305 |
+| That, and a first budget of 8 requests instead of 32 | 264 to 305; undone, because it caused [KB167](kb167-retry-pacing.md) |
 
-**Cost.** After 10 s in which every answer was 429, a terminal's backlog of 500 payers takes 3.9 s, against 1.3 s for one payer, whose retries never wait. An outage with 503 or no answer holds no retry.
+With the final rules the goodput returns after 8 to 11 s: the mean of the next 20 s is about 260 to 330/s in four seeds, one of them with a further drop of 4 s (`TestGoodputReturnsDuringAnOverloadOfLimitedLinks`).
 
-**Still open.** Terminals with a full budget spend it on hedges before the first 429 arrives, which stops most payments for about 5 s: `TestRampBeyondLimitedLinksKeepsTheGoodputInEveryWindow`.
+**Cost.** After 10 s in which every answer was 429, a terminal's backlog of 500 payers takes about 1.5 s, against 1.3 s for one payer, whose retries never wait. An outage with 503 or no answer holds no retry.
+
+**Still open.** Terminals with a full budget spend it on hedges before the first 429 arrives, which stops most payments for 5 to 10 s: `TestOverloadOfLimitedLinksKeepsTheGoodput` and `TestRampBeyondLimitedLinksKeepsTheGoodputInEveryWindow`.
 A permanent budget of 8 with declines of all hedges in full lanes shortened that to 3 s, but that budget delayed one more payment at a silent gateway. A terminal with one payment at a time is not paced at all.
 
 ## Saturated processors

@@ -5,10 +5,10 @@
 | Loosened test | Now |
 |---|---|
 | `archive` had a cap of 3 MiB instead of 1 | Restored as `archive-small-cap`. It found a [stall of the state sync](kb90-pruned-image.md), and `progress` still fails for late rivals ([KB12](kb12-late-rival.md)) |
-| Scenarios got more lanes after a p99 of 15 s | That case is restored as `short-one-lane`. `kill-3-batchers` to `kill-8-batchers` have no exempt period, but `latency` is an expected failure of `short-one-lane` and `kill-8-batchers`. A term can end after the receipt that names the batchers, so only the simulator surely kills all ([KB25](kb25-latency-with-faults.md)) |
+| Scenarios got more lanes after a p99 of 15 s | That case is restored as `short-one-lane`. `kill-3-batchers` to `kill-8-batchers` have no exempt period. A term can end after the receipt that names the batchers, so only the simulator surely kills all ([KB25](kb25-latency-with-faults.md)) |
 | The exemption from `latency` ran from the first vote | It ends at most 10 s after the restart |
 | The capacity of `spam-lanes` and `sustained-lanes` was measured | It is at least the earlier 1,500 payments/s. That of the processors was always measured |
-| `TestAllPaymentsLeaveASilentGateway` allowed 4 slow payments | **Open.** The limit of 3 fails in 3 of 20 seeds: `TestSilentGatewayDelaysAtMostThreePayments`. Undoing the [rule that causes it](silent-gateways.md) would hedge every payment of a slow network |
+| `TestAllPaymentsLeaveASilentGateway` allowed 4 slow payments | Restored to 3. A payment now also leaves after half of the hedge delay behind an overdue request. In 1,000 seeds, 2 then had a fourth slow payment, against 139 |
 | A simulated slow fsync was capped at 20 s | The old test was wrong: an fsync of 100 to 300 s outlasts its 90 s for convergence. The cap dropped that case, so `TestNetworkConvergesAfterFsyncsOfSeveralMinutes` has it, with the same 90 s from the longest fsync's end |
 | The attestation flood had 750 validators | `TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames` has 2,000 again. It allows the liars no answer, and requires the same 40 for an honest gateway, which at that size sends payments instead of names |
 | The tests of load shedding waited 0.75 to 6 s | As strict for full lanes. For lanes with room the rule itself changed, and the old test is the negation of `TestSlowEntriesBelowThePeakLoadCauseNoDecline`, so it was not restored. `TestLoadSheddingStartsAtTheDocumentedTime` fixes both times to one tick |
@@ -34,4 +34,19 @@ These are all runs, with seed 1, on 7 cores of a shared machine unless stated. O
 
 Running the first three rows together, beside simulations and the linter, was a mistake: the cores had no idle time. The failures still show [KB24](kb24-collapse-under-overload.md).
 The simulator keeps the latency under the faults of `large-liars` (`TestLatencyReturns10SecondsAfterARestartAmongLiars`, and once with `mixed-basic`), so processors are the likely limit there.
-`sustained-processors` did not run for 10 minutes, and the other scenarios with an exemption did not run under the stricter one.
+
+These are the later runs. They had up to 10 cores of their own, but shared the disk and the host with other work, whose load average reached 400.
+
+| Commit | Run | Result |
+|---|---|---|
+| 4731357 | `large-outages`, `pause-all`, `kill-8-batchers`, and `sustained-lanes` for 10 minutes | Passed. `short-one-lane` failed `latency`, as then expected |
+| 4731357 | **`sustained-processors` for 10 minutes** | Stopped after 200 s, with 69 to 95% of a capacity of 10,742/s |
+| With the fix of KB25 | `short-one-lane`, `kill-7-batchers`, `kill-8-batchers`, `partition-flapping`, `bad-links`; `sustained-lanes` for 3 minutes, twice | Passed |
+| Experiments | **`sustained-processors`** for 5 and 4 minutes, with alternating settings | One passed, with a capacity of 8,036/s. The other had one window at 78% of 9,083/s. A tighter throttle with rarer reads gave 7% more, which is within the spread, and was not kept |
+| 689f2c5 | **`--long --parallel 3`**, 31 minutes, partly beside simulations | 54 of 57 passed. **`pause-leaders`** failed `overload` ([KB168](kb168-overload-after-pause.md)); **`large-outages`** (2.06 s) and **`large-liars`** (3.1 s) failed `latency` |
+| 61c2e69 | `pause-leaders`, `large-outages` | Passed |
+| Up to 61c2e69 | **`large-liars`**, five more times | Two passed. Two failed `latency`, with 2.45 and 2.05 s. One collapsed before the kill, with slow fsyncs, and had 15 to 36 s and slow 503s until the end |
+| 61c2e69 without the early checkpoints of KB25 | **`large-liars`** on 8 cores | Collapsed too. Its control with them, and one more `sustained-processors`, were stopped without a result |
+
+`large-liars` also fails without a collapse. The recorder draws a random gateway for each request, and 7 of 9 slow payments in two runs had met two that withheld them for 1.6 s in all.
+Sending no retry to a gateway that had failed was tried, in the runs from 689f2c5 on. An independent check rejected that as an easier workload, so it was undone, and that scenario's `latency` is an expected failure (KB25).
