@@ -207,6 +207,9 @@ func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
 	} else if tracked.usesReserve {
 		g.controller.reserveCount += change
 	}
+	if tracked.usesVoidReserve {
+		g.controller.voidReserveCount += change
+	}
 	g.selectRanking(tracked).setMember(tracked, change > 0)
 }
 

@@ -49,6 +49,8 @@ type admissionController struct {
 	queuedCounts [priorityCount]int
 	// reserveCount counts those of them that have trackedPayment.usesReserve.
 	reserveCount int
+	// voidReserveCount counts those that have trackedPayment.usesVoidReserve.
+	voidReserveCount int
 	// hasBacklog is Submission.HasBacklog of the latest submission since the last tick.
 	hasBacklog  bool
 	backlogTime time.Duration

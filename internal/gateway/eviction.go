@@ -46,9 +46,8 @@ func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
 // At maxTrackedPayments, it evicts a payment that ranks below spend, which must be tracked.
 func (g *Gateway) checkLimits(spend *lane.Payment, priority Priority) Overload {
 	added, overload := g.byID[spend.ID], g.controller.checkLimit(priority)
-	if overload != OverloadNone && priority != priorityBlocked && added.void == nil &&
-		g.chains.getChain(spend).isOccasional(spend.Sequence) && g.controller.hasReserve(priority) {
-		overload, added.usesReserve = OverloadNone, true
+	if overload != OverloadNone && g.acquireReserve(added, priority) {
+		overload = OverloadNone
 	}
 	if overload == OverloadNone && g.pendingCount >= maxTrackedPayments && !g.evictBelow(added, priority) {
 		return OverloadLanes

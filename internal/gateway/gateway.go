@@ -101,19 +101,21 @@ type trackedPayment struct {
 	priority      Priority
 	prioritizedAt time.Time
 	// rank is the priority that it had at prioritizedAt, or would have had without being blocked.
-	rank          Priority
-	rankIndex     int  // in rankedPayments
-	hasEntry      bool // of its coin
-	isReserved    bool
-	usesReserve   bool // it was admitted by admissionController.hasReserve
-	isDropped     bool
-	isPaired      bool          // by acquireSuccessor
-	isObserved    bool          // it is not forwarded, and can lack a signature; see observePayment
-	exemptionKind exemptionKind // of the exemption that it holds
-	isContested   bool
-	void          *trackedVoid // nil unless a terminal has asked for one
-	route         route
-	times         stageTimes
+	rank        Priority
+	rankIndex   int  // in rankedPayments
+	hasEntry    bool // of its coin
+	isReserved  bool
+	usesReserve bool // it was admitted by admissionController.hasReserve
+	// usesVoidReserve means that Gateway.acquireReserve has admitted it as a void.
+	usesVoidReserve bool
+	isDropped       bool
+	isPaired        bool          // by acquireSuccessor
+	isObserved      bool          // it is not forwarded, and can lack a signature; see observePayment
+	exemptionKind   exemptionKind // of the exemption that it holds
+	isContested     bool
+	void            *trackedVoid // nil unless a terminal has asked for one
+	route           route
+	times           stageTimes
 
 	hasOutcome bool
 	outcome    payment.Outcome

@@ -17,6 +17,22 @@ func (c *admissionController) hasReserve(priority Priority) bool {
 	return float64(max(c.reserveCount, lowerCount)) < c.limit/reserveDivisor
 }
 
+// acquireReserve reports whether a reserve admits tracked, which must not be counted yet.
+// Voids have a reserve of their own, because each holds its share until its outcome, which can need a checkpoint.
+func (g *Gateway) acquireReserve(tracked *trackedPayment, priority Priority) bool {
+	spend := tracked.watch.Payment
+	if priority == priorityBlocked || !g.chains.getChain(spend).isOccasional(spend.Sequence) {
+		return false
+	}
+	if !g.isVoiding(tracked.submittedAt, tracked) {
+		tracked.usesReserve = g.controller.hasReserve(priority)
+		return tracked.usesReserve
+	}
+	_, hasAccount := g.config.Tracker.GetAccount(&spend.Payer)
+	tracked.usesVoidReserve = hasAccount && g.findRival(spend) == nil && float64(g.controller.voidReserveCount) < g.controller.limit/reserveDivisor
+	return tracked.usesVoidReserve
+}
+
 // promoteOccasional moves the oldest occasional payments that a batch of limit would omit to the front of the sorted queue.
 func (b *Batcher) promoteOccasional(limit int) {
 	if len(b.queue) <= limit {
