@@ -31,6 +31,20 @@ type absenceState struct {
 	responsiveCount int // scaled to all validators
 	// startedAt is zero while a quorum responds. returnedAt is the last rise of responsiveCount since then.
 	startedAt, returnedAt time.Time
+	// resetCount is the number of times that HandleValidatorReturn has reset the timeout.
+	resetCount int
+}
+
+// minResetFactor is the least multiple of the base timeout that HandleValidatorReturn resets.
+const minResetFactor = 4
+
+// HandleValidatorReturn resets a long view timeout when a validator starts or responds again, because a running quorum can have lacked its report or approval.
+// Each reset raises the timeout that the next one requires, so faulty validators cannot keep the views too short.
+func (c *Coordinator) HandleValidatorReturn(now time.Time) {
+	if c.voter.GetTimeout(c.voter.GetTimerView()) >= time.Duration(minResetFactor+c.absence.resetCount)*c.config.ViewTimeout {
+		c.absence.resetCount++
+		c.voter.ResetTimeout(now)
+	}
 }
 
 // detectReturn reports whether validators have returned after a time without a quorum, whose views say nothing about the timeout.
@@ -38,6 +52,9 @@ type absenceState struct {
 func (c *Coordinator) detectReturn(now time.Time) (hasReturned bool) {
 	state, p := &c.absence, &c.config.Genesis.Parameters
 	count := int(math.Round((1 - c.config.Sample.GetSilentShare()) * float64(p.ValidatorCount)))
+	if count > state.responsiveCount && state.startedAt.IsZero() {
+		c.HandleValidatorReturn(now)
+	}
 	switch {
 	case count >= p.Quorum:
 		hasReturned, state.startedAt = !state.startedAt.IsZero() && now.Sub(state.startedAt) >= minAbsenceDuration, time.Time{}

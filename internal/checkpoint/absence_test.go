@@ -55,3 +55,18 @@ func TestTimeoutIsHalvedInAnOutageUntilAnEnvelopeArrives(t *testing.T) {
 		require.Equal(t, uint32(1), coordinator.GetView(), name)
 	}
 }
+
+// A faulty validator can claim a new start at any time.
+func TestTimeoutGrowsDespiteRepeatedReturns(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+	coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+	var resetViews []uint32
+	for view := range uint32(80) {
+		coordinator.AdvanceToView(n.now, view)
+		timeout := coordinator.voter.GetTimeout(view)
+		if coordinator.HandleValidatorReturn(n.now); coordinator.voter.GetTimeout(view) < timeout {
+			resetViews = append(resetViews, view)
+		}
+	}
+	require.Equal(t, []uint32{12, 28, 48, 72}, resetViews)
+}

@@ -113,6 +113,7 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	r.output.Send(reply, from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
 		peer.nonce, r.freshness.members[from].anchorTime = nonce, 0 // A clock can step at a restart.
+		r.coordinator.HandleValidatorReturn(r.now)
 		r.leases.Renew(r.now, from)
 	}
 }

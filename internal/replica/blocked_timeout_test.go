@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// KB147: the views that fail for lack of an approval must not lengthen the recovery. The downtimes end in views with different leaders.
+func TestRecoveryTimeDoesNotGrowWithDowntimeOfStaleHolder(t *testing.T) {
+	for _, seconds := range []int{10, 20, 30, 240, 255, 285, 300, 315} {
+		downtime := time.Duration(seconds) * time.Second
+		runWithSizes(t, downtime.String(), []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			n.disks[0].isStale = true
+			spend := n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+			n.runFor(20 * time.Second)
+			n.replicas[0], n.disks[0].hasLostVotes = nil, true
+			n.runFor(downtime)
+			n.restartAsVouched(0)
+			startTime, view := n.now, n.replicas[1].coordinator.GetView()
+			// A partial sample can lack the holder, so the start itself must reset the timeout.
+			n.runFor(3 * testTiming.ViewTimeout)
+			if downtime > time.Minute {
+				require.Greater(t, n.replicas[1].coordinator.GetView(), view+1)
+			}
+			n.requireSpender([]int{1}, 5, spend)
+			require.Less(t, n.now.Sub(startTime), 30*time.Second)
+		})
+	}
+}
+
+func TestRecoveryTimeDoesNotGrowWithPartitionOfSurvivor(t *testing.T) {
+	for _, duration := range []time.Duration{15 * time.Minute, 16 * time.Minute} {
+		runWithSizes(t, duration.String(), []int{5}, func(t *testing.T, n *testNetwork) {
+			spend := n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+			n.runFor(500 * time.Millisecond)
+			n.isLost = func(message delivery) bool { return (message.from == 0) != (message.to == 0) }
+			n.runFor(duration)
+			n.isLost = nil
+			startTime := n.now
+			n.requireSpender([]int{1}, 5, spend)
+			require.Less(t, n.now.Sub(startTime), 15*time.Second)
+		})
+	}
+}
