@@ -73,18 +73,23 @@ func (c *Coordinator) FetchViewProposal(now time.Time) (*Proposal, []*lane.Seale
 // Only an outage makes many of them necessary, and that leads to late views or to the stalled path of R13.
 func (c *Coordinator) permitsFetch(held *heldProposal, view uint32) bool {
 	const baseBatchCount, doublingsPerView = 4, 2
+	// One attempt of a fetch covers this many small batches.
+	const baseSmallBatchCount = maxBatchRequests * maxRequestBatches / 2
 	if view >= fullEpochView || c.config.Reviewer.IsRecovering() || (c.voter.GetLock() != nil && c.voter.GetLock().ProposalHash == held.Hash) {
 		return true
 	}
-	paymentCount, maxCount := 0, baseBatchCount*c.config.Genesis.MaxBatchPayments<<(doublingsPerView*max(int(view)+1-scheduledLeaderCount, 0))
+	doublingCount := doublingsPerView * max(int(view)+1-scheduledLeaderCount, 0)
+	paymentCount, maxCount := 0, baseBatchCount*c.config.Genesis.MaxBatchPayments<<doublingCount
+	batchCount, maxBatchCount := 0, baseSmallBatchCount<<doublingCount
 	for index := range held.Eligible {
 		eligible := &held.Eligible[index]
 		isInOwnChain := c.findBatch(eligible.Lane, eligible.Height, eligible.Hash) != c.holdings.fetched[eligible.Hash]
 		if len(eligible.ProvisionalIndexes) > 0 && !isInOwnChain {
-			paymentCount += eligible.PaymentCount
+			paymentCount, batchCount = paymentCount+eligible.PaymentCount, batchCount+1
 		}
 	}
-	return paymentCount <= maxCount || c.permitsVote(view, fmt.Errorf("the provisional batches that it lacks have %d payments, and this view permits %d", paymentCount, maxCount))
+	return (paymentCount <= maxCount && batchCount <= maxBatchCount) || c.permitsVote(view,
+		fmt.Errorf("the %d provisional batches that it lacks have %d payments, and this view permits %d payments in %d batches", batchCount, paymentCount, maxCount, maxBatchCount))
 }
 
 // keepsFinalPayments is R16 for a proposal whose batches are all here.

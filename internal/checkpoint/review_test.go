@@ -41,3 +41,17 @@ func TestProvisionalEntryGetsNoVoteBeforeFreeze(t *testing.T) {
 	c.SubmitReport(n.now, Report{})
 	require.EqualValues(t, 1, c.prepareRank)
 }
+
+// KB134: a fetch costs round trips for each batch, however few payments that has.
+func TestEarlyViewFetchesFewSmallProvisionalBatches(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+	c := n.addNode(4, [][]*lane.Batch{nil}, Report{}).restoreCoordinator(&protocol.Actions{})
+	held := &heldProposal{Proposal: &Proposal{}}
+	for height := range 129 {
+		require.True(t, c.permitsFetch(held, 0), "%d batches", height)
+		held.Eligible = append(held.Eligible, EligibleBatch{ProvisionalIndexes: []int{0}})
+		held.Eligible[height].Height, held.Eligible[height].PaymentCount = height, 1
+	}
+	require.False(t, c.permitsFetch(held, scheduledLeaderCount-1))
+	require.True(t, c.permitsFetch(held, scheduledLeaderCount))
+}
