@@ -7,3 +7,5 @@
 **Fix.** For 2 s after a gap of 700 ms between two rounds, late payments and statuses lower no limit. A real overload of the lanes is detected that much later after a pause.
 
 **Test.** `TestPauseOfTheGatewayIsNoQueueDelay`, whose limit fell from 65,536 to 3.
+
+**Independent test.** With five validators on two cores, a model tester still got 6 to 30 answers of 429 in the second after a pause of 2.1 s, and none after 1.5 s. The queued requests then do saturate the processors.

@@ -6,14 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
 // overloadCase starts paymentCount payments at a new terminal with 8 gateways. They all answer 429 until the last one has started,
-// and the first faultyCount of them always do.
+// and the first faultyCount of them always do. The next silentCount never answer.
 type overloadCase struct {
-	paymentCount, payerCount, faultyCount int
-	interval, retryAfter                  time.Duration
+	paymentCount, payerCount, faultyCount, silentCount int
+	interval, retryAfter                               time.Duration
 }
 
 // runOverload returns the declined requests per payment, and the time from the last start until all payments are verified.
@@ -28,6 +29,9 @@ func runOverload(t *testing.T, test overloadCase) (requestRatio float64, drainTi
 		poll = func() {
 			requests, next := attempt.Poll(m.now)
 			for _, request := range requests {
+				if request.Gateway >= test.faultyCount && request.Gateway < test.faultyCount+test.silentCount {
+					continue
+				}
 				answer, delay := Answer{Kind: AnswerVerified}, latency
 				if m.now.Before(endTime) || request.Gateway < test.faultyCount {
 					answer, delay = Answer{Kind: AnswerUnavailable, RetryAfter: test.retryAfter, IsOverloaded: true}, declineLatency
@@ -88,4 +92,17 @@ func TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers(t *testin
 func TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers(t *testing.T) {
 	_, drainTime := runOverload(t, overloadCase{paymentCount: 10, payerCount: 10, faultyCount: 3, retryAfter: time.Second})
 	require.Less(t, drainTime, 400*time.Millisecond)
+}
+
+func TestSilentGatewaysBehindOverloadedOnesKeepTheLatency(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB167", `is not less than "2s"`) {
+		return
+	}
+	for silentCount := 1; silentCount <= 2; silentCount++ {
+		for _, paymentCount := range []int{8, 12} {
+			_, drainTime := runOverload(t, overloadCase{paymentCount: paymentCount, payerCount: paymentCount, faultyCount: 3, silentCount: silentCount, retryAfter: maxOverloadGap})
+			t.Logf("%d silent gateways and %d payments take %v", silentCount, paymentCount, drainTime)
+			require.Less(t, drainTime, 2*time.Second)
+		}
+	}
 }
