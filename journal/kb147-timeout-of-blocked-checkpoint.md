@@ -5,15 +5,19 @@
 **Cause.** The others were a running quorum, and each of their views failed for lack of the holder's approval. So the timeout had grown to 14 s, and the reset of KB31, which needs a missing quorum, did not apply.
 The recovery took up to four such views, because only every other one retains locks. The holder's timer had the base timeout and ran ahead, so it showed about ten views and could lead none.
 
-**Fix** (`Coordinator.HandleValidatorReturn`). A timeout of at least four times the base is reset when any validator starts, or a member of the sample responds again. That also covers a checkpoint that waits for reports (R15).
-Each reset raises that factor by one, so faulty validators cannot keep the views too short. No voting rule changes.
+**Fix** (`Coordinator.HandleValidatorReturn`). A validator with lost votes resets a timeout of at least four times the base when any validator starts, or a member of its sample responds again.
+Each reset raises that factor by one, so a validator in a restart loop does not stop the growth. No voting rule changes.
 
 | Alternative, not built | Reason |
 |---|---|
 | No growth while an approval is missing | A slow survivor can need the longer views, and validators with intact disks do not see the approvals |
 | A reset at every return | One faulty validator could stop the growth. The 12 views in which approvals protect locks would also be shorter |
 
-**Cost.** A network that needs a long timeout reaches it later while validators keep returning: at worst after 128 views instead of 28 for eight times the base.
+**Failed attempt.** At first every validator did so. A model reviewer showed that liars can then reset one validator at a time, and pull the others along by repeating its view.
+In its model, a timeout of 6 s held after 29 minutes instead of 43 s with five validators. Validators with lost votes count toward f, so within the fault bound they pull nobody.
+
+**Cost and limits.** A liar can still do that to a quorum that needs such validators, which it can also block ([KB146](kb146-liar-blocks-recovery.md)).
+If at most f have lost votes, or a running quorum waits for reports (R15), the others keep their long timeouts. Each view that fails after the return then costs up to 50 s.
 After each reset in one epoch, a later return can find a timeout that is 1.5 s longer. Above 128 validators, only the samples that hold a validator notice its return without a restart.
 
 **Tests.** `TestRecoveryTimeDoesNotGrowWithDowntimeOfStaleHolder`, `TestRecoveryTimeDoesNotGrowWithPartitionOfSurvivor` and `TestTimeoutGrowsDespiteRepeatedReturns`.

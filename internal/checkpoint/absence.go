@@ -38,10 +38,11 @@ type absenceState struct {
 // minResetFactor is the least multiple of the base timeout that HandleValidatorReturn resets.
 const minResetFactor = 4
 
-// HandleValidatorReturn resets a long view timeout when a validator starts or responds again, because a running quorum can have lacked its report or approval.
-// Each reset raises the timeout that the next one requires, so faulty validators cannot keep the views too short.
+// HandleValidatorReturn resets a long view timeout when a validator starts or responds again, because a running quorum can have lacked its approval.
+// Each reset raises the timeout that the next one requires. Only validators with lost votes reset: they count toward f,
+// whereas one honest validator with a short timeout and f liars would pull all others through the views.
 func (c *Coordinator) HandleValidatorReturn(now time.Time) {
-	if c.voter.GetTimeout(c.voter.GetTimerView()) >= time.Duration(minResetFactor+c.absence.resetCount)*c.config.ViewTimeout {
+	if c.config.Reviewer.HasLostVotes() && c.voter.GetTimeout(c.voter.GetTimerView()) >= time.Duration(minResetFactor+c.absence.resetCount)*c.config.ViewTimeout {
 		c.absence.resetCount++
 		c.voter.ResetTimeout(now)
 	}

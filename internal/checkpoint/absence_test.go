@@ -58,15 +58,18 @@ func TestTimeoutIsHalvedInAnOutageUntilAnEnvelopeArrives(t *testing.T) {
 
 // A faulty validator can claim a new start at any time.
 func TestTimeoutGrowsDespiteRepeatedReturns(t *testing.T) {
-	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
-	coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
-	var resetViews []uint32
-	for view := range uint32(80) {
-		coordinator.AdvanceToView(n.now, view)
-		timeout := coordinator.voter.GetTimeout(view)
-		if coordinator.HandleValidatorReturn(n.now); coordinator.voter.GetTimeout(view) < timeout {
-			resetViews = append(resetViews, view)
+	for hasLostVotes, expectedViews := range map[bool][]uint32{false: nil, true: {12, 28, 48, 72}} {
+		n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+		coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+		coordinator.config.Reviewer = &testReviewer{hasLostVotes: hasLostVotes}
+		var resetViews []uint32
+		for view := range uint32(80) {
+			coordinator.AdvanceToView(n.now, view)
+			timeout := coordinator.voter.GetTimeout(view)
+			if coordinator.HandleValidatorReturn(n.now); coordinator.voter.GetTimeout(view) < timeout {
+				resetViews = append(resetViews, view)
+			}
 		}
+		require.Equal(t, expectedViews, resetViews, "hasLostVotes is %t", hasLostVotes)
 	}
-	require.Equal(t, []uint32{12, 28, 48, 72}, resetViews)
 }

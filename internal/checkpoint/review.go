@@ -27,6 +27,8 @@ type Reviewer interface {
 	// IsRecovering reports whether this validator resumed voting in this epoch without the normal path of R13.
 	// The other validators can then have done the same, with lost votes.
 	IsRecovering() bool
+	// HasLostVotes reports whether CheckApprovals applies to this validator.
+	HasLostVotes() bool
 	// IsCosigning reports whether this validator, which is not voting, answers vote requests. CanCosign permits one such vote (R13).
 	IsCosigning() bool
 	CanCosign(phase agreement.Phase, view uint32, proposal *Proposal, batches []*lane.Sealed) bool

@@ -11,7 +11,9 @@ import (
 )
 
 // testReviewer implements Reviewer for a validator without locks.
-type testReviewer struct{}
+type testReviewer struct{ hasLostVotes bool }
+
+func (r *testReviewer) HasLostVotes() bool { return r.hasLostVotes }
 
 func (*testReviewer) CheckFinalPayments(*Proposal, []*lane.Sealed) error { return nil }
 func (*testReviewer) CheckApprovals(*Proposal) error                     { return nil }

@@ -155,6 +155,8 @@ func (r *Replica) handleApproval(now time.Time, from protocol.ValidatorIndex, me
 	}
 }
 
+func (p *proposalReviewer) HasLostVotes() bool { return p.replica.hasLostVotes() }
+
 // CheckApprovals takes a surviving disk for offline only if it has never answered this start. One that falls silent can be paused or restarting.
 func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	r, state := p.replica, &p.replica.restart.lostVotes
