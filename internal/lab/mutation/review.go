@@ -14,6 +14,7 @@ func init() {
 		{"R15 the payments have no limit", "checkpoint/follower.go", "", " || proposal.countProvisionalPayments() > getMaxProvisionalPayments(c.config.Genesis, envelope.View)", ""},
 		{"R15 private batches have no limit", "checkpoint/follower.go", "", " && c.permitsFetch(held, view)", ""},
 		{"R15 a locked rival is ignored", "replica/review.go", "", "if locks.IsRivalLocked(spend, p.audit.IsEligible) {", "if false {"},
+		{"R15 small private batches have no limit", "checkpoint/review.go", "", " && batchCount <= maxBatchCount", ""},
 		{"R15 a locked rival in the open epoch is ignored", "snow/provisional.go", "replica", "!lock.isClosing || ", ""},
 		{"R15 an eligible locked rival is ignored", "snow/provisional.go", "replica", " || isEligible(lock.id)", ""},
 		{"R15 a later view opens a closed rival", "snow/provisional.go", "replica", "		id = payment.ID{}\n", ""},
