@@ -1,39 +1,53 @@
-# Checks of the fixes of wire version 6
+# Checks of the fixes since 78884e1
 
 Each bug has its own entry. This one has the runs that cover several. All testers and reviewers were models, and wrote none of the code that they checked.
 
 ## Cost
 
-`voltra-lab bench --validators 20 --wallets 100000 --rate 5000 --seconds 15`: real processes on 32 idle cores, no faults, continental delays, 1,472-byte datagrams, three alternating runs.
+`voltra-lab bench --validators 20 --wallets 100000 --rate 5000 --seconds 15`: real processes on 32 idle cores, no faults, continental delays, 1,472-byte datagrams, three alternating runs of each pair.
 
 | Commit | p50, ms | p99, ms | Cores per validator | Log sync, ms |
 |---|---|---|---|---|
 | 78884e1 | 277, 279, 278 | 326, 324, 323 | 0.363, 0.358, 0.334 | 1.1, 1.3, 1.1 |
-| 2bc9183 | 283, 282, 279 | 326, 327, 326 | 0.371, 0.389, 0.382 | 1.8, 1.8, 1.8 |
+| 2bc9183 (wire version 6) | 283, 282, 279 | 326, 327, 326 | 0.371, 0.389, 0.382 | 1.8, 1.8, 1.8 |
+| 78884e1 | 278, 279, 276 | 324, 323, 319 | 0.355, 0.371, 0.341 | 1.2, 1.2, 1.1 |
+| d37f235 (wire version 7) | 281, 283, 279 | 325, 325, 327 | 0.382, 0.372, 0.380 | 1.8, 1.7, 1.8 |
 
-Nothing was measured with 2,000 validators.
+Nothing was measured with 2,000 validator processes.
 
 ## Runs of the combined fixes
 
-One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the runs of all scenarios, of which none was clean.
+One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the runs of all scenarios.
 
 | Commit | Run | Result |
 |---|---|---|
 | bc77b02 | The reproductions of the bugs that 78884e1 had fixed | 18 pass, one of them with `--keep-signed` added (KB10). With two of five disks erased the network waits, as at 78884e1 |
 | aee9f68 | 39 of the testers' cases of the worst bugs | 38 pass. The upgrade with a lagging disk waits (KB30) |
-| ec8a73d | 20 scenarios, among them `random`, `liars`, `sales` and those with lost disks | 19 pass, and `archive-small-cap` fails as expected (KB12) |
+| ec8a73d | 20 scenarios, among them `random`, `liars`, `sales` and those with lost disks | 19 pass, and `archive-small-cap` fails as then expected (KB12) |
+| 4731357 | 17 checks of clients' records under faults, with 5, 10 and 130 validators | No loss or wrong balance. Three were aborted, and one liar stopped the checkpoints ([KB134](kb134-private-provisional-batches.md)) |
+| bdf0235, 7e5b802 | 11 such checks, with 97,880 payments and voids, and with upgrades after SIGKILL from 78884e1 (5 and 10 validators) and 4731357 (10 and 130) | No loss, double spend or old read. The 130 validators had little load |
+| bb1542e to d014ede | All 127 cases of the bugs that were known at 78884e1 | 113 pass. Ten show open bugs: KB1 (2), KB5, KB10, KB16 (4), KB85 and KB86. Three sign a series without `--keep-signed`. The setup of KB4's case no longer works |
 
-The independent tests of the fixes found regressions in every area, among them two undetected restores, a void of a funded payment and a double charge. The entries of the bugs have them.
+The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 
-## Replaced tests
+## Gaps in the tests
 
-A reviewer compared each replaced test with its original. These gaps remain:
+Reviewers compared each replaced test with its original, and two rejected changes were undone. These gaps remain:
 
-- `TestEachModeSendsItsLies/equivocate` asserts the union of two runs, so a lie can be missing from one.
+- `TestOneClientHoldsBoundedMemory` has no case with TLS, and no bound for one connection.
+- No test shows that the answer of a stale validator expires once it has approved a proposal after a veto.
+- The reproduction of KB112 offsets the clock of a process, which also stops its receiver. So it shows no recovery, and no real suspend was run.
+- The fixes of KB142 to KB145, KB155 to KB158, KB160 and KB165, and the later ones of KB17 and KB29, have tests but no run of real processes.
 
 ## Leads
 
-These come from reading, or from one observation. None is reproduced.
+These come from reading, or from one tester's observation.
 
-- An account read at a bare quorum of 130 validators got no answer for 20 s.
-- A restored wallet file that first signs offline skips the check of KB9, and `Sign` acts as offline if every proxy answers 429 without a code.
+- In a blocked recovery, a vouched validator is `healthy` until the 20 s of `stalled` have passed.
+- If at most a fifth has lost votes, the others keep a long view timeout after a blocked recovery ([KB147](kb147-timeout-of-blocked-checkpoint.md)).
+- Private batches just under the limit of KB134 delay refusals to 4.4 s, and fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
+- At 1 Mbit/s with an `image_interval` of 16, a state sync restarted three times in 200 s, probably because its peers pruned the image.
+- An archive counts its history as confirmed if its validator lacks that header. On a full disk, no gap fill would correct that.
+- With `max_batch_payments` of 8, admitted payments of small balances took up to 11.5 s in a surge.
+- With two listed gateways, one that reports a low sequence number may make a new wallet file sign spent coins.
+- Two payments among liars were `contested` without a client's rival, probably because of a liar's void.

@@ -16,7 +16,8 @@ The pacing ends after 1 s without a failed request or a silent gateway. The seco
 **Failed attempts.** Three exemptions each brought the collapse back: for every gateway without a report; for those while none is silent; and for all after 1 s without a 429.
 
 **Open.** A silent gateway suggests full links, and so keeps the pacing on. If one or two follow three that answer 429, a third model tester measured up to 2.14 s for 8 to 12 concurrent payments of a new client,
-against 1.6 s without pacing. With at most two that answer 429, every case took under 1.5 s. `TestSilentGatewaysBehindOverloadedOnesKeepTheLatency` is expected to fail.
+against 1.6 s without pacing. After 0.5 s of 429 from every reachable gateway, the slowest payment took 0.6 s longer than without pacing.
+`TestSilentGatewaysBehindOverloadedOnesKeepTheLatency` is expected to fail.
 
 **Cost.** The first 10 s of an overload of the links are [open again](kb24-collapse-under-overload.md#limited-links).
 

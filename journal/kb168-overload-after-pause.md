@@ -8,4 +8,4 @@
 
 **Test.** `TestPauseOfTheGatewayIsNoQueueDelay`, whose limit fell from 65,536 to 3.
 
-**Independent test.** With five validators on two cores, a model tester still got 6 to 30 answers of 429 in the second after a pause of 2.1 s, and none after 1.5 s. The queued requests then do saturate the processors.
+**Independent test.** With five validators on two cores, a model tester still got 6 to 30 answers of 429 in the second after a pause of 2.1 s, and none after 1.5 s. The queued requests count as saturated processors; whether they are was not measured.
