@@ -27,6 +27,7 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | 4731357 | 17 checks of clients' records under faults, with 5, 10 and 130 validators | No loss or wrong balance. Three were aborted, and one liar stopped the checkpoints ([KB134](kb134-private-provisional-batches.md)) |
 | bdf0235, 7e5b802 | 11 such checks, with 97,880 payments and voids, and with upgrades after SIGKILL from 78884e1 (5 and 10 validators) and 4731357 (10 and 130) | No loss, double spend or old read. The 130 validators had little load |
 | bb1542e to d014ede | All 127 cases of the bugs that were known at 78884e1 | 113 pass. Ten show open bugs: KB1 (2), KB5, KB10, KB16 (4), KB85 and KB86. Three sign a series without `--keep-signed`. The setup of KB4's case no longer works |
+| 3fafb12 | Copies of KB4's and KB8's cases, and of two of those three, adapted to the fixes; the reproductions of the first row | The copies pass; the same result as in the first row |
 
 The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 

@@ -50,3 +50,6 @@ These are the later runs. They had up to 10 cores of their own, but shared the d
 
 `large-liars` also fails without a collapse. The recorder draws a random gateway for each request, and 7 of 9 slow payments in two runs had met two that withheld them for 1.6 s in all.
 Sending no retry to a gateway that had failed was tried, in the runs from 689f2c5 on. An independent check rejected that as an easier workload, so it was undone, and that scenario's `latency` is an expected failure (KB25).
+
+The first run on an idle machine was `--long --parallel 6` at f809167, on 32 cores, with the original recorder. All 57 scenarios passed in 23 minutes, `large-liars` too, with a p99 of 1.5 s.
+The runs of 8b93da2 are in `results/promises-long-8b93da2.json` and `results/promises-repeated.json`.
