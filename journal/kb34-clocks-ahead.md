@@ -17,11 +17,14 @@ while more than f clocks, and at least two, contradict that lead. Lease acks now
 | Require the support of n - f clocks, or of all that answer | Built and removed. After an outage of an hour, with a fifth still down, that tester held the time back with one slow clock, and a payment became final 55 minutes after its expiry |
 
 **Cost.** 6 bytes in a lease ack, and wire version 7. A real jump can take one more checkpoint, or 3 s more if over a fifth have just stopped. It takes up to 15 minutes if over a fifth of the clocks have missed it, which the median alone tolerated up to half.
-Meanwhile cutoffs are early by the jump, and an expired payment can become final through a faulty gateway or one with such a clock. The right clocks then report `clock_skew`.
+Meanwhile cutoffs and the times in statements are early by the jump, refusals as `expired` wait, and the right clocks report `clock_skew`.
+
+At first, an expired payment could then become final through a faulty gateway or one with such a clock. Now the validators whose clocks are the majority cast no vote for it.
+So no payment becomes final while most clocks are ahead of its expiry, but payments resume once they are corrected.
 
 **Still open** if at most f right clocks run, or if most stay ahead for 15 minutes. No rule can cover the first case: the validators have
 exactly the inputs of a real outage or a correction with f slow clocks, after which payments must expire.
 
-**Tests.** `TestPaymentIsFinalAfterMostClocksWereAhead` and the others in `replica/checkpoint_time_test.go`. The first one used to sign wrong reports by itself, which bypassed any choice of the clock; it now restarts validators with offsets, as the tester did.
+**Tests.** `TestPaymentIsFinalAfterMostClocksWereAhead`, `TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed` and the others in `replica/checkpoint_time_test.go`. The first one used to sign wrong reports by itself, which bypassed any choice of the clock; it now restarts validators with offsets, as the tester did.
 It lost the cases with one right clock in the first quorum, which mirror those of `TestCheckpointTimeFollowsAnOutage`.
 `TestCheckpointTimeReturnsAfterAllValidatorsStartedAhead` and `TestShortStepOfAllClocksMovesNoCheckpointTime` are expected to fail, and for the cost `TestCheckpointTimeFollowsAnOutageWithMostClocksRight`.

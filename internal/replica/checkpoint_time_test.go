@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -179,6 +180,37 @@ func TestCheckpointTimeFollowsAnOutageWithMostClocksRight(t *testing.T) {
 	n := startSettledNetwork(t, 10)
 	n.restartWithOffsets(time.Hour, 10, 3, -time.Hour)
 	n.requireCheckpointLead(0)
+}
+
+// The checkpoint time does not expire the payment, and neither does the clock of its gateway.
+func TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed(t *testing.T) {
+	for _, test := range []struct{ validatorCount, behindCount int }{{5, 2}, {10, 3}, {10, 4}, {sampledValidatorCount, sampledValidatorCount * 2 / 5}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, test.validatorCount)
+			expired := n.createPayment(1, 10)
+			n.restartWithOffsets(time.Hour, test.validatorCount, test.behindCount, -time.Hour)
+			n.requireCheckpointLead(-time.Hour)
+			n.replicas[0].Submit(n.getClock(0), gateway.Submission{Payment: expired, Deadline: n.getClock(0).Add(time.Minute)})
+			n.drainOutput(0)
+			valid := n.createPayment(2, 10)
+			n.submitPayment(test.validatorCount-1, valid)
+			require.Equal(t, payment.StatusFinal, n.waitForReply(valid).Outcome.Status)
+			n.requireCheckpointLead(-time.Hour)
+			for index, machine := range n.replicas {
+				require.False(t, machine.tracker.IsSpent(expired), "validator %d", index)
+			}
+		})
+	}
+}
+
+func TestClocksAheadOfMostOthersOpposeNoPayment(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	n.restartWithOffsets(0, 7, 3, 24*time.Hour)
+	n.requireCheckpointLead(0)
+	spend := n.createPayment(1, 10)
+	n.submitPayment(6, spend)
+	n.expectOutcome(spend, payment.StatusFinal, 2*time.Second)
 }
 
 func TestReplacedReportOmitsAContradictedJump(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/broadcast"
@@ -142,7 +143,11 @@ func (r *Replica) composePackages(now time.Time) {
 			r.tracker.PrefetchDecided(epoch, payments)
 			r.watcher.PrefetchFinal(payments)
 		},
-		ListOpposed:     func(batch *lane.Batch) []int { return r.voids.guard.AddBatch(batch, r.restart.isVoting) },
+		ListOpposed: func(batch *lane.Batch) []int {
+			opposed := append(r.voids.guard.AddBatch(batch, r.restart.isVoting), r.reportClock.listExpired(r.now, batch)...)
+			slices.Sort(opposed)
+			return opposed
+		},
 		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
 	}, r.header.Number)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -27,6 +28,8 @@ type reportClock struct {
 	readings         map[protocol.ValidatorIndex]clockReading
 	// jumpedAt is the time of the first report since the jump, or zero without a jump.
 	jumpedAt time.Time
+	// omitsMajorityJump is true if the last report omitted a jump that most clocks have.
+	omitsMajorityJump bool
 }
 
 // clockReading is the wall clock in a peer's last lease ack.
@@ -53,10 +56,10 @@ func (c *reportClock) recordCheckpoint(now time.Time, checkpointMillis uint64) {
 	c.checkpointOrigin = max(c.checkpointOrigin, c.computeOrigin(now, int64(checkpointMillis)))
 }
 
-// collectContradictions returns the sample's origins below minOrigin in ascending order, and the number of all its readings.
+// collectContradictions returns the sample's origins below minOrigin in ascending order, the number of all its readings, and of those that reach minOrigin.
 // It requests new readings from those members, whose clocks can have stepped too.
 // A clock behind the checkpoint time is wrong whether or not the jump is real, and does not count.
-func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, readingCount int) {
+func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, readingCount, supportCount int) {
 	clock := &r.reportClock
 	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
 		reading, isKnown := clock.readings[member]
@@ -64,7 +67,9 @@ func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins
 			continue
 		}
 		readingCount++
-		if reading.origin < minOrigin && reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
+		if reading.origin >= minOrigin {
+			supportCount++
+		} else if reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
 			origins = append(origins, reading.origin)
 			if reading.expiresAt.IsZero() {
 				clock.readings[member] = clockReading{origin: reading.origin, expiresAt: now.Add(clockRenewalTimeout)}
@@ -73,7 +78,7 @@ func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins
 		}
 	}
 	slices.Sort(origins)
-	return origins, readingCount
+	return origins, readingCount, supportCount
 }
 
 // chooseReportTime returns the clock for the report of the closing epoch. It is never after now.
@@ -81,6 +86,7 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	clock, parameters := &r.reportClock, &r.config.Genesis.Parameters
 	origin := clock.computeOrigin(now, now.UnixMilli())
 	minOrigin, isFirstReport := origin-maxClockLead.Milliseconds(), clock.jumpedAt.IsZero()
+	clock.omitsMajorityJump = false
 	switch {
 	case clock.checkpointOrigin >= minOrigin:
 		clock.jumpedAt = time.Time{}
@@ -95,10 +101,21 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 		minReadingCount, faultyCount = parameters.Quorum, max(parameters.FaultyCount, 1) // The median tolerates one wrong clock even if f is 0.
 	}
 	reportedOrigin := origin
-	if origins, readingCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {
+	if origins, readingCount, supportCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {
 		reportedOrigin = max(origins[faultyCount], clock.checkpointOrigin)
+		clock.omitsMajorityJump = 2*supportCount > readingCount
 	} else if isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
 		reportedOrigin = clock.checkpointOrigin
 	}
 	return time.UnixMilli(now.UnixMilli() - origin + reportedOrigin)
+}
+
+// listExpired returns the indexes of the entries of batch that only an omitted jump keeps from having expired (R11).
+func (c *reportClock) listExpired(now time.Time, batch *lane.Batch) (indexes []int) {
+	for index := 0; c.omitsMajorityJump && index < len(batch.Payments); index++ {
+		if lane.IsExpired(batch.Payments[index].ExpiresAt, uint64(now.UnixMilli())) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }

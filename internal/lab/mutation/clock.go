@@ -12,6 +12,8 @@ func init() {
 		{"R11 clock: a fifth can delay a jump", "replica/report_clock.go", "", "max(parameters.FaultyCount, 1)", "max(parameters.FaultyCount-1, 1)"},
 		{"R11 clock: silence delays a jump", "replica/report_clock.go", "", "isFirstReport && ", ""},
 		{"R11 clock: a jump waits without end", "replica/report_clock.go", "", "now.Sub(clock.jumpedAt) >= maxJumpDelay", "false"},
+		{"R11 clock: an omitted jump admits expired payments", "replica/report_clock.go", "", "2*supportCount > readingCount", "supportCount < 0"},
+		{"R11 clock: a minority of clocks opposes payments", "replica/report_clock.go", "", "2*supportCount > readingCount", "supportCount > 0"},
 		{"R13 poll: a partial sample proves a time", "snow/locked_chains.go", "replica", "return v.polledTime", "return v.coveredTime"},
 		{"R13 poll: the statuses date a new batch", "snow/voter.go", "replica", "state.undecidedUntil = v.GetProvenTime()", "state.undecidedUntil = v.coveredTime"},
 		{"R13 poll: any checkpoint is current", "replica/read_poll.go", "", "max(requestedAt.Sub(r.contact.origin)-maxCheckpointReadAge, 1)", "0"},
