@@ -15,6 +15,7 @@ import (
 // R13. A disk with an open test can be an image. Where n+f is even, quorum-1 others share an honest member with every quorum.
 // So its validator can still *cosign*: it signs a checkpoint vote that quorum-1 voting validators have signed since its start.
 // It signs no report and sends no claim. That forms the three checkpoints of its normal path.
+// A validator that can be a recent image states no vote to it, so it completes no quorum of such images.
 //
 //	signed votes request: epoch, nonce
 //	signed votes:         epoch, nonce, view, the hashes of the prepare vote and the commit vote, or zero
@@ -25,8 +26,6 @@ type cosigningState struct {
 	isStarted bool
 	// lastEpoch is the last that this disk has reserved with an open test, and so the last that it can have cosigned.
 	lastEpoch uint64
-	// hasReserved marks the validators that have sent a reservation, and so have ended their own stale test.
-	hasReserved map[protocol.ValidatorIndex]bool
 	// earlierReplies holds each validator's last reply before it was sent a reservation, which hides any lost one.
 	earlierReplies map[protocol.ValidatorIndex]earlierReply
 	signedVotes    map[protocol.ValidatorIndex]checkpoint.SignedVotes
@@ -36,29 +35,19 @@ type cosigningState struct {
 type earlierReply struct{ reservedEpoch, uncertainEpoch, recordEpoch uint64 }
 
 func newCosigningState() cosigningState {
-	return cosigningState{
-		hasReserved: map[protocol.ValidatorIndex]bool{}, earlierReplies: map[protocol.ValidatorIndex]earlierReply{},
-		signedVotes: map[protocol.ValidatorIndex]checkpoint.SignedVotes{},
-	}
+	return cosigningState{earlierReplies: map[protocol.ValidatorIndex]earlierReply{}, signedVotes: map[protocol.ValidatorIndex]checkpoint.SignedVotes{}}
 }
 
 func (s *restartState) isCosigning() bool { return s.cosigning.isStarted && !s.isStale && !s.isVoting }
 
-// canStartCosigning reports whether the network has stalled with enough validators that have passed their tests. The open test is durable by then.
+// canStartCosigning reports whether the network has stalled with enough voting validators. The open test is durable by then.
 func (r *Replica) canStartCosigning(now time.Time) bool {
 	state, parameters := &r.restart, &r.config.Genesis.Parameters
 	if !checkpoint.PermitsCosigning(parameters) || state.reservations.long.isEnabled || !state.reservations.saved.hasOpenTestOnDisk ||
 		r.header.Number < r.catchUp.highestNumber || !r.isCertificateOverdue(now) {
 		return false
 	}
-	passedCount := 0
-	for index, reply := range state.replies {
-		isCurrent := reply.hasReply && reply.disk == diskNotStale && reply.number <= r.catchUp.highestNumber
-		if isCurrent && (reply.isVoting || state.cosigning.hasReserved[protocol.ValidatorIndex(index)]) {
-			passedCount++
-		}
-	}
-	return passedCount >= parameters.Quorum-1
+	return state.counts.votingCount >= parameters.Quorum-1
 }
 
 func (r *Replica) tickCosigning(now time.Time) {
@@ -128,7 +117,7 @@ func (r *Replica) applyEarlierReply(from protocol.ValidatorIndex, reply *progres
 func (r *Replica) handleSignedVotesRequest(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	epoch, nonce := reader.ReadUvarint(), reader.ReadUvarint()
-	if reader.Finish() != nil || epoch != r.epochs[0].number || !r.restart.isVoting {
+	if reader.Finish() != nil || epoch != r.epochs[0].number || !r.hasAllLiveVotes() {
 		return
 	}
 	r.coordinator.RecordCosigner()

@@ -28,12 +28,65 @@ func (n *testNetwork) upgradeWithLaggingDisks(laggingCount int) *Replica {
 	return machine
 }
 
+// startCosigner starts validator 0 in a bare quorum. The others vote as after the normal path, but have formed no further checkpoint.
+func (n *testNetwork) startCosigner() {
+	quorum := n.genesis.Parameters.Quorum
+	n.isLost = func(message delivery) bool {
+		return isStatusMessage(message) || wire.Kind(message.payload[0]).IsCheckpoint()
+	}
+	n.restartValidators(listRange(1, quorum+1))
+	for _, machine := range n.replicas[1:quorum] {
+		n.waitUntil("the others to vote", func() bool { return machine.restart.isVoting })
+		machine.restart.lastLostVoteEpoch = 0
+	}
+	n.replicas[quorum], n.isLost = nil, nil
+	n.startValidator(0)
+}
+
+// KB173: all voters but the absent holder of a final payment return to images from before it.
+func TestCosignerCompletesNoQuorumOfRecentImages(t *testing.T) {
+	for name, areImagesVoting := range map[string]bool{"images follow": false, "images vote": true} {
+		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
+			holder, spend := n.genesis.Parameters.Quorum, n.signTransfer(1, 0, 0, 10)
+			n.logConfidence([]int{holder}, n.sealBatch(n.upgradeWithLaggingDisks(1), upgradeNumber+2, 0, *spend), n.genesis.Parameters.Beta)
+			n.restartValidators(listRange(1, holder))
+			if areImagesVoting {
+				n.isLost = func(message delivery) bool {
+					return isStatusMessage(message) || wire.Kind(message.payload[0]).IsCheckpoint()
+				}
+				n.startValidator(holder)
+				n.runFor(15 * time.Second)
+				n.replicas[holder], n.isLost = nil, nil
+				require.True(t, n.replicas[1].restart.isVoting)
+			}
+			n.startValidator(0)
+			n.runFor(30 * time.Second)
+			n.startValidator(holder)
+			n.requireSpender(listRange(0, holder+1), upgradeNumber+2, spend)
+		})
+	}
+}
+
+// KB30: validator 1 has recovered from an erased disk, and lacks the tables with which it could confirm validator 0.
+func TestCosignerCompletesQuorumRightAfterAPeersRecovery(t *testing.T) {
+	runWithSizes(t, "no tables", []int{7, 10}, func(t *testing.T, n *testNetwork) {
+		n.stopValidator(0)
+		n.isLost = func(message delivery) bool { return wire.Kind(message.payload[0]) == wire.KindReservationTable }
+		n.eraseAndRecover(1)
+		clear(n.replicas[n.genesis.Parameters.Quorum:])
+		machine := n.startValidator(0)
+		n.requireResumption(len(n.disks))
+		require.True(t, machine.restart.isCosigning())
+		n.waitUntil("validator 0 to vote", machine.isReady)
+	})
+}
+
 // KB30. Validator 0 can be an image that has decided the payment with validator 1, the absent validators and f liars.
 func TestCosignerCompletesQuorumAndKeepsSingleLock(t *testing.T) {
 	runWithSizes(t, "upgrade", []int{5, 7, 10, 20}, func(t *testing.T, n *testNetwork) {
 		p, spend := n.genesis.Parameters, n.signTransfer(1, 0, 0, 10)
 		n.logConfidence([]int{1}, n.sealBatch(n.upgradeWithLaggingDisks(1), upgradeNumber+2, 0, *spend), p.LockConfidence)
-		n.restartValidators(listRange(0, p.Quorum))
+		n.startCosigner()
 		startTime := n.now
 		n.waitUntil("validator 0 to vote", n.replicas[0].isReady)
 		require.Less(t, n.now.Sub(startTime), 30*time.Second)
@@ -56,7 +109,7 @@ func TestCosignerNeedsEachVoteFromAllOthers(t *testing.T) {
 	} {
 		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
 			n.upgradeWithLaggingDisks(1)
-			n.startRange(0, n.genesis.Parameters.Quorum)
+			n.startCosigner()
 			changedCount := 0
 			n.isLost = func(message delivery) bool {
 				require.False(t, message.from == 0 && isVoteMessage(message, test.phase), "validator 0 cosigns")
@@ -75,7 +128,7 @@ func TestCosignerNeedsEachVoteFromAllOthers(t *testing.T) {
 func TestCosignerNeedsItsReservation(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	n.upgradeWithLaggingDisks(1)
-	n.startRange(0, 4)
+	n.startCosigner()
 	n.isLost = func(message delivery) bool {
 		require.False(t, message.from == 0 && isVoteMessage(message, agreement.PhasePrepare), "validator 0 cosigns")
 		return message.from == 0 && message.to == 1 && wire.Kind(message.payload[0]) == wire.KindReservation
@@ -89,7 +142,7 @@ func TestCosignerNeedsItsReservation(t *testing.T) {
 // startCosigningWithoutCommits returns once validator 1 has a checkpoint lock, which needs the signature of validator 0.
 func (n *testNetwork) startCosigningWithoutCommits() {
 	n.upgradeWithLaggingDisks(1)
-	n.startRange(0, n.genesis.Parameters.Quorum)
+	n.startCosigner()
 	n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhaseCommit) }
 	n.waitUntil("a checkpoint lock", func() bool { return n.replicas[1].coordinator.GetLockRank() > 0 })
 }
@@ -185,7 +238,7 @@ func TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks(t *testing.T) {
 func TestCosignerSendsNoReservationBeforeAReply(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	n.upgradeWithLaggingDisks(1)
-	n.startRange(0, 4)
+	n.startCosigner()
 	machine := n.replicas[0]
 	n.isLost = func(message delivery) bool {
 		isReservation := message.from == 0 && message.to == 4 && wire.Kind(message.payload[0]) == wire.KindReservation
@@ -198,13 +251,13 @@ func TestCosignerSendsNoReservationBeforeAReply(t *testing.T) {
 func TestNormalPathOfCosignerNeedsCoveringReplies(t *testing.T) {
 	n := startSettledNetwork(t, 10)
 	n.upgradeWithLaggingDisks(1)
-	n.startRange(0, n.genesis.Parameters.Quorum)
-	// Validator 1 cannot vote without acks.
-	n.isLost = func(message delivery) bool {
-		return message.to == 1 && wire.Kind(message.payload[0]) == wire.KindReservationAck
-	}
-	n.runFor(30 * time.Second)
+	n.startCosigner()
+	n.replicas[1] = nil
 	state := &n.replicas[0].restart
+	n.runFor(15 * time.Second)
+	require.False(t, state.isCosigning())
+	state.cosigning.isStarted = true
+	n.runFor(15 * time.Second)
 	require.Equal(t, n.genesis.Parameters.Quorum-2, state.counts.votingCount)
 	require.Zero(t, state.resumeNumber)
 }

@@ -199,7 +199,7 @@ func (r *Replica) handleReservation(from protocol.ValidatorIndex, message []byte
 		r.handleLongReservation(from, received)
 		return
 	}
-	if r.restart.cosigning.hasReserved[from] = true; (r.restart.isTestOpen() && !r.restart.isCosigning()) || received.startMillis != 0 {
+	if (r.restart.isTestOpen() && !r.restart.isCosigning()) || received.startMillis != 0 {
 		return
 	}
 	if received.lastEpoch > state.logged[from].lastEpoch && received.lastEpoch <= r.getOwnReservedEpoch()+1 && !r.isFenced(&received) {

@@ -60,6 +60,8 @@ type restartState struct {
 	// resumeNumber is c+3 of the normal path, or 0 while it is unknown.
 	resumeNumber uint64
 	isVoting     bool
+	// lastLostVoteEpoch is the last epoch in which a recent image that has taken the stalled path can lack a vote. It is 0 after the normal path.
+	lastLostVoteEpoch uint64
 
 	reservations reservationState
 	lostVotes    lostVoteState
@@ -208,6 +210,9 @@ func (r *Replica) tickFollower(now time.Time) {
 	case !r.isReserved(r.catchUp.highestNumber):
 	case isNormalPathDone || r.header.Number == r.catchUp.highestNumber && (!state.isStale && r.isNetworkStalled(now)):
 		r.resolveLostAcks(!isNormalPathDone && state.hasPassedByLag)
+		if !isNormalPathDone {
+			state.lastLostVoteEpoch = r.header.Number + bindingEpochs
+		}
 		r.startVoting(now)
 	}
 }
@@ -277,6 +282,11 @@ func (r *Replica) startVoting(now time.Time) {
 	r.restart.isVoting, r.restart.replies, r.rounds.votingSince = true, nil, now
 	r.output.AppendRecord(r.epochs[1].number, wire.RecordStart, nil)
 	r.coordinator.EnableVoting(now)
+}
+
+// hasAllLiveVotes reports whether this validator votes, and has all its votes of the live epochs whatever disk it has started on.
+func (r *Replica) hasAllLiveVotes() bool {
+	return r.restart.isVoting && r.header.Number >= r.restart.lastLostVoteEpoch && !r.hasLostVotes()
 }
 
 func (r *Replica) describeRestart() string {

@@ -344,7 +344,11 @@ func TestOldImagesDoNotConfirmEachOther(t *testing.T) {
 	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
 }
 
+// These validators have the inputs of TestCosignerCompletesNoQuorumOfRecentImages, in which they must wait.
 func TestQuorumResumesAfterAnUpgradeWithALaggingDisk(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB30", "no checkpoint within 30 s.*cannot exclude later votes") {
+		return
+	}
 	n := startTestNetwork(t, 5, 3)
 	n.replicas[0] = nil
 	n.runCheckpointCount(2, 3)
@@ -353,15 +357,28 @@ func TestQuorumResumesAfterAnUpgradeWithALaggingDisk(t *testing.T) {
 	n.requireResumption(len(n.disks))
 }
 
-func TestOldImageWithoutReservationsOrSignaturesDoesNotVote(t *testing.T) {
-	n := startTestNetwork(t, 5, 3)
+// restoreImageWithoutSignatures stops a network in which nothing proves the rollback of validator 0.
+func restoreImageWithoutSignatures(t *testing.T) (n *testNetwork, lastVotedEpoch uint64) {
+	n = startTestNetwork(t, 5, 3)
 	image := n.disks[0].copyAfterPowerLoss()
 	n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]).IsCheckpoint() }
 	n.runCheckpointCount(1, 5)
 	n.disks[0], n.isLost = image, nil
-	lastVotedEpoch := n.replicas[0].epochs[1].number
+	lastVotedEpoch = n.replicas[0].epochs[1].number
 	n.stopAndRemoveReservations()
+	return n, lastVotedEpoch
+}
+
+func TestOldImageWithoutReservationsOrSignaturesDoesNotVote(t *testing.T) {
+	n, _ := restoreImageWithoutSignatures(t)
 	n.startRange(0, n.genesis.Parameters.Quorum)
+	n.runFor(30 * time.Second)
+	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
+}
+
+func TestOldImageThatCosignsVotesAfterItsLostEpochs(t *testing.T) {
+	n, lastVotedEpoch := restoreImageWithoutSignatures(t)
+	n.startCosigner()
 	n.waitUntil("validator 0 to vote", func() bool { return n.replicas[0].restart.isVoting })
 	require.Greater(t, n.replicas[0].header.Number, lastVotedEpoch, "an old image votes in an epoch of its lost votes")
 }
