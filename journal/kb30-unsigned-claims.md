@@ -39,7 +39,7 @@ A second review found no unsafe run within f, five surviving mutations, which no
 So one such validator now [adds its signature](../docs/safety.md#cosigning) to the checkpoint votes of all the others, and states nothing of its own. The disk does not pass, which is the difference from the fixes that were undone.
 The upgrade of five validator processes with one lagging disk then resumed. The review's run with three images among nine still waited, and lost none of 40 payments.
 A model reviewer then stalled an intact quorum with two liars and a restart of two cosigners: each took its own new reservation for a lost one. The replies from before it are now logged.
-The reviewer found no unsafe run within f. By reading, a cosigner can complete a quorum with more than f recent images, where the network used to wait.
+The reviewer found no unsafe run within f. Beyond f, cosigning lost payments ([KB173](kb173-cosigner-with-images.md)), so it now needs peers that have not just restarted, and that upgrade waits again.
 
 | Option, not built | Why |
 |---|---|
@@ -49,6 +49,7 @@ The reviewer found no unsafe run within f. By reading, a cosigner can complete a
 
 **Still open.** These wait unmarked, name the cause, and resume with more validators or `vouch --disk-is-current`:
 
+- *A quorum needs an unconfirmed disk right after an upgrade or a restart of all.* Any rule that resumes there loses the payments of KB173. `TestQuorumResumesAfterAnUpgradeWithALaggingDisk` is expected to fail.
 - *A quorum needs two unconfirmed disks, or one where n+f is odd* ([KB16](kb16-intact-disks-wait.md)). No fix is possible. Of ten validators, A and B stop early, and A to G start the new binary.
   In the other run, A and B went on voting, too far away to be in any certificate, finalized a payment with C, D and the three absent validators, and returned to images. C and D lie. The earlier version logged nothing about those votes at E, F or G,
   so the five honest validators have the same disks and messages in both runs. `TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks` is expected to fail.
@@ -61,4 +62,4 @@ The reviewer found no unsafe run within f. By reading, a cosigner can complete a
 Above 128 validators, a vouched validator or a recent image that resumed counts toward f in stale tests for as long as a reservation lasts.
 
 **Tests.** `restart_stale_test.go`, `cosigning_test.go` and `reservation_table_test.go`, most with two validator counts and both kinds of reservation. Scripted tests that expected a mark from unsigned replies now expect an open test without a vote.
-With cosigning, the test of a waiting upgrade has two lagging disks, and that of an old image requires its first vote to follow its lost epochs. An open test may reserve after 10 s, and `TestProposalNeedsEnoughReports` has the new threshold.
+With cosigning, the test of a waiting upgrade has two lagging disks. An open test may reserve after 10 s, and `TestProposalNeedsEnoughReports` has the new threshold.
