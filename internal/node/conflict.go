@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/atomicfile"
@@ -68,16 +69,25 @@ func (s *session) storeConflict(conflict *replica.Conflict) {
 	}
 }
 
+// A validator that is otherwise healthy reports a block reason from blockedView on, once its checkpoint is older than blockedCheckpointAge.
+// The rounds stop in a recovery, so it must not wait for maxCheckpointAge.
+const blockedView, blockedCheckpointAge = 2, 5 * time.Second
+
 // diagnoseCheckpoint returns status.Diagnosis, unless the replica knows a more exact cause.
 func diagnoseCheckpoint(status *api.Status, current *replica.Status, quorum int) api.Diagnosis {
+	isHealthy := status.Diagnosis.Fault == api.FaultNone
+	isOverdue := status.Diagnosis.Code == "stalled" || (isHealthy && status.View >= blockedView && status.CheckpointAgeMillis > blockedCheckpointAge.Milliseconds())
 	switch {
 	case current.Conflict != nil:
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "conflicting_checkpoint", Message: fmt.Sprintf(
 			"%v; over a fifth of the validators have lied, lost votes or run twice; this validator has stopped, and %s in its data directory has the evidence; "+
 				"see \"Conflicting checkpoints\" in docs/operations.md", current.Conflict, conflictFileName)}
-	case status.Diagnosis.Code == "stalled" && current.BlockReason != "" && status.HeardPeerCount+1 >= quorum:
+	case isOverdue && current.BlockReason != "" && status.HeardPeerCount+1 >= quorum:
 		return api.Diagnosis{Fault: api.FaultNetwork, Code: "checkpoint_blocked", Message: fmt.Sprintf(
 			"checkpoint %d has not formed for %d s, although %d others are heard: %s", status.Checkpoint+1, status.CheckpointAgeMillis/1000, status.HeardPeerCount, current.BlockReason)}
+	case isHealthy && current.HasLostVotes:
+		return api.Diagnosis{Fault: api.FaultValidator, Code: "joining",
+			Message: "this validator has lost votes, so it takes no part in the rounds and serves no accounts until three checkpoints have formed"}
 	}
 	return status.Diagnosis
 }

@@ -98,6 +98,8 @@ type Status struct {
 	View                           uint32
 	// BlockReason says why this validator could not propose or vote for the next checkpoint, if that has happened.
 	BlockReason string
+	// HasLostVotes is true from "vouch --accept-lost-votes" until the validator needs no more approvals (R16).
+	HasLostVotes bool
 	// Conflict is nil unless the replica has stopped. The host stores it for Config.Conflict.
 	Conflict *Conflict
 

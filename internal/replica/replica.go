@@ -351,7 +351,7 @@ func (r *Replica) GetStatus() Status {
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.config.Genesis.Parameters.SampleSize),
 		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
-		BlockReason: r.coordinator.GetBlockReason(), Conflict: r.conflict,
+		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.hasLostVotes(), Conflict: r.conflict,
 	}
 	switch {
 	case r.conflict != nil:
