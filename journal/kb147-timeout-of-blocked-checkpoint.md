@@ -17,7 +17,7 @@ Each reset raises that factor by one, so a validator in a restart loop does not 
 In its model, a timeout of 6 s held after 29 minutes instead of 43 s with five validators. Validators with lost votes count toward f, so within the fault bound they pull nobody.
 
 **Cost and limits.** A liar can still do that to a quorum that needs such validators, which it can also block ([KB146](kb146-liar-blocks-recovery.md)).
-If at most f have lost votes, or a running quorum waits for reports (R15), the others keep their long timeouts. Each view that fails after the return then costs up to 50 s.
+[KB171](kb171-timeout-with-one-vouch.md) covers a block with at most f such validators. A running quorum that waits for reports (R15) keeps its long timeouts. Each view that fails after the return then costs up to 50 s.
 After each reset in one epoch, a later return can find a timeout that is 1.5 s longer. Above 128 validators, only the samples that hold a validator notice its return without a restart.
 
 **Tests.** `TestRecoveryTimeDoesNotGrowWithDowntimeOfStaleHolder`, `TestRecoveryTimeDoesNotGrowWithPartitionOfSurvivor` and `TestTimeoutGrowsDespiteRepeatedReturns`.

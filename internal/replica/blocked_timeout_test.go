@@ -44,3 +44,27 @@ func TestRecoveryTimeDoesNotGrowWithPartitionOfSurvivor(t *testing.T) {
 		})
 	}
 }
+
+// KB171: one validator with lost votes cannot pull the others through the views, so their own timeouts must be reset.
+func TestRecoveryTimeDoesNotGrowWithOneVouchedValidator(t *testing.T) {
+	for name, returnsStale := range map[string]bool{"partition": false, "restored disk": true} {
+		for _, minutes := range []time.Duration{25, 26, 27} {
+			runWithSizes(t, name+"/"+(minutes*time.Minute).String(), []int{5, 10}, func(t *testing.T, n *testNetwork) {
+				quorum, spend := n.genesis.Parameters.Quorum, n.signTransfer(1, 0, 0, 10)
+				n.logConfidence(listRange(0, quorum), n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.Beta)
+				n.restartValidators(listRange(0, quorum))
+				n.vouchWithLostVotes([]int{quorum})
+				n.waitUntil("an answer of validator 0", func() bool { return n.replicas[quorum].restart.lostVotes.approvals[0].isRequired })
+				n.isLost = func(message delivery) bool { return (message.from == 0) != (message.to == 0) }
+				n.runFor(minutes * time.Minute)
+				require.Contains(t, n.replicas[quorum].GetStatus().BlockReason, "validators [0], which can hold final payments")
+				if n.isLost = nil; returnsStale {
+					n.disks[0].isStale = true
+					n.startValidator(0)
+				}
+				n.requireResumption(0)
+				n.requireSpender(listRange(0, quorum+1), 5, spend)
+			})
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
@@ -121,6 +122,7 @@ func TestRecoveryWaitsForFinalPaymentOfStaleDisk(t *testing.T) {
 		spend := n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
 		n.runFor(30 * time.Second)
 		require.Contains(t, n.replicas[1].GetStatus().BlockReason, "validators [0], which can hold final payments")
+		require.True(t, n.replicas[1].GetStatus().HasLostVotes)
 		n.replicas[0], n.disks[0].hasLostVotes = nil, true
 		n.runFor(2 * stalledNetworkTimeout)
 		n.restartAsVouched(0)
@@ -261,6 +263,29 @@ func TestStaleValidatorThatStopsDoesNotBlockRecovery(t *testing.T) {
 		n.vouchWithLostVotes([]int{last})
 		n.requireResumption(1)
 		n.requireSpender([]int{0, last}, 5, spend)
+	})
+}
+
+// Validator 1 vetoes the proposals without the report of validator 0, approves the next one, and stops while that has no certificate.
+func TestAnswerOfStaleValidatorExpiresAfterItsVetoAndApproval(t *testing.T) {
+	runWithSizes(t, "second holder", []int{7, 10}, func(t *testing.T, n *testNetwork) {
+		spend := n.signTransfer(1, 0, 0, 10)
+		n.logConfidence([]int{0, 1}, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.Beta)
+		n.disks[1].isStale = true
+		n.restartValidators([]int{1})
+		n.vouchWithLostVotes(listRange(2, len(n.replicas)))
+		n.startValidator(0)
+		n.dropFromSurvivor(time.Hour, isReportKind)
+		state := &n.replicas[2].restart.lostVotes
+		n.waitUntil("a veto of validator 1", func() bool { return state.approvals[1].isRequired && !state.approvals[1].canExpire })
+		n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhasePrepare) }
+		for _, machine := range n.replicas[2:] {
+			n.waitUntil("an approval of validator 1", func() bool { return machine.restart.lostVotes.approvals[1].proposalHash != protocol.Hash{} })
+		}
+		require.Positive(t, n.replicas[1].reviewer.vetoedViewCount)
+		n.replicas[1], n.isLost = nil, nil
+		n.requireResumption(1)
+		n.requireSpender([]int{0, 2}, 6, spend)
 	})
 }
 

@@ -21,9 +21,9 @@ type proposalReviewer struct {
 	hash    protocol.Hash // zero if the audit lacks a batch
 	batches []*lane.Batch // by index in Proposal.Eligible
 	audit   *finality.Audit
-	// isLockKept is the result of keepsLocks for the proposal with lockCheckHash.
-	lockCheckHash protocol.Hash
-	isLockKept    bool
+	// isLockKept is the result of keepsLocks for the proposal with lockCheckHash. hadReport means that the closing epoch was frozen by then.
+	lockCheckHash         protocol.Hash
+	isLockKept, hadReport bool
 	// vetoedViewCount and replacedViewCount are Coordinator.CountProposedViews at the last veto and at the last replaceReportAfterVeto.
 	vetoedViewCount, replacedViewCount int
 }
@@ -80,10 +80,11 @@ func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
 
 // keepsLocks reports whether R10 keeps each payment that this validator has locked in the closing epoch, and applies no rival of one in the open epoch.
 func (p *proposalReviewer) keepsLocks(proposal *checkpoint.Proposal, sealed []*lane.Sealed) bool {
-	if p.lockCheckHash == proposal.Hash {
+	hasReport := p.replica.coordinator.HasReport()
+	if p.lockCheckHash == proposal.Hash && p.hadReport == hasReport {
 		return p.isLockKept
 	}
-	p.lockCheckHash, p.isLockKept = proposal.Hash, false
+	p.lockCheckHash, p.isLockKept, p.hadReport = proposal.Hash, false, hasReport
 	audit := p.getAudit(proposal, sealed)
 	for batch, index := range p.replica.voter.IterateLocked() {
 		if !audit.KeepsEntry(batch.Epoch, &batch.Payments[index]) {

@@ -160,6 +160,9 @@ func (r *Replica) sendStatus(now time.Time) {
 	default:
 		firstEpoch, lastEpoch = status.Lanes[0].Epoch, status.Lanes[len(status.Lanes)-1].Epoch
 	}
+	if r.omitsStatuses(now) {
+		return
+	}
 	message := status.Encode()
 	r.rounds.statusBytes = len(message)
 	r.output.SendAfterSync(message, r.leases.GetLessees(firstEpoch, lastEpoch)...)
