@@ -99,8 +99,10 @@ func getConnection(request *http.Request) *bufferedConnection {
 
 // rejectSubmission counts one submission, and reports whether it must be rejected unread. One goroutine reads the
 // requests of a connection in order, so only quick rejections shorten the wait of those in its socket.
-func (c *bufferedConnection) rejectSubmission(hasBacklog bool) bool {
-	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime || c.throttle.rejectSubmission(time.Now(), hasBacklog)
+func (c *bufferedConnection) rejectSubmission(observed *saturation) bool {
+	now := time.Now()
+	return c.isHTTP2.Load() && c.input.getBacklogTime() > maxInputBacklogTime && !observed.pauses.isDraining(now) ||
+		c.throttle.rejectSubmission(now, observed.hasBacklog.Load())
 }
 
 // hasQueryBacklog is h2filter.Config.HasBacklog. It applies to a trusted proxy too, because every body would wait behind those responses.

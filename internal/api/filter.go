@@ -46,7 +46,7 @@ func (s *Server) newFilter(plaintext net.Conn, buffered *bufferedConnection) *h2
 		ReserveReadAhead:   buffered.headers.reserveReadAhead,
 		ReleaseReadAhead:   buffered.headers.readAhead.releaseAmount,
 		IsExcess: func(request *http2.MetaHeadersFrame) bool {
-			return isPlainSubmission(request) && buffered.rejectSubmission(s.saturation.hasBacklog.Load())
+			return isPlainSubmission(request) && buffered.rejectSubmission(&s.saturation)
 		},
 		ChooseResponse: func() *h2filter.Response {
 			buffered.isHTTP2.Store(true) // If no handler has run, the answer would otherwise have no write timeout.

@@ -19,6 +19,9 @@ const (
 // saturation holds what the API observes of the processors.
 type saturation struct {
 	runQueue runQueueProbe
+	pauses   pauseDetector
+	// hasRejected tells that a submission has got errSaturated since the last tick.
+	hasRejected atomic.Bool
 	// hasBacklog is the result of the last tick, and recentCount the number of submissions since then.
 	hasBacklog  atomic.Bool
 	recentCount atomic.Int64
@@ -33,8 +36,11 @@ type saturation struct {
 // RecordTick tells the server whether the voting path had a backlog at a tick. Calls must not overlap.
 func (s *Server) RecordTick(now time.Time, hasBacklog bool) {
 	observed := &s.saturation
-	observed.hasBacklog.Store(observed.runQueue.takeDelay() > maxRunQueueDelay || hasBacklog)
-	if observed.recentCount.Swap(0) >= minProbedCount {
+	hasBacklog = observed.runQueue.takeDelay() > maxRunQueueDelay || hasBacklog
+	submissionCount := observed.recentCount.Swap(0)
+	observed.pauses.recordTick(now, hasBacklog, submissionCount > 0, observed.hasRejected.Swap(false))
+	observed.hasBacklog.Store(hasBacklog && !observed.pauses.isDraining(now))
+	if submissionCount >= minProbedCount {
 		observed.runQueue.startProbe()
 	}
 	if elapsed := now.Sub(observed.periodStartedAt); elapsed >= time.Second {
@@ -89,5 +95,6 @@ func (s *Server) chooseRejection() *problem {
 	if unreadyAt := s.saturation.unreadyAt.Load(); unreadyAt != nil && time.Since(*unreadyAt) < outageBacklogTime {
 		return errNotReady
 	}
+	s.saturation.hasRejected.Store(true)
 	return errSaturated
 }

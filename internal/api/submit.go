@@ -43,7 +43,7 @@ type submitInput struct {
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
 	connection := getConnection(request)
-	if s.recordSubmission(); connection != nil && !connection.isFiltered.Load() && connection.rejectSubmission(s.saturation.hasBacklog.Load()) {
+	if s.recordSubmission(); connection != nil && !connection.isFiltered.Load() && connection.rejectSubmission(&s.saturation) {
 		s.writeProblem(writer, s.chooseRejection())
 		return
 	}

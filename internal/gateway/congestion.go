@@ -31,8 +31,9 @@ const (
 	// Congestion ends congestionHoldTime after its last sign.
 	congestionHoldTime = 2 * time.Second
 	rateWindow         = 400 * time.Millisecond
-	// minPauseDuration between two ticks is a pause, unless the previous interval was as long.
-	minPauseDuration = 700 * time.Millisecond
+	// minPauseDuration between two ticks is a pause, unless the previous interval was as long. With pending payments
+	// the replica skips no tick, and minBusyPauseDuration applies, which exceeds the timeout of a round.
+	minPauseDuration, minBusyPauseDuration = 700 * time.Millisecond, 450 * time.Millisecond
 	// congestedRetryInterval exceeds maxQueueTime, so that a payment waits in one lane at a time.
 	congestedRetryInterval = maxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
@@ -45,6 +46,7 @@ type congestion struct {
 	// resumedAt is the end of the latest pause, and tickInterval the time before the latest tick.
 	resumedAt    time.Time
 	tickInterval time.Duration
+	hadPending   bool // at the latest tick
 	// These are moving sums over rateWindow: all entries, and all final payments, which a flooding batcher cannot inflate.
 	recentLaneEntryCount, recentFinalCount float64
 }
@@ -92,18 +94,25 @@ func (c *congestion) getOverdueTime(now time.Time, timeout time.Duration) time.D
 
 // recordTick takes the counts of the pending payments that are not blocked, and reports whether they have a queue delay.
 func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Config, pendingCount, overdueCount int) (hasLaneDelay bool) {
-	capacity := float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis)
+	// After a late tick, the sums cover more than rateWindow.
+	windowCount := 1.0
+	if c.tickInterval > 0 && elapsed > c.tickInterval+maxTickWeight {
+		windowCount += (elapsed - c.tickInterval).Seconds() / rateWindow.Seconds()
+	}
+	capacity := windowCount * float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis)
 	laneShare, maxShare := c.recentLaneEntryCount/capacity, maxFaultyLateShare
 	if c.recentFinalCount >= peakLaneShare*capacity {
 		maxShare = maxLateShare
 	}
 	areLinksFull := laneShare >= peakLaneShare/2 && config.MeasureLateShare(now) > maxShare
-	if c.areLanesFull = areLinksFull || laneShare >= fullLaneShare; c.areLanesFull {
+	wasPaused := c.detectPause(now, elapsed, pendingCount > 0)
+	// The entries of a pause arrive together, and fill no lane.
+	if c.areLanesFull = (areLinksFull || laneShare >= fullLaneShare) && (c.areLanesFull || !wasPaused); c.areLanesFull {
 		c.lanesFullAt = now
 	}
 	decay := 1 - min(1, elapsed.Seconds()/rateWindow.Seconds())
 	c.recentLaneEntryCount, c.recentFinalCount = decay*c.recentLaneEntryCount, decay*c.recentFinalCount
-	if c.detectPause(now, elapsed) {
+	if wasPaused {
 		return false
 	}
 	if hasLaneDelay = areLinksFull || overdueCount > minOverdueCount+pendingCount/overdueDivisor; hasLaneDelay {
@@ -113,10 +122,13 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Co
 }
 
 // detectPause reports whether this process was paused within congestionHoldTime. Its payments and the statuses are then late without any queue.
-func (c *congestion) detectPause(now time.Time, elapsed time.Duration) bool {
-	if elapsed >= minPauseDuration && c.tickInterval > 0 && c.tickInterval < minPauseDuration {
+func (c *congestion) detectPause(now time.Time, elapsed time.Duration, hasPending bool) bool {
+	isFirstGap := func(minDuration time.Duration) bool {
+		return elapsed >= minDuration && c.tickInterval > 0 && c.tickInterval < minDuration
+	}
+	if isFirstGap(minPauseDuration) || c.hadPending && isFirstGap(minBusyPauseDuration) {
 		c.resumedAt = now
 	}
-	c.tickInterval = elapsed
+	c.tickInterval, c.hadPending = elapsed, hasPending
 	return now.Sub(c.resumedAt).Abs() < congestionHoldTime
 }
