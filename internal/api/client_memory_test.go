@@ -2,7 +2,12 @@ package api
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -45,13 +50,43 @@ func (c *frameClient) sendHeldSubmission(t *testing.T) (streamID uint32) {
 // sendRawInput opens a connection that discards its output, and whose client keeps no large buffer.
 func (s *pipeServer) sendRawInput(client clientIndex, input string) {
 	socket := s.dialClient(client)
+	sendAndDiscard(socket, socket, input)
+}
+
+func sendAndDiscard(writer io.Writer, socket io.Reader, input string) {
 	go func() {
 		for buffer, err := make([]byte, 256), error(nil); err == nil; {
 			_, err = socket.Read(buffer)
 		}
 	}()
-	_, _ = io.WriteString(socket, input) // The server can close the connection.
+	_, _ = io.WriteString(writer, input) // The server can close the connection.
 	time.Sleep(time.Microsecond)
+}
+
+func newTLSClient(socket net.Conn, protocol string) *tls.Conn {
+	return tls.Client(socket, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}, DynamicRecordSizingDisabled: true})
+}
+
+// sendTLSInput is sendRawInput over TLS, in records of the largest size. The client keeps no TLS state.
+func (s *pipeServer) sendTLSInput(client clientIndex, protocol, input string) {
+	socket := s.dialClient(client)
+	secure := newTLSClient(socket, protocol)
+	if secure.Handshake() == nil { // The server can close the connection.
+		sendAndDiscard(secure, socket, input)
+	}
+}
+
+func (f *fixture) serveTLSPipes(t *testing.T, maxConnections int) *pipeServer {
+	key, template := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), new(x509.Certificate)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	require.NoError(t, err)
+	listener := make(pipeListener)
+	server := startPipeServer(t, f.NewHTTPServer(f), listener, tls.NewListener(f.LimitConnections(listener, maxConnections), &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, NextProtos: []string{"h2", "http/1.1"},
+		SessionTicketsDisabled: true, // A pipe has no buffer for the ticket.
+	}))
+	server.usesTLS = true
+	return server
 }
 
 // encodeHTTP2Probe returns the preface and one request with a field of valueBytes.
@@ -78,6 +113,13 @@ func TestOneClientHoldsBoundedMemory(t *testing.T) {
 			}
 		}
 	}
+	openTLSConnections := func(protocol, input string) func(*pipeServer) {
+		return func(server *pipeServer) {
+			for range 600 {
+				server.sendTLSInput(1, protocol, input)
+			}
+		}
+	}
 	holdRequests := func(send func(*frameClient, *testing.T) uint32) func(*pipeServer) {
 		return func(server *pipeServer) {
 			client := server.connectFrameClient(1, 1<<16)
@@ -96,13 +138,22 @@ func TestOneClientHoldsBoundedMemory(t *testing.T) {
 		"idle HTTP/2":      openConnections(800, encodeHTTP2Probe(t, 1)),
 		"full frame":       openConnections(600, encodeHTTP2Probe(t, 16_000)),
 		"large field":      openConnections(600, encodeHTTP2Probe(t, 60_000)),
+		"TLS, held HTTP/1": openTLSConnections("http/1.1", "GET "+heldSalePath+" HTTP/1.1\r\nHost: a\r\n\r\n"),
+		"TLS, long line":   openTLSConnections("http/1.1", "GET /livez?"+strings.Repeat("a", 60_000)+" HTTP/1.1\r\nHost: a\r\n\r\n"),
+		"TLS, idle HTTP/2": openTLSConnections("h2", encodeHTTP2Probe(t, 1)),
+		"TLS, full frame":  openTLSConnections("h2", encodeHTTP2Probe(t, 16_000)),
+		"TLS, large field": openTLSConnections("h2", encodeHTTP2Probe(t, 60_000)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const clientSideBytes = 5 << 20
-				f := newSmallClientFixture()
-				server, initialBytes := f.servePipes(t, 10_000), readLiveBytes()
+				f, serve := newSmallClientFixture(), (*fixture).servePipes
+				if strings.HasPrefix(name, "TLS") {
+					serve = (*fixture).serveTLSPipes
+				}
+				server, initialBytes := serve(f, t, 10_000), readLiveBytes()
 				flood(server)
+				require.Greater(t, f.GetClientMemoryBytes(), testClientMemoryMiB<<20*9/10, "the flood must reach the limit")
 				for range 20 { // In virtual time, a stopped timer keeps its closed connection reachable until it is the earliest.
 					time.Sleep(time.Second)
 				}

@@ -33,6 +33,7 @@ func (p addressedPipe) RemoteAddr() net.Addr {
 type pipeServer struct {
 	t        *testing.T
 	listener pipeListener
+	usesTLS  bool
 }
 
 func (f *fixture) servePipes(t *testing.T, maxConnections int) *pipeServer {
@@ -40,8 +41,13 @@ func (f *fixture) servePipes(t *testing.T, maxConnections int) *pipeServer {
 }
 
 func (f *fixture) serveHandler(t *testing.T, maxConnections int, handler http.Handler) *pipeServer {
-	listener, server := make(pipeListener), f.NewHTTPServer(handler)
-	go func() { _ = server.Serve(f.LimitConnections(listener, maxConnections)) }()
+	listener := make(pipeListener)
+	return startPipeServer(t, f.NewHTTPServer(handler), listener, f.LimitConnections(listener, maxConnections))
+}
+
+// startPipeServer serves wrapped, which accepts from listener.
+func startPipeServer(t *testing.T, server *http.Server, listener pipeListener, wrapped net.Listener) *pipeServer {
+	go func() { _ = server.Serve(wrapped) }()
 	t.Cleanup(func() {
 		time.Sleep(time.Minute)
 		require.NoError(t, server.Close())
@@ -72,6 +78,9 @@ type frameClient struct {
 
 func (s *pipeServer) connectFrameClient(client clientIndex, streamWindowBytes uint32) *frameClient {
 	c := &frameClient{socket: s.dialClient(client), statuses: map[uint32]string{}, endedStreams: map[uint32]bool{}}
+	if s.usesTLS {
+		c.socket = newTLSClient(c.socket, "h2")
+	}
 	c.framer, c.encoder = http2.NewFramer(c.socket, c.socket), hpack.NewEncoder(&c.block)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 	go c.readFrames()
