@@ -9,7 +9,7 @@ It was `healthy`, answered `final` for a reversed payment, and gave verified sta
 A difference stops it, and a file keeps it stopped after the validator has pruned that header. Lookups and peers get no checkpoint beyond the compared one.
 A filled gap must also end in the root of the following range; the two histories had been joined without a check.
 
-**Limit.** Until the validator has a certified checkpoint after the fork, nothing tells the histories apart, and statements are served. The same holds before a gap, until that is filled.
+**Limit.** Until the validator has a certified checkpoint after the fork, nothing tells the histories apart, and statements are served. [KB175](kb175-uncompared-archive.md) is about the checkpoints before a gap.
 
 **Cost.** Two reads of a manifest for each checkpoint.
 

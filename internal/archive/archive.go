@@ -75,8 +75,8 @@ type Archive struct {
 	isOpen      atomic.Bool
 	wasDiskFull atomic.Bool // at the last check
 	trees       treeCache
-	// Up to confirmedNumber, nothing contradicts the validator's history. Lookups ignore later checkpoints, for which its store answers.
-	confirmedNumber atomic.Uint64
+
+	confirmations *confirmations
 
 	readWarningLimiter rate.Sometimes
 
@@ -102,7 +102,7 @@ func New(options Options) *Archive {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys())}
+	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys()), confirmations: newConfirmations()}
 	archive.readWarningLimiter.Interval = time.Minute
 	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault, stalledReadCount: new(atomic.Int64)}
 	archive.operations = semaphore.NewWeighted(maxOperationCount)

@@ -97,7 +97,7 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		if err != nil {
 			return false, fmt.Errorf("decode checkpoint %d: %w", last+1, err)
 		}
-		if err := a.compareRoot(last, bundle.Certificate.PreviousRoot); err != nil {
+		if err := a.confirmRoot(current.spans[len(current.spans)-1], bundle.Certificate.PreviousRoot); err != nil {
 			return false, err
 		}
 		return true, a.applyBundle(current.keys, bundle)

@@ -56,7 +56,7 @@ func (a *Archive) findPosition(id payment.ID) (number uint64, leafIndex int, isK
 	defer time.AfterFunc(stallPollInterval, func() { a.files.waitForStalledRead(ctx); cancel() }).Stop()
 	found, err := runGuarded(ctx, a, func() (lookupResult, error) { return a.searchIDs(keys, id) })
 	a.reportReadError(err)
-	return found.number, found.leafIndex, found.isKnown && found.number <= a.confirmedNumber.Load()
+	return found.number, found.leafIndex, found.isKnown && a.confirmations.isConfirmed(found.number)
 }
 
 // lookupResult is an applied payment and its position, if isKnown.
@@ -92,7 +92,7 @@ func (a *Archive) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
 
 // GetCertifiedHeader returns the header of snapshot number and certificate number+1, which certifies it.
 func (a *Archive) GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool) {
-	if !a.view.Load().hasSnapshot(number) || number > a.confirmedNumber.Load() {
+	if !a.view.Load().hasSnapshot(number) || !a.confirmations.isConfirmed(number) {
 		return nil, nil, false
 	}
 	manifest, _, certificate, err := a.readCertifiedManifest(number)

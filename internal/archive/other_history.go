@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,24 +15,52 @@ const otherHistoryFileName = "other-history"
 
 var errOtherHistory = errors.New("it holds another history than the validator follows; keep it as evidence, and set storage.archive_directory to a new directory")
 
-// compareHistory advances confirmedNumber to the newest snapshot that both the archive and source have certified or passed.
-// A header has the previous root, so equal roots confirm all earlier checkpoints too.
+// compareHistory confirms each span up to the newest snapshot that source has certified. It leaves a span whose end source lacks to compareWithPeers.
+// A header has the previous root, so equal roots confirm all earlier checkpoints of the span too.
 func (a *Archive) compareHistory(source Source, spans []span) error {
 	certifiedNumber, _ := source.GetLatestCertifiedNumber()
 	for _, archived := range spans {
 		number := min(certifiedNumber, archived.last)
-		if number < archived.first || number <= a.confirmedNumber.Load() {
+		if number < archived.first || a.confirmations.isConfirmed(number) {
 			continue
 		}
-		// Without that header, the first checkpoint of the following gap decides.
 		if expected, _, isKnown := source.GetCertifiedHeader(number); isKnown {
-			if err := a.compareRoot(number, expected.ComputeRoot()); err != nil {
+			if err := a.confirmRoot(span{first: archived.first, last: number}, expected.ComputeRoot()); err != nil {
 				return err
 			}
+		} else if number == archived.last {
+			a.confirmations.addUncomparedSpan(archived)
 		}
-		a.confirmedNumber.Store(number)
 	}
 	return nil
+}
+
+// compareWithPeers compares the end of each uncompared span with the next checkpoint of peers. It needs no disk space.
+// If an honest peer has replied and none has that checkpoint, no comparison is possible, and the span is served (R7).
+func (a *Archive) compareWithPeers(ctx context.Context, peers Peers) error {
+	minReplyCount := min(a.options.Genesis.Parameters.FaultyCount+1, len(a.options.Genesis.Validators)-1)
+	for _, archived := range a.confirmations.listUncomparedSpans() {
+		if a.confirmations.isConfirmed(archived.last) && a.canWrite() {
+			continue // FillGaps repeats the search.
+		}
+		if verified := a.fetchCheckpoint(ctx, peers, archived.last+1); verified != nil {
+			if err := a.confirmRoot(archived, verified.previousRoot); err != nil {
+				return err
+			}
+		} else if ctx.Err() == nil && peers.CountReplies() >= minReplyCount {
+			a.confirmations.confirmSpan(archived, false)
+		}
+	}
+	return nil
+}
+
+// confirmRoot confirms archived if its last snapshot has certifiedRoot, and otherwise stops the archive.
+func (a *Archive) confirmRoot(archived span, certifiedRoot [32]byte) error {
+	err := a.compareRoot(archived.last, certifiedRoot)
+	if err == nil {
+		a.confirmations.confirmSpan(archived, true)
+	}
+	return err
 }
 
 // compareRoot stops the archive, also for later starts, unless its snapshot number has certifiedRoot.

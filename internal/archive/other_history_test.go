@@ -1,12 +1,17 @@
 package archive
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
 func TestArchiveOfAnotherHistoryServesNothing(t *testing.T) {
@@ -81,4 +86,61 @@ func TestGapIsNotJoinedWithAnotherHistory(t *testing.T) {
 	require.NoError(t, other.CatchUp(t.Context(), &chainSource{chain: source.chain}))
 	_, isServed := other.ReadExtract(4)
 	require.False(t, isServed, "a checkpoint that the archive's validator has not confirmed")
+}
+
+// silentPeers is a network that the archive cannot reach.
+type silentPeers struct{}
+
+func (silentPeers) FetchCheckpoint(context.Context, uint64, func([]byte) bool) bool { return false }
+
+func (silentPeers) CountReplies() int { return 0 }
+
+// KB175: the archive ends at checkpoint 6, and its validator starts at image 8.
+func TestHistoryBeforeTheValidatorsHeadersIsComparedWithPeers(t *testing.T) {
+	source, discarded := newPrunedSource(t), newSmallChain(t, 3)
+	for discarded.Reseed(7); discarded.State.GetHeader().Number < 6; {
+		discarded.AppendCheckpoint(t)
+	}
+	holders := peerFunc((&chainSource{chain: source.chain, storedNumber: 12}).ReadCheckpoint)
+	prunedPeers := peerFunc(source.ReadCheckpoint)
+	for name, test := range map[string]struct {
+		chain             *storagetest.Chain
+		searches          []Peers
+		isFinal, isFailed bool
+	}{
+		"other history":               {discarded, []Peers{holders}, false, true},
+		"other history, silent peers": {discarded, []Peers{silentPeers{}}, false, false},
+		"other history, late holder":  {discarded, []Peers{prunedPeers, holders}, false, true},
+		"same history":                {source.chain, []Peers{silentPeers{}, holders}, true, false},
+		"same history, permanent gap": {source.chain, []Peers{prunedPeers}, true, false},
+	} {
+		for _, freeBytes := range []uint64{0, 500} {
+			t.Run(fmt.Sprintf("%s, %d bytes free", name, freeBytes), func(t *testing.T) {
+				files := &smallDisk{FS: vfs.NewMem()}
+				files.freeBytes.Store(500)
+				archive := openArchive(t, test.chain, files, "/archive")
+				archive.archiveThrough(t, 6)
+				archive.close()
+				files.freeBytes.Store(freeBytes)
+				archive = openArchive(t, test.chain, files, "/archive")
+				requireLookups := func(expected bool) {
+					applied := test.chain.Checkpoints[4].Applied[0]
+					_, isFinal := archive.FindPayment(applied.ID)
+					_, isLastFinal := archive.FindPayment(test.chain.Checkpoints[6].Applied[0].ID)
+					_, _, isSpent := archive.FindSpend(applied.GetCoin())
+					_, _, isCertified := archive.GetCertifiedHeader(4)
+					_, isServed := archive.ReadExtract(4)
+					require.Equal(t, slices.Repeat([]bool{expected}, 5), []bool{isFinal, isLastFinal, isSpent, isCertified, isServed})
+				}
+				require.NoError(t, archive.CatchUp(t.Context(), source))
+				requireLookups(false)
+				var err error
+				for _, peers := range test.searches {
+					err = archive.FillGaps(t.Context(), peers)
+				}
+				require.Equal(t, test.isFailed, errors.Is(err, errOtherHistory), "error %v", err)
+				requireLookups(test.isFinal)
+			})
+		}
+	}
 }

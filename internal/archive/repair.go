@@ -31,6 +31,8 @@ const (
 // Peers supplies past checkpoints. Nothing that it returns is trusted.
 type Peers interface {
 	FetchCheckpoint(ctx context.Context, number uint64, isValid func(encoded []byte) bool) (isFound bool)
+	// CountReplies returns the number of peers that have answered the last FetchCheckpoint, if that has asked all.
+	CountReplies() int
 }
 
 type verifiedCheckpoint struct {
@@ -44,22 +46,25 @@ func (a *Archive) Repair(ctx context.Context, peers Peers) error {
 	var delay time.Duration
 	var searchAt time.Time
 	var lastGaps []statement.Range
-	var isMigrated bool
+	var lastUncompared []span
+	var isMigrated, wasWritable bool
 	runStep := func() (err error) {
 		a.repairMutex.Lock()
 		defer a.repairMutex.Unlock()
 		current := a.view.Load()
-		if current.keys == nil || !a.canWrite() {
+		if current.keys == nil {
 			return nil
 		}
-		if gaps := current.listGaps(); !slices.Equal(gaps, lastGaps) {
-			lastGaps, delay, searchAt = gaps, minRepairDelay, time.Time{}
+		gaps, uncompared, isWritable := current.listGaps(), a.confirmations.listUncomparedSpans(), a.canWrite()
+		if !slices.Equal(gaps, lastGaps) || !slices.Equal(uncompared, lastUncompared) || isWritable != wasWritable {
+			lastGaps, lastUncompared, wasWritable = gaps, uncompared, isWritable
+			delay, searchAt = minRepairDelay, time.Time{}
 		}
 		if !time.Now().Before(searchAt) {
 			err = a.FillGaps(ctx, peers)
 			searchAt, delay = time.Now().Add(delay), min(2*delay, maxRepairDelay)
 		}
-		if err == nil && !isMigrated {
+		if err == nil && !isMigrated && isWritable {
 			isMigrated, err = a.migrateRows(current.keys, migrationBatchRows)
 		}
 		return err
@@ -71,17 +76,17 @@ func (a *Archive) Repair(ctx context.Context, peers Peers) error {
 }
 
 // FillGaps archives the missing checkpoints that peers have now. It starts with the newest gap, which the most peers can fill.
+// On a full disk, it only compares the archive's history with theirs.
 func (a *Archive) FillGaps(ctx context.Context, peers Peers) error {
+	if err := a.compareWithPeers(ctx, peers); err != nil {
+		return err
+	}
 	spans := a.view.Load().spans
 	for position := len(spans) - 2; position >= 0; position-- {
 		var state *ledger.State // a second copy of the accounts, so it is restored only once a peer has answered
 		for number := spans[position].last + 1; number <= spans[position+1].first && a.canWrite(); number++ {
-			var verified *verifiedCheckpoint
-			if !peers.FetchCheckpoint(ctx, number, func(encoded []byte) bool {
-				var err error
-				verified, err = a.verifyCheckpoint(number, encoded)
-				return err == nil
-			}) {
+			verified := a.fetchCheckpoint(ctx, peers, number)
+			if verified == nil {
 				break
 			}
 			err := a.compareRoot(number-1, verified.previousRoot)
@@ -94,12 +99,25 @@ func (a *Archive) FillGaps(ctx context.Context, peers Peers) error {
 			if err != nil {
 				return fmt.Errorf("archive %s: fill the gap at checkpoint %d: %w", a.options.Directory, number, err)
 			}
+			a.confirmations.confirmSpan(span{first: spans[position].first, last: number}, true)
 			if number == spans[position+1].first {
 				a.options.Logger.Info("the archive has filled a gap", "last", number)
 			}
 		}
 	}
 	return nil
+}
+
+// fetchCheckpoint returns nil if no peer sends a certified checkpoint number.
+func (a *Archive) fetchCheckpoint(ctx context.Context, peers Peers, number uint64) (verified *verifiedCheckpoint) {
+	if !peers.FetchCheckpoint(ctx, number, func(encoded []byte) bool {
+		var err error
+		verified, err = a.verifyCheckpoint(number, encoded)
+		return err == nil
+	}) {
+		return nil
+	}
+	return verified
 }
 
 // verifyCheckpoint accepts only what a quorum has certified as checkpoint number.
@@ -121,7 +139,7 @@ func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (*verifiedChec
 
 // ReadExtract returns checkpoint number in the form that another archive fills a gap with.
 func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
-	if current := a.view.Load(); !current.hasSnapshot(number) || !current.hasSnapshot(number-1) || number > a.confirmedNumber.Load() {
+	if current := a.view.Load(); !current.hasSnapshot(number) || !current.hasSnapshot(number-1) || !a.confirmations.isConfirmed(number) {
 		return nil, false
 	}
 	manifest, certificate, nextCertificate, err := a.readCertifiedManifest(number)

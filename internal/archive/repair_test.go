@@ -37,6 +37,8 @@ func (read peerFunc) FetchCheckpoint(_ context.Context, number uint64, isValid f
 	return slices.ContainsFunc(append(replies, encoded), isValid)
 }
 
+func (peerFunc) CountReplies() int { return 3 }
+
 // newPrunedSource returns a source of 12 checkpoints whose log starts after an image of checkpoint 8.
 func newPrunedSource(t *testing.T) *chainSource {
 	chain := newSmallChain(t, 8)

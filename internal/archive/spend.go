@@ -16,7 +16,7 @@ func (a *Archive) FindSpend(coin payment.Coin) (spend payment.Payment, epoch uin
 		found.fields, found.number, found.isKnown = a.searchSpend(coin)
 		return found, nil
 	})
-	return found.fields, found.number, found.isKnown && found.number <= a.confirmedNumber.Load()
+	return found.fields, found.number, found.isKnown && a.confirmations.isConfirmed(found.number)
 }
 
 func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {

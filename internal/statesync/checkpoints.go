@@ -93,6 +93,13 @@ func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, 
 	return false
 }
 
+// CountReplies returns the number of peers that have answered the last FetchCheckpoint, if that has asked all.
+func (f *CheckpointFetcher) CountReplies() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.peers) - len(f.awaited)
+}
+
 func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, number uint64, duration time.Duration, isValid func([]byte) bool) (isFound bool) {
 	f.mutex.Lock()
 	for _, peer := range group {

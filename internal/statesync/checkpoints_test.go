@@ -37,6 +37,7 @@ func TestFetcherFindsTheOnlyHolderAmongSilentAndLyingPeers(t *testing.T) {
 		}
 		require.Equal(t, 1, requestCounts[lastNumber], "a known holder is asked alone")
 		require.Equal(t, validatorCount-1, requestCounts[lastNumber+1])
+		require.Equal(t, validatorCount-1-validatorCount/5, fetcher.CountReplies())
 	})
 }
 
