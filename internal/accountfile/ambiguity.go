@@ -17,11 +17,13 @@ var (
 	// addressPattern also matches a mistyped address.
 	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
 	// scalePattern matches a title row that gives the balances another unit.
-	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|millions)|(^|\D)['’]000s?)\b|` +
+	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|[mb]illions)|(^|\D)['’]000s?)\b|` +
 		`[(\p{Sc}]000s?\b|\b000s\b|\b(in |x ?)1[,. ]?000\b|(?-i:\b[A-Z]{3} (thousand|million)\b)|` +
-		`\bin (thousand|million)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
+		`\bin (thousand|[mb]illion)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
+	// scaleExceptionPattern lists phrases that only resemble a scale. No rule tells "in Thousand Oaks" from "in Thousand Shillings".
+	scaleExceptionPattern = regexp.MustCompile(`(?i)\b(and cents|thousand (oaks|palms|islands|lakes|hills)|m-pesa)\b`)
 	// periodBalancePattern matches the title of the balance at the end of a period.
-	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*balance|balance[^a-z]*(closing|ending|final)`)
+	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*(balance|bal\b)|balance[^a-z]*(closing|ending|final|end\b)`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
@@ -34,7 +36,10 @@ var (
 
 // checkTitleRows rejects a line above the header that holds an account or changes the unit, and a header with a later balance.
 func checkTitleRows(reader *csvfile.Reader) error {
-	if index := slices.IndexFunc(reader.GetHeader(), periodBalancePattern.MatchString); index >= 0 {
+	hasOpeningBalance := strings.Contains(strings.ToLower(reader.GetTitle(balanceColumn)), "opening")
+	if index := slices.IndexFunc(reader.GetHeader(), func(title string) bool {
+		return periodBalancePattern.MatchString(title) || hasOpeningBalance && strings.EqualFold(strings.TrimSpace(title), "closing")
+	}); index >= 0 {
 		return fmt.Errorf("line %d: both %q and %q can hold the balances; remove one, and name the other \"balance\"",
 			reader.GetHeaderLine(), reader.GetTitle(balanceColumn), reader.GetHeader()[index])
 	}
@@ -42,7 +47,7 @@ func checkTitleRows(reader *csvfile.Reader) error {
 		if addressPattern.MatchString(line) {
 			return fmt.Errorf("line %d has an address, but the header is on line %d; move the row below the header, or remove it", index+1, reader.GetHeaderLine())
 		}
-		if scale := scalePattern.FindString(strings.ReplaceAll(line, "and cents", "")); scale != "" {
+		if scale := scalePattern.FindString(scaleExceptionPattern.ReplaceAllString(line, "")); scale != "" {
 			return fmt.Errorf("line %d has %q, but %s", index+1, strings.TrimPrefix(scale, "("), wholeUnitsRule)
 		}
 	}

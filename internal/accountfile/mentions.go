@@ -4,6 +4,7 @@ package accountfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,6 +12,18 @@ import (
 
 // ambiguousCodes are ISO 4217 codes that are more often a word, a name or another abbreviation.
 var ambiguousCodes = []string{"ALL", "AMD", "BAM", "BOB", "COP", "CUP", "GEL", "MAD", "MOP", "PEN", "RON", "RUB", "SOS", "TOP", "TRY"}
+
+// acronymCodes are ISO 4217 codes that are also common acronyms, as in "PHP developer".
+var acronymCodes = []string{"AED", "BSD", "CAD", "CRC", "CVE", "NPR", "PHP", "SAR", "SDG"}
+
+var (
+	// monetaryWordPattern matches a word beside which a code is a currency.
+	monetaryWordPattern = regexp.MustCompile(`(?i)\b((account|acct|amount|balance|card|deposit|dirham|dollar|fund|ledger|loan|payment|payout|peso|rate|riyal|saving|unit|value|wallet)s?|` +
+		`cash|checking|chequing|currency|denominated|equivalent|float|money|not|only|paid|salary|(un)?conver[st]\w*)\b`)
+	// identifierPattern matches a value such as "KES-1042".
+	identifierPattern = regexp.MustCompile(`^[A-Z]{3}([-_/#]\d+)+$`)
+	majorCodePattern  = regexp.MustCompile(`(?i)^` + majorCodes)
+)
 
 type currencyMention struct {
 	spelling string
@@ -22,18 +35,32 @@ type currencyMentions struct {
 	firstMentions []currencyMention // one for each spelling
 	// rowCount counts the values with a mention, and otherCodeCount those that are three other upper-case letters.
 	rowCount, otherCodeCount int
+	// identifierCount counts the values of rowCount that are identifiers and start with no major currency.
+	identifierCount int
 }
 
 func hasCodeForm(word string) bool {
 	return len(word) == 3 && !strings.ContainsFunc(word, func(character rune) bool { return character < 'A' || character > 'Z' })
 }
 
+// startsPhrase reports whether words[index] of value is part of a name or a term, as in "CAD Design" or "PHP developer".
+func startsPhrase(value string, words []string, index int) bool {
+	if index+1 == len(words) || index > 0 && strings.EqualFold(words[index-1], "in") {
+		return false
+	}
+	code, next := words[index], words[index+1]
+	if strings.IndexFunc(next, unicode.IsUpper) == 0 {
+		return !monetaryWordPattern.MatchString(next)
+	}
+	return slices.Contains(acronymCodes, code) && strings.IndexFunc(next, unicode.IsLetter) == 0 &&
+		strings.Contains(value, code+" "+next) && !monetaryWordPattern.MatchString(value)
+}
+
 func (m *currencyMentions) recordValue(value string, line int) {
 	var spellings []string
 	words := splitWords(value)
 	for index, word := range words {
-		startsName := index+1 < len(words) && strings.IndexFunc(words[index+1], unicode.IsUpper) == 0 // as in "CAD Design"
-		if hasCodeForm(word) && !startsName && getCurrencySymbols()[strings.ToLower(word)] != "" && !slices.Contains(ambiguousCodes, word) {
+		if hasCodeForm(word) && getCurrencySymbols()[strings.ToLower(word)] != "" && !slices.Contains(ambiguousCodes, word) && !startsPhrase(value, words, index) {
 			spellings = append(spellings, word)
 		}
 	}
@@ -50,6 +77,9 @@ func (m *currencyMentions) recordValue(value string, line int) {
 	}
 	if len(spellings) > 0 {
 		m.rowCount++
+		if identifierPattern.MatchString(value) && !majorCodePattern.MatchString(value) {
+			m.identifierCount++
+		}
 	} else if hasCodeForm(value) {
 		m.otherCodeCount++
 	}
@@ -58,6 +88,9 @@ func (m *currencyMentions) recordValue(value string, line int) {
 // checkColumn rejects a mention of another currency than declared, or in at most half of the rows if none is declared.
 func (m *currencyMentions) checkColumn(title string, declared *currencySet, fileRowCount int) error {
 	if m.otherCodeCount >= m.rowCount && m.otherCodeCount+m.rowCount > fileRowCount/2 { // Codes of branches, for example.
+		return nil
+	}
+	if m.identifierCount == m.rowCount && len(m.firstMentions) == 1 && m.rowCount <= fileRowCount/2 { // One prefix of identifiers among other values.
 		return nil
 	}
 	const advice = "remove the column if it is not about the balances"
