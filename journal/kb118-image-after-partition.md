@@ -1,6 +1,6 @@
 # KB118: a validator took an image only after a restart
 
-**Found by** a model tester, on real processes. **Open.**
+**Found by** a model tester, on real processes.
 
 **Symptom.** After a long partition, a validator replayed every checkpoint, while a restarted one downloaded an image.
 
@@ -10,6 +10,16 @@
 and four intact validators of six never resumed ([KB16](kb16-intact-disks-wait.md)). It also knew no payment of the skipped checkpoints.
 Keeping the pass across a state sync would solve the first. No threshold solves the second, because every image skips payments.
 
-So a validator that was not restarted replays the log for as long as its peers hold it. That is slower, and loses nothing.
+**Fix** (`replica/replay_rate.go`). A voter that is more than an interval behind first replays for 15 s. It then takes an image if all of these hold, and otherwise decides again after each further 15 s:
 
-**Tests.** `TestValidatorThatWasCutOffForLongCompletesABareQuorum`. `TestValidatorThatFallsFarBehindWithoutARestartAsksForAnImage` is expected to fail.
+- The rest would take over 45 s, so the validator would miss the 60 s of `progress`. A faster replay skips no payment.
+- The image has fewer bytes than the bundles that it skips, by an estimate.
+- The others keep certifying checkpoints, so they do not need its vote and can answer its stale test.
+- It has applied its two live epochs, which show a conflict. It is no archive.
+
+Five processes, 1 Mbit/s, a partition of 90 checkpoints with 97,000 payments, an interval of 8, one run each: ready after 24 s and 2.6 MB, instead of 111 s and 13.5 MB.
+
+**Cost.** Such a validator has no record of the skipped payments. If the others lose their quorum during its download, it is in the position of a restarted one (KB16).
+
+**Tests.** `TestValidatorThatWasCutOffForLongCompletesABareQuorum` and `TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter`.
+The latter replaces an expected failure that demanded an image although its replay took no time, which only the undone fix could pass.

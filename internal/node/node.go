@@ -71,8 +71,8 @@ type node struct {
 
 	submissions chan gateway.Submission
 	queries     chan api.AccountQuery
-	// hasNoImage is set while the last state sync found no image.
-	hasNoImage bool
+	// hasRunStateSync is set once a state sync has ended, with or without an image.
+	hasRunStateSync bool
 	// unindexedNumber is the newest checkpoint that startSaleRestore has yet to index, or nil before its first call.
 	unindexedNumber *uint64
 

@@ -145,7 +145,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		RecoveredNumber:   recovery.RecoveredNumber,
 		Reservations:      recovery.Reservations,
 		HasStoppedCleanly: recovery.HasStoppedCleanly,
-		HasNoImage:        n.hasNoImage,
+		FollowsStateSync:  n.hasRunStateSync,
 		IsArchive:         n.archive != nil,
 		Records:           recovery.Records,
 	}
@@ -183,8 +183,8 @@ func (s *session) syncState(ctx context.Context) error {
 				}
 			}
 		case err := <-result:
-			n.hasNoImage = errors.Is(err, statesync.ErrNoImage)
-			if err != nil && ctx.Err() == nil && !n.hasNoImage {
+			n.hasRunStateSync = true
+			if err != nil && ctx.Err() == nil && !errors.Is(err, statesync.ErrNoImage) {
 				return fmt.Errorf("state sync: %w", err)
 			}
 			n.logger.Info("state sync ended", "is_installed", err == nil)

@@ -49,6 +49,7 @@ type catchUpState struct {
 	// downloadedAt is when a pulled bundle last arrived, and downloadBytesPerSecond its rate since the request.
 	downloadedAt           time.Time
 	downloadBytesPerSecond int
+	replayRate             replayRate
 }
 
 func (r *Replica) initializeCatchUp(now time.Time) {
@@ -92,6 +93,7 @@ func (r *Replica) tickCatchUp(now time.Time) {
 		r.probeProviders(now)
 	}
 	r.pullCertificate(now)
+	r.measureReplayRate(now)
 	state := &r.catchUp
 	lag := state.highestNumber - r.header.Number
 	if lag == 0 || !r.restart.canStore || state.isAwaitingImage || (lag == 1 && now.Sub(state.certifiedAt) < bundlePullDelay) {
@@ -177,7 +179,7 @@ func (r *Replica) needsSnapshot() bool {
 		return false
 	}
 	pull := state.pulls[r.header.Number+1]
-	return (pull != nil && r.isPruned(pull)) || r.prefersImage()
+	return (pull != nil && r.isPruned(pull)) || r.prefersImage() || state.replayRate.isImageShorter
 }
 
 // isPruned reports whether the peers have pruned a bundle. A network without a quorum can have a single surviving log,
@@ -193,14 +195,14 @@ func (r *Replica) isPruned(pull *bundlePull) bool {
 
 // prefersImage reports whether a start that is far behind should now leave the log for an image. A disk with
 // checkpoints first applies those of its two live epochs, which show whether the network has kept its history (R16).
-// A voter stays with the log: after an image it would need a new stale test (R13), and lack the skipped payments.
+// A voter stays with the log unless that is slow: after an image it would need a new stale test (R13), and lack the skipped payments.
 func (r *Replica) prefersImage() bool {
 	number := r.restart.startNumber
 	if number > 0 {
 		number += uint64(len(r.epochs))
 	}
-	// A host that found no image builds a new replica, which must first try the log.
-	isPermitted := !r.config.IsArchive && !r.config.HasNoImage && !r.restart.isVoting
+	// After a state sync, the log comes first: there was no image, or the next one would be as old once it has arrived.
+	isPermitted := !r.config.IsArchive && !r.config.FollowsStateSync && !r.restart.isVoting
 	return isPermitted && r.header.Number == number && r.catchUp.highestNumber > r.header.Number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
 }
 

@@ -95,8 +95,8 @@ type Config struct {
 	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that the same start then ended without a crash.
 	Reservations      []byte
 	HasStoppedCleanly bool
-	// HasNoImage means that state sync has just found no image, so that only the peers' logs remain.
-	HasNoImage bool
+	// FollowsStateSync means that a state sync has just ended, with or without an image, so the peers' logs are preferred.
+	FollowsStateSync bool
 	// IsArchive means that an image would leave a gap, so the replica asks for one only if the peers have pruned their logs.
 	IsArchive bool
 	// Conflict is the Status.Conflict of an earlier start, or nil.

@@ -239,6 +239,8 @@ func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byt
 			if isValid {
 				duration := max(now.Sub(pull.askedAt[from]), time.Millisecond)
 				r.catchUp.downloadedAt, r.catchUp.downloadBytesPerSecond = now, int(float64(len(encoded))/duration.Seconds())
+				r.catchUp.replayRate.bundleCount++
+				r.catchUp.replayRate.bundleBytes += uint64(len(encoded))
 				r.queueBundle(now, bundle)
 			} else {
 				r.peers[from].isFaulty, pull.isWaiting = true, false

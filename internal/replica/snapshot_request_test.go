@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // cutOffBeyondAnImage returns a network whose validator 0 has just been reconnected, far behind.
@@ -19,14 +19,47 @@ func cutOffBeyondAnImage(t *testing.T, validatorCount int) *testNetwork {
 	return n
 }
 
-func TestValidatorThatFallsFarBehindWithoutARestartAsksForAnImage(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB118", "it has replayed the log") {
-		return
+// limitBundleRate lets validator 0 receive at most one further checkpoint in each interval.
+func (n *testNetwork) limitBundleRate(interval time.Duration) {
+	startTime, startNumber := n.now, n.replicas[0].header.Number
+	n.isLost = func(next delivery) bool {
+		reader := wire.NewReader(next.payload[1:])
+		return next.to == 0 && wire.Kind(next.payload[0]) == wire.KindBundle &&
+			reader.ReadUvarint() > startNumber+uint64(n.now.Sub(startTime)/interval)
 	}
-	n := cutOffBeyondAnImage(t, 5)
-	r := n.replicas[0]
-	n.waitUntil("the end of the catch-up", func() bool { return r.catchUp.isAwaitingImage || r.isReady() })
-	require.True(t, r.catchUp.isAwaitingImage, "it has replayed the log")
+}
+
+// KB118
+func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
+	for name, test := range map[string]struct {
+		editNetwork  func(*testNetwork)
+		expectsImage bool
+	}{
+		"slow replay":             {func(*testNetwork) {}, true},
+		"fast replay":             {func(n *testNetwork) { n.limitBundleRate(300 * time.Millisecond) }, false},
+		"live epochs not applied": {func(n *testNetwork) { n.limitBundleRate(14 * time.Second) }, false},
+		"archive":                 {func(n *testNetwork) { n.replicas[0].config.IsArchive = true }, false},
+		"quorum needs it":         {func(n *testNetwork) { n.replicas[4] = nil }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := cutOffBeyondAnImage(t, 5)
+			n.limitBundleRate(time.Second)
+			test.editNetwork(n)
+			n.runFor(25 * time.Second)
+			require.Equal(t, test.expectsImage, n.replicas[0].catchUp.isAwaitingImage)
+		})
+	}
+}
+
+// KB176: a long download ends more than an image interval behind.
+func TestStateSyncIsFollowedByTheLog(t *testing.T) {
+	for _, followsStateSync := range []bool{false, true} {
+		n := cutOffBeyondAnImage(t, 5)
+		r := n.startValidator(0)
+		r.config.FollowsStateSync = followsStateSync
+		n.waitUntil("the end of the catch-up", func() bool { return r.catchUp.isAwaitingImage || r.isReady() })
+		require.Equal(t, followsStateSync, r.isReady())
+	}
 }
 
 func TestValidatorThatWasCutOffForLongCompletesABareQuorum(t *testing.T) {

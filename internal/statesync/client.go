@@ -73,7 +73,8 @@ func NewClient(config ClientConfig) *Client {
 // HandleMessage queues a reply without blocking, and ignores any other message. It retains encoded.
 func (c *Client) HandleMessage(from protocol.ValidatorIndex, encoded []byte) {
 	reply, err := decodeMessage(encoded)
-	if err == nil && (reply.kind == kindOffer && len(reply.payload) <= maxOfferBytes || reply.kind == kindChunk && len(reply.payload) <= ledger.MaxChunkSize) {
+	isChunk := reply.kind == kindChunk && reply.chunkIndex != keepAliveChunkIndex
+	if err == nil && (reply.kind == kindOffer && len(reply.payload) <= maxOfferBytes || isChunk && len(reply.payload) <= ledger.MaxChunkSize) {
 		c.inbox.addReply(from, reply)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,10 @@ const (
 	rareImageTimeout = 10 * time.Second
 	schedulePeriod   = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
+	// A peer keeps an old image only while its chunks are requested. So every keepAliveInterval, all peers
+	// get a request for keepAliveChunkIndex, which no image has.
+	keepAliveInterval   = 20 * time.Second
+	keepAliveChunkIndex = math.MaxInt32
 )
 
 var errStalled = errors.New("no peer delivers the missing chunks")
@@ -92,6 +97,8 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 	scheduleTicker, progressTicker := time.NewTicker(schedulePeriod), time.NewTicker(progressInterval)
 	defer scheduleTicker.Stop()
 	defer progressTicker.Stop()
+	keepAliveTicker := time.NewTicker(keepAliveInterval)
+	defer keepAliveTicker.Stop()
 	startTime := time.Now()
 	for progressTime := startTime; len(f.missing) > 0; {
 		isStalled := time.Since(progressTime) > stallTimeout
@@ -108,6 +115,8 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-scheduleTicker.C:
+		case <-keepAliveTicker.C:
+			f.sendRequest(message{kind: kindChunkRequest, number: f.target.manifest.GetHeader().Number, chunkIndex: keepAliveChunkIndex}, f.shufflePeers()...)
 		case <-progressTicker.C:
 			f.config.Logger.Info("state sync is in progress", "missing_chunk_count", len(f.missing), "chunk_count", len(f.requestTimes))
 		case reply := <-f.inbox.replies:

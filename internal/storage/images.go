@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,6 +38,8 @@ type imageSet struct {
 
 	mutex sync.RWMutex // held for reading during file reads, and for writing without any I/O
 	files map[uint64]*imagefile.File
+	// requestTimes maps the number of a stored image to the time.Time of the last request for one of its chunks.
+	requestTimes sync.Map
 }
 
 func (i *imageSet) getPath(number uint64, suffix string) string {
@@ -98,11 +101,18 @@ func (i *imageSet) removeImage(number uint64) (err error) {
 	i.mutex.Lock()
 	file := i.files[number]
 	delete(i.files, number)
+	i.requestTimes.Delete(number)
 	i.mutex.Unlock()
 	if file != nil {
 		err = file.Close()
 	}
 	return errors.Join(err, i.fileSystem.Remove(i.getPath(number, imageSuffix)))
+}
+
+func (i *imageSet) isRequested(number uint64) bool {
+	value, _ := i.requestTimes.Load(number)
+	requestTime, hasRequest := value.(time.Time)
+	return hasRequest && time.Since(requestTime) < imageRequestLifetime
 }
 
 // readImage runs read with the file of image number, which is not removed meanwhile.
@@ -148,9 +158,10 @@ func (s *Store) ReadImageDescriptor(number uint64) (descriptor *imagefile.Descri
 	return descriptor, isStored
 }
 
-// ReadImageChunk returns one chunk of image number.
+// ReadImageChunk returns one chunk of image number. A call with any index delays the pruning of that image.
 func (s *Store) ReadImageChunk(number uint64, index int) (chunk []byte, isStored bool) {
 	isStored = s.serveImage(number, func(file *imagefile.File) (err error) {
+		s.images.requestTimes.Store(number, time.Now())
 		if !file.HasChunk(index) {
 			return ErrNoImage
 		}

@@ -1,10 +1,16 @@
 package storage
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// keptImageCount keeps the previous image for the peers that are downloading it, and as a fallback for recovery.
 	keptImageCount = 2
+	// An older image stays for imageRequestLifetime after a peer's request, among at most maxImageCount images.
+	imageRequestLifetime = 2 * time.Minute
+	maxImageCount        = 4
 	// maxRetainedCheckpoints bounds the file count and the memory of the log indexes: 36 hours of 2 s epochs.
 	maxRetainedCheckpoints = 1 << 16
 	// priorityHistoryCheckpoints is the history that outlasts the previous image: 10 minutes of 2 s epochs.
@@ -45,10 +51,10 @@ func (s *Store) pruneFiles() error {
 
 // removeOneFile removes the first file that exists of those below. The steps from 3 on apply only over the cap.
 //
-//  1. an image older than the kept ones
+//  1. an image older than the kept ones, unless a peer is downloading it
 //  2. bundles and history beyond maxRetainedCheckpoints
 //  3. history that is no longer indexed and is older than every bundle
-//  4. bundles that precede the oldest image
+//  4. bundles that precede the oldest image, and then that image if only a download keeps it
 //  5. history that is no longer indexed, or is older than priorityHistoryCheckpoints
 //  6. the previous image, after which step 4 frees its bundles
 //  7. history that precedes the newest image
@@ -72,7 +78,14 @@ func (s *Store) removeOneFile(isOverCap bool) (isRemoved bool, err error) {
 	firstIndexed := s.history.GetFirstIndexedNumber()
 
 	steps := []func() (bool, error){
-		func() (bool, error) { return removeImage(keptImageCount) },
+		func() (bool, error) {
+			for _, number := range images[:max(len(images)-keptImageCount, 0)] {
+				if !s.images.isRequested(number) || number < getNumberBefore(maxRetainedCheckpoints) {
+					return true, s.images.removeImage(number)
+				}
+			}
+			return removeImage(maxImageCount)
+		},
 		func() (bool, error) { return removeBundles(getNumberBefore(maxRetainedCheckpoints)) },
 		func() (bool, error) { return removeHistory(getNumberBefore(maxRetainedCheckpoints)) },
 	}
@@ -80,6 +93,7 @@ func (s *Store) removeOneFile(isOverCap bool) (isRemoved bool, err error) {
 		steps = append(steps,
 			func() (bool, error) { return removeHistory(min(firstIndexed, s.log.GetFirstNumber())) },
 			func() (bool, error) { return removeBundles(math.MaxUint64) },
+			func() (bool, error) { return removeImage(keptImageCount) },
 			func() (bool, error) {
 				return removeHistory(max(firstIndexed, getNumberBefore(priorityHistoryCheckpoints)))
 			},
