@@ -1,37 +1,47 @@
 package finality
 
-import "voltra.dev/voltra/payment"
+import (
+	"iter"
+	"slices"
 
-// AddBlockedAccounts adds to accounts those of each blocked entry that can be final at another validator. Such an entry
-// depends on one of accounts, transitively, or it is payable and blocked only by the order or the epochs of the decisions here.
-func (t *Tracker) AddBlockedAccounts(accounts map[payment.Address]struct{}) {
-	if len(t.blocked) == 0 {
-		return
-	}
-	// An entry waits for its payer, or for the creation of its payee.
-	dependents := make(map[payment.Address][]*payment.Address, len(t.blocked))
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
+)
+
+// accountChange is a debit of an account, which spends a coin, or a credit to it.
+type accountChange struct {
+	address  payment.Address
+	isCredit bool
+}
+
+// FindUncertainAccounts returns the accounts of each open or blocked entry that can be final at another validator.
+// By R5 and R10, each condition of such an entry holds here, or another such entry changes the account that it depends on.
+func (t *Tracker) FindUncertainAccounts(open iter.Seq[*lane.Payment]) map[payment.Address]struct{} {
+	pending := slices.Collect(open)
 	for _, entries := range t.blocked {
 		for _, entry := range entries {
-			spend := entry.Payment
-			if spend.Sequence == t.GetPayer(spend).NextSequence && !t.IsUnpayable(spend) {
-				accounts[spend.Payer], accounts[spend.Payee] = struct{}{}, struct{}{}
-			}
-			dependents[spend.Payer] = append(dependents[spend.Payer], &spend.Payee)
-			if !t.IsDepositAllowed(spend) {
-				dependents[spend.Payee] = append(dependents[spend.Payee], &spend.Payer)
-			}
+			pending = append(pending, entry.Payment)
 		}
 	}
-	pending := make([]payment.Address, 0, len(accounts))
-	for address := range accounts {
-		pending = append(pending, address)
-	}
+	accounts, isPossible, dependents := map[payment.Address]struct{}{}, map[accountChange]bool{}, map[accountChange][]*lane.Payment{}
 	for ; len(pending) > 0; pending = pending[1:] {
-		for _, dependent := range dependents[pending[0]] {
-			if _, isKnown := accounts[*dependent]; !isKnown {
-				accounts[*dependent] = struct{}{}
-				pending = append(pending, *dependent)
+		spend := pending[0]
+		debit, funding, deposit := accountChange{spend.Payer, false}, accountChange{spend.Payer, true}, accountChange{spend.Payee, true}
+		switch payer := t.GetPayer(spend); {
+		case spend.Sequence < payer.NextSequence: // No entry of a final coin changes an account.
+		case spend.Sequence > payer.NextSequence && !isPossible[debit]:
+			dependents[debit] = append(dependents[debit], spend)
+		case spend.Amount > payer.Balance && !isPossible[funding]:
+			dependents[funding] = append(dependents[funding], spend)
+		case !t.IsDepositAllowed(spend) && !isPossible[deposit]:
+			dependents[deposit] = append(dependents[deposit], spend)
+		default:
+			for _, change := range [2]accountChange{debit, {spend.Payee, isCredit(spend)}} {
+				accounts[change.address], isPossible[change] = struct{}{}, true
+				pending = append(pending, dependents[change]...)
+				delete(dependents, change)
 			}
 		}
 	}
+	return accounts
 }

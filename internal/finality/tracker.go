@@ -211,7 +211,7 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	payer, _, laterSpendCount := t.getAccount(payerRef, entry.Epoch)
 	if spend.Sequence < payer.NextSequence || laterSpendCount > 0 {
 		// The coin is final already, or the previous one is final only in a later epoch. Another validator
-		// can have finalized that one in this epoch, so AddBlockedAccounts needs the entry of an unspent coin.
+		// can have finalized that one in this epoch, so FindUncertainAccounts needs the entry of an unspent coin.
 		return spend.Sequence >= payer.NextSequence+laterSpendCount
 	}
 	if spend.Sequence > payer.NextSequence || spend.Amount > payer.Balance || !t.isDepositAllowed(spend, entry.Epoch) {

@@ -109,8 +109,8 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 	}
 	isCovered := r.voter.GetProvenTime() >= required
 	hasOpenEntry := isCovered && r.isAccountUncertain(required, address)
-	// While the statuses are far behind, a poll would only add to the outage or the congestion.
-	if hasOpenEntry || !r.config.Genesis.Parameters.IsSampleComplete() && state.coveredTime >= required-MaxReadAge {
+	// While queues keep the statuses far behind, a poll would only add to the congestion.
+	if hasOpenEntry || !r.config.Genesis.Parameters.IsSampleComplete() && (state.coveredTime >= required-MaxReadAge || r.measureLateShare(r.now) < 0.5) {
 		r.advanceReadPoll(requestedAt, hasOpenEntry)
 	}
 	if isCovered && !hasOpenEntry && !r.hasLostVotes() { // Validators with lost votes would confirm each other (R16).
@@ -124,13 +124,8 @@ func (r *Replica) isAccountUncertain(required time.Duration, address payment.Add
 	state := &r.freshness
 	if state.uncertain == nil || state.uncertainLimit < required {
 		// A batch that arrives later counts as undecided until the proven time, so the set stays complete.
-		state.uncertain, state.uncertainLimit = map[payment.Address]struct{}{}, min(required+r.config.Timing.Tick, r.voter.GetProvenTime())
-		for spend := range r.voter.IterateOpenPayments(state.uncertainLimit) {
-			if spend.Sequence >= r.tracker.GetPayer(spend).NextSequence { // No entry of a final coin changes an account.
-				state.uncertain[spend.Payer], state.uncertain[spend.Payee] = struct{}{}, struct{}{}
-			}
-		}
-		r.tracker.AddBlockedAccounts(state.uncertain)
+		state.uncertainLimit = min(required+r.config.Timing.Tick, r.voter.GetProvenTime())
+		state.uncertain = r.tracker.FindUncertainAccounts(r.voter.IterateOpenPayments(state.uncertainLimit))
 	}
 	_, isUncertain := state.uncertain[address]
 	return isUncertain

@@ -122,6 +122,19 @@ func TestLatestCheckpointIsServedByABareQuorum(t *testing.T) {
 	require.True(t, n.waitForRead(n.replicas[0], n.replicas[0].IsCheckpointCurrent))
 }
 
+// KB190
+func TestAccountsAreServedWhileTheRoundsStall(t *testing.T) {
+	t.Parallel()
+	for validatorCount, runningCount := range map[int]int{130: 81, sampledValidatorCount: 96} {
+		n := startTestNetwork(t, validatorCount, 2)
+		clear(n.replicas[runningCount:])
+		n.runFor(freshnessTimeout)
+		for index := range 8 {
+			require.True(t, n.readAccount(n.replicas[index], getTestAccounts().GetKey(1)), "validator %d of %d serves no account", index, validatorCount)
+		}
+	}
+}
+
 // Nobody locks the entry, and the leader withholds the certificate that applies it.
 func TestEligibleBatchWithoutALockHoldsItsAccounts(t *testing.T) {
 	n := startQuietNetwork(t)

@@ -1,0 +1,10 @@
+# KB191: an unfunded entry fails the reads of its payee
+
+**Found** by a model tester. In each epoch, a faulty batcher packed an unfunded payment to a victim, and a void of it. 95% of the victim's reads were 503 with 130 validators, and 78% with 5, so its new wallet file could not pay.
+
+**Cause.** The void makes the validators oppose the entry, and an opposed entry below a lock held both of its accounts, whether or not it could apply.
+
+**Fix.** An entry holds its accounts only if it [can apply](../docs/safety.md#reads), by the final payments or by other such entries. One computation now covers open and blocked entries, at no new cost.
+A funded double spend still holds its payee's account until it is settled, because a poll reply has no locks of single entries.
+
+**Tests.** `TestOpposedUnfundedEntryFailsNoReadOfItsPayee`, `finality/dependents_test.go`, and the mutations `R13 a read ignores`.
