@@ -30,7 +30,7 @@ type saleWait struct {
 	client  *Client
 	sale    Sale
 	changed chan struct{} // capacity 1
-	// confirming closes when WaitForPayments has a result that awaits a second gateway.
+	// confirming closes when WaitForPayments has a first report, whose proof then awaits a second gateway.
 	confirming chan struct{}
 
 	mutex        sync.Mutex
@@ -65,6 +65,14 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	w := c.startWait(ctx, sale)
+	startConfirmation := sync.OnceFunc(func() {
+		if onPayment == nil && len(c.config.Gateways) > 1 {
+			close(w.confirming)
+		}
+	})
+	if len(c.config.Gateways) < failover.WaitFanout { // The only gateway that does not collect can be the faulty one.
+		startConfirmation()
+	}
 	var confirmationTimer, proofTimer <-chan time.Time
 	for deliveredCount, isOverdue := 0, false; ; {
 		select {
@@ -78,8 +86,11 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 		hasEnded := ctx.Err() != nil
 		w.mutex.Lock()
 		received, confirmingCount, cause := slices.Clip(w.received), w.countConfirming(), w.cause
-		awaitsProof := confirmingCount < len(w.reports)
+		hasReport, awaitsProof := len(w.reports)+len(received) > 0, confirmingCount < len(w.reports)
 		w.mutex.Unlock()
+		if hasReport {
+			startConfirmation()
+		}
 		switch {
 		case len(received) > 0:
 			if onPayment != nil {
@@ -87,7 +98,6 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 					onPayment(added)
 				}
 			} else if deliveredCount == 0 {
-				close(w.confirming)
 				confirmationTimer, proofTimer = time.After(confirmationTimeout), time.After(failover.WaitSliceTimeout)
 			}
 			isConfirmed := confirmingCount >= min(2, len(c.config.Gateways)) || (isOverdue && !awaitsProof)

@@ -195,3 +195,21 @@ func TestWaitAcceptsNoForgeryAndPacesItsRequests(t *testing.T) {
 		require.ErrorContains(t, err, "requires a sale")
 	})
 }
+
+func TestSecondGatewayHidesNoPaymentFromTheCollectingOneOnASlowLink(t *testing.T) {
+	for _, others := range [][]http.HandlerFunc{nil, {serveNothing}} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSaleFixture(t, 0, 0)
+			gateways := []http.HandlerFunc{delayRequests(2*confirmationTimeout, f.serveSlowAttestations), delayRequests(2*confirmationTimeout, f.serveSale(1, 350))}
+			f.requirePayments(t, requireValue(f.newClient(t, append(gateways, others...)...).WaitForPayments(t.Context(), waitedSale)), 2)
+		})
+	}
+}
+
+func TestNearerOfTwoGatewaysHidesNoPayment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, time.Second, time.Second)
+		c := f.newClient(t, delayRequests(2*confirmationTimeout, f.serveSlowAttestations), f.serveSale(1, 350))
+		f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
+	})
+}

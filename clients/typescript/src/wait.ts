@@ -48,7 +48,7 @@ export class SaleWait {
   /** The latest answer of each gateway that was not empty. */
   readonly #reports = new Map<string, ReportedPayment[]>();
   readonly #completion = new AbortController();
-  /** Aborts when a result awaits a second gateway. */
+  /** Aborts at the first report, whose proof then awaits a second gateway. */
   readonly #confirming = new AbortController();
   #idleGateways: string[] = [];
   #requiredGatewayCount = 0;
@@ -67,6 +67,8 @@ export class SaleWait {
     this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
     const gateways = this.#idleGateways.splice(0, fanout);
     this.#requiredGatewayCount = Math.min(2, gateways.length);
+    // The only gateway that does not collect can be the faulty one.
+    if (gateways.length < DEFAULT_FANOUT) this.#startConfirmation();
     const completeWait = () => this.#completion.abort();
     signal?.addEventListener("abort", completeWait);
     if (signal?.aborted) completeWait();
@@ -113,8 +115,7 @@ export class SaleWait {
       return this.#fetchPayments(gateway, asksForProof, requestSignal);
     });
     if (reported.length === 0) return false;
-    this.#reports.set(gateway, reported);
-    this.#checkCompletion();
+    this.#recordReport(gateway, reported);
     if (!asksForProof) {
       await waitMillis(proofDelayMillis, signal);
       return this.#areVerified(reported) || this.#askGateway(gateway, 0, signal);
@@ -132,7 +133,17 @@ export class SaleWait {
     const confirming = this.#confirming.signal;
     if (!confirming.aborted) await new Promise((resolve) => confirming.addEventListener("abort", resolve, { signal }));
     const reported = await this.#fetchPayments(gateway, false, signal).catch(() => []); // The request for attestations reports a failure.
-    if (reported.length > 0 && !signal.aborted) this.#reports.set(gateway, reported);
+    if (reported.length > 0 && !signal.aborted) this.#recordReport(gateway, reported);
+  }
+
+  #recordReport(gateway: string, reported: ReportedPayment[]): void {
+    this.#reports.set(gateway, reported);
+    this.#startConfirmation();
+    this.#checkCompletion();
+  }
+
+  #startConfirmation(): void {
+    if (!this.onPayment && this.#requiredGatewayCount > 1) this.#confirming.abort();
   }
 
   #areVerified(reported: ReportedPayment[]): boolean {
@@ -146,7 +157,6 @@ export class SaleWait {
     // An exception of the callback must not count as a failure of the gateway.
     queueMicrotask(() => this.onPayment?.(received));
     if (!this.onPayment && this.#received.size === 1) {
-      this.#confirming.abort();
       const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
       this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
     }

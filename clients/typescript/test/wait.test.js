@@ -8,6 +8,7 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
 const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
+Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond });
 
 async function startClient(context, names) {
   const proofRequests = [];
@@ -23,6 +24,8 @@ async function startClient(context, names) {
     if (name === "slowProof" && attestors.length > 0) await sleep(1500);
     // The report of slowProof must precede the end of the confirmation timeout, also on a busy machine.
     if (name === "hideSecond" && names.includes("slowProof")) await sleep(500);
+    if (name === "distantSlowProof") await sleep(attestors.length > 0 ? 2500 : 300);
+    if (name === "lateHideSecond") await sleep(600);
     for (const sequence of sequences) {
       const id = await computePaymentId(network.id, { ...sale, amount, payer: payer.address, sequence, expiresAt: 0 });
       const claim = { ...attestOutcome(id, "final", attestors)[1], payer: payer.address, sequence: `${sequence}`, expires_at: "1970-01-01T00:00:00Z" };
@@ -60,6 +63,11 @@ test("a wait returns all payments of an answer, and later waits ask one gateway 
 test("a wait proves a second payment that the collecting gateway omits", async (context) => {
   const { client } = await startClient(context, ["hideSecond", "slowProof"]);
   assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2, "a new client asks both for attestations");
+  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+});
+
+test("a wait with two gateways asks the collecting one for a report before the other has answered", async (context) => {
+  const { client } = await startClient(context, ["distantSlowProof", "lateHideSecond"]);
   assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
 });
 

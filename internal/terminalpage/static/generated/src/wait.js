@@ -42,6 +42,8 @@ export class SaleWait {
         this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
         const gateways = this.#idleGateways.splice(0, fanout);
         this.#requiredGatewayCount = Math.min(2, gateways.length);
+        if (gateways.length < DEFAULT_FANOUT)
+            this.#startConfirmation();
         const completeWait = () => this.#completion.abort();
         signal?.addEventListener("abort", completeWait);
         if (signal?.aborted)
@@ -86,8 +88,7 @@ export class SaleWait {
         });
         if (reported.length === 0)
             return false;
-        this.#reports.set(gateway, reported);
-        this.#checkCompletion();
+        this.#recordReport(gateway, reported);
         if (!asksForProof) {
             await waitMillis(proofDelayMillis, signal);
             return this.#areVerified(reported) || this.#askGateway(gateway, 0, signal);
@@ -107,7 +108,16 @@ export class SaleWait {
             await new Promise((resolve) => confirming.addEventListener("abort", resolve, { signal }));
         const reported = await this.#fetchPayments(gateway, false, signal).catch(() => []);
         if (reported.length > 0 && !signal.aborted)
-            this.#reports.set(gateway, reported);
+            this.#recordReport(gateway, reported);
+    }
+    #recordReport(gateway, reported) {
+        this.#reports.set(gateway, reported);
+        this.#startConfirmation();
+        this.#checkCompletion();
+    }
+    #startConfirmation() {
+        if (!this.onPayment && this.#requiredGatewayCount > 1)
+            this.#confirming.abort();
     }
     #areVerified(reported) {
         return reported.every(({ paymentId }) => this.#received.has(paymentId));
@@ -120,7 +130,6 @@ export class SaleWait {
         this.#received.set(received.paymentId, received);
         queueMicrotask(() => this.onPayment?.(received));
         if (!this.onPayment && this.#received.size === 1) {
-            this.#confirming.abort();
             const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
             this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
         }
