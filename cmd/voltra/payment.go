@@ -145,7 +145,7 @@ func newPaymentLookupCommand() *cobra.Command {
 		Long: "Look up a payment by its ID. A final payment is verified by its receipt, which exists a few seconds\n" +
 			"after finality. An ID cannot verify a refusal, so that counts as unknown; 'payment submit' verifies it.\n" +
 			"An ID does not show the payee or the amount. With --request or --payee, the payment must be\n" +
-			"among those that 'payment wait' finds for that sale, and is printed as there.\n\n" +
+			"among those that 'payment wait' finds for that sale, which needs a reference, and is printed as there.\n\n" +
 			"Exit codes: 0 final, 4 pending, refused or not found, 5 verification failed. Only with --trust-gateway, 3 refused.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -156,6 +156,9 @@ func newPaymentLookupCommand() *cobra.Command {
 			expected, err := sale.parseSale()
 			if err != nil {
 				return err
+			}
+			if request, err := sale.parseRequest(); err == nil && request.Reference == (payment.Reference{}) {
+				return cli.NewUsageError("a lookup can check only a sale with a reference; pass --reference, or check the signed payment with 'receipt fetch FILE --payee ADDRESS --amount AMOUNT'")
 			}
 			return flags.runSession(command, func(session clientSession) error {
 				if expected != client.ExpectAnySale() {

@@ -72,6 +72,7 @@ func checkAnotherSale(f *payerFixture) {
 	}
 	f.requireOutput(cli.ExitSuccess, `"amount": "100"`, "payment", "lookup", result.PaymentID.String(), "--request", paidRequest)
 	f.requireOutput(cli.ExitUnknown, `"unknown"`, "payment", "lookup", result.PaymentID.String(), "--request", request, "--timeout", "2s")
+	f.requireOutput(cli.ExitUsage, "", "payment", "lookup", result.PaymentID.String(), "--payee", f.shop, "--amount", "1.00")
 }
 
 func checkClosedStdout(f *payerFixture) {
