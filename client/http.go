@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,9 @@ const (
 	maxResponseBytes = 2 << 20
 	maxProblemLength = 300
 )
+
+// codePattern matches the code of every validator's error. The TypeScript SDK has the same rule.
+var codePattern = regexp.MustCompile(`^\w{1,64}$`)
 
 // statusError is an HTTP response other than 200 and 202.
 type statusError struct {
@@ -79,9 +83,11 @@ func newStatusError(response *http.Response, content []byte) *statusError {
 	var problem payment.Problem
 	if json.Unmarshal(content, &problem) != nil {
 		problem = payment.Problem{}
+	} else if !codePattern.MatchString(problem.Code) {
+		problem.Code = ""
 	}
 	failure := &statusError{Problem: payment.Problem{
-		Status: response.StatusCode, Code: sanitizeText(problem.Code), Detail: sanitizeText(problem.Detail),
+		Status: response.StatusCode, Code: problem.Code, Detail: sanitizeText(problem.Detail),
 	}}
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
 		failure.retryAfter = time.Duration(seconds) * time.Second

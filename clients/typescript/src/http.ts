@@ -23,6 +23,16 @@ async function readText(body: ReadableStream<Uint8Array>, signal: AbortSignal): 
   return text;
 }
 
+/** The error page of a proxy counts as an empty body, so that its status and Retry-After apply. */
+function parseBody(text: string, status: number): JsonResponse["body"] {
+  try {
+    return JSON.parse(text) ?? {};
+  } catch (error) {
+    if (status === 429 || status >= 500) return {};
+    throw error;
+  }
+}
+
 /** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
 export async function fetchJson(url: string, signal: AbortSignal, body?: string): Promise<JsonResponse> {
   const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
@@ -30,7 +40,7 @@ export async function fetchJson(url: string, signal: AbortSignal, body?: string)
   const text = response.body ? await readText(response.body, signal) : "";
   const { status, headers } = response;
   const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
-  return { status, body: JSON.parse(text) ?? {}, retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
+  return { status, body: parseBody(text, status), retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
 }
 
 /** Resolves after millis, or as soon as signal aborts. */

@@ -31,6 +31,14 @@ test("a redirect is not followed", async (context) => {
   await assert.rejects(client.getAccount(payer.address), AggregateError);
 });
 
+test("the Retry-After of a proxy's error page applies", async (context) => {
+  let requestCount = 0;
+  const client = await startClient(context, ["faulty"], (response) => (requestCount++, response.writeHead(429, { "retry-after": "2" }).end("<html>")));
+  const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
+  await assert.rejects(client.submitPayment(signed, sale, { timeoutMillis: 1900 }), /HTTP 429/);
+  assert.equal(requestCount, 1);
+});
+
 test("a timeout can be infinite, and must be a number", async (context) => {
   const client = await startClient(context, ["faulty"], (response) => sleep(50).then(() => response.end(ACCOUNT_BODY)));
   assert.equal((await client.getAccount(payer.address, Infinity)).balance, 5n);

@@ -12,13 +12,23 @@ async function readText(body, signal) {
     await body.pipeTo(new WritableStream({ write }), { signal });
     return text;
 }
+function parseBody(text, status) {
+    try {
+        return JSON.parse(text) ?? {};
+    }
+    catch (error) {
+        if (status === 429 || status >= 500)
+            return {};
+        throw error;
+    }
+}
 export async function fetchJson(url, signal, body) {
     const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
     const response = await fetch(url, { ...post, signal, redirect: "manual" });
     const text = response.body ? await readText(response.body, signal) : "";
     const { status, headers } = response;
     const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
-    return { status, body: JSON.parse(text) ?? {}, retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
+    return { status, body: parseBody(text, status), retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
 }
 export function waitMillis(millis, signal) {
     return new Promise((resolve) => {
