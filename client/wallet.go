@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -90,8 +91,9 @@ func OpenWallet(config WalletConfig) (*Wallet, error) {
 	}
 	w := &Wallet{
 		config: config, refreshSlot: make(chan struct{}, 1), log: log, state: newWalletState(content), idle: map[*walletEntry]struct{}{},
-		cancellations: map[*walletEntry]<-chan struct{}{}, recordCount: len(content.Records), isSequenceKnown: content.SpentCount > 0 || content.ReportedCount > 0 || len(content.Records) > 0, isSequenceOld: true,
+		cancellations: map[*walletEntry]<-chan struct{}{}, recordCount: len(content.Records), isSequenceOld: true,
 	}
+	w.isSequenceKnown = w.state.getFirstUnspent() > 0 || slices.ContainsFunc(content.Records, func(record walletlog.Record) bool { return !record.IsFiller })
 	w.rewriteThreshold = computeRewriteThreshold(len(w.state.pending))
 	for _, entry := range w.state.pending {
 		w.idle[entry] = struct{}{}
@@ -201,7 +203,7 @@ func (w *Wallet) listPayments(isSelected func(*walletEntry) bool) []payment.Sign
 	defer w.mutex.Unlock()
 	var payments []payment.Signed
 	for _, entry := range w.state.listPending() {
-		if isSelected(entry) {
+		if isSelected(entry) && !w.state.isFillerBehindGap(entry) {
 			payments = append(payments, entry.Signed)
 		}
 	}
@@ -251,6 +253,9 @@ func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntr
 	}
 	var submissions []startedSubmission
 	for _, entry := range w.state.listPending() {
+		if w.state.isFillerBehindGap(entry) {
+			continue
+		}
 		if isSelected, isCancelled := selectEntry(entry); isSelected && isCancelled {
 			submissions = append(submissions, w.beginCancellation(entry))
 		} else if isSelected {
@@ -258,7 +263,7 @@ func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntr
 		}
 	}
 	w.isSequenceOld = true
-	if len(w.state.pending) == 0 {
+	if len(submissions) == 0 {
 		return nil, nil
 	}
 	w.mutex.Unlock()
@@ -267,7 +272,7 @@ func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntr
 	for index, started := range submissions {
 		group.Go(func() { settlements[index] = w.runSubmission(ctx, started) })
 	}
-	_, _, _ = w.refreshSequence(ctx) // Without an answer, the wallet's own records show the gaps.
+	_, _, _ = w.refreshSequence(ctx, false) // Without an answer, the wallet's own records show the gaps.
 	w.mutex.Lock()
 	w.resumeFillers()
 	w.mutex.Unlock()
@@ -275,7 +280,7 @@ func (w *Wallet) settlePending(ctx context.Context, selectEntry func(*walletEntr
 	w.mutex.Lock()
 	w.awaitAll(ctx, w.listFillers()) // A process can end right after the call.
 	for _, entry := range w.state.pending {
-		w.discardSpentFiller(entry)
+		w.discardUnusedFiller(entry)
 	}
 	return settlements, nil
 }
@@ -288,7 +293,7 @@ func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
 	w.mutex.Lock()
 	w.isSequenceOld = true
 	w.mutex.Unlock()
-	if _, _, err := w.refreshSequence(ctx); err != nil {
+	if _, _, err := w.refreshSequence(ctx, true); err != nil {
 		return err
 	}
 	w.mutex.Lock()
@@ -297,7 +302,14 @@ func (w *Wallet) Discard(ctx context.Context, id payment.ID) error {
 		if w.computeID(entry) != id {
 			continue
 		}
-		if !w.state.isConfirmedSpent(entry) {
+		if !w.state.isConfirmedSpent(entry) && w.state.isClaimedSpent(entry) {
+			w.probeSequences(ctx, w.state.findFreeSequence())
+		}
+		if w.isClosed {
+			return ErrWalletClosed
+		} else if entry.State != walletlog.StatePending {
+			break
+		} else if !w.state.isConfirmedSpent(entry) {
 			return fmt.Errorf("payment %s can still become final, because sequence number %d is not confirmed as spent", id, sequence)
 		}
 		return w.recordState(entry, walletlog.StateDiscarded)
@@ -331,12 +343,25 @@ func (w *Wallet) signPayment(fields payment.Payment, record walletlog.Record) (s
 	if fields.Sequence-w.state.getFirstUnspent() >= maxPendingCount {
 		return startedSubmission{}, fmt.Errorf("%w: %d payments are pending", ErrWalletFull, len(w.state.pending))
 	}
+	return w.signAtSequence(fields, record)
+}
+
+// signFiller requires the mutex, and a coin without a pending payment.
+func (w *Wallet) signFiller(sequence, expiresAt uint64) (startedSubmission, error) {
+	fields := payment.Payment{Sequence: sequence, Payee: w.config.Key.GetAddress(), Amount: 1, ExpiresAt: min(expiresAt, payment.MaxExpiresAt)}
+	return w.signAtSequence(fields, walletlog.Record{IsFiller: true})
+}
+
+func (w *Wallet) signAtSequence(fields payment.Payment, record walletlog.Record) (startedSubmission, error) {
 	w.storeFirstUnspent()
 	fields.ExpiresAt = cmp.Or(fields.ExpiresAt, uint64(time.Now().Add(DefaultLifetime).Unix()))
 	entry := &walletEntry{Record: record, conflictCount: w.state.conflictCount}
 	entry.Signed, _ = w.config.Key.Sign(w.config.Client.config.Network.GetID(), fields)
 	if err := w.recordState(entry, walletlog.StatePending); err != nil {
 		return startedSubmission{}, err
+	}
+	if !w.state.isFillerBehindGap(entry) {
+		w.resumeAdjacentFillers(fields.Sequence)
 	}
 	started := w.beginSubmission(entry)
 	started.isNew = true

@@ -1,12 +1,11 @@
 package client
 
 // An account answer has no proof. The wallet moves to another coin than its own records imply only
-// on a confirmed answer, and each confirmed answer replaces the previous one.
+// on a confirmed answer or after a probe, and each confirmed answer replaces the previous one.
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -20,8 +19,8 @@ const (
 )
 
 // refreshSequence asks the gateways for the next sequence number if isSequenceOld is set or an earlier query has failed. Without
-// a connection it fails only if the wallet has never known that number, or if ctx ends.
-func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, err error) {
+// a connection it fails only if the wallet has never known that number, or if ctx ends. Without mayProbe, a doubtful answer is an error.
+func (w *Wallet) refreshSequence(ctx context.Context, mayProbe bool) (isOnline, isEmpty bool, err error) {
 	startTime := time.Now()
 	select {
 	case w.refreshSlot <- struct{}{}:
@@ -44,7 +43,7 @@ func (w *Wallet) refreshSequence(ctx context.Context) (isOnline, isEmpty bool, e
 		return !w.isOffline, false, nil
 	}
 	if err == nil {
-		err = w.adoptAccount(answer)
+		err = w.verifyAndAdoptAccount(ctx, answer, mayProbe)
 	}
 	isEmpty = err == nil && answer.Account == payment.Account{} && w.state.spentCount == 0
 	w.isSequenceOld = w.isSequenceOld || err != nil || isEmpty
@@ -90,9 +89,6 @@ func (w *Wallet) adoptAccount(answer accountAnswer) error {
 	case answer.isConfirmed:
 		s.confirmedCount = answer.NextSequence
 	case !w.isSequenceKnown:
-	case answer.NextSequence > expectedSequence:
-		return fmt.Errorf("one gateway reports next_sequence %d, the wallet file implies %d, and no second gateway confirms it; repeat when another is reachable, or list only that gateway",
-			answer.NextSequence, expectedSequence)
 	default:
 		s.unconfirmedCount = answer.NextSequence
 		return nil

@@ -241,7 +241,7 @@ func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		wallet = f.reopenWallet(t, wallet, serveNothing)
 		for range 2 { // Concurrent calls share one account query, and each must get its result.
-			isOnline, _, err := wallet.refreshSequence(t.Context())
+			isOnline, _, err := wallet.refreshSequence(t.Context(), true)
 			require.False(t, isOnline, err)
 		}
 		var group sync.WaitGroup

@@ -158,7 +158,7 @@ func (w *Wallet) newExpiryError(expiresAt uint64) error {
 
 // preparePurchase reads the account and settles the earlier payments. existing is the pending payment of the request, or nil.
 func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existing *walletEntry) (obstacle, err error) {
-	isOnline, isEmpty, err := w.refreshSequence(ctx)
+	isOnline, isEmpty, err := w.refreshSequence(ctx, true)
 	switch {
 	case err != nil && existing != nil:
 		return nil, &OutcomeUnknownError{PaymentID: w.computeID(existing), Cause: err}
@@ -217,7 +217,7 @@ func (w *Wallet) classifyIdle(current *purchase, existing *walletEntry) (earlier
 
 // settleEarlier starts the submissions and cancellations that a purchase needs, and waits for the
 // cancellations. It returns a *DeclinedError if a new payment could not become final.
-func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing *walletEntry) error {
+func (w *Wallet) settleEarlier(purchaseContext context.Context, current *purchase, existing *walletEntry) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isClosed {
@@ -247,7 +247,7 @@ func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing 
 	if len(awaited)+len(lookups)+len(earlier.kept) == 0 && !current.isHandOver {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, minHandOverAge+earlierTimeout)
+	ctx, cancel := context.WithTimeout(purchaseContext, minHandOverAge+earlierTimeout)
 	defer cancel()
 	lookupContext, cancelLookups := context.WithTimeout(ctx, spentTimeout)
 	defer cancelLookups()
@@ -258,6 +258,7 @@ func (w *Wallet) settleEarlier(ctx context.Context, current *purchase, existing 
 	} else if len(earlier.kept) > 0 {
 		return w.newBlockedError(earlier.kept[0], "is signed for a shop that has not submitted it")
 	}
+	w.probeForgottenCoins(purchaseContext)
 	for _, entry := range w.state.pending {
 		if entry.isCancelled && w.state.isSpent(entry) {
 			w.state.skipTime = time.Now() // Another file's payment can have spent the coin.

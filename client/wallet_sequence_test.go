@@ -160,7 +160,7 @@ func TestWalletSignsNoSequenceNumberThatOneGatewayInvents(t *testing.T) {
 		requireSend(t, wallet, newRequest(1, 1), "final", 0)
 		wallet = f.reopenWallet(t, wallet, f.forgeSequence(5000), serveNothing, serveBadGateway)
 		_, _, err := wallet.Send(t.Context(), newRequest(1, 2))
-		require.ErrorContains(t, err, "no second gateway confirms")
+		require.ErrorContains(t, err, "did not verify the report")
 		requireSend(t, f.reopenWallet(t, wallet, f.forgeSequence(0), serveNothing, serveBadGateway), newRequest(1, 2), "final", 1)
 	})
 }
@@ -169,6 +169,7 @@ func TestWalletRecoversFromAFalseSequenceNumberOfItsOnlyGateway(t *testing.T) {
 	for forged, expected := range map[uint64]uint64{5: 6, 5000: 0, 1<<64 - 1: 0} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			wallet := f.openWallet(t, getWalletPath(t), f.forgeSequence(forged))
+			wallet.config.Client.config.TrustGateways = forged > maxFillerCount // Otherwise a probe prevents the signature.
 			requireSign(t, wallet, newLastingRequest(350, 1), forged)
 			wallet = f.reopenWallet(t, wallet, f.serveHonestly)
 			requireSend(t, wallet, newRequest(1, 2), "final", expected)
@@ -326,9 +327,6 @@ func TestTrustingWalletRepeatsAnOutcomeBeyondTheRetention(t *testing.T) {
 }
 
 func TestRequestIsPayableAfterAFalseSequenceNumberOfTheOnlyGateway(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB50", "outcome is unknown .*expected final") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, request := f.openWallet(t, getWalletPath(t), f.forgeSequence(5000)), newLastingRequest(350, 1)
 		_, _, _ = wallet.Send(t.Context(), request)

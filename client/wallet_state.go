@@ -37,6 +37,7 @@ type walletState struct {
 	confirmedCount   uint64 // from the latest confirmed account answer of this process
 	reportedCount    uint64 // from the same answer, or from the file; a signed payment raises it to getFirstUnspent
 	unconfirmedCount uint64 // from a later answer of one gateway; it selects no coin
+	highestClaim     uint64 // of any gateway in the latest account query; it selects no coin
 	// cursor is a sequence number below which every unspent coin has a pending payment.
 	cursor uint64
 	// skipTime is at least the time at which the wallet last skipped a coin that it had not signed.
@@ -48,7 +49,9 @@ func newWalletState(content walletlog.Content) *walletState {
 	signedCount, hasSkipped := content.SpentCount, false
 	for _, record := range content.Records {
 		hasSkipped = hasSkipped || record.Signed.Sequence > signedCount || record.Reason == payment.ReasonConflict
-		signedCount = max(signedCount, record.Signed.Sequence+1)
+		if !record.IsFiller || record.State == walletlog.StateFinal { // A probe can have any sequence number.
+			signedCount = max(signedCount, record.Signed.Sequence+1)
+		}
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
 			entry = &walletEntry{}
@@ -114,6 +117,11 @@ func (s *walletState) isClaimedSpent(entry *walletEntry) bool {
 func (s *walletState) isBehindWideGap(entry *walletEntry) bool {
 	free := s.findFreeSequence()
 	return entry.Signed.Sequence > free && entry.Signed.Sequence-free > uint64(len(s.pending)+maxFillerCount)
+}
+
+// isFillerBehindGap reports whether entry is a filler that a free coin precedes, such as a failed probe.
+func (s *walletState) isFillerBehindGap(entry *walletEntry) bool {
+	return entry.IsFiller && entry.Signed.Sequence > s.findFreeSequence()
 }
 
 // findFreeSequence returns the lowest unspent sequence number without a pending payment.

@@ -145,7 +145,7 @@ func (w *Wallet) getLatestTime() time.Time {
 // expiry is a conflict, so the coin is spent. After the expiry, only the account can tell.
 func (w *Wallet) inferReason(entry *walletEntry, claimed payment.Reason) payment.Reason {
 	now := w.getLatestTime()
-	if claimed != payment.ReasonConflict {
+	if claimed != payment.ReasonConflict || w.state.isFillerBehindGap(entry) {
 		now = now.Add(maxClockOffset)
 	}
 	if entry.Signed.ExpiresAt > uint64(now.Unix()) || w.state.isConfirmedSpent(entry) && claimed == payment.ReasonConflict {
@@ -180,12 +180,12 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	}
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
-		if !entry.IsAbandoned || s.isClaimedSpent(entry) { // Unless the rival is the wallet's own void, it can be another file's payment.
+		if !entry.IsAbandoned || s.isClaimedSpent(entry) || nextSequence <= s.highestClaim { // Unless the rival is the wallet's own void, it can be another file's payment.
 			s.skipTime = time.Now()
 		}
 		s.conflictCount = max(s.conflictCount, nextSequence)
 		w.storeFirstUnspent()
-	case result.Reason == payment.ReasonConflict && !s.isBehindWideGap(entry):
+	case result.Reason == payment.ReasonConflict && !s.isBehindWideGap(entry) && !s.isFillerBehindGap(entry):
 		// One gateway claims that the coin is spent. After a filler it is, whether or not the claim is true.
 		w.signFillers(nextSequence, uint64(w.getLatestTime().Add(DefaultLifetime).Unix()))
 	case entry.conflictCount == s.conflictCount: // A wrong clock can have raised it.
@@ -216,7 +216,7 @@ func (w *Wallet) fillGaps(cutoff uint64) {
 // signFillers spends the free coins below the sequence number end. It requires the mutex.
 func (w *Wallet) signFillers(end, expiresAt uint64) {
 	for !w.isClosed && w.state.findFreeSequence() < end {
-		started, err := w.signPayment(payment.Payment{Payee: w.config.Key.GetAddress(), Amount: 1, ExpiresAt: min(expiresAt, payment.MaxExpiresAt)}, walletlog.Record{IsFiller: true})
+		started, err := w.signFiller(w.state.findFreeSequence(), expiresAt)
 		if err != nil {
 			return // The next Send reports the same error.
 		}
@@ -224,9 +224,10 @@ func (w *Wallet) signFillers(end, expiresAt uint64) {
 	}
 }
 
-// discardSpentFiller reports whether entry is a filler that has become unnecessary, and drops it. It requires the mutex.
-func (w *Wallet) discardSpentFiller(entry *walletEntry) bool {
-	isUnnecessary := entry.IsFiller && w.state.isConfirmedSpent(entry)
+// discardUnusedFiller reports whether entry is a filler whose coin is spent or that has expired behind a gap, and drops it. It requires the mutex.
+func (w *Wallet) discardUnusedFiller(entry *walletEntry) bool {
+	isUnnecessary := entry.IsFiller && w.state.isConfirmedSpent(entry) ||
+		w.state.isFillerBehindGap(entry) && entry.Signed.ExpiresAt <= w.config.Client.checks.getExpiryCutoff()
 	if isUnnecessary && !w.isClosed {
 		_ = w.recordState(entry, walletlog.StateDiscarded) // The next Sync reports the failure.
 	}
@@ -236,7 +237,7 @@ func (w *Wallet) discardSpentFiller(entry *walletEntry) bool {
 // resumeFillers drops the idle fillers whose coins are spent, submits the others, and adds missing ones. It requires the mutex.
 func (w *Wallet) resumeFillers() {
 	for entry := range w.idle {
-		if entry.IsFiller && !w.isClosed && !w.discardSpentFiller(entry) {
+		if entry.IsFiller && !w.isClosed && !w.discardUnusedFiller(entry) && !w.state.isFillerBehindGap(entry) {
 			go w.runSubmission(w.lifetime, w.beginSubmission(entry))
 		}
 	}
@@ -249,7 +250,7 @@ func (w *Wallet) resumeFillers() {
 // listFillers returns a channel for each running filler, which closes at its outcome. It requires the mutex.
 func (w *Wallet) listFillers() (settlements []<-chan struct{}) {
 	for _, entry := range w.state.pending {
-		if entry.IsFiller && entry.activeCount > 0 && !w.state.isSpent(entry) {
+		if entry.IsFiller && entry.activeCount > 0 && !w.state.isSpent(entry) && !w.state.isFillerBehindGap(entry) {
 			settlements = append(settlements, entry.settled)
 		}
 	}

@@ -1,0 +1,129 @@
+package client
+
+// A payment with a false sequence number can have no outcome, and its request cannot be paid again until it expires.
+// So the wallet tests a doubtful number with a probe: a filler with that number. By R5, a final probe proves that all
+// earlier coins are spent. A probe that is too high stays behind a gap, where it blocks nothing, until it expires.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/internal/walletlog"
+	"voltra.dev/voltra/payment"
+)
+
+// verifyAndAdoptAccount probes the claims of an answer if it is doubtful. It releases the mutex while it waits.
+func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer, mayProbe bool) error {
+	s, expected := w.state, w.state.findFreeSequence()
+	claims := answer.claims
+	if answer.isConfirmed {
+		claims = []accountClaim{{Account: answer.Account}}
+	}
+	var sequences []uint64
+	highest := expected
+	s.highestClaim = 0
+	for _, claim := range claims {
+		s.highestClaim = max(s.highestClaim, claim.NextSequence)
+		if claim.NextSequence >= expected && claim.Account != (payment.Account{}) {
+			sequences, highest = append(sequences, claim.NextSequence), max(highest, claim.NextSequence)
+		}
+	}
+	isContradicted := !answer.isConfirmed && (w.isSequenceKnown || len(claims) > 1)
+	if highest == expected || w.config.Client.config.TrustGateways || !isContradicted && highest-expected <= maxFillerCount {
+		return w.adoptAccount(answer)
+	}
+	if !mayProbe {
+		return &UnconfirmedAccountError{answer.Account}
+	}
+	// Unless a probe refutes them, the wallet's own records and one gateway outweigh another gateway.
+	hasFallback := w.isSequenceKnown && answer.NextSequence <= expected
+	if hasFallback {
+		deadline, _ := ctx.Deadline()
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, min(accountTimeout, time.Until(deadline)/2))
+		defer cancel()
+	}
+	isFinal := w.probeSequences(ctx, sequences...)
+	if s.getFirstUnspent() > expected+1 {
+		s.skipTime = time.Now()
+	}
+	switch {
+	case w.isClosed:
+		return ErrWalletClosed
+	case isFinal || s.getFirstUnspent() > highest:
+		w.isSequenceKnown = true
+		w.storeFirstUnspent()
+		return nil
+	case hasFallback && s.conflictCount <= expected:
+		return w.adoptAccount(answer)
+	}
+	return fmt.Errorf("a gateway reports next_sequence %d, the wallet file implies %d, and a payment to the account itself did not verify the report; repeat with other gateways", highest, expected)
+}
+
+// probeForgottenCoins probes the following coin if a gateway has answered a cancellation with an unconfirmed claim that its coin
+// is spent. It releases the mutex while it waits.
+func (w *Wallet) probeForgottenCoins(ctx context.Context) {
+	var end uint64
+	for sequence, entry := range w.state.pending {
+		if entry.isCancelled && errors.Is(entry.lastFailure, errForgotten) && !w.state.isSpent(entry) {
+			end = max(end, sequence+1)
+		}
+	}
+	if end > 0 {
+		ctx, cancel := context.WithTimeout(ctx, accountTimeout)
+		defer cancel()
+		w.probeSequences(ctx, end)
+	}
+}
+
+// probeSequences submits a filler for each sequence number that has no other pending payment, and reports whether
+// one became final. It releases the mutex while it waits.
+func (w *Wallet) probeSequences(ctx context.Context, sequences ...uint64) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var probes []*walletEntry
+	var group sync.WaitGroup
+	for _, sequence := range sequences {
+		started, isStarted := w.beginProbe(sequence)
+		if !isStarted {
+			continue
+		}
+		probes = append(probes, started.entry)
+		group.Go(func() {
+			if w.runSubmission(ctx, started).Result.Status == payment.StatusFinal {
+				cancel()
+			}
+		})
+	}
+	w.mutex.Unlock()
+	group.Wait()
+	w.mutex.Lock()
+	return slices.ContainsFunc(probes, func(probe *walletEntry) bool { return probe.State == walletlog.StateFinal })
+}
+
+// beginProbe requires the mutex.
+func (w *Wallet) beginProbe(sequence uint64) (started startedSubmission, isStarted bool) {
+	entry := w.state.pending[sequence]
+	switch {
+	case w.isClosed || entry != nil && !entry.IsFiller:
+		return started, false
+	case entry != nil && !w.discardUnusedFiller(entry):
+		return w.beginSubmission(entry), true
+	}
+	started, err := w.signFiller(sequence, uint64(w.getLatestTime().Add(DefaultLifetime).Unix()))
+	return started, err == nil // The next record or Sync reports the failure.
+}
+
+// resumeAdjacentFillers submits the idle fillers that directly follow a new payment, which has closed the gap before them.
+// It requires the mutex, and a wallet that is not closed.
+func (w *Wallet) resumeAdjacentFillers(sequence uint64) {
+	for entry := w.state.pending[sequence+1]; entry != nil && entry.IsFiller; entry = w.state.pending[entry.Signed.Sequence+1] {
+		if entry.activeCount == 0 {
+			go w.runSubmission(w.lifetime, w.beginSubmission(entry))
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package client
+
+// A wallet proves a sequence number that no two gateways confirm.
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLowSequenceNumberOfOneOfTwoGatewaysSelectsNoSpentCoin(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		for forged := range uint64(3) {
+			t.Run(fmt.Sprintf("restored %v, next_sequence %d", isRestored, forged), func(t *testing.T) {
+				runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+					wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+					if isRestored {
+						requireSend(t, wallet, newRequest(1, 2), "final", 0)
+					}
+					f.spendCoins(5)
+					wallet = f.reopenWallet(t, wallet, f.forgeSequence(forged), f.forgetSpentCoins())
+					requireSubmit(t, f.newClient(t, f.serveHonestly), requireValue(wallet.Sign(t.Context(), newRequest(350, 3))), "final")
+				})
+			})
+		}
+	}
+}
+
+func TestLowSequenceNumberOfOneOfTwoGatewaysCausesNoSecondCharge(t *testing.T) {
+	for _, isOffline := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			restored := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			requireSend(t, restored, newRequest(1, 1), "final", 0)
+			requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), "final", 1)
+			gateways := []http.HandlerFunc{f.forgeSequence(1), f.serveHonestly}
+			if restored = f.reopenWallet(t, restored, gateways...); isOffline {
+				restored = f.reopenWallet(t, restored, serveBadGateway)
+			}
+			requireValue(restored.Sign(t.Context(), newRequest(1, 3)))
+			f.applyPayment(new(requireValue(f.reopenWallet(t, restored, gateways...).Sign(t.Context(), newRequest(350, 2)))))
+			f.requireDebit(t, 351)
+		})
+	}
+}
+
+func TestHighSequenceNumberOfOneOfTwoGatewaysBlocksNoPurchase(t *testing.T) {
+	for _, forged := range []uint64{1, 2, 3, 500, 5000, 1<<64 - 1} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			for round := range byte(3) {
+				wallet = f.reopenWallet(t, wallet, f.forgeSequence(forged), f.serveHonestly)
+				var group sync.WaitGroup
+				for index := range byte(4) {
+					group.Go(func() {
+						_, _, err := wallet.Send(limitTime(t, time.Second), newRequest(1, 1+4*round+index))
+						requireOutcome(t, err, "final")
+					})
+				}
+				group.Wait()
+				time.Sleep(time.Second) // The submission of a probe between these payments ends.
+				require.Empty(t, wallet.ListPending())
+				require.Empty(t, requireValue(wallet.Resume(t.Context())))
+				time.Sleep(DefaultLifetime * 2 / 3)
+			}
+			f.requireDebit(t, 12)
+		})
+	}
+}
+
+func TestFailedProbeGivesANewFileNoSequenceNumber(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(3)
+		wallet := f.openWallet(t, getWalletPath(t), f.forgeSequence(5000))
+		for range 2 {
+			_, err := wallet.Sign(t.Context(), newRequest(1, 2))
+			require.ErrorContains(t, err, "no payment was signed")
+			wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		}
+	})
+}
+
+func TestOutdatedFilePaysWhileOneOfTwoGatewaysIsDown(t *testing.T) {
+	for _, unavailable := range []http.HandlerFunc{serveBadGateway, serveNothing} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openWallet(t, getWalletPath(t), unavailable, f.serveHonestly)
+			requireSend(t, wallet, newRequest(1, 1), "final", 0)
+			requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), "final", 1)
+			wallet = f.reopenWallet(t, wallet, unavailable, f.serveHonestly)
+			requireSend(t, wallet, newRequest(1, 3), "final", 3)
+			requireSend(t, f.reopenWallet(t, wallet, unavailable, f.serveHonestly), newRequest(350, 2), "final", 1)
+			f.requireDebit(t, 352)
+		})
+	}
+}
+
+func TestForgottenPaymentBlocksNothingWhileOneOfTwoGatewaysIsDown(t *testing.T) {
+	for _, isDiscarded := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			signed := requireSign(t, wallet, newLastingRequest(350, 1), 0)
+			f.applyPayment(&signed)
+			time.Sleep(time.Hour)
+			wallet = f.reopenWallet(t, wallet, serveBadGateway, f.forgetSpentCoins())
+			if isDiscarded {
+				require.NoError(t, wallet.Discard(t.Context(), signed.ComputeID(f.GetID())))
+			}
+			requireSend(t, wallet, newRequest(1, 2), "final", 2)
+		})
+	}
+}
+
+func TestOneGatewayCannotMakeAWalletDiscardAnUnspentPayment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		signed := requireSign(t, wallet, newLastingRequest(350, 1), 0)
+		wallet = f.reopenWallet(t, wallet, serveBadGateway, f.forgeSequence(1))
+		require.ErrorContains(t, wallet.Discard(t.Context(), signed.ComputeID(f.GetID())), "can still become final")
+		_, _, err := f.reopenWallet(t, wallet, f.serveHonestly).Send(t.Context(), newRequest(1, 2))
+		require.NoError(t, err)
+		f.requireDebit(t, 1)
+	})
+}

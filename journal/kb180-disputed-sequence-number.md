@@ -1,0 +1,20 @@
+# KB180: one of two gateways made a wallet sign spent coins, and pay twice
+
+**Found** by a model, from a model tester's lead. Of two listed gateways, one reported a low sequence number. A new or restored wallet file signed a spent coin, so its shop got a refusal.
+The restored file then reached the free coin without skipping one, omitted the check of [KB9](kb9-second-wallet-file.md), and paid a request again.
+
+**Cause.** Of two different answers, the wallet took the lower.
+
+**Fix.** It submits a probe, 0.01 to the account itself, with each disputed number. By R5, a final probe proves that all earlier coins are spent. A probe that is too high blocks nothing, is not listed, and expires after a minute.
+The check of KB9 also starts if any gateway has called the coin of a cancelled payment spent.
+
+| Option | Why not |
+|---|---|
+| Take the higher answer | A liar could then block a request ([KB50](kb50-unproven-claims.md)) |
+| Sign nothing | A liar could then block the wallet |
+
+**Limits.** An answer that equals the file's own number waits 300 ms for a second one, and a file that has a number uses it if no probe has an outcome within 2 s. The payment is then refused if the file was outdated.
+
+**Cost.** A dispute adds one payment to the purchase, about 0.2 s with five local validators, and a row to the statement. A gateway that always reports a high number causes that at every account query, unless two honest ones answer.
+
+**Tests.** `client/wallet_probe_test.go`. The TypeScript SDK has no wallet.
