@@ -148,7 +148,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			next = getEarlier(next, readyTime)
 			break
 		}
-		if a.requestCount > 0 && a.terminal.isRetryHeld(now, gateway) {
+		if a.requestCount > 0 && a.terminal.isRetryHeld(now, gateway) && !a.isReservedFailover(now, gateway) {
 			next = getEarlier(next, now.Add(retryDelay))
 			break
 		}
@@ -314,7 +314,7 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 	case AnswerUnavailable:
 		a.overloadGap = min(answer.RetryAfter, maxOverloadGap)
 		if answer.IsOverloaded {
-			a.recordOverload(now, request)
+			a.recordOverload(now, request, now.Sub(tried.sendTime))
 		}
 	case AnswerVerified, AnswerFailed, AnswerUnproven:
 	}

@@ -23,11 +23,12 @@ const (
 
 type overloadMeter struct {
 	// payerTimes holds the latest decline or repetition of each payer that has had no verified payment since.
-	payerTimes    map[payment.Address]time.Time
-	gatewayTimes  map[int]time.Time
-	verifiedTimes []time.Time
-	expiryTime    time.Time
-	failureTime   time.Time // of the latest answer without a verified outcome
+	payerTimes     map[payment.Address]time.Time
+	gatewayTimes   map[int]time.Time
+	verifiedTimes  []time.Time
+	expiryTime     time.Time
+	failureTime    time.Time // of the latest answer without a verified outcome
+	slowReportTime time.Time // of the latest report that took over half of the hedge delay
 }
 
 func newOverloadMeter() overloadMeter {
@@ -65,7 +66,13 @@ func (t *Terminal) isRetryHeld(now time.Time, gateway int) bool {
 // isBudgetedFailover reports whether the budget pays for a request to a gateway without a report, while no silence suggests full links.
 func (t *Terminal) isBudgetedFailover(now time.Time, gateway int) bool {
 	_, hasReported := t.overload.gatewayTimes[gateway]
-	return !hasReported && t.budget.HasRequests(1) && !t.isAnyGatewaySilent(now)
+	return !hasReported && t.budget.HasRequests(1) && !t.suspectsFullLinks(now)
+}
+
+// isReservedFailover is isBudgetedFailover for the reserve, which pays for leaving a silent gateway.
+func (a *Attempt) isReservedFailover(now time.Time, gateway int) bool {
+	_, hasReported := a.terminal.overload.gatewayTimes[gateway]
+	return !hasReported && a.mayTakeReserve(now) && !a.terminal.suspectsFullLinks(now)
 }
 
 // hasOverloadEnded reports whether no request has failed for overloadWindow, and no gateway is silent.
@@ -77,6 +84,18 @@ func (t *Terminal) hasOverloadEnded(now time.Time) bool {
 func (t *Terminal) isAnyGatewaySilent(now time.Time) bool {
 	for gateway := range t.gateways {
 		if t.isSilent(now, gateway) {
+			return true
+		}
+	}
+	return false
+}
+
+// suspectsFullLinks reports whether a gateway is silent. One that has never answered counts only if a report of the overload
+// was slow too. Otherwise it is more likely down than behind a full link.
+func (t *Terminal) suspectsFullLinks(now time.Time) bool {
+	hasSlowReport := now.Sub(t.overload.slowReportTime) <= overloadDuration
+	for gateway := range t.gateways {
+		if (hasSlowReport || !t.gateways[gateway].answerTime.IsZero()) && t.isSilent(now, gateway) {
 			return true
 		}
 	}
@@ -95,8 +114,11 @@ func (t *Terminal) mayHaveRoom(now time.Time, gateway int) bool {
 func (a *Attempt) SetPayer(payer payment.Address) { a.payer = payer }
 
 // recordOverload ignores probes, which reach every faulty gateway of the list in turn.
-func (a *Attempt) recordOverload(now time.Time, request Request) {
+func (a *Attempt) recordOverload(now time.Time, request Request, latency time.Duration) {
 	if a.probeRank == 0 || request.Number != 1 {
 		a.terminal.overload.payerTimes[a.payer], a.terminal.overload.gatewayTimes[request.Gateway] = now, now
+		if latency > a.terminal.hedgeDelay/2 {
+			a.terminal.overload.slowReportTime = now
+		}
 	}
 }

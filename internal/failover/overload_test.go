@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -95,9 +94,6 @@ func TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers(t *testing.T) {
 }
 
 func TestSilentGatewaysBehindOverloadedOnesKeepTheLatency(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB167", `is not less than "2s"`) {
-		return
-	}
 	for silentCount := 1; silentCount <= 2; silentCount++ {
 		for _, paymentCount := range []int{8, 12} {
 			_, drainTime := runOverload(t, overloadCase{paymentCount: paymentCount, payerCount: paymentCount, faultyCount: 3, silentCount: silentCount, retryAfter: maxOverloadGap})

@@ -53,13 +53,17 @@ func (a *Attempt) demoteFailedGateways(now time.Time) {
 	}
 }
 
-// takeReserve takes one request from the reserve if the payment waits for a silent gateway, and for at most one other.
 func (a *Attempt) takeReserve(now time.Time) bool {
+	return a.mayTakeReserve(now) && a.terminal.reserve.TakeRequests(1)
+}
+
+// mayTakeReserve reports whether the reserve has a request, and the payment waits for a silent gateway and for at most one other.
+func (a *Attempt) mayTakeReserve(now time.Time) bool {
 	silentCount := 0
 	for _, tried := range a.tried {
 		if tried.isInFlight && a.terminal.isSilent(now, tried.request.Gateway) {
 			silentCount++
 		}
 	}
-	return silentCount > 0 && a.inFlightCount-silentCount <= 1 && a.terminal.reserve.TakeRequests(1)
+	return silentCount > 0 && a.inFlightCount-silentCount <= 1 && a.terminal.reserve.HasRequests(1)
 }

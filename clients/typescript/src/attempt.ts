@@ -123,7 +123,7 @@ export class Attempt<T> {
       const gateway = probed ?? responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
       const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
       if (readyTime > now) return readyTime;
-      if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now)) return now + RETRY_DELAY_MILLIS;
+      if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()])) return now + RETRY_DELAY_MILLIS;
       if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
         for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
@@ -170,7 +170,7 @@ export class Attempt<T> {
       if (answer.kind === "unavailable") this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
       if (!this.#verdict) ranking.overload.recordFailure(now);
       // Probes reach every faulty gateway of the list in turn.
-      if (answer.isOverloaded && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now);
+      if (answer.isOverloaded && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now, now - sendMillis > ranking.getHedgeDelayMillis() / 2);
     }
     this.#wake();
   }

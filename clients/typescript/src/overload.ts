@@ -11,6 +11,7 @@ export class OverloadMeter {
   readonly #verifiedMillis: number[] = [];
   readonly #gatewayCount: number;
   #failureMillis = -Infinity;
+  #slowReportMillis = -Infinity;
 
   constructor(gatewayCount: number) {
     this.#gatewayCount = gatewayCount;
@@ -26,7 +27,9 @@ export class OverloadMeter {
     setLatest(this.#payerMillis, payer, nowMillis);
   }
 
-  recordOverload(payer: string, gateway: string, nowMillis: number): void {
+  /** isSlow tells that the report took over half of the hedge delay. */
+  recordOverload(payer: string, gateway: string, nowMillis: number, isSlow: boolean): void {
+    if (isSlow) this.#slowReportMillis = nowMillis;
     this.recordRepetition(payer, nowMillis);
     setLatest(this.#gatewayMillis, gateway, nowMillis);
   }
@@ -42,6 +45,10 @@ export class OverloadMeter {
     this.#dropExpired(nowMillis);
     if (this.#gatewayMillis.size > 0 && nowMillis - this.#failureMillis >= WINDOW_MILLIS && !isAnyGatewaySilent()) this.#gatewayMillis.clear();
     return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
+  }
+
+  hasSlowReport(nowMillis: number): boolean {
+    return nowMillis - this.#slowReportMillis <= OVERLOAD_MILLIS;
   }
 
   isReportedOnlyByOthers(gateway: string): boolean {

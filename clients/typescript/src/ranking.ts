@@ -82,10 +82,11 @@ export class Ranking {
     return isSlower;
   }
 
-  /** Reports whether an overload forbids a further request of a payment to gateway. */
-  isRetryHeld(gateway: string, nowMillis: number): boolean {
-    // The budget still pays for leaving the reporters, unless a silence suggests full links.
-    if (this.#requestBalance >= 1 && this.overload.isReportedOnlyByOthers(gateway) && !this.#isAnyGatewaySilent(nowMillis)) return false;
+  /** Reports whether an overload forbids a further request to gateway of a payment that waits for awaitedGateways. */
+  isRetryHeld(gateway: string, nowMillis: number, awaitedGateways: string[] = []): boolean {
+    // The budget and the reserve still pay for leaving the reporters, unless a silence suggests full links.
+    const hasBalance = this.#requestBalance >= 1 || this.#mayTakeReserve(awaitedGateways, nowMillis);
+    if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis)) return false;
     return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
   }
 
@@ -160,10 +161,14 @@ export class Ranking {
     return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
   }
 
-  /** Takes one request from the reserve if a payment waits for a silent gateway, and for at most one other. */
-  takeReserve(awaitedGateways: string[], nowMillis: number): boolean {
+  /** Reports whether the reserve has a request, and a payment waits for a silent gateway and for at most one other. */
+  #mayTakeReserve(awaitedGateways: string[], nowMillis: number): boolean {
     const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
-    if (this.#reserveBalance < 1 || silentCount === 0 || awaitedGateways.length - silentCount > 1) return false;
+    return this.#reserveBalance >= 1 && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+  }
+
+  takeReserve(awaitedGateways: string[], nowMillis: number): boolean {
+    if (!this.#mayTakeReserve(awaitedGateways, nowMillis)) return false;
     this.#reserveBalance--;
     return true;
   }
@@ -198,6 +203,12 @@ export class Ranking {
 
   #isAnyGatewaySilent(nowMillis: number): boolean {
     return this.gateways.some((gateway) => this.getSilenceMillis(gateway) <= nowMillis);
+  }
+
+  /** Reports whether a gateway is silent. One that has never answered counts only if a report of the overload was slow too. */
+  #suspectsFullLinks(nowMillis: number): boolean {
+    const hasSlowReport = this.overload.hasSlowReport(nowMillis);
+    return this.gateways.some((gateway) => (hasSlowReport || this.#answerMillis.has(gateway)) && this.getSilenceMillis(gateway) <= nowMillis);
   }
 
   #addCredit(credit: number): void {

@@ -74,3 +74,16 @@ for (const faultyCount of [1, 3]) {
     for (const { kind } of await Promise.all(verdicts)) assert.equal(kind, "verified");
   });
 }
+
+test("a gateway that has never answered holds retries only after a slow report of an overload", () => {
+  for (const isSlow of [false, true]) {
+    const ranking = new Ranking([..."01234"]);
+    for (const gateway of "012") ranking.overload.recordOverload(`payer ${gateway}`, gateway, 20, isSlow);
+    ranking.recordRequest("3", 20);
+    ranking.recordRequest("4", 700);
+    assert.equal(ranking.isRetryHeld("4", 750, ["3"]), isSlow, "with a budget");
+    while (ranking.takeRequest());
+    assert.equal(ranking.isRetryHeld("4", 750, ["3"]), isSlow, "with the reserve");
+    assert.equal(ranking.isRetryHeld("4", 750), true, "with neither");
+  }
+});

@@ -99,7 +99,7 @@ export class Attempt {
             const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
             if (readyTime > now)
                 return readyTime;
-            if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now))
+            if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()]))
                 return now + RETRY_DELAY_MILLIS;
             if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
                 for (const [awaited, { sendMillis }] of this.#inFlight)
@@ -154,7 +154,7 @@ export class Attempt {
             if (!this.#verdict)
                 ranking.overload.recordFailure(now);
             if (answer.isOverloaded && !isProbe && !this.#verdict)
-                ranking.overload.recordOverload(payer, gateway, now);
+                ranking.overload.recordOverload(payer, gateway, now, now - sendMillis > ranking.getHedgeDelayMillis() / 2);
         }
         this.#wake();
     }

@@ -7,6 +7,7 @@ export class OverloadMeter {
     #verifiedMillis = [];
     #gatewayCount;
     #failureMillis = -Infinity;
+    #slowReportMillis = -Infinity;
     constructor(gatewayCount) {
         this.#gatewayCount = gatewayCount;
     }
@@ -17,7 +18,9 @@ export class OverloadMeter {
         this.#dropExpired(nowMillis);
         setLatest(this.#payerMillis, payer, nowMillis);
     }
-    recordOverload(payer, gateway, nowMillis) {
+    recordOverload(payer, gateway, nowMillis, isSlow) {
+        if (isSlow)
+            this.#slowReportMillis = nowMillis;
         this.recordRepetition(payer, nowMillis);
         setLatest(this.#gatewayMillis, gateway, nowMillis);
     }
@@ -31,6 +34,9 @@ export class OverloadMeter {
         if (this.#gatewayMillis.size > 0 && nowMillis - this.#failureMillis >= WINDOW_MILLIS && !isAnyGatewaySilent())
             this.#gatewayMillis.clear();
         return this.#gatewayMillis.size >= Math.min(MIN_OVERLOADED_GATEWAYS, this.#gatewayCount) && this.#payerMillis.size > this.#verifiedMillis.length + 1;
+    }
+    hasSlowReport(nowMillis) {
+        return nowMillis - this.#slowReportMillis <= OVERLOAD_MILLIS;
     }
     isReportedOnlyByOthers(gateway) {
         return this.#gatewayMillis.size > 0 && !this.#gatewayMillis.has(gateway);

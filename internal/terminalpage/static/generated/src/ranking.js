@@ -62,8 +62,9 @@ export class Ranking {
             latencies.length = 0;
         return isSlower;
     }
-    isRetryHeld(gateway, nowMillis) {
-        if (this.#requestBalance >= 1 && this.overload.isReportedOnlyByOthers(gateway) && !this.#isAnyGatewaySilent(nowMillis))
+    isRetryHeld(gateway, nowMillis, awaitedGateways = []) {
+        const hasBalance = this.#requestBalance >= 1 || this.#mayTakeReserve(awaitedGateways, nowMillis);
+        if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis))
             return false;
         return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
     }
@@ -129,9 +130,12 @@ export class Ranking {
         const oldestMillis = this.#unanswered.get(gateway)?.[0] ?? Infinity;
         return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
     }
-    takeReserve(awaitedGateways, nowMillis) {
+    #mayTakeReserve(awaitedGateways, nowMillis) {
         const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
-        if (this.#reserveBalance < 1 || silentCount === 0 || awaitedGateways.length - silentCount > 1)
+        return this.#reserveBalance >= 1 && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+    }
+    takeReserve(awaitedGateways, nowMillis) {
+        if (!this.#mayTakeReserve(awaitedGateways, nowMillis))
             return false;
         this.#reserveBalance--;
         return true;
@@ -163,6 +167,10 @@ export class Ranking {
     }
     #isAnyGatewaySilent(nowMillis) {
         return this.gateways.some((gateway) => this.getSilenceMillis(gateway) <= nowMillis);
+    }
+    #suspectsFullLinks(nowMillis) {
+        const hasSlowReport = this.overload.hasSlowReport(nowMillis);
+        return this.gateways.some((gateway) => (hasSlowReport || this.#answerMillis.has(gateway)) && this.getSilenceMillis(gateway) <= nowMillis);
     }
     #addCredit(credit) {
         this.#requestBalance = Math.min(this.#requestBalance + credit, MAX_REQUEST_BALANCE);
