@@ -43,7 +43,7 @@ const (
 	KindApprovalRequest
 	// KindApproval names the proposal that keeps the sender's final payments.
 	KindApproval
-	// KindSignedVotesRequest is sent by a cosigner (R13). Package replica handles it and its answer.
+	// KindSignedVotesRequest is sent by a cosigner (R13), or by the holder of a lock on a rival (R15). Package replica handles it and its answer.
 	KindSignedVotesRequest
 	// KindSignedVotes carries the SignedVotes of a voting validator.
 	KindSignedVotes

@@ -134,6 +134,9 @@ func (c *Coordinator) acceptProvisional(held *heldProposal, view uint32) bool {
 	return c.permitsVote(view, review.provisionalErr)
 }
 
+// ResetProvisionalCheck discards the stored result of Reviewer.CheckProvisional, so that the next tick repeats it.
+func (c *Coordinator) ResetProvisionalCheck() { c.review.checkedHash = protocol.Hash{} }
+
 // checkProvisional is Reviewer.CheckProvisional, and also rejects the entries of invalid batches. It follows verifyProvisionalBatches.
 func (c *Coordinator) checkProvisional(held *heldProposal) (rejected []EntryKey, err error) {
 	for _, batch := range held.Eligible {

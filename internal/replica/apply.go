@@ -59,6 +59,7 @@ func (r *Replica) tickCheckpoint(now time.Time) {
 	r.requestApprovals(now)
 	r.answerApprovalRequests(now)
 	r.reviewer.replaceReportAfterVeto(now)
+	r.reviewer.requestPrepareVotes(now)
 	r.coordinator.Tick(now)
 	r.applyNextBundle()
 	// The shards of a leader that was ahead of the timer view can be accepted now.

@@ -133,7 +133,11 @@ func (r *Replica) handleSignedVotes(from protocol.ValidatorIndex, message []byte
 	_, nonce, votes := reader.ReadUvarint(), reader.ReadUvarint(), checkpoint.SignedVotes{View: uint32(reader.ReadInt(agreement.MaxView))}
 	reader.ReadInto(votes.PreparedHash[:])
 	reader.ReadInto(votes.CommittedHash[:])
-	if reader.Finish() == nil && nonce == r.restart.nonce && r.restart.isCosigning() {
+	if reader.Finish() != nil {
+		return
+	}
+	r.reviewer.recordPrepareVote(from, votes.PreparedHash)
+	if nonce == r.restart.nonce && r.restart.isCosigning() {
 		r.restart.cosigning.signedVotes[from] = votes
 	}
 }

@@ -87,10 +87,14 @@ func (r *Replica) clearLostVotes() {
 	})
 }
 
+func (r *Replica) getApprovalInterval() time.Duration {
+	return baseApprovalInterval + time.Duration(len(r.peers))*approvalIntervalPerValidator
+}
+
 // requestApprovals also repeats the request to the validators that need give none, because they can restart on another disk.
 func (r *Replica) requestApprovals(now time.Time) {
 	state := &r.restart.lostVotes
-	if !r.hasLostVotes() || now.Sub(state.requestedAt) < baseApprovalInterval+time.Duration(len(r.peers))*approvalIntervalPerValidator {
+	if !r.hasLostVotes() || now.Sub(state.requestedAt) < r.getApprovalInterval() {
 		return
 	}
 	if state.requestedAt = now; now.Sub(state.requestedAllAt) >= maxQueryInterval || state.hasTimedOut(now) {

@@ -26,6 +26,7 @@ type proposalReviewer struct {
 	isLockKept, hadReport bool
 	// vetoedViewCount and replacedViewCount are Coordinator.CountProposedViews at the last veto and at the last replaceReportAfterVeto.
 	vetoedViewCount, replacedViewCount int
+	rivalLocks                         rivalLockState
 }
 
 // indexBatches returns the batches of the epoch's chains, by hash.
@@ -100,7 +101,7 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 	voids := r.voids.guard.NewVoidCheck(&r.config.Genesis.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
-			if cause := p.findObjection(p.batches[position], index, locks, voids); cause != "" {
+			if cause := p.findObjection(proposal.Hash, p.batches[position], index, locks, voids); cause != "" {
 				rejected = append(rejected, checkpoint.EntryKey{BatchHash: eligible.Hash, Index: index})
 				err = cmp.Or(err, fmt.Errorf("payment %s (lane %d, height %d, index %d) has too few locks to be eligible, and %s; the checkpoint needs the reports of more validators",
 					p.batches[position].Payments[index].ID, eligible.Lane, eligible.Height, index, cause))
@@ -111,14 +112,16 @@ func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, seale
 }
 
 // findObjection returns why R15 forbids a prepare vote for a provisional entry, or "".
-func (p *proposalReviewer) findObjection(batch *lane.Batch, index int, locks snow.LockIndex, voids *finality.VoidCheck) string {
+func (p *proposalReviewer) findObjection(proposalHash protocol.Hash, batch *lane.Batch, index int, locks snow.LockIndex, voids *finality.VoidCheck) string {
 	r, spend := p.replica, &batch.Payments[index]
 	if r.tracker.IsSpent(spend) {
 		return ""
 	}
 	// R8 shows that a rival which the proposal excludes is never decided.
 	if locks.IsRivalLocked(spend, p.audit.IsEligible) {
-		return "this validator has locked a rival"
+		if p.recordRivalLock(proposalHash); !p.areRivalsExcluded() {
+			return "this validator has locked a rival"
+		}
 	}
 	position, isVoid := slices.BinarySearchFunc(batch.Voids, index, func(void lane.Void, index int) int { return cmp.Compare(void.Index, index) })
 	if !isVoid || batch.Voids[position].Authority != payment.AuthorityUnpayable || locks.IsLocked(spend) || !p.audit.IsApplied(spend) {
