@@ -13,7 +13,7 @@
 | Pass if no later checkpoint has the validator's signature | A leader takes the first quorum, so a distant voter is in none. Images of up to 9 minutes would pass |
 | A reservation for each checkpoint at every size | Built. It is the rule under which such a disk passes up to 128 validators, but it breaks the latency promise of a large network without any fault; see below |
 | The proposal lists absent validators, which must reserve again | Sound. It needs a new proposal field and a bound on a leader that lists everybody. Not built |
-| [Cosigning](kb30-unsigned-claims.md) | Not built. It covers one validator of a quorum, and a power loss stops many |
+| [Cosigning](kb30-unsigned-claims.md) | Built. With one such disk among 130, checkpoints resumed in 17 s of virtual time. But an image cannot make a long reservation that is later than all that it has lost, so the cosigner had none. After a rollback it could then pass without that vote, and the bound of [read polls](../docs/safety.md#reads) needs every honest signer. It also covers only one validator, and a power loss stops many |
 
 One simulator run each, at 100 payments/s. The 2,000 validators ran 8 to a machine, for 6 s; the 500 ran for 10 s.
 

@@ -15,7 +15,8 @@ Images of never-started directories give the same pair for a first start. For on
 So the test keeps its n - quorum + f + 1 replies. Once E and F return, A and B are stale. If C and D learn that before they hear a survivor, they still have only three replies each. Either could have voted with A, B and a liar, so they wait for `vouch --disk-is-current`.
 
 **`chown` after a crash.** `cp -p` over the old files and then `chown` leaves the inodes, birth times, contents and modification times of a crash at the time of the backup, and both have new change times.
-A position in file names would survive `cp`, but not `rsync --inplace --delete`. A start and a clean stop before `chown` avoid the mark.
+A position in file names would survive `cp`, but not `rsync --inplace --delete`. The peers cannot tell either, if all have stopped and the backup is from their last checkpoint. So a rule that resumes after the crash also resumes on that restore.
+A start and a clean stop before `chown` avoid the mark.
 
 **Cost.** None beyond that of KB30.
 

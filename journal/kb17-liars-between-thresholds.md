@@ -7,11 +7,15 @@
 **Above 128 validators,** liars can give honest locks to two rivals. One lock on the rival then blocked a bare quorum. A validator now ignores its lock on a rival of the same epoch that the proposal excludes,
 because R8 shows that such a rival is never decided. At n = 2,000 a block now takes 74 locks on it.
 
+A rival in the open epoch has no reports, so one lock on it still blocked. The prepare votes of `exclude` others prove the same, and its holder now asks for them (`replica/rival_locks.go`). That uses the messages of cosigning,
+from view 4 on, and counts no validator that has just restarted ([KB173](kb173-cosigner-with-images.md)). It was run only in virtual time, because no faulty mode of the lab produces such locks.
+
 **Still open.**
 
 - *Neither rival is excludable.* No fix is possible while each has at most f locks in the reports. Let sets P and Q of a bare quorum have locked X and Y. If Q lies, X can have been decided by P, the liars and the absent validators.
   If P lies, the same holds for Y. Statuses are unsigned, so the liars can act as in the run without a liar, whose checkpoint would reverse a final payment in one of the other two.
-- *The rival is in the open epoch,* which has no reports yet, or one of the two is eligible by its counts. A fix is possible there, but was not built: it needs `exclude` statements in a further message, or a change of R10.
+- *One of those two is eligible by its counts.* An R10 that prefers that one was built and rejected. At n = 130 it settled 30 locks against 6 in 12 s of virtual time, but liars can give 29 instead, which is the case above.
+  With three recent images among five validators, it also replaced a survivor's locked payment by their rival, where the present rule keeps the lower ID.
 
-**Tests.** `TestLiarsCannotHoldEntryBetweenThresholds` (20 and 130 validators), `TestBareQuorumSettlesEntryDespiteLockOnExcludedRival` (10 and 130) and `TestProvisionalEntryDoesNotDisplaceEligibleLock`.
+**Tests.** `TestLiarsCannotHoldEntryBetweenThresholds` (20 and 130 validators), `TestBareQuorumSettlesEntryDespiteLockOnExcludedRival` (10 and 130), `replica/rival_locks_test.go` (130 and 150), three mutations of R15 and `TestProvisionalEntryDoesNotDisplaceEligibleLock`.
 `TestBareQuorumSettlesLocksOnTwoRivals`, in which neither rival is excludable, is expected to fail.

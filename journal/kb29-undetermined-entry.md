@@ -40,7 +40,9 @@ At n = 10, let validators 0 to 6 run. 0 and 1 report a lock on the void V, and 2
 
 Statuses are unsigned, so the faulty pair can act exactly as in run 1. The honest validators of runs 2 and 3 then have the state and messages of run 1, and would form its checkpoint, which is wrong in one of them.
 So no rule can settle V, and the network waits for more validators. Leaving V to a later checkpoint would break run 2, whose attested epoch and dependent payments need it in this one.
-The rule also waits for credits from 1/w of the shortfall, where one that knew all locked credits could go on. That gap has no proof.
+The rule also waits for credits from 1/w of the shortfall, where one that knew all locked credits could go on.
+Such a rule was built: the validator that rejects V collects the locked credits of `exclude` validators, and accepts V if their union is below the shortfall. With 10 validators and a credit of half of it, the checkpoint formed in 11 s of virtual time.
+It was rejected, because that needs the answers of the validators that have just returned. More than f recent images among those could get a funded payment refused where the network now waits, as in [KB173](kb173-cosigner-with-images.md). Without their answers, the run stayed blocked.
 
 **Tests.** `TestBareQuorumSettlesUndeterminedEntry` (10, 20 and 130 validators, also with votes for a rival), `TestBareQuorumSettlesUndeterminedVoid`, `TestBareQuorumSettlesUndeterminedVoidWithLaterCredit`,
 `TestBareQuorumSettlesManyUndeterminedEntries`, `TestFirstViewRejectsManyProvisionalPayments`, `TestFalseLockOfLeaderGetsNoQuorum`,

@@ -54,7 +54,8 @@ The reviewer found no unsafe run within f. Beyond f, cosigning lost payments ([K
   In the other run, A and B went on voting, too far away to be in any certificate, finalized a payment with C, D and the three absent validators, and returned to images. C and D lie. The earlier version logged nothing about those votes at E, F or G,
   so the five honest validators have the same disks and messages in both runs. `TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks` is expected to fail.
 - *Above 128 validators, a peer has just returned from a crash.* P passes, and the network falls to a bare quorum before P has its tables. V then needs P's reply. In the other run, P and V are images, and V's later reservation
-  was acked only by P, the liars and the absent validators. With two validators like V, the same proof applies. A single one could cosign, but that was not built: an image cannot make a long reservation that is later than all that it has lost.
+  was acked only by P, the liars and the absent validators. With two validators like V, the same proof applies.
+  Cosigning for a single one was built and rejected. With seven replicas and long reservations it resumed in 13 s of virtual time, but only if P stated its votes right after its restart, which is the cause of KB173. [KB15](kb15-crash-with-long-reservation.md) has a second reason.
   `TestQuorumResumesRightAfterAPeerHasReturnedFromACrash` is expected to fail.
 - *A void without a proof is undetermined.* A cosigner cannot make the check of R15 for it.
 

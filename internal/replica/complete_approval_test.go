@@ -101,6 +101,9 @@ func TestCompleteApprovalsCountForOneProposal(t *testing.T) {
 func TestValidatorWithLostVotesGivesNoCompleteApproval(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+	n.isLost = func(message delivery) bool { // The others take the survivor for offline, and sign their prepare votes.
+		return message.from == 0 && message.to != 1 && wire.Kind(message.payload[0]) == checkpoint.KindApproval
+	}
 	n.runFor(500 * time.Millisecond)
 	n.dropFromSurvivor(time.Hour, isAnyKind)
 	for _, machine := range n.replicas[1:] {
