@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"sync"
 
@@ -40,6 +41,19 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 	n.server.SetArchive(opened, "")
 	go func() { _ = opened.Open() }() // The archive logs its error, and keeps it for the diagnosis.
 	return opened.Close, nil
+}
+
+// getArchivedNumber implements replica.Config.GetArchivedNumber.
+func (n *node) getArchivedNumber() uint64 {
+	if n.archive == nil {
+		return 0
+	}
+	if err := n.archive.CheckAvailable(); errors.Is(err, archive.ErrFailed) {
+		return 0
+	} else if err != nil {
+		return math.MaxUint64
+	}
+	return n.archive.GetHealth().LastCheckpoint
 }
 
 // loadOperatorToken creates a random token if path does not exist.
@@ -161,6 +175,17 @@ func diagnoseArchive(health archive.Health, checkpoint uint64) (diagnosis api.Di
 		return report("archive_behind", "its archive is at checkpoint %d of %d", health.LastCheckpoint, checkpoint)
 	}
 	return api.Diagnosis{}, false
+}
+
+// diagnoseLostCheckpoints replaces the diagnosis of a stalled network if only the archive has its newest checkpoints.
+func diagnoseLostCheckpoints(status *api.Status, health archive.Health) api.Diagnosis {
+	isStalled := status.Diagnosis.Fault == api.FaultNetwork && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds()
+	if !isStalled || health.Failure != nil || health.LastCheckpoint <= status.HighestCertificate+1 {
+		return status.Diagnosis
+	}
+	return api.Diagnosis{Fault: api.FaultNetwork, Code: "archive_ahead", Message: fmt.Sprintf(
+		"this validator's archive has checkpoint %d, but no validator that it hears has one after %d; a recovery from there would reverse final payments, so this validator blocks it; "+
+			"start a validator with a newer data directory, or see \"Stale disks\" in docs/operations.md", health.LastCheckpoint, status.HighestCertificate)}
 }
 
 func (o metricOutput) addArchive(health archive.Health, checkpoint uint64) {

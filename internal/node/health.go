@@ -179,10 +179,12 @@ func (h *health) getStatus(now time.Time) api.Status {
 	if lateness := current.Lateness; status.Diagnosis.Fault == api.FaultNone && 100*lateness.LateCount > lateness.PaymentCount {
 		status.Diagnosis = diagnoseLateness(lateness)
 	}
-	if opened := h.archive.Load(); opened != nil && status.Diagnosis.Fault == api.FaultNone {
-		if diagnosis, hasFault := diagnoseArchive(opened.GetHealth(), current.Checkpoint); hasFault {
+	if opened := h.archive.Load(); opened != nil {
+		archiveHealth := opened.GetHealth()
+		if diagnosis, hasFault := diagnoseArchive(archiveHealth, current.Checkpoint); hasFault && status.Diagnosis.Fault == api.FaultNone {
 			status.Diagnosis = diagnosis
 		}
+		status.Diagnosis = diagnoseLostCheckpoints(&status, archiveHealth)
 	}
 	switch {
 	case isStarting:

@@ -147,6 +147,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		HasStoppedCleanly: recovery.HasStoppedCleanly,
 		FollowsStateSync:  n.hasRunStateSync,
 		IsArchive:         n.archive != nil,
+		GetArchivedNumber: n.getArchivedNumber,
 		Records:           recovery.Records,
 	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.
