@@ -17,13 +17,16 @@ var (
 	// addressPattern also matches a mistyped address.
 	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
 	// scalePattern matches a title row that gives the balances another unit.
-	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|minor units|thousands|[mb]illions)|(^|\D)['’]000s?)\b|` +
+	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|paise|lakhs?|crores?|minor units|thousands|[mb]illions)|(^|\D)['’]000s?)\b|` +
 		`[(\p{Sc}]000s?\b|\b000s\b|\b(in |x ?)1[,. ]?000\b|(?-i:\b[A-Z]{3} (thousand|million)\b)|` +
-		`\bin (thousand|[mb]illion)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
+		`\bin (thousand|tausend|[mb]illion)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
 	// scaleExceptionPattern lists phrases that only resemble a scale. No rule tells "in Thousand Oaks" from "in Thousand Shillings".
 	scaleExceptionPattern = regexp.MustCompile(`(?i)\b(and cents|thousand (oaks|palms|islands|lakes|hills)|m-pesa)\b`)
 	// periodBalancePattern matches the title of the balance at the end of a period.
 	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*(balance|bal\b)|balance[^a-z]*(closing|ending|final|end\b)`)
+	// laterBalancePattern matches further such titles, beside that of an opening balance.
+	laterBalancePattern = regexp.MustCompile(`(?i)^\s*closing\s*$|balance.*\d`)
+	unitTitlePattern    = regexp.MustCompile(`(?i)^\s*(units?|scale)\s*$`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
@@ -36,9 +39,11 @@ var (
 
 // checkTitleRows rejects a line above the header that holds an account or changes the unit, and a header with a later balance.
 func checkTitleRows(reader *csvfile.Reader) error {
-	hasOpeningBalance := strings.Contains(strings.ToLower(reader.GetTitle(balanceColumn)), "opening")
+	balanceTitle := reader.GetTitle(balanceColumn)
+	hasOpeningBalance, hasAmount := strings.Contains(strings.ToLower(balanceTitle), "opening"), mapTitle(balanceTitle) == "amount"
 	if index := slices.IndexFunc(reader.GetHeader(), func(title string) bool {
-		return periodBalancePattern.MatchString(title) || hasOpeningBalance && strings.EqualFold(strings.TrimSpace(title), "closing")
+		return periodBalancePattern.MatchString(title) || hasOpeningBalance && laterBalancePattern.MatchString(title) ||
+			hasAmount && strings.Contains(strings.ToLower(title), "balance")
 	}); index >= 0 {
 		return fmt.Errorf("line %d: both %q and %q can hold the balances; remove one, and name the other \"balance\"",
 			reader.GetHeaderLine(), reader.GetTitle(balanceColumn), reader.GetHeader()[index])
@@ -66,10 +71,19 @@ type ambiguityChecker struct {
 	splitErr                       error
 	splitFieldCount, minFieldCount int
 	hasTextAfterBalance            bool
+
+	signColumns []signColumn // by field index
+	unitIndexes []int        // of the columns whose title names the unit or the currency
 }
 
 func newAmbiguityChecker(reader *csvfile.Reader) *ambiguityChecker {
-	return &ambiguityChecker{reader: reader, minFieldCount: math.MaxInt}
+	checker := &ambiguityChecker{reader: reader, minFieldCount: math.MaxInt, signColumns: make([]signColumn, len(reader.GetHeader()))}
+	for index, title := range reader.GetHeader() {
+		if unitTitlePattern.MatchString(title) || currencyTitlePattern.MatchString(title) {
+			checker.unitIndexes = append(checker.unitIndexes, index)
+		}
+	}
+	return checker
 }
 
 // checkRow requires that the balance of the current row is a valid number.
@@ -84,6 +98,14 @@ func (c *ambiguityChecker) checkRow() error {
 		// Each excess field can have moved the balance, or a part of it, by one column.
 		if index > balanceIndex && index <= balanceIndex+fieldCount-headerCount && numericPattern.MatchString(field) {
 			return reader.NewFieldCountError()
+		}
+	}
+	for index := range c.signColumns {
+		c.signColumns[index].recordField(reader, index)
+	}
+	for _, index := range c.unitIndexes {
+		if unit := reader.GetField(index); scalePattern.MatchString(unit) {
+			return fmt.Errorf("line %d: column %q has %q, but %s", reader.GetLine(), reader.GetHeader()[index], unit, wholeUnitsRule)
 		}
 	}
 	balance, next := reader.GetField(balanceIndex), reader.GetField(balanceIndex+1)
@@ -117,6 +139,11 @@ func (c *ambiguityChecker) recordDecimalMark(balance string) {
 }
 
 func (c *ambiguityChecker) checkFile() error {
+	for index, title := range c.reader.GetHeader() {
+		if err := c.signColumns[index].checkColumn(title); err != nil {
+			return err
+		}
+	}
 	if c.splitErr != nil {
 		nextTitle := c.reader.GetHeader()[c.reader.GetFieldIndex(balanceColumn)+1]
 		if c.splitFieldCount > c.minFieldCount || c.splitFieldCount < len(c.reader.GetHeader()) || c.hasTextAfterBalance || textTitlePattern.MatchString(nextTitle) {
