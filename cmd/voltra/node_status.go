@@ -85,16 +85,16 @@ func checkStatusIdentity(status *api.Status, configuration *config.Config) error
 func newLocalClient(command *cobra.Command, settings *config.API) (*http.Client, error) {
 	transport := &http.Transport{}
 	if settings.TLSCertificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificatePath, settings.TLSKeyPath)
+		certificate, err := node.ReadLeafCertificate(settings.TLSCertificatePath)
 		if err != nil {
-			return nil, fmt.Errorf("api.tls_certificate_path %s and api.tls_key_path %s: %w", settings.TLSCertificatePath, settings.TLSKeyPath, err)
+			return nil, fmt.Errorf("api.tls_certificate_path %s: %w", settings.TLSCertificatePath, err)
 		}
 		transport.TLSClientConfig = &tls.Config{
 			InsecureSkipVerify: true, // VerifyConnection replaces the check of the chain and the name.
 			VerifyConnection: func(state tls.ConnectionState) error {
 				switch served := state.PeerCertificates[0]; {
-				case served.Equal(certificate.Leaf):
-				case hasCommonName(served, certificate.Leaf):
+				case served.Equal(certificate):
+				case hasCommonName(served, certificate):
 					command.PrintErrf("the validator does not serve the certificate in %s yet; SIGHUP reloads it\n", settings.TLSCertificatePath)
 				default:
 					return fmt.Errorf("the server's certificate is not %s, and has none of its names", settings.TLSCertificatePath)

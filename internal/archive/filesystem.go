@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"voltra.dev/voltra/internal/storage/disk"
 )
 
 const (
@@ -103,6 +105,13 @@ func (m monitoredFS) restrictFiles(directory string) error {
 	return err
 }
 
+// inheritOwner keeps the archive usable by the validator's user after a run as root.
+func (m monitoredFS) inheritOwner(path string) {
+	if m.FS == vfs.Default {
+		_ = disk.InheritOwner(path) // A network or FUSE file system can refuse it.
+	}
+}
+
 func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (_ vfs.File, err error) {
 	defer m.blockOnError(&err)
 	return m.openFile(path, func() (vfs.File, error) {
@@ -116,6 +125,7 @@ func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (_ vfs.
 		if err := os.WriteFile(path, nil, fileMode); err != nil {
 			return nil, err
 		}
+		m.inheritOwner(path)
 		return m.OpenReadWrite(path, category)
 	})
 }
@@ -135,6 +145,9 @@ func (m monitoredFS) ReuseForWrite(oldPath, path string, category vfs.DiskWriteC
 
 func (m monitoredFS) MkdirAll(path string, _ os.FileMode) error {
 	defer m.startWatchdog("mkdir", path)()
+	if _, err := m.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		defer m.inheritOwner(path)
+	}
 	return m.FS.MkdirAll(path, directoryMode)
 }
 
@@ -150,6 +163,7 @@ func (m monitoredFS) Rename(oldPath, path string) error {
 
 func (m monitoredFS) Lock(path string) (io.Closer, error) {
 	defer m.startWatchdog("lock", path)()
+	defer m.inheritOwner(path)
 	return m.FS.Lock(path)
 }
 

@@ -11,8 +11,6 @@ import (
 	"strings"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"voltra.dev/voltra/internal/inputfile"
 )
@@ -45,11 +43,8 @@ func LoadDescriptors(paths []string) ([]Validator, error) {
 const maxDescriptorBytes = 64 << 10
 
 func loadDescriptor(path string) (validator Validator, err error) {
-	encoded, err := inputfile.ReadFile(path, maxDescriptorBytes)
+	encoded, err := inputfile.ReadText(path, maxDescriptorBytes)
 	if err != nil {
-		return Validator{}, err
-	}
-	if encoded, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), encoded); err != nil {
 		return Validator{}, err
 	}
 	if err := json.Unmarshal(encoded, &validator); err != nil {

@@ -150,7 +150,7 @@ func decodeStrictly(encoded []byte, destination any) error {
 
 // Load reads a genesis file.
 func Load(path string) (*Genesis, error) {
-	encoded, err := inputfile.ReadFile(path, MaxFileBytes)
+	encoded, err := inputfile.ReadText(path, MaxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read genesis: %w", err)
 	}

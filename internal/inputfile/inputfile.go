@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // ErrTooLarge is matched by the error about an input that exceeds its limit.
@@ -39,6 +42,21 @@ func ReadFile(path string, maxBytes int64) ([]byte, error) {
 	}
 	defer func() { _ = file.Close() }() // The file is read-only.
 	return ReadStream(file, path, maxBytes)
+}
+
+// ReadText is ReadFile followed by DecodeText.
+func ReadText(path string, maxBytes int64) ([]byte, error) {
+	content, err := ReadFile(path, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeText(content)
+}
+
+// DecodeText converts content that starts with a byte order mark to UTF-8 without one.
+func DecodeText(content []byte) ([]byte, error) {
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return decoded, err
 }
 
 // ReadFileOrStdin is ReadFile, except that the path "-" selects stdin.

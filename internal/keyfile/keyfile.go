@@ -55,6 +55,9 @@ func Load(path string) ([32]byte, error) {
 		return [32]byte{}, fmt.Errorf("key file %s has mode %04o, so other users can access it; run chmod 600 %s", path, mode, path)
 	}
 	content, err := inputfile.ReadStream(file, path, maxFileSize)
+	if err == nil {
+		content, err = inputfile.DecodeText(content)
+	}
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("read key file: %w", err)
 	}

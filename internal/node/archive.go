@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/disk"
 )
 
 // maxArchiveLag is the number of checkpoints, about a minute, by which a healthy archive can trail its validator.
@@ -66,6 +67,7 @@ func loadOperatorToken(path string) (string, error) {
 	if err := atomicfile.Create(path, 0o600, []byte(token+"\n")); err != nil {
 		return "", err
 	}
+	_ = disk.InheritOwner(path) // A network or FUSE file system can refuse it.
 	return token, nil
 }
 

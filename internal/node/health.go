@@ -36,6 +36,8 @@ type health struct {
 	// getReport is set before the first call of getStatus.
 	getReport func() transport.Report
 
+	certificates atomic.Pointer[certificateStore] // nil until the API listens
+
 	status   atomic.Pointer[replica.Status]
 	archive  atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
 	writes   pendingWrites
@@ -178,6 +180,9 @@ func (h *health) getStatus(now time.Time) api.Status {
 	}
 	if lateness := current.Lateness; status.Diagnosis.Fault == api.FaultNone && 100*lateness.LateCount > lateness.PaymentCount {
 		status.Diagnosis = diagnoseLateness(lateness)
+	}
+	if certificates := h.certificates.Load(); certificates != nil {
+		status.Diagnosis = certificates.diagnoseExpiry(now, status.Diagnosis)
 	}
 	if opened := h.archive.Load(); opened != nil {
 		archiveHealth := opened.GetHealth()

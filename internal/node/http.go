@@ -36,6 +36,7 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	if err != nil {
 		return nil, err
 	}
+	n.health.certificates.Store(certificates)
 	stopReloading := certificates.reloadOnHangup()
 	stopServing := serveHTTP(n.server.NewHTTPServer(handler), listener, fail)
 	runningServer.Store(n.server)

@@ -144,7 +144,7 @@ func (n *node) reportResult(err error) {
 }
 
 func newNode(options Options, identity *Identity) (*node, error) {
-	genesisFile, err := inputfile.ReadFile(options.Config.GenesisPath, genesis.MaxFileBytes)
+	genesisFile, err := inputfile.ReadText(options.Config.GenesisPath, genesis.MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}

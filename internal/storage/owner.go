@@ -4,10 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"voltra.dev/voltra/internal/storage/disk"
 )
 
 // getDefaultFileSystem returns the operating system's file system. For root, a new file gets the owner
@@ -36,26 +36,15 @@ func (f ownerInheritingFS) MkdirAll(path string, mode os.FileMode) error {
 	if err := f.FS.MkdirAll(path, mode); err != nil {
 		return err
 	}
-	return inheritOwner(path)
+	return disk.InheritOwner(path)
 }
 
 func inheritOwnerOrClose[T io.Closer](path string, opened T, openError error) (result T, err error) {
 	if openError != nil {
 		return result, openError
 	}
-	if err := inheritOwner(path); err != nil {
+	if err := disk.InheritOwner(path); err != nil {
 		return result, errors.Join(err, opened.Close())
 	}
 	return opened, nil
-}
-
-func inheritOwner(path string) error {
-	info, err := os.Stat(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	if parent, isUnix := info.Sys().(*syscall.Stat_t); isUnix && parent.Uid != 0 {
-		return os.Lchown(path, int(parent.Uid), int(parent.Gid))
-	}
-	return nil
 }
