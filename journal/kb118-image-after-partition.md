@@ -18,6 +18,7 @@ Keeping the pass across a state sync would solve the first. No threshold solves 
 - It has applied its two live epochs, which show a conflict. It is no archive.
 
 Five processes, 1 Mbit/s, a partition of 90 checkpoints with 97,000 payments, an interval of 8, one run each: ready after 24 s and 2.6 MB, instead of 111 s and 13.5 MB.
+With a second validator killed, the quorum needed this one, so it kept to the log, and payments resumed after 98 s.
 
 **Cost.** Such a validator has no record of the skipped payments. If the others lose their quorum during its download, it is in the position of a restarted one (KB16).
 
