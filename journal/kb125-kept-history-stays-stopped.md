@@ -8,4 +8,4 @@
 
 **Fix.** The [procedure](../docs/operations.md#conflicting-checkpoints) now has a step for the kept side, and moves the archives away. The program is unchanged: only the operators know which history is kept, and a validator that meets the other one again stops again.
 
-**Test.** `TestKeptHistoryResumesWithoutItsEvidence` (10 validators) follows the steps.
+**Test.** `TestKeptHistoryResumesWithoutItsEvidence` (10 validators) follows the steps. `TestValidatorResumesOnceItsConflictFileIsMovedAway` moves the file of a real process.
