@@ -60,6 +60,8 @@ type restartState struct {
 	// resumeNumber is c+3 of the normal path, or 0 while it is unknown.
 	resumeNumber uint64
 	isVoting     bool
+	// hasVotingQuorum means that a quorum of others has replied as voting. resumeNumber can need fewer.
+	hasVotingQuorum bool
 	// lastLostVoteEpoch is the last epoch in which a recent image that has taken the stalled path can lack a vote. It is 0 after the normal path.
 	lastLostVoteEpoch uint64
 
@@ -194,6 +196,7 @@ func (r *Replica) tickFollower(now time.Time) {
 	if state.resumeNumber == 0 && state.counts.votingCount >= r.countNormalPathReplies() {
 		state.resumeNumber = state.counts.highestVoting + bindingEpochs
 	}
+	state.hasVotingQuorum = state.hasVotingQuorum || state.counts.votingCount >= r.config.Genesis.Parameters.Quorum
 	isNormalPathDone := state.resumeNumber != 0 && r.header.Number >= state.resumeNumber
 	switch {
 	case isNormalPathDone && state.isStale:
@@ -218,23 +221,20 @@ func (r *Replica) tickFollower(now time.Time) {
 }
 
 // countNormalPathReplies returns how many replies from voting validators the normal path needs.
-// A disk that has not passed has no other path, so it must not depend on a faulty validator's reply, as a quorum does
+// While checkpoints form there is no other path, so it must not depend on a faulty validator's reply, as a quorum does
 // at n = 5. The lower count includes an honest signer of every certificate, as in the stale test.
 func (r *Replica) countNormalPathReplies() int {
 	parameters := &r.config.Genesis.Parameters
 	if r.restart.isCosigning() {
 		return countCoveringReplies(parameters)
 	}
-	if r.restart.isStale || !r.restart.hasPassed {
-		return min(parameters.Quorum, max(parameters.CountHonest()-1, 1))
-	}
-	return parameters.Quorum
+	return min(parameters.Quorum, max(parameters.CountHonest()-1, 1))
 }
 
 // isNetworkStalled reports whether the normal path cannot be expected to complete.
 func (r *Replica) isNetworkStalled(now time.Time) bool {
 	state, parameters := &r.restart, &r.config.Genesis.Parameters
-	isQuorumImpossible := state.resumeNumber == 0 && state.counts.followingCount+1 > parameters.ValidatorCount-parameters.Quorum
+	isQuorumImpossible := !state.hasVotingQuorum && state.counts.followingCount+1 > parameters.ValidatorCount-parameters.Quorum
 	return r.catchUp.highestNumber == 0 || isQuorumImpossible || r.isCertificateOverdue(now)
 }
 
@@ -248,7 +248,7 @@ func (r *Replica) queryProgress(now time.Time) {
 	state.queriedAt, state.queryInterval = now, min(2*state.queryInterval, maxQueryInterval)
 	var targets []protocol.ValidatorIndex
 	for index, reply := range state.replies {
-		isOpen := (!reply.isVoting || reply.number > r.catchUp.highestNumber) && (state.resumeNumber == 0 || !state.canStore)
+		isOpen := (!reply.isVoting || reply.number > r.catchUp.highestNumber) && (!state.hasVotingQuorum || !state.canStore)
 		if peer := protocol.ValidatorIndex(index); peer != r.config.Self && (isOpen || state.isTestOpen() && r.isCertificateOverdue(now)) {
 			targets = append(targets, peer)
 		}
@@ -298,6 +298,8 @@ func (r *Replica) describeRestart() string {
 		return r.describeStaleTest()
 	case state.hasPassed && !r.isReserved(r.catchUp.highestNumber):
 		return fmt.Sprintf("fewer than %d other validators have logged this validator's reservation", r.config.Genesis.Parameters.Quorum-1)
+	case state.resumeNumber != 0 && state.hasPassed && !state.hasVotingQuorum:
+		return fmt.Sprintf("voting resumes after checkpoint %d, or %s after the last certificate", state.resumeNumber, stalledNetworkTimeout)
 	case state.resumeNumber != 0:
 		return fmt.Sprintf("voting resumes after checkpoint %d", state.resumeNumber)
 	case state.isStale:

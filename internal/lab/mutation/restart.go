@@ -17,7 +17,7 @@ func init() {
 		{"R13 a current disk can lag by 2", "replica/restart.go", "", "maxCurrentLag = 1", "maxCurrentLag = 2"},
 		{"R13 the stale mark is not stored", "replica/restart.go", "", "store.SetStale(isStale)", "store.SetStale(false)"},
 		{"R13 a restart clears the stale mark", "replica/restart.go", "", "isStale: r.config.IsStale,", ""},
-		{"R13 the normal path needs one reply less", "replica/restart.go", "", "	return parameters.Quorum\n", "	return parameters.Quorum - 1\n"},
+		{"R13 the normal path needs one reply less", "replica/restart.go", "", "return min(parameters.Quorum, ", "return min(parameters.Quorum-1, "},
 		{"R13 a stale disk needs one reply less", "replica/restart.go", "", "max(parameters.CountHonest()-1, 1))", "max(parameters.CountHonest()-2, 1))"},
 		{"R13 a stale disk needs a faulty validator's reply", "replica/restart.go", "", "max(parameters.CountHonest()-1, 1))", "parameters.CountHonest())"},
 		{"R13 the normal path ends at c+2", "replica/restart.go", "", "bindingEpochs = 3", "bindingEpochs = 2"},
