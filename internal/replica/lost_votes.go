@@ -131,14 +131,23 @@ func (r *Replica) answerApprovalRequests(now time.Time) {
 	}
 	// The recovery needs a stale disk only after its veto. Its operator then stops it in order to vouch.
 	canExpire := r.restart.isStale && (r.reviewer.vetoedViewCount == 0 || proposalHash != protocol.Hash{})
+	if r.precedesArchiveEnd(r.epochs[0].number) {
+		proposalHash, isComplete, canExpire = protocol.Hash{}, false, false
+	}
 	for _, peer := range slices.Sorted(maps.Keys(requestedEpochs)) {
 		epoch := requestedEpochs[peer]
 		// A second certificate of an epoch would fork the chain.
-		isRequired := epoch <= r.catchUp.highestNumber || (isSurvivor && epoch <= r.epochs[1].number)
+		isRequired := epoch <= r.catchUp.highestNumber || r.precedesArchiveEnd(epoch) || (isSurvivor && epoch <= r.epochs[1].number)
 		answer := wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), canExpire)
 		r.output.Send(append(wire.AppendBool(answer, isComplete), proposalHash[:]...), peer)
 	}
 	clear(requestedEpochs)
+}
+
+// precedesArchiveEnd reports whether this validator's archive, which can outlast its data directory, has the checkpoint after epoch.
+// Its last checkpoint does not count: no other validator need have seen that certificate, and their locks form it again.
+func (r *Replica) precedesArchiveEnd(epoch uint64) bool {
+	return r.config.GetArchivedNumber != nil && epoch < r.config.GetArchivedNumber()
 }
 
 // findApprovedProposal returns the hash of the latest proposal if this validator approves it, and otherwise zero. An approval is no vote, so a follower gives it too.
@@ -214,6 +223,9 @@ func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	r, state := p.replica, &p.replica.restart.lostVotes
 	if !r.hasLostVotes() {
 		return nil
+	}
+	if r.precedesArchiveEnd(proposal.Epoch) {
+		return fmt.Errorf("it has lost votes, and its archive can hold another checkpoint %d; see \"Stale disks\" in docs/operations.md", proposal.Epoch)
 	}
 	hasTimedOut := state.hasTimedOut(r.now)
 	if hasTimedOut && r.hasCompleteApprovals(proposal) {
