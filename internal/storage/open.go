@@ -305,6 +305,12 @@ func (o *opener) resumeLogs(number uint64) error {
 	if err := o.log.Resume(number + 1); err != nil {
 		return err
 	}
+	if err := o.discardHistoryAhead(); err != nil {
+		return err
+	}
+	if o.recovery.IsStale {
+		o.cutRecordsAhead()
+	}
 	var err error
 	if o.walDamage != nil {
 		err = o.wal.Rebuild(o.recovery.Records)

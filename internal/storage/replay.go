@@ -55,7 +55,7 @@ func (o *opener) replayLog() error {
 func (o *opener) replayUntil(endNumber uint64) error {
 	state := o.recovery.State
 	header := state.GetHeader()
-	if err := o.history.Append(header.Number, history.Summary{Header: header.Encode(), Certificate: o.recovery.Certificate}, nil); err != nil {
+	if err := o.appendRecoveredHeader(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())

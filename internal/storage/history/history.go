@@ -146,6 +146,18 @@ func (h *History) Append(number uint64, summary Summary, applied []*lane.Payment
 	return nil
 }
 
+// DiscardFrom durably removes the checkpoints from number on. It must not run concurrently with a lookup.
+func (h *History) DiscardFrom(number uint64) error {
+	if number >= h.log.GetNextNumber() {
+		return nil
+	}
+	if err := h.log.Resume(number); err != nil {
+		return err
+	}
+	h.index.generations = nil
+	return h.rebuildIndex()
+}
+
 // readRow returns nil for a row that is damaged or pruned.
 func (h *History) readRow(stored location) []byte {
 	row, err := h.log.ReadPart(stored.number, layout{paymentCount: stored.paymentCount}.getRowOffset(stored.row), rowSize)
