@@ -7,17 +7,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
 // KB205. The network can form other checkpoints with the lost numbers.
 func TestNothingOfLostCheckpointsRemains(t *testing.T) {
-	const storedNumber = 3
+	const storedNumber = 2
 	chain := newSmallChain(t)
 	synctest.Test(t, func(t *testing.T) {
 		files, expected := buildDisk(t, chain, storedNumber)
 		require.NoError(t, files.RemoveAll(storagetest.Directory+"/log"))
-		files = storagetest.CloneFiles(files, 100, 0) // The removal is durable.
+		require.NoError(t, disk.SyncDirectory(files, storagetest.Directory))
 		var crashes []crashedDisk
 		store, _ := storagetest.OpenStore(t, getSmallOptions(chain, recordCrashes(files, 50, func() progress { return expected }, &crashes)))
 		applied := chain.Checkpoints[storedNumber].Applied[0]
