@@ -16,6 +16,12 @@ import (
 // If one has reported such a payment by then, its proof gets failover.WaitSliceTimeout.
 const confirmationTimeout = 200 * time.Millisecond
 
+// jitterTimeout is how long it waits for the third gateway. Two honest ones can both lack a payment, after a state sync.
+const jitterTimeout = 25 * time.Millisecond
+
+// suspicionPeriod follows a gateway's failure to prove a report. Meanwhile its reports delay no result that two others confirm.
+const suspicionPeriod = 10 * time.Minute
+
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
 var ErrNoPayment = errors.New("no payment of the sale was verified in time")
 
@@ -73,12 +79,17 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 	if len(c.config.Gateways) < failover.WaitFanout { // The only gateway that does not collect can be the faulty one.
 		startConfirmation()
 	}
-	var confirmationTimer, proofTimer <-chan time.Time
+	var jitterTimer, confirmationTimer, proofTimer <-chan time.Time
 	for deliveredCount, isOverdue := 0, false; ; {
 		select {
+		case <-jitterTimer:
+			jitterTimer = nil
 		case <-confirmationTimer:
 			isOverdue = true
 		case <-proofTimer:
+			for gateway := range c.config.Gateways {
+				w.dropUnprovenReport(gateway)
+			}
 			cancel()
 		case <-w.changed:
 		case <-ctx.Done():
@@ -86,7 +97,8 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 		hasEnded := ctx.Err() != nil
 		w.mutex.Lock()
 		received, confirmingCount, cause := slices.Clip(w.received), w.countConfirming(), w.cause
-		hasReport, awaitsProof := len(w.reports)+len(received) > 0, confirmingCount < len(w.reports)
+		hasSecondGateway := confirmingCount >= min(2, len(c.config.Gateways))
+		hasReport, awaitsProof := len(w.reports)+len(received) > 0, w.awaitsProof(hasSecondGateway)
 		w.mutex.Unlock()
 		if hasReport {
 			startConfirmation()
@@ -98,9 +110,10 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 					onPayment(added)
 				}
 			} else if deliveredCount == 0 {
-				confirmationTimer, proofTimer = time.After(confirmationTimeout), time.After(failover.WaitSliceTimeout)
+				jitterTimer, confirmationTimer, proofTimer = time.After(jitterTimeout), time.After(confirmationTimeout), time.After(failover.WaitSliceTimeout)
 			}
-			isConfirmed := confirmingCount >= min(2, len(c.config.Gateways)) || (isOverdue && !awaitsProof)
+			hasAllGateways := confirmingCount >= min(failover.WaitFanout, len(c.config.Gateways))
+			isConfirmed := (hasAllGateways || hasSecondGateway && jitterTimer == nil || isOverdue) && !awaitsProof
 			if (onPayment == nil && isConfirmed) || hasEnded || len(received) == payment.MaxSalePayments {
 				return received, nil
 			}
@@ -142,6 +155,18 @@ func (w *saleWait) countConfirming() (count int) {
 	return count
 }
 
+// awaitsProof reports whether a gateway has reported an unverified payment. It requires the mutex.
+func (w *saleWait) awaitsProof(ignoresSuspects bool) bool {
+	for gateway, reported := range w.reports {
+		failureTime, hasFailed := w.client.proofFailureTimes.Load(gateway)
+		isIgnored := ignoresSuspects && hasFailed && time.Since(failureTime.(time.Time)) < suspicionPeriod
+		if !isIgnored && slices.ContainsFunc(reported, w.isUnverified) {
+			return true
+		}
+	}
+	return false
+}
+
 // isUnverified requires the mutex.
 func (w *saleWait) isUnverified(claim reportedPayment) bool {
 	return !slices.ContainsFunc(w.received, func(received ReceivedPayment) bool { return received.PaymentID == claim.PaymentID })
@@ -175,6 +200,7 @@ func (w *saleWait) dropUnprovenReport(gateway int) {
 	defer w.mutex.Unlock()
 	if slices.ContainsFunc(w.reports[gateway], w.isUnverified) {
 		delete(w.reports, gateway)
+		w.client.proofFailureTimes.Store(gateway, time.Now())
 		w.signalChange()
 	}
 }

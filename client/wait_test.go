@@ -213,3 +213,30 @@ func TestNearerOfTwoGatewaysHidesNoPayment(t *testing.T) {
 		f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
 	})
 }
+
+func TestWaitProvesAPaymentThatOnlyTheThirdGatewayReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0, 0)
+		c := f.newClient(t, f.serveSale(1, 350), f.serveSale(1, 350), f.serveSlowAttestations)
+		for range 2 {
+			f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
+		}
+	})
+}
+
+func TestGatewayThatWithholdsAProofDelaysOneWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0)
+		c := f.newClient(t, f.serveSale(1, 350), f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("attestors") {
+				serveNothing(writer, request)
+			}
+			f.serveSale(1, 1)(writer, request)
+		})
+		for _, maxDuration := range []time.Duration{5200 * time.Millisecond, 200 * time.Millisecond} {
+			startTime := time.Now()
+			f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 1)
+			require.Less(t, time.Since(startTime), maxDuration)
+		}
+	})
+}

@@ -4,8 +4,8 @@
 
 **Cause.** An honest gateway reported the second payment, and was asked for its proof only 120 or 240 ms later. The timer of 200 ms ended the wait first.
 
-**Fix.** That timer no longer ends a wait while a reported payment awaits its proof. A failed proof, two gateways that agree, or 5 s end it.
-So a liar that invents a payment delays nothing while two honest gateways answer, and up to 5 s if only one does.
+**Fix.** That timer no longer ends a wait while a reported payment awaits its proof. A failed proof or 5 s end it.
+At first, so did two gateways that agree ([KB198](kb198-third-gateway-ignored.md)).
 
 **What remains** is the documented condition: an honest gateway must report within 200 ms of the first verified payment. A silent gateway and a slow one look alike,
 so any wait that returns with one gateway has such a limit. `WatchPayments` has none.

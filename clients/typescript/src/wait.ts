@@ -26,6 +26,8 @@ export interface WatchOptions {
 /** What the waits of one client learn: the gateway that was the first to prove a payment in the latest one. */
 export interface WaitHistory {
   collectingGateway?: string;
+  /** When each gateway last failed to prove its report. */
+  proofFailureMillis?: Map<string, number>;
 }
 
 /** An unverified claim. Its ID is computed from the sale, so a proof of it covers all fields. */
@@ -40,6 +42,10 @@ const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
 /** How long the first result waits for a second gateway, which can know a further payment. The proof of one that is reported by then gets SLICE_TIMEOUT_MILLIS. */
 const CONFIRMATION_TIMEOUT_MILLIS = 200;
+/** How long it waits for the third gateway. Two honest ones can both lack a payment, after a state sync. */
+const JITTER_TIMEOUT_MILLIS = 25;
+/** Follows a gateway's failure to prove a report. Meanwhile its reports delay no result that two others confirm. */
+const SUSPICION_MILLIS = 10 * 60_000;
 
 /** One wait for the payments of a sale. With onPayment it runs until it is aborted, and otherwise until the first result. */
 export class SaleWait {
@@ -52,6 +58,8 @@ export class SaleWait {
   readonly #confirming = new AbortController();
   #idleGateways: string[] = [];
   #requiredGatewayCount = 0;
+  /** The number of open requests, and #requiredGatewayCount from JITTER_TIMEOUT_MILLIS after the first result. */
+  #awaitedGatewayCount = 0;
   readonly #timers: ReturnType<typeof setTimeout>[] = [];
   #isOverdue = false;
   #failure = "";
@@ -67,6 +75,7 @@ export class SaleWait {
     this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
     const gateways = this.#idleGateways.splice(0, fanout);
     this.#requiredGatewayCount = Math.min(2, gateways.length);
+    this.#awaitedGatewayCount = gateways.length;
     // The only gateway that does not collect can be the faulty one.
     if (gateways.length < DEFAULT_FANOUT) this.#startConfirmation();
     const completeWait = () => this.#completion.abort();
@@ -93,7 +102,7 @@ export class SaleWait {
       } catch (error) {
         if (!signal.aborted) [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : (error as Error).message}`];
       }
-      if (!this.#areVerified(this.#reports.get(gateway) ?? [])) this.#reports.delete(gateway);
+      if (!signal.aborted) this.#dropUnprovenReport(gateway);
       this.#checkCompletion();
       if (hasFailed || !isFirst) {
         this.#idleGateways.push(gateway);
@@ -142,6 +151,12 @@ export class SaleWait {
     this.#checkCompletion();
   }
 
+  #dropUnprovenReport(gateway: string): void {
+    if (this.#areVerified(this.#reports.get(gateway) ?? [])) return;
+    this.#reports.delete(gateway);
+    (this.history.proofFailureMillis ??= new Map()).set(gateway, performance.now());
+  }
+
   #startConfirmation(): void {
     if (!this.onPayment && this.#requiredGatewayCount > 1) this.#confirming.abort();
   }
@@ -158,14 +173,19 @@ export class SaleWait {
     queueMicrotask(() => this.onPayment?.(received));
     if (!this.onPayment && this.#received.size === 1) {
       const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
-      this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
+      const abandonProofs = () => (this.#reports.forEach((_, gateway) => this.#dropUnprovenReport(gateway)), this.#completion.abort());
+      const endJitterTimeout = () => ((this.#awaitedGatewayCount = this.#requiredGatewayCount), this.#checkCompletion());
+      this.#timers.push(setTimeout(endJitterTimeout, JITTER_TIMEOUT_MILLIS), setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(abandonProofs, SLICE_TIMEOUT_MILLIS));
     }
     this.#checkCompletion();
   }
 
   #checkCompletion(): void {
     const confirmingCount = [...this.#reports.values()].filter((reported) => this.#areVerified(reported)).length;
-    const isConfirmed = confirmingCount >= this.#requiredGatewayCount || (this.#isOverdue && confirmingCount === this.#reports.size);
+    const hasSecondGateway = confirmingCount >= this.#requiredGatewayCount;
+    const isIgnored = (gateway: string) => hasSecondGateway && performance.now() - (this.history.proofFailureMillis?.get(gateway) ?? -Infinity) < SUSPICION_MILLIS;
+    const awaitsProof = [...this.#reports].some(([gateway, reported]) => !isIgnored(gateway) && !this.#areVerified(reported));
+    const isConfirmed = (confirmingCount >= this.#awaitedGatewayCount || this.#isOverdue) && !awaitsProof;
     if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && isConfirmed)) this.#completion.abort();
   }
 

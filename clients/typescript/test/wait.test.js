@@ -8,7 +8,7 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
 const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
-Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond });
+Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest });
 
 async function startClient(context, names) {
   const proofRequests = [];
@@ -25,6 +25,7 @@ async function startClient(context, names) {
     // The report of slowProof must precede the end of the confirmation timeout, also on a busy machine.
     if (name === "hideSecond" && names.includes("slowProof")) await sleep(500);
     if (name === "distantSlowProof") await sleep(attestors.length > 0 ? 2500 : 300);
+    if (name === "withholdProof" && attestors.length > 0) return;
     if (name === "lateHideSecond") await sleep(600);
     for (const sequence of sequences) {
       const id = await computePaymentId(network.id, { ...sale, amount, payer: payer.address, sequence, expiresAt: 0 });
@@ -69,6 +70,19 @@ test("a wait proves a second payment that the collecting gateway omits", async (
 test("a wait with two gateways asks the collecting one for a report before the other has answered", async (context) => {
   const { client } = await startClient(context, ["distantSlowProof", "lateHideSecond"]);
   assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+});
+
+test("a wait proves a payment that only the third gateway reports", async (context) => {
+  const { client } = await startClient(context, ["hideSecond", "hideSecond", "slowProof"]);
+  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+});
+
+test("a gateway that withholds a proof delays one wait", async (context) => {
+  const { client } = await startClient(context, ["lateHideSecond", "lateHideSecond", "withholdProof"]);
+  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+  const startMillis = performance.now();
+  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+  assert.ok(performance.now() - startMillis < 4500);
 });
 
 test("a timeout beyond the range of a timer does not end a wait at once", async (context) => {

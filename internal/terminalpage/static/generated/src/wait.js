@@ -13,6 +13,8 @@ const SLICE_MILLIS = 3000;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
 const CONFIRMATION_TIMEOUT_MILLIS = 200;
+const JITTER_TIMEOUT_MILLIS = 25;
+const SUSPICION_MILLIS = 10 * 60_000;
 export class SaleWait {
     context;
     history;
@@ -24,6 +26,7 @@ export class SaleWait {
     #confirming = new AbortController();
     #idleGateways = [];
     #requiredGatewayCount = 0;
+    #awaitedGatewayCount = 0;
     #timers = [];
     #isOverdue = false;
     #failure = "";
@@ -42,6 +45,7 @@ export class SaleWait {
         this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
         const gateways = this.#idleGateways.splice(0, fanout);
         this.#requiredGatewayCount = Math.min(2, gateways.length);
+        this.#awaitedGatewayCount = gateways.length;
         if (gateways.length < DEFAULT_FANOUT)
             this.#startConfirmation();
         const completeWait = () => this.#completion.abort();
@@ -68,8 +72,8 @@ export class SaleWait {
                 if (!signal.aborted)
                     [hasFailed, this.#failure] = [true, `gateway ${gateway}: ${error instanceof SyntaxError ? "the response is not JSON" : error.message}`];
             }
-            if (!this.#areVerified(this.#reports.get(gateway) ?? []))
-                this.#reports.delete(gateway);
+            if (!signal.aborted)
+                this.#dropUnprovenReport(gateway);
             this.#checkCompletion();
             if (hasFailed || !isFirst) {
                 this.#idleGateways.push(gateway);
@@ -115,6 +119,12 @@ export class SaleWait {
         this.#startConfirmation();
         this.#checkCompletion();
     }
+    #dropUnprovenReport(gateway) {
+        if (this.#areVerified(this.#reports.get(gateway) ?? []))
+            return;
+        this.#reports.delete(gateway);
+        (this.history.proofFailureMillis ??= new Map()).set(gateway, performance.now());
+    }
     #startConfirmation() {
         if (!this.onPayment && this.#requiredGatewayCount > 1)
             this.#confirming.abort();
@@ -131,13 +141,18 @@ export class SaleWait {
         queueMicrotask(() => this.onPayment?.(received));
         if (!this.onPayment && this.#received.size === 1) {
             const markOverdue = () => ((this.#isOverdue = true), this.#checkCompletion());
-            this.#timers.push(setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(() => this.#completion.abort(), SLICE_TIMEOUT_MILLIS));
+            const abandonProofs = () => (this.#reports.forEach((_, gateway) => this.#dropUnprovenReport(gateway)), this.#completion.abort());
+            const endJitterTimeout = () => ((this.#awaitedGatewayCount = this.#requiredGatewayCount), this.#checkCompletion());
+            this.#timers.push(setTimeout(endJitterTimeout, JITTER_TIMEOUT_MILLIS), setTimeout(markOverdue, CONFIRMATION_TIMEOUT_MILLIS), setTimeout(abandonProofs, SLICE_TIMEOUT_MILLIS));
         }
         this.#checkCompletion();
     }
     #checkCompletion() {
         const confirmingCount = [...this.#reports.values()].filter((reported) => this.#areVerified(reported)).length;
-        const isConfirmed = confirmingCount >= this.#requiredGatewayCount || (this.#isOverdue && confirmingCount === this.#reports.size);
+        const hasSecondGateway = confirmingCount >= this.#requiredGatewayCount;
+        const isIgnored = (gateway) => hasSecondGateway && performance.now() - (this.history.proofFailureMillis?.get(gateway) ?? -Infinity) < SUSPICION_MILLIS;
+        const awaitsProof = [...this.#reports].some(([gateway, reported]) => !isIgnored(gateway) && !this.#areVerified(reported));
+        const isConfirmed = (confirmingCount >= this.#awaitedGatewayCount || this.#isOverdue) && !awaitsProof;
         if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && isConfirmed))
             this.#completion.abort();
     }
