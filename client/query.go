@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -91,6 +92,16 @@ func (c *Client) fetchAccount(ctx context.Context, gateway string, address payme
 	return account, nil
 }
 
+// explainNotFound returns err, unless it is the HTTP 404 of a gateway that serves another network.
+func (c *Client) explainNotFound(ctx context.Context, gateway string, err error) error {
+	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && failure.Status == http.StatusNotFound {
+		if mismatch := c.checkNetwork(ctx, gateway); errors.Is(mismatch, ErrWrongNetwork) {
+			return mismatch
+		}
+	}
+	return err
+}
+
 var errUnverifiableRefusal = errors.New("the gateway reports the payment as refused, which only a submission of the signed payment can verify")
 
 // LookUp returns the outcome of a payment of which the caller has only the ID. It does not wait for
@@ -105,7 +116,7 @@ func (c *Client) LookUp(ctx context.Context, id payment.ID) (Result, error) {
 		response, err := fetchJSON[payment.Response](ctx, c, gateway+"/v1/payments/"+id.String())
 		switch {
 		case err != nil:
-			return result, err
+			return result, c.explainNotFound(ctx, gateway, err)
 		case response.Status == payment.StatusPending:
 			return result, describePending(&response)
 		case c.config.TrustGateways:

@@ -44,23 +44,25 @@ func (c *Client) FetchReceipt(ctx context.Context, id payment.ID) (payment.Recei
 	return proof, nil
 }
 
-// awaitReceipt polls one gateway while it answers with an HTTP error, at a decreasing rate.
+// awaitReceipt polls one gateway at a decreasing rate, until it returns a receipt or turns out to serve another network.
 func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID) (payment.Receipt, error) {
 	var lastFailure error
 	for interval := pollInterval; ; interval = min(interval+interval/4, 4*pollInterval) {
 		proof, err := c.fetchReceipt(ctx, gateway, id)
-		failure, hasStatus := errors.AsType[*statusError](err)
-		if !hasStatus {
-			if err != nil && lastFailure != nil && ctx.Err() != nil {
-				err = lastFailure
-			}
+		delay := interval
+		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
+			delay, err = max(interval, failure.retryAfter), c.explainNotFound(ctx, gateway, err)
+		}
+		if err == nil || errors.Is(err, ErrUnproven) || errors.Is(err, ErrWrongNetwork) {
 			return proof, err
 		}
-		lastFailure = err
+		if lastFailure == nil || ctx.Err() == nil {
+			lastFailure = err
+		}
 		select {
-		case <-time.After(max(interval, failure.retryAfter)):
+		case <-time.After(delay):
 		case <-ctx.Done():
-			return proof, err
+			return proof, lastFailure
 		}
 	}
 }
