@@ -141,7 +141,7 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 		if err != nil {
 			return payment.Signed{}, Result{}, err
 		}
-		settlement := w.runSubmission(ctx, started)
+		settlement := w.runPurchase(ctx, current, started)
 		w.mutex.Lock()
 		canReplace := current.canReplace(started.entry)
 		w.mutex.Unlock()

@@ -258,3 +258,39 @@ func TestConcurrentOfflineSignsCancelNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestSendOutlastsTheResubmissionOfAnEarlierPayment(t *testing.T) {
+	for _, outage := range []time.Duration{DefaultTimeout + 3*time.Second, 2 * DefaultLifetime} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			gateway := newSwitchableGateway(f.serveHonestly)
+			wallet := f.openWallet(t, getWalletPath(t), gateway.serveRequest)
+			requireSend(t, wallet, newRequest(1, 1), "final", 0)
+			gateway.setHandler(serveBadGateway)
+			requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
+			time.AfterFunc(outage, func() { gateway.setHandler(f.serveHonestly) })
+			_, _, err := wallet.Send(limitTime(t, outage+3*time.Second), newLastingRequest(1, 3))
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestOfflineSendCancelsNothingByADeviceClockThatIsAhead(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		gatewayTime := time.Now().UTC().Format(http.TimeFormat)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSign(t, wallet, newRequest(1, 1), 0)
+		time.Sleep(time.Hour)
+		wallet = f.reopenWallet(t, wallet, serveNothing)
+		wallet.config.KeepSigned = true
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 2))
+		requireOutcome(t, err, "declined")
+		wallet = f.reopenWallet(t, wallet, func(writer http.ResponseWriter, request *http.Request) {
+			if writer.Header().Set("Date", gatewayTime); request.URL.Path == "/v1/voids" {
+				t.Error("the wallet sent a void")
+			}
+			f.serveHonestly(writer, request)
+		})
+		wallet.config.KeepSigned = true
+		requireSign(t, wallet, newRequest(1, 3), 1)
+	})
+}

@@ -26,6 +26,8 @@ const (
 	// earlierTimeout limits the wait of a purchase for earlier payments, and spentTimeout for those that block nothing.
 	earlierTimeout = 3 * time.Second
 	spentTimeout   = time.Second
+	// earlierCheckInterval separates the checks of a waiting Send for earlier payments without a submission.
+	earlierCheckInterval = 500 * time.Millisecond
 	// maxSpentLookupCount limits the payments with a spent coin whose outcomes one purchase asks for.
 	maxSpentLookupCount = 256
 )
@@ -185,6 +187,9 @@ func (w *Wallet) classifyIdle(current *purchase, existing *walletEntry) (earlier
 		return earlier
 	}
 	lookupCount, cutoff := 0, w.config.Client.checks.getExpiryCutoff()
+	if _, isKnown := w.config.Client.checks.getGatewayTime(); !isKnown {
+		cutoff = 0 // A cancellation is stored, so the device's clock alone must not cause one.
+	}
 	for entry := range w.idle {
 		isSpent, isHandedOver, hasExpired := w.state.isSpent(entry), entry.HandedOverAtMillis != 0, entry.Signed.ExpiresAt <= cutoff
 		isUnusable := entry.IsAbandoned || hasExpired
@@ -267,6 +272,32 @@ func (w *Wallet) settleEarlier(purchaseContext context.Context, current *purchas
 		}
 	}
 	return nil
+}
+
+// runPurchase runs the submission of a Send. Meanwhile it settles earlier payments again if their submissions end without an outcome.
+func (w *Wallet) runPurchase(ctx context.Context, current *purchase, started startedSubmission) Settlement {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(earlierCheckInterval, func() {
+		for ; ctx.Err() == nil; sleepFor(ctx, earlierCheckInterval) {
+			if w.isBehindIdlePayment(started.entry) {
+				_ = w.settleEarlier(ctx, current, started.entry) // The submission reports that the payment waits.
+			}
+		}
+	}).Stop()
+	return w.runSubmission(ctx, started)
+}
+
+// isBehindIdlePayment reports whether entry waits for a payment that neither a submission nor a shop will settle.
+func (w *Wallet) isBehindIdlePayment(entry *walletEntry) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for earlier := range w.idle {
+		if earlier.Signed.Sequence < entry.Signed.Sequence && !w.state.isConfirmedSpent(earlier) && (earlier.HandedOverAtMillis == 0 || earlier.IsAbandoned) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *Wallet) newBlockedError(entry *walletEntry, cause string) error {
