@@ -15,10 +15,18 @@ The pacing ends after 1 s without a failed request or a silent gateway. The seco
 
 **Failed attempts.** Three exemptions each brought the collapse back: for every gateway without a report; for those while none is silent; and for all after 1 s without a 429.
 
-**Open.** A silent gateway suggests full links, and so keeps the pacing on. If one or two follow three that answer 429, a third model tester measured up to 2.14 s for 8 to 12 concurrent payments of a new client,
-against 1.6 s without pacing. After 0.5 s of 429 from every reachable gateway, the slowest payment took 0.6 s longer than without pacing.
-`TestSilentGatewaysBehindOverloadedOnesKeepTheLatency` is expected to fail.
+**Silent gateways.** Any silent gateway suggested full links, and kept the pacing on. If one or two followed three that answer 429, a third model tester measured up to 2.14 s for 8 to 12 concurrent payments of a new client.
+Now a gateway that has never answered counts only if a 429 was slow too, and rejected payments also try the two gateways behind it. That tester's cases take at most 1.54 s.
 
-**Cost.** The first 10 s of an overload of the links are [open again](kb24-collapse-under-overload.md#limited-links).
+| Variant | Slowest of 12 payments, in two real cases | Final/s in the simulated overload of KB24, mean of 16 seeds |
+|---|---|---|
+| Before | 2.0 s; 3.3 s | 302 |
+| Ignore every gateway that has never answered | Not run | 281 |
+| Unless a 429 was slow | 2.0 s; 2.3 s | 303 |
+| That, and the reserve pays for rejected payments | 1.5 s; 2.1 s. In a model, 32 payments took 5.8 s instead of 4.3 s | Not run |
+| Chosen | 1.3 s; 1.3 s | 315, on a later commit |
 
-**Tests.** `TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers`, `TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers`, `TestOverloadHoldsRetriesAndItsBacklogDrainsQuickly`, and `overload.test.js`.
+**Cost.** The first 10 s of an overload of the links are [open again](kb24-collapse-under-overload.md#limited-links). After 0.5 s of 429 from every reachable gateway, the slowest payment took 0.6 s longer than without pacing.
+Behind three overloaded and three silent gateways, a payment without a budget waits for `Retry-After`, as it does without pacing.
+
+**Tests.** `TestSilentGatewaysBehindOverloadedOnesKeepTheLatency`, `TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers`, `TestLeadingGatewaysThatReportAnOverloadKeepNoPaymentFromTheOthers`, `TestOverloadHoldsRetriesAndItsBacklogDrainsQuickly`, and `overload.test.js`.

@@ -96,6 +96,7 @@ type Attempt struct {
 	hedgeInterval              time.Duration
 	lastSendTime, nextSendTime time.Time
 	overloadGap                time.Duration // the Retry-After of an AnswerUnavailable since the last request
+	isOverloaded               bool          // that answer was HTTP 429
 }
 
 // GetOrder returns the order against which to verify the answers. It is fixed for the Attempt.
@@ -132,6 +133,9 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 		// This request needs no budget: it is sent at most once for each gateway that becomes proven.
 		// A rejected payment gets it if the gateway may have room, because faulty ones can have taken the whole budget.
 		best := int(a.terminal.ranking[0])
+		if isRejected {
+			best = a.terminal.chooseTrialGateway(now)
+		}
 		isUsable := !isRejected && a.terminal.gateways[best].isProven || isRejected && a.terminal.mayHaveRoom(now, best)
 		if isUsable && a.findTried(best) == nil && !a.terminal.isRetryHeld(now, best) {
 			requests = append(requests, a.startRequest(now, best))
@@ -159,7 +163,11 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 				next = getEarlier(next, now.Add(retryDelay))
 				break
 			}
-			if readyTime = a.lastSendTime.Add(max(maxRequestGap, a.overloadGap)); readyTime.After(now) {
+			gap := maxRequestGap
+			if a.isOverloaded || a.findTried(gateway) != nil || !a.terminal.gateways[gateway].isProven { // A 503 says nothing about a gateway that delivers.
+				gap = max(gap, a.overloadGap)
+			}
+			if readyTime = a.lastSendTime.Add(gap); readyTime.After(now) {
 				next = getEarlier(next, readyTime)
 				break
 			}
@@ -312,7 +320,7 @@ func (a *Attempt) HandleAnswer(now time.Time, request Request, answer Answer) {
 			tried.retryTime = now
 		}
 	case AnswerUnavailable:
-		a.overloadGap = min(answer.RetryAfter, maxOverloadGap)
+		a.overloadGap, a.isOverloaded = min(answer.RetryAfter, maxOverloadGap), answer.IsOverloaded
 		if answer.IsOverloaded {
 			a.recordOverload(now, request, now.Sub(tried.sendTime))
 		}

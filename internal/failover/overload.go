@@ -93,7 +93,7 @@ func (t *Terminal) isAnyGatewaySilent(now time.Time) bool {
 // suspectsFullLinks reports whether a gateway is silent. One that has never answered counts only if a report of the overload
 // was slow too. Otherwise it is more likely down than behind a full link.
 func (t *Terminal) suspectsFullLinks(now time.Time) bool {
-	hasSlowReport := now.Sub(t.overload.slowReportTime) <= overloadDuration
+	hasSlowReport := t.overload.hasSlowReport(now)
 	for gateway := range t.gateways {
 		if (hasSlowReport || !t.gateways[gateway].answerTime.IsZero()) && t.isSilent(now, gateway) {
 			return true
@@ -108,6 +108,21 @@ func (t *Terminal) mayHaveRoom(now time.Time, gateway int) bool {
 	_, hasReported := t.overload.gatewayTimes[gateway]
 	_, hasRequest := t.findOldestUnanswered(now, gateway)
 	return len(t.overload.gatewayTimes) > 0 && !hasReported && (!hasRequest || now.Sub(t.gateways[gateway].promptTime) <= 2*retryDelay)
+}
+
+// chooseTrialGateway returns the gateway for a rejected payment without a budget. That is the best one, or one of the
+// next two while the best has never answered, because it can be down.
+func (t *Terminal) chooseTrialGateway(now time.Time) int {
+	for _, gateway := range t.GetBestGateways(coldFanout) {
+		if !t.gateways[gateway].answerTime.IsZero() || t.overload.hasSlowReport(now) || t.mayHaveRoom(now, gateway) {
+			return gateway
+		}
+	}
+	return int(t.ranking[0])
+}
+
+func (m *overloadMeter) hasSlowReport(now time.Time) bool {
+	return now.Sub(m.slowReportTime) <= overloadDuration
 }
 
 // SetPayer names the payer of the payment. Call it before the first Poll.

@@ -14,6 +14,7 @@ import (
 type overloadCase struct {
 	paymentCount, payerCount, faultyCount, silentCount int
 	interval, retryAfter                               time.Duration
+	isNotReady                                         bool // they answer 503 instead
 }
 
 // runOverload returns the declined requests per payment, and the time from the last start until all payments are verified.
@@ -33,7 +34,7 @@ func runOverload(t *testing.T, test overloadCase) (requestRatio float64, drainTi
 				}
 				answer, delay := Answer{Kind: AnswerVerified}, latency
 				if m.now.Before(endTime) || request.Gateway < test.faultyCount {
-					answer, delay = Answer{Kind: AnswerUnavailable, RetryAfter: test.retryAfter, IsOverloaded: true}, declineLatency
+					answer, delay = Answer{Kind: AnswerUnavailable, RetryAfter: test.retryAfter, IsOverloaded: !test.isNotReady}, declineLatency
 					m.requestCount++
 				}
 				m.scheduleEvent(m.now.Add(delay), func() {
@@ -95,10 +96,15 @@ func TestPaymentsWaitForNoTrialWhileEveryGatewayAnswers(t *testing.T) {
 
 func TestSilentGatewaysBehindOverloadedOnesKeepTheLatency(t *testing.T) {
 	for silentCount := 1; silentCount <= 2; silentCount++ {
-		for _, paymentCount := range []int{8, 12} {
+		for _, paymentCount := range []int{8, 12, 16, 100} {
 			_, drainTime := runOverload(t, overloadCase{paymentCount: paymentCount, payerCount: paymentCount, faultyCount: 3, silentCount: silentCount, retryAfter: maxOverloadGap})
 			t.Logf("%d silent gateways and %d payments take %v", silentCount, paymentCount, drainTime)
 			require.Less(t, drainTime, 2*time.Second)
 		}
 	}
+}
+
+func TestRetryAfterOfA503DelaysNoRequestToAnotherGateway(t *testing.T) {
+	_, drainTime := runOverload(t, overloadCase{paymentCount: 100, payerCount: 100, faultyCount: 1, retryAfter: maxOverloadGap, isNotReady: true})
+	require.Less(t, drainTime, 1500*time.Millisecond)
 }

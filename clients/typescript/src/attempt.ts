@@ -41,6 +41,8 @@ export class Attempt<T> {
   #nextSendMillis = 0;
   /** The Retry-After of an "unavailable" since the last request. */
   #overloadGapMillis = 0;
+  /** That answer was HTTP 429. */
+  #isOverloaded = false;
   #lastHedgeMillis = 0;
   /** The gateway that had the payment alone until the first hedge. */
   #soleGateway: string | undefined;
@@ -104,7 +106,7 @@ export class Attempt<T> {
     const isRejected = requests.length === 0 && this.#overloadGapMillis > 0;
     const isStranded = isRejected || (isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway)));
     if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
-    const best = ranking.gateways[0]!;
+    const best = isRejected ? ranking.chooseTrialGateway(now) : ranking.gateways[0]!;
     const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
     if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
@@ -128,7 +130,9 @@ export class Attempt<T> {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
         for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
         if (this.#inFlight.size > 0) return now + RETRY_DELAY_MILLIS;
-        const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, this.#overloadGapMillis);
+        // A 503 says nothing about a gateway that delivers.
+        const isPaced = this.#isOverloaded || this.#retryMillis.has(gateway) || !this.#options.ranking.isProven(gateway);
+        const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, isPaced ? this.#overloadGapMillis : 0);
         if (now < gapEnd) return gapEnd;
       }
       this.#startRequest(gateway, now, deadline);
@@ -167,7 +171,7 @@ export class Attempt<T> {
       if (answer.kind !== "pending" || isEarlyPending) ranking.demoteGateway(gateway);
       this.#detail = `gateway ${gateway}: ${answer.detail}`;
       this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
-      if (answer.kind === "unavailable") this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
+      if (answer.kind === "unavailable") [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];
       if (!this.#verdict) ranking.overload.recordFailure(now);
       // Probes reach every faulty gateway of the list in turn.
       if (answer.isOverloaded && !isProbe && !this.#verdict) ranking.overload.recordOverload(payer, gateway, now, now - sendMillis > ranking.getHedgeDelayMillis() / 2);

@@ -96,6 +96,12 @@ export class Ranking {
     return this.overload.isReportedOnlyByOthers(gateway) && (isPrompt || !this.#unanswered.get(gateway)?.length);
   }
 
+  /** Returns the gateway for a rejected payment without a budget: the best one, or one of the next two while the best has never answered. */
+  chooseTrialGateway(nowMillis: number): string {
+    const isSelected = (gateway: string) => this.#answerMillis.has(gateway) || this.overload.hasSlowReport(nowMillis) || this.mayHaveRoom(gateway, nowMillis);
+    return this.gateways.slice(0, 3).find(isSelected) ?? this.gateways[0]!;
+  }
+
   /** Notes a verified outcome of the request that was sent at sendMillis. */
   recordOutcome(gateway: string, sendMillis: number, nowMillis: number): void {
     if (nowMillis - sendMillis <= Math.min(this.getHedgeDelayMillis(), MAX_PROMPT_LATENCY_MILLIS)) this.#promptMillis.set(gateway, nowMillis);

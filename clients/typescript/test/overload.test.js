@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Attempt } from "../dist/attempt.js";
@@ -87,3 +88,16 @@ test("a gateway that has never answered holds retries only after a slow report o
     assert.equal(ranking.isRetryHeld("4", 750), true, "with neither");
   }
 });
+
+for (const faults of [["503"], ["429", "429", "429", "silent", "silent"]]) {
+  test(`no payment waits for the Retry-After of the leading gateways ${faults}`, async () => {
+    const ranking = new Ranking([..."01234567"]);
+    const sendRequest = async (gateway, _, signal) => {
+      if (faults[gateway] === "silent") return once(signal, "abort").then(() => ({ kind: "failed" }));
+      await sleep(faults[gateway] ? 1 : 50);
+      return faults[gateway] ? { kind: "unavailable", retryAfterMillis: 4000, isOverloaded: faults[gateway] === "429" } : { kind: "verified" };
+    };
+    const verdicts = Array.from({ length: 40 }, (_, index) => new Attempt({ ranking, payer: String(index), timeoutMillis: 3900, sendRequest }).awaitVerdict());
+    for (const { kind } of await Promise.all(verdicts)) assert.equal(kind, "verified");
+  });
+}

@@ -18,6 +18,7 @@ export class Attempt {
     #lastSendMillis = 0;
     #nextSendMillis = 0;
     #overloadGapMillis = 0;
+    #isOverloaded = false;
     #lastHedgeMillis = 0;
     #soleGateway;
     #suspectGateway;
@@ -80,7 +81,7 @@ export class Attempt {
         const isStranded = isRejected || (isOverdue && !requests.some(([gateway]) => ranking.isProven(gateway)));
         if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT)
             return Infinity;
-        const best = ranking.gateways[0];
+        const best = isRejected ? ranking.chooseTrialGateway(now) : ranking.gateways[0];
         const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
         if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now))
             return now + RETRY_DELAY_MILLIS;
@@ -106,7 +107,8 @@ export class Attempt {
                     this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
                 if (this.#inFlight.size > 0)
                     return now + RETRY_DELAY_MILLIS;
-                const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, this.#overloadGapMillis);
+                const isPaced = this.#isOverloaded || this.#retryMillis.has(gateway) || !this.#options.ranking.isProven(gateway);
+                const gapEnd = this.#lastSendMillis + Math.max(MAX_REQUEST_GAP_MILLIS, isPaced ? this.#overloadGapMillis : 0);
                 if (now < gapEnd)
                     return gapEnd;
             }
@@ -150,7 +152,7 @@ export class Attempt {
             this.#detail = `gateway ${gateway}: ${answer.detail}`;
             this.#retryMillis.set(gateway, now + Math.min(Math.max(answer.retryAfterMillis ?? 0, RETRY_DELAY_MILLIS), 2000));
             if (answer.kind === "unavailable")
-                this.#overloadGapMillis = Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS);
+                [this.#overloadGapMillis, this.#isOverloaded] = [Math.min(answer.retryAfterMillis ?? 0, MAX_OVERLOAD_GAP_MILLIS), Boolean(answer.isOverloaded)];
             if (!this.#verdict)
                 ranking.overload.recordFailure(now);
             if (answer.isOverloaded && !isProbe && !this.#verdict)

@@ -72,6 +72,10 @@ export class Ranking {
         const isPrompt = nowMillis - (this.#promptMillis.get(gateway) ?? -Infinity) <= MAX_PROMPT_AGE_MILLIS;
         return this.overload.isReportedOnlyByOthers(gateway) && (isPrompt || !this.#unanswered.get(gateway)?.length);
     }
+    chooseTrialGateway(nowMillis) {
+        const isSelected = (gateway) => this.#answerMillis.has(gateway) || this.overload.hasSlowReport(nowMillis) || this.mayHaveRoom(gateway, nowMillis);
+        return this.gateways.slice(0, 3).find(isSelected) ?? this.gateways[0];
+    }
     recordOutcome(gateway, sendMillis, nowMillis) {
         if (nowMillis - sendMillis <= Math.min(this.getHedgeDelayMillis(), MAX_PROMPT_LATENCY_MILLIS))
             this.#promptMillis.set(gateway, nowMillis);
