@@ -210,7 +210,7 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	if slices.ContainsFunc(b.entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
 		return false
 	}
-	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(tracker, &queued.Void, b.entries, target.Epoch > b.chains.getClosingEpoch()) {
+	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(&b.config, &queued.Void, b.entries, target.Epoch > b.chains.getClosingEpoch()) {
 		return false
 	}
 	// The payee of the entry is the payer, so IsDepositAllowedIn tells whether that has an account by the target's epoch (R5).

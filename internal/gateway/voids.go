@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -117,7 +116,7 @@ func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 		void.enteredAt = now
 	}
 	isRetry := !void.enteredAt.IsZero() && now.Sub(void.enteredAt) > voidRetryTimeouts*g.router.getTimeout()
-	if mustWaitForEntries(g.config.Tracker, void.Void, entries, isRetry) {
+	if mustWaitForEntries(&g.config, void.Void, entries, isRetry) {
 		return
 	}
 	if isRetry {
@@ -147,20 +146,24 @@ func (g *Gateway) followVoidGap(now time.Time, void *trackedVoid) {
 	} else if gapLength == void.gapLength {
 		return
 	}
-	if !mustWaitForEntries(g.config.Tracker, void.Void, g.listEntries(entry), false) {
+	if !mustWaitForEntries(&g.config, void.Void, g.listEntries(entry), false) {
 		void.gapLength = gapLength
 		g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
 	}
 }
 
 // mustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
-// target cannot, and the entry of the void makes the validators oppose further ones. A retry ignores the undecided entries of the void itself.
-func mustWaitForEntries(tracker *finality.Tracker, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
+// target cannot, and the entry of the void makes the validators oppose further ones. Neither can a withheld entry,
+// which a faulty batcher can renew in each epoch. A retry ignores the undecided entries of the void itself.
+func mustWaitForEntries(config *Config, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
 	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
 		if entry.Payment.Payment == void.Target.GetVoidEntry() {
 			return !isRetry || entry.IsDecided
 		}
-		return entry.Payment.Payment != void.Target.Payment || !tracker.IsUnpayable(entry.Payment)
+		if !entry.IsDecided && config.Voter.IsLaneWithheld(entry.Lane) {
+			return false
+		}
+		return entry.Payment.Payment != void.Target.Payment || !config.Tracker.IsUnpayable(entry.Payment)
 	})
 }
 

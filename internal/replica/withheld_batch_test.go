@@ -9,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // In each epoch, the faulty batcher gives a batch with the payment only to its gateway and to the other batcher.
@@ -73,5 +74,35 @@ func TestBatchThatOnlyTheReaderHoldsFailsNoRead(t *testing.T) {
 		require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current with %d validators", validatorCount)
 		require.Less(t, reader.header.Number, open)
 		require.False(t, hasSpent(reader, spend.Payer))
+	}
+}
+
+// KB206. In each epoch, the faulty batcher gives an entry of the target only to the void's gateway and to the other batcher.
+func TestWithheldEntryDelaysNoCancellation(t *testing.T) {
+	t.Parallel()
+	for _, validatorCount := range []int{20, 130} {
+		n := startTestNetwork(t, validatorCount, 3)
+		batchers, spend := n.replicas[0].epochs[1].batchers, n.signTransfer(1, 0, 0, 100)
+		gatewayIndex := slices.IndexFunc(n.replicas, func(machine *Replica) bool { return !slices.Contains(batchers, machine.config.Self) })
+		batcher, packedEpoch := n.replicas[batchers[1]], uint64(0)
+		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindForward && next.to == batchers[0] }
+		runWithheld := func(duration time.Duration) {
+			for end := n.now.Add(duration); n.now.Before(end) && !hasSpent(batcher, spend.Payer); n.runTick() {
+				if open := batcher.epochs[1]; open.number > packedEpoch && len(open.lanes[0].chain.GetBatches()) > 0 {
+					batch := n.sealBatch(batcher, open.number, 0, *spend)
+					for _, index := range []int{int(batchers[0]), int(batchers[1]), gatewayIndex} {
+						n.deliverBatch(index, batch)
+					}
+					packedEpoch = open.number
+				}
+			}
+		}
+		runWithheld(2 * time.Second)
+		void, err := testSecret.SignVoid(n.genesis.NetworkID, &spend.Signed)
+		require.NoError(t, err)
+		n.submitVoid(gatewayIndex, void)
+		runWithheld(2 * time.Second)
+		require.True(t, hasSpent(batcher, spend.Payer), "the coin is unspent with %d validators", validatorCount)
+		require.Equal(t, payment.StatusRefused, n.waitForReply(spend).Outcome.Status)
 	}
 }

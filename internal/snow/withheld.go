@@ -10,7 +10,7 @@ const withheldTicks = minorityWaitTicks + repairRetryTicks
 func (v *Voter) FindWithheldLanes() (lanes uint64) {
 	count := 0
 	for index := range v.config.LaneCount {
-		if v.isChainWithheld(&v.epochs[0].lanes[index]) || v.isChainWithheld(&v.epochs[1].lanes[index]) {
+		if v.IsLaneWithheld(index) {
 			lanes, count = lanes|1<<index, count+1
 		}
 	}
@@ -18,6 +18,11 @@ func (v *Voter) FindWithheldLanes() (lanes uint64) {
 		return 0
 	}
 	return lanes
+}
+
+// IsLaneWithheld reports whether a lane has an old batch that at most half of the sample holds.
+func (v *Voter) IsLaneWithheld(index int) bool {
+	return v.isChainWithheld(&v.epochs[0].lanes[index]) || v.isChainWithheld(&v.epochs[1].lanes[index])
 }
 
 // isChainWithheld counts the holders of one batch only, because they also hold every earlier one.
