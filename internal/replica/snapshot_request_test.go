@@ -25,7 +25,7 @@ func (n *testNetwork) limitBundleRate(interval time.Duration) {
 	n.isLost = func(next delivery) bool {
 		reader := wire.NewReader(next.payload[1:])
 		return next.to == 0 && wire.Kind(next.payload[0]) == wire.KindBundle &&
-			reader.ReadUvarint() > startNumber+uint64(n.now.Sub(startTime)/interval)
+			reader.ReadUvarint() > startNumber+1+uint64(n.now.Sub(startTime)/interval)
 	}
 }
 
@@ -37,7 +37,7 @@ func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
 	}{
 		"slow replay":             {func(*testNetwork) {}, true},
 		"fast replay":             {func(n *testNetwork) { n.limitBundleRate(300 * time.Millisecond) }, false},
-		"live epochs not applied": {func(n *testNetwork) { n.limitBundleRate(14 * time.Second) }, false},
+		"live epochs not applied": {func(n *testNetwork) { n.limitBundleRate(time.Minute) }, false},
 		"archive":                 {func(n *testNetwork) { n.replicas[0].config.IsArchive = true }, false},
 		"quorum needs it":         {func(n *testNetwork) { n.replicas[4] = nil }, false},
 	} {
