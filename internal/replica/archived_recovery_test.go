@@ -26,3 +26,19 @@ func TestRecoveryDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 		})
 	}
 }
+
+// The others have their votes, so none asks for an approval.
+func TestOnlyVouchedValidatorDoesNotReplaceArchivedCheckpoints(t *testing.T) {
+	runWithSizes(t, "bare quorum", []int{5, 10}, func(t *testing.T, n *testNetwork) {
+		clear(n.replicas[n.genesis.Parameters.Quorum:])
+		n.vouchWithLostVotes([]int{0})
+		number := n.replicas[1].header.Number
+		archivedNumber := number + 2
+		n.replicas[0].config.GetArchivedNumber = func() uint64 { return archivedNumber }
+		n.runFor(40 * time.Second)
+		require.Equal(t, number, n.replicas[1].header.Number)
+
+		archivedNumber = 0
+		n.waitForCheckpoint(1, number+bindingEpochs)
+	})
+}
