@@ -47,8 +47,6 @@ These come from reading, or from one tester's observation.
 - In a blocked recovery, a vouched validator is `healthy` until the 20 s of `stalled` have passed.
 - If at most a fifth has lost votes, the others keep a long view timeout after a blocked recovery ([KB147](kb147-timeout-of-blocked-checkpoint.md)).
 - Private batches just under the limit of KB134 delay refusals to 4.4 s, and fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
-- At 1 Mbit/s with an `image_interval` of 16, a state sync restarted three times in 200 s, probably because its peers pruned the image.
-- An archive counts its history as confirmed if its validator lacks that header. On a full disk, no gap fill would correct that.
 - With `max_batch_payments` of 8, admitted payments of small balances took up to 11.5 s in a surge.
 - With two listed gateways, one that reports a low sequence number may make a new wallet file sign spent coins.
 - Two payments among liars were `contested` without a client's rival, probably because of a liar's void.
