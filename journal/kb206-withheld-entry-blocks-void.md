@@ -6,4 +6,4 @@
 
 **Fix.** A void does not wait for an undecided entry in a lane with an old batch that at most half of the sample holds. **Cost:** if congestion delays a broadcast that much, a cancellation becomes a rival of its target instead of waiting.
 
-**Tests.** `TestWithheldEntryDelaysNoCancellation`.
+**Tests.** `TestWithheldEntryDelaysNoCancellation`, and `TestWithheldVoidDelaysNoRefusal` for a withheld entry of the void itself, which delayed a refusal by up to 15.5 s with 130 validators.

@@ -210,6 +210,7 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	if slices.ContainsFunc(b.entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
 		return false
 	}
+	b.entries = slices.DeleteFunc(b.entries, b.config.isWithheld) // also one of the void itself, whose retries the gateway paces
 	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(&b.config, &queued.Void, b.entries, target.Epoch > b.chains.getClosingEpoch()) {
 		return false
 	}

@@ -160,11 +160,15 @@ func mustWaitForEntries(config *Config, void *payment.Void, entries []snow.Entry
 		if entry.Payment.Payment == void.Target.GetVoidEntry() {
 			return !isRetry || entry.IsDecided
 		}
-		if !entry.IsDecided && config.Voter.IsLaneWithheld(entry.Lane) {
+		if config.isWithheld(entry) {
 			return false
 		}
 		return entry.Payment.Payment != void.Target.Payment || !config.Tracker.IsUnpayable(entry.Payment)
 	})
+}
+
+func (c *Config) isWithheld(entry snow.Entry) bool {
+	return !entry.IsDecided && c.Voter.IsLaneWithheld(entry.Lane)
 }
 
 // EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proofs.

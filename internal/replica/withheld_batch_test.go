@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/keyring/keyringtest"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -85,7 +87,9 @@ func TestWithheldEntryDelaysNoCancellation(t *testing.T) {
 		batchers, spend := n.replicas[0].epochs[1].batchers, n.signTransfer(1, 0, 0, 100)
 		gatewayIndex := slices.IndexFunc(n.replicas, func(machine *Replica) bool { return !slices.Contains(batchers, machine.config.Self) })
 		batcher, packedEpoch := n.replicas[batchers[1]], uint64(0)
-		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindForward && next.to == batchers[0] }
+		n.isLost = func(next delivery) bool {
+			return wire.Kind(next.payload[0]) == wire.KindForward && next.to == batchers[0]
+		}
 		runWithheld := func(duration time.Duration) {
 			for end := n.now.Add(duration); n.now.Before(end) && !hasSpent(batcher, spend.Payer); n.runTick() {
 				if open := batcher.epochs[1]; open.number > packedEpoch && len(open.lanes[0].chain.GetBatches()) > 0 {
@@ -105,4 +109,25 @@ func TestWithheldEntryDelaysNoCancellation(t *testing.T) {
 		require.True(t, hasSpent(batcher, spend.Payer), "the coin is unspent with %d validators", validatorCount)
 		require.Equal(t, payment.StatusRefused, n.waitForReply(spend).Outcome.Status)
 	}
+}
+
+// Above 128 validators, a void without a proof needs the closing epoch. The faulty batcher gives its entry only to the other batcher.
+func TestWithheldVoidDelaysNoRefusal(t *testing.T) {
+	t.Parallel()
+	n := startTestNetwork(t, 130, 3)
+	batchers, unfunded := n.replicas[0].epochs[1].batchers, n.signTransfer(1, 0, 0, 2*testBalance)
+	batcher, void, packedEpoch := n.replicas[batchers[1]], payment.NewUnpayableVoid(&unfunded.Signed), uint64(0)
+	n.isLost = func(next delivery) bool {
+		return wire.Kind(next.payload[0]) == wire.KindForward && next.to == batchers[0]
+	}
+	n.submitVoid(slices.IndexFunc(n.replicas, func(machine *Replica) bool { return !slices.Contains(batchers, machine.config.Self) }), void)
+	for end := n.now.Add(5 * time.Second); n.now.Before(end) && !hasSpent(batcher, unfunded.Payer); n.runTick() {
+		if closing := batcher.epochs[0]; closing.number > packedEpoch {
+			batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(batchers[0]), getNextHeader(closing, 0), []payment.Void{void})
+			n.deliverBatch(int(batchers[0]), batch)
+			n.deliverBatch(int(batchers[1]), batch)
+			packedEpoch = closing.number
+		}
+	}
+	require.True(t, hasSpent(batcher, unfunded.Payer), "the coin is unspent")
 }
