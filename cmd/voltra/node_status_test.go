@@ -47,7 +47,7 @@ func TestNodeReadsFilesWithAByteOrderMarkAndReportsAnExpiredCertificate(t *testi
 	editConfigFile(t, files.ConfigPath, func(edited *config.Config) {
 		edited.API.TLSCertificatePath, edited.API.TLSKeyPath = pemPath, pemPath+".key"
 	})
-	for _, path := range []string{files.GenesisPath, files.KeyPath, pemPath} {
+	for _, path := range []string{files.ConfigPath, files.GenesisPath, files.KeyPath, pemPath} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, append([]byte("\ufeff"), content...), 0o600))

@@ -113,7 +113,7 @@ func GetDefault() *Config {
 
 // Load reads and validates the file at path, and resolves relative paths against its directory.
 func Load(path string) (*Config, error) {
-	encoded, err := inputfile.ReadFile(path, maxFileBytes)
+	encoded, err := inputfile.ReadText(path, maxFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}
