@@ -3,8 +3,6 @@ package storage
 import (
 	"errors"
 	"io/fs"
-
-	"voltra.dev/voltra/internal/storage/disk"
 )
 
 // lostVotesName is an empty file whose presence is Recovery.HasLostVotes.
@@ -23,10 +21,5 @@ func (o *opener) readLostVotes() error {
 
 // ClearLostVotes durably clears Recovery.HasLostVotes.
 func (s *Store) ClearLostVotes() error {
-	return s.runWrite(func() error {
-		if err := s.options.FS.Remove(s.options.FS.PathJoin(s.options.Directory, lostVotesName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return disk.SyncDirectory(s.options.FS, s.options.Directory)
-	})
+	return s.runWrite(func() error { return s.removeMark(lostVotesName) })
 }

@@ -151,7 +151,10 @@ func (s *Store) SetStale(isStale bool) error {
 		if s.metadata.isStale, s.metadata.storedNumber = isStale, s.storedNumber.Load(); !isStale {
 			s.metadata.recoveredNumber = s.metadata.storedNumber
 		}
-		return writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, openSeal)
+		if err := writeSealedMetadata(s.options.FS, s.options.Directory, &s.metadata, openSeal); err != nil {
+			return err
+		}
+		return s.clearIncompleteMark()
 	})
 }
 
@@ -184,7 +187,7 @@ func Format(fileSystem vfs.FS, directory string, publicKey [32]byte) (err error)
 }
 
 // Vouch is the operator's command of R13, for a validator that is stopped. It clears the stale mark, accepts
-// a copied directory, and sets Recovery.IsVouched for the next Open, unless that Open finds damage.
+// a copied directory, and sets Recovery.IsVouched for the next Open, unless that Open finds damage. It can return ErrIncomplete.
 func Vouch(directory string) error { return vouchForDirectory(directory, false) }
 
 func vouchForDirectory(directory string, hasLostVotes bool) (err error) {
@@ -202,9 +205,15 @@ func vouchForDirectory(directory string, hasLostVotes bool) (err error) {
 		return fmt.Errorf("vouch for %s: %w", directory, err)
 	}
 	if hasLostVotes {
-		if err := disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, lostVotesName), nil); err != nil {
-			return fmt.Errorf("vouch for %s: %w", directory, err)
+		err = disk.WriteFile(fileSystem, fileSystem.PathJoin(directory, lostVotesName), nil)
+	} else {
+		vouched.walEnd = readDurableEnd(fileSystem, directory, vouched) // The closed seal has no position file.
+		if vouched.isStale {
+			err = checkIncompleteMark(fileSystem, directory)
 		}
+	}
+	if err != nil {
+		return fmt.Errorf("vouch for %s: %w", directory, err)
 	}
 	vouched.isStale, vouched.isVouched = false, true
 	return writeSealedMetadata(fileSystem, directory, &vouched, closedSeal)

@@ -272,6 +272,12 @@ func (o *opener) repairFiles() error {
 	}
 	o.recovery.IsStale, o.recovery.IsVouched = o.metadata.isStale, found.isVouched && !o.metadata.isStale
 	o.recovery.RecoveredNumber = o.metadata.recoveredNumber
+	if len(causes) > 0 && o.isIncomplete() {
+		o.options.Logger.Error("the data directory lacks votes or checkpoints, so 'voltra node vouch --disk-is-current' refuses it")
+		if err := disk.WriteFile(o.options.FS, o.options.FS.PathJoin(o.options.Directory, incompleteName), nil); err != nil {
+			return err
+		}
+	}
 	if len(causes) > 0 { // R13: the mark is durable before any repair
 		if err := writeMetadata(o.options.FS, o.options.Directory, o.metadata); err != nil {
 			return err
@@ -291,6 +297,9 @@ func (o *opener) repairFiles() error {
 	o.metadata.walEnd, o.metadata.storedNumber = o.wal.GetEnd(), number
 	// This is last, so that an interrupted first Open is not taken for damage, nor a repair for a restore.
 	if err := writeSealedMetadata(o.options.FS, o.options.Directory, &o.metadata, openSeal); err != nil {
+		return err
+	}
+	if err := o.clearIncompleteMark(); err != nil {
 		return err
 	}
 	o.isSealed = true

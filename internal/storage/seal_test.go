@@ -115,7 +115,12 @@ func TestRestoredDirectoryIsStale(t *testing.T) {
 			d.runShell(script)
 			d.requireStale(true)
 			d.requireStale(true)
-			require.NoError(t, storage.Vouch(d.options.Directory))
+			err := storage.Vouch(d.options.Directory)
+			if strings.Contains(name, "rsync") { // The metadata is newer than the log.
+				require.ErrorIs(t, err, storage.ErrIncomplete)
+				err = storage.VouchWithLostVotes(d.options.Directory)
+			}
+			require.NoError(t, err)
 			d.requireStale(false)
 		})
 	}

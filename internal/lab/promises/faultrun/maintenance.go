@@ -1,6 +1,7 @@
 package faultrun
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -85,6 +86,11 @@ func (r *run) recoverLostQuorum() {
 func (r *run) vouchForValidator(validator int) {
 	r.killValidators(validator)
 	r.logStep("vouch for %d", validator)
-	r.requireSuccess(storage.Vouch(r.manifest.Validators[validator].DataDirectory))
+	directory := r.manifest.Validators[validator].DataDirectory
+	err := storage.Vouch(directory)
+	if errors.Is(err, storage.ErrIncomplete) {
+		err = storage.VouchWithLostVotes(directory)
+	}
+	r.requireSuccess(err)
 	r.startValidators(validator)
 }

@@ -1,0 +1,61 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/storage"
+	"voltra.dev/voltra/internal/storage/storagetest"
+)
+
+const copyScript = "rm -rf original; mv data original; cp -Rp original data"
+
+// KB212: the last pass of a copy has skipped the write-ahead log.
+func TestCopyWithAnOldLogIsNeverVouchedAsCurrent(t *testing.T) {
+	for _, isCrash := range []bool{false, true} {
+		for _, vouchesFirst := range []bool{false, true} {
+			t.Run(fmt.Sprintf("crash %t, vouch before the start %t", isCrash, vouchesFirst), func(t *testing.T) {
+				t.Parallel()
+				d := newRealDirectory(t)
+				d.stopStore(d.runVotes("cp -Rp data/wal wal"), isCrash)
+				d.runShell(copyScript + "; cp -Rp wal data")
+				if vouchesFirst {
+					require.NoError(t, storage.Vouch(d.options.Directory))
+				}
+				for range 2 {
+					d.requireStale(true)
+					require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrIncomplete)
+				}
+				if vouchesFirst {
+					require.NoError(t, storage.VouchWithLostVotes(d.options.Directory))
+					require.True(t, d.requireStale(false).HasLostVotes)
+				} else {
+					store, _ := storagetest.OpenStore(t, d.options)
+					require.NoError(t, store.SetStale(false))
+					require.NoError(t, store.Close())
+				}
+				d.requireCurrentCopy(copyScript)
+			})
+		}
+	}
+}
+
+func TestCompleteCopyIsVouchedAsCurrent(t *testing.T) {
+	for _, isCrash := range []bool{false, true} {
+		for _, script := range []string{copyScript, "mv data original; cp -R original data"} {
+			d := newRealDirectory(t)
+			d.stopStore(d.runVotes(""), isCrash)
+			d.requireCurrentCopy(script)
+		}
+	}
+}
+
+func (d *realDirectory) requireCurrentCopy(script string) {
+	d.t.Helper()
+	d.runShell(script)
+	d.requireStale(true)
+	require.NoError(d.t, storage.Vouch(d.options.Directory))
+	d.requireStale(false)
+}
