@@ -21,6 +21,7 @@ Meanwhile cutoffs and the times in statements are early by the jump, refusals as
 
 At first, an expired payment could then become final through a faulty gateway or one with such a clock. Now the validators whose clocks are the majority cast no vote for it.
 So no payment becomes final while most clocks are ahead of its expiry, but payments resume once they are corrected.
+A model reviewer found that the first version also opposed voids, which blocked a wallet, and that a restart suspended it until the next report. Both are fixed.
 
 **Still open** if at most f right clocks run, or if most stay ahead for 15 minutes. No rule can cover the first case: the validators have
 exactly the inputs of a real outage or a correction with f slow clocks, after which payments must expire.

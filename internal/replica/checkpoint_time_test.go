@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -11,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -202,6 +204,23 @@ func TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartedValidatorOpposesAnExpiredPaymentButNotItsVoid(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	expired := n.signTransfer(1, 0, 0, 10)
+	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)
+	n.requireCheckpointLead(-time.Hour)
+	n.runFor(refreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
+	n.startValidator(4)
+	open := n.replicas[0].epochs[1]
+	n.deliverToAll(open.number, slices.IndexFunc(open.batchers, func(batcher protocol.ValidatorIndex) bool { return batcher != 4 }), *expired)
+	require.NotEmpty(t, listConfidences(n.replicas[0], expired))
+	require.Empty(t, listConfidences(n.replicas[4], expired), "entries that the restarted validator does not oppose")
+	void, err := testSecret.SignVoid(n.genesis.NetworkID, &expired.Signed)
+	require.NoError(t, err)
+	n.submitVoid(3, void)
+	n.expectOutcome(expired, payment.StatusRefused, 5*time.Second)
 }
 
 func TestClocksAheadOfMostOthersOpposeNoPayment(t *testing.T) {

@@ -144,7 +144,7 @@ func (r *Replica) composePackages(now time.Time) {
 			r.watcher.PrefetchFinal(payments)
 		},
 		ListOpposed: func(batch *lane.Batch) []int {
-			opposed := append(r.voids.guard.AddBatch(batch, r.restart.isVoting), r.reportClock.listExpired(r.now, batch)...)
+			opposed := append(r.voids.guard.AddBatch(batch, r.restart.isVoting), r.listExpiredEntries(batch)...)
 			slices.Sort(opposed)
 			return opposed
 		},

@@ -28,8 +28,6 @@ type reportClock struct {
 	readings         map[protocol.ValidatorIndex]clockReading
 	// jumpedAt is the time of the first report since the jump, or zero without a jump.
 	jumpedAt time.Time
-	// omitsMajorityJump is true if the last report omitted a jump that most clocks have.
-	omitsMajorityJump bool
 }
 
 // clockReading is the wall clock in a peer's last lease ack.
@@ -37,6 +35,10 @@ type clockReading struct {
 	origin int64
 	// expiresAt is zero until a newer reading is requested.
 	expiresAt time.Time
+}
+
+func (c clockReading) hasExpired(now time.Time) bool {
+	return !c.expiresAt.IsZero() && now.After(c.expiresAt)
 }
 
 func newReportClock(now time.Time, checkpointMillis uint64) reportClock {
@@ -56,20 +58,18 @@ func (c *reportClock) recordCheckpoint(now time.Time, checkpointMillis uint64) {
 	c.checkpointOrigin = max(c.checkpointOrigin, c.computeOrigin(now, int64(checkpointMillis)))
 }
 
-// collectContradictions returns the sample's origins below minOrigin in ascending order, the number of all its readings, and of those that reach minOrigin.
+// collectContradictions returns the sample's origins below minOrigin in ascending order, and the number of all its readings.
 // It requests new readings from those members, whose clocks can have stepped too.
 // A clock behind the checkpoint time is wrong whether or not the jump is real, and does not count.
-func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, readingCount, supportCount int) {
+func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, readingCount int) {
 	clock := &r.reportClock
 	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
 		reading, isKnown := clock.readings[member]
-		if !isKnown || (!reading.expiresAt.IsZero() && now.After(reading.expiresAt)) {
+		if !isKnown || reading.hasExpired(now) {
 			continue
 		}
 		readingCount++
-		if reading.origin >= minOrigin {
-			supportCount++
-		} else if reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
+		if reading.origin < minOrigin && reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
 			origins = append(origins, reading.origin)
 			if reading.expiresAt.IsZero() {
 				clock.readings[member] = clockReading{origin: reading.origin, expiresAt: now.Add(clockRenewalTimeout)}
@@ -78,7 +78,7 @@ func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins
 		}
 	}
 	slices.Sort(origins)
-	return origins, readingCount, supportCount
+	return origins, readingCount
 }
 
 // chooseReportTime returns the clock for the report of the closing epoch. It is never after now.
@@ -86,7 +86,6 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	clock, parameters := &r.reportClock, &r.config.Genesis.Parameters
 	origin := clock.computeOrigin(now, now.UnixMilli())
 	minOrigin, isFirstReport := origin-maxClockLead.Milliseconds(), clock.jumpedAt.IsZero()
-	clock.omitsMajorityJump = false
 	switch {
 	case clock.checkpointOrigin >= minOrigin:
 		clock.jumpedAt = time.Time{}
@@ -101,19 +100,32 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 		minReadingCount, faultyCount = parameters.Quorum, max(parameters.FaultyCount, 1) // The median tolerates one wrong clock even if f is 0.
 	}
 	reportedOrigin := origin
-	if origins, readingCount, supportCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {
+	if origins, readingCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {
 		reportedOrigin = max(origins[faultyCount], clock.checkpointOrigin)
-		clock.omitsMajorityJump = 2*supportCount > readingCount
 	} else if isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
 		reportedOrigin = clock.checkpointOrigin
 	}
 	return time.UnixMilli(now.UnixMilli() - origin + reportedOrigin)
 }
 
-// listExpired returns the indexes of the entries of batch that only an omitted jump keeps from having expired (R11).
-func (c *reportClock) listExpired(now time.Time, batch *lane.Batch) (indexes []int) {
-	for index := 0; c.omitsMajorityJump && index < len(batch.Payments); index++ {
-		if lane.IsExpired(batch.Payments[index].ExpiresAt, uint64(now.UnixMilli())) {
+// listExpiredEntries returns the indexes of the payments of batch that have expired by this validator's clock, if that has a jump
+// which fewer than half of the known clocks lack (R11). A void is not among them, because it is the only way to free the coin meanwhile.
+func (r *Replica) listExpiredEntries(batch *lane.Batch) (indexes []int) {
+	clock := &r.reportClock
+	minOrigin := clock.computeOrigin(r.now, r.now.UnixMilli()) - maxClockLead.Milliseconds()
+	if clock.checkpointOrigin >= minOrigin {
+		return nil
+	}
+	readingCount, behindCount := 1, 0
+	for _, member := range r.leases.GetSample(batch.Epoch).Members {
+		if reading, isKnown := clock.readings[member]; isKnown && member != r.config.Self && !reading.hasExpired(r.now) {
+			if readingCount++; reading.origin < minOrigin {
+				behindCount++
+			}
+		}
+	}
+	for index := 0; 2*behindCount < readingCount && index < len(batch.Payments); index++ {
+		if entry := &batch.Payments[index]; !entry.IsVoid() && lane.IsExpired(entry.ExpiresAt, uint64(r.now.UnixMilli())) {
 			indexes = append(indexes, index)
 		}
 	}
