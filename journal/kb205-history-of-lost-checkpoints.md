@@ -4,6 +4,10 @@
 
 **Cause.** A start kept the history and the write-ahead records above the recovered checkpoint. They then stood for the new checkpoints and epochs with the same numbers.
 
-**Fix.** A start discards that history, and a stale one also ends its write-ahead log before the first vote beyond the live epochs. **Cost:** a validator that has lost checkpoints no longer gets those votes back after a catch-up, so it is no survivor for them.
+**Fix.** A start discards that history. It ignores those votes once a later record shows that the validator has frozen an earlier epoch, which it does only on a chain that replaces the lost one.
+**Cost:** a validator that has lost checkpoints and then takes an image no longer knows their payments.
+A validator that is still stale when the new chain reaches those epochs, and restarts just then, reads the old votes. It can then report the reversed payments with `conflicting_checkpoint`.
 
-**Tests.** `TestNothingOfLostCheckpointsRemains`, with a crash before each write.
+**Failed attempt.** The first fix also deleted the votes at the start. A model reviewer showed that this loses a payment that only they record, although a peer still has the checkpoints.
+
+**Tests.** `storage/lost_checkpoints_test.go`.

@@ -1,18 +1,21 @@
 package storage_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/storagetest"
+	"voltra.dev/voltra/internal/wire"
 )
 
 // KB205. The network can form other checkpoints with the lost numbers.
-func TestNothingOfLostCheckpointsRemains(t *testing.T) {
+func TestHistoryOfLostCheckpointsIsDiscarded(t *testing.T) {
 	const storedNumber = 2
 	chain := newSmallChain(t)
 	synctest.Test(t, func(t *testing.T) {
@@ -29,9 +32,6 @@ func TestNothingOfLostCheckpointsRemains(t *testing.T) {
 			store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, crash.files))
 			require.True(t, recovery.IsStale)
 			require.Zero(t, recovery.State.GetHeader().Number)
-			for _, record := range recovery.Records {
-				require.LessOrEqual(t, record.Epoch, uint64(2), "the epoch of a record after a crash before write %d", index)
-			}
 			_, _, hasHeader := store.GetCertifiedHeader(1)
 			require.False(t, hasHeader, "a lost header is known after a crash before write %d", index)
 			require.NoError(t, (&workload{chain: chain}).runThrough(t, store, recovery.State, storedNumber))
@@ -39,5 +39,32 @@ func TestNothingOfLostCheckpointsRemains(t *testing.T) {
 			require.True(t, isKnown, "the payment is not known after the catch-up")
 			require.NoError(t, store.Close())
 		}
+	})
+}
+
+// The votes can be the only record of a final payment, if peers still have the lost checkpoints.
+func TestVotesAfterLostCheckpointsLastUntilAnEarlierEpochIsFrozen(t *testing.T) {
+	chain := newSmallChain(t)
+	synctest.Test(t, func(t *testing.T) {
+		files, expected := buildDisk(t, chain, 2)
+		require.NoError(t, files.RemoveAll(storagetest.Directory+"/log"))
+		store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, files))
+		require.Equal(t, expected.records, recovery.Records)
+		reservation := protocol.Record{Epoch: 4, Kind: wire.RecordReservation, Payload: []byte{0}}
+		require.NoError(t, store.AppendRecords([]protocol.Record{reservation, {Epoch: 1, Kind: wire.RecordFreeze}}))
+		require.NoError(t, store.SyncRecords())
+		require.NoError(t, store.Close())
+		store, recovery = storagetest.OpenStore(t, getSmallOptions(chain, files))
+		for _, record := range expected.records {
+			require.Equal(t, record.Epoch <= 2, slices.ContainsFunc(recovery.Records, func(found protocol.Record) bool { return found.Kind == record.Kind && found.Epoch == record.Epoch }),
+				"a vote of epoch %d is kept", record.Epoch)
+		}
+		for range 2 {
+			require.NoError(t, chain.StoreNext(t, store, recovery.State))
+		}
+		require.NoError(t, store.Close())
+		store, recovery = storagetest.OpenStore(t, getSmallOptions(chain, files))
+		require.Equal(t, []protocol.Record{reservation}, recovery.Records)
+		require.NoError(t, store.Close())
 	})
 }

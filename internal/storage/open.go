@@ -317,9 +317,6 @@ func (o *opener) resumeLogs(number uint64) error {
 	if err := o.discardHistoryAhead(); err != nil {
 		return err
 	}
-	if o.recovery.IsStale {
-		o.cutRecordsAhead()
-	}
 	var err error
 	if o.walDamage != nil {
 		err = o.wal.Rebuild(o.recovery.Records)

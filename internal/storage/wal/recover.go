@@ -74,6 +74,7 @@ func (l *Log) listLiveSlots() ([]*slot, error) {
 func (l *Log) readRecords() ([]protocol.Record, error) {
 	live, err := l.listLiveSlots()
 	var records []protocol.Record
+	var maxVoteEpoch uint64 // of records
 	for _, next := range live {
 		labels := next.file.GetLabels()
 		if l.current != nil && uint64(l.current.file.GetEnd()) != labels[labelPreviousEnd] {
@@ -83,20 +84,35 @@ func (l *Log) readRecords() ([]protocol.Record, error) {
 		l.current, next.maxEpoch = next, labels[labelPreviousMaxEpoch]
 		frames, scanErr := next.file.Scan()
 		for _, frame := range frames {
-			if next.maxEpoch = max(next.maxEpoch, frame.Tag); frame.Tag <= l.droppedThrough {
+			if next.maxEpoch = max(next.maxEpoch, frame.Tag); frame.Tag <= l.droppedThrough && maxVoteEpoch <= frame.Tag+1 {
 				continue
 			}
 			payload, err := next.file.ReadPayload(frame)
 			if err != nil {
 				return records, err
 			}
-			records = append(records, protocol.Record{Epoch: frame.Tag, Kind: wire.RecordKind(payload[0]), Payload: payload[1:]})
+			record := protocol.Record{Epoch: frame.Tag, Kind: wire.RecordKind(payload[0]), Payload: payload[1:]}
+			// Earlier votes beyond the open epoch followed checkpoints that were lost, and that the network now replaces.
+			if openEpoch := record.Epoch + 1; record.Kind == wire.RecordFreeze && maxVoteEpoch > openEpoch {
+				records = slices.DeleteFunc(records, func(earlier protocol.Record) bool { return isVote(earlier) && earlier.Epoch > openEpoch })
+				maxVoteEpoch = openEpoch
+			}
+			if record.Epoch > l.droppedThrough {
+				if records = append(records, record); isVote(record) {
+					maxVoteEpoch = max(maxVoteEpoch, record.Epoch)
+				}
+			}
 		}
 		if scanErr != nil {
 			return records, scanErr
 		}
 	}
 	return records, err
+}
+
+// isVote is true for the records that are written only while their epoch is live.
+func isVote(record protocol.Record) bool {
+	return record.Kind != wire.RecordReservation && record.Kind != wire.RecordEarlierReply
 }
 
 // Resume makes the records that Open returned durable and continues after them.
