@@ -222,6 +222,10 @@ func (f *fakeNetwork) serveQuery(writer http.ResponseWriter, request *http.Reque
 		writeJSON(writer, http.StatusOK, payment.ValidatorStatus{NetworkID: f.GetID()})
 		return
 	}
+	if segments[2] == "archive" {
+		writeJSON(writer, http.StatusNotFound, payment.Problem{Code: "archive_disabled"})
+		return
+	}
 	if segments[2] == "sales" {
 		f.serveAppliedSale(writer, request)
 		return

@@ -66,6 +66,8 @@ type Wallet struct {
 	cancel      context.CancelFunc
 	submissions sync.WaitGroup
 	refreshSlot chan struct{} // held while the sequence number is fetched
+	// gatewaysWithoutArchive has the base URLs that have answered so as its keys.
+	gatewaysWithoutArchive sync.Map
 
 	mutex                          sync.Mutex // guards the following fields and all entries
 	log                            *walletlog.Log
@@ -378,6 +380,7 @@ func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 		for index := range settled {
 			delete(w.state.sales, walletlog.GetSaleKey(&settled[index].Signed.Payment))
 		}
+		w.state.hasSkippedCoin = false
 		w.recordCount, w.rewriteThreshold = len(content.Records), computeRewriteThreshold(len(content.Records))
 	}
 	record := entry.Record

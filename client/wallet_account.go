@@ -94,7 +94,7 @@ func (w *Wallet) adoptAccount(answer accountAnswer) error {
 		return nil
 	}
 	if answer.NextSequence > expectedSequence {
-		s.skipTime = time.Now()
+		s.skipTime, s.hasSkippedCoin = time.Now(), true
 	}
 	s.reportedCount, s.unconfirmedCount, s.cursor, w.isSequenceKnown = answer.NextSequence, 0, 0, true
 	// One gateway's answer must not move the stored count beyond the wallet's own payments.

@@ -5,41 +5,58 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"voltra.dev/voltra/payment"
 )
 
-// foreignCheckPeriod is how long purchases make that query after the wallet has skipped a coin.
-// It is twice the default lifetime of a request.
-const foreignCheckPeriod = 10 * time.Minute
+const (
+	// foreignCheckPeriod is how long purchases make that query after any sign of another file, such as a conflict.
+	// It is twice the default lifetime of a request. See also walletState.hasSkippedCoin.
+	foreignCheckPeriod = 10 * time.Minute
+	// disputedProofTimeout, plus three round trips, limits the search for a payment that no gateway lists or two deny.
+	disputedProofTimeout = 500 * time.Millisecond
+)
+
+// saleAnswers counts the gateways that list a payment of a request by the wallet's account, and those that list none.
+type saleAnswers struct {
+	claimCount, denialCount int
+	isReachable             bool          // a gateway has answered, if only with a client error such as 429
+	roundTrip               time.Duration // of the second answer, or else of the first
+}
 
 // adoptForeignPayment records a final payment of the purchase that another wallet file has made with
 // the same key. It returns an error if two gateways report one and none proves it.
-func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase) error {
+func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase, isOnline bool) error {
 	w.mutex.Lock()
-	isDue := time.Since(w.state.skipTime) < foreignCheckPeriod && current.request.Reference != payment.Reference{}
+	// Sign must work without a connection. A Send cannot become final without one, so it waits.
+	needsAnswer := w.state.hasSkippedCoin && !current.isHandOver
+	isDue := needsAnswer || isOnline && (w.state.hasSkippedCoin || time.Since(w.state.skipTime) < foreignCheckPeriod)
+	searchesArchives := w.state.hasSkippedCoin
 	w.mutex.Unlock()
-	if !isDue {
+	if !isDue || current.request.Reference == (payment.Reference{}) {
 		return nil
 	}
-	claimCount := w.countPaidClaims(ctx, current.request)
-	if claimCount == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
-	defer cancel()
-	var found *ReceivedPayment
-	_ = w.config.Client.WatchPayments(ctx, ExpectRequest(current.request), func(received ReceivedPayment) { // found tells the result.
-		if received.Payment.Payer == w.config.Key.GetAddress() {
-			found = &received
-			cancel()
+	answers := w.querySale(ctx, current.request, maxAccountAge)
+	for ; needsAnswer && !answers.isReachable; answers = w.querySale(ctx, current.request, earlierTimeout) {
+		if sleepFor(ctx, pollInterval); w.lifetime.Err() != nil {
+			return ErrWalletClosed
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("no payment was signed, because no gateway answered whether another wallet file has paid the request: %w", ctx.Err())
 		}
-	})
-	if found == nil && claimCount > 1 {
-		return fmt.Errorf("no payment was signed: %w: %d gateways report that this account has paid the request", ErrUnproven, claimCount)
+	}
+	if !answers.isReachable {
+		return nil
+	}
+	found := w.proveForeignPayment(ctx, current.request, answers, searchesArchives)
+	if found == nil && answers.claimCount > 1 {
+		return fmt.Errorf("no payment was signed: %w: %d gateways report that this account has paid the request", ErrUnproven, answers.claimCount)
 	} else if found == nil {
 		return nil
 	}
@@ -54,24 +71,65 @@ func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase) err
 	return nil
 }
 
-// countPaidClaims returns how many of the first two answers list a payment of request by the wallet's account.
-func (w *Wallet) countPaidClaims(ctx context.Context, request payment.Request) (claimCount int) {
-	c := w.config.Client
-	ctx, cancel := context.WithTimeout(ctx, maxAccountAge)
+// proveForeignPayment returns a verified payment of request by the wallet's account, or nil.
+func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Request, answers saleAnswers, searchesArchives bool) *ReceivedPayment {
+	c, timeout := w.config.Client, accountTimeout
+	if answers.claimCount == 0 || answers.denialCount > 1 {
+		timeout = min(timeout, disputedProofTimeout+3*answers.roundTrip)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answerCount := 0
+	var found atomic.Pointer[ReceivedPayment]
+	acceptPayment := func(received ReceivedPayment) {
+		if received.Payment.Payer == w.config.Key.GetAddress() {
+			found.Store(&received)
+			cancel()
+		}
+	}
+	var group sync.WaitGroup
+	if searchesArchives {
+		c.mutex.Lock()
+		gateways := c.terminal.GetBestGateways(maxQueryGatewayCount)
+		c.mutex.Unlock()
+		for _, gateway := range gateways {
+			group.Go(func() {
+				if received, isFound := w.findArchivedPayment(ctx, c.config.Gateways[gateway], request); isFound {
+					acceptPayment(received)
+				}
+			})
+		}
+	}
+	if answers.claimCount > 0 {
+		_ = c.WatchPayments(ctx, ExpectRequest(request), acceptPayment) // found tells the result.
+	}
+	group.Wait()
+	return found.Load()
+}
+
+// querySale collects answers until two agree.
+func (w *Wallet) querySale(ctx context.Context, request payment.Request, timeout time.Duration) (answers saleAnswers) {
+	c, startTime := w.config.Client, time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	for answer := range queryGateways(ctx, c, func(gateway string) (payment.SaleResponse, error) {
 		return fetchJSON[payment.SaleResponse](ctx, c, fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d", gateway, request.Payee, request.Reference, request.Amount))
 	}) {
+		failure, hasStatus := errors.AsType[*statusError](answer.err)
+		answers.isReachable = answers.isReachable || answer.err == nil || hasStatus && failure.Status < http.StatusInternalServerError
 		if answer.err != nil {
 			continue
 		}
-		if slices.ContainsFunc(answer.value.Payments, func(claim payment.SalePayment) bool { return claim.Payer == w.config.Key.GetAddress() }) {
-			claimCount++
+		if answers.claimCount+answers.denialCount < 2 {
+			answers.roundTrip = time.Since(startTime)
 		}
-		if answerCount++; answerCount == 2 {
+		if slices.ContainsFunc(answer.value.Payments, func(claim payment.SalePayment) bool { return claim.Payer == w.config.Key.GetAddress() }) {
+			answers.claimCount++
+		} else {
+			answers.denialCount++
+		}
+		if max(answers.claimCount, answers.denialCount) == 2 {
 			break
 		}
 	}
-	return claimCount
+	return answers
 }

@@ -49,7 +49,7 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 	}
 	isFinal := w.probeSequences(ctx, sequences...)
 	if s.getFirstUnspent() > expected+1 {
-		s.skipTime = time.Now()
+		s.skipTime, s.hasSkippedCoin = time.Now(), true
 	}
 	switch {
 	case w.isClosed:

@@ -175,8 +175,8 @@ func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existin
 		return nil, nil // The shop has a connection, and earlier shops have probably submitted their payments.
 	}
 	obstacle = w.settleEarlier(ctx, current, existing)
-	if isOnline && obstacle == nil && existing == nil {
-		obstacle = w.adoptForeignPayment(ctx, current)
+	if obstacle == nil && existing == nil {
+		obstacle = w.adoptForeignPayment(ctx, current, isOnline)
 	}
 	return obstacle, nil
 }

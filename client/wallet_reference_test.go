@@ -112,6 +112,42 @@ func TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign(t *testing.T) {
 	}
 }
 
+func TestSecondWalletFileFindsAListedPaymentAfterAnHour(t *testing.T) {
+	for _, isReopened := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
+			second := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			requireSend(t, second, newRequest(1, 2), "final", 1)
+			if time.Sleep(time.Hour); isReopened {
+				second = f.reopenWallet(t, second, f.serveHonestly)
+			}
+			requireSend(t, second, newRequest(350, 1), "final", 0)
+		})
+	}
+}
+
+func TestSecondWalletFileFindsAPaymentAfterAnOutage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
+		gateway := newSwitchableGateway(f.serveHonestly)
+		second := f.openWallet(t, getWalletPath(t), gateway.serveRequest)
+		requireSend(t, second, newRequest(1, 2), "final", 1)
+		gateway.setHandler(serveBadGateway)
+		time.AfterFunc(3*time.Second, func() { gateway.setHandler(f.serveHonestly) })
+		requireSend(t, second, newRequest(350, 1), "final", 0)
+	})
+}
+
+func TestOneFalseClaimOfAPaymentDelaysAPurchaseByUnderASecond(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		forged := payment.SaleResponse{Payments: []payment.SalePayment{{Payer: payerKey.GetAddress(), ExpiresAt: payment.FormatTime(4e9)}}}
+		honest := delayRequests(10*time.Millisecond, f.serveHonestly)
+		f.spendCoins(1)
+		_, _, err := f.openWallet(t, getWalletPath(t), f.replaceSales(forged), honest, honest).Send(limitTime(t, time.Second), newRequest(350, 2))
+		requireOutcome(t, err, "final")
+	})
+}
+
 func TestSecondWalletFilePaysOnceBeyondTheRetention(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB9", "debit is 700") {
 		return

@@ -249,6 +249,21 @@ func TestFalseRefusalReasonDoesNotFailTheNextPurchase(t *testing.T) {
 	})
 }
 
+func TestFalseExpiryOfACancelledPaymentDoesNotFailTheNextPurchase(t *testing.T) {
+	for _, responseDelay := range []time.Duration{0, 1500 * time.Millisecond} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
+				if f.replaceInResponses(`"conflict"`, `"expired"`)(writer, request); request.URL.Path == "/v1/voids" {
+					sleepFor(request.Context(), responseDelay)
+				}
+			})
+			requireSign(t, wallet, newRequest(50, 1), 0)
+			time.Sleep(DefaultLifetime - time.Second)
+			requireSend(t, wallet, newRequest(1, 2), "final", 1)
+		})
+	}
+}
+
 func TestKeepSignedAllowsSendAfterTheShopHasSubmitted(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)

@@ -18,6 +18,7 @@ type walletEntry struct {
 	submissionCount, activeCount int
 	conflictCount                uint64        // that of the state when the payment was signed
 	isCancelled                  bool          // its latest submission is a cancellation
+	wasCancelledUnexpired        bool          // a cancellation of this process began before the expiry
 	lastFailure                  error         // of its latest submission
 	settled                      chan struct{} // closed when the entry stops being pending
 }
@@ -42,6 +43,8 @@ type walletState struct {
 	cursor uint64
 	// skipTime is at least the time at which the wallet last skipped a coin that it had not signed.
 	skipTime time.Time
+	// hasSkippedCoin is true from such a skip until the log is rewritten, which bounds the cost for a frequent payer.
+	hasSkippedCoin bool
 }
 
 func newWalletState(content walletlog.Content) *walletState {
@@ -50,6 +53,7 @@ func newWalletState(content walletlog.Content) *walletState {
 	for _, record := range content.Records {
 		hasSkipped = hasSkipped || record.Signed.Sequence > signedCount || record.Reason == payment.ReasonConflict
 		if !record.IsFiller || record.State == walletlog.StateFinal { // A probe can have any sequence number.
+			s.hasSkippedCoin = s.hasSkippedCoin || record.Signed.Sequence > signedCount
 			signedCount = max(signedCount, record.Signed.Sequence+1)
 		}
 		entry := s.pending[record.Signed.Sequence]
@@ -69,6 +73,7 @@ func newWalletState(content walletlog.Content) *walletState {
 			s.conflictCount = max(s.conflictCount, record.Signed.Sequence+1)
 		}
 	}
+	s.hasSkippedCoin = s.hasSkippedCoin || content.ReportedCount > signedCount
 	if hasSkipped || content.ReportedCount > signedCount {
 		s.skipTime = time.Now()
 	}

@@ -35,6 +35,7 @@ func (w *Wallet) beginSubmission(entry *walletEntry) startedSubmission {
 // beginCancellation is beginSubmission for the void of a pending payment.
 func (w *Wallet) beginCancellation(entry *walletEntry) startedSubmission {
 	w.recordAbandoned(entry)
+	entry.wasCancelledUnexpired = entry.wasCancelledUnexpired || !isExpired(entry.Signed.ExpiresAt)
 	started := w.beginSubmission(entry)
 	entry.isCancelled, entry.lastFailure, started.isCancellation = true, errNoAnswer, true
 	return started
@@ -178,6 +179,7 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	if isRefused {
 		w.recordOutcome(entry, result)
 	}
+	mayBeSpent := result.Reason == payment.ReasonConflict || isRefused && (entry.wasCancelledUnexpired || !entry.IsFiller && entry.Signed.ExpiresAt > uint64(w.getLatestTime().Unix()))
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
 		if !entry.IsAbandoned || s.isClaimedSpent(entry) || nextSequence <= s.highestClaim { // Unless the rival is the wallet's own void, it can be another file's payment.
@@ -185,8 +187,8 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 		}
 		s.conflictCount = max(s.conflictCount, nextSequence)
 		w.storeFirstUnspent()
-	case result.Reason == payment.ReasonConflict && !s.isBehindWideGap(entry) && !s.isFillerBehindGap(entry):
-		// One gateway claims that the coin is spent. After a filler it is, whether or not the claim is true.
+	case mayBeSpent && !s.isBehindWideGap(entry) && !s.isFillerBehindGap(entry):
+		// The reason is one gateway's claim. After a filler the coin is spent, whether or not the claim is true.
 		w.signFillers(nextSequence, uint64(w.getLatestTime().Add(DefaultLifetime).Unix()))
 	case entry.conflictCount == s.conflictCount: // A wrong clock can have raised it.
 		s.conflictCount, s.cursor = 0, 0

@@ -4,15 +4,31 @@
 
 **Cause.** The ledger does not compare references.
 
-**Fix.** Partial. For 10 minutes after it has skipped a coin that it did not sign, a wallet asks for the request's final payments before it signs. It records a verified one of its account as its own. One gateway's unproven claim delays the purchase by 2 s.
+**Fix.** Partial. A wallet that has skipped a coin that it did not sign asks for the request's final payments before it signs, and records a verified one of its account as its own.
+It asks the validators and the listed archives, until it next rewrites its file, after about 2,000 payments. A `Send` waits for an answer. After a mere conflict, it asks the validators for 10 minutes.
 
-**Open.** The query misses a payment that is not final yet or that the gateways no longer list. A zero reference identifies no request, and a reference with a new expiry is forgotten after the retention. No wallet can fix those: a file that has not made the payment gets the same answers from the validators whether the other file paid this request or another one of the same amount,
-and in the second case it must pay. Only a ledger that kept every reference for ever could compare them.
+**Failed attempts.** Each of these first versions still paid twice.
 
-**Cost.** One round trip and three queries per purchase in that period.
+| The check | Paid again |
+|---|---|
+| Started only when a signed payment followed a gap | In a new process, after an adopted payment. A model tester found that |
+| Started only after a skip | After an offline `Sign` had taken the other file's coin. A model tester found that too |
+| Lasted for 10 minutes | After those, although the gateways listed the payment |
+| Was omitted without an answer | When an outage ended during the `Send` |
+| Asked no archive | Beyond the validators' retention |
 
-**Tests.** `TestSecondWalletFileFindsARecentPaymentOfTheRequest`. Expected to fail: `TestSecondWalletFilePaysOnceBeyondTheRetention`.
+**Open.**
 
-**Independent test.** A model tester showed that a restored file paid its second repeated request again in a new process, because the adopted first payment hid the skipped coins. A stored count above the signed payments now also starts the period (`TestReopenedSecondWalletFileFindsEachRecentPayment`).
+| Part | Why it stays |
+|---|---|
+| The first payment is still at a shop, or no gateway that answers in time has it | No wallet can fix that. It gets the same answers whether the other file paid this request or another of the same amount, and in the second case it must pay. That includes `Sign` without a connection, and queries that get 429 |
+| A zero reference | No fix is possible: a repetition and a second purchase of the same amount are the same call |
+| The same reference with a new expiry, after 31 days | No fix is possible with a bounded disk, in a wallet or in the ledger, because an exact record of random references grows with their number. `Retention` sets the bound |
+| A request is repeated after that rewrite, or over 10 minutes after a mere conflict | A choice, not a proof. A check without an end would add three queries to every payment of a frequent payer, and needs a new file format. It was not built |
 
-A restored file that first signed offline took the other file's coin, so it never skipped one and paid again. The period now also starts when a cancelled payment's coin was spent before its void (`TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign`).
+A ledger that refuses a repeated reference would cover the first and the last row. It would change which payments are valid and every snapshot, and was not built.
+
+**Cost.** One round trip and three queries per purchase in that period. After a skip, each process also asks up to 16 gateways whether they are archives, and a silent one adds 500 ms and three round trips to each purchase.
+A `Send` of such a file without a connection signs nothing. `payment.Key` has a new method, `GetSeed`, for the archive's authorization.
+
+**Tests.** `client/wallet_reference_test.go`, `client/wallet_archive_test.go`. Expected to fail: `TestSecondWalletFilePaysOnceBeyondTheRetention`.

@@ -17,6 +17,9 @@ type Key struct{ privateKey ed25519.PrivateKey }
 // NewKey derives a key from its Ed25519 seed.
 func NewKey(seed [32]byte) *Key { return &Key{privateKey: ed25519.NewKeyFromSeed(seed[:])} }
 
+// GetSeed returns the secret from which NewKey has derived the key.
+func (k *Key) GetSeed() [32]byte { return [32]byte(k.privateKey.Seed()) }
+
 // GetAddress returns the address of the key.
 func (k *Key) GetAddress() Address { return Address(k.privateKey[ed25519.SeedSize:]) }
 

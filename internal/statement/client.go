@@ -62,6 +62,9 @@ func NewClient(baseURL string, credential Credential) *Client {
 	return &Client{baseURL: strings.TrimSuffix(baseURL, "/"), httpClient: &http.Client{Timeout: requestTimeout}, credential: credential}
 }
 
+// SetHTTPClient replaces the default HTTP client. Call it before the first request.
+func (c *Client) SetHTTPClient(httpClient *http.Client) { c.httpClient = httpClient }
+
 // GetCoverage returns the checkpoints that the archive covers.
 func (c *Client) GetCoverage(ctx context.Context) (*Coverage, error) {
 	return fetchJSON[Coverage](ctx, c, "", nil)
@@ -81,6 +84,14 @@ func (c *Client) ListPayments(ctx context.Context, address payment.Address, peri
 	return fetchJSON[Page](ctx, c, "/accounts/"+address.String()+"/payments", url.Values{
 		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
 		"limit": {strconv.Itoa(MaxPageSize)}, "cursor": {cursor}, "voids": {"true"}, "proofs": {"true"},
+	})
+}
+
+// FindPayments returns the first MaxPageSize payments with a reference, without proofs.
+func (c *Client) FindPayments(ctx context.Context, address payment.Address, period Range, reference payment.Reference) (*Page, error) {
+	return fetchJSON[Page](ctx, c, "/accounts/"+address.String()+"/payments", url.Values{
+		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
+		"limit": {strconv.Itoa(MaxPageSize)}, "reference": {reference.String()},
 	})
 }
 
