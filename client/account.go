@@ -14,11 +14,16 @@ import (
 // maxAccountQueryCount bounds the queries of a GetAccount whose two gateways disagree, as they do while the account changes.
 const maxAccountQueryCount = 5
 
+// majorityTimeout limits the wait for a majority once no single gateway can choose the answer. A validator answers within 600 ms.
+const majorityTimeout = time.Second
+
 type accountQuery struct {
 	address        payment.Address
 	ignoresBalance bool // two answers agree if their sequence numbers do, unless only one is empty
 	// expectedSequence, unless it is 0, is a next sequence number that waits only queryHedgeDelay for confirmation.
 	expectedSequence uint64
+	// liarCount is the number of faulty gateways that the others outvote if they answer in time. 0 selects 1.
+	liarCount int
 }
 
 type accountClaim struct {
@@ -37,13 +42,15 @@ type accountAnswer struct {
 // GetAccount returns the balance and the next sequence number of an account. The answer has no proof, but one of
 // several gateways cannot forge it: each value equals another gateway's, or is between two such answers.
 // Otherwise the error is an *UnconfirmedAccountError. Gateways of another network are ignored.
+// With five or more gateways, the answer is the median of those that arrive within a further second.
 func (c *Client) GetAccount(ctx context.Context, address payment.Address) (payment.Account, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
 	var claims []accountClaim
 	var failure error
+	liarCount := min(c.config.Network.validatorCount/5, (min(len(c.config.Gateways), maxQueryGatewayCount)-1)/2)
 	for range maxAccountQueryCount {
-		answer, err := c.queryAccount(ctx, accountQuery{address: address})
+		answer, err := c.queryAccount(ctx, accountQuery{address: address, liarCount: liarCount})
 		if err != nil {
 			return payment.Account{}, cmp.Or(failure, err)
 		} else if answer.isConfirmed || answer.isOnlyGateway {
@@ -77,7 +84,8 @@ func (c *Client) queryAccount(ctx context.Context, query accountQuery) (accountA
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
 	var ignoredCount atomic.Int32
-	answers := queryGateways(ctx, c, func(gateway string) (accountClaim, error) {
+	fanout := max(2*query.liarCount+1, queryFanout)
+	answers := queryWithFanout(ctx, c, fanout, func(gateway string) (accountClaim, error) {
 		account, err := c.fetchAccount(ctx, gateway, query.address)
 		if errors.Is(err, ErrWrongNetwork) {
 			ignoredCount.Add(1)
@@ -93,24 +101,39 @@ func (c *Client) queryAccount(ctx context.Context, query accountQuery) (accountA
 	if query.expectedSequence != 0 && first.NextSequence == query.expectedSequence {
 		timeout = min(timeout, queryHedgeDelay)
 	}
-	defer time.AfterFunc(timeout, cancel).Stop()
+	timer, endTime := time.AfterFunc(timeout, cancel), time.Now().Add(timeout)
+	defer timer.Stop()
 	accounts := []accountClaim{first}
+	isConfirmed := false
 	for answer := range answers {
 		if answer.err != nil {
 			continue
 		}
-		if slices.ContainsFunc(accounts, func(other accountClaim) bool {
-			isEitherEmpty := other.Account == payment.Account{} || answer.value.Account == payment.Account{}
-			return other.Account == answer.value.Account || query.ignoresBalance && !isEitherEmpty && other.NextSequence == answer.value.NextSequence
-		}) {
+		accounts = append(accounts, answer.value)
+		agreeingCount := query.countAgreeing(accounts, answer.value.Account)
+		if agreeingCount > fanout/2 {
 			return accountAnswer{Account: answer.value.Account, isConfirmed: true}, nil
 		}
-		if accounts = append(accounts, answer.value); len(accounts) == queryFanout {
+		if !isConfirmed && (agreeingCount > 1 || len(accounts) == queryFanout) {
+			isConfirmed = true
+			timer.Reset(min(majorityTimeout, time.Until(endTime)))
+		}
+		if len(accounts) == fanout {
 			break
 		}
 	}
 	isOnlyGateway := int(ignoredCount.Load()) == len(c.config.Gateways)-1
-	return accountAnswer{computeMedianAccount(accounts), len(accounts) == queryFanout, isOnlyGateway, accounts}, nil
+	return accountAnswer{computeMedianAccount(accounts), isConfirmed, isOnlyGateway, accounts}, nil
+}
+
+func (q accountQuery) countAgreeing(claims []accountClaim, account payment.Account) (count int) {
+	for _, other := range claims {
+		isEitherEmpty := other.Account == payment.Account{} || account == payment.Account{}
+		if other.Account == account || q.ignoresBalance && !isEitherEmpty && other.NextSequence == account.NextSequence {
+			count++
+		}
+	}
+	return count
 }
 
 // computeMedianAccount takes the median balance separately, because a liar can choose the median sequence number.
@@ -121,9 +144,9 @@ func computeMedianAccount(accounts []accountClaim) payment.Account {
 	if len(accounts) < queryFanout {
 		return accounts[0].Account
 	}
-	sequence := accounts[queryFanout/2].NextSequence
+	sequence := accounts[(len(accounts)-1)/2].NextSequence
 	slices.SortFunc(accounts, func(left, right accountClaim) int { return cmp.Compare(left.Balance, right.Balance) })
-	median := accounts[queryFanout/2].Account
+	median := accounts[(len(accounts)-1)/2].Account
 	median.NextSequence = sequence
 	return median
 }

@@ -57,6 +57,14 @@ func TestSilentGatewaysDoNotLetALiarChooseTheBalance(t *testing.T) {
 	})
 }
 
+func TestTwoFastestOfFiveGatewaysCannotChooseTheBalance(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		honest, liar := delayRequests(400*time.Millisecond, f.serveHonestly), f.replaceInResponses(`"balance":"\d+"`, `"balance":"1"`)
+		account := requireValue(f.newClient(t, liar, liar, honest, honest, honest).GetAccount(t.Context(), shop))
+		require.EqualValues(t, genesis.TestWalletBalance, account.Balance)
+	})
+}
+
 func TestTwoGatewaysCannotChooseTheBalance(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB13", "balance is 1,") {
 		return

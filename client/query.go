@@ -30,6 +30,11 @@ type queryAnswer[T any] struct {
 // queryHedgeDelay. It closes the channel when all have answered or ctx has ended and the started
 // calls have returned. The caller must cancel ctx.
 func queryGateways[T any](ctx context.Context, c *Client, fetch func(gateway string) (T, error)) <-chan queryAnswer[T] {
+	return queryWithFanout(ctx, c, queryFanout, fetch)
+}
+
+// queryWithFanout is queryGateways that starts with fanout gateways.
+func queryWithFanout[T any](ctx context.Context, c *Client, fanout int, fetch func(gateway string) (T, error)) <-chan queryAnswer[T] {
 	c.mutex.Lock()
 	gateways := c.terminal.GetBestGateways(maxQueryGatewayCount)
 	c.mutex.Unlock()
@@ -39,7 +44,7 @@ func queryGateways[T any](ctx context.Context, c *Client, fetch func(gateway str
 		ticker := time.NewTicker(queryHedgeDelay)
 		defer ticker.Stop()
 		canceled := ctx.Done()
-		for startedCount, finishedCount, allowedCount := 0, 0, queryFanout; ; {
+		for startedCount, finishedCount, allowedCount := 0, 0, fanout; ; {
 			for ; startedCount < min(allowedCount, len(gateways)) && (startedCount == 0 || ctx.Err() == nil); startedCount++ {
 				gateway := c.config.Gateways[gateways[startedCount]]
 				go func() {

@@ -294,3 +294,17 @@ func TestOfflineSendCancelsNothingByADeviceClockThatIsAhead(t *testing.T) {
 		requireSign(t, wallet, newRequest(1, 3), 1)
 	})
 }
+
+func TestSeriesAfterATopUpIsKeptDespiteAnOldBalance(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.replaceInResponses(`"balance":"\d+"`, `"balance":"1"`))
+		wallet.config.KeepSigned = true
+		var series []payment.Signed
+		for index := range byte(3) {
+			series = append(series, requireSign(t, wallet, newRequest(350, 1+index), uint64(index)))
+		}
+		for _, signed := range series {
+			requireSubmit(t, wallet.config.Client, signed, "final")
+		}
+	})
+}

@@ -357,6 +357,18 @@ func TestTwoFalseDeclinesDoNotMakeResumeCancel(t *testing.T) {
 	checkResumeAfterFalseDecline(t, serveDecline)
 }
 
+func TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB50", "debit is 1, expected 351") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), serveBadGateway, serveBadGateway)
+		requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
+		requireSend(t, f.reopenWallet(t, wallet, f.serveHonestly), newRequest(1, 2), "final", 1)
+		f.requireDebit(t, 351)
+	})
+}
+
 // The refusal arrives first, so the wallet signs a filler. The later payment then shows that its coin is spent.
 func TestResumeLeavesNoFillerOfASpentCoin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {

@@ -91,9 +91,9 @@ export class Client {
    * between two such answers. Otherwise it throws an UnconfirmedAccountError, unless trustGateways is set.
    */
   async getAccount(address: string, timeoutMillis = DEFAULT_TIMEOUT_MILLIS): Promise<Account> {
-    const { ranking, networkCheck, trustGateways } = this.#context;
+    const { ranking, networkCheck, trustGateways, network: { validatorCount } } = this.#context;
     const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
-    const query = { gateways: ranking.gateways, networkCheck, trustGateways, address: encodeAddress(decodeAddress(address)), confirmationMillis };
+    const query = { gateways: ranking.gateways, networkCheck, trustGateways, validatorCount, address: encodeAddress(decodeAddress(address)), confirmationMillis };
     return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(query, signal));
   }
 

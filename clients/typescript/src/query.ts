@@ -12,6 +12,9 @@ export interface Account {
 
 const QUERY_FANOUT = 3;
 const QUERY_HEDGE_DELAY_MILLIS = 300;
+const MAX_LIAR_COUNT = 7;
+/** Limits the wait for a majority once no single gateway can choose the answer. A validator answers within 600 ms. */
+const MAJORITY_TIMEOUT_MILLIS = 1000;
 /** Bounds the queries while two gateways disagree, as they do while the account changes. */
 const MAX_ACCOUNT_QUERY_COUNT = 5;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
@@ -52,7 +55,7 @@ function computeMedianAccount(accounts: Account[]): Account {
   accounts.sort(compareAccounts);
   if (accounts.length < QUERY_FANOUT) return accounts[0]!;
   const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
-  return { balance: balances[QUERY_FANOUT >> 1]!, nextSequence: accounts[QUERY_FANOUT >> 1]!.nextSequence };
+  return { balance: balances[(accounts.length - 1) >> 1]!, nextSequence: accounts[(accounts.length - 1) >> 1]!.nextSequence };
 }
 
 interface AccountClaim {
@@ -71,12 +74,15 @@ export interface AccountQuery {
   networkCheck: NetworkCheck;
   trustGateways: boolean;
   address: string;
+  validatorCount: number;
   /** The wait for further answers after the first. */
   confirmationMillis: number;
 }
 
-/** Collects answers until two agree or QUERY_FANOUT have arrived. ignoredCount counts the gateways of another network. */
-async function collectClaims({ gateways, networkCheck, address, confirmationMillis }: AccountQuery, timeoutSignal: AbortSignal) {
+/** Collects answers until the possible liars are outvoted. ignoredCount counts the gateways of another network. */
+async function collectClaims({ gateways, networkCheck, address, validatorCount, trustGateways, confirmationMillis }: AccountQuery, timeoutSignal: AbortSignal) {
+  const liarCount = trustGateways ? 1 : Math.max(Math.min(Math.floor(validatorCount / 5), (gateways.length - 1) >> 1, MAX_LIAR_COUNT), 1);
+  const fanout = 2 * liarCount + 1;
   const untried = [...gateways];
   const claims: AccountClaim[] = [];
   const failures: Error[] = [];
@@ -86,6 +92,7 @@ async function collectClaims({ gateways, networkCheck, address, confirmationMill
   const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
   timeoutSignal.addEventListener("abort", () => controller.abort());
   let confirmationTimer: ReturnType<typeof setTimeout> | undefined;
+  let majorityTimer: ReturnType<typeof setTimeout> | undefined;
   const queryNextGateway = async (): Promise<void> => {
     const gateway = untried.shift();
     if (!gateway || signal.aborted) return;
@@ -97,8 +104,10 @@ async function collectClaims({ gateways, networkCheck, address, confirmationMill
       }
       const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
       if (signal.aborted) return;
-      if (claims.length + 1 === QUERY_FANOUT || claims.some((other) => compareAccounts(account, other.account) === 0)) controller.abort();
       claims.push({ account, gateway });
+      const agreeingCount = claims.filter((other) => compareAccounts(account, other.account) === 0).length;
+      if (claims.length === fanout || agreeingCount > liarCount) controller.abort();
+      if (claims.length === QUERY_FANOUT || agreeingCount > 1) majorityTimer ??= setTimeout(() => controller.abort(), MAJORITY_TIMEOUT_MILLIS);
       confirmationTimer ??= setTimeout(() => controller.abort(), confirmationMillis);
     } catch (error) {
       failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
@@ -106,11 +115,12 @@ async function collectClaims({ gateways, networkCheck, address, confirmationMill
     }
     if (claims.length + failures.length === gateways.length) controller.abort();
   };
-  const queries = Array.from({ length: QUERY_FANOUT }, queryNextGateway);
+  const queries = Array.from({ length: fanout }, queryNextGateway);
   const hedgeTimer = setInterval(() => queries.push(queryNextGateway()), QUERY_HEDGE_DELAY_MILLIS);
   await ended;
   clearInterval(hedgeTimer);
   clearTimeout(confirmationTimer);
+  clearTimeout(majorityTimer);
   await Promise.all(queries);
   return { claims, failures, ignoredCount };
 }
@@ -123,7 +133,7 @@ export async function queryAccount(query: AccountQuery, timeoutSignal: AbortSign
     const { claims, failures, ignoredCount } = await collectClaims(query, timeoutSignal);
     if (claims.length === 0) throw failure ?? new AggregateError(failures, `no gateway returned the account ${query.address}: ${failures[0]?.message}`);
     const median = computeMedianAccount(claims.map(({ account }) => account));
-    if (claims.length === QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1) return median;
+    if (claims.length >= QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1) return median;
     allClaims.push(...claims);
     const bounded = allClaims.find((claim) => isBoundedBy(claim, allClaims));
     if (bounded) return bounded.account;

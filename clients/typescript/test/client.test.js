@@ -30,6 +30,7 @@ const behaviors = {
   garbage: () => [200, null],
   account: () => [200, { balance: "5", next_sequence: "2" }],
   slowAccount: () => sleep(600).then(behaviors.account),
+  nearAccount: () => sleep(50).then(behaviors.account),
   risingAccount: () => [200, { balance: String(++risingBalance), next_sequence: "2" }],
   laterAccount: () => [200, { balance: "4", next_sequence: "3" }],
   inflatedBalance: () => [200, { balance: "900", next_sequence: "2" }],
@@ -191,6 +192,11 @@ test("getAccount confirms a balance that changes between the answers of two gate
   const { client } = await startClient(context, "risingAccount risingAccount");
   const { balance } = await client.getAccount(payer.address);
   assert.ok(balance > 1n && balance < BigInt(risingBalance), `balance is ${balance}`);
+});
+
+test("getAccount outvotes the two fastest of five gateways", async (context) => {
+  const { client } = await startClient(context, "inflatedAccount inflatedAccount nearAccount nearAccount nearAccount");
+  assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
 });
 
 test("getAccount tolerates a faulty gateway", async (context) => {

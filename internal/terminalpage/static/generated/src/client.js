@@ -49,9 +49,9 @@ export class Client {
         return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true };
     }
     async getAccount(address, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
-        const { ranking, networkCheck, trustGateways } = this.#context;
+        const { ranking, networkCheck, trustGateways, network: { validatorCount } } = this.#context;
         const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
-        const query = { gateways: ranking.gateways, networkCheck, trustGateways, address: encodeAddress(decodeAddress(address)), confirmationMillis };
+        const query = { gateways: ranking.gateways, networkCheck, trustGateways, validatorCount, address: encodeAddress(decodeAddress(address)), confirmationMillis };
         return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(query, signal));
     }
     async #awaitReceipt(paymentId, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {

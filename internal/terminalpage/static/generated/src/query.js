@@ -4,6 +4,8 @@ import { verifyInclusion } from "./receipt.js";
 import { parseUint64 } from "./values.js";
 const QUERY_FANOUT = 3;
 const QUERY_HEDGE_DELAY_MILLIS = 300;
+const MAX_LIAR_COUNT = 7;
+const MAJORITY_TIMEOUT_MILLIS = 1000;
 const MAX_ACCOUNT_QUERY_COUNT = 5;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
@@ -41,13 +43,15 @@ function computeMedianAccount(accounts) {
     if (accounts.length < QUERY_FANOUT)
         return accounts[0];
     const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
-    return { balance: balances[QUERY_FANOUT >> 1], nextSequence: accounts[QUERY_FANOUT >> 1].nextSequence };
+    return { balance: balances[(accounts.length - 1) >> 1], nextSequence: accounts[(accounts.length - 1) >> 1].nextSequence };
 }
 function isBoundedBy({ account, gateway }, claims) {
     const others = claims.filter((other) => other.gateway !== gateway).map((other) => other.account);
     return ["balance", "nextSequence"].every((key) => others.some((other) => other[key] <= account[key]) && others.some((other) => other[key] >= account[key]));
 }
-async function collectClaims({ gateways, networkCheck, address, confirmationMillis }, timeoutSignal) {
+async function collectClaims({ gateways, networkCheck, address, validatorCount, trustGateways, confirmationMillis }, timeoutSignal) {
+    const liarCount = trustGateways ? 1 : Math.max(Math.min(Math.floor(validatorCount / 5), (gateways.length - 1) >> 1, MAX_LIAR_COUNT), 1);
+    const fanout = 2 * liarCount + 1;
     const untried = [...gateways];
     const claims = [];
     const failures = [];
@@ -57,6 +61,7 @@ async function collectClaims({ gateways, networkCheck, address, confirmationMill
     const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
     timeoutSignal.addEventListener("abort", () => controller.abort());
     let confirmationTimer;
+    let majorityTimer;
     const queryNextGateway = async () => {
         const gateway = untried.shift();
         if (!gateway || signal.aborted)
@@ -70,9 +75,12 @@ async function collectClaims({ gateways, networkCheck, address, confirmationMill
             const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
             if (signal.aborted)
                 return;
-            if (claims.length + 1 === QUERY_FANOUT || claims.some((other) => compareAccounts(account, other.account) === 0))
-                controller.abort();
             claims.push({ account, gateway });
+            const agreeingCount = claims.filter((other) => compareAccounts(account, other.account) === 0).length;
+            if (claims.length === fanout || agreeingCount > liarCount)
+                controller.abort();
+            if (claims.length === QUERY_FANOUT || agreeingCount > 1)
+                majorityTimer ??= setTimeout(() => controller.abort(), MAJORITY_TIMEOUT_MILLIS);
             confirmationTimer ??= setTimeout(() => controller.abort(), confirmationMillis);
         }
         catch (error) {
@@ -82,11 +90,12 @@ async function collectClaims({ gateways, networkCheck, address, confirmationMill
         if (claims.length + failures.length === gateways.length)
             controller.abort();
     };
-    const queries = Array.from({ length: QUERY_FANOUT }, queryNextGateway);
+    const queries = Array.from({ length: fanout }, queryNextGateway);
     const hedgeTimer = setInterval(() => queries.push(queryNextGateway()), QUERY_HEDGE_DELAY_MILLIS);
     await ended;
     clearInterval(hedgeTimer);
     clearTimeout(confirmationTimer);
+    clearTimeout(majorityTimer);
     await Promise.all(queries);
     return { claims, failures, ignoredCount };
 }
@@ -98,7 +107,7 @@ export async function queryAccount(query, timeoutSignal) {
         if (claims.length === 0)
             throw failure ?? new AggregateError(failures, `no gateway returned the account ${query.address}: ${failures[0]?.message}`);
         const median = computeMedianAccount(claims.map(({ account }) => account));
-        if (claims.length === QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1)
+        if (claims.length >= QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1)
             return median;
         allClaims.push(...claims);
         const bounded = allClaims.find((claim) => isBoundedBy(claim, allClaims));
