@@ -308,3 +308,22 @@ func TestSeriesAfterATopUpIsKeptDespiteAnOldBalance(t *testing.T) {
 		}
 	})
 }
+
+func TestKeptPaymentExpiresByTheClocksOfTwoGateways(t *testing.T) {
+	for aheadCount, expected := range map[int]string{1: "declined", 2: "final"} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			gateways := []http.HandlerFunc{serveNothing, serveNothing}
+			for index := range aheadCount {
+				gateways[index] = func(writer http.ResponseWriter, request *http.Request) {
+					writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+					f.serveHonestly(writer, request)
+				}
+			}
+			wallet := f.openWallet(t, getWalletPath(t), gateways...)
+			wallet.config.KeepSigned = true
+			requireSign(t, wallet, newRequest(1, 1), 0)
+			_, _, err := wallet.Send(t.Context(), newLastingRequest(1, 2))
+			requireOutcome(t, err, expected)
+		})
+	}
+}

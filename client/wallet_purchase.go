@@ -261,7 +261,7 @@ func (w *Wallet) settleEarlier(purchaseContext context.Context, current *purchas
 	if current.isHandOver {
 		w.awaitAll(ctx, w.listFillers())
 	} else if len(earlier.kept) > 0 {
-		return w.newBlockedError(earlier.kept[0], "is signed for a shop that has not submitted it")
+		return w.newBlockedError(earlier.kept[0], "is signed for a shop that has not submitted it"+w.config.Client.checks.describeClock())
 	}
 	w.probeForgottenCoins(purchaseContext)
 	for _, entry := range w.state.pending {

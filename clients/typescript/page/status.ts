@@ -111,6 +111,9 @@ function describeRequest(sale: StoredSale, check: BalanceCheck, nowMillis: numbe
 
 export function describeSale(sale: StoredSale, progress: Progress, check: BalanceCheck, nowMillis: number): Status {
   if (countFinalPayments(sale) > 0) return describePaidSale(sale);
+  if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {
+    return { state: "unknown", headline: "Cannot check", detail: `${describeOutcome(sale).detail} But the customer's wallet may have sent another. Ask for its receipt before you charge again.` };
+  }
   if (sale.outcome) return describeOutcome(sale);
   if (sale.payment) return describeProgress(progress, sale.isCancelled);
   return describeRequest(sale, check, nowMillis);

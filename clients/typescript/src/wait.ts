@@ -46,6 +46,20 @@ const CONFIRMATION_TIMEOUT_MILLIS = 200;
 const JITTER_TIMEOUT_MILLIS = 25;
 /** Follows a gateway's failure to prove a report. Meanwhile its reports delay no result that two others confirm. */
 const SUSPICION_MILLIS = 10 * 60_000;
+/** Without TLS, a browser has six connections to an origin. Waits hold this many, and poll beyond that, so that payments get the others. */
+const MAX_HELD_CONNECTION_COUNT = 3;
+
+/** The held requests of all clients, by origin. */
+const heldCounts = new Map<string, number>();
+
+/** Gives sendRequest the time for which gateway may hold the request. */
+async function runWithWaitLimit<T>(gateway: string, sendRequest: (maxWaitMillis: number) => Promise<T>): Promise<T> {
+  const { origin, protocol } = new URL(gateway);
+  const [isBrowser, heldCount] = ["isSecureContext" in globalThis, heldCounts.get(origin) ?? 0];
+  if (isBrowser && protocol === "http:" && heldCount >= MAX_HELD_CONNECTION_COUNT) return sendRequest(0);
+  heldCounts.set(origin, heldCount + 1);
+  return sendRequest(SLICE_MILLIS).finally(() => heldCounts.set(origin, heldCounts.get(origin)! - 1));
+}
 
 /** One wait for the payments of a sale. With onPayment it runs until it is aborted, and otherwise until the first result. */
 export class SaleWait {
@@ -203,14 +217,16 @@ export class SaleWait {
   async #fetchPayments(gateway: string, asksForProof: boolean, signal: AbortSignal): Promise<ReportedPayment[]> {
     const { network, networkCheck, order, trustGateways } = this.context;
     const [{ payee, reference, amount }, known] = [this.#sale, [...this.#received.keys()]];
-    let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${SLICE_MILLIS}`;
+    let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}`;
     if (asksForProof && !trustGateways) url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
     if (known.length > 0) url += `&known=${known.join(",")}`;
     // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
     const checkedNetwork = networkCheck.findMismatch(gateway, signal).catch(() => undefined).then((mismatch) => {
       if (mismatch) throw new Error(mismatch);
     });
-    const response = fetchJson(url, signal);
+    const sendRequest = (maxWaitMillis: number) => fetchJson(`${url}&wait_ms=${maxWaitMillis}`, signal);
+    // The proof of a reported payment needs its time.
+    const response = this.#areVerified(this.#reports.get(gateway) ?? []) ? runWithWaitLimit(gateway, sendRequest) : sendRequest(SLICE_MILLIS);
     const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
     if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     if (body.payments.length === 0) await checkedNetwork;

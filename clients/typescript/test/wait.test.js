@@ -11,11 +11,12 @@ const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: 
 Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest });
 
 async function startClient(context, names) {
-  const proofRequests = [];
+  const [proofRequests, saleWaits] = [[], []];
   const server = createServer(async (request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://localhost");
     const [, , name, , route] = pathname.split("/");
     if (name === "otherNetwork" && route === "status") return void response.end(JSON.stringify({ network_id: "00" }));
+    if (route === "sales") saleWaits.push(searchParams.get("wait_ms"));
     if (!behaviors[name]) return;
     if (route !== "sales") return void response.writeHead(route === "status" ? 200 : 404).end(JSON.stringify({ network_id: network.id }));
     const [[sequences, amount], payments] = [behaviors[name], []];
@@ -37,7 +38,7 @@ async function startClient(context, names) {
   await once(server, "listening");
   context.after(() => (server.closeAllConnections(), server.close()));
   const gateways = names.map((name, index) => `http://127.0.0.1:${server.address().port}/${index}/${name}`);
-  return { client: new Client({ network, gateways }), proofRequests };
+  return { client: new Client({ network, gateways }), proofRequests, saleWaits };
 }
 
 for (const faulty of ["stall", "hideBoth", "hideSecond", "attestSmaller"]) {
@@ -83,6 +84,18 @@ test("a gateway that withholds a proof delays one wait", async (context) => {
   const startMillis = performance.now();
   await client.waitForPayments(sale, { timeoutMillis: 60_000 });
   assert.ok(performance.now() - startMillis < 4500);
+});
+
+test("in a browser, waits hold three connections of a gateway without TLS", async (context) => {
+  const { client, saleWaits } = await startClient(context, ["stall"]);
+  globalThis.isSecureContext = false;
+  context.after(() => delete globalThis.isSecureContext);
+  const controller = new AbortController();
+  const waits = Array.from({ length: 8 }, () => assert.rejects(client.waitForPayments(sale, { signal: controller.signal, timeoutMillis: 60_000 })));
+  while (saleWaits.length < 8) await sleep(10);
+  controller.abort();
+  await Promise.all(waits);
+  assert.equal(saleWaits.slice(0, 8).filter((millis) => millis !== "0").length, 3);
 });
 
 test("a timeout beyond the range of a timer does not end a wait at once", async (context) => {

@@ -81,6 +81,9 @@ function describeRequest(sale, check, nowMillis) {
 export function describeSale(sale, progress, check, nowMillis) {
     if (countFinalPayments(sale) > 0)
         return describePaidSale(sale);
+    if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {
+        return { state: "unknown", headline: "Cannot check", detail: `${describeOutcome(sale).detail} But the customer's wallet may have sent another. Ask for its receipt before you charge again.` };
+    }
     if (sale.outcome)
         return describeOutcome(sale);
     if (sale.payment)

@@ -15,6 +15,16 @@ const MIN_POLL_INTERVAL_MILLIS = 250;
 const CONFIRMATION_TIMEOUT_MILLIS = 200;
 const JITTER_TIMEOUT_MILLIS = 25;
 const SUSPICION_MILLIS = 10 * 60_000;
+const MAX_HELD_CONNECTION_COUNT = 3;
+const heldCounts = new Map();
+async function runWithWaitLimit(gateway, sendRequest) {
+    const { origin, protocol } = new URL(gateway);
+    const [isBrowser, heldCount] = ["isSecureContext" in globalThis, heldCounts.get(origin) ?? 0];
+    if (isBrowser && protocol === "http:" && heldCount >= MAX_HELD_CONNECTION_COUNT)
+        return sendRequest(0);
+    heldCounts.set(origin, heldCount + 1);
+    return sendRequest(SLICE_MILLIS).finally(() => heldCounts.set(origin, heldCounts.get(origin) - 1));
+}
 export class SaleWait {
     context;
     history;
@@ -170,7 +180,7 @@ export class SaleWait {
     async #fetchPayments(gateway, asksForProof, signal) {
         const { network, networkCheck, order, trustGateways } = this.context;
         const [{ payee, reference, amount }, known] = [this.#sale, [...this.#received.keys()]];
-        let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${SLICE_MILLIS}`;
+        let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}`;
         if (asksForProof && !trustGateways)
             url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
         if (known.length > 0)
@@ -179,7 +189,8 @@ export class SaleWait {
             if (mismatch)
                 throw new Error(mismatch);
         });
-        const response = fetchJson(url, signal);
+        const sendRequest = (maxWaitMillis) => fetchJson(`${url}&wait_ms=${maxWaitMillis}`, signal);
+        const response = this.#areVerified(this.#reports.get(gateway) ?? []) ? runWithWaitLimit(gateway, sendRequest) : sendRequest(SLICE_MILLIS);
         const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
         if (status !== 200 || !Array.isArray(body.payments))
             throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
