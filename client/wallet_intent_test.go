@@ -295,18 +295,18 @@ func TestOfflineSendCancelsNothingByADeviceClockThatIsAhead(t *testing.T) {
 	})
 }
 
-func TestSeriesAfterATopUpIsKeptDespiteAnOldBalance(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), f.replaceInResponses(`"balance":"\d+"`, `"balance":"1"`))
-		wallet.config.KeepSigned = true
-		var series []payment.Signed
-		for index := range byte(3) {
-			series = append(series, requireSign(t, wallet, newRequest(350, 1+index), uint64(index)))
+func TestReportedBalanceSelectsNoCancellation(t *testing.T) {
+	for keepsSigned, expected := range map[bool]string{false: "refused", true: "final"} {
+		for _, balance := range []string{"1", "1000"} {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				wallet := f.openWallet(t, getWalletPath(t), f.replaceInResponses(`"balance":"\d+"`, `"balance":"`+balance+`"`))
+				wallet.config.KeepSigned = keepsSigned
+				first := requireValue(wallet.Sign(t.Context(), newRequest(350, 1)))
+				requireValue(wallet.Sign(t.Context(), newRequest(350, 2)))
+				requireSubmit(t, wallet.config.Client, first, expected)
+			})
 		}
-		for _, signed := range series {
-			requireSubmit(t, wallet.config.Client, signed, "final")
-		}
-	})
+	}
 }
 
 func TestKeptPaymentExpiresByTheClocksOfTwoGateways(t *testing.T) {

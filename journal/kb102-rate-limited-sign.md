@@ -6,4 +6,6 @@
 
 **Fix.** Any answer of a validator counts as a connection, and so does any 429. The first fix missed a proxy's 502 before the 429s, and a proxy's own 429, which has no code.
 
+**Cost.** Behind a rate limit, `Sign` waits up to 4 s for the cancellation, and signs nothing without its outcome.
+
 **Tests.** `TestSignCancelsAnAbandonedSaleWhileAccountQueriesAreRejected`, `TestErrorOfOneProxyDoesNotMakeSignOffline`, `TestRateLimitOfProxiesDoesNotMakeSignOffline`.

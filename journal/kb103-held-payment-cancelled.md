@@ -6,4 +6,6 @@
 
 **Fix.** Only `KeepSigned` states a series ([KB10](kb10-abandoned-sale.md)). A kept payment has expired only if a gateway's clock agrees, and all callers share the query's result.
 
+**Cost.** A series needs `KeepSigned`. A gateway whose clock is ahead can still agree with the device.
+
 **Tests.** `TestKeepSignedCancelsNothingByADeviceClockThatIsAhead`, `TestConcurrentOfflineSignsCancelNothing`.

@@ -25,4 +25,7 @@ The reference is now the hash of a public key, which signs each void (`reference
 | Gateways remember used secrets | A faulty batcher needs no gateway, and a shop could not cancel a second payment of its request |
 | Every secret derives a key | A till that stores only secrets would compute other references for its existing sales. So a prefix marks the new secrets, which leaves 192 random bits |
 
-A secret without the prefix keeps the flaw, because the only proof for its reference is the preimage.
+A secret without the prefix keeps the flaw (open). Once it is public, no fix is possible: the shop and an observer then know the same, so validators cannot accept the shop's cancellation of a later payment and reject the observer's.
+Released clients publish it. A new client could avoid that only with a zero-knowledge proof of a SHA-256 preimage, which was not built; a new secret has the same effect.
+
+**Cost.** Earlier commands and SDKs cannot cancel with a new secret.

@@ -6,4 +6,6 @@
 
 **Fix.** The next open writes every record again that the header does not count as synced.
 
+**Cost.** An open after a crash writes those records once more.
+
 **Tests.** `internal/walletlog/damage_test.go`.

@@ -6,4 +6,6 @@
 
 **Fix.** The wallet keeps no balance, and only `KeepSigned` states a series ([KB10](kb10-abandoned-sale.md)).
 
-**Tests.** It has none of its own, because the inferred series no longer exists. `client/wallet_intent_test.go` covers both remaining rules.
+**Cost.** With `KeepSigned`, an unfunded payment of a series stays until its shop has it refused, or it expires.
+
+**Tests.** `TestReportedBalanceSelectsNoCancellation`, which fails at 78884e1.

@@ -6,4 +6,6 @@
 
 **Fix.** Commands that change pending payments need the wallet file. `payment send` accepts an existing output file while it holds a pending payment of its request, and guards only against payments that the wallet has sent. A second model tester showed that `wallet list` still created a mistyped file, and that the first fix let the output file keep a refused payment.
 
+**Cost.** A script that runs `wallet resume` before the first payment now gets exit code 1.
+
 **Tests.** `TestExitCodeStatesTheOutcomeOfTheSale`, `TestPaidRequestKeepsItsOutcomeAfterAFailedCompaction`.

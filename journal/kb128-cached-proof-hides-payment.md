@@ -8,4 +8,6 @@
 
 **Failed attempt.** That last request alone came too late on a link with a round trip of over 200 ms, as a second model tester showed.
 
+**Cost.** That round trip, and one further request in some waits. [KB181](kb181-second-gateway-hides-payment.md) sends it earlier.
+
 **Tests.** `TestWaitProvesASecondPaymentWhoseAttestationsAreSlow`, and "a wait proves a second payment that the collecting gateway omits" in `wait.test.js`.

@@ -6,4 +6,6 @@
 
 **Fix.** It also asks one every 300 ms, as the Go SDK does.
 
+**Cost.** One further request for each 300 ms of a slow read.
+
 **Tests.** "getAccount tolerates a faulty gateway" in `client.test.js`.

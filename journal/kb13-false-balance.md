@@ -9,11 +9,16 @@ Two honest gateways disagree while the account changes, so such a query runs up 
 
 **Failed attempt.** The first fix only waited longer, and then returned the lower answer. The liar decided whenever fewer than two honest gateways answered.
 
-**Open.** The only listed gateway decides, and so do two liars that answer first. The snapshot's account proofs cannot close that: keys are in the order of their creation,
-so nothing short proves that an account is absent, and a liar can always answer as for an empty one. They also lag by two checkpoints, so they give no next sequence number.
-Attested reads would need 29 signatures or more for each anonymous query; they were not built.
+Two liars that answered first still decided. Both SDKs now ask 2t + 1 gateways, where t is the largest minority of the list, at most a fifth of the validators and at most 7.
+They return a value of t + 1 gateways, or the median of those that arrive within a further second.
 
-**Cost.** With one of two gateways down, a read fails after up to half of its timeout. The error holds the unconfirmed answer.
+**Open.** Liars decide if they are the only listed gateway, or at least two and half of those that answer in that time.
+No client can fix that with the present API. An answer carries no signature, so two liars beside one honest gateway look exactly like two honest ones beside a liar, where the read must succeed.
+The snapshot's account proofs do not help: keys are in the order of their creation, so nothing short proves that an account is absent. They also lag by two checkpoints, where a read may lag by 1 s.
+
+That is no proof for other protocols. Attested reads could turn such a lie into an error. They need a new message between validators and 29 signatures or more for each anonymous query, and were not built.
+
+**Cost.** With one of two gateways down, a read fails after up to half of its timeout. The error holds the unconfirmed answer. With five or more gateways, a read sends up to 15 queries instead of 3, and a silent gateway can add 1 s while the account changes.
 
 **Tests.** `client/account_test.go`, and the `getAccount` tests of the TypeScript SDK. One test of each SDK had one honest gateway beside the faulty ones, and now has two.
 Expected to fail: `TestTwoGatewaysCannotChooseTheBalance`.

@@ -6,4 +6,6 @@
 
 **Fix.** Only the expiry of a payment that this file has signed dates the period. A stored conflict starts it too.
 
+**Cost.** A reopened wallet also makes the queries of KB9 for 10 minutes after its own cancellations: one round trip per purchase, or 1 s if only one of two gateways answers and the other is silent.
+
 **Tests.** `TestRestoredWalletFileFindsOldPaymentsNewestFirst`, `TestRestoredWalletFileFindsAPaymentAfterAnOfflineSign`.

@@ -6,4 +6,6 @@
 
 **Fix.** It reads the account whenever the number of its unspent coins with a payment is a multiple of 256.
 
+**Cost.** Every 256th `Sign` waits for an account query.
+
 **Tests.** `TestWalletThatOnlySignsLearnsOfSubmittedPayments`.

@@ -4,6 +4,8 @@
 
 **Cause.** The search of [KB45](kb45-masked-payment.md) waited behind every retry of 3 s before each sale.
 
-**Fix.** It keeps its turn for up to 10 s, which can delay the retries by as much.
+**Fix.** It keeps its turn for up to 10 s.
+
+**Cost.** That can delay the retries by as much.
 
 **Tests.** "the search does not wait for the retries of other sales before each sale" in `page.test.js`.

@@ -6,4 +6,6 @@
 
 **Fix.** A purchase cancels an expired payment whose coin is unspent, as it does one that was signed for a shop.
 
+**Cost.** The purchase waits for the outcome of that cancellation, and signs nothing if it has none within 3 s.
+
 **Tests.** `TestPurchaseCancelsAnUndeliveredPaymentThatHasExpired`.

@@ -6,6 +6,7 @@
 
 **Fix.** `importSeed` and `encodeAddress` take only a `Uint8Array`. The same mistake let `formatAmount(3.5)` return `3..5`, `parseAmount(350)` mean 350.00,
 `formatRequest` and `formatPayment` print any value, and `deriveTestWallet("")` mean wallet 0. All now throw a `RangeError`.
-An array of numbers worked as a seed and no longer does; the declared type never allowed it.
+
+**Cost.** An array of numbers worked as a seed and no longer does; the declared type never allowed it.
 
 **Tests.** `clients/typescript/test/arguments.test.js` fails without the fix.

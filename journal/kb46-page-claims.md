@@ -10,5 +10,7 @@
 | A refund was an ordinary green row, or not listed | No such state | A red notice and row stay, also after a reload, until the cashier presses Settled |
 | A broken QR code and an old error after an outage; a false help text | Neither was renewed | Both recover, and the text is corrected |
 
+**Cost.** During an outage, open sales show "Cannot check".
+
 **Tests.** Three tests of `page.test.js`, with `voltra payment send` as the customer, fail without the fix: "a sale that the page cannot check is unknown ...",
 "a withdrawn request is said to stay payable ..." and "neither Enter, a reload, another tab nor typing covers a paid sale". The new fields of a stored sale are optional, so stored sales need no migration.

@@ -10,4 +10,6 @@ At first, so did two gateways that agree ([KB198](kb198-third-gateway-ignored.md
 **What remains** is the documented condition: an honest gateway must report within 200 ms of the first verified payment. A silent gateway and a slow one look alike,
 so any wait that returns with one gateway has such a limit. `WatchPayments` has none.
 
+**Cost.** A reported payment without a proof can delay the result by 5 s.
+
 **Tests.** `TestWaitProvesASecondPaymentThatADistantGatewayReports`, and "a wait proves a second payment that the collecting gateway omits" in `wait.test.js`, fail without the fix.

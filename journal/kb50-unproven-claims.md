@@ -10,8 +10,12 @@
 
 A second attempt treated a payment that one gateway had declined like any with an unknown outcome. A model tester showed that the next, unrelated purchase then charged a truly declined sale after a top-up. That purchase cancels it again: a cancellation reports its outcome, and a charge cannot be undone.
 
-**Open.** If the only gateway invents a distant sequence number, that request has no outcome until it expires: a second payment would be unsafe while the first can become final. Two false declines still cause a cancellation. Without that rule, a payment that every gateway has declined would be charged after a top-up.
+If the only gateway invented a distant sequence number, that request had no outcome until it expired. The wallet now sends a [probe](kb180-disputed-sequence-number.md) before it skips over 1,024 coins, and signs nothing for the request if that fails.
 
-**Cost.** If only one of several gateways answers, a purchase waits up to 1 s for a second, or half of its timeout with a new file.
+**Open. No fix is possible.** If one gateway declines falsely and no honest one answers before the call ends, the next purchase cancels the payment. After two false declines, so does `Resume`.
+The wallet has seen the same as in a run where the declines were true and a top-up followed, and honest validators later show the same account. In that run it must cancel, or it charges a declined sale.
+A build that stored no decline kept the funded payment, and so also failed `TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined`. Seed 98 of `TestWalletModel`, beyond its default of 40, reaches this case.
 
-**Tests.** `client/wallet_sequence_test.go`. Expected to fail: `TestRequestIsPayableAfterAFalseSequenceNumberOfTheOnlyGateway`, `TestTwoFalseDeclinesDoNotMakeResumeCancel`.
+**Cost.** If only one of several gateways answers, a purchase waits up to 1 s for a second, or half of its timeout with a new file. A new file of an account with over 1,024 payments starts with a probe.
+
+**Tests.** `client/wallet_sequence_test.go`. Expected to fail: `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`, `TestTwoFalseDeclinesDoNotMakeResumeCancel`.

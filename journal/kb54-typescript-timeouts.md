@@ -9,5 +9,7 @@ A timeout of `Infinity` or 2^31 ended a wait at once.
 **Fix.** The body is piped with the signal, and redirects are `manual`. Every timeout goes through `runWithTimeout`, which renews its timer, or through the deadline of an attempt.
 Both reject a timeout that is not a number.
 
+**Cost.** A timeout that is a string is now an error.
+
 **Tests.** `faulty_gateway.test.js` and `wait.test.js` have cases for the gzip body and the timeouts, which fail without the fix.
 The stalled body needs a garbage collection at the right moment, and was checked with the tester's case only.

@@ -6,4 +6,6 @@
 
 **Fix.** SIGPIPE is caught, and outcomes are printed by one function that keeps the exit code. The commands treat 0 as expired; `ParseRequest` cannot, because a test vector has that value.
 
+**Cost.** None.
+
 **Tests.** `TestExitCodeStatesTheOutcomeOfTheSale`.

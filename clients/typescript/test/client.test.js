@@ -200,7 +200,7 @@ test("getAccount outvotes the two fastest of five gateways", async (context) => 
 });
 
 test("getAccount tolerates a faulty gateway", async (context) => {
-  for (const names of ["inflatedAccount account account", "stall garbage busy account account", "inflatedAccount stall stall account account", "stall stall stall account account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
+  for (const names of ["inflatedAccount account account", "stall garbage busy account account", "inflatedAccount stall stall account account", "stall stall stall account account", "stall stall stall stall stall account account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
     const { client } = await startClient(context, names);
     assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
   }
