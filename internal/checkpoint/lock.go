@@ -1,5 +1,7 @@
 package checkpoint
 
+import "voltra.dev/voltra/internal/lane"
+
 // GetLockRank returns 1 plus the view of this validator's lock, or 0 without one. It has a lock before it signs a commit vote.
 func (c *Coordinator) GetLockRank() uint32 { return getLockRank(c.voter.GetLock()) }
 
@@ -24,6 +26,14 @@ func (c *Coordinator) ListLockedBatches() []EligibleBatch {
 		return held.Eligible
 	}
 	return nil
+}
+
+// GetLockedProposal returns the lock's proposal with its eligible batches, or nil until all of those are here.
+func (c *Coordinator) GetLockedProposal() (*Proposal, []*lane.Sealed) {
+	if held := c.findLockedProposal(); held != nil && held.missing != nil && len(held.missing) == 0 {
+		return held.Proposal, held.batches
+	}
+	return nil, nil
 }
 
 func (c *Coordinator) findLockedProposal() *heldProposal {

@@ -15,7 +15,7 @@ const targetLifetime = 8
 // It also opposes the new entries of an unpayable target, with which a faulty batcher could keep its void from ever getting a vote.
 type VoidGuard struct {
 	tracker    *Tracker
-	canWitness func() bool
+	canWitness func(account payment.Address) bool
 	credits    [2]creditSet // by the parity of the epoch
 	// horizons holds, by target, the last epoch with a live credit when this validator first saw a void of the target.
 	horizons map[payment.ID]uint64
@@ -41,8 +41,8 @@ type creditSet struct {
 }
 
 // NewVoidGuard returns a VoidGuard that must see every batch of the voter, in the same order. canWitness reports
-// whether the samples are complete, and those batches hold every payment of a checkpoint that this validator can have signed.
-func NewVoidGuard(tracker *Tracker, canWitness func() bool) *VoidGuard {
+// whether the samples are complete, and those batches hold every credit to account of a checkpoint that this validator can have signed.
+func NewVoidGuard(tracker *Tracker, canWitness func(account payment.Address) bool) *VoidGuard {
 	return &VoidGuard{tracker: tracker, canWitness: canWitness, horizons: map[payment.ID]uint64{}, targets: map[payment.ID]voidTarget{}}
 }
 

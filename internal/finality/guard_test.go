@@ -9,7 +9,9 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-func newTestGuard(f *fixture) *VoidGuard { return NewVoidGuard(f.Tracker, func() bool { return true }) }
+func newTestGuard(f *fixture) *VoidGuard {
+	return NewVoidGuard(f.Tracker, func(payment.Address) bool { return true })
+}
 
 func createBatch(epoch uint64, payments ...lane.Payment) *lane.Batch {
 	return &lane.Batch{Sealed: &lane.Sealed{SignedHeader: lane.SignedHeader{Header: lane.Header{Epoch: epoch}}}, Payments: payments}

@@ -31,12 +31,15 @@ func (g *VoidGuard) matchesWitness(witness lane.Witness, target *lane.Payment) b
 
 // computeWitness fails unless the target is unpayable and the coin of each live credit is final.
 func (g *VoidGuard) computeWitness(target *lane.Payment) (witness lane.Witness, isKnown bool) {
-	if !g.tracker.IsUnpayable(target) || !g.canWitness() {
+	if !g.tracker.IsUnpayable(target) {
 		return witness, false
 	}
 	var ids []payment.ID
 	applied := g.tracker.state.GetHeader().Number
 	for _, account := range g.listCreditedAccounts(target) {
+		if !g.canWitness(*account.key) {
+			return witness, false
+		}
 		for index := range g.credits {
 			if credits := &g.credits[index]; credits.epoch > applied {
 				for _, credit := range credits.listCredits(account) {

@@ -116,7 +116,7 @@ func TestVoidBatcherSkipsACoinThatThePaymentBatcherIsVerifying(t *testing.T) {
 func TestVoidBatcherComputesOneWitnessForAVoidThatWaits(t *testing.T) {
 	for _, canWitness := range []bool{false, true} {
 		f, witnessCount := newFixture(t), 0
-		guard := finality.NewVoidGuard(f.config.Tracker, func() bool { witnessCount++; return canWitness })
+		guard := finality.NewVoidGuard(f.config.Tracker, func(payment.Address) bool { witnessCount++; return canWitness })
 		batcher := NewVoidBatcher(f.config, NewBatcher(f.config), guard)
 		void := payment.NewUnpayableVoid(&f.createPayment(1, setSequence(100)).Signed)
 		void.Target.Amount = genesis.TestWalletBalance + 1

@@ -27,6 +27,7 @@ type proposalReviewer struct {
 	// vetoedViewCount and replacedViewCount are Coordinator.CountProposedViews at the last veto and at the last replaceReportAfterVeto.
 	vetoedViewCount, replacedViewCount int
 	rivalLocks                         rivalLockState
+	lockedCredits                      lockedCreditState
 }
 
 // indexBatches returns the batches of the epoch's chains, by hash.

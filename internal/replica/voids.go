@@ -20,10 +20,10 @@ type voidState struct {
 }
 
 // canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.
-func (r *Replica) canWitness() bool {
+func (r *Replica) canWitness(account payment.Address) bool {
 	parameters := &r.config.Genesis.Parameters
 	isSampleComplete := parameters.IsSampleComplete() && parameters.Alpha <= parameters.Quorum
-	return isSampleComplete && (r.coordinator.GetLockRank() == 0 || r.coordinator.HoldsLockedBatches())
+	return isSampleComplete && (r.coordinator.GetLockRank() == 0 || r.coordinator.HoldsLockedBatches() || !r.reviewer.canFetchedBatchesPay(account))
 }
 
 // sealVoidBatch seals the queued voids once the payments have moved to the open epoch. A void without a proof or a witness

@@ -40,6 +40,8 @@ func init() {
 		{"R15 a vote for another proposal excludes a rival", "replica/rival_locks.go", "", " || proposalHash != state.proposalHash", ""},
 		{"R15 the votes for an earlier proposal exclude a rival", "replica/rival_locks.go", "", "state.proposalHash != proposalHash &&", "state.signers == nil &&"},
 		{"R16 the answer of a stale disk never expires after a veto", "replica/lost_votes.go", "", " || proposalHash != protocol.Hash{})", ")"},
+		{"R14 a witness ignores the credits of a fetched batch", "replica/locked_credits.go", "", " || state.payees[account]", ""},
+		{"R14 a witness needs no locked batch", "replica/locked_credits.go", "", "proposal == nil {\n		return true", "proposal == nil {\n		return false"},
 		{"R16 one complete approval fewer suffices", "replica/lost_votes.go", "", "count >= max(", "count+1 >= max("},
 		{"R16 a complete approval counts for any proposal", "replica/lost_votes.go", "", "answer.isComplete && answer.proposalHash == proposal.Hash", "answer.isComplete"},
 		{"R16 a complete approval omits a lock", "replica/lost_votes.go", "", "proposalHash, r.reviewer.keepsLocks(proposal, batches)", "proposalHash, len(batches) >= 0"},
