@@ -33,6 +33,8 @@ type Lanes interface {
 type Sample interface {
 	// GetSilentShare estimates the share of the validators that are down or unreachable.
 	GetSilentShare() float64
+	// GetUnconfirmedShare returns the share of the validators that send statuses but hear too few others. It is 0 with a partial sample.
+	GetUnconfirmedShare() float64
 	// IsResponsiveMember reports whether peer is in this validator's sample and has sent a status lately.
 	IsResponsiveMember(peer protocol.ValidatorIndex) bool
 	// IsSubscriber reports whether this validator is in the sample of peer.

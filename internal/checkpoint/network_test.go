@@ -119,6 +119,8 @@ type testSample struct {
 
 func (s testSample) GetSilentShare() float64 { return s.silentShare }
 
+func (testSample) GetUnconfirmedShare() float64 { return 0 }
+
 func (s testSample) IsResponsiveMember(peer protocol.ValidatorIndex) bool {
 	return s.IsSubscriber(peer)
 }

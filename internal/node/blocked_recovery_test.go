@@ -29,3 +29,10 @@ func TestValidatorIsNotHealthyInBlockedRecovery(t *testing.T) {
 		assert.Equal(t, test.expectedCode, diagnoseCheckpoint(status, &test.current, quorum).Code, name)
 	}
 }
+
+func TestStalledCatchUpNamesTheRecovery(t *testing.T) {
+	status := &api.Status{CheckpointAgeMillis: 1000, Diagnosis: api.Diagnosis{Fault: api.FaultValidator, Code: "catching_up"}}
+	assert.Empty(t, diagnoseCheckpoint(status, &replica.Status{}, 4).Message)
+	status.CheckpointAgeMillis += maxCheckpointAge.Milliseconds()
+	assert.Contains(t, diagnoseCheckpoint(status, &replica.Status{}, 4).Message, "Stale disks")
+}

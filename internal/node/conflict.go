@@ -85,6 +85,10 @@ func diagnoseCheckpoint(status *api.Status, current *replica.Status, quorum int)
 	case isOverdue && current.BlockReason != "" && status.HeardPeerCount+1 >= quorum:
 		return api.Diagnosis{Fault: api.FaultNetwork, Code: "checkpoint_blocked", Message: fmt.Sprintf(
 			"checkpoint %d has not formed for %d s, although %d others are heard: %s", status.Checkpoint+1, status.CheckpointAgeMillis/1000, status.HeardPeerCount, current.BlockReason)}
+	case status.Diagnosis.Code == "catching_up" && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds():
+		diagnosis := status.Diagnosis
+		diagnosis.Message += "; if every disk with those checkpoints is lost, see \"Stale disks\" in docs/operations.md"
+		return diagnosis
 	case isHealthy && current.HasLostVotes:
 		return api.Diagnosis{Fault: api.FaultValidator, Code: "joining",
 			Message: "this validator has lost votes, so it takes no part in the rounds and serves no accounts until three checkpoints have formed"}

@@ -44,6 +44,20 @@ func (s closingSample) GetSilentShare() float64 {
 	return 1 - float64(s.leases.CountResponsive(s.now))/float64(s.config.Genesis.Parameters.SampleSize)
 }
 
+// GetUnconfirmedShare omits partial samples, in which the members of a connected bare quorum can lack confirmations too.
+func (s closingSample) GetUnconfirmedShare() float64 {
+	if !s.config.Genesis.Parameters.IsSampleComplete() {
+		return 0
+	}
+	count := 0
+	for index, times := range s.contact.peers {
+		if times.latest-times.latestConfirmed > contactTimeout && !s.leases.IsQuiet(s.now, protocol.ValidatorIndex(index)) {
+			count++
+		}
+	}
+	return float64(count) / float64(len(s.peers))
+}
+
 func (s closingSample) IsResponsiveMember(peer protocol.ValidatorIndex) bool {
 	_, isMember := s.leases.GetSample(s.epochs[0].number).FindPosition(peer)
 	return isMember && !s.leases.IsQuiet(s.now, peer)

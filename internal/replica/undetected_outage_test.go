@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// requireCheckpointAfterUndetectedOutage runs a bare quorum with a faulty member for 10 minutes, and then starts one more validator.
+// Absent validators lead the view of that return and the next one.
+func (n *testNetwork) requireCheckpointAfterUndetectedOutage(isLost func(message delivery, faulty protocol.ValidatorIndex) bool) {
+	const firstView = 3
+	order, absentCount := checkpoint.NewLeaderOrder(n.genesis, n.replicas[0].header), uint32(len(n.replicas)-n.genesis.Parameters.Quorum)
+	faulty, survivor := order.GetLeader(firstView), n.replicas[order.GetLeader(firstView+absentCount+1)]
+	n.isLost = func(message delivery) bool { return isLost(message, faulty) }
+	for offset := range absentCount {
+		n.replicas[order.GetLeader(firstView+1+offset)] = nil
+	}
+	n.runFor(10 * time.Minute)
+	for order.GetLeader(survivor.coordinator.GetView()-1) != faulty {
+		n.runTick()
+	}
+	require.EqualValues(n.t, 3, survivor.header.Number)
+	returned := n.startValidator(int(order.GetLeader(firstView + absentCount)))
+	n.runFor(20 * time.Second)
+	require.Greater(n.t, survivor.header.Number, uint64(3), "checkpoint 20 s after the return: %s", returned.GetStatus().Detail)
+}
+
+// KB210: the faulty member sends statuses, and receives nothing.
+func TestViewTimeoutIsResetAfterOutageWithOneWayCut(t *testing.T) {
+	runWithSizes(t, "bare quorum", []int{10, 12}, func(_ *testing.T, n *testNetwork) {
+		n.requireCheckpointAfterUndetectedOutage(func(message delivery, faulty protocol.ValidatorIndex) bool { return message.to == faulty })
+	})
+}
+
+func TestViewTimeoutIsResetAfterOutageWithLiar(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB210", "checkpoint 20 s after the return") {
+		return
+	}
+	startSettledNetwork(t, 10).requireCheckpointAfterUndetectedOutage(func(message delivery, faulty protocol.ValidatorIndex) bool {
+		return message.from == faulty && (wire.Kind(message.payload[0]).IsCheckpoint() || wire.Kind(message.payload[0]) == wire.KindShard)
+	})
+}
