@@ -9,6 +9,7 @@ Only validators with lost votes reset their timeouts, and at most f of them pull
 
 **Fix** (`omitsStatuses`). After 20 s without a checkpoint, a validator with lost votes sends no status while one whose approval it needs has been silent for 10 s.
 The others then see no quorum, and reset their timeouts at its return, as after any outage ([KB31](kb31-view-timeout.md)). A liar could always fall silent, so it gains nothing.
+On five validator processes, after blocks of about 19 minutes, a payment took 1.4, 4.9 and 28.6 s at c669790, and 1.3, 2.6 and 3.7 s with the fix.
 
 **Cost and limit.** Meanwhile the others can answer terminals with 503 instead of `pending`. A liar that keeps answering still lets their timeouts grow ([KB146](kb146-liar-blocks-recovery.md)).
 
