@@ -5,6 +5,7 @@
 **Cause.** The void makes the validators oppose the entry, and an opposed entry below a lock held both of its accounts, whether or not it could apply.
 
 **Fix.** An entry holds its accounts only if it [can apply](../docs/safety.md#reads), by the final payments or by other such entries. One computation now covers open and blocked entries, at no new cost.
-A funded double spend still holds its payee's account until it is settled, because a poll reply has no locks of single entries.
+A funded double spend still holds its payee's account until it is settled, because a poll reply has no locks of single entries (`TestDividedDoubleSpendFailsNoReadOfItsPayee`, expected to fail).
+Two designs were not built: a payer can overflow any list of entries in a poll, and locks by account would need an index on the payment path.
 
 **Tests.** `TestOpposedUnfundedEntryFailsNoReadOfItsPayee`, `finality/dependents_test.go`, and the mutations `R13 a read ignores`.

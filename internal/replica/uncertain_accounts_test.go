@@ -7,7 +7,9 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -29,4 +31,26 @@ func TestOpposedUnfundedEntryFailsNoReadOfItsPayee(t *testing.T) {
 		require.True(t, n.readAccount(reader, unfunded.Payee), "the payee's account is not current with %d validators", validatorCount)
 		require.False(t, n.readAccount(reader, unfunded.Payer), "the opposed void holds no account")
 	}
+}
+
+// Two validators vote for a rival at the freeze, so the payment has no lock until the delayed checkpoint. The other payment gives its batch one.
+func TestDividedDoubleSpendFailsNoReadOfItsPayee(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB191", "the payee's account is not current") {
+		return
+	}
+	n := startQuietNetwork(t)
+	n.isLost = func(next delivery) bool {
+		kind := wire.Kind(next.payload[0])
+		return kind == checkpoint.KindReport || kind == wire.KindBatch
+	}
+	reader, spend := n.replicas[4], n.signTransfer(1, 0, 0, 1)
+	rivalBatch := n.sealBatch(reader, reader.epochs[0].number, 1, *n.signTransfer(1, 0, 1, 1))
+	n.deliverBatch(0, rivalBatch)
+	n.deliverBatch(1, rivalBatch)
+	n.waitUntil("the reports", func() bool { return n.replicas[0].coordinator.HasReport() && n.replicas[1].coordinator.HasReport() })
+	n.deliverToAll(reader.epochs[1].number, 0, *spend, *n.signTransfer(2, 0, 3, 1))
+	n.runFor(2 * MaxReadAge)
+	require.False(t, hasSpent(reader, spend.Payer), "a rival is final")
+	require.True(t, n.readAccount(reader, getTestAccounts().GetKey(3)), "another account is not current")
+	require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current")
 }
