@@ -40,6 +40,7 @@ type Batcher struct {
 	// withheldLanes is Voter.FindWithheldLanes at the latest Pack with Target.IsStalled.
 	withheldLanes uint64
 	packCount     int
+	reserveCredit int            // the unused room for occasional payments, in 1/reserveDivisor of a payment
 	packedVoids   [2]packedVoids // by the parity of the epoch; the VoidBatcher fills it
 	// The job of Pack owns selected and items while isVerifying is set.
 	selected      []*queuedPayment
@@ -58,6 +59,8 @@ type queuedPayment struct {
 	distance uint64
 	// isBehindGap tells that the latest Pack found no entry of an earlier coin.
 	isBehindGap bool
+	// isReserved tells that promoteOccasional keeps it in a full queue.
+	isReserved bool
 	lane.Payment
 }
 
@@ -114,7 +117,7 @@ func (b *Batcher) takeQueue() (taken []*queuedPayment) {
 
 // requeuePayment drops a payment for which the queue has no room.
 func (b *Batcher) requeuePayment(queued *queuedPayment) {
-	if b.hasRoom(queued.gateway, maxQueuedBatches) {
+	if queued.isReserved || b.hasRoom(queued.gateway, maxQueuedBatches) {
 		b.enqueuePayment(queued)
 	} else {
 		b.releasePayment(queued)

@@ -34,7 +34,12 @@ func (g *Gateway) acquireReserve(tracked *trackedPayment, priority Priority) boo
 }
 
 // promoteOccasional moves the oldest occasional payments that a batch of limit would omit to the front of the sorted queue.
+// The next oldest get the same share of the queue, because a small batch has room for one only now and then.
 func (b *Batcher) promoteOccasional(limit int) {
+	b.reserveCredit = min(b.reserveCredit, reserveDivisor) + limit
+	for _, queued := range b.queue {
+		queued.isReserved = false
+	}
 	if len(b.queue) <= limit {
 		return
 	}
@@ -45,7 +50,11 @@ func (b *Batcher) promoteOccasional(limit int) {
 		}
 	}
 	slices.SortStableFunc(promoted, func(first, second *queuedPayment) int { return first.queuedAt.Compare(second.queuedAt) })
-	promoted = promoted[:min(len(promoted), (limit+b.packCount%reserveDivisor)/reserveDivisor)] // Small batches take turns.
+	for _, queued := range promoted[:min(len(promoted), maxQueuedBatches*b.config.Genesis.MaxBatchPayments/reserveDivisor+1)] {
+		queued.isReserved = true
+	}
+	promoted = promoted[:min(len(promoted), b.reserveCredit/reserveDivisor)]
+	b.reserveCredit -= len(promoted) * reserveDivisor
 	for _, queued := range promoted {
 		queued.priority = priorityCount
 	}

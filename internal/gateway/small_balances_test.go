@@ -57,3 +57,27 @@ func TestManySmallAccountsCannotFillTheReserve(t *testing.T) {
 	f.submitPayment(f.createPayment(testWalletCount-1, setSequence(1)))
 	f.expectNoReply()
 }
+
+func TestSmallBatchesPackSmallBalancesFromAFullQueue(t *testing.T) {
+	const limit, richWallet = 4, 5
+	f := newBatcherFixture(t)
+	f.config.Genesis.MaxBatchPayments = 2 * limit
+	var small, rich []*lane.Payment
+	for wallet := uint64(1); wallet <= 2; wallet++ {
+		f.decidePayment(0, f.createPayment(wallet, setAmount(genesis.TestWalletBalance-2<<wallet)))
+		small, f.now = append(small, f.createPayment(wallet, setSequence(1))), f.now.Add(time.Millisecond)
+		f.forwardPayments(1, small[wallet-1])
+	}
+	for sequence := range uint64(maxQueuedBatches * 3 * limit) {
+		rich = append(rich, f.createPayment(richWallet, setSequence(sequence)))
+	}
+	f.forwardPayments(1, rich...)
+	for _, expected := range small {
+		for range reserveDivisor/limit - 1 {
+			f.expectBatch(limit, rich[:limit]...)
+			rich, f.now = rich[limit:], f.now.Add(-maxReorderTime) // The batches take less than maxQueueTime.
+		}
+		f.expectBatch(limit, expected, rich[0], rich[1], rich[2])
+		rich = rich[limit-1:]
+	}
+}
