@@ -13,10 +13,10 @@ import (
 const firstBatchEpoch = 2
 
 // tickBatcher seals the batches of this tick. Those that travel inside statuses follow the rounds instead, so that a
-// relay has one shard for each status however long a round takes, unless that leaves payments behind.
+// relay has one shard for each status however long a round takes, unless that leaves payments behind. So do those of paced rounds.
 func (r *Replica) tickBatcher(now time.Time) {
 	r.sealVoidBatch(now)
-	if r.sampleRoute == nil || r.lanes.wasBatchFull {
+	if r.sampleRoute == nil && !r.rounds.pacing.isTickSkipped || r.lanes.wasBatchFull {
 		r.sealBatch(now)
 	}
 }

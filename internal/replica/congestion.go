@@ -12,10 +12,24 @@ const (
 	standingQueueTime = 250 * time.Millisecond
 	// maxLateStatusGap ends the count of a member that has fallen silent.
 	maxLateStatusGap = time.Second
+	// lateStatuses.minAge grows by 1/minAgeGrowthDivisor of the time, so that it follows clock drift and a longer route.
+	minAgeGrowthDivisor = 200
 )
 
-// lateStatuses holds the arrival times of a member's current run of late statuses. Both are 0 without one.
-type lateStatuses struct{ first, last time.Duration }
+type lateStatuses struct {
+	// first and last are the arrival times of a member's current run of late statuses. Both are 0 without one.
+	first, last time.Duration
+	// minAge is the least age of its statuses, and queueDelay what the latest one, at arrivedAt, had beyond that.
+	minAge, queueDelay, arrivedAt time.Duration
+}
+
+func (l *lateStatuses) updateQueueDelay(age, arrival time.Duration) {
+	if l.arrivedAt == 0 {
+		l.minAge = age
+	}
+	l.minAge = min(l.minAge+(arrival-l.arrivedAt)/minAgeGrowthDivisor, age)
+	l.queueDelay, l.arrivedAt = age-l.minAge, arrival
+}
 
 // recordStatusAge takes the times of a status on the clock of contactState.
 func (r *Replica) recordStatusAge(member *memberClock, sentAt, arrival time.Duration) {
@@ -23,21 +37,28 @@ func (r *Replica) recordStatusAge(member *memberClock, sentAt, arrival time.Dura
 	if r.leases.IsSampleNear() {
 		maxAge = maxStatusAge
 	}
+	if member.anchorTime != 0 {
+		member.late.updateQueueDelay(arrival-sentAt, arrival)
+	}
 	switch late := &member.late; {
 	case arrival-sentAt <= maxAge || member.anchorTime == 0:
-		*late = lateStatuses{}
+		late.first, late.last = 0, 0
 	case late.first == 0 || arrival-late.last > maxLateStatusGap:
-		*late = lateStatuses{arrival, arrival}
+		late.first, late.last = arrival, arrival
 	default:
 		late.last = arrival
 	}
 }
 
 // measureLateShare returns the share of the sample whose statuses pass a standing queue.
-func (r *Replica) measureLateShare(now time.Time) float64 {
+func (r *Replica) measureLateShare(now time.Time) float64 { return r.measureQueuedShare(now, 0) }
+
+// measureQueuedShare counts only the late members with minQueueDelay, which a long path alone does not cause.
+func (r *Replica) measureQueuedShare(now time.Time, minQueueDelay time.Duration) float64 {
 	members, lateCount := r.leases.GetSample(r.epochs[1].number).Members, 0
 	for _, member := range members {
-		if late := r.freshness.members[member].late; late.last-late.first >= standingQueueTime && now.Sub(r.contact.origin)-late.last <= maxLateStatusGap {
+		late := &r.freshness.members[member].late
+		if late.queueDelay >= minQueueDelay && late.last-late.first >= standingQueueTime && now.Sub(r.contact.origin)-late.last <= maxLateStatusGap {
 			lateCount++
 		}
 	}

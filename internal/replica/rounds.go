@@ -47,6 +47,7 @@ type roundState struct {
 	// lastReportOffset is the latest measurement of measureClockOffset.
 	lastReportOffset time.Duration
 	silence          silenceState
+	pacing           roundPacing
 }
 
 func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -92,7 +93,9 @@ func (r *Replica) logVotes() {
 // network the rounds follow its delay, with fewer statuses; see journal/round-pacing.md. Only a tick ends the wait without
 // the answers, because a status can be the first of many in a queue.
 func (r *Replica) tickRound(now time.Time) {
-	r.rounds.isPermitted = true
+	if r.rounds.isPermitted = !r.isRoundPaced(now); !r.rounds.isPermitted {
+		return
+	}
 	if timeout := r.getRoundTimeout(); r.isRoundReady(now) || timeout == 0 {
 		r.runRound(now)
 	} else if now.Sub(r.rounds.ranAt) >= timeout {
@@ -145,7 +148,7 @@ func (r *Replica) runRound(now time.Time) {
 
 // sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
 func (r *Replica) sendStatus(now time.Time) {
-	isRefresh := !now.Truncate(refreshInterval).Equal(r.rounds.refreshedAt.Truncate(refreshInterval))
+	isRefresh := r.isRefreshDue(now)
 	status := r.voter.BuildStatus(snow.StatusHeader{
 		Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
 		LockRank: r.coordinator.GetLockRank(), IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
