@@ -107,6 +107,7 @@ func (r *Replica) tickEpoch(now time.Time) {
 // A fifth cannot cause that: the others decide the honest lanes without it.
 func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 	rounds := &r.rounds
+	rounds.silence.isClosingStalled = r.isSampleDepleted() && !progress.IsClosingDecided && progress.ClosingIdleTicks >= r.config.Genesis.Parameters.Beta
 	if progress.DecidedBatchCount != rounds.decidedBatchCount {
 		rounds.decidedBatchCount, rounds.waitingSince, rounds.isStalled = progress.DecidedBatchCount, time.Time{}, false
 	}
@@ -120,6 +121,8 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 	case now.Sub(rounds.waitingSince) > stallTimeout, now.Sub(rounds.waitingSince) > snow.ResponseTimeout && r.coordinator.IsOutage():
 		rounds.isStalled = true
 	case now.Sub(rounds.waitingSince) > refreshInterval && r.isOutageStarting():
+		rounds.isStalled = true
+	case now.Sub(rounds.waitingSince) > 2*r.getDecisionDuration() && r.isSampleDepleted():
 		rounds.isStalled = true
 	case now.Sub(rounds.votingSince) > snow.ResponseTimeout && r.leases.CountResponsive(now) < r.config.Genesis.Parameters.Alpha:
 		rounds.isStalled = true
@@ -135,8 +138,9 @@ func (r *Replica) isGracePeriodOver(now time.Time, progress snow.Progress) bool 
 	if r.rounds.isStalled && progress.PendingEntryCount > 0 {
 		return age >= stalledGracePeriod // only checkpoints finalize payments, so they run back to back
 	}
-	// Only a checkpoint settles a split vote. Honest batchers have left the closing epoch after half of the grace period.
-	if progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks && age >= r.getGracePeriod()/2 {
+	// Only a checkpoint settles a split vote or a stalled batch. Honest batchers have left the closing epoch after half of the grace period.
+	isSplit := progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks
+	if (isSplit || r.rounds.silence.isClosingStalled) && age >= r.getGracePeriod()/2 {
 		return true
 	}
 	isSettled := progress.IsClosingSettled || time.Duration(progress.ClosingIdleTicks)*timing.Tick >= settleTime

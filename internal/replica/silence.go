@@ -26,6 +26,8 @@ type silenceState struct {
 	isInMinority bool
 	// areLanesDown means that no batcher of the open epoch seems to run.
 	areLanesDown bool
+	// isClosingStalled means that the sample is depleted, and that an undecided batch of the closing epoch no longer rises.
+	isClosingStalled bool
 }
 
 func (r *Replica) getOverdueTimeout() time.Duration {
@@ -81,11 +83,27 @@ func (r *Replica) isOutageStarting() bool {
 	return 4*r.rounds.silence.overdueCount >= r.config.Genesis.Parameters.SampleSize && !r.coordinator.IsOutage()
 }
 
+// isSampleDepleted reports whether a sixth of a partial sample is overdue. With about a quarter down, the rounds fail at
+// some validators and resume as the samples change. A quorum then also needs the validators whose samples show no outage.
+func (r *Replica) isSampleDepleted() bool {
+	return r.sampleRoute != nil && 6*r.rounds.silence.overdueCount >= r.config.Genesis.Parameters.SampleSize
+}
+
+// getDecisionDuration returns the usual time of the rounds of one batch.
+func (r *Replica) getDecisionDuration() time.Duration {
+	roundDuration := max(r.config.Timing.Tick, r.rounds.pacing.interval)
+	if !r.leases.IsSampleNear() {
+		roundDuration = max(roundDuration, distantRoundTimeout)
+	}
+	return time.Duration(r.config.Genesis.Parameters.Beta) * roundDuration
+}
+
 // skipOverdueLeader ends the view of an overdue leader while payments wait for the checkpoint.
 // It applies only to the scheduled leaders, so the timeouts of later views still grow.
 func (r *Replica) skipOverdueLeader(now time.Time) {
 	view, leaders := r.coordinator.GetView(), r.header.Schedule.Leaders
-	if (r.rounds.isStalled || r.rounds.silence.areLanesDown) && r.coordinator.HasReport() && int(view) < len(leaders) && r.isOverdueMember(leaders[view]) {
+	needsCheckpoint := r.rounds.isStalled || r.rounds.silence.areLanesDown || r.rounds.silence.isClosingStalled
+	if needsCheckpoint && r.coordinator.HasReport() && int(view) < len(leaders) && r.isOverdueMember(leaders[view]) {
 		r.coordinator.AdvanceToView(now, view+1)
 	}
 }
