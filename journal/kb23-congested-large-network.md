@@ -31,7 +31,17 @@ Each quota is a fixed rate, and no quota falls when the statuses are late. That 
 **Cost.** For a minute after a congestion, a peer catches up at no more than twice the peak load.
 
 **Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks`. At 400 payments/s, three seeds had a p99 of 2.7 s, 6.6 s and over 8 s. At 200/s one had 1.7 s.
-A permanent quota for those would slow every catch-up.
+
+These attempts were built, and not kept. The runs have 400 payments/s for 100 s, with seeds 1 to 3:
+
+| Attempt | Worst window's p99 |
+|---|---|
+| None | Over 8 s |
+| The quota starts once a third of the statuses have 120 ms of queue delay | 7.2 s to over 8 s |
+| A permanent quota | 1.9 to 2.3 s |
+| A slow start beyond that quota: each served byte earns 1.25 for the next second | 1.9 to 2.3 s, and up to 2.7 s in 200 s |
+
+The slow start broke `progress`. After 60 to 220 s of downtime at the peak rate or above, an honest validator converged after 48 s, 68 s and twice not in 90 s, against 4 to 18 s. The permanent quota is stricter still.
 
 **What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.
 Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolates nothing. Liars from the start gave 0.32 s with 40 validators. So those two parts have no test.

@@ -49,4 +49,7 @@ The likely cause is the order of a chain: a gateway declines the head as readily
 **Fix.** Each blocked payment of a gateway admits one earlier payment of its payer beyond the limit (`TestEachBlockedPaymentAdmitsOnePredecessorInAnOverload`), so a payer can at most double its share.
 In one pair of `sustained-lanes` for 3 minutes, the recorder got 84,302 declines instead of 100,033, and the p99 of the 10 s after the load was 4.8 s instead of 5.8 s. The recorder itself repeats a payment about every 4 s.
 
+At f809167, one run of `sustained-processors --spam-time 10m` passed on 30 idle cores: its worst window had 7,703 payments/s, 95% of a capacity of 8,131.
+On a busy host, windows fell to 69% at 4731357 and to 78% in a later experiment. No run has separated the fixes from the host's load.
+
 [KB90](kb90-loosened-tests.md#runs) has every run of real processes.

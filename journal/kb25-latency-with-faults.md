@@ -35,4 +35,27 @@ A crashed batcher could also be their leader. The gateways' retries had backed o
 A leader that lists undetermined entries at once in an outage, and parity by the overdue members, changed nothing measurable.
 Replacing batchers that lack a report would save two checkpoints. It was rejected on paper, because a faulty leader could then replace them all.
 
-**Still open.** With more cut off, a terminal can meet several such gateways in turn, and its payment then still needs two checkpoints.
+**Still open.** With more cut off, a terminal can meet several such gateways in turn, and its payment then still needs two checkpoints. [KB202](kb202-quarter-stopped.md) has the case of a quarter.
+
+## A congestion that sustained itself
+
+With 130 processes on few cores and a lying fifth, [some runs](kb90-loosened-tests.md#runs) had a p99 of over 20 s until the load ended.
+
+**Cause.** Late statuses stall the rounds, and stalled rounds ran in every tick. Their statuses then kept the queues full, and no checkpoint completed. In the simulator that outlasted the load.
+That the real runs had this cause is an inference.
+
+**Fix** (`replica/round_pacing.go`). From 33 validators on, rounds and batches that are not full slow down to at most 400 ms while a third of the sample's statuses stay late.
+Only a delay of 150 ms beyond a member's least counts, so a long path slows nothing.
+
+| A censoring fifth, 30 payments/s for 20 s, single runs | Before | After |
+|---|---|---|
+| 130 simulated validators, five to a machine, 140 us per datagram | No final payment, and no convergence | All final; p99 of 2.6 s |
+| The same with 80 us | p99 of 1.4 s, then no convergence | 1.3 s |
+| 100 validators, 100 us | No final payment | All final; 3.0 s |
+| 130 processes on 3 cores | p50 of 6.1 s, p99 of 11.4 s | 3.0 s and 5.0 s |
+
+Those runs paced only the rounds. With 40 validators and 200 us, the shards alone then kept the queues full in one of three seeds, so batches are paced too. Four seeds now have a p99 of 2.5 to 12.4 s.
+
+**Cost.** The rounds regain their full rate up to 3.5 s after the queues have drained. Machines this slow still miss the 2 s.
+
+**Tests.** `TestStatusesDoNotSustainACongestion`, `TestLongPathIsNoQueueThatPacesTheRounds`.

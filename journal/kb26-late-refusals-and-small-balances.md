@@ -16,7 +16,8 @@ Five validator processes on 2 cores had lanes for 400 payments/s, which 50 rich 
 | The same, and 100 accounts of 0.02 pay each second | 1.9 s | 2 | 331 |
 
 **Open.** Many small accounts fill the reserve, as the last row shows. Ordering it by balance would only raise their balances. Payments are free, so an attacker can hold
-any number of accounts that look like the victim's, and no rule on balances or history tells them apart. That needs a fee or an identity.
+any number of accounts that look like the victim's, and no rule on balances or history tells them apart. If k such accounts offer a payment and the lanes carry c in 2 s, any rule therefore
+serves one of them with a probability of at most c/k, and that one can be the victim. A fix needs a fee or an identity. [KB186](kb186-reserve-of-small-batches.md) was a defect of the reserve itself.
 
 **Cost.** Splitting a balance now gains up to a sixteenth of the lanes. At a gateway whose limit is below 16, the reserve is one payment.
 

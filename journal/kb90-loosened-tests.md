@@ -52,4 +52,5 @@ These are the later runs. They had up to 10 cores of their own, but shared the d
 Sending no retry to a gateway that had failed was tried, in the runs from 689f2c5 on. An independent check rejected that as an easier workload, so it was undone, and that scenario's `latency` is an expected failure (KB25).
 
 The first run on an idle machine was `--long --parallel 6` at f809167, on 32 cores, with the original recorder. All 57 scenarios passed in 23 minutes, `large-liars` too, with a p99 of 1.5 s.
+At the same commit, one run of `sustained-processors --spam-time 10m` passed on 30 idle cores, with a capacity of 8,131 payments/s and a worst window of 7,703 (95%).
 The runs of 8b93da2 are in `results/promises-long-8b93da2.json` and `results/promises-repeated.json`.

@@ -1,0 +1,25 @@
+# KB202: payments take over 2 s with a quarter of a large network stopped (partly fixed)
+
+**Found by** a model tester. With 33 of 130 validator processes stopped, 14 to 18% of the payments took over 2 s, and up to 3.6 s.
+
+**Cause.** At that share the rounds fail and resume as the samples change. A third of the running validators have under 24% of their sample silent, and so took 2 s to detect each stall.
+Some also still decide batches, and so kept the whole grace period and waited for stopped leaders. A quorum needs their reports.
+
+**Fix** (`replica/silence.go`). While a sixth of a partial sample is overdue:
+
+- The rounds count as stalled after twice the usual time of a decision without one.
+- An undecided batch of the closing epoch that no longer rises halves the grace period, as a split vote does, and an overdue leader is skipped.
+
+These are the worst window's p99 of 130 simulated validators:
+
+| Stopped | Before | The first rule | Both |
+|---|---|---|---|
+| 35, three seeds | 1.4 to 3.4 s | 1.2 to 1.3 s | Under 2 s in the test's four |
+| 33, six seeds | 1.6 s, and 2.9 to 3.4 s | 1.7 to 3.5 s in three | 1.6 s, and 2.1 to 2.3 s |
+
+**Cost.** With a fifth down, a wrong guess ends an epoch early.
+
+**Still open.** When slow rounds fail, a payment has already waited for them, and then needs two checkpoints. Staying with checkpoints for the whole silence was not built:
+a sample cannot tell a quarter from a fifth, where the rounds are much faster.
+
+**Tests.** `TestLargeNetworkKeepsTheLatencyWith27PercentStopped`. Expected failure: `TestLargeNetworkKeepsTheLatencyWithAQuarterStopped`.
