@@ -35,7 +35,7 @@ The independent tests of the fixes found regressions in every area, among them u
 
 Reviewers compared each replaced test with its original, and two rejected changes were undone. These gaps remain:
 
-- `TestOneClientHoldsBoundedMemory` has no case with TLS, and no bound for one connection.
+- `TestOneClientHoldsBoundedMemory` has no bound for one connection.
 - No test shows that the answer of a stale validator expires once it has approved a proposal after a veto.
 - The reproduction of KB112 offsets the clock of a process, which also stops its receiver. So it shows no recovery, and no real suspend was run.
 - The fixes of KB142 to KB145, KB155 to KB158, KB160 and KB165, and the later ones of KB17 and KB29, have tests but no run of real processes.
@@ -47,6 +47,4 @@ These come from reading, or from one tester's observation.
 - In a blocked recovery, a vouched validator is `healthy` until the 20 s of `stalled` have passed.
 - If at most a fifth has lost votes, the others keep a long view timeout after a blocked recovery ([KB147](kb147-timeout-of-blocked-checkpoint.md)).
 - Private batches just under the limit of KB134 delay refusals to 4.4 s, and fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
-- With `max_batch_payments` of 8, admitted payments of small balances took up to 11.5 s in a surge.
 - With two listed gateways, one that reports a low sequence number may make a new wallet file sign spent coins.
-- Two payments among liars were `contested` without a client's rival, probably because of a liar's void.
