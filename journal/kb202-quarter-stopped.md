@@ -17,6 +17,8 @@ These are the worst window's p99 of 130 simulated validators:
 | 35, three seeds | 1.4 to 3.4 s | 1.2 to 1.3 s | Under 2 s in the test's four |
 | 33, six seeds | 1.6 s, and 2.9 to 3.4 s | 1.7 to 3.5 s in three | 1.6 s, and 2.1 to 2.3 s |
 
+In one run of the tester's case with both, 7 of 118 payments of the first 10 s took over 2 s, and none of the next 188.
+
 **Cost.** With a fifth down, a wrong guess ends an epoch early.
 
 **Still open.** When slow rounds fail, a payment has already waited for them, and then needs two checkpoints. Staying with checkpoints for the whole silence was not built:

@@ -58,4 +58,7 @@ Those runs paced only the rounds. With 40 validators and 200 us, the shards alon
 
 **Cost.** The rounds regain their full rate up to 3.5 s after the queues have drained. Machines this slow still miss the 2 s.
 
+**Still open.** With the fix, `large-liars` (p99 of 1.7 s) and `large-outages` (1.3 s) each passed one run on 8 cores. On 4 cores, `large-liars` fails `latency`, `overload` and `progress` with and without it, in one run each.
+Without it, no validator served the audit. With it, payments kept becoming final, but the p99 reached 58 s and more. The flooders' batches, which every validator must verify, are the likely cause there.
+
 **Tests.** `TestStatusesDoNotSustainACongestion`, `TestLongPathIsNoQueueThatPacesTheRounds`.

@@ -32,13 +32,11 @@ const (
 
 // clientMemory bounds the sum of the connections and the open requests of each client, whether they wait or not.
 type clientMemory struct {
-	maxBytes  int // 0 for no limit
-	reclaimer memoryReclaimer
+	maxBytes int // 0 for no limit
 
 	mutex      sync.Mutex
 	usages     map[clientIndex][memoryClassCount]int
 	totalBytes int
-	classBytes [memoryClassCount]int
 }
 
 func newClientMemory(limits config.API) *clientMemory {
@@ -68,7 +66,6 @@ func (m *clientMemory) reserveBytes(client clientIndex, class memoryClass, byteC
 		return false
 	}
 	m.usages[client], m.totalBytes = usage, m.totalBytes+byteCount
-	m.classBytes[class] += byteCount
 	return true
 }
 
@@ -80,7 +77,6 @@ func (m *clientMemory) releaseBytes(client clientIndex, class memoryClass, byteC
 	defer m.mutex.Unlock()
 	usage := m.usages[client]
 	m.totalBytes -= byteCount
-	m.classBytes[class] -= byteCount
 	if usage[class] -= byteCount; usage == [memoryClassCount]int{} {
 		delete(m.usages, client)
 	} else {
@@ -120,16 +116,12 @@ func (m *connectionMemory) setLimit(limit *clientMemory, client clientIndex, abo
 
 // raiseEstimate raises the reservation of layer to byteCount. Without room, it evicts idle connections of the client, or else aborts this one.
 func (m *connectionMemory) raiseEstimate(layer connectionLayer, byteCount int) error {
-	if m.limit == nil {
-		return nil
-	}
-	for !m.reserveLayer(layer, byteCount) {
+	for m.limit != nil && !m.reserveLayer(layer, byteCount) {
 		if !m.evictIdle() {
 			m.abort()
 			return errClientMemory
 		}
 	}
-	m.limit.reclaimExcess()
 	return nil
 }
 

@@ -45,12 +45,11 @@ type bufferedConnection struct {
 	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response.
 	isHTTP2 atomic.Bool
 	// requestCount counts the running handlers.
-	requestCount     atomic.Int64
-	hasServedRequest atomic.Bool
-	memory           connectionMemory
-	headers          headerMemory
-	dispatched       dispatchBacklog
-	isAborted        atomic.Bool
+	requestCount atomic.Int64
+	memory       connectionMemory
+	headers      headerMemory
+	dispatched   dispatchBacklog
+	isAborted    atomic.Bool
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
 	// unwrittenQueryCount counts the requests other than POST that hold or wait for one of writePermits.

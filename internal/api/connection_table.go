@@ -8,29 +8,19 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
 // maxScannedConnections bounds the search for an idle connection among clients with equal counts.
 const maxScannedConnections = 1024
 
-const (
-	// minUnusedDuration exceeds a handshake and a payment.
-	minUnusedDuration = 2 * time.Second
-	// A client with over maxSmallClientConnections yields the memory of its connections before other clients lose one in use.
-	maxSmallClientConnections = 64
-)
-
 // connectionTable bounds the open connections. When it is full, a new connection displaces an idle one of the
 // client that has the most, so no set of clients can lock another out. Trusted proxies have no share, and go last.
 type connectionTable struct {
 	maxTotal, maxPerClient int
-	startTime              time.Time
 
 	mutex        sync.Mutex
 	totalCount   int
 	arrivalCount uint64
-	scanIndex    int // in ranking, for findLeastUsedConnection
 	clients      map[netip.Prefix]*connectedClient
 	ranking      clientHeap[*connectedClient]
 }
@@ -47,18 +37,12 @@ type connectionEntry struct {
 	socket io.Closer
 	// hasInput is set by each read, and cleared when the entry is passed over for eviction.
 	hasInput atomic.Bool
-	// arrivalTime and inputTime, that of the last read, are durations since connectionTable.startTime.
-	arrivalTime time.Duration
-	inputTime   atomic.Int64
-	client      *connectedClient // nil once the entry is removed
-	element     *list.Element
+	client   *connectedClient // nil once the entry is removed
+	element  *list.Element
 }
 
 func newConnectionTable(maxTotal, clientSharePercent int) *connectionTable {
-	return &connectionTable{
-		maxTotal: maxTotal, maxPerClient: int(computeShare(float64(maxTotal), 0, clientSharePercent)),
-		startTime: time.Now(), clients: map[netip.Prefix]*connectedClient{},
-	}
+	return &connectionTable{maxTotal: maxTotal, maxPerClient: int(computeShare(float64(maxTotal), 0, clientSharePercent)), clients: map[netip.Prefix]*connectedClient{}}
 }
 
 // addConnection returns nil if the client has its whole share. The caller must close evicted, unless that is nil.
@@ -80,7 +64,7 @@ func (t *connectionTable) addConnection(socket io.Closer, prefix netip.Prefix, i
 		t.clients[prefix] = client
 		heap.Push(&t.ranking, client)
 	}
-	added = &connectionEntry{socket: socket, client: client, arrivalTime: time.Since(t.startTime)}
+	added = &connectionEntry{socket: socket, client: client}
 	added.element = client.connections.PushBack(added)
 	t.totalCount++
 	heap.Fix(&t.ranking, client.heapIndex)
@@ -109,69 +93,6 @@ func (t *connectionTable) evictIdleSibling(entry *connectionEntry) bool {
 		_ = idle.socket.Close() // The server's next read fails.
 	}
 	return isFound
-}
-
-// removeForMemory returns a connection that the caller must close, or nil if only trusted proxies have any.
-// Few clients can fill the memory, so the one with the most connections can be a shop with a few busy tills.
-func (t *connectionTable) removeForMemory() *connectionEntry {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.ranking) == 0 || t.ranking[0].isProxy {
-		return nil
-	}
-	largest := t.ranking[0]
-	entry := largest.selectIdleConnection(min(2*largest.connections.Len(), maxScannedConnections))
-	if largest.connections.Len() <= maxSmallClientConnections {
-		entry, _ = t.findLeastUsedConnection(entry)
-	} else if entry.isBusy() {
-		if other, use := t.findLeastUsedConnection(entry); use == useNone {
-			entry = other
-		}
-	}
-	t.removeEntry(entry)
-	return entry
-}
-
-// connectionUse orders connections by the cost of their eviction.
-type connectionUse int
-
-const (
-	useNone   connectionUse = iota // no request, and no input for minUnusedDuration
-	useRecent                      // between two requests
-	useBusy
-	useNew // younger than minUnusedDuration, and in its handshake or a request
-)
-
-func (e *connectionEntry) getUse(now time.Duration) connectionUse {
-	socket, isServed := e.socket.(evictableSocket)
-	isBusy, hasServedRequest := e.isBusy(), isServed && socket.buffered.hasServedRequest.Load()
-	switch {
-	case now-e.arrivalTime < minUnusedDuration && (isBusy || !hasServedRequest):
-		return useNew
-	case isBusy:
-		return useBusy
-	case now-time.Duration(e.inputTime.Load()) < minUnusedDuration:
-		return useRecent
-	default:
-		return useNone
-	}
-}
-
-// findLeastUsedConnection compares candidate with one connection of each of the next maxScannedConnections clients.
-// With the same connectionUse, it selects the client that has more connections.
-func (t *connectionTable) findLeastUsedConnection(candidate *connectionEntry) (*connectionEntry, connectionUse) {
-	now := time.Since(t.startTime)
-	leastUse := candidate.getUse(now)
-	for scannedCount := 0; leastUse != useNone && scannedCount < min(len(t.ranking), maxScannedConnections); scannedCount++ {
-		t.scanIndex = (t.scanIndex + 1) % len(t.ranking)
-		client := t.ranking[t.scanIndex]
-		entry := client.connections.Front().Value.(*connectionEntry)
-		client.connections.MoveToBack(entry.element)
-		if use := entry.getUse(now); !client.isProxy && (use < leastUse || use == leastUse && client.isRankedBefore(candidate.client)) {
-			candidate, leastUse = entry, use
-		}
-	}
-	return candidate, leastUse
 }
 
 // selectEvictedConnection returns a busy connection only if it finds no idle one among the clients that have the most.

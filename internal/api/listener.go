@@ -1,15 +1,10 @@
 package api
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 // LimitConnections returns a listener that keeps at most maxConnections open, by the rules of connectionTable.
 func (s *Server) LimitConnections(listener net.Listener, maxConnections int) net.Listener {
-	table := newConnectionTable(maxConnections, s.config.Limits.ClientSharePercent)
-	s.clientMemory.reclaimer.setConnections(table)
-	return &limitedListener{Listener: listener, server: s, table: table}
+	return &limitedListener{Listener: listener, server: s, table: newConnectionTable(maxConnections, s.config.Limits.ClientSharePercent)}
 }
 
 type limitedListener struct {
@@ -82,7 +77,6 @@ type limitedConnection struct {
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.entry.hasInput.Store(true)
-	c.entry.inputTime.Store(int64(time.Since(c.table.startTime)))
 	if reserveErr := c.buffered.headers.recordInput(count); reserveErr != nil {
 		return 0, reserveErr
 	}

@@ -57,14 +57,9 @@ func (l *preemptiveLimit) acquireSlot(client clientIndex, preempt func()) *reser
 }
 
 func (l *preemptiveLimit) getTotal() int {
-	active, preempted := l.getAmounts()
-	return active + preempted
-}
-
-func (l *preemptiveLimit) getAmounts() (active, preempted int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.total, l.preemptedTotal
+	return l.total + l.preemptedTotal
 }
 
 // increaseAmount reports whether there was room for increment.
@@ -78,7 +73,8 @@ func (r *reservation) increaseAmount(increment int) (isGranted bool) {
 	isGranted = usedByOthers+requested <= l.maxTotal && float64(requested) <= computeShare(float64(l.maxTotal), float64(usedByOthers), l.clientSharePercent)
 	var preempted []*reservation
 	for freed := 0; !isGranted && l.canPreempt(requested); isGranted = freed >= increment {
-		oldest := l.markOldestPreempted()
+		oldest := l.ranking[0].reservations.Front().Value.(*reservation)
+		oldest.updateState(oldest.amount, true)
 		preempted, freed = append(preempted, oldest), freed+oldest.amount
 	}
 	if isGranted {
@@ -89,26 +85,6 @@ func (r *reservation) increaseAmount(increment int) (isGranted bool) {
 		oldest.preempt()
 	}
 	return isGranted
-}
-
-// markOldestPreempted returns the oldest reservation of the client that has the most. It requires the mutex.
-func (l *preemptiveLimit) markOldestPreempted() *reservation {
-	oldest := l.ranking[0].reservations.Front().Value.(*reservation)
-	oldest.updateState(oldest.amount, true)
-	return oldest
-}
-
-// preemptOldest preempts one reservation whatever the total, and reports whether there was one.
-func (l *preemptiveLimit) preemptOldest() bool {
-	l.mutex.Lock()
-	if len(l.ranking) == 0 {
-		l.mutex.Unlock()
-		return false
-	}
-	oldest := l.markOldestPreempted()
-	l.mutex.Unlock()
-	oldest.preempt()
-	return true
 }
 
 func (l *preemptiveLimit) canPreempt(requested int) bool {

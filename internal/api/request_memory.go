@@ -87,7 +87,6 @@ func (s *Server) serveWithinMemoryLimit(writer http.ResponseWriter, request *htt
 	}
 	if isAdmitted {
 		defer s.clientMemory.releaseBytes(open.memory.client, class, clientBytes)
-		s.clientMemory.reclaimExcess()
 		isAdmitted = open.reserveBytes(requestBytes)
 	}
 	if !isAdmitted {

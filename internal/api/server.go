@@ -139,9 +139,6 @@ func NewServer(configuration Config) *Server {
 	}
 	s.archive.proofClients, s.archive.pages = newClientQueue(maxProofsPerAccount), newClientQueue(maxConcurrentPages)
 	s.metrics = newServerMetrics(configuration.Registry, s.paymentQuota, s.queryQuota, &s.saturation)
-	s.clientMemory.reclaimer = memoryReclaimer{
-		waitingPayments: s.paymentQuota.waiting, waitingQueries: s.queryQuota.waiting, onBusyEviction: func() { s.metrics.countProblem(errMemoryLimit) },
-	}
 	humaConfig := newHumaConfig()
 	humaConfig.Transformers = append(humaConfig.Transformers, encryptHistory)
 	s.routes = humago.New(s.mux, humaConfig)
@@ -195,7 +192,6 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if connection := getConnection(request); connection != nil {
 		connection.requestCount.Add(1)
 		defer connection.requestCount.Add(-1)
-		connection.hasServedRequest.Store(true)
 		if request.ProtoMajor == 2 {
 			connection.isHTTP2.Store(true)
 		} else {

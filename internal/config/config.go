@@ -70,7 +70,7 @@ type API struct {
 	PaymentsPerSecond  int      `toml:"payments_per_second" comment:"Submissions from all clients."`
 	QueriesPerSecond   int      `toml:"queries_per_second" comment:"GET requests under /v1 from all clients."`
 	ClientSharePercent int      `toml:"client_share_percent" comment:"One IPv4 address or IPv6 /64 can use this share of max_connections, and of what other clients leave of these four limits."`
-	MaxClientMemoryMiB int      `toml:"max_client_memory_mib" comment:"The estimated memory of the connections and open requests of one such client. All clients together get 1.5 times as much.\nIt does not apply if client_share_percent is 100."`
+	MaxClientMemoryMiB int      `toml:"max_client_memory_mib" comment:"The estimated memory of the connections and open requests of one such client. It does not apply if client_share_percent is 100."`
 
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Reverse proxies, such as ['127.0.0.1/32']. Their requests count for the client in X-Forwarded-For."`
 }
