@@ -55,7 +55,7 @@ function describeCause(cause = ""): string {
 }
 
 function describeNotice(notice: Notice | undefined): string {
-  return notice?.kind === "contested" ? "The customer's wallet offered the same coin elsewhere. " : describeCause(notice?.code);
+  return notice?.kind === "contested" ? "Someone is trying to cancel this payment, or the customer's wallet offered the same coin elsewhere. " : describeCause(notice?.code);
 }
 
 export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }: Partial<StoredSale>): Status {

@@ -26,7 +26,7 @@ function describeCause(cause = "") {
     return Object.hasOwn(CAUSE_TEXTS, cause) ? `${CAUSE_TEXTS[cause]} ` : "";
 }
 function describeNotice(notice) {
-    return notice?.kind === "contested" ? "The customer's wallet offered the same coin elsewhere. " : describeCause(notice?.code);
+    return notice?.kind === "contested" ? "Someone is trying to cancel this payment, or the customer's wallet offered the same coin elsewhere. " : describeCause(notice?.code);
 }
 export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }) {
     if (outcome === "final") {
