@@ -25,6 +25,6 @@ The reviewer found the rule sound otherwise. A survivor that was cut off for 20 
 The vouched validators also confirmed each other's old accounts, and now answer no read until their mark ends.
 
 **Cost.** Two message kinds and an empty file. A recovery takes up to 10 s longer if a validator is offline, and its rounds resume after three checkpoints instead of two.
-It waits if a survivor stops during it, or if only a stale disk holds a final payment. Vouching for one more validator seldom outvotes a liar ([KB146](kb146-liar-blocks-recovery.md)).
+It waits if a survivor stops during it, or if only a stale disk holds a final payment. Vouching for one more validator no longer outvotes a liar ([KB146](kb146-liar-blocks-recovery.md)).
 
 **Tests.** `replica/lost_votes_test.go`, with 5, 10 and 150 validators; `TestLostVotesOutlastStartsUntilTheyAreCleared`; eight mutations of R16.

@@ -71,6 +71,9 @@ func (r *Replica) recordCertificate(now time.Time, certificate *agreement.Certif
 	}
 	state.highestNumber, state.highest, state.highestMessage, state.certifiedAt = certificate.Epoch, certificate, nil, now
 	state.claimants = state.claimants[:0]
+	if r.restart.isVoting && certificate.Epoch > r.header.Number+1 { // A standby with this validator's key can have voted meanwhile.
+		r.restart.lastLostVoteEpoch = certificate.Epoch + bindingEpochs
+	}
 	r.voter.MarkCertified(certificate.Epoch) // R7
 }
 

@@ -261,3 +261,18 @@ func TestNormalPathOfCosignerNeedsCoveringReplies(t *testing.T) {
 	require.Equal(t, n.genesis.Parameters.Quorum-2, state.counts.votingCount)
 	require.Zero(t, state.resumeNumber)
 }
+
+func TestValidatorThatCanLackVotesStatesNone(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	machine := n.replicas[0]
+	require.True(t, machine.hasAllLiveVotes())
+	n.replicas[0] = nil // The process is paused.
+	n.waitForCheckpoint(1, 5)
+	n.replicas[0] = machine
+	n.waitForCheckpoint(0, 5+bindingEpochs-1)
+	require.False(t, machine.hasAllLiveVotes(), "after a pause")
+	n.waitForCheckpoint(0, 5+bindingEpochs)
+	require.True(t, machine.hasAllLiveVotes())
+	machine.restart.lostVotes.remainingCount = 1
+	require.False(t, machine.hasAllLiveVotes(), "with lost votes")
+}

@@ -13,10 +13,9 @@ import (
 
 // R16. Validators with lost votes can be a quorum without a survivor, whose veto would then have no effect.
 // So each signs a prepare vote only with the *approval* of every running validator that holds a lock or a final payment.
-// A liar can withhold its approval. So *complete* approvals also suffice, if they include one of an honest holder of every decided entry's lock.
 //
 //	approval request: epoch
-//	approval:         epoch, is required, can expire, is complete, the hash of the approved proposal or zero
+//	approval:         epoch, is required, can expire, the hash of the approved proposal or zero
 const (
 	// The interval between requests to a validator whose approval is missing grows with the validator count.
 	baseApprovalInterval, approvalIntervalPerValidator = 100 * time.Millisecond, 400 * time.Microsecond
@@ -42,10 +41,8 @@ type lostVoteState struct {
 // approval is the latest answer of one validator.
 type approval struct {
 	isRequired, canExpire bool
-	// isComplete is the result of findCompleteApproval at the sender.
-	isComplete   bool
-	receivedAt   time.Time
-	proposalHash protocol.Hash
+	receivedAt            time.Time
+	proposalHash          protocol.Hash
 }
 
 func (r *Replica) initializeLostVotes() {
@@ -56,10 +53,6 @@ func (r *Replica) initializeLostVotes() {
 }
 
 func (r *Replica) hasLostVotes() bool { return r.restart.lostVotes.remainingCount > 0 }
-
-func (s *lostVoteState) hasTimedOut(now time.Time) bool {
-	return !s.quorumTime.IsZero() && now.Sub(s.quorumTime) >= stalledNetworkTimeout
-}
 
 // advanceLostVotes runs for each applied checkpoint, with its coordinator. One that was only downloaded can precede the loss.
 func (r *Replica) advanceLostVotes() {
@@ -97,7 +90,7 @@ func (r *Replica) requestApprovals(now time.Time) {
 	if !r.hasLostVotes() || now.Sub(state.requestedAt) < r.getApprovalInterval() {
 		return
 	}
-	if state.requestedAt = now; now.Sub(state.requestedAllAt) >= maxQueryInterval || state.hasTimedOut(now) {
+	if state.requestedAt = now; now.Sub(state.requestedAllAt) >= maxQueryInterval {
 		state.requestedAllAt = now
 	}
 	var targets []protocol.ValidatorIndex
@@ -125,21 +118,21 @@ func (r *Replica) answerApprovalRequests(now time.Time) {
 		return
 	}
 	isSurvivor := r.tracker.HasFinalPayments() || (!r.restart.isStale && r.voter.HasLocks())
-	proposalHash, isComplete := r.findCompleteApproval(now)
-	if isSurvivor && !isComplete {
+	var proposalHash protocol.Hash
+	if isSurvivor {
 		proposalHash = r.findApprovedProposal(now)
 	}
 	// The recovery needs a stale disk only after its veto. Its operator then stops it in order to vouch.
 	canExpire := r.restart.isStale && (r.reviewer.vetoedViewCount == 0 || proposalHash != protocol.Hash{})
 	if r.precedesArchiveEnd(r.epochs[0].number) {
-		proposalHash, isComplete, canExpire = protocol.Hash{}, false, false
+		proposalHash, canExpire = protocol.Hash{}, false
 	}
 	for _, peer := range slices.Sorted(maps.Keys(requestedEpochs)) {
 		epoch := requestedEpochs[peer]
 		// A second certificate of an epoch would fork the chain.
 		isRequired := epoch <= r.catchUp.highestNumber || r.precedesArchiveEnd(epoch) || (isSurvivor && epoch <= r.epochs[1].number)
 		answer := wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), canExpire)
-		r.output.Send(append(wire.AppendBool(answer, isComplete), proposalHash[:]...), peer)
+		r.output.Send(append(answer, proposalHash[:]...), peer)
 	}
 	clear(requestedEpochs)
 }
@@ -163,22 +156,9 @@ func (r *Replica) findApprovedProposal(now time.Time) protocol.Hash {
 	return proposal.Hash
 }
 
-// findCompleteApproval returns the hash of the latest proposal if this validator has all its votes, has signed a prepare vote for it, and has no lock that it lacks.
-func (r *Replica) findCompleteApproval(now time.Time) (proposalHash protocol.Hash, isFound bool) {
-	if !r.hasAllLiveVotes() || !r.coordinator.HasReport() {
-		return protocol.Hash{}, false
-	}
-	proposalHash = r.findApprovedProposal(now)
-	proposal, batches := r.coordinator.FetchViewProposal(now)
-	if proposal == nil || proposal.Hash != proposalHash || r.coordinator.GetSignedVotes().PreparedHash != proposalHash {
-		return protocol.Hash{}, false
-	}
-	return proposalHash, r.reviewer.keepsLocks(proposal, batches)
-}
-
 func (r *Replica) handleApproval(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	state, reader := &r.restart.lostVotes, wire.NewReader(message[1:])
-	epoch, answer := reader.ReadUvarint(), approval{isRequired: reader.ReadBool(), canExpire: reader.ReadBool(), isComplete: reader.ReadBool(), receivedAt: now}
+	epoch, answer := reader.ReadUvarint(), approval{isRequired: reader.ReadBool(), canExpire: reader.ReadBool(), receivedAt: now}
 	reader.ReadInto(answer.proposalHash[:])
 	if reader.Finish() != nil || !r.hasLostVotes() || epoch != r.epochs[0].number {
 		return
@@ -207,17 +187,6 @@ func (r *Replica) omitsStatuses(now time.Time) bool {
 
 func (p *proposalReviewer) HasLostVotes() bool { return p.replica.hasLostVotes() }
 
-// hasCompleteApprovals reports whether the senders of complete approvals include an honest signer of every certificate, and an honest holder of a lock on every decided entry.
-func (r *Replica) hasCompleteApprovals(proposal *checkpoint.Proposal) bool {
-	parameters, count := &r.config.Genesis.Parameters, 0
-	for _, answer := range r.restart.lostVotes.approvals {
-		if answer.isComplete && answer.proposalHash == proposal.Hash {
-			count++
-		}
-	}
-	return count >= max(countCoveringReplies(parameters), parameters.ExcludeReports)
-}
-
 // CheckApprovals takes a surviving disk for offline only if it has never answered this start. One that falls silent can be paused or restarting.
 func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	r, state := p.replica, &p.replica.restart.lostVotes
@@ -227,10 +196,7 @@ func (p *proposalReviewer) CheckApprovals(proposal *checkpoint.Proposal) error {
 	if r.precedesArchiveEnd(proposal.Epoch) {
 		return fmt.Errorf("it has lost votes, and its archive can hold another checkpoint %d; see \"Stale disks\" in docs/operations.md", proposal.Epoch)
 	}
-	hasTimedOut := state.hasTimedOut(r.now)
-	if hasTimedOut && r.hasCompleteApprovals(proposal) {
-		return nil
-	}
+	hasTimedOut := !state.quorumTime.IsZero() && r.now.Sub(state.quorumTime) >= stalledNetworkTimeout
 	var missing []protocol.ValidatorIndex
 	for peer := protocol.ValidatorIndex(0); int(peer) < len(r.peers) && len(missing) < maxNamedValidators; peer++ {
 		answer, hasAnswered := state.approvals[peer]

@@ -62,7 +62,7 @@ type restartState struct {
 	isVoting     bool
 	// hasVotingQuorum means that a quorum of others has replied as voting. resumeNumber can need fewer.
 	hasVotingQuorum bool
-	// lastLostVoteEpoch is the last epoch in which a recent image that has taken the stalled path can lack a vote. It is 0 after the normal path.
+	// lastLostVoteEpoch is the last epoch in which a recent image that has taken the stalled path can lack a vote, as can a voter that was behind.
 	lastLostVoteEpoch uint64
 
 	reservations reservationState

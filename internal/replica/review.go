@@ -21,9 +21,9 @@ type proposalReviewer struct {
 	hash    protocol.Hash // zero if the audit lacks a batch
 	batches []*lane.Batch // by index in Proposal.Eligible
 	audit   *finality.Audit
-	// isLockKept is the result of keepsLocks for the proposal with lockCheckHash. hadReport means that the closing epoch was frozen by then.
-	lockCheckHash         protocol.Hash
-	isLockKept, hadReport bool
+	// isLockKept is the result of keepsLocks for the proposal with lockCheckHash.
+	lockCheckHash protocol.Hash
+	isLockKept    bool
 	// vetoedViewCount and replacedViewCount are Coordinator.CountProposedViews at the last veto and at the last replaceReportAfterVeto.
 	vetoedViewCount, replacedViewCount int
 	rivalLocks                         rivalLockState
@@ -82,11 +82,10 @@ func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
 
 // keepsLocks reports whether R10 keeps each payment that this validator has locked in the closing epoch, and applies no rival of one in the open epoch.
 func (p *proposalReviewer) keepsLocks(proposal *checkpoint.Proposal, sealed []*lane.Sealed) bool {
-	hasReport := p.replica.coordinator.HasReport()
-	if p.lockCheckHash == proposal.Hash && p.hadReport == hasReport {
+	if p.lockCheckHash == proposal.Hash {
 		return p.isLockKept
 	}
-	p.lockCheckHash, p.isLockKept, p.hadReport = proposal.Hash, false, hasReport
+	p.lockCheckHash, p.isLockKept = proposal.Hash, false
 	audit := p.getAudit(proposal, sealed)
 	for batch, index := range p.replica.voter.IterateLocked() {
 		if !audit.KeepsEntry(batch.Epoch, &batch.Payments[index]) {
