@@ -276,3 +276,12 @@ func TestValidatorThatCanLackVotesStatesNone(t *testing.T) {
 	machine.restart.lostVotes.remainingCount = 1
 	require.False(t, machine.hasAllLiveVotes(), "with lost votes")
 }
+
+func TestStalledPathNeedsThreeCheckpointsForAllLiveVotes(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.restartValidators(listRange(0, 5))
+	for count := uint64(1); count <= bindingEpochs; count++ {
+		n.waitForCheckpoint(0, 3+count)
+		require.Equal(t, count == bindingEpochs, n.replicas[0].hasAllLiveVotes(), "after %d checkpoints", count)
+	}
+}

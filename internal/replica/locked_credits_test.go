@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -59,4 +60,12 @@ func TestLockOnPrivateFirstDepositOpposesAWitnessedVoid(t *testing.T) {
 		void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, payee, 1).Signed)
 		require.Equal(t, expected, guard.AddWitness(&void), "payee %d", payee)
 	}
+}
+
+func TestWitnessIgnoresThePayeesOfAnEarlierLock(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	machine := n.replicas[n.lockPrivateBatch(1)[0]]
+	machine.reviewer.lockedCredits = lockedCreditState{proposalHash: protocol.Hash{1}, payees: map[payment.Address]bool{}}
+	void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 3, testBalance+1).Signed)
+	require.False(t, machine.voids.guard.AddWitness(&void))
 }

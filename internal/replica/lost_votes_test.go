@@ -302,3 +302,11 @@ func TestVouchedQuorumResumesDespiteLiar(t *testing.T) {
 	n.runFor(time.Minute)
 	require.Greater(t, n.replicas[3].header.Number, uint64(3), n.replicas[3].GetStatus().BlockReason)
 }
+
+func TestSurvivorWithLaterArchiveApprovesNothing(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+	n.replicas[0].config.GetArchivedNumber = func() uint64 { return 5 }
+	n.runFor(30 * time.Second)
+	require.EqualValues(t, 3, n.replicas[1].header.Number)
+}
