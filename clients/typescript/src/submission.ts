@@ -17,7 +17,7 @@ export interface SubmitOptions {
   /** Default 10,000. */
   timeoutMillis?: number;
   signal?: AbortSignal;
-  /** Called at most once for each kind. "contested" means that the payer has signed a rival. */
+  /** Called at most once for each kind. "contested" means that its coin has another payment or a void, which anyone can submit. */
   onNotice?(notice: Notice): void;
   /** @deprecated It has no effect, because no result depends on earlier submissions. */
   wasSent?: boolean;

@@ -262,7 +262,7 @@ test("a contested payment is shown as such before its outcome", async () => {
   await page.route(isSubmission, (route) => void heldSubmissions.push(route));
   await page.route(isLookup, (route) => route.fulfill({ status: 202, json: { status: "pending", contested: true } }));
   await pastePayment(formatPayment(await signShownRequest()));
-  await waitForText("#sale-status", "offered the same coin elsewhere");
+  await waitForText("#sale-status", "cancel this payment, or the customer's wallet offered the same coin elsewhere");
   await Promise.allSettled(heldSubmissions.map((route) => route.continue()));
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await waitForState("sale-status", "final");
