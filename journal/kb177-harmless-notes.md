@@ -9,7 +9,7 @@ The note "PHP developer", the customer ID `KES-1042` and the title row "Wallets 
 
 | Accepted | Still an error |
 |---|---|
-| One of nine codes that are common acronyms, before a word, in a note without a monetary word | "PHP", "PHP payroll account", "in PHP since May" |
+| One of nine codes that are common acronyms, before a word of an occupation, in a note without a monetary word | "PHP", "PHP payroll account", "CAD instead of euros", which a model reviewer got past the first fix |
 | One prefix of identifiers, in at most half of the rows | `USD-002`; `KES-001` with `UGX-002`; `KES-` in all rows of "Balance (EUR)" |
 | Five place names with "Thousand", and "M-Pesa" | "in Thousand Shillings" |
 

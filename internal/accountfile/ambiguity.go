@@ -25,8 +25,11 @@ var (
 	// periodBalancePattern matches the title of the balance at the end of a period.
 	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*(balance|bal\b)|balance[^a-z]*(closing|ending|final|end\b)`)
 	// laterBalancePattern matches further such titles, beside that of an opening balance.
-	laterBalancePattern = regexp.MustCompile(`(?i)^\s*closing\s*$|balance.*\d`)
-	unitTitlePattern    = regexp.MustCompile(`(?i)^\s*(units?|scale)\s*$`)
+	laterBalancePattern = regexp.MustCompile(`(?i)^\s*(closing|ending)\s*($|\()|balance.*\d`)
+	openingTitlePattern = regexp.MustCompile(`(?i)opening|initial|starting`)
+	// balanceAttributePattern matches the title of a column that only describes the balances.
+	balanceAttributePattern = regexp.MustCompile(`(?i)balance[^a-z]*(date|currency|type)\s*$`)
+	unitTitlePattern        = regexp.MustCompile(`(?i)^\s*(units?|scale)\s*$`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
@@ -40,10 +43,10 @@ var (
 // checkTitleRows rejects a line above the header that holds an account or changes the unit, and a header with a later balance.
 func checkTitleRows(reader *csvfile.Reader) error {
 	balanceTitle := reader.GetTitle(balanceColumn)
-	hasOpeningBalance, hasAmount := strings.Contains(strings.ToLower(balanceTitle), "opening"), mapTitle(balanceTitle) == "amount"
+	hasOpeningBalance, hasAmount := openingTitlePattern.MatchString(balanceTitle), mapTitle(balanceTitle) == "amount"
 	if index := slices.IndexFunc(reader.GetHeader(), func(title string) bool {
 		return periodBalancePattern.MatchString(title) || hasOpeningBalance && laterBalancePattern.MatchString(title) ||
-			hasAmount && strings.Contains(strings.ToLower(title), "balance")
+			hasAmount && strings.Contains(strings.ToLower(title), "balance") && !balanceAttributePattern.MatchString(title)
 	}); index >= 0 {
 		return fmt.Errorf("line %d: both %q and %q can hold the balances; remove one, and name the other \"balance\"",
 			reader.GetHeaderLine(), reader.GetTitle(balanceColumn), reader.GetHeader()[index])

@@ -20,6 +20,8 @@ var (
 	// monetaryWordPattern matches a word beside which a code is a currency.
 	monetaryWordPattern = regexp.MustCompile(`(?i)\b((account|acct|amount|balance|card|deposit|dirham|dollar|fund|ledger|loan|payment|payout|peso|rate|riyal|saving|unit|value|wallet)s?|` +
 		`cash|checking|chequing|currency|denominated|equivalent|float|money|not|only|paid|salary|(un)?conver[st]\w*)\b`)
+	// occupationPattern matches a word after which one of acronymCodes is no currency.
+	occupationPattern = regexp.MustCompile(`^(admin|analyst|consultant|course|design|develop|draft|engineer|operator|programm|software|technician|train)`)
 	// identifierPattern matches a value such as "KES-1042".
 	identifierPattern = regexp.MustCompile(`^[A-Z]{3}([-_/#]\d+)+$`)
 	majorCodePattern  = regexp.MustCompile(`(?i)^` + majorCodes)
@@ -52,8 +54,7 @@ func startsPhrase(value string, words []string, index int) bool {
 	if strings.IndexFunc(next, unicode.IsUpper) == 0 {
 		return !monetaryWordPattern.MatchString(next)
 	}
-	return slices.Contains(acronymCodes, code) && strings.IndexFunc(next, unicode.IsLetter) == 0 &&
-		strings.Contains(value, code+" "+next) && !monetaryWordPattern.MatchString(value)
+	return slices.Contains(acronymCodes, code) && occupationPattern.MatchString(next) && strings.Contains(value, code+" "+next) && !monetaryWordPattern.MatchString(value)
 }
 
 func (m *currencyMentions) recordValue(value string, line int) {
