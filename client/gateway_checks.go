@@ -63,14 +63,11 @@ func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
 	return times[(len(times)-1)/2], true
 }
 
-// getExpiryCutoff returns the device's Unix time, or the latest gateway's if the device is ahead of them all, or
-// the earliest gateway's if it is behind them all. That takes two, so that one cannot have a held payment cancelled.
+// getExpiryCutoff returns the device's Unix time, or the latest gateway's if the device is ahead of them all.
 func (g *gatewayChecks) getExpiryCutoff() uint64 {
 	now := time.Now()
 	if times := g.listGatewayTimes(); len(times) > 0 && now.Sub(times[len(times)-1]) > maxClockOffset {
 		now = times[len(times)-1]
-	} else if len(times) > 1 && times[0].Sub(now) > maxClockOffset {
-		now = times[0]
 	}
 	return uint64(max(now.Unix(), 0))
 }

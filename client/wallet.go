@@ -66,7 +66,7 @@ type Wallet struct {
 	cancel      context.CancelFunc
 	submissions sync.WaitGroup
 	refreshSlot chan struct{} // held while the sequence number is fetched
-	// gatewaysWithoutArchive has the base URLs that have answered so as its keys.
+	// gatewaysWithoutArchive maps a base URL to the time.Time at which it last failed to answer as an archive.
 	gatewaysWithoutArchive sync.Map
 
 	mutex                          sync.Mutex // guards the following fields and all entries

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
 	"time"
 
@@ -11,19 +10,26 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// archiveRetryInterval separates the requests to a gateway that is no archive, or has not answered in time.
+const archiveRetryInterval = time.Minute
+
 // findArchivedPayment returns a verified payment of request by the wallet's account that is within
 // WalletConfig.Retention, if gateway is an archive that has one.
-func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, request payment.Request) (found ReceivedPayment, isFound bool) {
-	if _, isExcluded := w.gatewaysWithoutArchive.Load(gateway); isExcluded {
+func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, request payment.Request, coverageTimeout time.Duration) (found ReceivedPayment, isFound bool) {
+	if failureTime, hasFailed := w.gatewaysWithoutArchive.Load(gateway); hasFailed && time.Since(failureTime.(time.Time)) < archiveRetryInterval {
 		return found, false
 	}
 	c, payer := w.config.Client, w.config.Key.GetAddress()
 	archive := statement.NewClient(gateway, statement.NewAccountCredential(c.config.Network.GetID(), w.config.Key.GetSeed()))
 	archive.SetHTTPClient(&c.httpClient)
-	coverage, err := archive.GetCoverage(ctx)
-	if failure, hasStatus := errors.AsType[*statement.ResponseError](err); hasStatus && failure.Problem.Status == http.StatusNotFound {
-		w.gatewaysWithoutArchive.Store(gateway, true)
-	}
+	coverageContext, cancel := context.WithTimeout(ctx, coverageTimeout)
+	defer cancel()
+	coverage, err := archive.GetCoverage(coverageContext)
+	defer func() {
+		if err != nil && ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoAnswer) {
+			w.gatewaysWithoutArchive.Store(gateway, time.Now())
+		}
+	}()
 	if err != nil {
 		return found, false
 	}

@@ -56,3 +56,21 @@ func TestArchiveCannotInventAPayment(t *testing.T) {
 		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly, f.serveHonestly, forged.serveArchive), newRequest(350, 1), "final", 1)
 	})
 }
+
+func TestSecondWalletFileFindsAPaymentInADistantArchive(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
+		validator := f.replaceSales(payment.SaleResponse{})
+		requireSend(t, f.openWallet(t, getWalletPath(t), validator, validator, delayRequests(300*time.Millisecond, f.serveArchive)), newRequest(350, 1), "final", 0)
+	})
+}
+
+func TestSilentGatewayDelaysOneSearchOfArchives(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(1)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly, serveNothing)
+		requireSend(t, wallet, newRequest(1, 2), "final", 1)
+		_, _, err := wallet.Send(limitTime(t, disputedProofTimeout/2), newRequest(1, 3))
+		requireOutcome(t, err, "final")
+	})
+}

@@ -20,7 +20,7 @@ const (
 	// foreignCheckPeriod is how long purchases make that query after any sign of another file, such as a conflict.
 	// It is twice the default lifetime of a request. See also walletState.hasSkippedCoin.
 	foreignCheckPeriod = 10 * time.Minute
-	// disputedProofTimeout, plus three round trips, limits the search for a payment that no gateway lists or two deny.
+	// disputedProofTimeout, plus three round trips, limits an archive's first answer, and the proof of a payment that two gateways deny.
 	disputedProofTimeout = 500 * time.Millisecond
 )
 
@@ -77,7 +77,7 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 	if answers.claimCount == 0 || answers.denialCount > 1 {
 		timeout = min(timeout, disputedProofTimeout+3*answers.roundTrip)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, accountTimeout, errNoAnswer)
 	defer cancel()
 	var found atomic.Pointer[ReceivedPayment]
 	acceptPayment := func(received ReceivedPayment) {
@@ -93,14 +93,16 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 		c.mutex.Unlock()
 		for _, gateway := range gateways {
 			group.Go(func() {
-				if received, isFound := w.findArchivedPayment(ctx, c.config.Gateways[gateway], request); isFound {
+				if received, isFound := w.findArchivedPayment(ctx, c.config.Gateways[gateway], request, timeout); isFound {
 					acceptPayment(received)
 				}
 			})
 		}
 	}
 	if answers.claimCount > 0 {
-		_ = c.WatchPayments(ctx, ExpectRequest(request), acceptPayment) // found tells the result.
+		watchContext, endWatch := context.WithTimeout(ctx, timeout)
+		defer endWatch()
+		_ = c.WatchPayments(watchContext, ExpectRequest(request), acceptPayment) // found tells the result.
 	}
 	group.Wait()
 	return found.Load()

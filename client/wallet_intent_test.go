@@ -309,21 +309,17 @@ func TestReportedBalanceSelectsNoCancellation(t *testing.T) {
 	}
 }
 
-func TestKeptPaymentExpiresByTheClocksOfTwoGateways(t *testing.T) {
-	for aheadCount, expected := range map[int]string{1: "declined", 2: "final"} {
-		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-			gateways := []http.HandlerFunc{serveNothing, serveNothing}
-			for index := range aheadCount {
-				gateways[index] = func(writer http.ResponseWriter, request *http.Request) {
-					writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
-					f.serveHonestly(writer, request)
-				}
-			}
-			wallet := f.openWallet(t, getWalletPath(t), gateways...)
-			wallet.config.KeepSigned = true
-			requireSign(t, wallet, newRequest(1, 1), 0)
-			_, _, err := wallet.Send(t.Context(), newLastingRequest(1, 2))
-			requireOutcome(t, err, expected)
-		})
-	}
+func TestDateHeadersThatAreAheadCancelNoKeptPayment(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		proxy := func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+			f.serveHonestly(writer, request)
+		}
+		wallet := f.openWallet(t, getWalletPath(t), proxy, proxy)
+		wallet.config.KeepSigned = true
+		held := requireSign(t, wallet, newRequest(1, 1), 0)
+		_, _, err := wallet.Send(t.Context(), newLastingRequest(1, 2))
+		require.ErrorContains(t, err, "behind the gateways' clocks")
+		requireSubmit(t, wallet.config.Client, held, "final")
+	})
 }

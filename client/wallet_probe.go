@@ -2,7 +2,7 @@ package client
 
 // A payment with a false sequence number can have no outcome, and its request cannot be paid again until it expires.
 // So the wallet tests a doubtful number with a probe: a filler with that number. By R5, a final probe proves that all
-// earlier coins are spent. A probe that is too high stays behind a gap, where it blocks nothing, until it expires.
+// earlier coins are spent. A probe that is too high stays behind a gap until it expires, or later payments reach it.
 
 import (
 	"context"
@@ -41,13 +41,10 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 	}
 	// Unless a probe refutes them, the wallet's own records and one gateway outweigh another gateway.
 	hasFallback := w.isSequenceKnown && answer.NextSequence <= expected
-	if hasFallback {
-		deadline, _ := ctx.Deadline()
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, min(accountTimeout, time.Until(deadline)/2))
-		defer cancel()
+	if hasFallback && w.config.KeepSigned && answer.NextSequence < expected && answer.NextSequence >= s.getFirstUnspent() {
+		return w.adoptAccount(answer) // Shops hold a series, and none of them would submit a failed probe that it reaches.
 	}
-	isFinal := w.probeSequences(ctx, sequences...)
+	isFinal := w.probeLowestFirst(ctx, sequences, hasFallback)
 	if s.getFirstUnspent() > expected+1 {
 		s.skipTime, s.hasSkippedCoin = time.Now(), true
 	}
@@ -62,6 +59,24 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 		return w.adoptAccount(answer)
 	}
 	return fmt.Errorf("a gateway reports next_sequence %d, the wallet file implies %d, and a payment to the account itself did not verify the report; repeat with other gateways", highest, expected)
+}
+
+// probeLowestFirst is probeSequences that signs the higher probes only if the lowest does not become final, because a failed one reserves its coin.
+func (w *Wallet) probeLowestFirst(ctx context.Context, sequences []uint64, hasFallback bool) bool {
+	probeWithTimeout := func(sequences ...uint64) bool {
+		deadline, _ := ctx.Deadline()
+		ctx, cancel := context.WithTimeout(ctx, min(accountTimeout, time.Until(deadline)/2))
+		defer cancel()
+		return w.probeSequences(ctx, sequences...)
+	}
+	if len(sequences) > 1 && probeWithTimeout(slices.Min(sequences)) {
+		return true
+	}
+	sequences = slices.DeleteFunc(sequences, func(sequence uint64) bool { return sequence < w.state.getFirstUnspent() })
+	if hasFallback {
+		return probeWithTimeout(sequences...)
+	}
+	return w.probeSequences(ctx, sequences...)
 }
 
 // probeForgottenCoins probes the following coin if a gateway has answered a cancellation with an unconfirmed claim that its coin

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
 )
 
 func TestLowSequenceNumberOfOneOfTwoGatewaysSelectsNoSpentCoin(t *testing.T) {
@@ -122,5 +124,22 @@ func TestOneGatewayCannotMakeAWalletDiscardAnUnspentPayment(t *testing.T) {
 		_, _, err := f.reopenWallet(t, wallet, f.serveHonestly).Send(t.Context(), newRequest(1, 2))
 		require.NoError(t, err)
 		f.requireDebit(t, 1)
+	})
+}
+
+func TestHighSequenceNumberLeavesNoProbeInASeries(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		var series []payment.Signed
+		for index := range byte(4) {
+			wallet = f.reopenWallet(t, wallet, f.forgeSequence(3), f.serveHonestly)
+			wallet.config.KeepSigned = true
+			series = append(series, requireValue(wallet.Sign(t.Context(), newLastingRequest(1, 1+index))))
+		}
+		require.NoError(t, wallet.Close())
+		time.Sleep(2 * DefaultLifetime)
+		for _, signed := range series {
+			requireSubmit(t, f.newClient(t, f.serveHonestly), signed, "final")
+		}
 	})
 }

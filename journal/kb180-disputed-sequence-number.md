@@ -5,15 +5,16 @@ The restored file then reached the free coin without skipping one, omitted the c
 
 **Cause.** Of two different answers, the wallet took the lower.
 
-**Fix.** It submits a probe, 0.01 to the account itself, with each disputed number. By R5, a final probe proves that all earlier coins are spent. A probe that is too high blocks nothing, is not listed, and expires after a minute.
+**Fix.** It submits a probe, 0.01 to the account itself, with the lower number, and with the higher one if that is not final within 2 s. By R5, a final probe proves that all earlier coins are spent. A probe that is too high is not listed, and expires after a minute.
 The check of KB9 also starts if any gateway has called the coin of a cancelled payment spent.
 
 | Option | Why not |
 |---|---|
 | Take the higher answer | A liar could then block a request ([KB50](kb50-unproven-claims.md)) |
+| Send both probes at once | Built first. A model tester showed that a series for shops was signed behind the failed probe, which nobody submitted |
 | Sign nothing | A liar could then block the wallet |
 
-**Limits.** An answer that equals the file's own number waits 300 ms for a second one, and a file that has a number uses it if no probe has an outcome within 2 s. The payment is then refused if the file was outdated.
+**Limits.** An answer that equals the file's own number waits 300 ms for a second one, and a file that has a number uses it if no probe has an outcome within 2 s. The payment is then refused if the file was outdated. No probe is sent while shops hold a series that one gateway confirms. If a higher probe does fail, a series or an offline payment that passes its coin waits for the wallet's next purchase or `Resume`.
 
 **Cost.** A dispute adds one payment to the purchase, about 0.2 s with five local validators, and a row to the statement. A gateway that always reports a high number causes that at every account query, unless two honest ones answer.
 

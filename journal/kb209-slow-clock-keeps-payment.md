@@ -2,10 +2,12 @@
 
 **Found** by a model tester. With `KeepSigned` and a clock 1 h behind, an expired payment still counted as held by a shop, and the error named no clock.
 
-**Cause.** The rule of [KB103](kb103-held-payment-cancelled.md) corrected only a clock that is ahead.
+**Cause.** The rule of [KB103](kb103-held-payment-cancelled.md) corrects only a clock that is ahead.
 
-**Fix.** If at least two gateways have answered and all are ahead of the device, the earliest of their clocks decides. Otherwise the error names the clock.
+**Fix.** Partial. The error names the clock. `Send` still signs nothing until the clock is right or the payer cancels.
 
-**Cost.** Two lying gateways can have a held payment cancelled, if no other has answered.
+**Failed attempt.** The `Date` headers of two gateways decided the expiry. A model tester showed that a proxy whose clock was ahead then had a held payment cancelled, so it was undone. The wallet sees the same headers in both cases.
 
-**Tests.** `TestKeptPaymentExpiresByTheClocksOfTwoGateways`.
+**Cost.** None.
+
+**Tests.** `TestDateHeadersThatAreAheadCancelNoKeptPayment`.

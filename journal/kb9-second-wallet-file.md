@@ -16,6 +16,7 @@ It asks the validators and the listed archives, until it next rewrites its file,
 | Lasted for 10 minutes | After those, although the gateways listed the payment |
 | Was omitted without an answer | When an outage ended during the `Send` |
 | Asked no archive | Beyond the validators' retention |
+| Gave an archive 500 ms and three round trips of the nearest validators | With an archive 200 ms away. A model tester found that, and that a silent gateway delayed every purchase |
 
 **Open.**
 
@@ -28,7 +29,7 @@ It asks the validators and the listed archives, until it next rewrites its file,
 
 A ledger that refuses a repeated reference would cover the first and the last row. It would change which payments are valid and every snapshot, and was not built.
 
-**Cost.** One round trip and three queries per purchase in that period. After a skip, each process also asks up to 16 gateways whether they are archives, and a silent one adds 500 ms and three round trips to each purchase.
+**Cost.** One round trip and three queries per purchase in that period. After a skip, each process also asks up to 16 gateways whether they are archives, and a silent one adds 500 ms and three round trips to each command, and to an open wallet's purchases once a minute. One that answers as an archive can add 2 s.
 A `Send` of such a file without a connection signs nothing. `payment.Key` has a new method, `GetSeed`, for the archive's authorization.
 
 **Tests.** `client/wallet_reference_test.go`, `client/wallet_archive_test.go`. Expected to fail: `TestSecondWalletFilePaysOnceBeyondTheRetention`.
