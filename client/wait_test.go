@@ -226,12 +226,12 @@ func TestWaitProvesAPaymentThatOnlyTheThirdGatewayReports(t *testing.T) {
 
 func TestGatewayThatWithholdsAProofDelaysOneWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newSaleFixture(t, 0)
+		f := newSaleFixture(t, 0, 0)
 		c := f.newClient(t, f.serveSale(1, 350), f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Query().Has("attestors") {
 				serveNothing(writer, request)
 			}
-			f.serveSale(1, 1)(writer, request)
+			f.serveSale(2, 1)(writer, request)
 		})
 		for _, maxDuration := range []time.Duration{5200 * time.Millisecond, 200 * time.Millisecond} {
 			startTime := time.Now()
