@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -49,6 +50,25 @@ func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
 			require.Equal(t, test.expectsImage, n.replicas[0].catchUp.isAwaitingImage)
 		})
 	}
+}
+
+// After an image, it would need a stale test, which a bare quorum of six cannot answer (KB16).
+func TestVoterTakesNoImageIfABareQuorumCannotConfirmIt(t *testing.T) {
+	n := cutOffBeyondAnImage(t, 6)
+	n.limitBundleRate(time.Second)
+	n.runFor(25 * time.Second)
+	require.False(t, n.replicas[0].catchUp.isAwaitingImage)
+}
+
+func TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB118", "the validator is not ready") {
+		return
+	}
+	n := cutOffBeyondAnImage(t, 5)
+	n.limitBundleRate(2 * time.Second)
+	n.replicas[4] = nil
+	n.runFor(time.Minute)
+	require.True(t, n.replicas[0].isReady() || n.replicas[0].catchUp.isAwaitingImage, "the validator is not ready, and asks for no image")
 }
 
 // KB176: a long download ends more than an image interval behind.

@@ -25,7 +25,7 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 5 // It has the fields of version 4, whose programs cannot decode a void with a signature proof.
+	metadataVersion  = 6 // It has the fields of versions 4 and 5, whose programs ignore the file incompleteName.
 	walName          = "wal"
 	logName          = "log"
 	maxMetadataBytes = 4096

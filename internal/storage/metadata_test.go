@@ -23,6 +23,19 @@ func TestLaterMetadataVersionIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestMetadataOfVersions4And5KeepsEveryField(t *testing.T) {
+	for _, version := range []uint8{4, 5} {
+		expected := metadata{version: version, self: 7, isStale: true, sealNumber: 3, recoveredNumber: 5, storedNumber: 9}
+		encoded := expected.encode()
+		encoded = encoded[:len(encoded)-4]
+		encoded[len(metadataMagic)] = version
+		decoded, err := decodeMetadata(binary.LittleEndian.AppendUint32(encoded, segment.ComputeChecksum(0, encoded)))
+		if err != nil || decoded != expected {
+			t.Fatalf("decodeMetadata returned %+v and %v, expected %+v", decoded, err, expected)
+		}
+	}
+}
+
 func FuzzDecodeMetadata(f *testing.F) {
 	f.Add(metadata{self: 1999, isStale: true}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -169,6 +169,7 @@ var mutations = []mutation{
 	{"R13 a read ignores the locks that claims omit", "snow/coverage.go", "", "claimedLength+parsed.lockCorrection", "claimedLength"},
 	{"R13 a lock with exceptions is repeated once", "snow/announce.go", "", "chain.batches, v.needsSection)", "chain.batches, v.isActive)"},
 	{"R13 a read ignores the locks of a certified epoch", "snow/answer.go", "", "epoch == nil || ", "epoch == nil || epoch.isCertified || "},
+	{"R4 any record hides later votes", "storage/wal/recover.go", "storage", "record.Kind == wire.RecordFreeze &&", "isVote(record) &&"},
 	{"R4 a freeze hides the votes of the open epoch", "storage/wal/recover.go", "storage", "openEpoch := record.Epoch + 1;", "openEpoch := record.Epoch;"},
 	{"R13 a read ignores an opposed entry", "snow/coverage.go", "replica", " || batch.entries[position].isOpposed", ""},
 	{"R13 a read ignores a payable blocked entry", "finality/dependents.go", "replica", "pending = append(pending, entry.Payment)", "_ = entry"},
