@@ -1,0 +1,43 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/knownbug"
+)
+
+func TestWithheldProofDelaysNoWaitOfANewClient(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB198", `is not less than "2s"`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0, 0)
+		c := f.newClient(t, f.serveSale(1, 350), f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
+			if f.serveSale(2, 1)(writer, request); request.URL.Query().Has("attestors") {
+				serveNothing(writer, request)
+			}
+		})
+		requireValue(c.WaitForPayments(t.Context(), waitedSale))
+		require.Less(t, time.Since(f.finalTimes[0]), 2*time.Second)
+	})
+}
+
+func TestExpiredPaymentBlocksNoSendOfADeviceWhoseClockIsBehind(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB209", "outcome is declined .*expected final") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+			f.serveHonestly(writer, request)
+		})
+		wallet.config.KeepSigned = true
+		requireSign(t, wallet, newRequest(1, 1), 0)
+		requireSend(t, wallet, newLastingRequest(1, 2), "final", 1)
+	})
+}
