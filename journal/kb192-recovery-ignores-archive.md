@@ -12,4 +12,4 @@ One checkpoint does not count, because a leader can archive a certificate that n
 
 **Cost.** A recovery with lost votes waits until each running archive has opened or failed.
 
-**Tests.** `TestRecoveryDoesNotReplaceArchivedCheckpoints`, `TestDiagnosisNamesAnArchiveThatIsAheadOfAStalledNetwork`.
+**Tests.** `TestRecoveryDoesNotReplaceArchivedCheckpoints`, `TestDiagnosisNamesAnArchiveThatIsAheadOfAStalledNetwork`. `TestRecoveryDoesNotReplaceOneArchivedCheckpoint` is expected to fail; a model reviewer showed that case on processes.

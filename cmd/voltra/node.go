@@ -105,6 +105,7 @@ quorum of disks are intact, no checkpoint can form until operators run this comm
 true of a complete copy that was made after the validator's last stop, and of an original
 that was never rolled back, if too few validators can confirm it in the stale test.
 It is refused if a start has found that the directory lacks votes or checkpoints.
+Update an earlier copy only with rsync --checksum.
 
 --accept-lost-votes: the directory can lack votes, so this validator counts as faulty
 for the next three checkpoints; above 128 validators, its replies to the others' stale

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/knownbug"
 )
 
 // KB192: validator 0 has lost its votes, and its archive has checkpoints that no data directory has.
@@ -41,4 +43,17 @@ func TestOnlyVouchedValidatorDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 		archivedNumber = 0
 		n.waitForCheckpoint(1, number+bindingEpochs)
 	})
+}
+
+// No validator has a lock on the archived checkpoint, so the recovery forms another one.
+func TestRecoveryDoesNotReplaceOneArchivedCheckpoint(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB192", "the archived checkpoint is replaced") {
+		return
+	}
+	n := startSettledNetwork(t, 5)
+	n.vouchWithLostVotes(listRange(0, 5))
+	number := n.replicas[1].header.Number
+	n.replicas[0].config.GetArchivedNumber = func() uint64 { return number + 1 }
+	n.runFor(40 * time.Second)
+	require.Equal(t, number, n.replicas[1].header.Number, "the archived checkpoint is replaced")
 }

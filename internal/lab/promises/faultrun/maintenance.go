@@ -78,19 +78,19 @@ func (r *run) recoverLostQuorum() {
 			r.requireSuccess(fmt.Errorf("validator %d reports %q in a network without a quorum", validator, diagnosis.Code))
 		}
 	}
-	r.vouchForValidator(stale[0])
+	r.vouchForValidator(stale[0], func(directory string) error {
+		if err := storage.Vouch(directory); !errors.Is(err, storage.ErrIncomplete) {
+			return err
+		}
+		return storage.VouchWithLostVotes(directory)
+	})
 	r.recordRestart()
 	r.waitUntilVoting()
 }
 
-func (r *run) vouchForValidator(validator int) {
+func (r *run) vouchForValidator(validator int, vouch func(directory string) error) {
 	r.killValidators(validator)
 	r.logStep("vouch for %d", validator)
-	directory := r.manifest.Validators[validator].DataDirectory
-	err := storage.Vouch(directory)
-	if errors.Is(err, storage.ErrIncomplete) {
-		err = storage.VouchWithLostVotes(directory)
-	}
-	r.requireSuccess(err)
+	r.requireSuccess(vouch(r.manifest.Validators[validator].DataDirectory))
 	r.startValidators(validator)
 }

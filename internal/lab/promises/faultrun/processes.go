@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/payment"
 )
 
@@ -101,7 +102,7 @@ func (r *run) vouchIfStalled() {
 		return readyCount == r.options.ValidatorCount || len(stalled) > 0
 	})
 	for _, validator := range stalled {
-		r.vouchForValidator(validator)
+		r.vouchForValidator(validator, storage.Vouch)
 	}
 	if len(stalled) > 0 {
 		r.vouchIfStalled()
