@@ -11,3 +11,5 @@
 
 **Tests.** `TestNodeReadsFilesWithAByteOrderMarkAndReportsAnExpiredCertificate` and `TestRootLeavesTheArchiveToTheOwnerOfItsDirectory`.
 The certificates of `TestNodeStatusBetweenARenewalAndItsReload` had no expiry date, and now have one.
+
+A model reviewer added the operator token with a byte order mark, which is now read too. The diagnosis still misses an expired intermediate certificate, and a certificate that is not yet valid.

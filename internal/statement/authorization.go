@@ -7,13 +7,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -68,12 +67,8 @@ func NewOperatorCredential(token string) Credential {
 
 // ReadToken returns the operator token in the file at path.
 func ReadToken(path string) (string, error) {
-	file, err := os.Open(path)
+	content, err := inputfile.ReadText(path, 2*maxTokenBytes)
 	if err != nil {
-		return "", err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, 2*maxTokenBytes))
-	if err = errors.Join(err, file.Close()); err != nil {
 		return "", err
 	}
 	token := strings.TrimSpace(string(content))
