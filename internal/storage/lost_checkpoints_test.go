@@ -48,12 +48,12 @@ func TestVotesAfterLostCheckpointsLastUntilAnEarlierEpochIsFrozen(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		files, expected := buildDisk(t, chain, 2)
 		require.NoError(t, files.RemoveAll(storagetest.Directory+"/log"))
-		store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, files))
+		store, _ := storagetest.OpenStore(t, getSmallOptions(chain, files))
 		followed := protocol.Record{Epoch: 1, Kind: wire.RecordBatch, Payload: []byte{0}}
 		require.NoError(t, store.AppendRecords([]protocol.Record{followed}))
 		require.NoError(t, store.SyncRecords())
 		require.NoError(t, store.Close())
-		store, recovery = storagetest.OpenStore(t, getSmallOptions(chain, files))
+		store, recovery := storagetest.OpenStore(t, getSmallOptions(chain, files))
 		require.Equal(t, append(slices.Clone(expected.records), followed), recovery.Records)
 		reservation := protocol.Record{Epoch: 4, Kind: wire.RecordReservation, Payload: []byte{0}}
 		require.NoError(t, store.AppendRecords([]protocol.Record{reservation, {Epoch: 1, Kind: wire.RecordFreeze}}))
