@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
 
@@ -26,7 +27,9 @@ func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, reques
 	defer cancel()
 	coverage, err := archive.GetCoverage(coverageContext)
 	defer func() {
-		if err != nil && ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoAnswer) {
+		response, hasStatus := errors.AsType[*statement.ResponseError](err)
+		hasTimedOut := err != nil && coverageContext.Err() != nil && ctx.Err() == nil
+		if hasStatus && response.Problem.Status == http.StatusNotFound || hasTimedOut || errors.Is(context.Cause(ctx), errNoAnswer) {
 			w.gatewaysWithoutArchive.Store(gateway, time.Now())
 		}
 	}()

@@ -3,6 +3,7 @@ package client
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,5 +73,22 @@ func TestSilentGatewayDelaysOneSearchOfArchives(t *testing.T) {
 		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 		_, _, err := wallet.Send(limitTime(t, disputedProofTimeout/2), newRequest(1, 3))
 		requireOutcome(t, err, "final")
+	})
+}
+
+func TestArchiveIsSearchedAgainAfterAnError(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
+		var hasFailed atomic.Bool
+		validator := f.replaceSales(payment.SaleResponse{})
+		second := f.openWallet(t, getWalletPath(t), validator, validator, func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/archive" && !hasFailed.Swap(true) {
+				serveBadGateway(writer, request)
+			} else {
+				f.serveArchive(writer, request)
+			}
+		})
+		requireSend(t, second, newRequest(1, 2), "final", 1)
+		requireSend(t, second, newRequest(350, 1), "final", 0)
 	})
 }

@@ -42,6 +42,7 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 	// Unless a probe refutes them, the wallet's own records and one gateway outweigh another gateway.
 	hasFallback := w.isSequenceKnown && answer.NextSequence <= expected
 	if hasFallback && w.config.KeepSigned && answer.NextSequence < expected && answer.NextSequence >= s.getFirstUnspent() {
+		s.skipTime = time.Now()       // The higher claim can be true.
 		return w.adoptAccount(answer) // Shops hold a series, and none of them would submit a failed probe that it reaches.
 	}
 	isFinal := w.probeLowestFirst(ctx, sequences, hasFallback)

@@ -143,3 +143,18 @@ func TestHighSequenceNumberLeavesNoProbeInASeries(t *testing.T) {
 		}
 	})
 }
+
+func TestLowSequenceNumberCausesNoSecondChargeFromARestoredSeries(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		restored := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		restored.config.KeepSigned = true
+		f.applyPayment(new(requireSign(t, restored, newRequest(1, 1), 0)))
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), "final", 1)
+		for _, request := range []payment.Request{newRequest(1, 3), newRequest(350, 2)} {
+			restored = f.reopenWallet(t, restored, f.forgeSequence(0), f.serveHonestly)
+			restored.config.KeepSigned = true
+			f.applyPayment(new(requireValue(restored.Sign(t.Context(), request))))
+		}
+		f.requireDebit(t, 351)
+	})
+}

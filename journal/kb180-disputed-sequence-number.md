@@ -19,3 +19,5 @@ The check of KB9 also starts if any gateway has called the coin of a cancelled p
 **Cost.** A dispute adds one payment to the purchase, about 0.2 s with five local validators, and a row to the statement. A gateway that always reports a high number causes that at every account query, unless two honest ones answer.
 
 **Tests.** `client/wallet_probe_test.go`. The TypeScript SDK has no wallet.
+
+A model reviewer found that a `KeepSigned` wallet, which skips the probe behind its own series, could pay twice. It now asks whether the request is paid (`TestLowSequenceNumberCausesNoSecondChargeFromARestoredSeries`), but can still sign a spent coin.
