@@ -84,6 +84,7 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"address,balance,note\n@1,3,new\n@2,5,CAD instead of euros":  `line 3: column "note" has "CAD"`,
 		"address,Starting balance,Closing\n@1,1,2":                   `line 1: both`,
 		"address,Opening balance (EUR),Ending (EUR)\n@1,1,2":         `line 1: both`,
+		"address,side,balance\n@1,+,1\n@2,Dr,2\n":                    `line 3: column "side" has "Dr"`,
 		"address,side,balance\n@1,+,1\n@2,-,2\n":                     `line 3: column "side" has "-"`,
 		"address,amount,Available balance\n@1,1,2":                   `line 1: both`,
 		"address,amount,balance_minor\n@1,1,2":                       `line 1: both`,

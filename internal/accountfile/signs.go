@@ -15,7 +15,7 @@ var (
 	signTitlePattern = regexp.MustCompile(`(?i)^\s*(sign|\+ ?/ ?-|s ?/ ?h|cdtdbtind|(d|dr|debit) ?/ ?(c|cr|credit)|(c|cr|credit) ?/ ?(d|dr|debit)|dr[ _]?cr|cr[ _]?dr)( indicator| flag| code)?\s*$`)
 	positiveSigns    = []string{"", "+", "1", "+1", "c", "cr", "crdt", "credit", "h", "positive", "plus"}
 	// signPairs omits "credit" and "debit", which can be the types of cards.
-	signPairs = [...]struct{ positive, negative string }{{"+", "-"}, {"+", "−"}, {"cr", "dr"}, {"cr", "debit"}}
+	signPairs = [...]struct{ positive, negative string }{{"+", "-"}, {"+", "−"}, {"+", "dr"}, {"+", "debit"}, {"cr", "dr"}, {"cr", "debit"}}
 )
 
 // signColumn holds signs if its title says so, or if it has both values of one of signPairs.
