@@ -32,6 +32,9 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 			sequences, highest = append(sequences, claim.NextSequence), max(highest, claim.NextSequence)
 		}
 	}
+	if w.config.KeepSigned && s.highestClaim > max(answer.NextSequence, s.getFirstUnspent()) {
+		s.skipTime = time.Now() // If that claim is true, another file can have spent a coin of the series.
+	}
 	isContradicted := !answer.isConfirmed && (w.isSequenceKnown || len(claims) > 1)
 	if highest == expected || w.config.Client.config.TrustGateways || !isContradicted && highest-expected <= maxFillerCount {
 		return w.adoptAccount(answer)
@@ -42,7 +45,6 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 	// Unless a probe refutes them, the wallet's own records and one gateway outweigh another gateway.
 	hasFallback := w.isSequenceKnown && answer.NextSequence <= expected
 	if hasFallback && w.config.KeepSigned && answer.NextSequence < expected && answer.NextSequence >= s.getFirstUnspent() {
-		s.skipTime = time.Now()       // The higher claim can be true.
 		return w.adoptAccount(answer) // Shops hold a series, and none of them would submit a failed probe that it reaches.
 	}
 	isFinal := w.probeLowestFirst(ctx, sequences, hasFallback)
