@@ -28,6 +28,10 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | bdf0235, 7e5b802 | 11 such checks, with 97,880 payments and voids, and with upgrades after SIGKILL from 78884e1 (5 and 10 validators) and 4731357 (10 and 130) | No loss, double spend or old read. The 130 validators had little load |
 | bb1542e to d014ede | All 127 cases of the bugs that were known at 78884e1 | 113 pass. Ten show open bugs: KB1 (2), KB5, KB10, KB16 (4), KB85 and KB86. Three sign a series without `--keep-signed`. The setup of KB4's case no longer works |
 | 3fafb12 | Copies of KB4's and KB8's cases, and of two of those three, adapted to the fixes; the reproductions of the first row | The copies pass; the same result as in the first row |
+| c669790 | 15 checks of records with 4 to 16 validators and 308,000 payments and voids, and further ones with 130 | No loss. Two had old reads, with over a fifth vouched for or lying. Another run stalled, because its quorum needed a liar |
+| c669790 | 56 upgrades from four releases, 288 interrupted migrations, 103 interrupted recoveries, 268 power losses of wallets | No find |
+| 958a2cb | Six scenarios on busy cores | `random` fails `latency` ([KB213](kb213-paced-checkpoints.md)) |
+| 7775e5e | Three checks of records, with upgrades after SIGKILL from 78884e1 (10 validators) and c669790 (10 and 130), without liars | No violation in 11,941 payments and voids |
 
 The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 
@@ -36,15 +40,16 @@ The independent tests of the fixes found regressions in every area, among them u
 Reviewers compared each replaced test with its original, and two rejected changes were undone. These gaps remain:
 
 - `TestOneClientHoldsBoundedMemory` has no bound for one connection.
-- No test shows that the answer of a stale validator expires once it has approved a proposal after a veto.
 - The reproduction of KB112 offsets the clock of a process, which also stops its receiver. So it shows no recovery, and no real suspend was run.
-- The fixes of KB142 to KB145, KB155 to KB158, KB160 and KB165, and the later ones of KB17 and KB29, have tests but no run of real processes.
+- The fixes of KB142 to KB145, KB155 to KB158, KB160, KB165, KB183 and KB184, and the later ones of KB17 and KB29, have tests but no run of real processes.
 
 ## Leads
 
 These come from reading, or from one tester's observation.
 
-- In a blocked recovery, a vouched validator is `healthy` until the 20 s of `stalled` have passed.
-- If at most a fifth has lost votes, the others keep a long view timeout after a blocked recovery ([KB147](kb147-timeout-of-blocked-checkpoint.md)).
-- Private batches just under the limit of KB134 delay refusals to 4.4 s, and fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
-- With two listed gateways, one that reports a low sequence number may make a new wallet file sign spent coins.
+- Private batches just under the limit of KB134 fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
+- Paced rounds come every 400 ms, and a gap of 450 ms counts as a pause (KB168), which suspends the detection of a congestion.
+- Private entries during an outage of 38 of 130 validators delayed 3 of 20 payments beyond 2 s.
+- Peak load fills the default disk cap, so an image that is kept for a download (KB176) may be pruned early.
+- `vouch --disk-is-current` accepts an empty directory, as after an `rsync` without the trailing slash.
+- With four copies of its package's tests on two cores, `TestBadPaymentsGetTheirErrorAndChangeNothing` got a 429 instead of a 422.
