@@ -53,3 +53,4 @@ These come from reading, or from one tester's observation.
 - Peak load fills the default disk cap, so an image that is kept for a download (KB176) may be pruned early.
 - `vouch --disk-is-current` accepts an empty directory, as after an `rsync` without the trailing slash.
 - With four copies of its package's tests on two cores, `TestBadPaymentsGetTheirErrorAndChangeNothing` got a 429 instead of a 422.
+- `TestIdleConnectionRetainsLittleOfALargeResponse` failed once, because its baseline was 27 KB instead of 46 KB, probably through memory of an earlier test. It now discards its first measurement.

@@ -37,6 +37,7 @@ func TestIdleConnectionRetainsLittleOfRepeatedHeaders(t *testing.T) {
 			fields := slices.Repeat([]hpack.HeaderField{{Name: "x", Value: strings.Repeat("a", 3000)}}, fieldCount)
 			return measureRetainedBytes(func() { server.connectFrameClient(1, 1<<16).sendRequest(t, "GET", "/livez", fields...) })
 		}
+		measureConnection(1) // Memory that earlier tests free can lower the first result.
 		baseBytes := measureConnection(1)
 		require.Less(t, measureConnection(20), baseBytes+24<<10)
 	})
@@ -77,6 +78,7 @@ func TestIdleConnectionRetainsLittleOfALargeResponse(t *testing.T) {
 				require.Zero(t, client.countOpenStreams())
 			})
 		}
+		measureConnection("/livez") // Memory that earlier tests free can lower the first result.
 		baseBytes := measureConnection("/livez")
 		require.Less(t, measureConnection(genesisPath), baseBytes+24<<10)
 	})
