@@ -165,6 +165,18 @@ func TestWalletSignsNoSequenceNumberThatOneGatewayInvents(t *testing.T) {
 	})
 }
 
+// The file has no final payment, so only its stored count shows that the earlier coins are spent.
+func TestUnconfirmedLowSequenceNumberSelectsNoSpentCoin(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(3)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSign(t, wallet, newRequest(1, 2), 3)
+		time.Sleep(2 * DefaultLifetime)
+		requireOutcome(t, requireValue(wallet.Resume(t.Context()))[0].Err, "refused")
+		requireSign(t, f.reopenWallet(t, wallet, f.forgeSequence(1), serveBadGateway), newRequest(1, 3), 3)
+	})
+}
+
 func TestWalletRecoversFromAFalseSequenceNumberOfItsOnlyGateway(t *testing.T) {
 	for forged, expected := range map[uint64]uint64{5: 6, 5000: 0, 1<<64 - 1: 0} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
