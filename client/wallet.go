@@ -66,8 +66,8 @@ type Wallet struct {
 	cancel      context.CancelFunc
 	submissions sync.WaitGroup
 	refreshSlot chan struct{} // held while the sequence number is fetched
-	// gatewaysWithoutArchive maps a base URL to the time.Time at which it last failed to answer as an archive.
-	gatewaysWithoutArchive sync.Map
+	// archiveExclusions maps a base URL to the time.Time until which purchases do not search it as an archive.
+	archiveExclusions sync.Map
 
 	mutex                          sync.Mutex // guards the following fields and all entries
 	log                            *walletlog.Log

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"net/http"
 	"slices"
 	"time"
 
@@ -11,46 +9,76 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// archiveRetryInterval separates the requests to a gateway that is no archive, or has not answered in time.
-const archiveRetryInterval = time.Minute
+const (
+	// archiveRetryInterval separates the requests to a gateway that answers that it is no archive, as one that is starting does too.
+	archiveRetryInterval = time.Second
+	// maxArchiveExclusion is the longest time for which purchases do not wait for a gateway that does not answer.
+	maxArchiveExclusion = time.Minute
+)
 
-// findArchivedPayment returns a verified payment of request by the wallet's account that is within
-// WalletConfig.Retention, if gateway is an archive that has one.
-func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, request payment.Request, coverageTimeout time.Duration) (found ReceivedPayment, isFound bool) {
-	if failureTime, hasFailed := w.gatewaysWithoutArchive.Load(gateway); hasFailed && time.Since(failureTime.(time.Time)) < archiveRetryInterval {
-		return found, false
+// findArchivedPayment returns the unverified fields of a payment of request by the wallet's account that is within
+// WalletConfig.Retention, if gateway is an archive that lists one, and otherwise nil.
+func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, request payment.Request, coverageTimeout time.Duration) *payment.Payment {
+	if endTime, isExcluded := w.archiveExclusions.Load(gateway); isExcluded && time.Now().Before(endTime.(time.Time)) {
+		return nil
 	}
 	c, payer := w.config.Client, w.config.Key.GetAddress()
 	archive := statement.NewClient(gateway, statement.NewAccountCredential(c.config.Network.GetID(), w.config.Key.GetSeed()))
 	archive.SetHTTPClient(&c.httpClient)
-	coverageContext, cancel := context.WithTimeout(ctx, coverageTimeout)
-	defer cancel()
-	coverage, err := archive.GetCoverage(coverageContext)
-	defer func() {
-		response, hasStatus := errors.AsType[*statement.ResponseError](err)
-		hasTimedOut := err != nil && coverageContext.Err() != nil && ctx.Err() == nil
-		if hasStatus && response.Problem.Status == http.StatusNotFound || hasTimedOut || errors.Is(context.Cause(ctx), errNoAnswer) {
-			w.gatewaysWithoutArchive.Store(gateway, time.Now())
-		}
-	}()
+	coverage, err := fetchCoverage(ctx, archive, coverageTimeout)
 	if err != nil {
-		return found, false
+		if ctx.Err() == nil { // Otherwise the search has ended, and the gateway is not at fault.
+			w.excludeArchive(gateway, archive, err, coverageTimeout)
+		}
+		return nil
 	}
 	cutoff := uint64(max(time.Now().Add(-w.config.Retention).Unix(), 0))
 	for _, period := range slices.Backward(coverage.Ranges) {
-		page, err := archive.FindPayments(ctx, payer, period, request.Reference)
-		if err != nil {
+		var page *statement.Page
+		fetchPage := func() (err error) {
+			page, err = archive.FindPayments(ctx, payer, period, request.Reference)
+			return err
+		}
+		if retryTransientError(ctx, fetchPage(), fetchPage) != nil {
 			break
 		}
 		for _, entry := range page.Payments {
-			if entry.Payer != payer || entry.Payee != request.Payee || entry.Amount != request.Amount || entry.ExpiresAtSeconds < cutoff {
-				continue
+			if entry.Payer == payer && entry.Payee == request.Payee && entry.Amount == request.Amount && entry.ExpiresAtSeconds >= cutoff {
+				return &payment.Payment{Payer: payer, Sequence: entry.Sequence, Payee: request.Payee, Amount: request.Amount, ExpiresAt: entry.ExpiresAtSeconds, Reference: request.Reference}
 			}
-			fields := payment.Payment{Payer: payer, Sequence: entry.Sequence, Payee: request.Payee, Amount: request.Amount, ExpiresAt: entry.ExpiresAtSeconds, Reference: request.Reference}
-			id := fields.ComputeID(c.config.Network.GetID())
-			proof, err := c.fetchReceipt(ctx, gateway, id)
-			return ReceivedPayment{Result{PaymentID: id, Status: payment.StatusFinal, Epoch: proof.Epoch, Evidence: EvidenceReceipt, Gateway: gateway}, fields}, err == nil
 		}
 	}
-	return found, false
+	return nil
+}
+
+func fetchCoverage(ctx context.Context, archive *statement.Client, timeout time.Duration) (coverage *statement.Coverage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	fetch := func() (err error) {
+		coverage, err = archive.GetCoverage(ctx)
+		return err
+	}
+	err = retryTransientError(ctx, fetch(), fetch)
+	return coverage, err
+}
+
+// excludeArchive keeps a gateway whose coverage query has ended with err from delaying each purchase.
+// After a transient error, it repeats the query in the background, and an answer ends the exclusion.
+func (w *Wallet) excludeArchive(gateway string, archive *statement.Client, err error, timeout time.Duration) {
+	if !isTransientError(err) {
+		w.archiveExclusions.Store(gateway, time.Now().Add(archiveRetryInterval))
+		return
+	}
+	endTime := time.Now().Add(maxArchiveExclusion)
+	if previous, hasPrevious := w.archiveExclusions.Swap(gateway, endTime); hasPrevious && time.Until(previous.(time.Time)) > archiveRetryInterval {
+		return // A concurrent purchase has started the repetition.
+	}
+	go func() {
+		defer w.archiveExclusions.Delete(gateway)
+		ctx, cancel := context.WithDeadline(w.lifetime, endTime)
+		defer cancel()
+		for isTransientError(err) && ctx.Err() == nil {
+			_, err = fetchCoverage(ctx, archive, timeout)
+		}
+	}()
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
 
@@ -24,39 +25,41 @@ const (
 	disputedProofTimeout = 500 * time.Millisecond
 )
 
-// saleAnswers counts the gateways that list a payment of a request by the wallet's account, and those that list none.
+// saleAnswers holds the gateways that list a payment of a request by the wallet's account, and counts those that list none.
 type saleAnswers struct {
-	claimCount, denialCount int
-	isReachable             bool          // a gateway has answered, if only with a client error such as 429
-	roundTrip               time.Duration // of the second answer, or else of the first
+	claimants     map[string]bool // by base URL
+	denialCount   int
+	isAnswered    bool          // by a gateway, if only with a permanent error such as 404
+	isRateLimited bool          // by a gateway
+	roundTrip     time.Duration // of the second answer, or else of the first
 }
 
 // adoptForeignPayment records a final payment of the purchase that another wallet file has made with
 // the same key. It returns an error if two gateways report one and none proves it.
 func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase, isOnline bool) error {
 	w.mutex.Lock()
-	// Sign must work without a connection. A Send cannot become final without one, so it waits.
-	needsAnswer := w.state.hasSkippedCoin && !current.isHandOver
-	isDue := needsAnswer || isOnline && (w.state.hasSkippedCoin || time.Since(w.state.skipTime) < foreignCheckPeriod)
-	searchesArchives := w.state.hasSkippedCoin
+	hasSkippedCoin, skipTime := w.state.hasSkippedCoin, w.state.skipTime
 	w.mutex.Unlock()
+	// Sign must work without a connection. A Send cannot become final without one, so it waits.
+	needsAnswer := hasSkippedCoin && !current.isHandOver
+	isDue := needsAnswer || isOnline && (hasSkippedCoin || time.Since(skipTime) < foreignCheckPeriod)
 	if !isDue || current.request.Reference == (payment.Reference{}) {
 		return nil
 	}
 	answers := w.querySale(ctx, current.request, maxAccountAge)
-	for ; needsAnswer && !answers.isReachable; answers = w.querySale(ctx, current.request, earlierTimeout) {
+	for ; !answers.isAnswered && (needsAnswer || hasSkippedCoin && answers.isRateLimited); answers = w.querySale(ctx, current.request, earlierTimeout) {
 		if sleepFor(ctx, pollInterval); w.lifetime.Err() != nil {
 			return ErrWalletClosed
 		} else if ctx.Err() != nil {
 			return fmt.Errorf("no payment was signed, because no gateway answered whether another wallet file has paid the request: %w", ctx.Err())
 		}
 	}
-	if !answers.isReachable {
+	if !answers.isAnswered {
 		return nil
 	}
-	found := w.proveForeignPayment(ctx, current.request, answers, searchesArchives)
-	if found == nil && answers.claimCount > 1 {
-		return fmt.Errorf("no payment was signed: %w: %d gateways report that this account has paid the request", ErrUnproven, answers.claimCount)
+	found := w.proveForeignPayment(ctx, current.request, answers)
+	if found == nil && len(answers.claimants) > 1 {
+		return fmt.Errorf("no payment was signed: %w: %d gateways report that this account has paid the request", ErrUnproven, len(answers.claimants))
 	} else if found == nil {
 		return nil
 	}
@@ -71,13 +74,13 @@ func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase, isO
 	return nil
 }
 
-// proveForeignPayment returns a verified payment of request by the wallet's account, or nil.
-func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Request, answers saleAnswers, searchesArchives bool) *ReceivedPayment {
-	c, timeout := w.config.Client, accountTimeout
-	if answers.claimCount == 0 || answers.denialCount > 1 {
+// proveForeignPayment returns a verified payment of request by the wallet's account, or nil. It adds the archives that list one to answers.claimants.
+func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Request, answers saleAnswers) *ReceivedPayment {
+	c, timeout, isClaimed := w.config.Client, accountTimeout, len(answers.claimants) > 0
+	if !isClaimed || answers.denialCount > 1 {
 		timeout = min(timeout, disputedProofTimeout+3*answers.roundTrip)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, accountTimeout, errNoAnswer)
+	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
 	defer cancel()
 	var found atomic.Pointer[ReceivedPayment]
 	acceptPayment := func(received ReceivedPayment) {
@@ -86,20 +89,28 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 			cancel()
 		}
 	}
+	c.mutex.Lock()
+	indexes := c.terminal.GetBestGateways(maxQueryGatewayCount)
+	c.mutex.Unlock()
 	var group sync.WaitGroup
-	if searchesArchives {
-		c.mutex.Lock()
-		gateways := c.terminal.GetBestGateways(maxQueryGatewayCount)
-		c.mutex.Unlock()
-		for _, gateway := range gateways {
-			group.Go(func() {
-				if received, isFound := w.findArchivedPayment(ctx, c.config.Gateways[gateway], request, timeout); isFound {
-					acceptPayment(received)
-				}
-			})
-		}
+	var mutex sync.Mutex // guards answers.claimants
+	for _, index := range indexes {
+		group.Go(func() {
+			gateway := c.config.Gateways[index]
+			fields := w.findArchivedPayment(ctx, gateway, request, timeout)
+			if fields == nil {
+				return
+			}
+			mutex.Lock()
+			answers.claimants[gateway] = true
+			mutex.Unlock()
+			id := fields.ComputeID(c.config.Network.GetID())
+			if proof, err := c.awaitReceipt(ctx, gateway, id); err == nil {
+				acceptPayment(ReceivedPayment{Result{PaymentID: id, Status: payment.StatusFinal, Epoch: proof.Epoch, Evidence: EvidenceReceipt, Gateway: gateway}, *fields})
+			}
+		})
 	}
-	if answers.claimCount > 0 {
+	if isClaimed {
 		watchContext, endWatch := context.WithTimeout(ctx, timeout)
 		defer endWatch()
 		_ = c.WatchPayments(watchContext, ExpectRequest(request), acceptPayment) // found tells the result.
@@ -108,30 +119,65 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 	return found.Load()
 }
 
-// querySale collects answers until two agree.
-func (w *Wallet) querySale(ctx context.Context, request payment.Request, timeout time.Duration) (answers saleAnswers) {
-	c, startTime := w.config.Client, time.Now()
+// querySale collects answers until two agree. After a transient error it asks a further gateway, and also repeats the request.
+func (w *Wallet) querySale(ctx context.Context, request payment.Request, timeout time.Duration) saleAnswers {
+	c, startTime, answers := w.config.Client, time.Now(), saleAnswers{claimants: map[string]bool{}}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for answer := range queryGateways(ctx, c, func(gateway string) (payment.SaleResponse, error) {
-		return fetchJSON[payment.SaleResponse](ctx, c, fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d", gateway, request.Payee, request.Reference, request.Amount))
-	}) {
-		failure, hasStatus := errors.AsType[*statusError](answer.err)
-		answers.isReachable = answers.isReachable || answer.err == nil || hasStatus && failure.Status < http.StatusInternalServerError
-		if answer.err != nil {
-			continue
+	var mutex sync.Mutex // guards answers
+	askGateway := func(gateway string) error {
+		response, err := fetchJSON[payment.SaleResponse](ctx, c, fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d", gateway, request.Payee, request.Reference, request.Amount))
+		mutex.Lock()
+		defer mutex.Unlock()
+		answers.isAnswered = answers.isAnswered || !isTransientError(err)
+		answers.isRateLimited = answers.isRateLimited || getErrorStatus(err) == http.StatusTooManyRequests
+		if err != nil {
+			return err
 		}
-		if answers.claimCount+answers.denialCount < 2 {
+		if len(answers.claimants)+answers.denialCount < 2 {
 			answers.roundTrip = time.Since(startTime)
 		}
-		if slices.ContainsFunc(answer.value.Payments, func(claim payment.SalePayment) bool { return claim.Payer == w.config.Key.GetAddress() }) {
-			answers.claimCount++
+		if slices.ContainsFunc(response.Payments, func(claim payment.SalePayment) bool { return claim.Payer == w.config.Key.GetAddress() }) {
+			answers.claimants[gateway] = true
 		} else {
 			answers.denialCount++
 		}
-		if max(answers.claimCount, answers.denialCount) == 2 {
+		if max(len(answers.claimants), answers.denialCount) == 2 {
+			cancel()
+		}
+		return nil
+	}
+	var retries sync.WaitGroup
+	for answer := range queryGateways(ctx, c, func(gateway string) (string, error) { return gateway, askGateway(gateway) }) {
+		retries.Go(func() { _ = retryTransientError(ctx, answer.err, func() error { return askGateway(answer.value) }) })
+	}
+	retries.Wait()
+	return answers
+}
+
+// retryTransientError calls request after each pollInterval while the latest error, at first err, is transient and ctx has not ended.
+func retryTransientError(ctx context.Context, err error, request func() error) error {
+	for isTransientError(err) {
+		if sleepFor(ctx, pollInterval); ctx.Err() != nil {
 			break
 		}
+		err = request()
 	}
-	return answers
+	return err
+}
+
+// isTransientError is true for every error except an HTTP status 4xx other than 408 and 429.
+func isTransientError(err error) bool {
+	status := getErrorStatus(err)
+	return err != nil && (status/100 != 4 || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests)
+}
+
+// getErrorStatus returns the HTTP status of err, or 0.
+func getErrorStatus(err error) int {
+	if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
+		return failure.Status
+	} else if failure, hasStatus := errors.AsType[*statement.ResponseError](err); hasStatus {
+		return failure.Problem.Status
+	}
+	return 0
 }

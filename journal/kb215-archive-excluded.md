@@ -1,0 +1,15 @@
+# KB215: one failure excluded an archive from the search for a paid request
+
+**Found** by a model reviewer, by reading. A second wallet file paid a request again, although its listed archive was answering again.
+
+**Cause.** To keep a silent gateway from delaying each purchase ([KB9](kb9-second-wallet-file.md)), the wallet did not ask it for a minute after a timeout or a 404. An archive that is starting answers 404 too.
+
+**Fix.** After a timeout, the wallet repeats the coverage query in the background, and the first answer ends the exclusion. A 404 excludes for 1 s. A gateway that has answered as an archive is never excluded.
+
+**Failed attempt.** The first version also excluded an archive whose query was cancelled because a validator had proved the payment. The next purchase then paid twice.
+
+**Limit.** A purchase within about a second of the archive's return can still omit it.
+
+**Cost.** While the check is due, an open wallet asks up to 16 gateways once a second instead of once a minute, and an unreachable one up to four times a second.
+
+**Tests.** `TestArchiveIsSearchedAfterAFailureInAnEarlierPurchase`, `TestSearchThatAnotherGatewayEndsExcludesNoArchive`.

@@ -1,0 +1,11 @@
+# KB217: after a conflict, the wallet searched no archive
+
+**Found** by a model reviewer, by reading, for a `KeepSigned` wallet with a [disputed sequence number](kb180-disputed-sequence-number.md). It also held after any conflict: a restored file that had signed the other file's coin without a connection paid that file's request again, once only an archive had it.
+
+**Cause.** Archives were searched only after a skipped coin, as if a conflict implied a recent payment.
+
+**Fix.** Every check for another file's payment includes the archives.
+
+**Cost.** For 10 minutes after a conflict, a purchase takes up to one more round trip, or two with an archive, and a silent gateway adds 500 ms to each command. A reopened file also counts its own cancellations as conflicts.
+
+**Test.** `TestArchiveIsSearchedWithoutASkippedCoin`.
