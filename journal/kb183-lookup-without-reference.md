@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestExitCodeStatesTheOutcomeOfTheSale`.
+**Tests.** `TestExitCodeStatesTheOutcomeOfTheSale`, which gets exit code 4 without the fix.

@@ -46,7 +46,8 @@ type congestion struct {
 	// resumedAt is the end of the latest pause, and tickInterval the time before the latest tick.
 	resumedAt    time.Time
 	tickInterval time.Duration
-	hadPending   bool // at the latest tick
+	hadPending   bool      // at the latest tick
+	pacedAt      time.Time // of the latest RecordPacedTick
 	// These are moving sums over rateWindow: all entries, and all final payments, which a flooding batcher cannot inflate.
 	recentLaneEntryCount, recentFinalCount float64
 }
@@ -61,6 +62,12 @@ func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
 
 // RecordFinal notes that a payment of any gateway has become final.
 func (g *Gateway) RecordFinal() { g.congestion.recentFinalCount++ }
+
+// RecordPacedTick notes a tick of the replica in which pacing permits no round, and so no Tick. The process was not paused at now.
+func (g *Gateway) RecordPacedTick(now time.Time) {
+	g.congestion.pacedAt = now
+	g.RecordRoundTimeout()
+}
 
 // getLaneCapacity returns the most entries of one lane in rateWindow.
 func getLaneCapacity(network *genesis.Genesis) float64 {
@@ -123,8 +130,9 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Co
 
 // detectPause reports whether this process was paused within congestionHoldTime. Its payments and the statuses are then late without any queue.
 func (c *congestion) detectPause(now time.Time, elapsed time.Duration, hasPending bool) bool {
+	gap := min(elapsed, now.Sub(c.pacedAt).Abs())
 	isFirstGap := func(minDuration time.Duration) bool {
-		return elapsed >= minDuration && c.tickInterval > 0 && c.tickInterval < minDuration
+		return gap >= minDuration && c.tickInterval > 0 && c.tickInterval < minDuration
 	}
 	if isFirstGap(minPauseDuration) || c.hadPending && isFirstGap(minBusyPauseDuration) {
 		c.resumedAt = now

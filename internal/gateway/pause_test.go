@@ -48,3 +48,42 @@ func TestShortPauseOfABusyGatewayIsNoQueueDelay(t *testing.T) {
 	f.runFor(2 * testTick)
 	require.EqualValues(t, maxTrackedPayments, f.controller.limit)
 }
+
+// runPacedRounds calls Tick only every 400 ms, as a replica does at its longest interval between rounds.
+// Every fourth round is late by lateness.
+func (f *fixture) runPacedRounds(roundCount int, lateness time.Duration) {
+	for index := range roundCount {
+		roundTime := f.now.Add(400 * time.Millisecond)
+		for f.now = f.now.Add(testTick); f.now.Before(roundTime); f.now = f.now.Add(testTick) {
+			f.RecordPacedTick(f.now)
+		}
+		if f.now = roundTime; index%4 == 0 {
+			f.now = f.now.Add(lateness)
+		}
+		f.runJobs()
+		f.Tick(f.now, false)
+	}
+}
+
+// KB230.
+func TestLatePacedRoundIsNoPause(t *testing.T) {
+	for _, lateness := range []time.Duration{0, 60 * time.Millisecond, 300 * time.Millisecond} {
+		f := newFixture(t)
+		f.runFor(3 * time.Second)
+		f.submitBacklog(2 * minOverdueCount)
+		f.runFor(testTick)
+		f.runPacedRounds(20, lateness)
+		require.True(t, f.congestion.isActive(f.now), "congestion with a lateness of %v", lateness)
+		require.True(t, f.isNewPaymentDeclined(), "decline with a lateness of %v", lateness)
+	}
+}
+
+func TestPauseBetweenPacedRoundsIsNoQueueDelay(t *testing.T) {
+	f := newFixture(t)
+	f.runFor(3 * time.Second)
+	f.router.medianDelay = minTimeout / 2
+	f.submitBacklog(2 * minOverdueCount)
+	f.runFor(testTick)
+	f.runPacedRounds(3, minBusyPauseDuration)
+	require.EqualValues(t, maxTrackedPayments, f.controller.limit)
+}

@@ -31,7 +31,7 @@ func (r *Replica) isRoundPaced(now time.Time) bool {
 	}
 	pacing.isTickSkipped = pacing.interval > tick && now.Sub(r.rounds.ranAt) < pacing.interval-tick/2 && !r.isRefreshDue(now)
 	if pacing.isTickSkipped {
-		r.gateway.RecordRoundTimeout()
+		r.gateway.RecordPacedTick(now)
 	}
 	return pacing.isTickSkipped
 }
