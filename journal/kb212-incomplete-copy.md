@@ -9,7 +9,7 @@ After steps 1 and 2 for stale disks, final payments were gone, and a rival becam
 A vouch before the first start keeps the end that the position file of a crashed validator records.
 
 **Limit.** A copy that is old as a whole shows nothing, nor does a copy of a crashed validator without modification times, or the log of a directory before version 4. After a crash within the second of the first pass, `rsync -a` also skips the position file, so that copy is old as a whole: a model reviewer lost payments that way in 3 of 4 runs (KB1).
-An empty directory is not marked, because its key need never have voted.
+For an empty directory, see [KB220](kb220-empty-directory-vouched.md).
 
 **Cost.** A damaged directory now needs `--accept-lost-votes`, as the steps always said. The lab and one case of `TestRestoredDirectoryIsStale` had used the other flag.
 

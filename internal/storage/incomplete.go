@@ -19,8 +19,8 @@ const (
 )
 
 // ErrIncomplete reports that Vouch was called for a directory that is not current.
-var ErrIncomplete = errors.New("a start has found that it lacks votes or checkpoints that the validator had stored; " +
-	"copy the original again into an empty directory, or use --accept-lost-votes as \"Stale disks\" in docs/operations.md describes")
+var ErrIncomplete = errors.New("a start has found it empty, or without votes or checkpoints that the validator had stored; " +
+	"copy the contents of the original again into an empty directory (rsync needs a slash after the source), or use --accept-lost-votes as \"Stale disks\" in docs/operations.md describes")
 
 // readDurableEnd returns the highest end of the write-ahead log that found or its position file records, also in a copy.
 func readDurableEnd(fileSystem vfs.FS, directory string, found metadata) wal.Position {
@@ -36,8 +36,11 @@ func readDurableEnd(fileSystem vfs.FS, directory string, found metadata) wal.Pos
 // isIncomplete reports whether the directory lacks votes or checkpoints, whether or not it is a copy.
 func (o *opener) isIncomplete() bool {
 	number := o.recovery.State.GetHeader().Number
-	if o.isFormatted || number == 0 && errors.Is(o.metadataError, fs.ErrNotExist) {
-		return false // Only the operator knows whether this key has voted.
+	if errors.Is(o.metadataError, errNotFormatted) || number == 0 && errors.Is(o.metadataError, fs.ErrNotExist) {
+		return true // Only Format declares that this key has never voted.
+	}
+	if o.isFormatted {
+		return false
 	}
 	if o.walDamage != nil || number < o.metadata.storedNumber || o.log.GetNextNumber() > number+1 {
 		return true

@@ -42,6 +42,33 @@ func TestCopyWithAnOldLogIsNeverVouchedAsCurrent(t *testing.T) {
 	}
 }
 
+// KB220: the copy has put the files into a subdirectory, or has not run.
+func TestEmptyDirectoryIsNeverVouchedAsCurrent(t *testing.T) {
+	for _, isFormatted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("formatted for another key %t", isFormatted), func(t *testing.T) {
+			t.Parallel()
+			d := newRealDirectory(t)
+			d.stopStore(d.runVotes(""), false)
+			d.runShell("mv data original; mkdir data")
+			if isFormatted {
+				require.NoError(t, storage.Format(nil, d.options.Directory, [32]byte{1}))
+			}
+			d.runShell("cp -Rp original data")
+			require.Error(t, storage.Vouch(d.options.Directory))
+			for range 2 {
+				d.requireStale(true)
+				require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrIncomplete)
+			}
+			require.NoError(t, storage.VouchWithLostVotes(d.options.Directory))
+			require.True(t, d.requireStale(false).HasLostVotes)
+		})
+	}
+}
+
+func TestCopyOfAnUnusedDirectoryIsVouchedAsCurrent(t *testing.T) {
+	newRealDirectory(t).requireCurrentCopy(copyScript)
+}
+
 func TestCompleteCopyIsVouchedAsCurrent(t *testing.T) {
 	for _, isCrash := range []bool{false, true} {
 		for _, script := range []string{copyScript, "mv data original; cp -R original data"} {

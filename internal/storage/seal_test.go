@@ -116,7 +116,7 @@ func TestRestoredDirectoryIsStale(t *testing.T) {
 			d.requireStale(true)
 			d.requireStale(true)
 			err := storage.Vouch(d.options.Directory)
-			if strings.Contains(name, "rsync") { // The metadata is newer than the log.
+			if strings.Contains(name, "rsync") || name == "erased" { // After rsync, the metadata is newer than the log.
 				require.ErrorIs(t, err, storage.ErrIncomplete)
 				err = storage.VouchWithLostVotes(d.options.Directory)
 			}
