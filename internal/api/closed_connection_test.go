@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"voltra.dev/voltra/internal/knownbug"
 )
 
 // runWithBothTransports passes test a function that opens an HTTP/2 connection and sends one GET of path.
@@ -48,9 +46,10 @@ func runWithBothTransports(t *testing.T, test func(t *testing.T, sendRequest fun
 	}
 }
 
+// KB214
 func TestConnectionClosedWithAnOpenStreamIsFreed(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB214", "bytes that closed connections hold") {
-		return
+	if f := newFixture(nil); !usesTLSNextProto(f.NewHTTPServer(f)) {
+		t.Skip("without the build tag http2legacy, Go 1.27 keeps its idle timer")
 	}
 	runWithBothTransports(t, func(t *testing.T, sendRequest func(string) net.Conn) {
 		const connectionCount, maxBytesPerConnection = 1000, 4 << 10
@@ -65,5 +64,29 @@ func TestConnectionClosedWithAnOpenStreamIsFreed(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.Less(t, readLiveBytes()-initialBytes, connectionCount*maxBytesPerConnection, "bytes that closed connections hold")
+	})
+}
+
+func TestIdleConnectionGetsAGracefulGoAway(t *testing.T) {
+	runWithBothTransports(t, func(t *testing.T, sendRequest func(string) net.Conn) {
+		for _, path := range []string{"/livez", heldSalePath} {
+			socket := sendRequest(path)
+			framer := http2.NewFramer(socket, socket)
+			var respondedAt time.Time
+			var goAway *http2.GoAwayFrame
+			for goAway == nil {
+				frame, err := framer.ReadFrame()
+				require.NoError(t, err)
+				if goAway, _ = frame.(*http2.GoAwayFrame); frame.Header().StreamID == 1 && frame.Header().Flags.Has(http2.FlagDataEndStream) {
+					respondedAt = time.Now()
+					time.AfterFunc(idleTimeout/2, func() { _ = framer.WritePing(false, [8]byte{}) }) // It does not count as activity.
+				}
+			}
+			require.Equal(t, idleTimeout, time.Since(respondedAt))
+			require.Equal(t, http2.ErrCodeNo, goAway.ErrCode)
+			require.EqualValues(t, 1, goAway.LastStreamID)
+			_, err := framer.ReadFrame()
+			require.ErrorIs(t, err, io.EOF)
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -73,7 +74,7 @@ func isPlainSubmission(request *http2.MetaHeadersFrame) bool {
 
 // filteredTLSConnection lets the HTTP/2 server check the TLS parameters.
 type filteredTLSConnection struct {
-	net.Conn
+	*h2filter.Connection
 	secure *tls.Conn
 }
 
@@ -87,7 +88,22 @@ func usesTLSNextProto(server *http.Server) bool {
 	return server.TLSNextProto["unencrypted_http2"] != nil
 }
 
-// configureHTTP2 selects the write scheduler, and puts the filter above TLS. LimitConnections adds it for cleartext.
+// updateIdleDeadline is http.Server.ConnState. It replaces the idle timer of the HTTP/2 server, which restarts
+// when a closed connection ends its streams, and then keeps that connection in memory for idleTimeout.
+func updateIdleDeadline(connection net.Conn, state http.ConnState) {
+	var deadline time.Time
+	if state == http.StateIdle {
+		deadline = time.Now().Add(idleTimeout)
+	}
+	switch connection := connection.(type) {
+	case filteredTLSConnection:
+		connection.SetIdleDeadline(deadline)
+	case *limitedConnection:
+		connection.SetIdleDeadline(deadline)
+	}
+}
+
+// configureHTTP2 selects the write scheduler and the idle timer, and puts the filter above TLS. LimitConnections adds it for cleartext.
 //
 //nolint:staticcheck // net/http has no replacement for the scheduler option or for ServeConn.
 func (s *Server) configureHTTP2(server *http.Server) {
@@ -99,8 +115,9 @@ func (s *Server) configureHTTP2(server *http.Server) {
 	if !usesTLSNextProto(server) {
 		return // Without that tag, net/http of Go 1.27 keeps TLS connections to itself, and the handler rejects their excess.
 	}
+	protocol.IdleTimeout, server.ConnState = 0, updateIdleDeadline
 	server.TLSNextProto[http2.NextProtoTLS] = func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
-		filtered := filteredTLSConnection{Conn: s.newFilter(secure, findBufferedConnection(secure)), secure: secure}
+		filtered := filteredTLSConnection{Connection: s.newFilter(secure, findBufferedConnection(secure)), secure: secure}
 		protocol.ServeConn(filtered, &http2.ServeConnOpts{Context: server.ConnContext(context.Background(), secure), BaseConfig: server, Handler: handler})
 	}
 }

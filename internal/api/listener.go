@@ -1,6 +1,10 @@
 package api
 
-import "net"
+import (
+	"net"
+
+	"voltra.dev/voltra/internal/api/h2filter"
+)
 
 // LimitConnections returns a listener that keeps at most maxConnections open, by the rules of connectionTable.
 func (s *Server) LimitConnections(listener net.Listener, maxConnections int) net.Listener {
@@ -53,7 +57,7 @@ func (l *limitedListener) admitConnection(connection net.Conn) *limitedConnectio
 		l.table.removeConnection(entry)
 		return nil
 	}
-	return &limitedConnection{Conn: s.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}
+	return &limitedConnection{Connection: s.newFilter(buffered, buffered), buffered: buffered, table: l.table, entry: entry}
 }
 
 // evictableSocket is the socket of a connectionEntry.
@@ -67,7 +71,7 @@ func (s evictableSocket) Close() error {
 }
 
 type limitedConnection struct {
-	net.Conn
+	*h2filter.Connection
 	buffered *bufferedConnection
 	table    *connectionTable
 	entry    *connectionEntry
@@ -75,7 +79,7 @@ type limitedConnection struct {
 
 // Read implements net.Conn.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.Connection.Read(buffer)
 	c.entry.hasInput.Store(true)
 	if reserveErr := c.buffered.headers.recordInput(count); reserveErr != nil {
 		return 0, reserveErr
@@ -89,7 +93,7 @@ func (c *limitedConnection) Close() error {
 	c.buffered.dispatched.recordClose()
 	defer c.buffered.memory.releaseLayers()
 	defer c.table.removeConnection(c.entry)
-	return c.Conn.Close()
+	return c.Connection.Close()
 }
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with unread input.

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -64,8 +65,9 @@ type Config struct {
 // Connection is the server's side of a connection. It changes nothing unless the input starts with the HTTP/2 preface.
 type Connection struct {
 	net.Conn
-	config Config
-	output outputState
+	config    Config
+	output    outputState
+	deadlines readDeadlines
 
 	// Only Read uses the following fields.
 	isOtherProtocol bool
@@ -103,6 +105,14 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if c.framer == nil {
 		return c.readPreface(buffer)
 	}
+	count, err := c.readFrames(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return count, http2.ConnectionError(http2.ErrCodeNo) // The deadline is that of SetIdleDeadline.
+	}
+	return count, err
+}
+
+func (c *Connection) readFrames(buffer []byte) (int, error) {
 	for c.pending.Len() == 0 && c.unparsedBytes == 0 {
 		if c.pending.Cap() > maxIdleBufferBytes {
 			c.pending, c.headerBlock = bytes.Buffer{}, nil

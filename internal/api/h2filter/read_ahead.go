@@ -102,8 +102,7 @@ func (c *Connection) waitForBacklog() (increment uint32) {
 	return 0
 }
 
-// readAhead can use the read deadline, because the server has none after its first request.
 func (c *Connection) readAhead() (hasInput bool) {
-	defer func() { _ = c.SetReadDeadline(time.Time{}) }() // If it fails, so does the next read.
-	return c.SetReadDeadline(c.backlogDeadline) == nil && c.input.readChunk(c.config.ReserveReadAhead)
+	defer func() { _ = c.updateDeadline(&c.deadlines.readAhead, time.Time{}) }() // If it fails, so does the next read.
+	return c.updateDeadline(&c.deadlines.readAhead, c.backlogDeadline) == nil && c.input.readChunk(c.config.ReserveReadAhead)
 }
