@@ -208,6 +208,7 @@ func TestLockAndVouchOnRealDisk(t *testing.T) {
 	if vouchErr := storage.Vouch(options.Directory); !errors.Is(err, storage.ErrLocked) || !errors.Is(vouchErr, storage.ErrLocked) {
 		t.Fatalf("Open returned %v and Vouch returned %v, expected ErrLocked", err, vouchErr)
 	}
+	require.NoError(t, store.SetStale(false)) // The empty directory has caught up.
 	require.NoError(t, store.SetStale(true))
 	require.NoError(t, store.Close())
 	requireMarks := func(isStale, isVouched bool) {
