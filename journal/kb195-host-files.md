@@ -12,4 +12,5 @@
 **Tests.** `TestNodeReadsFilesWithAByteOrderMarkAndReportsAnExpiredCertificate` and `TestRootLeavesTheArchiveToTheOwnerOfItsDirectory`.
 The certificates of `TestNodeStatusBetweenARenewalAndItsReload` had no expiry date, and now have one.
 
-A model reviewer added the operator token with a byte order mark, which is now read too. The diagnosis still misses an expired intermediate certificate, and a certificate that is not yet valid.
+A model reviewer added the operator token with a byte order mark, which is now read too. The reviewer also noted that the diagnosis missed an expired intermediate certificate, and a certificate that is not yet valid.
+It now covers both (`TestDiagnosisCoversTheValidityOfTheCertificateAndItsIssuer`). It ignores certificates above the direct issuer, because chains often keep an expired cross-signature that clients do not need.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -62,14 +63,45 @@ func ReadLeafCertificate(path string) (*x509.Certificate, error) {
 	return nil, fmt.Errorf("%s has no PEM block of type CERTIFICATE", path)
 }
 
-// diagnoseExpiry replaces the diagnosis of a healthy validator whose certificate has expired.
+// diagnoseExpiry replaces the diagnosis of a healthy validator whose certificate is outside its validity period.
 func (s *certificateStore) diagnoseExpiry(now time.Time, diagnosis api.Diagnosis) api.Diagnosis {
 	certificate := s.current.Load()
-	if diagnosis.Fault != api.FaultNone || certificate == nil || !now.After(certificate.Leaf.NotAfter) {
+	if diagnosis.Fault != api.FaultNone || certificate == nil {
 		return diagnosis
 	}
+	name, invalid := "its TLS certificate", certificate.Leaf
+	if isValidAt(invalid, now) {
+		if invalid = findInvalidIssuer(certificate, now); invalid == nil {
+			return diagnosis
+		}
+		name = fmt.Sprintf("the intermediate TLS certificate %q", invalid.Subject)
+	}
+	cause := "expired at " + invalid.NotAfter.Format(time.RFC3339) + ";"
+	if now.Before(invalid.NotBefore) {
+		cause = "is not valid before " + invalid.NotBefore.Format(time.RFC3339) + "; check the clock, or"
+	}
 	return api.Diagnosis{Fault: api.FaultValidator, Code: "certificate_expired", Message: fmt.Sprintf(
-		"this validator votes, but its TLS certificate expired at %s; renew the file of api.tls_certificate_path, and send SIGHUP", certificate.Leaf.NotAfter.Format(time.RFC3339))}
+		"this validator votes, but %s %s renew the file of api.tls_certificate_path, and send SIGHUP", name, cause)}
+}
+
+func isValidAt(certificate *x509.Certificate, now time.Time) bool {
+	return !now.Before(certificate.NotBefore) && !now.After(certificate.NotAfter)
+}
+
+// findInvalidIssuer returns the intermediate certificate that has issued the leaf, unless chain has a version of it that is valid at now.
+// It ignores roots and higher certificates, such as an expired cross-signature, because clients can have valid ones.
+func findInvalidIssuer(chain *tls.Certificate, now time.Time) (invalid *x509.Certificate) {
+	for _, encoded := range chain.Certificate[1:] {
+		issuer, err := x509.ParseCertificate(encoded)
+		switch {
+		case err != nil || !bytes.Equal(issuer.RawSubject, chain.Leaf.RawIssuer):
+		case isValidAt(issuer, now):
+			return nil
+		case !bytes.Equal(issuer.RawSubject, issuer.RawIssuer):
+			invalid = issuer
+		}
+	}
+	return invalid
 }
 
 func (s *certificateStore) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -2,7 +2,9 @@ package node
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"log/slog"
 	"math/big"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
 )
 
@@ -46,4 +49,40 @@ func TestHangupReloadsOnlyAValidCertificate(t *testing.T) {
 	writeCertificate(t, path, 2)
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
 	require.Eventually(t, func() bool { return getSerialNumber() == 2 }, time.Minute, time.Millisecond)
+}
+
+// KB195
+func TestDiagnosisCoversTheValidityOfTheCertificateAndItsIssuer(t *testing.T) {
+	const expired, valid, future = -3 * time.Hour, -time.Hour, time.Hour
+	now, key := time.Unix(1_800_000_000, 0), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	createCertificate := func(subject, issuer string, startOffset time.Duration) []byte {
+		template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: subject}, NotBefore: now.Add(startOffset), NotAfter: now.Add(startOffset + 2*time.Hour)}
+		encoded, err := x509.CreateCertificate(nil, template, &x509.Certificate{Subject: pkix.Name{CommonName: issuer}}, key.Public(), key)
+		require.NoError(t, err)
+		return encoded
+	}
+	leaf, validIssuer, expiredIssuer := createCertificate("leaf", "ca", valid), createCertificate("ca", "root", valid), createCertificate("ca", "root", expired)
+	for name, test := range map[string]struct {
+		chain           [][]byte
+		expectedMessage string
+	}{
+		"valid":                   {[][]byte{leaf, validIssuer}, ""},
+		"expired leaf":            {[][]byte{createCertificate("leaf", "ca", expired), validIssuer}, "its TLS certificate expired at 2027-01-15T07:00:00Z"},
+		"future leaf":             {[][]byte{createCertificate("leaf", "ca", future), validIssuer}, "its TLS certificate is not valid before 2027-01-15T09:00:00Z"},
+		"expired issuer":          {[][]byte{leaf, expiredIssuer}, `intermediate TLS certificate "CN=ca" expired at`},
+		"future issuer":           {[][]byte{leaf, createCertificate("ca", "root", future)}, `"CN=ca" is not valid before`},
+		"renewed issuer":          {[][]byte{leaf, expiredIssuer, validIssuer}, ""},
+		"expired cross-signature": {[][]byte{leaf, validIssuer, createCertificate("root", "old root", expired)}, ""},
+		"old copy of the root":    {[][]byte{leaf, createCertificate("ca", "ca", expired)}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			parsed, err := x509.ParseCertificate(test.chain[0])
+			require.NoError(t, err)
+			var store certificateStore
+			store.current.Store(&tls.Certificate{Certificate: test.chain, Leaf: parsed})
+			diagnosis := store.diagnoseExpiry(now, api.Diagnosis{Fault: api.FaultNone})
+			require.Equal(t, test.expectedMessage != "", diagnosis.Code == "certificate_expired")
+			require.Contains(t, diagnosis.Message, test.expectedMessage)
+		})
+	}
 }
