@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -71,5 +72,29 @@ func TestVotesAfterLostCheckpointsLastUntilAnEarlierEpochIsFrozen(t *testing.T) 
 		store, recovery = storagetest.OpenStore(t, getSmallOptions(chain, files))
 		require.Equal(t, []protocol.Record{reservation}, recovery.Records)
 		require.NoError(t, store.Close())
+	})
+}
+
+// A stale validator freezes no epoch while it follows the chain that replaces its lost checkpoints.
+func TestVotesAfterLostCheckpointsDoNotApplyToAnotherChain(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB205", "votes of the lost chain") {
+		return
+	}
+	const storedNumber = 2
+	lostChain, newChain := newSmallChain(t), storagetest.NewChain(t, smallChainOptions, 0)
+	newChain.Reseed(1)
+	for range storedNumber {
+		newChain.AppendCheckpoint(t)
+	}
+	require.NotEqual(t, lostChain.Checkpoints[storedNumber].Header, newChain.State.GetHeader())
+	synctest.Test(t, func(t *testing.T) {
+		files, _ := buildDisk(t, lostChain, storedNumber)
+		require.NoError(t, files.RemoveAll(storagetest.Directory+"/log"))
+		store, recovery := storagetest.OpenStore(t, getSmallOptions(newChain, files))
+		newChain.StoreThrough(t, store, recovery.State, storedNumber)
+		require.NoError(t, store.Close())
+		store, recovery = storagetest.OpenStore(t, getSmallOptions(newChain, files))
+		require.NoError(t, store.Close())
+		require.Zero(t, len(recovery.Records), "votes of the lost chain")
 	})
 }

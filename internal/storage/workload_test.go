@@ -24,8 +24,10 @@ const (
 	smallCapBytes = 1536 << 10
 )
 
+var smallChainOptions = storagetest.Options{ValidatorCount: 4, WalletCount: 200, ImageInterval: 4, PaymentCount: 30}
+
 func newSmallChain(t testing.TB) *storagetest.Chain {
-	return storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 200, ImageInterval: 4, PaymentCount: 30}, chainLength)
+	return storagetest.NewChain(t, smallChainOptions, chainLength)
 }
 
 func getSmallOptions(chain *storagetest.Chain, fileSystem vfs.FS) storage.Options {
