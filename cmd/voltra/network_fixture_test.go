@@ -22,6 +22,9 @@ type networkFixture struct {
 	// hasShortEpochs tolerates status 503. A validator that gets no CPU for two epoch intervals is briefly
 	// not ready (R13), and with short epochs a busy machine causes that.
 	hasShortEpochs bool
+	// hasFailingSubmissions tolerates status 429. On saturated processors, a gateway rejects some
+	// submissions of a connection unread once others have failed, whatever their error was.
+	hasFailingSubmissions bool
 }
 
 // paymentAnswer is the body of a response about a payment: an outcome, or the code of a problem.
@@ -73,12 +76,13 @@ func sendRequest(method, url string, body []byte, result any) int {
 	return response.StatusCode
 }
 
-// sendRequest is the function sendRequest, repeated after status 503 if the fixture has short epochs.
+// sendRequest is the function sendRequest, repeated after a status that the fixture tolerates.
 func (f *networkFixture) sendRequest(method, url string, body []byte, result any) int {
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(20 * time.Millisecond) {
 		var response json.RawMessage
 		status := sendRequest(method, url, body, &response)
-		if status == http.StatusServiceUnavailable && f.hasShortEpochs && time.Now().Before(deadline) {
+		isTolerated := status == http.StatusServiceUnavailable && f.hasShortEpochs || status == http.StatusTooManyRequests && f.hasFailingSubmissions
+		if isTolerated && time.Now().Before(deadline) {
 			continue
 		}
 		if json.Unmarshal(response, result) != nil {

@@ -21,6 +21,7 @@ func TestBadPaymentsGetTheirErrorAndChangeNothing(t *testing.T) {
 	t.Parallel()
 	const payer, payee, unknownWallet = 0, 1, 1000
 	f := startNetworkFixture(t, devnet.Options{WalletCount: 10, Genesis: genesis.Options{MinFirstDeposit: 100}})
+	f.hasFailingSubmissions = true
 	signEdited := func(payerIndex int, edit func(*payment.Payment)) []byte {
 		fields := newTestPayment(0, payee, 350)
 		edit(&fields)
