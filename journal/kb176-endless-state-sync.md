@@ -12,6 +12,9 @@ After a state sync, the validator takes another image only if the logs are prune
 
 **Limit.** The disk cap comes first, and at most four images are kept. So faulty peers that request all images can limit a download to three or four intervals, instead of one or two.
 
+A full disk cap does not shorten that, because older bundles go first. In a store at a hundredth of the peak load, wallets and cap, a requested image lasted 683 checkpoints under 3 GiB,
+which was full at the first request, and all 1,608 of the run under the default of 8 GiB.
+
 **Cost.** Up to two more images within the cap, and two small datagrams for each peer in 20 s.
 
 **Tests.** `TestImageIsKeptWhileAPeerRequestsIt`, `TestLongDownloadKeepsItsImageAtEveryPeer`, `TestStateSyncIsFollowedByTheLog`.
