@@ -47,6 +47,13 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 	if hasFallback && w.config.KeepSigned && answer.NextSequence < expected && answer.NextSequence >= s.getFirstUnspent() {
 		return w.adoptAccount(answer) // Shops hold a series, and none of them would submit a failed probe that it reaches.
 	}
+	if earlier := s.pending[answer.NextSequence]; hasFallback && earlier != nil && earlier.IsFiller {
+		// An undelivered probe explains the lower claim. Its outcome can be old, so the next coin needs another probe.
+		if w.probeWithTimeout(ctx, answer.NextSequence); earlier.State != walletlog.StatePending {
+			expected = s.findFreeSequence()
+			sequences = append(sequences, expected)
+		}
+	}
 	isFinal := w.probeLowestFirst(ctx, sequences, hasFallback)
 	if s.getFirstUnspent() > expected+1 {
 		s.skipTime, s.hasSkippedCoin = time.Now(), true
@@ -66,20 +73,41 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 
 // probeLowestFirst is probeSequences that signs the higher probes only if the lowest does not become final, because a failed one reserves its coin.
 func (w *Wallet) probeLowestFirst(ctx context.Context, sequences []uint64, hasFallback bool) bool {
-	probeWithTimeout := func(sequences ...uint64) bool {
-		deadline, _ := ctx.Deadline()
-		ctx, cancel := context.WithTimeout(ctx, min(accountTimeout, time.Until(deadline)/2))
-		defer cancel()
-		return w.probeSequences(ctx, sequences...)
-	}
-	if len(sequences) > 1 && probeWithTimeout(slices.Min(sequences)) {
+	if len(sequences) > 1 && w.probeWithTimeout(ctx, slices.Min(sequences)) {
 		return true
 	}
 	sequences = slices.DeleteFunc(sequences, func(sequence uint64) bool { return sequence < w.state.getFirstUnspent() })
 	if hasFallback {
-		return probeWithTimeout(sequences...)
+		return w.probeWithTimeout(ctx, sequences...)
 	}
 	return w.probeSequences(ctx, sequences...)
+}
+
+// probeWithTimeout is probeSequences that leaves the caller at least half of its time.
+func (w *Wallet) probeWithTimeout(ctx context.Context, sequences ...uint64) bool {
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithTimeout(ctx, min(accountTimeout, time.Until(deadline)/2))
+	defer cancel()
+	return w.probeSequences(ctx, sequences...)
+}
+
+// findBlockingFiller returns the filler of the first unspent coin if it expires within DefaultLifetime, as a probe does, or nil.
+// An older one can be final and forgotten, which one gateway could hide. It requires the mutex.
+func (w *Wallet) findBlockingFiller() *walletEntry {
+	entry := w.state.pending[w.state.getFirstUnspent()]
+	if entry == nil || !entry.IsFiller || isExpired(entry.Signed.ExpiresAt) || entry.Signed.ExpiresAt > uint64(w.getLatestTime().Add(DefaultLifetime).Unix()) {
+		return nil
+	}
+	return entry
+}
+
+// discardUnusedFillers keeps a payment without a connection from following a probe that has expired behind a gap.
+func (w *Wallet) discardUnusedFillers() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for entry := range w.idle {
+		w.discardUnusedFiller(entry)
+	}
 }
 
 // probeForgottenCoins probes the following coin if a gateway has answered a cancellation with an unconfirmed claim that its coin
@@ -101,6 +129,9 @@ func (w *Wallet) probeForgottenCoins(ctx context.Context) {
 // probeSequences submits a filler for each sequence number that has no other pending payment, and reports whether
 // one became final. It releases the mutex while it waits.
 func (w *Wallet) probeSequences(ctx context.Context, sequences ...uint64) bool {
+	if ctx.Err() != nil {
+		return false // A probe would reserve its coin without being sent.
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var probes []*walletEntry

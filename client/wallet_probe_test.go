@@ -3,6 +3,7 @@ package client
 // A wallet proves a sequence number that no two gateways confirm.
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -156,5 +158,134 @@ func TestLowSequenceNumberCausesNoSecondChargeFromARestoredSeries(t *testing.T) 
 			f.applyPayment(new(requireValue(restored.Sign(t.Context(), request))))
 		}
 		f.requireDebit(t, 351)
+	})
+}
+
+// interruptProbe returns a wallet whose Sign has ended after timeout, while one of two gateways reported
+// a sequence number that is too high by offset, and submit handled the submissions.
+func (f *fakeNetwork) interruptProbe(t *testing.T, offset uint64, timeout time.Duration, submit http.HandlerFunc) *Wallet {
+	t.Helper()
+	wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+	requireSend(t, wallet, newRequest(1, 1), "final", 0)
+	wallet = f.reopenWallet(t, wallet, routeRequests("/v1/payments", submit, f.raiseSequence(offset)), f.serveQueriesOnly(submit))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	defer time.AfterFunc(timeout, cancel).Stop()
+	if signed, err := wallet.Sign(ctx, newRequest(1, 2)); err == nil {
+		f.requireFinalWithoutWallet(t, wallet, signed)
+	}
+	return wallet
+}
+
+func (f *fakeNetwork) raiseSequence(offset uint64) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		f.forgeSequence(f.getAccount().NextSequence+offset)(writer, request)
+	}
+}
+
+func (f *fakeNetwork) requireFinalWithoutWallet(t *testing.T, wallet *Wallet, signed payment.Signed) {
+	t.Helper()
+	require.NoError(t, wallet.Close())
+	wallet.config.Client.Close()
+	time.Sleep(time.Second) // The gateways end its requests.
+	requireSubmit(t, f.newClient(t, f.serveHonestly), signed, "final")
+}
+
+// requireOfflineSeries requires that payments for the next four coins become final without the wallet.
+func (f *fakeNetwork) requireOfflineSeries(t *testing.T, wallet *Wallet) {
+	t.Helper()
+	for index := range byte(4) {
+		wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		f.requireFinalWithoutWallet(t, wallet, requireValue(wallet.Sign(t.Context(), newRequest(1, 4+index))))
+	}
+}
+
+func TestNextCallWithAConnectionSettlesAnUndeliveredProbe(t *testing.T) {
+	for name, history := range map[string]struct{ timeout, signDelay time.Duration }{
+		"interrupted":              {timeout: 100 * time.Millisecond},
+		"interrupted, and expired": {timeout: 100 * time.Millisecond, signDelay: 2 * DefaultLifetime},
+		"lost, and expired":        {timeout: DefaultTimeout, signDelay: 2 * DefaultLifetime},
+	} {
+		for _, offset := range []uint64{1, 2, 3} {
+			for _, isResumed := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, offset %d, Resume %v", name, offset, isResumed), func(t *testing.T) {
+					runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+						wallet := f.interruptProbe(t, offset, history.timeout, serveNothing)
+						time.Sleep(history.signDelay)
+						if wallet = f.reopenWallet(t, wallet, f.raiseSequence(offset), f.serveHonestly); isResumed {
+							requireValue(wallet.Resume(t.Context()))
+						} else {
+							f.requireFinalWithoutWallet(t, wallet, requireValue(wallet.Sign(t.Context(), newRequest(1, 3))))
+						}
+						f.requireOfflineSeries(t, wallet)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestOfflineSignUsesTheCoinOfAnExpiredHigherProbe(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.reopenWallet(t, f.interruptProbe(t, 2, DefaultTimeout, serveNothing), f.serveHonestly)
+		requireValue(wallet.Resume(t.Context()))
+		time.Sleep(DefaultLifetime)
+		f.requireOfflineSeries(t, wallet)
+	})
+}
+
+// The probe is final, so a wallet that reused its coin would get the payment refused.
+func TestOfflineSignFollowsAProbeWhoseResponseIsLost(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.requireOfflineSeries(t, f.interruptProbe(t, 2, 100*time.Millisecond, f.dropResponse))
+	})
+}
+
+func TestOfflineSignFollowsNoUndeliveredProbe(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB180", "outcome is unknown .*expected final") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.requireOfflineSeries(t, f.interruptProbe(t, 2, 100*time.Millisecond, serveNothing))
+	})
+}
+
+func TestSeriesFollowsNoUnexpiredHigherProbe(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB180", "outcome is unknown .*expected final") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.reopenWallet(t, f.interruptProbe(t, 2, DefaultTimeout, serveNothing), f.serveHonestly)
+		requireValue(wallet.Resume(t.Context()))
+		f.requireOfflineSeries(t, wallet)
+	})
+}
+
+func TestFalseSequenceNumberOfOneOfThreeGatewaysCausesNoProbe(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		requireSign(t, f.reopenWallet(t, wallet, f.raiseSequence(2), f.serveHonestly, f.serveHonestly), newRequest(1, 2), 1)
+	})
+}
+
+func TestResumeDeliversTheProbeThatAnOfflinePaymentFollows(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.reopenWallet(t, f.interruptProbe(t, 2, 100*time.Millisecond, serveNothing), serveBadGateway)
+		requireSign(t, wallet, newRequest(1, 3), 2)
+		for _, settlement := range requireValue(f.reopenWallet(t, wallet, f.raiseSequence(2), f.serveHonestly).Resume(t.Context())) {
+			requireOutcome(t, settlement.Err, "final")
+		}
+		f.requireDebit(t, 2)
+	})
+}
+
+// The probe was final before the other file paid, so it does not show that the following coin is unspent.
+func TestOldProbeOfARestoredFileCausesNoSecondCharge(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		restored := f.interruptProbe(t, 2, 100*time.Millisecond, f.dropResponse)
+		paid := requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 3), "final", 2)
+		time.Sleep(time.Second) // A new payment would have another expiry.
+		require.Equal(t, paid, requireSign(t, f.reopenWallet(t, restored, f.forgeSequence(1), f.serveHonestly), newRequest(350, 3), 2))
 	})
 }

@@ -172,6 +172,7 @@ func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existin
 		// The ledger cannot refuse a payment of such a payer before its expiry.
 		return &DeclinedError{Code: "insufficient_funds", Detail: fmt.Sprintf("account %s has never been funded", w.config.Key.GetAddress())}, nil
 	case current.isHandOver && !isOnline:
+		w.discardUnusedFillers()
 		return nil, nil // The shop has a connection, and earlier shops have probably submitted their payments.
 	}
 	obstacle = w.settleEarlier(ctx, current, existing)
@@ -260,6 +261,9 @@ func (w *Wallet) settleEarlier(purchaseContext context.Context, current *purchas
 	w.awaitAll(ctx, awaited)
 	if current.isHandOver {
 		w.awaitAll(ctx, w.listFillers())
+		if filler := w.findBlockingFiller(); filler != nil && ctx.Err() != nil {
+			return w.newBlockedError(filler, "is a payment to the account itself that has no outcome yet")
+		}
 	} else if len(earlier.kept) > 0 {
 		return w.newBlockedError(earlier.kept[0], "is signed for a shop that has not submitted it"+w.config.Client.checks.describeClock())
 	}
