@@ -48,9 +48,5 @@ Reviewers compared each replaced test with its original, and two rejected change
 These come from reading, or from one tester's observation.
 
 - Private batches just under the limit of KB134 fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
-- Paced rounds come every 400 ms, and a gap of 450 ms counts as a pause (KB168), which suspends the detection of a congestion.
 - Private entries during an outage of 38 of 130 validators delayed 3 of 20 payments beyond 2 s.
-- Peak load fills the default disk cap, so an image that is kept for a download (KB176) may be pruned early.
-- `vouch --disk-is-current` accepts an empty directory, as after an `rsync` without the trailing slash.
-- With four copies of its package's tests on two cores, `TestBadPaymentsGetTheirErrorAndChangeNothing` got a 429 instead of a 422.
 - `TestIdleConnectionRetainsLittleOfALargeResponse` failed once, because its baseline was 27 KB instead of 46 KB, probably through memory of an earlier test. It now discards its first measurement.
