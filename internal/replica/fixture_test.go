@@ -2,8 +2,10 @@ package replica
 
 import (
 	"crypto/sha256"
+	"flag"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,8 +116,20 @@ type testNetwork struct {
 
 func (n *testNetwork) getClock(index int) time.Time { return n.now.Add(n.clockOffsets[index]) }
 
+// hasFailedTest is true once a test with a testNetwork has failed.
+var hasFailedTest atomic.Bool
+
+// skipAfterFailure extends -failfast to the tests that wait in t.Parallel, which take most of the package's time.
+func skipAfterFailure(t testing.TB) {
+	if hasFailedTest.Load() && flag.Lookup("test.failfast").Value.String() == "true" {
+		t.Skip("another test has failed, and -failfast is set")
+	}
+	t.Cleanup(func() { hasFailedTest.CompareAndSwap(false, t.Failed()) })
+}
+
 func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 	t.Helper()
+	skipAfterFailure(t)
 	validators := make([]genesis.Validator, validatorCount)
 	for index := range validators {
 		validators[index].PublicKey = sha256.Sum256(wire.AppendUvarint(nil, index))
