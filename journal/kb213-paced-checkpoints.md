@@ -1,13 +1,22 @@
 # KB213: liars delay the return of a validator that the honest quorum needs
 
-**Found by** a model, in one run of the scenario `random` on a busy machine. **Open.**
+**Found by** a model, in one run of the scenario `random` on a busy machine. **Fixed where validators can cosign**: up to 128 validators with n+f even, such as 5, 7, 10 or 20. **Open** at the other sizes.
 
 **Symptom.** Of ten validators, two lied, one was stale, and an intact one restarted. A checkpoint formed 3 s later, and then none for 14 s. The p99 was 8.35 s in the window from 10 s after the fault, where 2 s are promised.
-One further run passed, as did one of c669790. Both had a gap of about 16 s.
 
-**Cause.** A restarted validator votes after three checkpoints, or 10 s after the last one (R13). Liars that complete a quorum once in under 10 s keep it waiting for up to 30 s. Those checkpoints finalize payments meanwhile. The rule is unchanged since c669790.
+**Cause.** A restarted validator votes after three checkpoints, or 10 s after the last one (R13). Liars that complete a quorum once in under 10 s keep it waiting for up to 30 s. The lab's liars do so whenever one of them leads a view.
 
-**No fix keeps the protection of the normal path.** In another run the validator is a recent image without its last votes, nobody lies, and the others' checkpoints are merely that slow. It has the same disk and messages.
+**Fix.** While it waits, a validator whose disk has passed [cosigns](../docs/safety.md#cosigning), as one with an open test already did. That is safe whatever the disk has lost, and forms the three checkpoints without the liars.
+
+| Start of the cosigning | Simulator seeds with that p99 over 2 s, for the faults of that run at 15 or 30 payments/s |
+|---|---|
+| Never | 11 of 150 |
+| 2.5 s after the start or the last certificate | 1 of 40 |
+| Once the latest checkpoint is 3 s old, also by its own time (chosen) | 0 of 150 |
+
+**Cost.** A cosigned checkpoint restarts the 10 s too. If the next ones then fail, the validator votes later than it did before, within the same 30 s.
+
+**At the other sizes**, quorum - 1 validators share no honest one with every quorum, and no timeout keeps the protection of the normal path. In another run the validator is a recent image without its last votes, nobody lies, and the others' checkpoints are merely that slow. It has the same disk and messages.
 A timeout that counts from the start would let it vote there, and so count toward f in a network that advances without it.
 
-**Tests.** `TestPacingLiarsDelayReturnByAtMostThreeCheckpoints`. `TestPacingLiarsDoNotDelayReturn` is expected to fail.
+**Tests.** `replica/paced_checkpoints_test.go`, and the mutations `R13 a passed cosigner`. `TestPacingLiarsDoNotDelayReturnWithoutCosigning` is expected to fail.

@@ -42,7 +42,7 @@ func (c *Coordinator) sendReport(view uint32) (size int) {
 			c.sendVote(vote)
 		}
 	}
-	if c.report == nil {
+	if c.report == nil || !c.isVoting { // R13: a cosigner can have a report in its log.
 		return 0
 	}
 	message := ReportMessage{Epoch: c.epoch, View: view, Report: c.report}

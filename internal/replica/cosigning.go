@@ -15,6 +15,7 @@ import (
 // R13. A disk with an open test can be an image. Where n+f is even, quorum-1 others share an honest member with every quorum.
 // So its validator can still *cosign*: it signs a checkpoint vote that quorum-1 voting validators have signed since its start.
 // It signs no report and sends no claim. That forms the three checkpoints of its normal path.
+// A disk that has passed cosigns too, because liars that complete a quorum now and then postpone its stalled path.
 // A validator that can be a recent image states no vote to it, so it completes no quorum of such images.
 //
 //	signed votes request: epoch, nonce
@@ -24,7 +25,7 @@ const signedVotesInterval = 100 * time.Millisecond
 
 type cosigningState struct {
 	isStarted bool
-	// lastEpoch is the last that this disk has reserved with an open test, and so the last that it can have cosigned.
+	// lastEpoch is the last that this disk can have cosigned. With an open test, that is the last that it has reserved.
 	lastEpoch uint64
 	// earlierReplies holds each validator's last reply before it was sent a reservation, which hides any lost one.
 	earlierReplies map[protocol.ValidatorIndex]earlierReply
@@ -40,24 +41,34 @@ func newCosigningState() cosigningState {
 
 func (s *restartState) isCosigning() bool { return s.cosigning.isStarted && !s.isStale && !s.isVoting }
 
-// canStartCosigning reports whether the network has stalled with enough voting validators. The open test is durable by then.
+// canStartCosigning reports whether the network has stalled with enough voting validators. The open test, or its end, is durable by then.
 func (r *Replica) canStartCosigning(now time.Time) bool {
 	state, parameters := &r.restart, &r.config.Genesis.Parameters
-	if !checkpoint.PermitsCosigning(parameters) || state.reservations.long.isEnabled || !state.reservations.saved.hasOpenTestOnDisk ||
-		r.header.Number < r.catchUp.highestNumber || !r.isCertificateOverdue(now) {
+	if !checkpoint.PermitsCosigning(parameters) || state.reservations.long.isEnabled || state.isStale ||
+		r.header.Number < r.catchUp.highestNumber || state.counts.votingCount < parameters.Quorum-1 {
 		return false
 	}
-	return state.counts.votingCount >= parameters.Quorum-1
+	if state.isTestOpen() {
+		return state.reservations.saved.hasOpenTestOnDisk && r.isCertificateOverdue(now)
+	}
+	return !state.reservations.saved.canRestoreOpenTest() && !r.config.IsVouched && !r.hasLostVotes() && r.isCheckpointLate(now)
+}
+
+// isCheckpointLate reports whether the applied checkpoint is older than in a healthy network. Its time shows that right after a start.
+func (r *Replica) isCheckpointLate(now time.Time) bool {
+	return max(now.Sub(r.catchUp.certifiedAt), now.Sub(time.UnixMilli(int64(r.header.TimeMillis)))) >= r.config.Timing.EpochInterval*3/2
 }
 
 func (r *Replica) tickCosigning(now time.Time) {
 	state := &r.restart.cosigning
 	if !r.restart.isCosigning() {
-		if !r.restart.isTestOpen() || !r.canStartCosigning(now) {
+		if !r.canStartCosigning(now) {
 			return
 		}
-		// A lost run can have sent a table for the checkpoint above the highest one of the replies.
-		state.isStarted, r.restart.reservations.fenceNumber = true, r.catchUp.highestNumber+1
+		if state.isStarted = true; r.restart.isTestOpen() {
+			// A lost run can have sent a table for the checkpoint above the highest one of the replies.
+			r.restart.reservations.fenceNumber = r.catchUp.highestNumber + 1
+		}
 	}
 	r.followSampleView(now)
 	if now.Sub(state.requestedAt) < signedVotesInterval {
@@ -155,7 +166,11 @@ func (p *proposalReviewer) CanCosign(phase agreement.Phase, view uint32, proposa
 			signerCount++
 		}
 	}
-	return signerCount >= r.config.Genesis.Parameters.Quorum-1 && r.isReserved(r.header.Number) && !p.hasProvisionalUnprovenVoid(proposal, sealed)
+	isPermitted := signerCount >= r.config.Genesis.Parameters.Quorum-1 && r.isReserved(r.header.Number) && !p.hasProvisionalUnprovenVoid(proposal, sealed)
+	if state := &r.restart.cosigning; isPermitted && phase == agreement.PhaseCommit { // Only commit votes are in a certificate.
+		state.lastEpoch = max(state.lastEpoch, r.epochs[0].number)
+	}
+	return isPermitted
 }
 
 // hasProvisionalUnprovenVoid reports whether R15 needs the checks of a whole quorum, which a cosigner cannot make.

@@ -6,32 +6,92 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
 // measureReturnAmongPacingLiars returns the time until validator 0 votes, which an honest quorum needs.
-// Validators 8 and 9 sign checkpoint votes only from 5 s after each certificate on.
-func measureReturnAmongPacingLiars(t *testing.T) time.Duration {
-	n := startSettledNetwork(t, 10)
-	n.replicas[1] = nil
+// The last f validators sign checkpoint votes only from 5 s after each certificate on.
+func measureReturnAmongPacingLiars(t *testing.T, validatorCount int) time.Duration {
+	n := startSettledNetwork(t, validatorCount)
+	honestCount := n.genesis.Parameters.CountHonest()
+	clear(n.replicas[n.genesis.Parameters.Quorum:honestCount])
 	machine, startTime := n.startValidator(0), n.now
 	n.isLost = func(message delivery) bool {
-		return message.from >= 8 && wire.Kind(message.payload[0]) == checkpoint.KindVote && n.now.Sub(n.replicas[2].catchUp.certifiedAt) < 5*time.Second
+		return int(message.from) >= honestCount && wire.Kind(message.payload[0]) == checkpoint.KindVote && n.now.Sub(n.replicas[2].catchUp.certifiedAt) < 5*time.Second
 	}
 	n.waitUntil("validator 0 to vote", machine.isReady)
 	return n.now.Sub(startTime)
 }
 
 func TestPacingLiarsDelayReturnByAtMostThreeCheckpoints(t *testing.T) {
-	require.Less(t, measureReturnAmongPacingLiars(t), bindingEpochs*stalledNetworkTimeout)
+	require.Less(t, measureReturnAmongPacingLiars(t, 11), bindingEpochs*stalledNetworkTimeout)
+}
+
+func TestPacingLiarsDoNotDelayReturn(t *testing.T) {
+	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 10), stalledNetworkTimeout+time.Second, "time until the first vote")
 }
 
 // journal/kb213-paced-checkpoints.md shows that validator 0 has the inputs of a run in which it must wait.
-func TestPacingLiarsDoNotDelayReturn(t *testing.T) {
+func TestPacingLiarsDoNotDelayReturnWithoutCosigning(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB213", "time until the first vote") {
 		return
 	}
-	require.LessOrEqual(t, measureReturnAmongPacingLiars(t), stalledNetworkTimeout+time.Second, "time until the first vote")
+	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 11), stalledNetworkTimeout+time.Second, "time until the first vote")
+}
+
+// restartInBareQuorum restarts validator 0 after the others have waited 4 s for it.
+// One further validator answers its stale test, and takes no part in checkpoints.
+func (n *testNetwork) restartInBareQuorum() *Replica {
+	liar := n.genesis.Parameters.Quorum
+	clear(n.replicas[liar+1:])
+	n.replicas[0] = nil
+	n.isLost = func(message delivery) bool {
+		return int(message.from) == liar && wire.Kind(message.payload[0]).IsCheckpoint()
+	}
+	n.runFor(4 * time.Second)
+	return n.startValidator(0)
+}
+
+func TestPassedDiskCosignsUntilItsNormalPathEnds(t *testing.T) {
+	runWithSizes(t, "bare quorum", []int{5, 7, 10, 20}, func(t *testing.T, n *testNetwork) {
+		machine := n.restartInBareQuorum()
+		startTime := n.now
+		n.waitUntil("validator 0 to vote", machine.isReady)
+		require.Less(t, n.now.Sub(startTime), stalledNetworkTimeout)
+		require.True(t, machine.hasAllLiveVotes(), "validator 0 has taken the stalled path")
+		require.Zero(t, n.disks[0].staleMarkNumber)
+	})
+}
+
+func TestPassedCosignerKeepsTheProofOfARollback(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	machine := n.restartInBareQuorum()
+	n.waitForCheckpoint(0, machine.restart.startNumber+1)
+	n.isLost = func(message delivery) bool {
+		return isVoteMessage(message, agreement.PhasePrepare) && (message.from == 0 || message.from == 4)
+	}
+	n.waitUntil("a prepare vote of validator 0", func() bool { return machine.coordinator.GetSignedVotes().PreparedHash != protocol.Hash{} })
+	require.True(t, machine.restart.isCosigning())
+	require.True(t, machine.hasLostSignature(machine.header.Number+1, []protocol.ValidatorIndex{0}))
+}
+
+func TestConditionsOfCosigningWithAPassedDisk(t *testing.T) {
+	for name, change := range map[string]func(*Replica){
+		"":                  func(*Replica) {},
+		"stale disk":        func(r *Replica) { r.restart.isStale = true },
+		"vouched disk":      func(r *Replica) { r.config.IsVouched = true },
+		"lost votes":        func(r *Replica) { r.restart.lostVotes.remainingCount = 1 },
+		"open test on disk": func(r *Replica) { r.restart.reservations.saved.hasOpenTestOnDisk = true },
+		"recent checkpoint": func(r *Replica) { r.catchUp.certifiedAt, r.header.TimeMillis = r.now, uint64(r.now.UnixMilli()) },
+	} {
+		n := startSettledNetwork(t, 5)
+		machine := n.restartInBareQuorum()
+		n.waitUntil("validator 0 to cosign", machine.restart.isCosigning)
+		change(machine)
+		require.Equal(t, name == "", machine.canStartCosigning(n.now), name)
+	}
 }

@@ -171,7 +171,7 @@ func (r *Replica) tickReservation(now time.Time) {
 	if isNew {
 		r.logReservation(self, r.signReservation(reservation{lastEpoch: lastEpoch}))
 	}
-	if r.restart.isCosigning() {
+	if r.restart.isCosigning() && r.restart.isTestOpen() {
 		r.restart.cosigning.lastEpoch = lastEpoch
 	}
 	r.recordReservationAck(self, lastEpoch)

@@ -225,7 +225,7 @@ func (r *Replica) tickFollower(now time.Time) {
 // at n = 5. The lower count includes an honest signer of every certificate, as in the stale test.
 func (r *Replica) countNormalPathReplies() int {
 	parameters := &r.config.Genesis.Parameters
-	if r.restart.isCosigning() {
+	if r.restart.isCosigning() && r.restart.cosigning.lastEpoch > 0 {
 		return countCoveringReplies(parameters)
 	}
 	return min(parameters.Quorum, max(parameters.CountHonest()-1, 1))
