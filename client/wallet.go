@@ -373,6 +373,7 @@ func (w *Wallet) signAtSequence(fields payment.Payment, record walletlog.Record)
 // recordState appends a change to the log and applies it. The caller holds the mutex.
 func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 	if w.recordCount >= w.rewriteThreshold {
+		w.state.hasSkippedCoin = w.state.hasSkippedCoin && time.Since(w.state.skipTime) < w.config.Retention
 		content, settled := w.state.extractSettled()
 		if err := w.log.Rewrite(content, settled, w.computeRetentionCutoff()); err != nil {
 			return err
@@ -380,7 +381,6 @@ func (w *Wallet) recordState(entry *walletEntry, state walletlog.State) error {
 		for index := range settled {
 			delete(w.state.sales, walletlog.GetSaleKey(&settled[index].Signed.Payment))
 		}
-		w.state.hasSkippedCoin = false
 		w.recordCount, w.rewriteThreshold = len(content.Records), computeRewriteThreshold(len(content.Records))
 	}
 	record := entry.Record

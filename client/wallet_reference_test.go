@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
@@ -126,6 +128,30 @@ func TestSecondWalletFileFindsAListedPaymentAfterAnHour(t *testing.T) {
 	}
 }
 
+func TestSecondWalletFileFindsAPaymentAfterRewrites(t *testing.T) {
+	for _, isReopened := range []bool{false, true} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
+			second := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			for index := range byte(4) {
+				second.rewriteThreshold = 0
+				requireSend(t, second, newRequest(1, 2+index), "final", uint64(1+index))
+				if time.Sleep(DefaultRetention / 5); isReopened {
+					second = f.reopenWallet(t, second, f.serveHonestly)
+				}
+			}
+			requireSend(t, second, newRequest(350, 1), "final", 0)
+			require.Empty(t, second.ListPending())
+
+			time.Sleep(DefaultRetention / 4)
+			second.rewriteThreshold = 0
+			requireSend(t, second, newRequest(1, 8), "final", 5)
+			second = f.reopenWallet(t, second, routeRequests("/v1/sales/", serveNothing, f.serveHonestly))
+			requireSend(t, second, newRequest(1, 9), "final", 6) // The wallet has stopped asking.
+		})
+	}
+}
+
 func TestSecondWalletFileFindsAPaymentAfterAnOutage(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 1), "final", 0)
@@ -157,5 +183,22 @@ func TestSecondWalletFilePaysOnceBeyondTheRetention(t *testing.T) {
 			_, _, _ = f.openWallet(t, getWalletPath(t), f.replaceSales(payment.SaleResponse{})).Send(t.Context(), newRequest(350, 1))
 		}
 		f.requireDebit(t, 350)
+	})
+}
+
+func TestRestoredWalletFilePaysOnceLongAfterAConflict(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "sequence number is 3, expected 1") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		restored := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSend(t, restored, newRequest(1, 1), "final", 0)
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), "final", 1)
+		restored = f.reopenWallet(t, restored, serveBadGateway)
+		requireSign(t, restored, newRequest(1, 3), 1)
+		restored = f.reopenWallet(t, restored, f.serveHonestly)
+		requireSend(t, restored, newRequest(1, 4), "final", 2)
+		time.Sleep(time.Hour)
+		requireSend(t, f.reopenWallet(t, restored, f.serveHonestly), newRequest(350, 2), "final", 1)
 	})
 }

@@ -43,7 +43,7 @@ type walletState struct {
 	cursor uint64
 	// skipTime is at least the time at which the wallet last skipped a coin that it had not signed.
 	skipTime time.Time
-	// hasSkippedCoin is true from such a skip until the log is rewritten, which bounds the cost for a frequent payer.
+	// hasSkippedCoin is true from such a skip until the first rewrite of the log that is WalletConfig.Retention after skipTime.
 	hasSkippedCoin bool
 }
 
@@ -51,6 +51,10 @@ func newWalletState(content walletlog.Content) *walletState {
 	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedCount: content.ReportedCount}
 	signedCount, hasSkipped := content.SpentCount, false
 	for _, record := range content.Records {
+		if record.IsFiller && record.State == walletlog.StateDiscarded && record.HandedOverAtMillis > walletlog.UnknownHandOverMillis {
+			s.skipTime, s.hasSkippedCoin = time.UnixMilli(record.HandedOverAtMillis), true // See extractSettled.
+			continue
+		}
 		hasSkipped = hasSkipped || record.Signed.Sequence > signedCount || record.Reason == payment.ReasonConflict
 		if !record.IsFiller || record.State == walletlog.StateFinal { // A probe can have any sequence number.
 			s.hasSkippedCoin = s.hasSkippedCoin || record.Signed.Sequence > signedCount
@@ -147,6 +151,9 @@ func (s *walletState) listPending() []*walletEntry {
 // extractSettled returns the sales that belong in the index, and the rest of the state.
 func (s *walletState) extractSettled() (content walletlog.Content, settled []walletlog.Record) {
 	content.SpentCount, content.ReportedCount = s.spentCount, s.getFirstUnspent()
+	if s.hasSkippedCoin { // No filler is handed over, so this record is no payment. Earlier releases ignore it.
+		content.Records = append(content.Records, walletlog.Record{State: walletlog.StateDiscarded, IsFiller: true, HandedOverAtMillis: s.skipTime.UnixMilli()})
+	}
 	for _, entry := range s.sales {
 		if entry.State != walletlog.StatePending {
 			settled = append(settled, entry.Record)

@@ -14,7 +14,7 @@ If the only gateway invented a distant sequence number, that request had no outc
 
 **Open. No fix is possible.** If one gateway declines falsely and no honest one answers before the call ends, the next purchase cancels the payment. After two false declines, so does `Resume`.
 The wallet has seen the same as in a run where the declines were true and a top-up followed, and honest validators later show the same account. In that run it must cancel, or it charges a declined sale.
-A build that stored no decline kept the funded payment, and so also failed `TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined`. Seed 98 of `TestWalletModel`, beyond its default of 40, reaches this case.
+A build that stored no decline kept the funded payment, and so also failed `TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined`. `TestWalletModel` does not allow this case, and a seed beyond its default of 40 can reach it, as 98 once did.
 
 **Cost.** If only one of several gateways answers, a purchase waits up to 1 s for a second, or half of its timeout with a new file. A new file of an account with over 1,024 payments starts with a probe.
 
