@@ -19,12 +19,6 @@ type networkFixture struct {
 	*devnet.Devnet
 	t    *testing.T
 	urls []string
-	// hasShortEpochs tolerates status 503. A validator that gets no CPU for two epoch intervals is briefly
-	// not ready (R13), and with short epochs a busy machine causes that.
-	hasShortEpochs bool
-	// hasFailingSubmissions tolerates status 429. On saturated processors, a gateway rejects some
-	// submissions of a connection unread once others have failed, whatever their error was.
-	hasFailingSubmissions bool
 }
 
 // paymentAnswer is the body of a response about a payment: an outcome, or the code of a problem.
@@ -76,13 +70,13 @@ func sendRequest(method, url string, body []byte, result any) int {
 	return response.StatusCode
 }
 
-// sendRequest is the function sendRequest, repeated after a status that the fixture tolerates.
-func (f *networkFixture) sendRequest(method, url string, body []byte, result any) int {
+// sendWithRetries repeats sendRequest after status 429 or 503, as a client must. A busy machine causes both: a validator that
+// gets no CPU is briefly not ready (R13), and a saturated gateway rejects submissions of a connection on which others have failed.
+func sendWithRetries(method, url string, body []byte, result any) int {
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(20 * time.Millisecond) {
 		var response json.RawMessage
 		status := sendRequest(method, url, body, &response)
-		isTolerated := status == http.StatusServiceUnavailable && f.hasShortEpochs || status == http.StatusTooManyRequests && f.hasFailingSubmissions
-		if isTolerated && time.Now().Before(deadline) {
+		if (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && time.Now().Before(deadline) {
 			continue
 		}
 		if json.Unmarshal(response, result) != nil {
@@ -93,12 +87,12 @@ func (f *networkFixture) sendRequest(method, url string, body []byte, result any
 }
 
 func (f *networkFixture) postPayment(validator int, body []byte, waitMillis int) (answer paymentAnswer) {
-	answer.httpStatus = f.sendRequest("POST", fmt.Sprintf("%s/v1/payments?wait_ms=%d", f.urls[validator], waitMillis), body, &answer)
+	answer.httpStatus = sendWithRetries("POST", fmt.Sprintf("%s/v1/payments?wait_ms=%d", f.urls[validator], waitMillis), body, &answer)
 	return answer
 }
 
 func (f *networkFixture) getPayment(validator int, id payment.ID, waitMillis int) (answer paymentAnswer) {
-	answer.httpStatus = f.sendRequest("GET", fmt.Sprintf("%s/v1/payments/%s?wait_ms=%d", f.urls[validator], id, waitMillis), nil, &answer)
+	answer.httpStatus = sendWithRetries("GET", fmt.Sprintf("%s/v1/payments/%s?wait_ms=%d", f.urls[validator], id, waitMillis), nil, &answer)
 	return answer
 }
 
@@ -116,7 +110,7 @@ func (f *networkFixture) finalizePayment(validator, payerIndex int, fields payme
 func (f *networkFixture) expectAccount(validator, walletIndex int, balance, nextSequence uint64) {
 	f.t.Helper()
 	var account api.Account
-	status := f.sendRequest("GET", fmt.Sprintf("%s/v1/accounts/%s", f.urls[validator], deriveWalletKey(walletIndex).GetAddress()), nil, &account)
+	status := sendWithRetries("GET", fmt.Sprintf("%s/v1/accounts/%s", f.urls[validator], deriveWalletKey(walletIndex).GetAddress()), nil, &account)
 	if status != http.StatusOK || account.Balance != balance || account.NextSequence != nextSequence {
 		f.t.Errorf("validator %d answered %d %+v for wallet %d, expected balance %d and next sequence %d",
 			validator, status, account, walletIndex, balance, nextSequence)

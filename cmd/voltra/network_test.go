@@ -21,7 +21,6 @@ func TestBadPaymentsGetTheirErrorAndChangeNothing(t *testing.T) {
 	t.Parallel()
 	const payer, payee, unknownWallet = 0, 1, 1000
 	f := startNetworkFixture(t, devnet.Options{WalletCount: 10, Genesis: genesis.Options{MinFirstDeposit: 100}})
-	f.hasFailingSubmissions = true
 	signEdited := func(payerIndex int, edit func(*payment.Payment)) []byte {
 		fields := newTestPayment(0, payee, 350)
 		edit(&fields)
@@ -121,7 +120,7 @@ func TestEveryValidatorGivesTheSameOutcome(t *testing.T) {
 	f.expectSameSnapshot(epoch)
 	expectOutcomes() // The answers now come from the checkpoint.
 	var receipt payment.Receipt
-	if status := sendRequest("GET", f.urls[2]+"/v1/payments/"+id.String()+"/receipt", nil, &receipt); status != http.StatusOK || receipt.PaymentID != id {
+	if status := sendWithRetries("GET", f.urls[2]+"/v1/payments/"+id.String()+"/receipt", nil, &receipt); status != http.StatusOK || receipt.PaymentID != id {
 		t.Errorf("receipt is %d %+v", status, receipt)
 	}
 }

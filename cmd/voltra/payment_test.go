@@ -18,7 +18,6 @@ import (
 	"voltra.dev/voltra/client"
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/devnet"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/payment"
 )
 
@@ -28,11 +27,12 @@ type payerFixture struct {
 	network        *devnet.Devnet
 	directory      string
 	key, shop, url string
+	walletIndex    int // of key
 }
 
 func newPayerFixture(t *testing.T, network *devnet.Devnet, walletIndex int) *payerFixture {
 	t.Parallel()
-	f := &payerFixture{T: t, network: network, directory: t.TempDir(), url: network.GetAPIURLs()[0]}
+	f := &payerFixture{T: t, network: network, directory: t.TempDir(), url: network.GetAPIURLs()[0], walletIndex: walletIndex}
 	f.key = f.getPath("payer.key")
 	f.requireExit(cli.ExitSuccess, "key", "create", f.key, "--test-wallet", strconv.Itoa(walletIndex))
 	f.shop = strings.TrimSpace(f.requireExit(cli.ExitSuccess, "key", "create", f.getPath("shop.key")))
@@ -285,7 +285,7 @@ func checkConcurrentWallet(f *payerFixture) {
 		f.Fatal(err)
 	}
 	defer sdk.Close()
-	wallet, err := client.OpenWallet(client.WalletConfig{Client: sdk, Key: payment.NewKey(genesis.DeriveTestWalletSeed(15)), Path: f.getPath("wallet")})
+	wallet, err := client.OpenWallet(client.WalletConfig{Client: sdk, Key: deriveWalletKey(f.walletIndex), Path: f.getPath("wallet")})
 	if err != nil {
 		f.Fatal(err)
 	}
