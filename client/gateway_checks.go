@@ -85,8 +85,8 @@ func (g *gatewayChecks) describeClock() string {
 	return fmt.Sprintf("; the clock of this device is %v %s the gateways' clocks", offset.Abs().Round(time.Second), direction)
 }
 
-// checkNetwork returns nil if gateway has recently claimed to serve Config.Network. An outcome needs
-// no such check, because a payment ID covers the network ID.
+// checkNetwork returns nil if gateway has recently claimed to serve Config.Network. The outcome of a payment
+// whose ID the client has computed needs no such check, because that ID covers the network ID.
 func (c *Client) checkNetwork(ctx context.Context, gateway string) error {
 	c.checks.mutex.Lock()
 	checkTime := c.checks.networkCheckTimes[gateway]

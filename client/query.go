@@ -126,7 +126,7 @@ func (c *Client) LookUp(ctx context.Context, id payment.ID) (Result, error) {
 			return result, describePending(&response)
 		case c.config.TrustGateways:
 			result.setOutcome(&response, EvidenceTrust, gateway)
-			return result, nil
+			return result, c.checkNetwork(ctx, gateway) // id can be that of another network.
 		case response.Status == payment.StatusRefused:
 			return result, fmt.Errorf("%w (reason: %s)", errUnverifiableRefusal, response.Reason)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,8 +155,10 @@ func (w *saleWait) fetchPayments(ctx context.Context, baseURL string, asksForPro
 	// A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	networkError := make(chan error, 1)
 	go func() {
-		if err := c.checkNetwork(ctx, baseURL); errors.Is(err, ErrWrongNetwork) {
+		err := c.checkNetwork(ctx, baseURL)
+		if networkError <- err; errors.Is(err, ErrWrongNetwork) {
 			cancel(err)
 		}
 	}()
@@ -167,7 +170,7 @@ func (w *saleWait) fetchPayments(ctx context.Context, baseURL string, asksForPro
 		return nil, err
 	}
 	if len(response.Payments) == 0 { // The answer can precede that check.
-		return nil, c.checkNetwork(ctx, baseURL)
+		return nil, <-networkError
 	}
 	for _, claim := range response.Payments[:min(len(response.Payments), payment.MaxSalePayments)] {
 		fields := payment.Payment{Payer: claim.Payer, Sequence: claim.Sequence, Payee: w.sale.payee, Amount: w.sale.amount, Reference: w.sale.reference}
@@ -175,6 +178,9 @@ func (w *saleWait) fetchPayments(ctx context.Context, baseURL string, asksForPro
 			return nil, fmt.Errorf("expires_at: %w", err)
 		}
 		result := Result{PaymentID: fields.ComputeID(c.config.Network.GetID()), Status: payment.StatusFinal, Epoch: claim.Epoch, Gateway: baseURL}
+		if c.config.TrustGateways && claim.PaymentID != result.PaymentID { // No proof follows that would cover the network.
+			return nil, cmp.Or(<-networkError, fmt.Errorf("response has the payment_id %s, expected %s", claim.PaymentID, result.PaymentID))
+		}
 		if slices.Contains(known, result.PaymentID.String()) {
 			return nil, fmt.Errorf("response repeats the known payment %s", result.PaymentID)
 		}

@@ -8,14 +8,15 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
 const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
-Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest });
+Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest, paidOnOtherNetwork: behaviors.honest });
 
-async function startClient(context, names) {
+async function startClient(context, names, options) {
   const [proofRequests, saleWaits] = [[], []];
   const server = createServer(async (request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://localhost");
     const [, , name, , route] = pathname.split("/");
     if (name === "otherNetwork" && route === "status") return void response.end(JSON.stringify({ network_id: "00" }));
+    if (name === "paidOnOtherNetwork" && route === "status") return void setTimeout(() => response.end(JSON.stringify({ network_id: "00" })), 300);
     if (route === "sales") saleWaits.push(searchParams.get("wait_ms"));
     if (!behaviors[name]) return;
     if (route !== "sales") return void response.writeHead(route === "status" ? 200 : 404).end(JSON.stringify({ network_id: network.id }));
@@ -29,7 +30,7 @@ async function startClient(context, names) {
     if (name === "withholdProof" && attestors.length > 0) return;
     if (name === "lateHideSecond") await sleep(600);
     for (const sequence of sequences) {
-      const id = await computePaymentId(network.id, { ...sale, amount, payer: payer.address, sequence, expiresAt: 0 });
+      const id = await computePaymentId(name === "paidOnOtherNetwork" ? "00".repeat(32) : network.id, { ...sale, amount, payer: payer.address, sequence, expiresAt: 0 });
       const claim = { ...attestOutcome(id, "final", attestors)[1], payer: payer.address, sequence: `${sequence}`, expires_at: "1970-01-01T00:00:00Z" };
       if (!searchParams.get("known")?.includes(id)) payments.push(claim);
     }
@@ -38,7 +39,7 @@ async function startClient(context, names) {
   await once(server, "listening");
   context.after(() => (server.closeAllConnections(), server.close()));
   const gateways = names.map((name, index) => `http://127.0.0.1:${server.address().port}/${index}/${name}`);
-  return { client: new Client({ network, gateways }), proofRequests, saleWaits };
+  return { client: new Client({ network, gateways, ...options }), proofRequests, saleWaits };
 }
 
 for (const faulty of ["stall", "hideBoth", "hideSecond", "attestSmaller"]) {
@@ -106,6 +107,12 @@ test("a timeout beyond the range of a timer does not end a wait at once", async 
 test("a wait that is shorter than one request names a gateway of another network", async (context) => {
   const { client } = await startClient(context, ["otherNetwork"]);
   await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 2000 }), { name: "NoPaymentError", message: /serves the network 00/ });
+});
+
+test("a wait accepts the payments of a trusted gateway only for its own network", async (context) => {
+  const startWait = async (name) => (await startClient(context, [name], { trustGateways: true })).client.waitForPayments(sale, { timeoutMillis: 3000 });
+  assert.equal((await startWait("honest")).length, 2);
+  await assert.rejects(startWait("paidOnOtherNetwork"), { name: "NoPaymentError", message: /serves the network 00/ });
 });
 
 test("a wait accepts no forgery, and no sale without a reference", async (context) => {

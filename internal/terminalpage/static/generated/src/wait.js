@@ -202,6 +202,10 @@ export class SaleWait {
                 throw new Error("the response is malformed");
             const payment = { ...this.#sale, payer: encodeAddress(decodeAddress(payer)), sequence: parseUint64(sequence, "sequence"), expiresAt: parseTime(expires_at) };
             const paymentId = await computePaymentId(network.id, payment);
+            if (trustGateways && claim.payment_id !== paymentId) {
+                await checkedNetwork;
+                throw new Error(`the response lacks the payment_id ${paymentId}`);
+            }
             if (known.includes(paymentId))
                 throw new Error(`the response repeats the known payment ${paymentId}`);
             return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, payment, attestations };
