@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
@@ -51,7 +52,7 @@ func (c *Client) awaitReceipt(ctx context.Context, gateway string, id payment.ID
 		proof, err := c.fetchReceipt(ctx, gateway, id)
 		delay := interval
 		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus {
-			delay, err = max(interval, failure.retryAfter), c.explainNotFound(ctx, gateway, err)
+			delay, err = max(interval, min(failure.retryAfter, failover.WaitSlice)), c.explainNotFound(ctx, gateway, err)
 		}
 		if err == nil || errors.Is(err, ErrUnproven) || errors.Is(err, ErrWrongNetwork) {
 			return proof, err

@@ -43,3 +43,21 @@ func TestQueriesByIDNameAGatewayOfAnotherNetwork(t *testing.T) {
 		require.ErrorIs(t, err, ErrWrongNetwork)
 	})
 }
+
+// KB251
+func TestWaitForAReceiptLimitsRetryAfter(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(1)
+		outageEnd := time.Now().Add(time.Second)
+		c := f.newClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			if time.Now().After(outageEnd) {
+				f.serveHonestly(writer, request)
+				return
+			}
+			writer.Header().Set("Retry-After", "120")
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		})
+		_, err := c.FetchReceipt(t.Context(), f.applied[0].ComputeID(f.GetID()))
+		require.NoError(t, err)
+	})
+}

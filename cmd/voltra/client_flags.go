@@ -113,13 +113,22 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 	return run(clientSession{Client: sdk, ctx: ctx, network: network})
 }
 
-// readPayment returns the payment in the file at path, if it is validly signed for the network.
-func (s clientSession) readPayment(command *cobra.Command, path string) (signed payment.Signed, err error) {
-	if err := readJSONFile(command.InOrStdin(), path, &signed); err != nil {
-		return signed, err
-	}
-	_, err = signed.Verify(s.network.GetID())
-	return signed, addExitCode(err)
+// runPaymentSession gives run the payment in the file at path, if it is validly signed for the network.
+// The timeout starts after the read, because a pipe can deliver the payment at any time.
+func (f *clientFlags) runPaymentSession(command *cobra.Command, path string, run func(clientSession, payment.Signed) error) error {
+	return f.runSession(command, func(session clientSession) error {
+		var signed payment.Signed
+		if err := readJSONFile(command.InOrStdin(), path, &signed); err != nil {
+			return err
+		}
+		if _, err := signed.Verify(session.network.GetID()); err != nil {
+			return addExitCode(err)
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+		defer cancel()
+		session.ctx = ctx
+		return run(session, signed)
+	})
 }
 
 // saleFlags describes a sale, as a request URI or field by field.

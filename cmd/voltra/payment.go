@@ -119,11 +119,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.runSession(command, func(session clientSession) error {
-				signed, err := session.readPayment(command, arguments[0])
-				if err != nil {
-					return err
-				}
+			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
 				start := time.Now()
 				result, err := session.Submit(session.ctx, &signed, expected)
 				return printOutcome(command, &signed, result, err, start)

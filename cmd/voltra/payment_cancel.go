@@ -34,11 +34,7 @@ func newPaymentCancelCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.runSession(command, func(session clientSession) error {
-				signed, err := session.readPayment(command, arguments[0])
-				if err != nil {
-					return err
-				}
+			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
 				start := time.Now()
 				result, err := session.cancelPayment(&signed, expected, keyPath, secretPath)
 				return printOutcome(command, &signed, result, err, start)

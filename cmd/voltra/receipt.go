@@ -1,11 +1,15 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/inputfile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -16,6 +20,13 @@ const receiptTimeout = 20 * time.Second
 type receiptFile struct {
 	Payment *payment.Signed  `json:"payment"`
 	Receipt *payment.Receipt `json:"receipt"`
+}
+
+func decodeReceiptFile(content []byte) (file receiptFile, err error) {
+	if err = json.Unmarshal(content, &file); err == nil && (file.Payment == nil || file.Receipt == nil) {
+		err = errors.New("the file needs the fields payment and receipt, as 'receipt fetch' writes them")
+	}
+	return file, err
 }
 
 func newReceiptCommand() *cobra.Command {
@@ -41,11 +52,7 @@ func newReceiptFetchCommand() *cobra.Command {
 			if err := checkOutputPath(outputPath); err != nil {
 				return err
 			}
-			return flags.runSession(command, func(session clientSession) error {
-				signed, err := session.readPayment(command, arguments[0])
-				if err != nil {
-					return err
-				}
+			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
 				proof, err := session.FetchReceipt(session.ctx, signed.ComputeID(session.network.GetID()))
 				if err == nil {
 					_, err = session.network.VerifyReceipt(&signed.Payment, &proof, expected)
@@ -80,12 +87,13 @@ func newReceiptVerifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var file receiptFile
-			if err := readJSONFile(command.InOrStdin(), arguments[0], &file); err != nil {
+			content, err := inputfile.ReadFileOrStdin(command.InOrStdin(), arguments[0], maxInputFileBytes)
+			if err != nil {
 				return err
 			}
-			if file.Payment == nil || file.Receipt == nil {
-				return fmt.Errorf("%s needs the fields payment and receipt, as 'receipt fetch' writes them", arguments[0])
+			file, err := decodeReceiptFile(content)
+			if err != nil {
+				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: fmt.Errorf("%s: %w", arguments[0], err)}
 			}
 			if _, err := file.Payment.Verify(network.GetID()); err != nil {
 				return addExitCode(err)
