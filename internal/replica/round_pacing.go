@@ -24,7 +24,7 @@ type roundPacing struct {
 func (r *Replica) isRoundPaced(now time.Time) bool {
 	pacing, tick := &r.rounds.pacing, r.config.Timing.Tick
 	elapsed := min(max(now.Sub(pacing.updatedAt), 0), 2*tick)
-	if pacing.updatedAt = now; len(r.peers) >= minPacedValidators && r.measureQueuedShare(now, minPacedQueueDelay) > congestedLateShare {
+	if pacing.updatedAt = now; r.areRoundsCongested(now) {
 		pacing.interval = min(max(pacing.interval, 2*tick)+elapsed/pacingIncreaseDivisor, refreshInterval)
 	} else {
 		pacing.interval = max(pacing.interval-elapsed/pacingDecreaseDivisor, 0)
@@ -34,6 +34,13 @@ func (r *Replica) isRoundPaced(now time.Time) bool {
 		r.gateway.RecordPacedTick(now)
 	}
 	return pacing.isTickSkipped
+}
+
+// areRoundsCongested is false while alpha members have no queue, because the rounds then need none of the others.
+func (r *Replica) areRoundsCongested(now time.Time) bool {
+	parameters := &r.config.Genesis.Parameters
+	spareShare := float64(parameters.SampleSize-parameters.Alpha) / float64(parameters.SampleSize)
+	return len(r.peers) >= minPacedValidators && r.measureQueuedShare(now, minPacedQueueDelay) > max(congestedLateShare, spareShare)
 }
 
 func (r *Replica) isRefreshDue(now time.Time) bool {

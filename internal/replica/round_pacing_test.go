@@ -25,3 +25,36 @@ func TestLongPathIsNoQueueThatPacesTheRounds(t *testing.T) {
 	require.InDelta(t, 0.2, receiveStatuses(pathDelay+2*minPacedQueueDelay, time.Second), 1e-9, "a queue on it")
 	require.Zero(t, receiveStatuses(pathDelay+2*minPacedQueueDelay, time.Minute), "a longer route")
 }
+
+// measureCongestedTime gives memberCount members the statuses of getAge for 5 s, and returns for how long the rounds count as congested.
+func measureCongestedTime(t *testing.T, memberCount int, getAge func(elapsed time.Duration) time.Duration) (congestedTime time.Duration) {
+	const interval = 50 * time.Millisecond
+	n := startTestNetwork(t, 40, 1)
+	n.runFor(refreshInterval)
+	reader := n.replicas[0]
+	require.Equal(t, 25, n.genesis.Parameters.Alpha)
+	for elapsed := interval; elapsed <= 5*time.Second; elapsed += interval {
+		now := n.now.Add(elapsed)
+		arrival := now.Sub(reader.contact.origin)
+		for index := range memberCount {
+			reader.recordStatusAge(&reader.freshness.members[index+1], arrival-getAge(elapsed), arrival)
+		}
+		if reader.areRoundsCongested(now) {
+			congestedTime += interval
+		}
+	}
+	return congestedTime
+}
+
+// KB231.
+func TestRoundsAreNotPacedWhileAlphaMembersHaveNoQueue(t *testing.T) {
+	getGrowingAge := func(elapsed time.Duration) time.Duration { return 800*time.Millisecond + elapsed/10 }
+	require.Zero(t, measureCongestedTime(t, 15, getGrowingAge))
+	require.Greater(t, measureCongestedTime(t, 16, getGrowingAge), 4*time.Second)
+}
+
+// KB231.
+func TestRouteChangePacesTheRoundsOnlyBriefly(t *testing.T) {
+	getJitteredAge := func(elapsed time.Duration) time.Duration { return 800*time.Millisecond + elapsed%(70*time.Millisecond) }
+	require.LessOrEqual(t, measureCongestedTime(t, 39, getJitteredAge), stablePathTime)
+}
