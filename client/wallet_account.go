@@ -19,7 +19,7 @@ const (
 )
 
 // refreshSequence asks the gateways for the next sequence number if isSequenceOld is set or an earlier query has failed. Without
-// a connection it fails only if the wallet has never known that number, or if ctx ends. Without mayProbe, a doubtful answer is an error.
+// a connection it fails only if the wallet has never known that number, or if ctx ends. Without mayProbe, a doubtful higher number is an error.
 func (w *Wallet) refreshSequence(ctx context.Context, mayProbe bool) (isOnline, isEmpty bool, err error) {
 	startTime := time.Now()
 	select {

@@ -18,6 +18,9 @@ import (
 
 // verifyAndAdoptAccount probes the claims of an answer if it is doubtful. It releases the mutex while it waits.
 func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer, mayProbe bool) error {
+	if !answer.isConfirmed && w.probeSkippedCoins(ctx, answer.claims) {
+		return nil
+	}
 	s, expected := w.state, w.state.findFreeSequence()
 	claims := answer.claims
 	if answer.isConfirmed {
@@ -69,6 +72,25 @@ func (w *Wallet) verifyAndAdoptAccount(ctx context.Context, answer accountAnswer
 		return w.adoptAccount(answer)
 	}
 	return fmt.Errorf("a gateway reports next_sequence %d, the wallet file implies %d, and a payment to the account itself did not verify the report; repeat with other gateways", highest, expected)
+}
+
+// probeSkippedCoins probes the claims that a coin is unspent which the wallet has skipped without a proof, and reports
+// whether one was true. It releases the mutex while it waits.
+func (w *Wallet) probeSkippedCoins(ctx context.Context, claims []accountClaim) bool {
+	s := w.state
+	var sequences []uint64
+	for _, claim := range claims {
+		isUnproven := claim.NextSequence >= max(s.spentCount, s.conflictCount) && claim.NextSequence < s.reportedCount
+		if isUnproven && claim.Account != (payment.Account{}) && s.pending[claim.NextSequence] == nil {
+			sequences = append(sequences, claim.NextSequence)
+		}
+	}
+	if len(sequences) == 0 || !w.probeWithTimeout(ctx, sequences...) || w.isClosed {
+		return false
+	}
+	s.reportedCount, s.unconfirmedCount, s.cursor = 0, 0, 0 // The probe is new, so it has spent the latest coin.
+	w.storeFirstUnspent()
+	return true
 }
 
 // probeLowestFirst is probeSequences that signs the higher probes only if the lowest does not become final, because a failed one reserves its coin.

@@ -289,3 +289,54 @@ func TestOldProbeOfARestoredFileCausesNoSecondCharge(t *testing.T) {
 		require.Equal(t, paid, requireSign(t, f.reopenWallet(t, restored, f.forgeSequence(1), f.serveHonestly), newRequest(350, 3), 2))
 	})
 }
+
+// adoptFalseSequence returns a wallet whose first Send has used a sequence number that is too high by offset, while the honest gateway was down.
+func (f *fakeNetwork) adoptFalseSequence(t *testing.T, offset uint64) *Wallet {
+	t.Helper()
+	f.spendCoins(2)
+	wallet := f.openWallet(t, getWalletPath(t), f.raiseSequence(offset), serveBadGateway)
+	requireSend(t, wallet, newRequest(350, 1), "unknown", 2+offset)
+	return wallet
+}
+
+func TestWalletRecoversFromAFalseFirstSequenceNumberWithTwoGateways(t *testing.T) {
+	for _, offset := range []uint64{1, 5} {
+		for _, delay := range []time.Duration{0, 2 * DefaultLifetime} {
+			for liarIndex := range 4 {
+				t.Run(fmt.Sprintf("offset %d, delay %v, liar %d", offset, delay, liarIndex), func(t *testing.T) {
+					runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+						liar := []http.HandlerFunc{f.raiseSequence(offset), f.forgeSequence(0), serveBadGateway, serveNothing}[liarIndex]
+						wallet := f.adoptFalseSequence(t, offset)
+						time.Sleep(delay)
+						for _, request := range []payment.Request{newRequest(1, 2), newRequest(350, 1)} {
+							wallet = f.reopenWallet(t, wallet, liar, f.serveHonestly)
+							_, _, err := wallet.Send(t.Context(), request)
+							requireOutcome(t, err, "final")
+						}
+						f.requireDebit(t, 353)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestResumeFillsTheGapOfAFalseFirstSequenceNumber(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.reopenWallet(t, f.adoptFalseSequence(t, 5), serveBadGateway, f.serveHonestly)
+		requireOutcome(t, requireValue(wallet.Resume(t.Context()))[0].Err, "final")
+	})
+}
+
+func TestProbeOfAForgottenCoinBlocksNoPurchase(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(3)
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		for index := range byte(3) {
+			f.requireFinalWithoutWallet(t, wallet, requireValue(wallet.Sign(t.Context(), newRequest(1, 2+index))))
+			wallet = f.reopenWallet(t, wallet, routeRequests("/v1/accounts/", f.forgeSequence(1), f.forgetSpentCoins()), f.forgetSpentCoins())
+		}
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 9))
+		requireOutcome(t, err, "final")
+	})
+}
