@@ -38,11 +38,11 @@ type saleAnswers struct {
 // the same key. It returns an error if two gateways report one and none proves it.
 func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase, isOnline bool) error {
 	w.mutex.Lock()
-	hasSkippedCoin, skipTime := w.state.hasSkippedCoin, w.state.skipTime
+	hasSkippedCoin, isSuspected := w.state.hasSkippedCoin, time.Since(w.state.skipTime) < foreignCheckPeriod || len(w.state.unverified) > 0
 	w.mutex.Unlock()
 	// Sign must work without a connection. A Send cannot become final without one, so it waits.
 	needsAnswer := hasSkippedCoin && !current.isHandOver
-	isDue := needsAnswer || isOnline && (hasSkippedCoin || time.Since(skipTime) < foreignCheckPeriod)
+	isDue := needsAnswer || isOnline && (hasSkippedCoin || isSuspected)
 	if !isDue || current.request.Reference == (payment.Reference{}) {
 		return nil
 	}

@@ -232,7 +232,13 @@ func (w *Wallet) settleEarlier(purchaseContext context.Context, current *purchas
 	w.resumeFillers()
 	earlier := w.classifyIdle(current, existing)
 	var awaited, lookups []<-chan struct{}
+	for entry := range w.idle {
+		if !entry.IsFiller && w.state.isSpentByAnyClaim(entry) {
+			w.state.unverified[entry] = struct{}{}
+		}
+	}
 	for _, entry := range earlier.resubmitted {
+		w.state.unverified[entry] = struct{}{} // The latest account answer can be old.
 		done := w.startBackgroundSubmission(w.beginSubmission(entry), 0, w.config.Client.config.Timeout)
 		if current.isHandOver && w.state.isSpent(entry) { // A process can end right after Sign.
 			lookups = append(lookups, done)

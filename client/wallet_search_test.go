@@ -165,3 +165,62 @@ func TestSearchThatAnotherGatewayEndsExcludesNoArchive(t *testing.T) {
 		requireSend(t, second, newRequest(350, 1), "final", 0)
 	})
 }
+
+// The first file reserves a coin that the second one spends, so the account's sequence number equals the one that it expects.
+func TestPendingPaymentHidesNoPaymentOfAnotherFile(t *testing.T) {
+	sendUnknown := func(t *testing.T, f *fakeNetwork) *Wallet {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		wallet = f.reopenWallet(t, wallet, serveBadGateway)
+		requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
+		return wallet
+	}
+	for name, reserveCoin := range map[string]func(*testing.T, *fakeNetwork) *Wallet{
+		"unknown outcome": sendUnknown,
+		"expired": func(t *testing.T, f *fakeNetwork) *Wallet {
+			defer time.Sleep(2 * DefaultLifetime)
+			return sendUnknown(t, f)
+		},
+		"KeepSigned": func(t *testing.T, f *fakeNetwork) *Wallet {
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			requireSend(t, wallet, newRequest(1, 1), "final", 0)
+			requireSign(t, wallet, newRequest(1, 2), 1)
+			return wallet
+		},
+		"probe": func(t *testing.T, f *fakeNetwork) *Wallet {
+			return f.interruptProbe(t, 2, 100*time.Millisecond, serveNothing)
+		},
+	} {
+		for _, isHandOver := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, Sign %v", name, isHandOver), func(t *testing.T) {
+				runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+					first, request := reserveCoin(t, f), newRequest(350, 3)
+					requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), request, "final", 1)
+					gateway := f.serveHonestly
+					if name == "expired" {
+						gateway = f.replaceInResponses(`"conflict"`, `"expired"`)
+					}
+					first = f.reopenWallet(t, first, gateway)
+					if first.config.KeepSigned = name == "KeepSigned"; isHandOver {
+						requireSign(t, first, request, 1)
+					} else {
+						requireSend(t, first, request, "final", 1)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		gateway := newSwitchableGateway(f.serveQueriesOnly(f.dropResponse))
+		wallet := f.openWallet(t, getWalletPath(t), gateway.serveRequest)
+		requireSend(t, wallet, newRequest(1, 1), "unknown", 0)
+		gateway.setHandler(f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 2), "final", 1)
+		time.Sleep(time.Second)
+		gateway.setHandler(routeRequests("/v1/sales/", func(http.ResponseWriter, *http.Request) { t.Error("unexpected sale query") }, f.serveHonestly))
+		requireSend(t, wallet, newRequest(1, 3), "final", 2)
+	})
+}

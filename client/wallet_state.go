@@ -45,10 +45,13 @@ type walletState struct {
 	skipTime time.Time
 	// hasSkippedCoin is true from such a skip until the first rewrite of the log that is WalletConfig.Retention after skipTime.
 	hasSkippedCoin bool
+	// unverified holds the pending payments that a purchase has passed although another file can have spent their coins.
+	unverified map[*walletEntry]struct{}
 }
 
 func newWalletState(content walletlog.Content) *walletState {
 	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedCount: content.ReportedCount}
+	s.unverified = map[*walletEntry]struct{}{}
 	signedCount, hasSkipped := content.SpentCount, false
 	for _, record := range content.Records {
 		if record.IsFiller && record.State == walletlog.StateDiscarded && record.HandedOverAtMillis > walletlog.UnknownHandOverMillis {
@@ -89,6 +92,7 @@ func (s *walletState) setState(entry *walletEntry, state walletlog.State) {
 	switch isPending := s.pending[sequence] == entry; {
 	case isPending && state != walletlog.StatePending:
 		delete(s.pending, sequence)
+		delete(s.unverified, entry)
 		close(entry.settled)
 		s.cursor = min(s.cursor, sequence)
 	case !isPending && state == walletlog.StatePending:
@@ -119,6 +123,11 @@ func (s *walletState) isConfirmedSpent(entry *walletEntry) bool {
 
 func (s *walletState) isClaimedSpent(entry *walletEntry) bool {
 	return entry.Signed.Sequence < max(s.getFirstUnspent(), s.unconfirmedCount)
+}
+
+// isSpentByAnyClaim is isClaimedSpent that also believes a gateway which another one contradicts.
+func (s *walletState) isSpentByAnyClaim(entry *walletEntry) bool {
+	return s.isClaimedSpent(entry) || entry.Signed.Sequence < s.highestClaim
 }
 
 // isBehindWideGap reports whether too many free coins precede a payment to fill them. It then blocks no

@@ -179,12 +179,13 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	if isRefused {
 		w.recordOutcome(entry, result)
 	}
+	// Unless the wallet's own void has spent the coin, another file's payment can have.
+	if isRefused && (entry.Reason == payment.ReasonConflict && !entry.IsAbandoned || s.isSpentByAnyClaim(entry)) {
+		s.skipTime = time.Now()
+	}
 	mayBeSpent := result.Reason == payment.ReasonConflict || isRefused && (entry.wasCancelledUnexpired || !entry.IsFiller && entry.Signed.ExpiresAt > uint64(w.getLatestTime().Unix()))
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
-		if !entry.IsAbandoned || s.isClaimedSpent(entry) || nextSequence <= s.highestClaim { // Unless the rival is the wallet's own void, it can be another file's payment.
-			s.skipTime = time.Now()
-		}
 		s.conflictCount = max(s.conflictCount, nextSequence)
 		w.storeFirstUnspent()
 	case mayBeSpent && !s.isBehindWideGap(entry) && !s.isFillerBehindGap(entry):
@@ -231,6 +232,9 @@ func (w *Wallet) discardUnusedFiller(entry *walletEntry) bool {
 	isUnnecessary := entry.IsFiller && w.state.isConfirmedSpent(entry) ||
 		w.state.isFillerBehindGap(entry) && entry.Signed.ExpiresAt <= w.config.Client.checks.getExpiryCutoff()
 	if isUnnecessary && !w.isClosed {
+		if w.state.isConfirmedSpent(entry) {
+			w.state.skipTime = time.Now() // Another file's payment can have spent the coin.
+		}
 		_ = w.recordState(entry, walletlog.StateDiscarded) // The next Sync reports the failure.
 	}
 	return isUnnecessary
