@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,16 +24,27 @@ func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, reques
 	if endTime, isExcluded := w.archiveExclusions.Load(gateway); isExcluded && time.Now().Before(endTime.(time.Time)) {
 		return nil
 	}
-	c, payer := w.config.Client, w.config.Key.GetAddress()
+	c := w.config.Client
 	archive := statement.NewClient(gateway, statement.NewAccountCredential(c.config.Network.GetID(), w.config.Key.GetSeed()))
 	archive.SetHTTPClient(&c.httpClient)
+	archive.DisableRetries()
+	fields, err := w.searchArchive(ctx, archive, request, coverageTimeout)
+	// The gateway is not at fault if the caller, or another gateway's proof, has ended the search.
+	if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoAnswer)) {
+		w.excludeArchive(gateway, err, func(ctx context.Context) error {
+			_, err := w.searchArchive(ctx, archive, request, coverageTimeout)
+			return err
+		})
+	}
+	return fields
+}
+
+func (w *Wallet) searchArchive(ctx context.Context, archive *statement.Client, request payment.Request, coverageTimeout time.Duration) (*payment.Payment, error) {
 	coverage, err := fetchCoverage(ctx, archive, coverageTimeout)
 	if err != nil {
-		if ctx.Err() == nil { // Otherwise the search has ended, and the gateway is not at fault.
-			w.excludeArchive(gateway, archive, err, coverageTimeout)
-		}
-		return nil
+		return nil, err
 	}
+	payer := w.config.Key.GetAddress()
 	cutoff := uint64(max(time.Now().Add(-w.config.Retention).Unix(), 0))
 	for _, period := range slices.Backward(coverage.Ranges) {
 		var page *statement.Page
@@ -39,16 +52,16 @@ func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, reques
 			page, err = archive.FindPayments(ctx, payer, period, request.Reference)
 			return err
 		}
-		if retryTransientError(ctx, fetchPage(), fetchPage) != nil {
-			break
+		if err := retryTransientError(ctx, math.MaxInt, fetchPage(), fetchPage); err != nil {
+			return nil, err
 		}
 		for _, entry := range page.Payments {
 			if entry.Payer == payer && entry.Payee == request.Payee && entry.Amount == request.Amount && entry.ExpiresAtSeconds >= cutoff {
-				return &payment.Payment{Payer: payer, Sequence: entry.Sequence, Payee: request.Payee, Amount: request.Amount, ExpiresAt: entry.ExpiresAtSeconds, Reference: request.Reference}
+				return &payment.Payment{Payer: payer, Sequence: entry.Sequence, Payee: request.Payee, Amount: request.Amount, ExpiresAt: entry.ExpiresAtSeconds, Reference: request.Reference}, nil
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func fetchCoverage(ctx context.Context, archive *statement.Client, timeout time.Duration) (coverage *statement.Coverage, err error) {
@@ -58,13 +71,13 @@ func fetchCoverage(ctx context.Context, archive *statement.Client, timeout time.
 		coverage, err = archive.GetCoverage(ctx)
 		return err
 	}
-	err = retryTransientError(ctx, fetch(), fetch)
+	err = retryTransientError(ctx, maxFirstRetryCount, fetch(), fetch)
 	return coverage, err
 }
 
-// excludeArchive keeps a gateway whose coverage query has ended with err from delaying each purchase.
-// After a transient error, it repeats the query in the background, and an answer ends the exclusion.
-func (w *Wallet) excludeArchive(gateway string, archive *statement.Client, err error, timeout time.Duration) {
+// excludeArchive keeps a gateway whose search has ended with err from delaying each purchase.
+// After a transient error, it repeats search in the background, and an answer ends the exclusion.
+func (w *Wallet) excludeArchive(gateway string, err error, search func(context.Context) error) {
 	if !isTransientError(err) {
 		w.archiveExclusions.Store(gateway, time.Now().Add(archiveRetryInterval))
 		return
@@ -75,10 +88,11 @@ func (w *Wallet) excludeArchive(gateway string, archive *statement.Client, err e
 	}
 	go func() {
 		defer w.archiveExclusions.Delete(gateway)
-		ctx, cancel := context.WithDeadline(w.lifetime, endTime)
-		defer cancel()
-		for isTransientError(err) && ctx.Err() == nil {
-			_, err = fetchCoverage(ctx, archive, timeout)
+		for isTransientError(err) && w.lifetime.Err() == nil && time.Now().Before(endTime) {
+			ctx, cancel := context.WithTimeout(w.lifetime, accountTimeout)
+			sleepFor(ctx, pollInterval)
+			err = search(ctx)
+			cancel()
 		}
 	}()
 }

@@ -23,6 +23,9 @@ const (
 	foreignCheckPeriod = 10 * time.Minute
 	// disputedProofTimeout, plus three round trips, limits an archive's first answer, and the proof of a payment that two gateways deny.
 	disputedProofTimeout = 500 * time.Millisecond
+	// A search repeats a failed request after searchRetryDelay. A gateway that has not answered as an archive gets maxFirstRetryCount repetitions.
+	searchRetryDelay   = 100 * time.Millisecond
+	maxFirstRetryCount = 2
 )
 
 // saleAnswers holds the gateways that list a payment of a request by the wallet's account, and counts those that list none.
@@ -57,7 +60,7 @@ func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase, isO
 	if !answers.isAnswered {
 		return nil
 	}
-	found := w.proveForeignPayment(ctx, current.request, answers)
+	found := w.proveForeignPayment(ctx, current.request, answers, hasSkippedCoin)
 	if found == nil && len(answers.claimants) > 1 {
 		return fmt.Errorf("no payment was signed: %w: %d gateways report that this account has paid the request", ErrUnproven, len(answers.claimants))
 	} else if found == nil {
@@ -75,12 +78,16 @@ func (w *Wallet) adoptForeignPayment(ctx context.Context, current *purchase, isO
 }
 
 // proveForeignPayment returns a verified payment of request by the wallet's account, or nil. It adds the archives that list one to answers.claimants.
-func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Request, answers saleAnswers) *ReceivedPayment {
+func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Request, answers saleAnswers, hasSkippedCoin bool) *ReceivedPayment {
 	c, timeout, isClaimed := w.config.Client, accountTimeout, len(answers.claimants) > 0
 	if !isClaimed || answers.denialCount > 1 {
 		timeout = min(timeout, disputedProofTimeout+3*answers.roundTrip)
 	}
-	ctx, cancel := context.WithTimeout(ctx, accountTimeout)
+	searchTimeout := accountTimeout
+	if !hasSkippedCoin { // There is probably no other file, and one faulty gateway must leave the purchase within 2 s.
+		searchTimeout = min(searchTimeout, timeout+disputedProofTimeout)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, searchTimeout, errNoAnswer)
 	defer cancel()
 	var found atomic.Pointer[ReceivedPayment]
 	acceptPayment := func(received ReceivedPayment) {
@@ -149,16 +156,18 @@ func (w *Wallet) querySale(ctx context.Context, request payment.Request, timeout
 	}
 	var retries sync.WaitGroup
 	for answer := range queryGateways(ctx, c, func(gateway string) (string, error) { return gateway, askGateway(gateway) }) {
-		retries.Go(func() { _ = retryTransientError(ctx, answer.err, func() error { return askGateway(answer.value) }) })
+		retries.Go(func() {
+			_ = retryTransientError(ctx, maxFirstRetryCount, answer.err, func() error { return askGateway(answer.value) })
+		})
 	}
 	retries.Wait()
 	return answers
 }
 
-// retryTransientError calls request after each pollInterval while the latest error, at first err, is transient and ctx has not ended.
-func retryTransientError(ctx context.Context, err error, request func() error) error {
-	for isTransientError(err) {
-		if sleepFor(ctx, pollInterval); ctx.Err() != nil {
+// retryTransientError calls request up to maxCount times while the latest error, at first err, is transient and ctx has not ended.
+func retryTransientError(ctx context.Context, maxCount int, err error, request func() error) error {
+	for count := 0; count < maxCount && isTransientError(err); count++ {
+		if sleepFor(ctx, searchRetryDelay); ctx.Err() != nil {
 			break
 		}
 		err = request()

@@ -75,12 +75,36 @@ func TestArchiveIsSearchedAfterAFailureInAnEarlierPurchase(t *testing.T) {
 
 func TestFailedArchiveRequestIsRepeated(t *testing.T) {
 	for _, pathSuffix := range []string{"/v1/archive", "/payments", "/receipt"} {
-		t.Run(pathSuffix, func(t *testing.T) {
-			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-				requireSend(t, f.openSecondFile(t, failOnce(pathSuffix, serveBadGateway, f.serveArchive)), newRequest(350, 1), "final", 0)
+		for _, status := range []int{http.StatusBadGateway, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+			t.Run(fmt.Sprint(pathSuffix, " ", status), func(t *testing.T) {
+				runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+					failure := serveProblem(status, "")
+					archive := failOnce(pathSuffix, failure, failOnce(pathSuffix, failure, f.serveArchive))
+					requireSend(t, f.openSecondFile(t, archive), newRequest(350, 1), "final", 0)
+				})
 			})
+		}
+	}
+}
+
+func TestFailingArchivePagesDelayOnePurchase(t *testing.T) {
+	for _, failure := range []http.HandlerFunc{serveNothing, serveBadGateway} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			second := f.openSecondFile(t, routeRequests("/v1/archive/accounts", failure, f.serveArchive))
+			requireSend(t, second, newRequest(1, 2), "final", 1)
+			time.Sleep(10 * time.Second)
+			_, _, err := second.Send(limitTime(t, 100*time.Millisecond), newRequest(1, 3))
+			requireOutcome(t, err, "final")
 		})
 	}
+}
+
+func TestFailingGatewayDelaysASearchByUnderHalfASecond(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(1)
+		_, _, err := f.openWallet(t, getWalletPath(t), f.serveHonestly, serveBadGateway).Send(limitTime(t, 500*time.Millisecond), newRequest(1, 2))
+		requireOutcome(t, err, "final")
+	})
 }
 
 func TestFailedSaleQueryIsRepeated(t *testing.T) {
@@ -222,5 +246,16 @@ func TestVerifiedOutcomeOfAnEarlierPaymentEndsTheSaleQueries(t *testing.T) {
 		time.Sleep(time.Second)
 		gateway.setHandler(routeRequests("/v1/sales/", func(http.ResponseWriter, *http.Request) { t.Error("unexpected sale query") }, f.serveHonestly))
 		requireSend(t, wallet, newRequest(1, 3), "final", 2)
+	})
+}
+
+func TestFaultyArchiveDelaysAPurchaseAfterACancellationByAboutASecond(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSign(t, wallet, newRequest(1, 1), 0)
+		requireSend(t, wallet, newRequest(1, 2), "final", 1)
+		wallet = f.reopenWallet(t, wallet, routeRequests("/v1/archive/accounts", serveNothing, f.serveArchive), f.serveHonestly, f.serveHonestly)
+		_, _, err := wallet.Send(limitTime(t, 1200*time.Millisecond), newRequest(1, 3))
+		requireOutcome(t, err, "final")
 	})
 }

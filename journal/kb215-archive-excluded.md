@@ -4,12 +4,13 @@
 
 **Cause.** To keep a silent gateway from delaying each purchase ([KB9](kb9-second-wallet-file.md)), the wallet did not ask it for a minute after a timeout or a 404. An archive that is starting answers 404 too.
 
-**Fix.** After a timeout, the wallet repeats the coverage query in the background, and the first answer ends the exclusion. A 404 excludes for 1 s. A gateway that has answered as an archive is never excluded.
+**Fix.** After a timeout, the wallet repeats the search in the background, and the first answer ends the exclusion. A 404 excludes for 1 s.
 
-**Failed attempt.** The first version also excluded an archive whose query was cancelled because a validator had proved the payment. The next purchase then paid twice.
+**Failed attempts.** The first version also excluded an archive whose query was cancelled because a validator had proved the payment. The next purchase then paid twice.
+The second never excluded a gateway that had sent its coverage. A model reviewer showed that its failing pages then added 2 s to every purchase.
 
-**Limit.** A purchase within about a second of the archive's return can still omit it.
+**Limit.** A purchase within 2 s of the archive's return can still omit it.
 
-**Cost.** While the check is due, an open wallet asks up to 16 gateways once a second instead of once a minute, and an unreachable one up to four times a second.
+**Cost.** While the check is due, an open wallet asks up to 16 gateways once a second instead of once a minute, and a failing one up to ten times a second. A liar that answers late, or withholds a receipt, can still add 2 s to each purchase.
 
 **Tests.** `TestArchiveIsSearchedAfterAFailureInAnEarlierPurchase`, `TestSearchThatAnotherGatewayEndsExcludesNoArchive`.

@@ -15,7 +15,7 @@ It asks the validators and the listed archives, for at least 31 days. A `Send` w
 | Started only after a skip | After an offline `Sign` had taken the other file's coin. A model tester found that too |
 | Lasted for 10 minutes | After those, although the gateways listed the payment |
 | Was omitted without an answer | When an outage ended during the `Send` |
-| Ended when the file was rewritten, after about 2,000 payments | After that: 100 of 100 repeated requests on a devnet. A record in the rewritten file now continues the check, and none was paid again. Earlier releases ignore that record |
+| Ended when the file was rewritten, after about 2,000 payments | After that: 100 of 100 repeated requests on a devnet. A record in the rewritten file now continues the check, and none was paid again. c669790 read such a file whole |
 | Asked no archive | Beyond the validators' retention |
 | Gave an archive 500 ms and three round trips of the nearest validators | With an archive 200 ms away. A model tester found that, and that a silent gateway delayed every purchase |
 
@@ -26,7 +26,7 @@ It asks the validators and the listed archives, for at least 31 days. A `Send` w
 | The first payment is still at a shop, or no gateway that answers in time has it | No wallet can fix that. It gets the same answers whether the other file paid this request or another of the same amount, and in the second case it must pay. That includes `Sign` without a connection |
 | A zero reference | No fix is possible: a repetition and a second purchase of the same amount are the same call |
 | The same reference with a new expiry, after 31 days | No fix is possible with a bounded disk, in a wallet or in the ledger, because an exact record of random references grows with their number. `Retention` sets the bound |
-| A request is repeated over 10 minutes after a mere conflict | A choice, not a proof. A build that asked for 31 days passed its test. But the file cannot tell another file's payment from a void, so each cancelled sale of a payer with one file would add up to three round trips to a month of purchases, and a failing gateway up to 1.5 s. It was not kept |
+| A request is repeated over 10 minutes after a mere conflict | A choice, not a proof. A build that asked for 31 days passed its test. But the file cannot tell another file's payment from a void, so each cancelled sale of a payer with one file would slow a month of purchases. With three gateways 50 ms away, in virtual time, `Sign` in a new process took 150 ms instead of 50 ms; 200 ms with an archive, 300 ms with one gateway down, and 750 ms with a silent one. It was not kept |
 
 A ledger that refuses a repeated reference would cover the first and the last row. It would change which payments are valid and every snapshot, and was not built.
 
