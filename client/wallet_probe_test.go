@@ -333,7 +333,9 @@ func TestProbeOfAForgottenCoinBlocksNoPurchase(t *testing.T) {
 		f.spendCoins(3)
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 		for index := range byte(3) {
-			f.requireFinalWithoutWallet(t, wallet, requireValue(wallet.Sign(t.Context(), newRequest(1, 2+index))))
+			signed, err := wallet.Sign(t.Context(), newRequest(1, 2+index))
+			require.NoError(t, err)
+			f.requireFinalWithoutWallet(t, wallet, signed)
 			wallet = f.reopenWallet(t, wallet, routeRequests("/v1/accounts/", f.forgeSequence(1), f.forgetSpentCoins()), f.forgetSpentCoins())
 		}
 		_, _, err := wallet.Send(t.Context(), newRequest(1, 9))
