@@ -52,7 +52,7 @@ type bufferedConnection struct {
 	isAborted    atomic.Bool
 	// submissionCount counts the passed submissions that have no response yet.
 	submissionCount atomic.Int64
-	// unwrittenQueryCount counts the requests other than POST that hold or wait for one of writePermits.
+	// unwrittenQueryCount counts the requests other than POST that write their header, or hold or wait for one of writePermits.
 	unwrittenQueryCount atomic.Int64
 	// flushingCount counts the connections of the server that have isFlushing.
 	flushingCount *atomic.Int64

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,4 +99,23 @@ func TestUnreadResponsesOfWaitsCanBePreempted(t *testing.T) {
 		}
 		require.Equal(t, slotCount, stalled.countOpenStreams()+other.countOpenStreams())
 	})
+}
+
+// observedFlusher calls onFlush instead of flushing.
+type observedFlusher struct {
+	http.ResponseWriter
+	onFlush func()
+}
+
+func (f observedFlusher) Flush() { f.onFlush() }
+
+// KB224. Handlers that start together all wait for the server to write their headers.
+func TestQueryIsUnwrittenWhileItsHeaderWaits(t *testing.T) {
+	for method, expected := range map[string]int64{http.MethodGet: 1, http.MethodPost: 0} {
+		connection, observed := newBufferedConnection(nil), int64(-1)
+		writer := observedFlusher{httptest.NewRecorder(), func() { observed = connection.unwrittenQueryCount.Load() }}
+		newStreamWriter(writer, httptest.NewRequest(method, "/", nil), connection).WriteHeader(http.StatusOK)
+		require.Equal(t, expected, observed, method)
+		require.Zero(t, connection.unwrittenQueryCount.Load())
+	}
 }

@@ -40,6 +40,10 @@ func (w *streamWriter) WriteHeader(status int) {
 	if !w.hasHeader {
 		w.hasHeader = true
 		_ = w.requestBody.Close() // It cannot fail over HTTP/2.
+		if w.isQuery {
+			w.connection.unwrittenQueryCount.Add(1)
+			defer w.connection.unwrittenQueryCount.Add(-1)
+		}
 		w.queuedWriter.WriteHeader(status)
 	}
 }
