@@ -1,4 +1,4 @@
-// Package csvfile reads CSV files by column name, in the forms that spreadsheets save them: UTF-8
+// Package csvfile reads CSV files by column name, in the forms that spreadsheets save them: UTF-8, Windows-1252
 // or UTF-16 with a byte order mark, any line ending, a comma, semicolon, tab or vertical bar as the
 // delimiter, title rows above the header, empty rows, and columns in any order.
 package csvfile
@@ -52,7 +52,7 @@ func NewReader(input io.Reader, required []string, optional ...string) (*Reader,
 
 // NewMappedReader is NewReader for a header whose titles mapTitle converts to names.
 func NewMappedReader(input io.Reader, mapTitle func(title string) (name string), required []string, optional ...string) (*Reader, error) {
-	decoded := transform.NewReader(input, textunicode.BOMOverride(transform.Nop))
+	decoded := transform.NewReader(input, textunicode.BOMOverride(fallbackDecoder{}))
 	lines := bufio.NewReaderSize(&newlineReader{input: decoded}, maxLineBytes)
 	names := slices.Concat(required, optional)
 	var titleRows []string
