@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"regexp"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,6 +20,9 @@ import (
 )
 
 const maxPEMFileBytes = 1 << 20
+
+// certificateStartPattern also finds the malformed blocks that tls.X509KeyPair skips.
+var certificateStartPattern = regexp.MustCompile(`(?m)^[ \t]*-----BEGIN CERTIFICATE-----`)
 
 // certificateStore holds the TLS certificate of the API.
 type certificateStore struct {
@@ -46,7 +50,13 @@ func (s *certificateStore) readKeyPair() (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	return tls.X509KeyPair(chain, key)
+	chain = bytes.ReplaceAll(chain, []byte("\ufeff"), nil) // Each of the concatenated files can have a byte order mark.
+	certificate, err := tls.X509KeyPair(chain, key)
+	if blockCount := len(certificateStartPattern.FindAllIndex(chain, -1)); err == nil && blockCount > len(certificate.Certificate) {
+		return tls.Certificate{}, fmt.Errorf("%s has %d CERTIFICATE blocks, of which only %d are valid PEM; is it truncated?",
+			s.settings.TLSCertificatePath, blockCount, len(certificate.Certificate))
+	}
+	return certificate, err
 }
 
 // ReadLeafCertificate returns the first certificate in the PEM file at path.

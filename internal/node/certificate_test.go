@@ -86,3 +86,22 @@ func TestDiagnosisCoversTheValidityOfTheCertificateAndItsIssuer(t *testing.T) {
 		})
 	}
 }
+
+// KB222
+func TestChainIsLoadedWholeOrNotAtAll(t *testing.T) {
+	keyPath, chainPath := filepath.Join(t.TempDir(), "key.pem"), filepath.Join(t.TempDir(), "chain.pem")
+	writeCertificate(t, keyPath, 1)
+	encoded, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	decoded, _ := pem.Decode(encoded)
+	block := string(pem.EncodeToMemory(decoded))
+	store := &certificateStore{settings: &config.API{TLSCertificatePath: chainPath, TLSKeyPath: keyPath}}
+	loadChain := func(content string) error {
+		require.NoError(t, os.WriteFile(chainPath, []byte(content), 0o600))
+		return store.loadCertificate()
+	}
+	require.NoError(t, loadChain("\ufeff"+block+"\ufeff"+block+"# "+block))
+	require.Len(t, store.current.Load().Certificate, 2)
+	require.ErrorContains(t, loadChain(block+block[:len(block)-30]), "has 2 CERTIFICATE blocks, of which only 1")
+	require.Len(t, store.current.Load().Certificate, 2)
+}
