@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
@@ -106,8 +107,10 @@ func TestOnlyTheOwnerCanReadTheFiles(t *testing.T) {
 	archiveWithRestarts(t, chain, directory, 2, 4)
 	oldTable := findNewestFile(t, directory, "*.sst")
 	require.NoError(t, os.Chmod(oldTable, 0o644))
+	tokenPath := filepath.Join(directory, statement.TokenFileName) // KB223
+	require.NoError(t, os.WriteFile(tokenPath, nil, 0o644))
 	archiveWithRestarts(t, chain, directory, 6)
-	for _, path := range []string{directory, oldTable, findNewestFile(t, directory, "*.sst"), findNewestFile(t, directory, "*.log")} {
+	for _, path := range []string{directory, oldTable, tokenPath, findNewestFile(t, directory, "*.sst"), findNewestFile(t, directory, "*.log")} {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		require.Zero(t, info.Mode()&0o077, path)

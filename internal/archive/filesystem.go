@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/storage/disk"
 )
 
@@ -90,11 +91,11 @@ func (m monitoredFS) openFile(path string, open func() (vfs.File, error)) (vfs.F
 	return &monitoredFile{File: file, files: m, path: path}, nil
 }
 
-// restrictFiles sets fileMode on the files with rows or keys, which an earlier release or a restore can have left readable.
+// restrictFiles sets fileMode on the files with rows, keys or the operator's token, which an earlier release or a restore can have left readable.
 func (m monitoredFS) restrictFiles(directory string) error {
 	names, err := m.List(directory)
 	for _, name := range names {
-		if err == nil && m.FS == vfs.Default && (rowFilePattern.MatchString(name) || strings.HasPrefix(name, "MANIFEST-")) {
+		if err == nil && m.FS == vfs.Default && (rowFilePattern.MatchString(name) || strings.HasPrefix(name, "MANIFEST-") || name == statement.TokenFileName) {
 			stop := m.startWatchdog("chmod", directory)
 			if err = os.Chmod(m.PathJoin(directory, name), fileMode); errors.Is(err, fs.ErrNotExist) {
 				err = nil // Pebble has deleted an obsolete file.
