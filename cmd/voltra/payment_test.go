@@ -75,6 +75,19 @@ func (f *payerFixture) createRequest(amount string) string {
 	return strings.TrimSpace(f.requireExit(cli.ExitSuccess, "payment", "request", "--payee", f.shop, "--amount", amount))
 }
 
+// retryingTransport repeats a query after status 503, which a busy machine causes. A new wallet with one gateway would fail on it.
+type retryingTransport struct{}
+
+func (retryingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		response, err := http.DefaultTransport.RoundTrip(request)
+		if err != nil || request.Method != http.MethodGet || response.StatusCode != http.StatusServiceUnavailable {
+			return response, err
+		}
+		_ = response.Body.Close()
+	}
+}
+
 // startGateway forwards queries to a validator, and gives submissions to handle.
 func (f *payerFixture) startGateway(handle func(http.ResponseWriter, *http.Request, http.Handler)) string {
 	target, err := url.Parse(f.url)
@@ -82,6 +95,7 @@ func (f *payerFixture) startGateway(handle func(http.ResponseWriter, *http.Reque
 		f.Fatal(err)
 	}
 	validator := httputil.NewSingleHostReverseProxy(target)
+	validator.Transport = retryingTransport{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			handle(writer, request, validator)
@@ -219,6 +233,7 @@ func checkKilledPayer(f *payerFixture) {
 	})
 	send := []string{"payment", "send", "--payee", f.shop, "--amount", "2", "--key", f.key}
 	payer := newVoltraCommand(f.T, append(f.addNetworkFlags(send), "--gateway", gateway)...)
+	payer.Stderr = f.Output()
 	if err := payer.Start(); err != nil {
 		f.Fatal(err)
 	}
