@@ -2,6 +2,7 @@
 
 **Found by** a model, as the rest of [KB212](kb212-incomplete-copy.md). `rsync` without a slash after the source puts the files into a subdirectory, so the validator starts on an empty directory.
 `vouch --disk-is-current` then accepted it. Such a validator votes without [approvals](../docs/safety.md#approvals), although it has lost its votes.
+A model tester moved all five validator processes that way, also with both earlier releases. The chain started again from the genesis, and a rival of a final payment became final, in 4 of 4 runs.
 
 **Cause.** The start did not mark an empty directory as `incomplete`, because its key need never have voted.
 
