@@ -6,7 +6,7 @@
 |---|---|---|
 | One liar's unsigned claim | It counted as proof | Fixed with [KB30](kb30-unsigned-claims.md). The disk is not marked, and waits for one more honest reply |
 | `touch`, `cp -al`, or `chown` to the same owner, after a clean stop | Any new change time counted as a restore | Fixed. The seal's birth time and the stored end of the log decide. A start empties a seal that has another link |
-| `chown` after a crash | See below | Open |
+| `chown` after a crash, or during a run that ends in one | See below | Open |
 | A bare quorum where n+f is odd, also at the first start or after one restart | See below | Open. The validators wait unmarked, catch up, and name who is missing |
 
 **A bare quorum.** Take six validators, with a quorum of four. In one run all stop, and A, B, C and D start. In another, C and D stop, and A, B, E and F finalize payments.
@@ -17,11 +17,12 @@ So the test keeps its n - quorum + f + 1 replies. Once E and F return, A and B a
 **`chown` after a crash.** `cp -p` over the old files and then `chown` leaves the inodes, birth times, contents and modification times of a crash at the time of the backup, and both have new change times.
 A position in file names would survive `cp`, but not `rsync --inplace --delete`. The peers cannot tell either, if all have stopped and the backup is from their last checkpoint. So a rule that resumes after the crash also resumes on that restore.
 A start and a clean stop before `chown` avoid the mark.
+A model tester showed the same on processes for `chown -R` or `tar --atime-preserve` on a running validator, which logs nothing until a later crash. Renewing the seal while it runs was not built, because that would also accept a restore under the running validator.
 
 **Cost.** None beyond that of KB30.
 
 **Tests.** `TestUnsignedClaimsKeepTheTestOpenWithoutAMark`, `TestAttributeChangeAfterACleanStopIsNotStale`, `TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor`.
-Expected to fail: `TestBareQuorumOfSixResumesAlone`, `TestAttributeChangeAfterACrashIsNotStale`.
+Expected to fail: `TestBareQuorumOfSixResumesAlone`, `TestAttributeChangeAfterACrashIsNotStale`, `TestAttributeChangeDuringARunThatCrashesIsNotStale`.
 
 ## Two related reports
 

@@ -198,6 +198,23 @@ func TestAttributeChangeAfterACrashIsNotStale(t *testing.T) {
 	require.False(t, recovery.IsStale, "the intact directory is stale")
 }
 
+func TestAttributeChangeDuringARunThatCrashesIsNotStale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB16", "the intact directory is stale") {
+		return
+	}
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes("sleep 0.15; chmod -R g+w data"), true)
+	_, recovery := storagetest.OpenStore(t, d.options)
+	require.False(t, recovery.IsStale, "the intact directory is stale")
+}
+
+func TestAttributeChangeDuringARunThatStopsCleanlyIsNotStale(t *testing.T) {
+	t.Parallel()
+	d := newRealDirectory(t)
+	d.stopStore(d.runVotes("sleep 0.15; chmod -R g+w data"), false)
+	d.requireStale(false)
+}
+
 func TestHardLinkDoesNotPreserveAClosedSeal(t *testing.T) {
 	t.Parallel()
 	d := newRealDirectory(t)
