@@ -173,6 +173,14 @@ func TestPrepareFollowsR10(t *testing.T) {
 	}
 }
 
+func TestPrepareSkipsSpentCoin(t *testing.T) {
+	state, spent, next := newFixture([]uint64{10, 10}, 1).state, newPayment(0, 0, 1, 1), newPayment(0, 1, 1, 1)
+	applyPayments(state, spent)
+	if applied := applyPayments(state, spent, next).Applied; len(applied) != 1 || applied[0].ID != next.ID {
+		t.Errorf("applied %d payments, expected only that of sequence number 1", len(applied))
+	}
+}
+
 func TestPrepareMovesLargestSupply(t *testing.T) {
 	state := newFixture([]uint64{genesis.MaxTotalSupply - 1, 1}, 1).state
 	applyPayments(state, newPayment(0, 0, 1, genesis.MaxTotalSupply-1), newPayment(1, 0, 1, genesis.MaxTotalSupply))
