@@ -1,6 +1,6 @@
 # KB213: liars delay the return of a validator that the honest quorum needs
 
-**Found by** a model, in one run of the scenario `random` on a busy machine. **Fixed where validators can cosign**: up to 128 validators with n+f even, such as 5, 7, 10 or 20. **Open** at the other sizes.
+**Found by** a model, in one run of the scenario `random` on a busy machine. **Partly fixed**: for one restarted validator, up to 128 validators with n+f even, such as 5, 7, 10 or 20. It is open at the other sizes, for several restarts at once, and if a liar claims to follow.
 
 **Symptom.** Of ten validators, two lied, one was stale, and an intact one restarted. A checkpoint formed 3 s later, and then none for 14 s. The p99 was 8.35 s in the window from 10 s after the fault, where 2 s are promised.
 
@@ -13,6 +13,9 @@
 | Never | 11 of 150 |
 | 2.5 s after the start or the last certificate | 1 of 40 |
 | Once the latest checkpoint is 3 s old, also by its own time (chosen) | 0 of 150 |
+
+The first version also cosigned beside another follower. A model reviewer showed that one stalling validator then paced checkpoints that could not form before, and two restarted validators of seven voted after 20 to 24 s instead of 10 s.
+So the cosigning now stops while another validator that is not stale follows. Not counting cosigned checkpoints toward the 10 s was rejected, because a slow network would then count as stalled.
 
 **Cost.** A cosigned checkpoint restarts the 10 s too. If the next ones then fail, the validator votes later than it did before, within the same 30 s.
 

@@ -61,6 +61,12 @@ func (r *Replica) isCheckpointLate(now time.Time) bool {
 
 func (r *Replica) tickCosigning(now time.Time) {
 	state := &r.restart.cosigning
+	// With another follower, a quorum can be honest after the stalled path while the quorum-1 voters are not.
+	// A faulty one could then pace the cosigned checkpoints, each of which postpones that path.
+	if r.restart.hasPassed && r.restart.counts.currentFollowerCount > 0 {
+		state.isStarted = false
+		return
+	}
 	if !r.restart.isCosigning() {
 		if !r.canStartCosigning(now) {
 			return

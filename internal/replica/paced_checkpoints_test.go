@@ -95,3 +95,23 @@ func TestConditionsOfCosigningWithAPassedDisk(t *testing.T) {
 		require.Equal(t, name == "", machine.canStartCosigning(n.now), name)
 	}
 }
+
+// The honest quorum needs validators 0 and 1. If either cosigned, validator 5 could complete a checkpoint every 8 s, and so postpone their stalled path.
+func TestCosigningDelaysNoReturnOfTwoValidators(t *testing.T) {
+	for _, isFirstCosigning := range []bool{false, true} {
+		n := startSettledNetwork(t, 7)
+		n.replicas[6] = nil
+		n.isLost = func(message delivery) bool {
+			return message.from == 5 && wire.Kind(message.payload[0]).IsCheckpoint() && n.now.Sub(n.replicas[2].catchUp.certifiedAt) < 8*time.Second
+		}
+		first, startTime := n.startValidator(0), n.now
+		if isFirstCosigning {
+			n.waitUntil("validator 0 to cosign", first.restart.isCosigning)
+		}
+		n.startValidator(1)
+		n.runFor(maxQueryInterval + testTiming.Tick)
+		require.False(t, first.restart.isCosigning(), "isFirstCosigning is %t", isFirstCosigning)
+		n.waitUntil("validator 0 to vote", first.isReady)
+		require.LessOrEqual(t, n.now.Sub(startTime), stalledNetworkTimeout+time.Second, "isFirstCosigning is %t", isFirstCosigning)
+	}
+}

@@ -249,7 +249,7 @@ func (r *Replica) queryProgress(now time.Time) {
 	var targets []protocol.ValidatorIndex
 	for index, reply := range state.replies {
 		isOpen := (!reply.isVoting || reply.number > r.catchUp.highestNumber) && (!state.hasVotingQuorum || !state.canStore)
-		if peer := protocol.ValidatorIndex(index); peer != r.config.Self && (isOpen || state.isTestOpen() && r.isCertificateOverdue(now)) {
+		if peer := protocol.ValidatorIndex(index); peer != r.config.Self && (isOpen || state.isCosigning() || state.isTestOpen() && r.isCertificateOverdue(now)) {
 			targets = append(targets, peer)
 		}
 	}

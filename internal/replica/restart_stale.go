@@ -20,6 +20,8 @@ const maxNamedValidators = 10
 type replyCounts struct {
 	currentCount, informedCount, votingCount, followingCount int
 	highestCurrent, highestInformed, highestVoting           uint64
+	// currentFollowerCount of the currentCount validators do not vote.
+	currentFollowerCount int
 	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
 	// uncertainCount of those can have lost one, but only in a way for which they count toward f.
 	unreservedCount, uncertainCount int
@@ -155,6 +157,9 @@ func (r *Replica) countReplies() replyCounts {
 		}
 		if reply.disk == diskNotStale {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
+			if !reply.isVoting {
+				counts.currentFollowerCount++
+			}
 			if canHoldLostVotes(reply.reserved) {
 				counts.reserved = appendNamed(counts.reserved, index)
 			} else if counts.unreservedCount++; canHoldLostVotes(reservationRank{lastEpoch: reply.uncertainEpoch}) {
