@@ -84,11 +84,13 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 		timeout = min(timeout, disputedProofTimeout+3*answers.roundTrip)
 	}
 	searchTimeout := accountTimeout
-	if !hasSkippedCoin { // There is probably no other file, and one faulty gateway must leave the purchase within 2 s.
+	if !hasSkippedCoin { // There is probably no other file, so a faulty gateway gets less time to delay the purchase.
 		searchTimeout = min(searchTimeout, timeout+disputedProofTimeout)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, searchTimeout, errNoAnswer)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	searchContext, endSearch := context.WithTimeoutCause(ctx, searchTimeout, errNoAnswer)
+	defer endSearch()
 	var found atomic.Pointer[ReceivedPayment]
 	acceptPayment := func(received ReceivedPayment) {
 		if received.Payment.Payer == w.config.Key.GetAddress() {
@@ -104,7 +106,7 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 	for _, index := range indexes {
 		group.Go(func() {
 			gateway := c.config.Gateways[index]
-			fields := w.findArchivedPayment(ctx, gateway, request, timeout)
+			fields := w.findArchivedPayment(searchContext, gateway, request, timeout)
 			if fields == nil {
 				return
 			}
@@ -112,7 +114,9 @@ func (w *Wallet) proveForeignPayment(ctx context.Context, request payment.Reques
 			answers.claimants[gateway] = true
 			mutex.Unlock()
 			id := fields.ComputeID(c.config.Network.GetID())
-			if proof, err := c.awaitReceipt(ctx, gateway, id); err == nil {
+			receiptContext, endWait := context.WithTimeout(ctx, searchTimeout) // A slow search must not shorten it.
+			defer endWait()
+			if proof, err := c.awaitReceipt(receiptContext, gateway, id); err == nil {
 				acceptPayment(ReceivedPayment{Result{PaymentID: id, Status: payment.StatusFinal, Epoch: proof.Epoch, Evidence: EvidenceReceipt, Gateway: gateway}, *fields})
 			}
 		})

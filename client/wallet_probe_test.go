@@ -342,3 +342,19 @@ func TestProbeOfAForgottenCoinBlocksNoPurchase(t *testing.T) {
 		requireOutcome(t, err, "final")
 	})
 }
+
+func TestSignDoesNotAwaitTheProbeOfAForgottenCoinAgain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(3)
+		honest := f.forgetSpentCoins()
+		wallet := f.openWallet(t, getWalletPath(t), honest)
+		requireSign(t, wallet, newRequest(1, 2), 3)
+		for index, maxDelay := range []time.Duration{maxAccountAge + accountTimeout, maxAccountAge} {
+			wallet = f.reopenWallet(t, wallet, routeRequests("/v1/accounts/", f.forgeSequence(1), honest), honest)
+			wallet.config.KeepSigned = true
+			startTime := time.Now()
+			requireSign(t, wallet, newRequest(1, byte(3+index)), uint64(4+index))
+			require.LessOrEqual(t, time.Since(startTime), maxDelay)
+		}
+	})
+}

@@ -259,3 +259,15 @@ func TestFaultyArchiveDelaysAPurchaseAfterACancellationByAboutASecond(t *testing
 		requireOutcome(t, err, "final")
 	})
 }
+
+func TestDistantArchiveProvesAPaymentAfterAConflict(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		restored := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSend(t, restored, newRequest(1, 1), "final", 0)
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), "final", 1)
+		restored = f.reopenWallet(t, restored, serveBadGateway)
+		requireSign(t, restored, newRequest(1, 3), 1)
+		validator := f.replaceSales(payment.SaleResponse{})
+		requireSend(t, f.reopenWallet(t, restored, validator, validator, delayRequests(450*time.Millisecond, f.serveArchive)), newRequest(350, 2), "final", 1)
+	})
+}

@@ -256,7 +256,7 @@ func (w *Wallet) resumeFillers() {
 // listFillers returns a channel for each running filler, which closes at its outcome. It requires the mutex.
 func (w *Wallet) listFillers() (settlements []<-chan struct{}) {
 	for _, entry := range w.state.pending {
-		if entry.IsFiller && entry.activeCount > 0 && !w.state.isSpent(entry) && !w.state.isFillerBehindGap(entry) {
+		if entry.IsFiller && entry.activeCount > 0 && entry.Signed.Sequence >= w.state.getFirstUnspent() && !w.state.isSpent(entry) && !w.state.isFillerBehindGap(entry) {
 			settlements = append(settlements, entry.settled)
 		}
 	}

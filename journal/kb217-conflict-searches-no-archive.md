@@ -6,6 +6,6 @@
 
 **Fix.** Every check for another file's payment includes the archives.
 
-**Cost.** For 10 minutes after a conflict, a purchase takes up to one more round trip, or two with an archive, and a silent gateway adds 500 ms to each command. The search ends after 1 s and three round trips, because with 2 s a faulty archive delayed ordinary purchases beyond their promised time. A reopened file also counts its own cancellations as conflicts.
+**Cost.** For 10 minutes after a conflict, a purchase takes up to one more round trip, or two with an archive, and a silent gateway adds 500 ms to each command. The search ends after 1 s and three round trips, because with 2 s a faulty archive delayed ordinary purchases beyond their promised time. The receipt of a listed payment gets that time again: a model reviewer showed that one limit for both paid twice with an archive 350 ms away. A reopened file also counts its own cancellations as conflicts.
 
 **Test.** `TestArchiveIsSearchedWithoutASkippedCoin`.
