@@ -8,4 +8,8 @@
 A funded double spend still holds its payee's account until it is settled, because a poll reply has no locks of single entries (`TestDividedDoubleSpendFailsNoReadOfItsPayee`, expected to fail).
 Two designs were not built: a payer can overflow any list of entries in a poll, and locks by account would need an index on the payment path.
 
+**Attempt.** With complete samples, an entry held no account if alpha members with recent statuses had claimed no lock on it. That took 24 lines, and the test passed. It was not kept, because such a read can be old:
+a status without room for a batch's exceptions still counts as recent, and leaves the member's earlier claim in place. In a unit test, an entry that every member had decided then held no account.
+A safe form needs the time of each member's last whole claim about each batch, on the path of every status, and would not help above 128 validators.
+
 **Tests.** `TestOpposedUnfundedEntryFailsNoReadOfItsPayee`, `finality/dependents_test.go`, and the mutations `R13 a read ignores`.
