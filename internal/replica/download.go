@@ -64,11 +64,17 @@ func (r *Replica) downloadBundles(now time.Time) {
 			pull = &bundlePull{askedAt: map[protocol.ValidatorIndex]time.Time{}, startedAt: now}
 			state.pulls[number] = pull
 		}
-		if pull.verifyingCount == 0 && (!pull.isWaiting || (isLowest && r.isOverdue(now, pull))) {
+		if pull.verifyingCount == 0 && (!pull.isWaiting || (isLowest && (r.isOverdue(now, pull) || r.isSearchingForHolder(now, pull)))) {
 			r.requestBundle(now, pull, number)
 		}
 		isLowest = false
 	}
+}
+
+// isSearchingForHolder reports whether the next backup is asked in each tick. That applies in a stalled network, where many
+// are down, from the first answer that the bundle is pruned until any notice. The timeouts would delay isPruned by over 10 s.
+func (r *Replica) isSearchingForHolder(now time.Time, pull *bundlePull) bool {
+	return len(pull.prunedBy) > 0 && pull.latestNoticedBytes == 0 && r.findOwnProvider(pull.lastSource) == nil && r.isCertificateOverdue(now)
 }
 
 // isOverdue restarts the timeout of a transfer whenever another bundle arrives, which shows that the link was busy.

@@ -112,3 +112,21 @@ func TestOnePrunedAnswerSufficesOnlyWithoutAHolder(t *testing.T) {
 		})
 	}
 }
+
+// KB232: too few of the providers of validator 0 run to show that the log is pruned, and most other validators are down too.
+func TestPrunedLogIsDetectedSoonInAStalledNetwork(t *testing.T) {
+	t.Parallel()
+	const runningCount = 24
+	n := startTestNetwork(t, 60, 1)
+	n.genesis.ImageInterval = 2
+	n.replicas[0] = nil
+	n.waitForCheckpoint(1, 4)
+	clear(n.replicas[runningCount:])
+	for index := 1; index < runningCount; index++ {
+		n.replicas[index].config.Store = prunedStore{n.disks[index]}
+	}
+	machine, startTime := n.startValidator(0), n.now
+	n.waitUntil("a request for an image", func() bool { return machine.catchUp.isAwaitingImage })
+	require.Len(t, machine.catchUp.pulls[machine.header.Number+1].prunedBy, prunedAnswerCount)
+	require.Less(t, n.now.Sub(startTime), stalledNetworkTimeout+3*time.Second)
+}
