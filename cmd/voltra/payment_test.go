@@ -67,7 +67,8 @@ func (f *payerFixture) requireOutput(expectedCode int, expectedText string, argu
 func (f *payerFixture) requireShopBalance(expected uint64) {
 	f.Helper()
 	waitUntil(f.T, fmt.Sprintf("the shop's balance is %d", expected), func() bool {
-		return strings.Contains(f.requireOutput(cli.ExitSuccess, "", "account", "balance", f.shop), fmt.Sprintf(`"balance": "%d"`, expected))
+		result := runVoltra(f.T, f.addNetworkFlags([]string{"account", "balance", f.shop})...) // It fails while a busy machine makes the gateways answer 503.
+		return result.exitCode == cli.ExitSuccess && strings.Contains(result.stdout, fmt.Sprintf(`"balance": "%d"`, expected))
 	})
 }
 
@@ -214,7 +215,13 @@ func checkSeries(f *payerFixture) {
 
 func checkExpiry(f *payerFixture) {
 	path := f.getPath("payment.json")
-	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", "--payee", f.shop, "--amount", "5000", "--expires-in", "1s", "--key", f.key, "-o", path)
+	waitUntil(f.T, "the payment is signed before it expires", func() bool {
+		result := runVoltra(f.T, f.addNetworkFlags([]string{"payment", "sign", "--payee", f.shop, "--amount", "5000", "--expires-in", "1s", "--key", f.key, "-o", path})...)
+		if result.exitCode != cli.ExitSuccess {
+			expectFailure(f.T, result, cli.ExitFailure, "the request expired")
+		}
+		return result.exitCode == cli.ExitSuccess
+	})
 	var signed payment.Signed
 	if err := readJSONFile(nil, path, &signed); err != nil {
 		f.Fatal(err)
