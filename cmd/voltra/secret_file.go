@@ -18,7 +18,7 @@ func createSecretFile(path string, secret payment.Secret, request payment.Reques
 
 // readSecretFile returns a nil request if the file holds only the secret.
 func readSecretFile(path string) (secret payment.Secret, request *payment.Request, err error) {
-	content, err := inputfile.ReadFile(path, maxSecretFileBytes)
+	content, err := inputfile.ReadText(path, maxSecretFileBytes)
 	if err != nil {
 		return secret, nil, err
 	}

@@ -59,12 +59,16 @@ func DecodeText(content []byte) ([]byte, error) {
 	return decoded, err
 }
 
-// ReadFileOrStdin is ReadFile, except that the path "-" selects stdin.
+// ReadFileOrStdin is ReadText, except that the path "-" selects stdin.
 func ReadFileOrStdin(stdin io.Reader, path string, maxBytes int64) ([]byte, error) {
-	if path == "-" {
-		return ReadStream(stdin, "stdin", maxBytes)
+	if path != "-" {
+		return ReadText(path, maxBytes)
 	}
-	return ReadFile(path, maxBytes)
+	content, err := ReadStream(stdin, "stdin", maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeText(content)
 }
 
 // ReadStream reads at most one byte more than maxBytes. An error about the size starts with name.
