@@ -22,7 +22,7 @@ import (
 const maxPEMFileBytes = 1 << 20
 
 // certificateStartPattern also finds the malformed blocks that tls.X509KeyPair skips.
-var certificateStartPattern = regexp.MustCompile(`(?m)^[ \t]*-----BEGIN CERTIFICATE-----`)
+var certificateStartPattern = regexp.MustCompile(`(?m)^[ \t]*-+BEGIN (TRUSTED )?CERTIFICATE-`)
 
 // certificateStore holds the TLS certificate of the API.
 type certificateStore struct {
@@ -42,26 +42,39 @@ func (s *certificateStore) loadCertificate() error {
 }
 
 func (s *certificateStore) readKeyPair() (tls.Certificate, error) {
-	chain, err := inputfile.ReadText(s.settings.TLSCertificatePath, maxPEMFileBytes)
+	chain, err := readPEMFile(s.settings.TLSCertificatePath)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	key, err := inputfile.ReadText(s.settings.TLSKeyPath, maxPEMFileBytes)
+	key, err := readPEMFile(s.settings.TLSKeyPath)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	chain = bytes.ReplaceAll(chain, []byte("\ufeff"), nil) // Each of the concatenated files can have a byte order mark.
 	certificate, err := tls.X509KeyPair(chain, key)
-	if blockCount := len(certificateStartPattern.FindAllIndex(chain, -1)); err == nil && blockCount > len(certificate.Certificate) {
-		return tls.Certificate{}, fmt.Errorf("%s has %d CERTIFICATE blocks, of which only %d are valid PEM; is it truncated?",
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	if blockCount := len(certificateStartPattern.FindAllIndex(chain, -1)); blockCount > len(certificate.Certificate) {
+		return tls.Certificate{}, fmt.Errorf("%s has %d certificates, of which only %d are valid PEM blocks of type CERTIFICATE; is one truncated or indented?",
 			s.settings.TLSCertificatePath, blockCount, len(certificate.Certificate))
 	}
-	return certificate, err
+	for index, encoded := range certificate.Certificate {
+		if _, err := x509.ParseCertificate(encoded); err != nil {
+			return tls.Certificate{}, fmt.Errorf("certificate %d of %s: %w", index+1, s.settings.TLSCertificatePath, err)
+		}
+	}
+	return certificate, nil
+}
+
+// readPEMFile removes every byte order mark, because each of several concatenated files can have one.
+func readPEMFile(path string) ([]byte, error) {
+	content, err := inputfile.ReadText(path, maxPEMFileBytes)
+	return bytes.ReplaceAll(content, []byte("\ufeff"), nil), err
 }
 
 // ReadLeafCertificate returns the first certificate in the PEM file at path.
 func ReadLeafCertificate(path string) (*x509.Certificate, error) {
-	encoded, err := inputfile.ReadText(path, maxPEMFileBytes)
+	encoded, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -102,6 +103,14 @@ func TestChainIsLoadedWholeOrNotAtAll(t *testing.T) {
 	}
 	require.NoError(t, loadChain("\ufeff"+block+"\ufeff"+block+"# "+block))
 	require.Len(t, store.current.Load().Certificate, 2)
-	require.ErrorContains(t, loadChain(block+block[:len(block)-30]), "has 2 CERTIFICATE blocks, of which only 1")
+	for _, malformed := range []string{block[:len(block)-30], block[1:], strings.ReplaceAll(block, "CERTIFICATE", "TRUSTED CERTIFICATE")} {
+		require.ErrorContains(t, loadChain(block+malformed), "has 2 certificates, of which only 1")
+	}
+	decoded.Bytes = decoded.Bytes[48:]
+	require.ErrorContains(t, loadChain(block+string(pem.EncodeToMemory(decoded))), "certificate 2 of")
 	require.Len(t, store.current.Load().Certificate, 2)
+
+	require.NoError(t, loadChain("comment\n\ufeff"+block))
+	_, err = ReadLeafCertificate(chainPath)
+	require.NoError(t, err)
 }
