@@ -4,6 +4,7 @@
 
 **Cause.** The reader passed bytes that are not UTF-8 unchanged, so no check knew the symbols.
 
-**Fix.** It decodes such bytes as Windows-1252. All seven files of the tester are now rejected. **Limit.** The symbols of other legacy encodings are still not recognized.
+**Fix.** It decodes such bytes as Windows-1252. All seven files of the tester are now rejected. 
+**Cost.** A title such as `Balance (€)` in Mac Roman, Windows-1251 or ISO-8859-15 was accepted unchecked, and can now be rejected, as a model reviewer showed. Such a file must be saved as UTF-8.
 
 **Test.** `TestBytesThatAreNotUTF8AreReadAsWindows1252`.

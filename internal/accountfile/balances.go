@@ -81,7 +81,7 @@ func openBalances(input io.ReadSeeker) (*csvfile.Reader, error) {
 			return reader, amountErr
 		}
 	}
-	return nil, fmt.Errorf("%w; a title can add a currency or one of the words %s, and %s", err, strings.Join(neutralWords, ", "), wholeUnitsRule)
+	return nil, fmt.Errorf("%w; a title can add a currency or one of the words %s, and %s; a file with symbols must be UTF-8, UTF-16 or Windows-1252", err, strings.Join(neutralWords, ", "), wholeUnitsRule)
 }
 
 // parseBalance accepts zero, unlike payment.ParseAmount, because a shop can open with an empty account.
