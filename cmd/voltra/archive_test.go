@@ -18,10 +18,12 @@ import (
 func startArchiveFixture(t *testing.T) *networkFixture {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	return startNetworkFixture(t, devnet.Options{
+	f := startNetworkFixture(t, devnet.Options{
 		WalletCount: 10, Genesis: genesis.Options{ImageInterval: 8}, EditConfig: enableDevnetArchive,
 		GetCommand: func(_ int, configPath string) []string { return []string{executable, fastNodeCommandName, configPath} },
 	})
+	f.retryTimeout = testTimeout
+	return f
 }
 
 func (f *networkFixture) removeHistories(lastEpoch uint64, indexes ...int) {
@@ -68,7 +70,7 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 	voidBody, err := json.Marshal(payment.NewUnpayableVoid(&voided))
 	require.NoError(t, err)
 	var refusal paymentAnswer
-	sendWithRetries("POST", f.urls[1]+"/v1/voids?wait_ms=30000", voidBody, &refusal)
+	sendWithRetries(f.retryTimeout, "POST", f.urls[1]+"/v1/voids?wait_ms=30000", voidBody, &refusal)
 	require.Equal(t, "refused", refusal.Status)
 
 	f.removeHistories(refusal.Epoch, 0, 1, 2, 3, 4)
@@ -90,7 +92,7 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 	var response payment.Response
 	for _, attestors := range [][]uint16{nil, {1, 2, 3, 4}} {
 		url := f.urls[0] + "/v1/payments?wait_ms=5000&attestors=" + payment.EncodeAttestors(attestors)
-		require.Equal(t, http.StatusOK, sendWithRetries("POST", url, otherPayee.AppendJSON(nil), &response))
+		require.Equal(t, http.StatusOK, sendWithRetries(f.retryTimeout, "POST", url, otherPayee.AppendJSON(nil), &response))
 		require.Equal(t, payment.StatusRefused, response.Status)
 		require.Nil(t, response.Rival)
 		require.Equal(t, attestors != nil, response.Attestations != nil)

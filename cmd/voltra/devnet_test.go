@@ -65,7 +65,7 @@ func TestDevnetCommandStopsAndResumes(t *testing.T) {
 
 	command, first := startCommand("--validators", "2", "--wallets", "3")
 	signed, id := deriveWalletKey(2).Sign(first.NetworkID, newTestPayment(0, 1, 350))
-	if status := sendWithRetries("POST", first.Validators[0].APIURL+"/v1/payments?wait_ms=30000", signed.AppendJSON(nil), new(any)); status != http.StatusOK {
+	if status := sendWithRetries(maxRejectionTime, "POST", first.Validators[0].APIURL+"/v1/payments?wait_ms=30000", signed.AppendJSON(nil), new(any)); status != http.StatusOK {
 		t.Fatalf("POST returned %d", status)
 	}
 	expectFailure(t, runVoltra(t, "devnet", "--dir", directory), 1, "another devnet is running")
@@ -78,7 +78,7 @@ func TestDevnetCommandStopsAndResumes(t *testing.T) {
 
 	command, second := startCommand()
 	var answer paymentAnswer
-	answer.httpStatus = sendWithRetries("GET", first.Validators[1].APIURL+"/v1/payments/"+id.String()+"?wait_ms=30000", nil, &answer)
+	answer.httpStatus = sendWithRetries(maxRejectionTime, "GET", first.Validators[1].APIURL+"/v1/payments/"+id.String()+"?wait_ms=30000", nil, &answer)
 	if second.NetworkID != first.NetworkID || !answer.isFinal() {
 		t.Errorf("the resumed devnet is network %s and answers %+v", second.NetworkID, answer)
 	}

@@ -14,11 +14,16 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// maxRejectionTime is how long a test tolerates status 429 or 503, so that a longer outage fails it.
+const maxRejectionTime = 10 * time.Second
+
 // networkFixture sends plain HTTP requests to a devnet, as a client without the SDK does.
 type networkFixture struct {
 	*devnet.Devnet
 	t    *testing.T
 	urls []string
+	// retryTimeout is maxRejectionTime, except with short epochs, for which a busy machine causes far more of status 503.
+	retryTimeout time.Duration
 }
 
 // paymentAnswer is the body of a response about a payment: an outcome, or the code of a problem.
@@ -34,7 +39,7 @@ func (a paymentAnswer) isFinal() bool { return a.httpStatus == http.StatusOK && 
 
 func startNetworkFixture(t *testing.T, options devnet.Options) *networkFixture {
 	network := startDevnet(t, options)
-	return &networkFixture{Devnet: network, t: t, urls: network.GetAPIURLs()}
+	return &networkFixture{Devnet: network, t: t, urls: network.GetAPIURLs(), retryTimeout: maxRejectionTime}
 }
 
 func deriveWalletKey(index int) *payment.Key {
@@ -72,8 +77,8 @@ func sendRequest(method, url string, body []byte, result any) int {
 
 // sendWithRetries repeats sendRequest after status 429 or 503, as a client must. A busy machine causes both: a validator that
 // gets no CPU is briefly not ready (R13), and a saturated gateway rejects submissions of a connection on which others have failed.
-func sendWithRetries(method, url string, body []byte, result any) int {
-	for deadline := time.Now().Add(testTimeout); ; time.Sleep(20 * time.Millisecond) {
+func sendWithRetries(timeout time.Duration, method, url string, body []byte, result any) int {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(20 * time.Millisecond) {
 		var response json.RawMessage
 		status := sendRequest(method, url, body, &response)
 		if (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && time.Now().Before(deadline) {
@@ -87,12 +92,12 @@ func sendWithRetries(method, url string, body []byte, result any) int {
 }
 
 func (f *networkFixture) postPayment(validator int, body []byte, waitMillis int) (answer paymentAnswer) {
-	answer.httpStatus = sendWithRetries("POST", fmt.Sprintf("%s/v1/payments?wait_ms=%d", f.urls[validator], waitMillis), body, &answer)
+	answer.httpStatus = sendWithRetries(f.retryTimeout, "POST", fmt.Sprintf("%s/v1/payments?wait_ms=%d", f.urls[validator], waitMillis), body, &answer)
 	return answer
 }
 
 func (f *networkFixture) getPayment(validator int, id payment.ID, waitMillis int) (answer paymentAnswer) {
-	answer.httpStatus = sendWithRetries("GET", fmt.Sprintf("%s/v1/payments/%s?wait_ms=%d", f.urls[validator], id, waitMillis), nil, &answer)
+	answer.httpStatus = sendWithRetries(f.retryTimeout, "GET", fmt.Sprintf("%s/v1/payments/%s?wait_ms=%d", f.urls[validator], id, waitMillis), nil, &answer)
 	return answer
 }
 
@@ -110,7 +115,7 @@ func (f *networkFixture) finalizePayment(validator, payerIndex int, fields payme
 func (f *networkFixture) expectAccount(validator, walletIndex int, balance, nextSequence uint64) {
 	f.t.Helper()
 	var account api.Account
-	status := sendWithRetries("GET", fmt.Sprintf("%s/v1/accounts/%s", f.urls[validator], deriveWalletKey(walletIndex).GetAddress()), nil, &account)
+	status := sendWithRetries(f.retryTimeout, "GET", fmt.Sprintf("%s/v1/accounts/%s", f.urls[validator], deriveWalletKey(walletIndex).GetAddress()), nil, &account)
 	if status != http.StatusOK || account.Balance != balance || account.NextSequence != nextSequence {
 		f.t.Errorf("validator %d answered %d %+v for wallet %d, expected balance %d and next sequence %d",
 			validator, status, account, walletIndex, balance, nextSequence)

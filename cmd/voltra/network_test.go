@@ -120,7 +120,7 @@ func TestEveryValidatorGivesTheSameOutcome(t *testing.T) {
 	f.expectSameSnapshot(epoch)
 	expectOutcomes() // The answers now come from the checkpoint.
 	var receipt payment.Receipt
-	if status := sendWithRetries("GET", f.urls[2]+"/v1/payments/"+id.String()+"/receipt", nil, &receipt); status != http.StatusOK || receipt.PaymentID != id {
+	if status := sendWithRetries(f.retryTimeout, "GET", f.urls[2]+"/v1/payments/"+id.String()+"/receipt", nil, &receipt); status != http.StatusOK || receipt.PaymentID != id {
 		t.Errorf("receipt is %d %+v", status, receipt)
 	}
 }

@@ -80,9 +80,9 @@ func (f *payerFixture) createRequest(amount string) string {
 type retryingTransport struct{}
 
 func (retryingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	for ; ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(maxRejectionTime); ; time.Sleep(20 * time.Millisecond) {
 		response, err := http.DefaultTransport.RoundTrip(request)
-		if err != nil || request.Method != http.MethodGet || response.StatusCode != http.StatusServiceUnavailable {
+		if err != nil || request.Method != http.MethodGet || response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
 			return response, err
 		}
 		_ = response.Body.Close()

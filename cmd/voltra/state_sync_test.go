@@ -41,6 +41,7 @@ func TestValidatorFarBehindInstallsASnapshot(t *testing.T) {
 		WalletCount: 10, Genesis: genesis.Options{ImageInterval: 8},
 		GetCommand: func(_ int, configPath string) []string { return []string{executable, fastNodeCommandName, configPath} },
 	})
+	f.retryTimeout = testTimeout
 	oldBody, _, _ := f.finalizePayment(0, 0, newTestPayment(0, newWallet, 350))
 	waitUntil(t, "an image is the shorter way to catch up", func() bool { return f.getStatus(0).Checkpoint > 45 })
 	f.KillValidators(erased)
