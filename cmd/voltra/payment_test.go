@@ -66,8 +66,13 @@ func (f *payerFixture) requireOutput(expectedCode int, expectedText string, argu
 
 func (f *payerFixture) requireShopBalance(expected uint64) {
 	f.Helper()
+	startTime := time.Now()
 	waitUntil(f.T, fmt.Sprintf("the shop's balance is %d", expected), func() bool {
-		result := runVoltra(f.T, f.addNetworkFlags([]string{"account", "balance", f.shop})...) // It fails while a busy machine makes the gateways answer 503.
+		result := runVoltra(f.T, f.addNetworkFlags([]string{"account", "balance", f.shop})...)
+		isBusy := strings.Contains(result.stderr, "HTTP 503") || strings.Contains(result.stderr, "no second gateway confirms it")
+		if result.exitCode != cli.ExitSuccess && (result.exitCode != cli.ExitFailure || !isBusy || time.Since(startTime) > maxRejectionTime) {
+			f.Fatalf("account balance: result is %+v, expected exit code 0", result)
+		}
 		return result.exitCode == cli.ExitSuccess && strings.Contains(result.stdout, fmt.Sprintf(`"balance": "%d"`, expected))
 	})
 }
