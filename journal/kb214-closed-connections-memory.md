@@ -20,3 +20,5 @@ On that process, an idle connection got its GOAWAY 2 minutes after its last resp
 **Limit.** The server of Go 1.27 has no filter above TLS, and other error types. A build with it keeps the timer, unless it has the tag `http2legacy`.
 
 **Tests.** `TestConnectionClosedWithAnOpenStreamIsFreed`, `TestIdleConnectionGetsAGracefulGoAway`, `TestIdleDeadlineOutlastsAReadAhead`.
+
+A model reviewer checked the fix on validator processes, and found no fault.

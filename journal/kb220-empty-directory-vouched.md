@@ -12,3 +12,5 @@ A model tester moved all five validator processes that way, also with both earli
 **Limit.** A directory that an earlier release has found empty has no mark.
 
 **Tests.** `TestEmptyDirectoryIsNeverVouchedAsCurrent`, `TestCopyOfAnUnusedDirectoryIsVouchedAsCurrent`.
+
+A model reviewer checked the fix on validator processes, and found no fault.

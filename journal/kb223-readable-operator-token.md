@@ -5,3 +5,5 @@
 **Cause.** A start restricted only the files of the database. **Fix.** It also sets the token's mode to 0600.
 
 **Test.** `TestOnlyTheOwnerCanReadTheFiles`.
+
+A model reviewer checked the fix on validator processes, and found no fault.
