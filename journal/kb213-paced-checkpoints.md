@@ -19,6 +19,9 @@ So the cosigning now stops while another validator that is not stale follows. No
 
 **Cost.** A cosigned checkpoint restarts the 10 s too. If the next ones then fail, the validator votes later than it did before, within the same 30 s.
 
+**Review.** That reviewer found no violation in five runs of 5 to 10 processes with recent images and crashes around the cosigning (37,000 payments), or in about 590 seeds of a fuzzer. Neither combined images with liars.
+A bare quorum of 5 resumed after 3.1 to 6.6 s instead of 10.2 s. One of 10 still takes 10.2 s, which its stale test needs. One restart on a busy disk took 15.7 s longer, for an unknown reason.
+
 **At the other sizes**, quorum - 1 validators share no honest one with every quorum, and no timeout keeps the protection of the normal path. In another run the validator is a recent image without its last votes, nobody lies, and the others' checkpoints are merely that slow. It has the same disk and messages.
 A timeout that counts from the start would let it vote there, and so count toward f in a network that advances without it.
 

@@ -45,7 +45,7 @@ With 130 processes on few cores and a lying fifth, [some runs](kb90-loosened-tes
 That the real runs had this cause is an inference.
 
 **Fix** (`replica/round_pacing.go`). From 33 validators on, rounds and batches that are not full slow down to at most 400 ms while a third of the sample's statuses stay late.
-Only a delay of 150 ms beyond a member's least counts, so a long path slows nothing; [KB231](kb231-route-change-paces-rounds.md) covers a path that changes.
+Only a delay of 150 ms beyond a member's least counts, so a long path slows nothing; [KB231](kb231-route-change-paces-rounds.md) has the case of a path that changes.
 
 | A censoring fifth, 30 payments/s for 20 s, single runs | Before | After |
 |---|---|---|

@@ -14,8 +14,6 @@ const (
 	maxLateStatusGap = time.Second
 	// lateStatuses.minAge grows by 1/minAgeGrowthDivisor of the time, so that it follows clock drift and a longer route.
 	minAgeGrowthDivisor = 200
-	// Ages within maxStableSpread of each other for stablePathTime are those of a new route. A queue that the statuses cause grows, or drains once they are paced.
-	maxStableSpread, stablePathTime = minPacedQueueDelay / 2, 1500 * time.Millisecond
 )
 
 type lateStatuses struct {
@@ -23,19 +21,11 @@ type lateStatuses struct {
 	first, last time.Duration
 	// minAge is the least age of its statuses, and queueDelay what the latest one, at arrivedAt, had beyond that.
 	minAge, queueDelay, arrivedAt time.Duration
-	// The ages since stableSince were from stableMinAge to stableMaxAge.
-	stableSince, stableMinAge, stableMaxAge time.Duration
 }
 
 func (l *lateStatuses) updateQueueDelay(age, arrival time.Duration) {
 	if l.arrivedAt == 0 {
 		l.minAge = age
-	}
-	l.stableMinAge, l.stableMaxAge = min(l.stableMinAge, age), max(l.stableMaxAge, age)
-	if l.arrivedAt == 0 || l.stableMaxAge-l.stableMinAge > maxStableSpread {
-		l.stableSince, l.stableMinAge, l.stableMaxAge = arrival, age, age
-	} else if arrival-l.stableSince >= stablePathTime {
-		l.minAge = max(l.minAge, l.stableMinAge)
 	}
 	l.minAge = min(l.minAge+(arrival-l.arrivedAt)/minAgeGrowthDivisor, age)
 	l.queueDelay, l.arrivedAt = age-l.minAge, arrival

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/knownbug"
 )
 
 func TestLongPathIsNoQueueThatPacesTheRounds(t *testing.T) {
@@ -53,8 +55,11 @@ func TestRoundsAreNotPacedWhileAlphaMembersHaveNoQueue(t *testing.T) {
 	require.Greater(t, measureCongestedTime(t, 16, getGrowingAge), 4*time.Second)
 }
 
-// KB231.
+// A full tail-drop queue has the same constant delay; see journal/kb231-route-change-paces-rounds.md.
 func TestRouteChangePacesTheRoundsOnlyBriefly(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB231", "time with paced rounds") {
+		return
+	}
 	getJitteredAge := func(elapsed time.Duration) time.Duration { return 800*time.Millisecond + elapsed%(70*time.Millisecond) }
-	require.LessOrEqual(t, measureCongestedTime(t, 39, getJitteredAge), stablePathTime)
+	require.LessOrEqual(t, measureCongestedTime(t, 39, getJitteredAge), 2*time.Second, "time with paced rounds")
 }
