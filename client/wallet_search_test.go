@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -269,5 +270,23 @@ func TestDistantArchiveProvesAPaymentAfterAConflict(t *testing.T) {
 		requireSign(t, restored, newRequest(1, 3), 1)
 		validator := f.replaceSales(payment.SaleResponse{})
 		requireSend(t, f.reopenWallet(t, restored, validator, validator, delayRequests(450*time.Millisecond, f.serveArchive)), newRequest(350, 2), "final", 1)
+	})
+}
+
+func TestLyingArchiveDelaysNoSendByTwoSeconds(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB240", "Send took .*, expected at most 2s") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		forged := newFakeNetwork(t, 10)
+		forged.applyPayment(f.signPayment(0, 350))
+		pages := delayRequests(1900*time.Millisecond, forged.serveArchive)
+		liar := routeRequests("/v1/archive/accounts", pages, routeRequests("/receipt", serveNothing, f.serveArchive))
+		f.spendCoins(1)
+		startTime := time.Now()
+		requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly, liar), newRequest(350, 1), "final", 1)
+		if duration := time.Since(startTime); duration > 2*time.Second {
+			t.Errorf("Send took %v, expected at most 2s", duration)
+		}
 	})
 }

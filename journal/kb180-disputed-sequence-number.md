@@ -33,6 +33,8 @@ A model reviewer found that `Sign` signed behind a probe that a crash or lost re
 | The next purchase probed only the higher claim, which reserved a later coin | It submits the earlier probe again, and then probes the next coin |
 | `Sign` without a connection kept a higher probe that had expired | It drops it |
 
+`Sign` now also declines if only the probe's response is lost, although its payment could have become final.
+
 **Open.** A payment still waits for the wallet's next purchase or `Resume` if it is signed behind an undelivered probe without a connection, or while requests are lost for over a minute, or if purchases reach a failed higher probe within its minute.
 Without a connection, a probe that was lost looks like one whose response was lost.
 

@@ -11,6 +11,6 @@ The second never excluded a gateway that had sent its coverage. A model reviewer
 
 **Limit.** A purchase within 2 s of the archive's return can still omit it.
 
-**Cost.** While the check is due, an open wallet asks up to 16 gateways once a second instead of once a minute, and a failing one up to ten times a second. After a skipped coin, an archive with failing pages adds 2 s to each command, and a liar that answers late and withholds a receipt up to 4 s to each purchase.
+**Cost.** While the check is due, an open wallet asks up to 16 gateways once a second instead of once a minute, and a failing one up to ten times a second. [KB240](kb240-archive-delays-purchases.md) has the delays that a faulty gateway can cause.
 
 **Tests.** `TestArchiveIsSearchedAfterAFailureInAnEarlierPurchase`, `TestSearchThatAnotherGatewayEndsExcludesNoArchive`.

@@ -12,4 +12,4 @@
 
 **Cost.** While the check is due, a gateway that fails at once delays a purchase by 200 ms in each process and once a minute, and by 200 ms more unless two others agree. After a skipped coin, `Sign` fails if one gateway sends 429 and no other answers.
 
-**Tests.** `client/wallet_search_test.go`.
+**Tests.** `client/wallet_search_test.go`. On real validators, the reviewer's 19 of 19 cases paid once.

@@ -8,6 +8,6 @@
 
 **Failed attempt.** A model reviewer showed that each `Sign` of the first version waited 4 s for a failed probe of a forgotten coin. It now waits for no filler below the first unspent coin.
 
-**Cost.** One of two gateways that reports a low number can add a failed probe, and up to 2 s, to a purchase, until a later payment is verified as final. That probe is listed as pending if the validators have forgotten its coin.
+**Cost.** One of two gateways that reports a low number can add a failed probe, and up to 2 s, to a purchase, until a later payment is verified as final. With `KeepSigned`, the reviewer measured 3.0 s per `Sign` instead of 1.0 s. That probe is listed as pending if the validators have forgotten its coin.
 
 **Tests.** `TestWalletRecoversFromAFalseFirstSequenceNumberWithTwoGateways`, `TestResumeFillsTheGapOfAFalseFirstSequenceNumber`, `TestProbeOfAForgottenCoinBlocksNoPurchase`.
