@@ -54,3 +54,7 @@ Sending no retry to a gateway that had failed was tried, in the runs from 689f2c
 The first run on an idle machine was `--long --parallel 6` at f809167, on 32 cores, with the original recorder. All 57 scenarios passed in 23 minutes, `large-liars` too, with a p99 of 1.5 s.
 At the same commit, one run of `sustained-processors --spam-time 10m` passed on 30 idle cores, with a capacity of 8,131 payments/s and a worst window of 7,703 (95%).
 The runs of 8b93da2 are in `results/promises-long-8b93da2.json` and `results/promises-repeated.json`.
+
+From b74c55a to 64bd7cd, 40 scenarios had 55 runs, on 6 cores that also ran builds and tests. The first 24 runs shared a disk with other work, and four of them failed `latency`, with a p99 of 2.4 to 3.0 s:
+**`state-sync`**, **`kill-during-image`**, **`erased-during-outage`** and **`liars-and-disks`**. In the first three, validators logged fsyncs of 0.2 to 0.4 s at about that time. The fourth failed before its first restart, without such a line.
+The other 31 runs had their data on a tmpfs and passed, with controls of the last three. `state-sync` passed a second run on the disk, and `random` all three of its runs.
