@@ -12,5 +12,6 @@
 
 **Undone.** Delays that stayed within 75 ms for 1.5 s became the member's least, which gave 2.06 and then 1.89 s in that case. But a full tail-drop queue has a constant delay too.
 On links that carried 70% of the unpaced traffic, the reviewer's congestion then never drained, in two of two runs, and in one of them over half of the payments never became final. The simulated congestions did not show that.
+With only the alpha rule, two noisy runs of that congestion had a p50 of 1.9 and 5.0 s after 20 s, against 1.0 to 1.2 s in three runs without either rule. So that rule may have a cost too.
 
 **Tests.** `TestRoundsAreNotPacedWhileAlphaMembersHaveNoQueue`. `TestRouteChangePacesTheRoundsOnlyBriefly` is expected to fail.
