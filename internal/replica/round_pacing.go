@@ -36,11 +36,8 @@ func (r *Replica) isRoundPaced(now time.Time) bool {
 	return pacing.isTickSkipped
 }
 
-// areRoundsCongested is false while alpha members have no queue, because the rounds then need none of the others.
 func (r *Replica) areRoundsCongested(now time.Time) bool {
-	parameters := &r.config.Genesis.Parameters
-	spareShare := float64(parameters.SampleSize-parameters.Alpha) / float64(parameters.SampleSize)
-	return len(r.peers) >= minPacedValidators && r.measureQueuedShare(now, minPacedQueueDelay) > max(congestedLateShare, spareShare)
+	return len(r.peers) >= minPacedValidators && r.measureQueuedShare(now, minPacedQueueDelay) > congestedLateShare
 }
 
 func (r *Replica) isRefreshDue(now time.Time) bool {

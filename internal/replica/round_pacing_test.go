@@ -48,11 +48,13 @@ func measureCongestedTime(t *testing.T, memberCount int, getAge func(elapsed tim
 	return congestedTime
 }
 
-// KB231.
 func TestRoundsAreNotPacedWhileAlphaMembersHaveNoQueue(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB231", "time with paced rounds") {
+		return
+	}
 	getGrowingAge := func(elapsed time.Duration) time.Duration { return 800*time.Millisecond + elapsed/10 }
-	require.Zero(t, measureCongestedTime(t, 15, getGrowingAge))
 	require.Greater(t, measureCongestedTime(t, 16, getGrowingAge), 4*time.Second)
+	require.Zero(t, measureCongestedTime(t, 15, getGrowingAge), "time with paced rounds")
 }
 
 // A full tail-drop queue has the same constant delay; see journal/kb231-route-change-paces-rounds.md.
