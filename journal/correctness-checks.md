@@ -12,6 +12,8 @@ Each bug has its own entry. This one has the runs that cover several. All tester
 | 2bc9183 (wire version 6) | 283, 282, 279 | 326, 327, 326 | 0.371, 0.389, 0.382 | 1.8, 1.8, 1.8 |
 | 78884e1 | 278, 279, 276 | 324, 323, 319 | 0.355, 0.371, 0.341 | 1.2, 1.2, 1.1 |
 | d37f235 (wire version 7) | 281, 283, 279 | 325, 325, 327 | 0.382, 0.372, 0.380 | 1.8, 1.7, 1.8 |
+| 78884e1 | 278, 277, 275 | 323, 320, 322 | 0.349, 0.340, 0.330 | 1.1, 1.1, 1.0 |
+| 26c9257 (wire version 8) | 280, 279, 279 | 325, 325, 326 | 0.369, 0.347, 0.381 | 1.7, 1.6, 1.8 |
 
 Nothing was measured with 2,000 validator processes.
 
@@ -32,6 +34,15 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | c669790 | 56 upgrades from four releases, 288 interrupted migrations, 103 interrupted recoveries, 268 power losses of wallets | No find |
 | 958a2cb | Six scenarios on busy cores | `random` fails `latency` ([KB213](kb213-paced-checkpoints.md)) |
 | 7775e5e | Three checks of records, with upgrades after SIGKILL from 78884e1 (10 validators) and c669790 (10 and 130), without liars | No violation in 11,941 payments and voids |
+| 0532034 | The reproductions of the first row | The same result |
+| b74c55a | Checks of records with 5 to 130 validators, also with liars | No violation of safety. They found KB231 and KB232. Two windows of 10 validators had a p99 of 2.3 and 2.8 s, probably through the tester's retries at paused gateways |
+| b74c55a to 82f849e | 70 upgrades from three releases, 14 of them with 130 validators; 79 recoveries | One upgrade failed through an error of its checker. Two recoveries waited (KB16, KB30) |
+| b74c55a | `go test ./...` on 2 cores without root | One test failed on a documented 429, and now repeats its request |
+| Up to 64bd7cd | 55 runs of 40 scenarios, on a busy machine | `state-sync`, `kill-during-image`, `erased-during-outage` and `liars-and-disks` failed `latency` with 2.4 to 3.0 s, the first three during fsyncs of 0.2 to 0.4 s. The first passed again, and the others on a tmpfs |
+| dd4443f to 26c9257 | All 127 cases of the bugs that were known at 78884e1 | 112 pass. Eleven show open bugs: KB1 (2), KB5, KB10, KB16 (4), KB30, KB85 and KB86. The three series pass with `--keep-signed`, and KB4's case has no setup |
+| d9bfa79 | The reproductions of the first row, with three cases of restored disks | 19 pass. With two of five disks erased the network waits |
+| d9bfa79 | Four checks of records with 10 validators (102,340 payments and voids), and two with 130 (7,241), with liars, power loss, partitions and vouches | No violation. With liars among 130, the checker allows a refusal 15 s, after one had taken 6.2 s at b74c55a under censoring leaders, as the promises permit |
+| d9bfa79 | Ten upgrades from 78884e1, e5cc682 and c669790, after SIGTERM and SIGKILL, four of them with 130 validators | All pass |
 
 The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 
@@ -40,8 +51,9 @@ The independent tests of the fixes found regressions in every area, among them u
 Reviewers compared each replaced test with its original, and two rejected changes were undone. These gaps remain:
 
 - `TestOneClientHoldsBoundedMemory` has no bound for one connection.
+- The network tests of `cmd/voltra` repeat a 429 or 503 for up to 10 s, because shared cores cause those. A reviewer rejected a limit of 90 s, which hid an outage of 20 s.
 - The reproduction of KB112 offsets the clock of a process, which also stops its receiver. So it shows no recovery, and no real suspend was run.
-- The fixes of KB142 to KB145, KB155 to KB158, KB160, KB165, KB183 and KB184, and the later ones of KB17 and KB29, have tests but no run of real processes.
+- The fixes of KB142 to KB145, KB155 to KB158, KB160, KB165, KB183, KB184, KB224 and KB230, and the later ones of KB17 and KB29, have tests but no run of real processes.
 
 ## Leads
 
@@ -49,4 +61,11 @@ These come from reading, or from one tester's observation.
 
 - Private batches just under the limit of KB134 fail up to a fifth of the reads. Its worst case right after a restart of all validators was not reached.
 - Private entries during an outage of 38 of 130 validators delayed 3 of 20 payments beyond 2 s.
+- After minutes of 70% loss or of slow disks, the view is about 20, so absent leaders could delay checkpoints as in KB210. The diagnosis calls that loss `outbound_udp_blocked`.
+- One-way links in a ring block the checkpoints, although each validator hears a quorum.
+- A state sync discards a vouch. A report in a cosigned epoch is no proof of a rollback, although a cosigner sends none.
+- A `Sign` beside a `Send` can put the latter behind an abandoned payment until the next purchase. A new wallet file with one gateway signs nothing after one 503.
+- A liar could submit a just expired probe whose coin an offline `Sign` reuses.
+- `vouch --accept-lost-votes` on only empty directories starts the chain again.
+- Keys and other new files are created with a hard link, which FAT lacks.
 - `TestIdleConnectionRetainsLittleOfALargeResponse` failed once, because its baseline was 27 KB instead of 46 KB, probably through memory of an earlier test. It now discards its first measurement.

@@ -7,7 +7,7 @@
 **Cause.** A disk applies the bundles of its two live epochs before it takes an image (R16), unless 12 peers have pruned them. About 4 of its 12 providers could answer. The others do so only after 10 s without a certificate,
 and were asked one at a time, with a timeout of 700 ms for each stopped one. So the state syncs began after 12 to 25 s, and the stalled path then took its own 10 s.
 
-**Fix.** In a stalled network, a validator with one such answer asks another peer in each tick, until one announces the bundle. The state syncs began after 11 to 16 s, and the first payment was final after 28.8 and 28.4 s in two runs.
+**Fix.** In a stalled network, a validator with one such answer asks another peer in each tick, until one announces the bundle. The state syncs began after 11 to 16 s, and the first payment was final after 28.8, 28.4 and 29.1 s in three runs. A model reviewer read the change, and found nothing.
 Keeping the 10 s of the stalled path across a state sync would add margin, but changes R13, and was not tried.
 
 **Cost.** After a false answer, a bundle can come from each holder that is asked within one round trip.
