@@ -79,6 +79,16 @@ func TestPassedCosignerKeepsTheProofOfARollback(t *testing.T) {
 	require.True(t, machine.hasLostSignature(machine.header.Number+1, []protocol.ValidatorIndex{0}))
 }
 
+func TestPassedCosignerNeedsFewerRepliesOnlyFromItsFirstCommitVote(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	machine, quorum := n.restartInBareQuorum(), n.genesis.Parameters.Quorum
+	n.waitUntil("validator 0 to cosign", machine.restart.isCosigning)
+	startNumber := machine.header.Number
+	require.Equal(t, quorum, machine.countNormalPathReplies())
+	n.waitForCheckpoint(0, startNumber+1)
+	require.Equal(t, quorum-1, machine.countNormalPathReplies())
+}
+
 func TestConditionsOfCosigningWithAPassedDisk(t *testing.T) {
 	for name, change := range map[string]func(*Replica){
 		"":                  func(*Replica) {},
