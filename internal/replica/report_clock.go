@@ -14,7 +14,7 @@ import (
 const (
 	// maxClockLead is the largest lead that is not a jump. It exceeds the time from a report to its checkpoint.
 	maxClockLead = 5 * time.Second
-	// maxJumpDelay is the time after which a report has a jump in spite of any contradiction.
+	// maxJumpDelay is the time after which a report has a jump unless at least half of the known clocks contradict it.
 	maxJumpDelay = 15 * time.Minute
 	// clockRenewalTimeout is how long a reading counts after the request for a newer one.
 	clockRenewalTimeout = 3 * time.Second
@@ -86,21 +86,23 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	clock, parameters := &r.reportClock, &r.config.Genesis.Parameters
 	origin := clock.computeOrigin(now, now.UnixMilli())
 	minOrigin, isFirstReport := origin-maxClockLead.Milliseconds(), clock.jumpedAt.IsZero()
-	switch {
-	case clock.checkpointOrigin >= minOrigin:
+	if clock.checkpointOrigin >= minOrigin {
 		clock.jumpedAt = time.Time{}
 		return now
-	case isFirstReport:
+	}
+	if isFirstReport {
 		clock.jumpedAt = now
-	case now.Sub(clock.jumpedAt) >= maxJumpDelay:
-		return now
 	}
 	minReadingCount, faultyCount := parameters.SampleSize/2, parameters.SampleSize-parameters.Alpha
 	if parameters.IsSampleComplete() {
 		minReadingCount, faultyCount = parameters.Quorum, max(parameters.FaultyCount, 1) // The median tolerates one wrong clock even if f is 0.
 	}
+	origins, readingCount := r.collectContradictions(now, minOrigin)
+	if now.Sub(clock.jumpedAt) >= maxJumpDelay { // A minority of the clocks can be a majority of one proposal's reports.
+		faultyCount = max(faultyCount, (readingCount-1)/2)
+	}
 	reportedOrigin := origin
-	if origins, readingCount := r.collectContradictions(now, minOrigin); len(origins) > faultyCount {
+	if len(origins) > faultyCount {
 		reportedOrigin = max(origins[faultyCount], clock.checkpointOrigin)
 	} else if isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
 		reportedOrigin = clock.checkpointOrigin

@@ -12,6 +12,8 @@ func init() {
 		{"R11 clock: a fifth can delay a jump", "replica/report_clock.go", "", "max(parameters.FaultyCount, 1)", "max(parameters.FaultyCount-1, 1)"},
 		{"R11 clock: silence delays a jump", "replica/report_clock.go", "", "isFirstReport && ", ""},
 		{"R11 clock: a jump waits without end", "replica/report_clock.go", "", "now.Sub(clock.jumpedAt) >= maxJumpDelay", "false"},
+		{"R11 clock: a minority of clocks reports its jump after the delay", "replica/report_clock.go", "", "(readingCount-1)/2", "0"},
+		{"R11 clock: half of the clocks report their jump after the delay", "replica/report_clock.go", "", "(readingCount-1)/2", "readingCount/2"},
 		{"R11 clock: an omitted jump admits expired payments", "replica/report_clock.go", "", "2*behindCount < readingCount", "behindCount > readingCount"},
 		{"R11 clock: a minority of clocks opposes payments", "replica/report_clock.go", "", "2*behindCount < readingCount", "behindCount < readingCount"},
 		{"R11 clock: an omitted jump opposes voids", "replica/report_clock.go", "", "!entry.IsVoid() && ", ""},
