@@ -58,3 +58,6 @@ The runs of 8b93da2 are in `results/promises-long-8b93da2.json` and `results/pro
 From b74c55a to 64bd7cd, 40 scenarios had 55 runs, on 6 cores that also ran builds and tests. The first 24 runs shared a disk with other work, and four of them failed `latency`, with a p99 of 2.4 to 3.0 s:
 **`state-sync`**, **`kill-during-image`**, **`erased-during-outage`** and **`liars-and-disks`**. In the first three, validators logged fsyncs of 0.2 to 0.4 s at about that time. The fourth failed before its first restart, without such a line.
 The other 31 runs had their data on a tmpfs and passed, with controls of the last three. `state-sync` passed a second run on the disk, and `random` all three of its runs.
+
+`--long --parallel 6` at d9bfa79, on 32 idle cores, has no result: the machine was shut down during it, after the scenarios seen until then had passed.
+The next run, at 72435d7 on 28 cores of their own, passed all 57 in 26 minutes. The worst window that is not exempt from `latency` had a p99 of 1.20 s, in `large-liars`.
