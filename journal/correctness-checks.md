@@ -63,7 +63,7 @@ These come from reading, or from one tester's observation.
 - Private entries during an outage of 38 of 130 validators delayed 3 of 20 payments beyond 2 s.
 - After minutes of 70% loss or of slow disks, the view is about 20, so absent leaders could delay checkpoints as in KB210. The diagnosis calls that loss `outbound_udp_blocked`.
 - One-way links in a ring block the checkpoints, although each validator hears a quorum.
-- A state sync discards a vouch. A report in a cosigned epoch is no proof of a rollback, although a cosigner sends none.
+- A report in a cosigned epoch is no proof of a rollback, although a cosigner sends none.
 - A `Sign` beside a `Send` can put the latter behind an abandoned payment until the next purchase. A new wallet file with one gateway signs nothing after one 503.
 - A liar could submit a just expired probe whose coin an offline `Sign` reuses.
 - `vouch --accept-lost-votes` on only empty directories starts the chain again.

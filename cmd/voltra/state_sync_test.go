@@ -32,16 +32,22 @@ func newFastNodeCommand() *cobra.Command {
 	}}
 }
 
-func TestValidatorFarBehindInstallsASnapshot(t *testing.T) {
-	t.Parallel()
-	const erased, newWallet = 4, 1000
+func startFastNetwork(t *testing.T, validatorCount int) *networkFixture {
+	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	f := startNetworkFixture(t, devnet.Options{
-		WalletCount: 10, Genesis: genesis.Options{ImageInterval: 8},
+		ValidatorCount: validatorCount, WalletCount: 10, Genesis: genesis.Options{ImageInterval: 8},
 		GetCommand: func(_ int, configPath string) []string { return []string{executable, fastNodeCommandName, configPath} },
 	})
 	f.retryTimeout = testTimeout
+	return f
+}
+
+func TestValidatorFarBehindInstallsASnapshot(t *testing.T) {
+	t.Parallel()
+	const erased, newWallet = 4, 1000
+	f := startFastNetwork(t, 5)
 	oldBody, _, _ := f.finalizePayment(0, 0, newTestPayment(0, newWallet, 350))
 	waitUntil(t, "an image is the shorter way to catch up", func() bool { return f.getStatus(0).Checkpoint > 45 })
 	f.KillValidators(erased)
@@ -59,4 +65,26 @@ func TestValidatorFarBehindInstallsASnapshot(t *testing.T) {
 	}
 	_, _, epoch := f.finalizePayment(erased, newWallet, newTestPayment(0, 3, 350))
 	f.expectSameSnapshot(epoch)
+}
+
+// KB256: four of six validators are a bare quorum, in which no disk passes the stale test without a vouch.
+func TestVouchOutlastsAStateSync(t *testing.T) {
+	t.Parallel()
+	const vouched, imageLag = 3, 48
+	f := startFastNetwork(t, 6)
+	waitUntil(t, "the disk is past the genesis, at which a start votes at once", func() bool { return f.getStatus(vouched).Checkpoint > 2 })
+	f.KillValidators(vouched)
+	number := f.getStatus(0).Checkpoint
+	waitUntil(t, "an image is the shorter way to catch up", func() bool { return f.getStatus(0).Checkpoint > number+imageLag })
+	f.KillValidators(4, 5)
+	validator := f.GetManifest().Validators[vouched]
+	result := runVoltra(t, "node", "vouch", "--config", validator.ConfigPath, "--disk-is-current")
+	require.Zero(t, result.exitCode, result.stderr)
+	require.NoError(t, f.StartValidators(vouched))
+	require.NoError(t, f.WaitUntilVoting(newTestContext(t), vouched))
+
+	log, err := os.ReadFile(validator.LogPath)
+	require.NoError(t, err)
+	require.Contains(t, string(log), "is_installed=true")
+	f.finalizePayment(0, 0, newTestPayment(0, 1, 350))
 }

@@ -73,6 +73,7 @@ type node struct {
 	queries     chan api.AccountQuery
 	// hasRunStateSync is set once a state sync has ended, with or without an image.
 	hasRunStateSync bool
+	vouch           pendingVouch
 	// unindexedNumber is the newest checkpoint that startSaleRestore has yet to index, or nil before its first call.
 	unindexedNumber *uint64
 

@@ -140,7 +140,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		MaxMessageBytes:   transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
 		Certificate:       recovery.Certificate,
 		IsStale:           recovery.IsStale,
-		IsVouched:         recovery.IsVouched,
+		IsVouched:         n.vouch.recordOpen(recovery),
 		HasLostVotes:      recovery.HasLostVotes,
 		RecoveredNumber:   recovery.RecoveredNumber,
 		Reservations:      recovery.Reservations,
@@ -241,6 +241,7 @@ func (s *session) publishBatches(batches []*lane.Batch) {
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
 	s.node.health.setStatus(now, status)
+	s.node.vouch.recordStatus(&status)
 	s.storeConflict(status.Conflict)
 	s.node.threads.sampleUsage(now)
 }
