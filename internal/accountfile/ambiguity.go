@@ -62,6 +62,24 @@ func checkTitleRows(reader *csvfile.Reader) error {
 	return nil
 }
 
+// checkQuotes rejects a row in which stray quotes can hide an account, also one whose address is in the wrong column.
+func checkQuotes(reader *csvfile.Reader) error {
+	addressIndex := reader.GetFieldIndex(addressColumn)
+	for index := range reader.CountFields() {
+		field, separators := reader.GetRawField(index), "\n"
+		if index == addressIndex || !strings.Contains(field, "\n") {
+			continue
+		}
+		if index < addressIndex { // The value can also hold the address of its first line.
+			separators += string(reader.GetDelimiter())
+		}
+		if addressPattern.MatchString(field[strings.IndexAny(field, separators):]) {
+			return reader.NewLineBreakError()
+		}
+	}
+	return reader.CheckQuotes(addressPattern)
+}
+
 // ambiguityChecker rejects a file in which a balance has two readings. Some depend on the other rows, so checkFile reports them.
 type ambiguityChecker struct {
 	reader *csvfile.Reader
@@ -94,12 +112,8 @@ func (c *ambiguityChecker) checkRow() error {
 	reader := c.reader
 	fieldCount, headerCount, balanceIndex := reader.CountFields(), len(reader.GetHeader()), reader.GetFieldIndex(balanceColumn)
 	for index := range fieldCount {
-		field := reader.GetField(index)
-		if _, laterLines, isMultiline := strings.Cut(field, "\n"); isMultiline && addressPattern.MatchString(laterLines) {
-			return fmt.Errorf("line %d: a quoted value continues on a line with an address; close the quote, or remove the line break", reader.GetLine())
-		}
 		// Each excess field can have moved the balance, or a part of it, by one column.
-		if index > balanceIndex && index <= balanceIndex+fieldCount-headerCount && numericPattern.MatchString(field) {
+		if index > balanceIndex && index <= balanceIndex+fieldCount-headerCount && numericPattern.MatchString(reader.GetField(index)) {
 			return reader.NewFieldCountError()
 		}
 	}

@@ -34,6 +34,9 @@ func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint6
 		return nil, nil, err
 	}
 	for err = reader.ReadRow(); err == nil; err = reader.ReadRow() {
+		if err := checkQuotes(reader); err != nil {
+			return nil, nil, err
+		}
 		key, err := payment.ParseAddress(reader.GetText(addressColumn))
 		if err != nil {
 			return nil, nil, reader.WrapError(addressColumn, err)

@@ -135,6 +135,9 @@ func (r *Reader) GetField(index int) string {
 	return ""
 }
 
+// GetRawField is GetField with the surrounding white space. It requires an index below CountFields.
+func (r *Reader) GetRawField(index int) string { return r.fields[index] }
+
 // GetHeader returns the titles of all fields, as the file has them. The result is read-only.
 func (r *Reader) GetHeader() []string { return r.header }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,9 @@ const (
 	columnAmount
 	columnGroup
 )
+
+// numberPatterns has an element for each column up to columnAmount.
+var numberPatterns = slices.Repeat([]*regexp.Regexp{regexp.MustCompile(`^\W*\d`)}, columnAmount+1)
 
 // Row is one payment of a trace.
 type Row struct {
@@ -80,6 +84,9 @@ func ReadTrace(input io.Reader) (Trace, error) {
 }
 
 func parseRow(reader *csvfile.Reader) (Row, error) {
+	if err := reader.CheckQuotes(numberPatterns...); err != nil {
+		return Row{}, err
+	}
 	millis, err := reader.ParseDecimal(columnTime)
 	if err != nil {
 		return Row{}, err

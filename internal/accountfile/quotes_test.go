@@ -1,0 +1,45 @@
+package accountfile
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// KB270
+func TestStrayQuotesAreRejectedWithTheirLine(t *testing.T) {
+	for content, expected := range map[string]string{
+		"address,balance,branch\n@1,5,North\n@2,10,\"\n@3,20,\"\n":     "line 3: a quoted value continues",
+		"address\tbalance\tbranch\r\n@1\t5\t\" \r\n\r\n@2\t10\t\"\r\n": "line 2: a quoted value continues",
+		"branch,address,balance\nNorth,@1,5\n\",@2,10\n\",@3,20\n":     "line 3: a quoted value continues",
+		"name;address;balance\n\"Al;@1;10\nBob\";@2;20\n":              "line 2: a quoted value continues",
+		"name,address,balance\n\"Al, Inc,@1,10\nBob\",@2,20\n":         "line 2: a quoted value continues",
+		"address,balance,note,owner\n@1,10,\"\n@2\",20\n":              "line 2: a quoted value continues",
+		"branch,address,balance,note,a,b\nNorth,@1,10,\"\n\",@2,20\n":  "line 2: a quoted value continues",
+		"address,city,branch,balance,limit\n@1,\",\",10,500\n":         `line 2: the quoted value ","`,
+		"address;city;balance;branch;limit\n@1;\";10;\";500\n":         `line 2: the quoted value ";10;"`,
+		"address,a,b,balance,limit\n@1,x,y,5,500\n@2,\" , \",10,500\n": `line 3: the quoted value " , "`,
+	} {
+		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+		assert.ErrorContains(t, err, expected, "%q", content)
+	}
+}
+
+func TestQuotedValuesOfSpreadsheetsAreAccepted(t *testing.T) {
+	for _, content := range []string{
+		"address,balance\n\"@1\n\",\"1250\n\"\n\"\n@2\",3\n",
+		"address,balance,postal\n@1,1250,\"Acme\nHigh Street, 12\nLondon, UK\n\"\n@2,3,\"\n\"\n",
+		"postal,address,balance\n\"Acme, 2, 3\nHigh Street, 12\",@1,1250\n\"\nLondon\",@2,3\n",
+		"address,postal,balance,owner\n@1,\"Acme\nLondon\",1250,@3\n@2,,3,@3\n",
+		"address,balance,note\n@1,1250,\"moved, was @3\nin May\"\n@2,3,\"5\"\" screen\"\n",
+		"note,address,balance\n\"replaces @3\nsince May\",@1,1250\n\"@3\n\",@2,3\n",
+		"address,name,balance,note\n@1,\", \",1250,\n@2,\"Smith, Bob\",3\n",
+		"address,balance,city,branch\n@1,1250,Lyon,North\n@2,3,\",\"\n",
+	} {
+		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+		if assert.NoError(t, err, "%q", content) {
+			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
+		}
+	}
+}
