@@ -24,6 +24,13 @@ const maxPEMFileBytes = 1 << 20
 // certificateStartPattern also finds the malformed blocks that tls.X509KeyPair skips.
 var certificateStartPattern = regexp.MustCompile(`(?m)^[ \t]*-+BEGIN (TRUSTED )?CERTIFICATE-`)
 
+// chainContentPattern matches the PEM blocks that a chain can have, so that group 1 matches only outside them.
+var chainContentPattern = regexp.MustCompile(`(?m)` +
+	`^-----BEGIN (?:CERTIFICATE|[A-Z0-9 ]*(?:KEY|PARAMETERS|REQUEST|CRL))-----(?:-?[^-])*-----END ` +
+	`|^[ \t]*[#;][#; \t]*-----BEGIN [^-]*-----(?:-?[^-])*-----END ` + // A block that is commented out.
+	// The boundary of another block, base64 without one, DER and UTF-16.
+	`|(-(?:BEGIN|END)[A-Z0-9 #]*-*[ \t\r]*$|^MI[A-Za-z0-9+/]{62}|[\x01-\x08]|\x00[!-~])`)
+
 // certificateStore holds the TLS certificate of the API.
 type certificateStore struct {
 	settings *config.API
@@ -61,6 +68,12 @@ func (s *certificateStore) readKeyPair() (tls.Certificate, error) {
 	for index, encoded := range certificate.Certificate {
 		if _, err := x509.ParseCertificate(encoded); err != nil {
 			return tls.Certificate{}, fmt.Errorf("certificate %d of %s: %w", index+1, s.settings.TLSCertificatePath, err)
+		}
+	}
+	for _, match := range chainContentPattern.FindAllSubmatchIndex(chain, -1) {
+		if offset := match[2]; offset >= 0 {
+			return tls.Certificate{}, fmt.Errorf("line %d of %s has data that is not a PEM block of type CERTIFICATE, such as DER, PKCS #7, UTF-16 or a part of a block; convert or remove it",
+				bytes.Count(chain[:offset], []byte("\n"))+1, s.settings.TLSCertificatePath)
 		}
 	}
 	return certificate, nil

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"fmt"
 	"log/slog"
 	"math/big"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/api"
@@ -113,4 +115,46 @@ func TestChainIsLoadedWholeOrNotAtAll(t *testing.T) {
 	require.NoError(t, loadChain("comment\n\ufeff"+block))
 	_, err = ReadLeafCertificate(chainPath)
 	require.NoError(t, err)
+}
+
+// KB271
+func TestChainWithASkippedCertificateIsRefused(t *testing.T) {
+	keyPath, chainPath := filepath.Join(t.TempDir(), "key.pem"), filepath.Join(t.TempDir(), "chain.pem")
+	writeCertificate(t, keyPath, 1)
+	encoded, err := os.ReadFile(keyPath)
+	require.NoError(t, err)
+	decoded, key := pem.Decode(encoded)
+	block := string(pem.EncodeToMemory(decoded))
+	relabelBlock := func(label string) string { return strings.ReplaceAll(block, "CERTIFICATE", label) }
+	lines := strings.SplitAfter(strings.TrimSpace(block), "\n")
+	store := &certificateStore{settings: &config.API{TLSCertificatePath: chainPath, TLSKeyPath: keyPath}}
+	loadChain := func(content string) error {
+		require.NoError(t, os.WriteFile(chainPath, []byte(content), 0o600))
+		return store.loadCertificate()
+	}
+	for name, suffix := range map[string]string{
+		"DER":              string(decoded.Bytes),
+		"PKCS #7":          relabelBlock("PKCS7"),
+		"legacy label":     relabelBlock("X509 CERTIFICATE"),
+		"UTF-16":           "\xff\xfe" + strings.Join(strings.Split(block, ""), "\x00") + "\x00",
+		"after Ctrl-Z":     "\x1a" + block,
+		"after NUL":        "\x00" + block,
+		"after a comment":  "# intermediate" + block,
+		"truncated label":  block[:20],
+		"no BEGIN line":    strings.Join(lines[1:], ""),
+		"no boundary line": strings.Join(lines[1:len(lines)-1], ""),
+	} {
+		assert.ErrorContains(t, loadChain(block+suffix), fmt.Sprintf("line %d of %s", len(lines)+1, chainPath), name)
+	}
+	for name, content := range map[string]string{
+		"CRLF":            strings.ReplaceAll(block+block, "\n", "\r\n"),
+		"terminators":     block + "\x00\n" + block + "\x00\x00\x1a",
+		"key, parameters": string(key) + relabelBlock("EC PARAMETERS") + block + block + relabelBlock("CERTIFICATE REQUEST"),
+		"text":            "Bag Attributes\n\tfriendlyName: Zürich\n" + block + "------\n# Paste from -----BEGIN CERTIFICATE----- on\n" + block,
+		"commented block": block + "#" + strings.Join(lines, "#") + "\n" + block,
+	} {
+		if assert.NoError(t, loadChain(content), name) {
+			assert.Len(t, store.current.Load().Certificate, 2, name)
+		}
+	}
 }
