@@ -6,8 +6,8 @@
 It ran after a leading line break was trimmed, and ignored the value's first line, which holds the address if the quote precedes it. The trace reader of `voltra-lab`, the only other CSV reader, had no check.
 
 **Fix.** The check reads the untrimmed value, including its first line if the address column follows. Both readers also refuse a record in which two lines can each be a row.
-Two ditto marks in one row joined columns, so that another column was read as the balance. A value that starts with the delimiter is therefore refused, if it precedes a required column in a row with missing fields.
+Two ditto marks in one row joined columns, so that another column was read as the balance. A value that starts or ends with the delimiter is therefore refused, if it precedes a required column in a row with missing fields.
 
 **Cost.** A note of several lines is refused if it precedes the address column and has an address after a delimiter.
 
-**Tests.** `TestStrayQuotesAreRejectedWithTheirLine`, `TestQuotedValuesOfSpreadsheetsAreAccepted` and `TestStrayQuotesHideNoRowOfATrace`.
+**Tests.** `TestStrayQuotesAreRejectedWithTheirLine`, `TestNoPairOfStrayQuotesChangesTheAccounts`, `TestQuotedValuesOfSpreadsheetsAreAccepted` and `TestStrayQuotesHideNoRowOfATrace`.

@@ -1,10 +1,15 @@
 package accountfile
 
 import (
+	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"voltra.dev/voltra/payment"
 )
 
 // KB270
@@ -40,6 +45,42 @@ func TestQuotedValuesOfSpreadsheetsAreAccepted(t *testing.T) {
 		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
 		if assert.NoError(t, err, "%q", content) {
 			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
+		}
+	}
+}
+
+// KB270
+func TestNoPairOfStrayQuotesChangesTheAccounts(t *testing.T) {
+	const rowCount, columnCount = 3, 5
+	formats := []string{`"%.0s`, ` " %.0s`, `"%s`, `%s"`}
+	for layout := range columnCount * columnCount {
+		addressIndex, balanceIndex := layout/columnCount, layout%columnCount
+		if addressIndex == balanceIndex {
+			continue
+		}
+		cells := slices.Repeat([]string{"7"}, (rowCount+1)*columnCount)
+		cells[addressIndex], cells[balanceIndex] = "address", "balance"
+		for row := 1; row <= rowCount; row++ {
+			cells[row*columnCount+addressIndex], cells[row*columnCount+balanceIndex] = payment.Address{byte(row)}.String(), strconv.Itoa(row)
+		}
+		for first := columnCount; first < len(cells); first++ {
+			for second := first + 1; second < len(cells); second++ {
+				for formatPair := range len(formats) * len(formats) {
+					firstFormat, secondFormat := formats[formatPair/len(formats)], formats[formatPair%len(formats)]
+					if firstFormat == `"%s` && secondFormat == `%s"` && first/columnCount == second/columnCount {
+						continue // This is an ordinary quoted value.
+					}
+					changed := slices.Clone(cells)
+					changed[first], changed[second] = fmt.Sprintf(firstFormat, cells[first]), fmt.Sprintf(secondFormat, cells[second])
+					content := ""
+					for fields := range slices.Chunk(changed, columnCount) {
+						content += strings.Join(fields, ";") + "\n"
+					}
+					if _, balances, err := ReadBalances(strings.NewReader(content)); err == nil {
+						assert.Equal(t, []uint64{100, 200, 300}, balances, "%q", content)
+					}
+				}
+			}
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (r *Reader) CheckQuotes(patterns ...*regexp.Regexp) error {
 	}
 	if len(r.fields) < len(r.header) {
 		for _, field := range r.fields[:min(len(r.fields), slices.Max(r.fieldIndex)+1)] {
-			if strings.HasPrefix(strings.TrimLeft(field, " "), delimiter) {
+			if trimmed := strings.Trim(field, " "); strings.HasPrefix(trimmed, delimiter) || strings.HasSuffix(trimmed, delimiter) {
 				return fmt.Errorf("line %d: the quoted value %q can span several columns, because the row has %d of %d fields; remove the quotes, or add the missing fields",
 					r.GetLine(), field, len(r.fields), len(r.header))
 			}
