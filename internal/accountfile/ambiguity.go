@@ -27,6 +27,8 @@ var (
 	// laterBalancePattern matches further such titles, beside that of an opening balance.
 	laterBalancePattern = regexp.MustCompile(`(?i)^\s*(closing|ending)\s*($|\()|balance.*\d`)
 	openingTitlePattern = regexp.MustCompile(`(?i)opening|initial|starting`)
+	// numberedTitlePattern matches a repeated title that a program has made unique. Group 1 is the original title.
+	numberedTitlePattern = regexp.MustCompile(`^(\D+)\d\s*$`)
 	// balanceAttributePattern matches the title of a column that only describes the balances.
 	balanceAttributePattern = regexp.MustCompile(`(?i)balance[^a-z]*(date|currency|type)\s*$`)
 	unitTitlePattern        = regexp.MustCompile(`(?i)^\s*(units?|scale)\s*$`)
@@ -40,11 +42,14 @@ var (
 	textTitlePattern = regexp.MustCompile(`(?i)^\s*$|(note|comment|memo|remark|description|label|name|currency)s?\s*($|\()`)
 )
 
-// checkTitleRows rejects a line above the header that holds an account or changes the unit, and a header with a later balance.
+// checkTitleRows rejects a line above the header that holds an account or changes the unit, and a header with a second balance.
 func checkTitleRows(reader *csvfile.Reader) error {
 	balanceTitle := reader.GetTitle(balanceColumn)
 	hasOpeningBalance, hasAmount := openingTitlePattern.MatchString(balanceTitle), mapTitle(balanceTitle) == "amount"
 	if index := slices.IndexFunc(reader.GetHeader(), func(title string) bool {
+		if match := numberedTitlePattern.FindStringSubmatch(title); match != nil && mapTitle(match[1]) == mapTitle(balanceTitle) {
+			return true
+		}
 		return periodBalancePattern.MatchString(title) || hasOpeningBalance && laterBalancePattern.MatchString(title) ||
 			hasAmount && strings.Contains(strings.ToLower(title), "balance") && !balanceAttributePattern.MatchString(title)
 	}); index >= 0 {
@@ -93,12 +98,18 @@ type ambiguityChecker struct {
 	splitFieldCount, minFieldCount int
 	hasTextAfterBalance            bool
 
+	// A missing or excess field before the balance shifts the numbers of a row. leftRow is the shortest row with a number
+	// before the balance, and rightRow the longest with text before it and a number after it.
+	leftRow, rightRow rowLength
+
 	signColumns []signColumn // by field index
 	unitIndexes []int        // of the columns whose title names the unit or the currency
 }
 
+type rowLength struct{ line, fieldCount int }
+
 func newAmbiguityChecker(reader *csvfile.Reader) *ambiguityChecker {
-	checker := &ambiguityChecker{reader: reader, minFieldCount: math.MaxInt, signColumns: make([]signColumn, len(reader.GetHeader()))}
+	checker := &ambiguityChecker{reader: reader, minFieldCount: math.MaxInt, leftRow: rowLength{fieldCount: math.MaxInt}, signColumns: make([]signColumn, len(reader.GetHeader()))}
 	for index, title := range reader.GetHeader() {
 		if unitTitlePattern.MatchString(title) || currencyTitlePattern.MatchString(title) {
 			checker.unitIndexes = append(checker.unitIndexes, index)
@@ -130,12 +141,23 @@ func (c *ambiguityChecker) checkRow() error {
 	c.minFieldCount = min(c.minFieldCount, fieldCount)
 	isNextNumeric := numberFieldPattern.MatchString(next)
 	c.hasTextAfterBalance = c.hasTextAfterBalance || next != "" && !isNextNumeric
+	c.recordRowLength(reader.GetField(balanceIndex-1), isNextNumeric)
 	isSplit := splitNumberPattern.MatchString(balance+","+next) || balanceIndex > 0 && splitNumberPattern.MatchString(reader.GetField(balanceIndex-1)+","+balance)
 	if reader.GetDelimiter() == ',' && isNextNumeric && fieldCount > c.splitFieldCount && isSplit {
 		c.splitFieldCount = fieldCount
 		c.splitErr = reader.WrapError(balanceColumn, fmt.Errorf("the next field, %q, can be a part of it; write the balance in the form 1234.00", next))
 	}
 	return nil
+}
+
+func (c *ambiguityChecker) recordRowLength(previous string, isNextNumeric bool) {
+	row := rowLength{c.reader.GetLine(), c.reader.CountFields()}
+	switch isPreviousNumeric := numberFieldPattern.MatchString(previous); {
+	case isPreviousNumeric && row.fieldCount < c.leftRow.fieldCount:
+		c.leftRow = row
+	case !isPreviousNumeric && previous != "" && isNextNumeric && row.fieldCount > c.rightRow.fieldCount:
+		c.rightRow = row
+	}
 }
 
 func (c *ambiguityChecker) recordDecimalMark(balance string) {
@@ -166,6 +188,10 @@ func (c *ambiguityChecker) checkFile() error {
 		if c.splitFieldCount > c.minFieldCount || c.splitFieldCount < len(c.reader.GetHeader()) || c.hasTextAfterBalance || textTitlePattern.MatchString(nextTitle) {
 			return c.splitErr
 		}
+	}
+	if c.leftRow.fieldCount < c.rightRow.fieldCount {
+		return fmt.Errorf("lines %d and %d have %d and %d fields, and can have their balances in different columns; add the missing fields, and quote values that contain %q",
+			c.leftRow.line, c.rightRow.line, c.leftRow.fieldCount, c.rightRow.fieldCount, c.reader.GetDelimiter())
 	}
 	if c.hasDecimalComma || !c.hasDecimalPoint {
 		return c.commaErr

@@ -151,9 +151,39 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 		"USD M-Pesa float\naddress,balance\n@1,1250\n@2,3\n",
 		"Thousand Oaks Center\naddress,balance\n@1,1250\n@2,3\n",
 	} {
-		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
-		if assert.NoError(t, err, "%q", content) {
-			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
-		}
+		assertAccepted(t, content)
+	}
+}
+
+// KB272
+func TestBalancesOutsideTheirColumnAreRejected(t *testing.T) {
+	for content, expected := range map[string]string{
+		"Address,Balance,,Address 2,Balance 2\n@1,10,,@2,30\n":                  `line 1: both "Balance" and "Balance 2"`,
+		"address,amount,address.1,amount.1\n@1,10,@2,30\n":                      `line 1: both "amount" and "amount.1"`,
+		"address,Balance (EUR),address2,Balance (EUR)2\n@1,10,@2,30\n":          `line 1: both`,
+		"address,name,branch,balance,note\n@1,Ann,7,10.00\n@2,Li, Bo,8,20.00\n": "lines 2 and 3 have 4 and 5 fields",
+		"address;name;balance;branch\n@1;Ann;10.00;7\n@2;20.00;8\n":             "lines 3 and 2 have 3 and 4 fields",
+	} {
+		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+		assert.ErrorContains(t, err, expected, "%q", content)
+	}
+	for _, content := range []string{
+		"address,balance,Address 2,Balance 2025\n@1,1250,Floor 3,9\n@2,3,,9\n",
+		"address;id;balance;branch\n@1;1043;1250;\n@2;A17;3;7\n",
+		"address;id;balance;branch\n@1;1043;1250\n@2;1044;3;7\n",
+		"address;id;balance;branch\n@1;1043;1250\n@2;;3;7\n",
+		"address;name;balance;branch\n@1;Ann;1250\n@2;Bob;3;7\n",
+		"address;name;balance;note\n@1;1664;1250\n@2;Bob;3;new\n",
+	} {
+		assertAccepted(t, content)
+	}
+}
+
+// assertAccepted expects the balances 1250.00 and 3.00.
+func assertAccepted(t *testing.T, content string) {
+	t.Helper()
+	_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+	if assert.NoError(t, err, "%q", content) {
+		assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
 	}
 }

@@ -42,10 +42,7 @@ func TestQuotedValuesOfSpreadsheetsAreAccepted(t *testing.T) {
 		"address,name,balance,note\n@1,\", \",1250,\n@2,\"Smith, Bob\",3\n",
 		"address,balance,city,branch\n@1,1250,Lyon,North\n@2,3,\",\"\n",
 	} {
-		_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
-		if assert.NoError(t, err, "%q", content) {
-			assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
-		}
+		assertAccepted(t, content)
 	}
 }
 
