@@ -11,6 +11,6 @@ A model tester moved all five validator processes that way, also with both earli
 
 **Limit.** A directory that an earlier release has found empty has no mark.
 
-**Tests.** `TestEmptyDirectoryIsNeverVouchedAsCurrent`, `TestCopyOfAnUnusedDirectoryIsVouchedAsCurrent`.
+**Test.** `TestEmptyDirectoryIsNeverVouchedAsCurrent`. For a copy of an unused directory, see [KB273](kb273-unused-copy-vouched.md).
 
 A model reviewer checked the fix on validator processes, and found no fault.

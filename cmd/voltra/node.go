@@ -104,7 +104,8 @@ quorum of disks are intact, no checkpoint can form until operators run this comm
 --disk-is-current: the directory holds all that this validator last wrote. That is
 true of a complete copy that was made after the validator's last stop, and of an original
 that was never rolled back, if too few validators can confirm it in the stale test.
-It is refused if a start has found that the directory is empty, or lacks votes or checkpoints.
+It is refused if a start has found that the directory is empty, is a copy from before
+the first start, or lacks votes or checkpoints.
 Update an earlier copy only with rsync --checksum.
 
 --accept-lost-votes: the directory can lack votes, so this validator counts as faulty

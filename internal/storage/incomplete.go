@@ -33,14 +33,11 @@ func readDurableEnd(fileSystem vfs.FS, directory string, found metadata) wal.Pos
 	return wal.Position{Sequence: uint64(found.walEnd.GetLogID())<<32 | uint64(sequence), Offset: int64(encoded.Nanosecond())}
 }
 
-// isIncomplete reports whether the directory lacks votes or checkpoints, whether or not it is a copy.
+// isIncomplete reports whether a stale directory lacks votes or checkpoints, whether or not it is a copy.
 func (o *opener) isIncomplete() bool {
 	number := o.recovery.State.GetHeader().Number
-	if errors.Is(o.metadataError, errNotFormatted) || number == 0 && errors.Is(o.metadataError, fs.ErrNotExist) {
-		return true // Only Format declares that this key has never voted.
-	}
-	if o.isFormatted {
-		return false
+	if errors.Is(o.metadataError, errNotFormatted) || number == 0 && (o.isFormatted || errors.Is(o.metadataError, fs.ErrNotExist)) {
+		return true // Only the original of a formatted directory shows that this key has never voted.
 	}
 	if o.walDamage != nil || number < o.metadata.storedNumber || o.log.GetNextNumber() > number+1 {
 		return true

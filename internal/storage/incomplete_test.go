@@ -54,19 +54,37 @@ func TestEmptyDirectoryIsNeverVouchedAsCurrent(t *testing.T) {
 				require.NoError(t, storage.Format(nil, d.options.Directory, [32]byte{1}))
 			}
 			d.runShell("cp -Rp original data")
-			require.Error(t, storage.Vouch(d.options.Directory))
-			for range 2 {
-				d.requireStale(true)
-				require.ErrorIs(t, storage.Vouch(d.options.Directory), storage.ErrIncomplete)
-			}
-			require.NoError(t, storage.VouchWithLostVotes(d.options.Directory))
-			require.True(t, d.requireStale(false).HasLostVotes)
+			d.requireIncomplete()
 		})
 	}
 }
 
-func TestCopyOfAnUnusedDirectoryIsVouchedAsCurrent(t *testing.T) {
-	newRealDirectory(t).requireCurrentCopy(copyScript)
+// KB273: a backup from before the first start says nothing about later votes.
+func TestCopyOfAnUnusedDirectoryIsNeverVouchedAsCurrent(t *testing.T) {
+	for name, script := range map[string]string{
+		"alone":                               "mv data original; cp -Rp backup data",
+		"over a used directory without votes": "rm -r data/wal; cp -Rp backup/. data",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newRealDirectory(t)
+			d.runShell("cp -Rp data backup")
+			d.stopStore(d.runVotes(""), false)
+			d.runShell(script)
+			d.requireIncomplete()
+		})
+	}
+}
+
+func (d *realDirectory) requireIncomplete() {
+	d.t.Helper()
+	require.Error(d.t, storage.Vouch(d.options.Directory))
+	for range 2 {
+		d.requireStale(true)
+		require.ErrorIs(d.t, storage.Vouch(d.options.Directory), storage.ErrIncomplete)
+	}
+	require.NoError(d.t, storage.VouchWithLostVotes(d.options.Directory))
+	require.True(d.t, d.requireStale(false).HasLostVotes)
 }
 
 func TestCompleteCopyIsVouchedAsCurrent(t *testing.T) {
