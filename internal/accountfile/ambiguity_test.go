@@ -103,8 +103,7 @@ func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
 		"address,balance,note\n@1,3,new\n@2,5,(USD)\n":                        `line 3: column "note" has "USD", but other rows name no currency`,
 		"address,balance,note\n@1,3,\n@2,5,USD\n":                             `line 3: column "note" has "USD", but other rows name no currency`,
 	} {
-		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
-		assert.ErrorContains(t, err, expected, "%q", content)
+		assertRejected(t, content, expected)
 	}
 }
 
@@ -164,8 +163,7 @@ func TestBalancesOutsideTheirColumnAreRejected(t *testing.T) {
 		"address,name,branch,balance,note\n@1,Ann,7,10.00\n@2,Li, Bo,8,20.00\n": "lines 2 and 3 have 4 and 5 fields",
 		"address;name;balance;branch\n@1;Ann;10.00;7\n@2;20.00;8\n":             "lines 3 and 2 have 3 and 4 fields",
 	} {
-		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
-		assert.ErrorContains(t, err, expected, "%q", content)
+		assertRejected(t, content, expected)
 	}
 	for _, content := range []string{
 		"address,balance,Address 2,Balance 2025\n@1,1250,Floor 3,9\n@2,3,,9\n",
@@ -186,4 +184,30 @@ func assertAccepted(t *testing.T, content string) {
 	if assert.NoError(t, err, "%q", content) {
 		assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
 	}
+}
+
+// KB274
+func TestNegativeSignsAmongEmptyCellsAreRejected(t *testing.T) {
+	for content, expected := range map[string]string{
+		"address,balance,\n@1,10.00,\n@2,35.00,Dr\n":       `line 3: column "" has "Dr"`,
+		"address,balance,side\n@1,10.00,DR.\n@2,35.00\n":   `line 2: column "side" has "DR"`,
+		"address,balance,side\n@1,10.00,Dr\n@2,35.00,Dr\n": `line 2: column "side" has "Dr"`,
+		"address,balance,\n@1,10.00,\n@2,35.00,Debit\n":    `line 3: column "" has "Debit"`,
+		"address,,balance\n@1,,10.00\n@2,-,35.00\n":        `line 3: column "" has "-"`,
+	} {
+		assertRejected(t, content, expected)
+	}
+	for _, content := range []string{
+		"address,balance,Title\n@1,1250,Dr\n@2,3,\n",
+		"address,balance,\n@1,1250,Dr\n@2,3,Ms\n",
+		"address,balance,note,card\n@1,1250,-,Debit\n@2,3,,\n",
+	} {
+		assertAccepted(t, content)
+	}
+}
+
+func assertRejected(t *testing.T, content, expected string) {
+	t.Helper()
+	_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
+	assert.ErrorContains(t, err, expected, "%q", content)
 }

@@ -26,8 +26,7 @@ func TestStrayQuotesAreRejectedWithTheirLine(t *testing.T) {
 		"address;city;balance;branch;limit\n@1;\";10;\";500\n":         `line 2: the quoted value ";10;"`,
 		"address,a,b,balance,limit\n@1,x,y,5,500\n@2,\" , \",10,500\n": `line 3: the quoted value " , "`,
 	} {
-		_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
-		assert.ErrorContains(t, err, expected, "%q", content)
+		assertRejected(t, content, expected)
 	}
 }
 

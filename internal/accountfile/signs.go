@@ -14,16 +14,20 @@ import (
 var (
 	signTitlePattern = regexp.MustCompile(`(?i)^\s*(sign|\+ ?/ ?-|s ?/ ?h|cdtdbtind|(d|dr|debit) ?/ ?(c|cr|credit)|(c|cr|credit) ?/ ?(d|dr|debit)|dr[ _]?cr|cr[ _]?dr)( indicator| flag| code)?\s*$`)
 	positiveSigns    = []string{"", "+", "1", "+1", "c", "cr", "crdt", "credit", "h", "positive", "plus"}
+	// honorificTitlePattern matches the title of a column in which "Dr" is a doctor.
+	honorificTitlePattern = regexp.MustCompile(`(?i)tit(le|el|re|ulo|olo)|salutation|prefix|honorific|anrede|degree`)
 	// signPairs omits "credit" and "debit", which can be the types of cards.
 	signPairs = [...]struct{ positive, negative string }{{"+", "-"}, {"+", "−"}, {"+", "dr"}, {"+", "debit"}, {"cr", "dr"}, {"cr", "debit"}}
 )
 
 // signColumn holds signs if its title says so, or if it has both values of one of signPairs.
+// Without other text, "Dr" suffices, and so does any negative value if the column has no title.
 type signColumn struct {
 	// otherValueErr is about the first value that is not one of positiveSigns.
 	otherValueErr error
 	negativeErrs  [len(signPairs)]error
 	hasPositive   [len(signPairs)]bool
+	hasOtherText  bool
 }
 
 func (c *signColumn) recordField(reader *csvfile.Reader, index int) {
@@ -33,15 +37,18 @@ func (c *signColumn) recordField(reader *csvfile.Reader, index int) {
 		return fmt.Errorf("line %d: column %q has %q, but no balance can be negative; remove the column if it is not the sign of the balances",
 			reader.GetLine(), reader.GetHeader()[index], value)
 	}
-	if c.otherValueErr == nil && !slices.ContainsFunc(positiveSigns, isValue) {
+	isSign := slices.ContainsFunc(positiveSigns, isValue)
+	if c.otherValueErr == nil && !isSign {
 		c.otherValueErr = newError()
 	}
 	for pairIndex, pair := range signPairs {
+		isSign = isSign || isValue(pair.negative)
 		c.hasPositive[pairIndex] = c.hasPositive[pairIndex] || isValue(pair.positive)
 		if c.negativeErrs[pairIndex] == nil && isValue(pair.negative) {
 			c.negativeErrs[pairIndex] = newError()
 		}
 	}
+	c.hasOtherText = c.hasOtherText || !isSign
 }
 
 func (c *signColumn) checkColumn(title string) error {
@@ -49,7 +56,8 @@ func (c *signColumn) checkColumn(title string) error {
 		return c.otherValueErr
 	}
 	for pairIndex, err := range c.negativeErrs {
-		if err != nil && c.hasPositive[pairIndex] {
+		isSufficient := strings.TrimSpace(title) == "" || signPairs[pairIndex].negative == "dr" && !honorificTitlePattern.MatchString(title)
+		if err != nil && (c.hasPositive[pairIndex] || isSufficient && !c.hasOtherText) {
 			return err
 		}
 	}
