@@ -101,6 +101,8 @@ type ambiguityChecker struct {
 	// A missing or excess field before the balance shifts the numbers of a row. leftRow is the shortest row with a number
 	// before the balance, and rightRow the longest with text before it and a number after it.
 	leftRow, rightRow rowLength
+	// hasUnshiftedText reports a row with text before the balance and no number after it.
+	hasUnshiftedText bool
 
 	signColumns []signColumn // by field index
 	unitIndexes []int        // of the columns whose title names the unit or the currency
@@ -155,7 +157,10 @@ func (c *ambiguityChecker) recordRowLength(previous string, isNextNumeric bool) 
 	switch isPreviousNumeric := numberFieldPattern.MatchString(previous); {
 	case isPreviousNumeric && row.fieldCount < c.leftRow.fieldCount:
 		c.leftRow = row
-	case !isPreviousNumeric && previous != "" && isNextNumeric && row.fieldCount > c.rightRow.fieldCount:
+	case isPreviousNumeric || previous == "":
+	case !isNextNumeric:
+		c.hasUnshiftedText = true
+	case row.fieldCount > c.rightRow.fieldCount:
 		c.rightRow = row
 	}
 }
@@ -189,9 +194,10 @@ func (c *ambiguityChecker) checkFile() error {
 			return c.splitErr
 		}
 	}
-	if c.leftRow.fieldCount < c.rightRow.fieldCount {
-		return fmt.Errorf("lines %d and %d have %d and %d fields, and can have their balances in different columns; add the missing fields, and quote values that contain %q",
-			c.leftRow.line, c.rightRow.line, c.leftRow.fieldCount, c.rightRow.fieldCount, c.reader.GetDelimiter())
+	// An excess field and an omitted last one leave the length of a row equal.
+	if c.leftRow.fieldCount < c.rightRow.fieldCount || c.leftRow.fieldCount == c.rightRow.fieldCount && c.hasTextAfterBalance && !c.hasUnshiftedText {
+		return fmt.Errorf("lines %d and %d can have their balances in different columns; add missing fields and quote values that contain %q, or remove the columns beside the balance",
+			c.leftRow.line, c.rightRow.line, c.reader.GetDelimiter())
 	}
 	if c.hasDecimalComma || !c.hasDecimalPoint {
 		return c.commaErr

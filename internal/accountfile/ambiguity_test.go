@@ -157,16 +157,18 @@ func TestUnambiguousBalancesAreAccepted(t *testing.T) {
 // KB272
 func TestBalancesOutsideTheirColumnAreRejected(t *testing.T) {
 	for content, expected := range map[string]string{
-		"Address,Balance,,Address 2,Balance 2\n@1,10,,@2,30\n":                  `line 1: both "Balance" and "Balance 2"`,
-		"address,amount,address.1,amount.1\n@1,10,@2,30\n":                      `line 1: both "amount" and "amount.1"`,
-		"address,Balance (EUR),address2,Balance (EUR)2\n@1,10,@2,30\n":          `line 1: both`,
-		"address,name,branch,balance,note\n@1,Ann,7,10.00\n@2,Li, Bo,8,20.00\n": "lines 2 and 3 have 4 and 5 fields",
-		"address;name;balance;branch\n@1;Ann;10.00;7\n@2;20.00;8\n":             "lines 3 and 2 have 3 and 4 fields",
+		"Address,Balance,,Address 2,Balance 2\n@1,10,,@2,30\n":                      `line 1: both "Balance" and "Balance 2"`,
+		"address,amount,address.1,amount.1\n@1,10,@2,30\n":                          `line 1: both "amount" and "amount.1"`,
+		"address,Balance (EUR),address2,Balance (EUR)2\n@1,10,@2,30\n":              `line 1: both`,
+		"address,name,branch,balance,note\n@1,Ann,7,10.00\n@2,Li, Bo,8,20.00\n":     "lines 2 and 3 can have their balances in different columns",
+		"address,name,branch,balance,note\n@1,Ann,7,10.00,vip\n@2,Li, Bo,8,20.00\n": "lines 2 and 3 can have their balances in different columns",
+		"address;name;balance;branch\n@1;Ann;10.00;7\n@2;20.00;8\n":                 "lines 3 and 2 can have their balances in different columns",
 	} {
 		assertRejected(t, content, expected)
 	}
 	for _, content := range []string{
 		"address,balance,Address 2,Balance 2025\n@1,1250,Floor 3,9\n@2,3,,9\n",
+		"address;id;balance;note\n@1;1043;1250;vip\n@2;A17;3;new\n",
 		"address;id;balance;branch\n@1;1043;1250;\n@2;A17;3;7\n",
 		"address;id;balance;branch\n@1;1043;1250\n@2;1044;3;7\n",
 		"address;id;balance;branch\n@1;1043;1250\n@2;;3;7\n",
@@ -184,6 +186,12 @@ func assertAccepted(t *testing.T, content string) {
 	if assert.NoError(t, err, "%q", content) {
 		assert.Equal(t, []uint64{125000, 300}, balances, "%q", content)
 	}
+}
+
+func TestMixedColumnsBesideTheBalanceAreAccepted(t *testing.T) {
+	_, balances, err := ReadBalances(strings.NewReader(addressReplacer.Replace("address;zip;balance;note\n@1;10115;1;vip\n@2;SW1A;2;2024\n@3;EC1A;3;new\n")))
+	assert.NoError(t, err)
+	assert.Equal(t, []uint64{100, 200, 300}, balances)
 }
 
 // KB274
