@@ -17,11 +17,11 @@ var (
 	// addressPattern also matches a mistyped address.
 	addressPattern = regexp.MustCompile(`(?i)vlt1[a-z0-9]{40,}`)
 	// scalePattern matches a title row that gives the balances another unit.
-	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|pence|paise|lakhs?|crores?|minor units|thousands|[mb]illions)|(^|\D)['’]000s?)\b|` +
+	scalePattern = regexp.MustCompile(`(?i)((\bin |\()(euro ?)?cents?|\b((euro)?cents|centavos|centimes|pence|paise|lakhs?|crores?|minor[ _-]units?|smallest (currency )?units?|thousands|[mb]illions)|(^|\D)['’]000s?)\b|` +
 		`[(\p{Sc}]000s?\b|\b000s\b|\b(in |x ?)1[,. ]?000\b|(?-i:\b[A-Z]{3} (thousand|million)\b)|` +
-		`\bin (thousand|tausend|[mb]illion)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})`)
+		`\bin (thousand|tausend|[mb]illion)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})|(?-i:\bTsd\b)`)
 	// scaleExceptionPattern lists phrases that only resemble a scale. No rule tells "in Thousand Oaks" from "in Thousand Shillings".
-	scaleExceptionPattern = regexp.MustCompile(`(?i)\b(and cents|thousand (oaks|palms|islands|lakes|hills)|m-pesa)\b`)
+	scaleExceptionPattern = regexp.MustCompile(`(?i)\b(and cents|[ye] centavos|et centimes|thousand (oaks|palms|islands|lakes|hills)|m-pesa)\b`)
 	// periodBalancePattern matches the title of the balance at the end of a period.
 	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*(balance|bal\b)|balance[^a-z]*(closing|ending|final|end\b)`)
 	// laterBalancePattern matches further such titles, beside that of an opening balance.
@@ -32,6 +32,8 @@ var (
 	// balanceAttributePattern matches the title of a column that only describes the balances.
 	balanceAttributePattern = regexp.MustCompile(`(?i)balance[^a-z]*(date|currency|type)\s*$`)
 	unitTitlePattern        = regexp.MustCompile(`(?i)^\s*(units?|scale)\s*$`)
+	// exponentTitlePattern matches the title of a column whose numbers can scale integer balances.
+	exponentTitlePattern = regexp.MustCompile(`(?i)^\s*(currency[ _]?)?(exponent|decimals|decimal[ _]?places|scale)\s*$`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
@@ -93,6 +95,10 @@ type ambiguityChecker struct {
 	commaErr                         error
 	hasDecimalPoint, hasDecimalComma bool
 
+	// exponentErr is about the first nonzero number in one of exponentIndexes. It applies if no balance shows a decimal mark.
+	exponentErr     error
+	exponentIndexes []int
+
 	// splitErr is about the longest row whose balance can continue in the next field. That row has splitFieldCount fields.
 	splitErr                       error
 	splitFieldCount, minFieldCount int
@@ -116,6 +122,9 @@ func newAmbiguityChecker(reader *csvfile.Reader) *ambiguityChecker {
 		if unitTitlePattern.MatchString(title) || currencyTitlePattern.MatchString(title) {
 			checker.unitIndexes = append(checker.unitIndexes, index)
 		}
+		if exponentTitlePattern.MatchString(title) {
+			checker.exponentIndexes = append(checker.exponentIndexes, index)
+		}
 	}
 	return checker
 }
@@ -133,10 +142,8 @@ func (c *ambiguityChecker) checkRow() error {
 	for index := range c.signColumns {
 		c.signColumns[index].recordField(reader, index)
 	}
-	for _, index := range c.unitIndexes {
-		if unit := reader.GetField(index); scalePattern.MatchString(unit) {
-			return fmt.Errorf("line %d: column %q has %q, but %s", reader.GetLine(), reader.GetHeader()[index], unit, wholeUnitsRule)
-		}
+	if err := c.checkUnits(); err != nil {
+		return err
 	}
 	balance, next := reader.GetField(balanceIndex), reader.GetField(balanceIndex+1)
 	c.recordDecimalMark(balance)
@@ -148,6 +155,23 @@ func (c *ambiguityChecker) checkRow() error {
 	if reader.GetDelimiter() == ',' && isNextNumeric && fieldCount > c.splitFieldCount && isSplit {
 		c.splitFieldCount = fieldCount
 		c.splitErr = reader.WrapError(balanceColumn, fmt.Errorf("the next field, %q, can be a part of it; write the balance in the form 1234.00", next))
+	}
+	return nil
+}
+
+func (c *ambiguityChecker) checkUnits() error {
+	newError := func(index int) error {
+		return fmt.Errorf("line %d: column %q has %q, but %s", c.reader.GetLine(), c.reader.GetHeader()[index], c.reader.GetField(index), wholeUnitsRule)
+	}
+	for _, index := range c.exponentIndexes {
+		if value := c.reader.GetField(index); c.exponentErr == nil && value != "0" && numberFieldPattern.MatchString(value) {
+			c.exponentErr = newError(index)
+		}
+	}
+	for _, index := range c.unitIndexes {
+		if scalePattern.MatchString(c.reader.GetField(index)) {
+			return newError(index)
+		}
 	}
 	return nil
 }
@@ -198,6 +222,9 @@ func (c *ambiguityChecker) checkFile() error {
 	if c.leftRow.fieldCount < c.rightRow.fieldCount || c.leftRow.fieldCount == c.rightRow.fieldCount && c.hasTextAfterBalance && !c.hasUnshiftedText {
 		return fmt.Errorf("lines %d and %d can have their balances in different columns; add missing fields and quote values that contain %q, or remove the columns beside the balance",
 			c.leftRow.line, c.rightRow.line, c.reader.GetDelimiter())
+	}
+	if c.exponentErr != nil && !c.hasDecimalComma && !c.hasDecimalPoint {
+		return c.exponentErr
 	}
 	if c.hasDecimalComma || !c.hasDecimalPoint {
 		return c.commaErr

@@ -219,3 +219,21 @@ func assertRejected(t *testing.T, content, expected string) {
 	_, _, err := ReadBalances(strings.NewReader(addressReplacer.Replace(content)))
 	assert.ErrorContains(t, err, expected, "%q", content)
 }
+
+// KB275
+func TestBalancesInOtherUnitsAreRejected(t *testing.T) {
+	for content, expected := range map[string]string{
+		"address,amount,currency,exponent\n@1,1000,EUR,2\n":         `line 2: column "exponent" has "2"`,
+		"address,balance,Decimal places\n@1,1000,2\n":               `line 2: column "Decimal places" has "2"`,
+		"address,balance,scale\n@1,10,1000\n":                       `line 2: column "scale" has "1000"`,
+		"Amounts in centavos\naddress,balance\n@1,1000\n":           `line 1 has "centavos"`,
+		"Angaben in Tsd.\naddress,balance\n@1,1000\n":               `line 1 has "Tsd"`,
+		"# amounts: minor_units\naddress,balance\n@1,1000\n":        `line 1 has "minor_units"`,
+		"In the smallest currency unit\naddress,balance\n@1,1000\n": `line 1 has "smallest currency unit"`,
+	} {
+		assertRejected(t, content, expected)
+	}
+	assertAccepted(t, "address,balance,decimals\n@1,1250.00,2\n@2,3,2\n")
+	assertAccepted(t, "address;balance;exponent\n@1;1250;0\n@2;3;0\n")
+	assertAccepted(t, "Pesos y centavos\naddress,balance\n@1,1250\n@2,3\n")
+}
