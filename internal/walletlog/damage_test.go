@@ -2,11 +2,15 @@ package walletlog
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
 )
 
 func openLog(t *testing.T, path string) *Log {
@@ -91,6 +95,23 @@ func TestOpenRejectsAMissingOrOlderLog(t *testing.T) {
 	requireOpenError(t, path, "wallet file is missing or older")
 }
 
+// requireSalesOrError opens a log whose index is damaged at offset, and looks up the sales 1 to saleCount.
+func requireSalesOrError(t *testing.T, encodedLog, index []byte, saleCount uint64, offset int) {
+	path := filepath.Join(t.TempDir(), "wallet")
+	require.NoError(t, os.WriteFile(path, encodedLog, 0o600))
+	require.NoError(t, os.WriteFile(path+IndexSuffix, index, 0o600))
+	log, _, err := Open(path, network, payer)
+	if err != nil {
+		require.ErrorContains(t, err, IndexSuffix)
+		return
+	}
+	for number, expected := range listSales(1, saleCount) {
+		record, isFound, err := log.FindSale(GetSaleKey(&expected.Signed.Payment))
+		require.True(t, isFound && record == expected || err != nil, "damage at offset %d hides sale %d", offset, 1+number)
+	}
+	require.NoError(t, log.Close())
+}
+
 func TestDamagedIndexNeverHidesASale(t *testing.T) {
 	const saleCount, sectorSize, elementCountOffset = 40, 512, 10
 	path := filepath.Join(t.TempDir(), "wallet")
@@ -99,22 +120,10 @@ func TestDamagedIndexNeverHidesASale(t *testing.T) {
 	require.NoError(t, log.Close())
 	intactLog, intactIndex := readFile(t, path), readFile(t, path+IndexSuffix)
 	checkDamage := func(offset int, damageSector func([]byte)) {
-		damaged, path := bytes.Clone(intactIndex), filepath.Join(t.TempDir(), "wallet")
-		if damageSector(damaged[offset : offset+sectorSize]); bytes.Equal(damaged, intactIndex) {
-			return
+		damaged := bytes.Clone(intactIndex)
+		if damageSector(damaged[offset : offset+sectorSize]); !bytes.Equal(damaged, intactIndex) {
+			requireSalesOrError(t, intactLog, damaged, saleCount, offset)
 		}
-		require.NoError(t, os.WriteFile(path, intactLog, 0o600))
-		require.NoError(t, os.WriteFile(path+IndexSuffix, damaged, 0o600))
-		log, _, err := Open(path, network, payer)
-		if err != nil {
-			require.ErrorContains(t, err, IndexSuffix)
-			return
-		}
-		for number := range uint64(saleCount) {
-			_, isFound, err := log.FindSale(GetSaleKey(new(newSale(1 + number).Signed.Payment)))
-			require.True(t, isFound || err != nil, "damage at offset %d hides sale %d", offset, 1+number)
-		}
-		require.NoError(t, log.Close())
 	}
 	for offset := 0; offset < len(intactIndex); offset += sectorSize {
 		checkDamage(offset, func(sector []byte) { clear(sector) })
@@ -135,4 +144,79 @@ func TestOpenWritesUnsyncedRecordsAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, os.SameFile(previous, current))
 	require.NoError(t, log.Close())
+}
+
+// writeThreeGenerations returns the index after each of three updates. The second adds half of the sales, and the third makes sale 1 final.
+func writeThreeGenerations(t *testing.T, path string, saleCount uint64) (indexes [][]byte) {
+	log, refused := openLog(t, path), newSale(1)
+	refused.State = StateRefused
+	require.NoError(t, log.Rewrite(Content{}, append(listSales(2, saleCount/2-1), refused), 0))
+	indexes = append(indexes, readFile(t, path+IndexSuffix))
+	addSales(t, log, 1+saleCount/2, saleCount/2, 0)
+	indexes = append(indexes, readFile(t, path+IndexSuffix))
+	addSales(t, log, 1, 1, 0)
+	require.NoError(t, log.Close())
+	return append(indexes, readFile(t, path+IndexSuffix))
+}
+
+// A wrong page number, a lost write or an interrupted copy yields a page of an earlier generation, whose checksums and links are valid.
+func TestStalePageOfTheIndexNeverHidesASale(t *testing.T) {
+	const saleCount, pageNumberSize = 40, 8
+	path, pageSize := filepath.Join(t.TempDir(), "wallet"), os.Getpagesize()
+	indexes := writeThreeGenerations(t, path, saleCount)
+	intactLog, stalePages := readFile(t, path), map[string]bool{}
+	for page := range slices.Chunk(slices.Concat(indexes[:2]...), pageSize) {
+		if isLeaf := page[pageNumberSize] == 2; isLeaf {
+			stalePages[string(page[pageNumberSize:])] = true
+		}
+	}
+	for offset := 2 * pageSize; offset < len(indexes[2]); offset += pageSize {
+		if binary.NativeEndian.Uint64(indexes[2][offset:]) != uint64(offset/pageSize) {
+			continue // The page is unused or continues the previous one.
+		}
+		for page := range stalePages {
+			damaged := bytes.Clone(indexes[2])
+			copy(damaged[offset+pageNumberSize:], page)
+			requireSalesOrError(t, intactLog, damaged, saleCount, offset)
+		}
+	}
+}
+
+// updateIndex changes the index of a closed log as a writer of version 3 can.
+func updateIndex(t *testing.T, path string, update func(*bbolt.Tx) error) {
+	database, err := openDatabase(path + IndexSuffix)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(database.Update(update), database.Close()))
+}
+
+func TestIndexOfVersion3IsMigrated(t *testing.T) {
+	const saleCount = 40
+	removeDigests := func(transaction *bbolt.Tx) error {
+		return errors.Join(transaction.DeleteBucket(digestsBucket), transaction.Bucket(metaBucket).Delete(digestKey))
+	}
+	outdateDigests := func(transaction *bbolt.Tx) error {
+		return errors.Join(writeDigest(transaction, GetSaleKey(new(newSale(1).Signed.Payment)).encode(), nil), transaction.Bucket(digestsBucket).SetSequence(2))
+	}
+	for _, update := range []func(*bbolt.Tx) error{removeDigests, outdateDigests} {
+		path := filepath.Join(t.TempDir(), "wallet")
+		writeThreeGenerations(t, path, saleCount)
+		updateIndex(t, path, update)
+		log := openLog(t, path)
+		for number, expected := range listSales(1, saleCount+1) {
+			record, isFound, err := log.FindSale(GetSaleKey(&expected.Signed.Payment))
+			require.NoError(t, err)
+			require.Equal(t, number < saleCount, isFound && record == expected)
+		}
+		require.NoError(t, log.Close())
+		migrated := readFile(t, path+IndexSuffix)
+		require.NoError(t, openLog(t, path).Close())
+		require.Equal(t, migrated, readFile(t, path+IndexSuffix), "the second Open migrates again")
+
+		// A stale page can lack one sale and hold a pruned one, so that the number of sales is right.
+		updateIndex(t, path, func(transaction *bbolt.Tx) error {
+			expiries := transaction.Bucket(expiriesBucket)
+			return errors.Join(update(transaction), expiries.Delete(encodeExpiryKey(new(newSale(1)))), expiries.Put(encodeExpiryKey(new(newSale(99))), nil))
+		})
+		requireOpenError(t, path, "corrupt")
+	}
 }

@@ -4,6 +4,7 @@ package walletlog
 //
 //	sales:    payee 32 | amount u64 | reference 16 -> see sale_list.go
 //	expiries: expires_at u64 | key in sales        -> empty
+//	digests:  see digest_tree.go; new in version 4
 //	meta:     "owner" -> network_id 32 | payer 32, "source" -> see encodeSource; the bucket's sequence is the generation
 //
 // The generation counts the updates. The log names the generation that holds what it dropped, so a
@@ -63,6 +64,7 @@ type saleIndex struct {
 	database   *bbolt.DB
 	generation uint64
 	source     []byte // as of openFile; nil in version 2
+	hasDigests bool   // as of openFile; false before version 4
 }
 
 // runGuarded names the file in the error of operation. bbolt reports a damaged page with a panic or a memory fault.
@@ -103,6 +105,8 @@ func (x *saleIndex) openFile(log *decodedLog) error {
 			return fmt.Errorf("the wallet file is missing or older than this file (generation %d, expected %d); %s", log.indexGeneration, x.generation, recoveryAdvice)
 		case isVersion2:
 			return x.migrateFile(encodeSource(log.indexGeneration, log.encodedRecords))
+		case x.database != nil && !x.hasDigests:
+			return x.migrateFile(x.source)
 		}
 		return nil
 	})
@@ -114,7 +118,13 @@ func (x *saleIndex) loadMeta(transaction *bbolt.Tx) error {
 		return errors.New("the file is not the index of a wallet")
 	}
 	x.generation, x.source = meta.Sequence(), bytes.Clone(meta.Get(sourceKey))
+	digests := transaction.Bucket(digestsBucket)
+	x.hasDigests = digests != nil && digests.Sequence() == x.generation
 	return x.account.checkEncoded(meta.Get(ownerKey))
+}
+
+func (x *saleIndex) storeGeneration(transaction *bbolt.Tx) error {
+	return errors.Join(transaction.Bucket(metaBucket).SetSequence(x.generation), transaction.Bucket(digestsBucket).SetSequence(x.generation))
 }
 
 // createFile publishes the file by a rename, so that a crash cannot leave it without its buckets.
@@ -129,20 +139,20 @@ func (x *saleIndex) createFile(source []byte, addContent func(*bbolt.DB) error) 
 	}
 	defer func() { _ = database.Close() }() // addContent can panic.
 	err = database.Update(func(transaction *bbolt.Tx) error {
-		for _, name := range [][]byte{salesBucket, expiriesBucket, metaBucket} {
+		for _, name := range [][]byte{salesBucket, expiriesBucket, digestsBucket, metaBucket} {
 			if _, err := transaction.CreateBucket(name); err != nil {
 				return err
 			}
 		}
 		meta := transaction.Bucket(metaBucket)
-		return errors.Join(meta.Put(ownerKey, x.account.encode()), meta.Put(sourceKey, source),
+		return errors.Join(meta.Put(ownerKey, x.account.encode()), meta.Put(sourceKey, source), meta.Put(digestKey, computeNodeCRC(nil)),
 			writeNode(transaction.Bucket(salesBucket), saleNode{key: headKey, nextKey: headKey}))
 	})
 	if err == nil {
 		err = addContent(database)
 	}
 	if err == nil { // The generation comes last, because bbolt falls back to the previous transaction after damage.
-		err = database.Update(func(transaction *bbolt.Tx) error { return transaction.Bucket(metaBucket).SetSequence(x.generation) })
+		err = database.Update(x.storeGeneration)
 	}
 	if err = errors.Join(err, database.Close(), x.closeFile()); err == nil {
 		err = os.Rename(temporaryPath, x.path)
@@ -159,7 +169,7 @@ func (x *saleIndex) findSale(key SaleKey) (record Record, isFound bool, err erro
 	}
 	err = x.runGuarded(func() error {
 		return x.database.View(func(transaction *bbolt.Tx) (err error) {
-			record, isFound, err = readSale(transaction.Bucket(salesBucket), key)
+			record, isFound, err = readSale(transaction, key)
 			return err
 		})
 	})
@@ -177,31 +187,30 @@ func (x *saleIndex) addSales(records []Record, cutoff uint64, source []byte) err
 				return err
 			}
 		}
-		return x.database.Update(func(transaction *bbolt.Tx) (err error) {
-			sales, expiries := transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket)
+		return x.database.Update(func(transaction *bbolt.Tx) error {
 			for index := range records {
-				if err := writeSale(sales, expiries, &records[index]); err != nil {
+				if err := writeSale(transaction, &records[index]); err != nil {
 					return err
 				}
 			}
-			if err := pruneSales(sales, expiries, cutoff, maxPruneFactor*len(records)); err != nil {
+			if err := pruneSales(transaction, cutoff, maxPruneFactor*len(records)); err != nil {
 				return err
 			}
-			x.generation, err = transaction.Bucket(metaBucket).NextSequence()
-			return errors.Join(err, transaction.Bucket(metaBucket).Put(sourceKey, source))
+			x.generation++
+			return errors.Join(x.storeGeneration(transaction), transaction.Bucket(metaBucket).Put(sourceKey, source))
 		})
 	})
 }
 
-func pruneSales(sales, expiries *bbolt.Bucket, cutoff uint64, maxCount int) error {
+func pruneSales(transaction *bbolt.Tx, cutoff uint64, maxCount int) error {
 	var expiredKeys [][]byte
-	cursor := expiries.Cursor()
+	cursor := transaction.Bucket(expiriesBucket).Cursor()
 	for key, _ := cursor.First(); key != nil && len(expiredKeys) < maxCount && binary.BigEndian.Uint64(key) < cutoff; key, _ = cursor.Next() {
 		expiredKeys = append(expiredKeys, bytes.Clone(key))
 	}
 	slices.SortFunc(expiredKeys, func(left, right []byte) int { return bytes.Compare(right[8:], left[8:]) })
 	for _, key := range expiredKeys {
-		if err := deleteSale(sales, expiries, key); err != nil {
+		if err := deleteSale(transaction, key); err != nil {
 			return err
 		}
 	}

@@ -42,28 +42,36 @@ func upgradeContent(content *Content, version int) {
 	}
 }
 
-// migrateFile replaces an index of version 2, whose values are bare records.
+// migrateFile replaces an index of version 2, whose values are bare records, or of version 3, which has no digests.
 func (x *saleIndex) migrateFile(source []byte) error {
 	previous := x.database
 	return x.createFile(source, func(database *bbolt.DB) error {
-		return previous.View(func(transaction *bbolt.Tx) error { return copyVersion2Sales(transaction, database) })
+		return previous.View(func(transaction *bbolt.Tx) error { return copySales(transaction, database, x.source != nil) })
 	})
 }
 
-// copyVersion2Sales detects a hidden sale by the size of the bucket "expiries".
-func copyVersion2Sales(source *bbolt.Tx, target *bbolt.DB) error {
-	cursor, saleCount := source.Bucket(salesBucket).Cursor(), 0
-	for key, value := cursor.First(); key != nil; {
+// copySales detects a hidden sale by a comparison with the bucket "expiries".
+func copySales(source *bbolt.Tx, target *bbolt.DB, hasLinks bool) error {
+	cursor, expiries, saleCount := source.Bucket(salesBucket).Cursor(), source.Bucket(expiriesBucket), 0
+	key, value := cursor.First()
+	if hasLinks { // The first node is the head of the list.
+		key, value = cursor.Next()
+	}
+	for key != nil {
 		err := target.Update(func(transaction *bbolt.Tx) error {
 			for end := saleCount + migrationBatchSize; key != nil && saleCount < end; key, value = cursor.Next() {
+				if hasLinks {
+					node, _ := decodeNode(key, value) // An invalid node has no record.
+					value = node.record
+				}
 				if saleCount++; len(value) != recordSize || !hasValidCRC(value) {
 					return errCorruptIndex
 				}
 				record := decodeRecord(value)
-				if !bytes.Equal(key, GetSaleKey(&record.Signed.Payment).encode()) {
+				if !bytes.Equal(key, GetSaleKey(&record.Signed.Payment).encode()) || expiries.Get(encodeExpiryKey(&record)) == nil {
 					return errCorruptIndex
 				}
-				if err := writeSale(transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket), &record); err != nil {
+				if err := writeSale(transaction, &record); err != nil {
 					return err
 				}
 			}
@@ -73,7 +81,7 @@ func copyVersion2Sales(source *bbolt.Tx, target *bbolt.DB) error {
 			return err
 		}
 	}
-	if saleCount != source.Bucket(expiriesBucket).Stats().KeyN {
+	if saleCount != expiries.Stats().KeyN {
 		return errCorruptIndex
 	}
 	return nil

@@ -9,6 +9,7 @@ package walletlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"hash/crc32"
 	"slices"
@@ -56,23 +57,27 @@ func findPredecessor(sales *bbolt.Bucket, key []byte) (saleNode, error) {
 	return node, err
 }
 
-func readSale(sales *bbolt.Bucket, key SaleKey) (record Record, isFound bool, err error) {
-	encodedKey := key.encode()
+func readSale(transaction *bbolt.Tx, key SaleKey) (record Record, isFound bool, err error) {
+	sales, encodedKey := transaction.Bucket(salesBucket), key.encode()
 	value := sales.Get(encodedKey)
 	if value == nil {
 		if previous, err := findPredecessor(sales, encodedKey); err != nil || !bytes.Equal(previous.nextKey, encodedKey) {
-			return Record{}, false, err
+			return Record{}, false, cmp.Or(err, checkDigest(transaction, encodedKey, nil))
 		}
 	}
 	node, err := decodeNode(encodedKey, value)
+	if err == nil {
+		err = checkDigest(transaction, encodedKey, node.record)
+	}
 	if err != nil {
 		return Record{}, false, err
 	}
 	return decodeRecord(node.record), true, nil
 }
 
-func writeSale(sales, expiries *bbolt.Bucket, record *Record) error {
-	key := GetSaleKey(&record.Signed.Payment).encode()
+func writeSale(transaction *bbolt.Tx, record *Record) error {
+	sales, expiries := transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket)
+	key, encoded := GetSaleKey(&record.Signed.Payment).encode(), appendRecord(nil, record)
 	node, err := findPredecessor(sales, key)
 	if err != nil {
 		return err
@@ -85,20 +90,20 @@ func writeSale(sales, expiries *bbolt.Bucket, record *Record) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeNode(sales, saleNode{key, node.nextKey, appendRecord(nil, record)}), expiries.Put(encodeExpiryKey(record), nil))
+	return errors.Join(writeNode(sales, saleNode{key, node.nextKey, encoded}), expiries.Put(encodeExpiryKey(record), nil), writeDigest(transaction, key, encoded))
 }
 
 // deleteSale requires that the transaction has deleted no lower key, because Cursor.Prev stops at an empty page.
-func deleteSale(sales, expiries *bbolt.Bucket, expiryKey []byte) error {
-	key := expiryKey[8:]
+func deleteSale(transaction *bbolt.Tx, expiryKey []byte) error {
+	sales, expiries, key := transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket), expiryKey[8:]
 	node, err := decodeNode(key, sales.Get(key))
 	if err != nil || !bytes.Equal(encodeExpiryKey(new(decodeRecord(node.record))), expiryKey) {
 		return errCorruptIndex
 	}
 	previous, err := findPredecessor(sales, key)
-	if err != nil {
+	if err = cmp.Or(err, checkDigest(transaction, key, node.record)); err != nil {
 		return err
 	}
 	previous.nextKey = node.nextKey
-	return errors.Join(writeNode(sales, previous), sales.Delete(key), expiries.Delete(expiryKey))
+	return errors.Join(writeNode(sales, previous), sales.Delete(key), expiries.Delete(expiryKey), writeDigest(transaction, key, nil))
 }

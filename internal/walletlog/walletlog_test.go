@@ -91,12 +91,15 @@ func newSale(number uint64) Record {
 	return Record{State: StateFinal, Signed: payment.Signed{Payment: fields}}
 }
 
-func addSales(t testing.TB, log *Log, first, count, cutoff uint64) {
-	var sales []Record
+func listSales(first, count uint64) (sales []Record) {
 	for number := range count {
 		sales = append(sales, newSale(first+number))
 	}
-	require.NoError(t, log.Rewrite(Content{}, sales, cutoff))
+	return sales
+}
+
+func addSales(t testing.TB, log *Log, first, count, cutoff uint64) {
+	require.NoError(t, log.Rewrite(Content{}, listSales(first, count), cutoff))
 }
 
 func TestIndexKeepsSalesUntilTheCutoff(t *testing.T) {

@@ -10,6 +10,7 @@ func init() {
 		{"Wallet signs an unconfirmed sequence number", "../client/wallet_account.go", "", "case !w.isSequenceKnown:", "case true:"},
 		{"Wallet accepts an older index", "walletlog/index.go", "", "x.generation < log.indexGeneration", "false"},
 		{"Wallet accepts an older log", "walletlog/index.go", "", "x.generation > log.indexGeneration", "false"},
+		{"Wallet accepts a stale page of the index", "walletlog/sale_list.go", "", "cmp.Or(err, checkDigest(transaction, encodedKey, nil))", "err"},
 		{"Wallet drops a synced record", "walletlog/format.go", "", " || uint64(len(decoded.Records)) < decoded.syncedCount", ""},
 	}...)
 }
