@@ -202,3 +202,22 @@ func TestRestoredWalletFilePaysOnceLongAfterAConflict(t *testing.T) {
 		requireSend(t, f.reopenWallet(t, restored, f.serveHonestly), newRequest(350, 2), "final", 1)
 	})
 }
+
+// A void spends a coin without a final payment, and a rewrite drops the record that shows who signed it.
+func TestRewriteAfterACancellationImpliesNoSecondFile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		path := getWalletPath(t)
+		wallet := f.openWallet(t, path, f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		for index := range byte(2) {
+			requireSign(t, wallet, newRequest(1, 2+index), 1+uint64(index))
+			requireValue(wallet.Cancel(t.Context(), wallet.ListPending()[0].ComputeID(f.GetID())))
+		}
+		for index := range byte(3) {
+			require.NoError(t, wallet.Close())
+			wallet = f.openWallet(t, path, serveBadGateway)
+			wallet.rewriteThreshold = 0
+			requireSend(t, wallet, newRequest(1, 4+index), "unknown", 3+uint64(index))
+		}
+	})
+}
