@@ -71,6 +71,8 @@ type Client struct {
 	contestedLimiter *rate.Limiter
 	// collectingGateway has been the first to prove a payment in the latest wait, or is nil.
 	collectingGateway atomic.Pointer[int]
+	// wasWaitEmpty is true if the latest wait has ended without a payment.
+	wasWaitEmpty atomic.Bool
 	// proofFailureTimes maps a gateway index to the time.Time at which it last failed to prove its report of a sale.
 	proofFailureTimes sync.Map
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,7 @@ func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(Received
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	w := c.startWait(ctx, sale)
+	defer func() { c.wasWaitEmpty.Store(len(w.listReceivedIDs()) == 0) }()
 	startConfirmation := sync.OnceFunc(func() {
 		if onPayment == nil && len(c.config.Gateways) > 1 {
 			close(w.confirming)
@@ -135,6 +137,10 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == *collector }), 0, *collector)
 	}
 	count := min(failover.WaitFanout, len(gateways))
+	if c.wasWaitEmpty.Load() { // A wait can end before it replaces a silent gateway, so the next one draws its last gateway.
+		drawn := count - 1 + rand.IntN(len(gateways)-count+1)
+		gateways[count-1], gateways[drawn] = gateways[drawn], gateways[count-1]
+	}
 	w := &saleWait{
 		client: c, sale: sale, changed: make(chan struct{}, 1), confirming: make(chan struct{}),
 		reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:]),

@@ -26,6 +26,8 @@ export interface WatchOptions {
 /** What the waits of one client learn: the gateway that was the first to prove a payment in the latest one. */
 export interface WaitHistory {
   collectingGateway?: string;
+  /** Whether the latest wait has ended without a payment. */
+  wasEmpty?: boolean;
   /** When each gateway last failed to prove its report. */
   proofFailureMillis?: Map<string, number>;
 }
@@ -87,7 +89,9 @@ export class SaleWait {
     if (!Number.isInteger(fanout) || fanout < 1) throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
     const collector = this.history.collectingGateway;
     this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
-    const gateways = this.#idleGateways.splice(0, fanout);
+    const gateways = this.#idleGateways.splice(0, fanout - 1);
+    // A wait can end before it replaces a silent gateway, so the next one draws its last gateway.
+    gateways.push(...this.#idleGateways.splice(this.history.wasEmpty ? Math.floor(Math.random() * this.#idleGateways.length) : 0, 1));
     this.#requiredGatewayCount = Math.min(2, gateways.length);
     this.#awaitedGatewayCount = gateways.length;
     // The only gateway that does not collect can be the faulty one.
@@ -101,7 +105,8 @@ export class SaleWait {
       Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal))));
     signal?.removeEventListener("abort", completeWait);
     this.#timers.forEach(clearTimeout);
-    if (this.#received.size === 0) throw new NoPaymentError(this.#failure);
+    this.history.wasEmpty = this.#received.size === 0;
+    if (this.history.wasEmpty) throw new NoPaymentError(this.#failure);
     return [...this.#received.values()];
   }
 

@@ -120,3 +120,12 @@ test("a wait accepts no forgery, and no sale without a reference", async (contex
   await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 500 }), { name: "NoPaymentError" });
   await assert.rejects(client.waitForPayments({ ...sale, reference: "0".repeat(32) }), RangeError);
 });
+
+for (const fanout of [1, 2, 3]) {
+  test(`short waits with a fanout of ${fanout} do not all go to the same silent gateways`, async (context) => {
+    const { client } = await startClient(context, [...Array(fanout).fill("stall"), "honest", "honest", "honest"]);
+    let received = [];
+    for (let count = 0; count < 20 && received.length === 0; count++) received = await client.waitForPayments(sale, { fanout, timeoutMillis: 1000 }).catch(() => []);
+    assert.notEqual(received.length, 0);
+  });
+}

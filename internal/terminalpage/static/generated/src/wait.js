@@ -53,7 +53,8 @@ export class SaleWait {
             throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
         const collector = this.history.collectingGateway;
         this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
-        const gateways = this.#idleGateways.splice(0, fanout);
+        const gateways = this.#idleGateways.splice(0, fanout - 1);
+        gateways.push(...this.#idleGateways.splice(this.history.wasEmpty ? Math.floor(Math.random() * this.#idleGateways.length) : 0, 1));
         this.#requiredGatewayCount = Math.min(2, gateways.length);
         this.#awaitedGatewayCount = gateways.length;
         if (gateways.length < DEFAULT_FANOUT)
@@ -66,7 +67,8 @@ export class SaleWait {
         await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal))));
         signal?.removeEventListener("abort", completeWait);
         this.#timers.forEach(clearTimeout);
-        if (this.#received.size === 0)
+        this.history.wasEmpty = this.#received.size === 0;
+        if (this.history.wasEmpty)
             throw new NoPaymentError(this.#failure);
         return [...this.#received.values()];
     }
