@@ -288,3 +288,37 @@ func TestSequenceGapIsReportedAndIsNoRefusal(t *testing.T) {
 		requireSubmit(t, c, *signed, "final")
 	})
 }
+
+// The clock of the validators is behind the device's, so the void is in time for them.
+func TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase(t *testing.T) {
+	for _, delay := range []time.Duration{0, 450 * time.Millisecond, maxClockOffset} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			var abandoned payment.Signed
+			liar := f.replaceInResponses(`"conflict"`, `"expired"`)
+			wallet := f.openWallet(t, getWalletPath(t), routeRequests("/v1/voids", func(writer http.ResponseWriter, request *http.Request) {
+				f.mutex.Lock()
+				f.applied = []payment.Signed{{Payment: abandoned.GetVoidEntry()}}
+				f.mutex.Unlock()
+				liar(writer, request)
+			}, liar))
+			abandoned = requireSign(t, wallet, newRequest(50, 1), 0)
+			time.Sleep(DefaultLifetime + delay)
+			requireSend(t, wallet, newRequest(1, 2), "final", 1)
+		})
+	}
+}
+
+// The void of an unfunded payment spends the coin before the expiry, and the refusal arrives after it.
+func TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		request, liar := newRequest(unfundedAmount, 1), f.replaceInResponses(`"conflict"`, `"expired"`)
+		request.ExpiresAt = uint64(time.Now().Unix() + 1)
+		serveOldAccount := f.forgeSequence(0)
+		wallet := f.openWallet(t, getWalletPath(t), routeRequests("/v1/voids", func(writer http.ResponseWriter, request *http.Request) {
+			liar(writer, request)
+			sleepFor(request.Context(), time.Second)
+		}, routeRequests("/v1/accounts/", serveOldAccount, liar)))
+		requireSend(t, wallet, request, "refused", 0)
+		requireSend(t, wallet, newRequest(1, 2), "final", 1)
+	})
+}

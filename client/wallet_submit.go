@@ -15,6 +15,10 @@ const maxFillerCount = 1024
 // maxSpentSubmissionCount limits the automatic submissions that only learn the outcome of a spent coin.
 const maxSpentSubmissionCount = 2
 
+// maxLedgerLagSeconds is how long after an expiry a void or a rival is assumed able to spend the coin, or to be missing
+// from an account answer. By R11, an earlier checkpoint's time judges the expiry, and no clock does.
+const maxLedgerLagSeconds = 60
+
 // startedSubmission is a submission that the wallet has counted and must end.
 type startedSubmission struct {
 	entry                 *walletEntry
@@ -183,7 +187,8 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	if isRefused && (entry.Reason == payment.ReasonConflict && !entry.IsAbandoned || s.isSpentByAnyClaim(entry)) {
 		s.skipTime = time.Now()
 	}
-	mayBeSpent := result.Reason == payment.ReasonConflict || isRefused && (entry.wasCancelledUnexpired || !entry.IsFiller && entry.Signed.ExpiresAt > uint64(w.getLatestTime().Unix()))
+	isExpiryRecent := entry.Signed.ExpiresAt+maxLedgerLagSeconds > w.config.Client.checks.getExpiryCutoff()
+	mayBeSpent := result.Reason == payment.ReasonConflict || isRefused && (entry.wasCancelledUnexpired || !entry.IsFiller && isExpiryRecent)
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
 		s.conflictCount = max(s.conflictCount, nextSequence)

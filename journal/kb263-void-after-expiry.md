@@ -1,0 +1,11 @@
+# KB263: a false reason just after an expiry failed the next purchase
+
+**Found** by a model tester. A purchase cancelled a sale 50 to 450 ms after its expiry, and one gateway gave the reason `expired`. 42 of 60 funded purchases were refused.
+
+**Cause.** [KB204](kb204-false-expiry-of-cancellation.md) assumed that a void cannot spend the coin after the expiry. By R11 an earlier checkpoint's time judges that, and it is behind the device's clock. The same happened if an unfunded payment was voided before its expiry and its refusal arrived after it.
+
+**Fix.** After any refusal within a minute of the expiry, a filler spends the coin, which is right whether or not the reason is true.
+
+**Cost.** A filler for each payment that is truly refused as expired within that minute. The wallet has no proof of the checkpoint's time, so a false reason can still fail one purchase while that time is over a minute behind, as right after an outage. No money is lost.
+
+**Tests.** `TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase`, `TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase`.
