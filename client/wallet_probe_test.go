@@ -358,3 +358,52 @@ func TestSignDoesNotAwaitTheProbeOfAForgottenCoinAgain(t *testing.T) {
 		}
 	})
 }
+
+// openKeptSeries returns a wallet with KeepSigned and two payments for shops. One of its two gateways reports forgedSequence.
+func (f *fakeNetwork) openKeptSeries(t *testing.T, forgedSequence uint64) (wallet *Wallet, series []payment.Signed) {
+	t.Helper()
+	wallet = f.openWallet(t, getWalletPath(t), f.serveHonestly)
+	wallet.config.KeepSigned = true
+	series = []payment.Signed{requireSign(t, wallet, newRequest(1, 1), 0), requireSign(t, wallet, newRequest(1, 2), 1)}
+	wallet = f.reopenWallet(t, wallet, f.forgeSequence(forgedSequence), f.serveHonestly)
+	wallet.config.KeepSigned = true
+	return wallet, series
+}
+
+func TestLowSequenceNumberDoesNotBlockSendAfterASubmittedSeries(t *testing.T) {
+	for forged := range uint64(2) {
+		for foreignCount := range 2 {
+			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+				wallet, series := f.openKeptSeries(t, forged)
+				f.applyPayment(&series[0])
+				f.applyPayment(&series[1])
+				f.spendCoins(foreignCount)
+				_, _, err := wallet.Send(t.Context(), newRequest(1, 9))
+				requireOutcome(t, err, "final")
+			})
+		}
+	}
+}
+
+func TestHighSequenceNumberDoesNotMakeSendPassAKeptSeries(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, series := f.openKeptSeries(t, 2)
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 9))
+		requireOutcome(t, err, "declined")
+		require.Equal(t, series, wallet.ListPending())
+		f.requireDebit(t, 0)
+	})
+}
+
+func TestLowSequenceNumberDoesNotBlockSendAfterACancelledSeries(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB264", "outcome is declined .*expected final") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, series := f.openKeptSeries(t, 1)
+		f.applyPayment(&series[0])
+		f.applyVoid(new(requireValue(payerKey.SignVoid(f.GetID(), &series[1]))))
+		_, _, err := wallet.Send(t.Context(), newRequest(1, 9))
+		requireOutcome(t, err, "final")
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/walletlog"
@@ -161,6 +162,9 @@ func (w *Wallet) newExpiryError(expiresAt uint64) error {
 // preparePurchase reads the account and settles the earlier payments. existing is the pending payment of the request, or nil.
 func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existing *walletEntry) (obstacle, err error) {
 	isOnline, isEmpty, err := w.refreshSequence(ctx, true)
+	if err == nil && existing == nil && !current.isHandOver && w.proveKeptPayments(ctx, current) {
+		isOnline, isEmpty, err = w.refreshSequence(ctx, true)
+	}
 	switch {
 	case err != nil && existing != nil:
 		return nil, &OutcomeUnknownError{PaymentID: w.computeID(existing), Cause: err}
@@ -180,6 +184,35 @@ func (w *Wallet) preparePurchase(ctx context.Context, current *purchase, existin
 		obstacle = w.adoptForeignPayment(ctx, current, isOnline)
 	}
 	return obstacle, nil
+}
+
+// proveKeptPayments reports whether it has verified the last kept payment as final, which it tries if gateways disagree
+// about that coin. It uses a lookup, because a submission could charge the sale, and a failed probe would block the series.
+func (w *Wallet) proveKeptPayments(ctx context.Context, current *purchase) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	kept := w.classifyIdle(current, nil).kept
+	if len(kept) == 0 {
+		return false
+	}
+	last := slices.MaxFunc(kept, compareSequences)
+	if !w.state.isSpentByAnyClaim(last) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, minHandOverAge+earlierTimeout)
+	defer cancel()
+	w.mutex.Unlock()
+	result, err := w.config.Client.LookUp(ctx, w.computeID(last))
+	w.mutex.Lock()
+	if err != nil || w.isClosed {
+		return false
+	}
+	if last.State == walletlog.StatePending {
+		w.recordOutcome(last, result)
+		w.startBackgroundSubmission(w.beginSubmission(last), 0, earlierTimeout) // It only passes the recorded outcome to OnSettle.
+	}
+	w.isSequenceOld = true
+	return true
 }
 
 // classifyIdle requires the mutex.

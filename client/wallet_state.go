@@ -158,10 +158,12 @@ func (s *walletState) findFreeSequence() uint64 {
 	return s.cursor
 }
 
+func compareSequences(left, right *walletEntry) int {
+	return cmp.Compare(left.Signed.Sequence, right.Signed.Sequence)
+}
+
 func (s *walletState) listPending() []*walletEntry {
-	return slices.SortedFunc(maps.Values(s.pending), func(left, right *walletEntry) int {
-		return cmp.Compare(left.Signed.Sequence, right.Signed.Sequence)
-	})
+	return slices.SortedFunc(maps.Values(s.pending), compareSequences)
 }
 
 // extractSettled returns the sales that belong in the index, and the rest of the state.
