@@ -25,13 +25,23 @@ const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
 export class NetworkCheck {
   /** When each gateway must be asked again. */
   readonly #expiryMillis = new Map<string, number>();
+  /** The gateways whose latest check has got no response. */
+  readonly #unanswered = new Set<string>();
 
   constructor(private readonly networkId: string) {}
 
-  /** Returns a description of the mismatch, or undefined. It throws if the gateway names no network. */
-  async findMismatch(gateway: string, signal: AbortSignal): Promise<string | undefined> {
+  /**
+   * Returns a description of the mismatch, or undefined. It throws if the gateway names no network. After a check without
+   * a response it first awaits concurrentRequest, so that a silent gateway holds one of a browser's six connections and not two.
+   */
+  async findMismatch(gateway: string, signal: AbortSignal, concurrentRequest?: Promise<unknown>): Promise<string | undefined> {
     if (performance.now() < (this.#expiryMillis.get(gateway) ?? 0)) return undefined;
-    const { status, body } = await fetchJson(`${gateway}/v1/status`, signal);
+    if (this.#unanswered.has(gateway)) await concurrentRequest;
+    const { status, body } = await fetchJson(`${gateway}/v1/status`, signal).catch((error) => {
+      this.#unanswered.add(gateway);
+      throw error;
+    });
+    this.#unanswered.delete(gateway);
     const networkId = sanitizeCode(body.network_id);
     if (!networkId) throw new Error(`HTTP ${status} without a network_id`);
     if (networkId !== this.networkId) return `it serves the network ${networkId}, but the genesis is of ${this.networkId}`;
@@ -97,7 +107,8 @@ async function collectClaims({ gateways, networkCheck, address, validatorCount, 
     const gateway = untried.shift();
     if (!gateway || signal.aborted) return;
     try {
-      const [body, mismatch] = await Promise.all([fetchBody(`${gateway}/v1/accounts/${address}`, signal), networkCheck.findMismatch(gateway, signal)]);
+      const request = fetchBody(`${gateway}/v1/accounts/${address}`, signal);
+      const [body, mismatch] = await Promise.all([request, networkCheck.findMismatch(gateway, signal, request)]);
       if (mismatch) {
         ignoredCount++;
         throw new Error(mismatch);

@@ -225,13 +225,13 @@ export class SaleWait {
     let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}`;
     if (asksForProof && !trustGateways) url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
     if (known.length > 0) url += `&known=${known.join(",")}`;
-    // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
-    const checkedNetwork = networkCheck.findMismatch(gateway, signal).catch(() => undefined).then((mismatch) => {
-      if (mismatch) throw new Error(mismatch);
-    });
     const sendRequest = (maxWaitMillis: number) => fetchJson(`${url}&wait_ms=${maxWaitMillis}`, signal);
     // The proof of a reported payment needs its time.
     const response = this.#areVerified(this.#reports.get(gateway) ?? []) ? runWithWaitLimit(gateway, sendRequest) : sendRequest(SLICE_MILLIS);
+    // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
+    const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
+      if (mismatch) throw new Error(mismatch);
+    });
     const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
     if (status !== 200 || !Array.isArray(body.payments)) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     if (body.payments.length === 0) await checkedNetwork;

@@ -11,12 +11,13 @@ const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: 
 Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest, paidOnOtherNetwork: behaviors.honest });
 
 async function startClient(context, names, options) {
-  const [proofRequests, saleWaits] = [[], []];
+  const [proofRequests, saleWaits, statusRequests] = [[], [], []];
   const server = createServer(async (request, response) => {
     const { pathname, searchParams } = new URL(request.url, "http://localhost");
     const [, , name, , route] = pathname.split("/");
     if (name === "otherNetwork" && route === "status") return void response.end(JSON.stringify({ network_id: "00" }));
     if (name === "paidOnOtherNetwork" && route === "status") return void setTimeout(() => response.end(JSON.stringify({ network_id: "00" })), 300);
+    if (route === "status") statusRequests.push(name);
     if (route === "sales") saleWaits.push(searchParams.get("wait_ms"));
     if (!behaviors[name]) return;
     if (route !== "sales") return void response.writeHead(route === "status" ? 200 : 404).end(JSON.stringify({ network_id: network.id }));
@@ -39,7 +40,7 @@ async function startClient(context, names, options) {
   await once(server, "listening");
   context.after(() => (server.closeAllConnections(), server.close()));
   const gateways = names.map((name, index) => `http://127.0.0.1:${server.address().port}/${index}/${name}`);
-  return { client: new Client({ network, gateways, ...options }), proofRequests, saleWaits };
+  return { client: new Client({ network, gateways, ...options }), proofRequests, saleWaits, statusRequests };
 }
 
 for (const faulty of ["stall", "hideBoth", "hideSecond", "attestSmaller"]) {
@@ -129,3 +130,12 @@ for (const fanout of [1, 2, 3]) {
     assert.notEqual(received.length, 0);
   });
 }
+
+test("the network check of a silent gateway does not hold a second connection in each call", async (context) => {
+  const { client, statusRequests } = await startClient(context, ["stall"]);
+  for (let repetition = 0; repetition < 2; repetition++) {
+    await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 300 }));
+    await assert.rejects(client.getAccount(sale.payee, 300));
+  }
+  assert.ok(statusRequests.length <= 1, `${statusRequests.length} requests for the status`);
+});

@@ -13,13 +13,20 @@ const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
 export class NetworkCheck {
     networkId;
     #expiryMillis = new Map();
+    #unanswered = new Set();
     constructor(networkId) {
         this.networkId = networkId;
     }
-    async findMismatch(gateway, signal) {
+    async findMismatch(gateway, signal, concurrentRequest) {
         if (performance.now() < (this.#expiryMillis.get(gateway) ?? 0))
             return undefined;
-        const { status, body } = await fetchJson(`${gateway}/v1/status`, signal);
+        if (this.#unanswered.has(gateway))
+            await concurrentRequest;
+        const { status, body } = await fetchJson(`${gateway}/v1/status`, signal).catch((error) => {
+            this.#unanswered.add(gateway);
+            throw error;
+        });
+        this.#unanswered.delete(gateway);
         const networkId = sanitizeCode(body.network_id);
         if (!networkId)
             throw new Error(`HTTP ${status} without a network_id`);
@@ -67,7 +74,8 @@ async function collectClaims({ gateways, networkCheck, address, validatorCount, 
         if (!gateway || signal.aborted)
             return;
         try {
-            const [body, mismatch] = await Promise.all([fetchBody(`${gateway}/v1/accounts/${address}`, signal), networkCheck.findMismatch(gateway, signal)]);
+            const request = fetchBody(`${gateway}/v1/accounts/${address}`, signal);
+            const [body, mismatch] = await Promise.all([request, networkCheck.findMismatch(gateway, signal, request)]);
             if (mismatch) {
                 ignoredCount++;
                 throw new Error(mismatch);

@@ -187,12 +187,12 @@ export class SaleWait {
             url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
         if (known.length > 0)
             url += `&known=${known.join(",")}`;
-        const checkedNetwork = networkCheck.findMismatch(gateway, signal).catch(() => undefined).then((mismatch) => {
+        const sendRequest = (maxWaitMillis) => fetchJson(`${url}&wait_ms=${maxWaitMillis}`, signal);
+        const response = this.#areVerified(this.#reports.get(gateway) ?? []) ? runWithWaitLimit(gateway, sendRequest) : sendRequest(SLICE_MILLIS);
+        const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
             if (mismatch)
                 throw new Error(mismatch);
         });
-        const sendRequest = (maxWaitMillis) => fetchJson(`${url}&wait_ms=${maxWaitMillis}`, signal);
-        const response = this.#areVerified(this.#reports.get(gateway) ?? []) ? runWithWaitLimit(gateway, sendRequest) : sendRequest(SLICE_MILLIS);
         const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
         if (status !== 200 || !Array.isArray(body.payments))
             throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
