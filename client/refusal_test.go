@@ -308,16 +308,35 @@ func TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase(t *testing.T) {
 	}
 }
 
+func TestCoinOfAJustExpiredPaymentIsReusedIfTwoGatewaysConfirmIt(t *testing.T) {
+	for _, expectedSequence := range []uint64{0, 1} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, []http.HandlerFunc{f.serveHonestly, serveNothing}[expectedSequence])
+			requireSign(t, wallet, newRequest(50, 1), 0)
+			time.Sleep(DefaultLifetime)
+			requireSend(t, wallet, newRequest(1, 2), "final", expectedSequence)
+		})
+	}
+}
+
 // The void of an unfunded payment spends the coin before the expiry, and the refusal arrives after it.
 func TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		request, liar := newRequest(unfundedAmount, 1), f.replaceInResponses(`"conflict"`, `"expired"`)
 		request.ExpiresAt = uint64(time.Now().Unix() + 1)
-		serveOldAccount := f.forgeSequence(0)
+		time.Sleep(maxAccountAge / 2)
+		currentTime := time.Now().Add(maxAccountAge)
+		serveAccount := func(writer http.ResponseWriter, request *http.Request) {
+			if time.Now().Before(currentTime) {
+				f.forgeSequence(0)(writer, request)
+			} else {
+				f.serveHonestly(writer, request)
+			}
+		}
 		wallet := f.openWallet(t, getWalletPath(t), routeRequests("/v1/voids", func(writer http.ResponseWriter, request *http.Request) {
 			liar(writer, request)
-			sleepFor(request.Context(), time.Second)
-		}, routeRequests("/v1/accounts/", serveOldAccount, liar)))
+			sleepFor(request.Context(), maxAccountAge/2)
+		}, routeRequests("/v1/accounts/", serveAccount, liar)))
 		requireSend(t, wallet, request, "refused", 0)
 		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 	})

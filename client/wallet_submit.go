@@ -15,8 +15,8 @@ const maxFillerCount = 1024
 // maxSpentSubmissionCount limits the automatic submissions that only learn the outcome of a spent coin.
 const maxSpentSubmissionCount = 2
 
-// maxLedgerLagSeconds is how long after an expiry a void or a rival is assumed able to spend the coin, or to be missing
-// from an account answer. By R11, an earlier checkpoint's time judges the expiry, and no clock does.
+// maxLedgerLagSeconds is how long after an expiry a void or a rival is assumed able to spend the coin.
+// By R11, an earlier checkpoint's time judges the expiry, and no clock does.
 const maxLedgerLagSeconds = 60
 
 // startedSubmission is a submission that the wallet has counted and must end.
@@ -96,10 +96,11 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 		}
 		settlement.Result, settlement.Err = s.runUntilOutcome(ctx, ExpectAnySale())
 	}
+	isExpiryDoubtful := started.record.State == walletlog.StatePending && !started.record.IsFiller && w.doubtsExpiry(ctx, &entry.Signed, settlement.Result)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if entry.State == walletlog.StatePending {
-		w.settleEntry(entry, settlement.Result, settlement.Err)
+		w.settleEntry(entry, settlement.Result, settlement.Err, isExpiryDoubtful)
 	} else if settlement.Result.Gateway != "" && !started.record.IsVerified {
 		w.settleSale(entry, settlement.Result)
 	} else if recorded, isRecorded := w.getRecordedSettlement(&entry.Record); isRecorded {
@@ -107,6 +108,20 @@ func (w *Wallet) runSubmission(ctx context.Context, started startedSubmission) S
 	}
 	w.endSubmission(entry)
 	return settlement
+}
+
+// doubtsExpiry reports whether result claims a recent expiry of signed, and no later confirmed account answer shows its coin as unspent.
+func (w *Wallet) doubtsExpiry(ctx context.Context, signed *payment.Signed, result Result) bool {
+	c := w.config.Client
+	isClaimed := result.Status == payment.StatusRefused && result.Reason != payment.ReasonConflict && result.Evidence != EvidenceTrust
+	if !isClaimed || signed.ExpiresAt > uint64(w.getLatestTime().Unix()) || signed.ExpiresAt+maxLedgerLagSeconds <= c.checks.getExpiryCutoff() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*maxAccountAge)
+	defer cancel()
+	sleepFor(ctx, maxAccountAge)
+	answer, _ := c.queryAccount(ctx, accountQuery{address: signed.Payer, ignoresBalance: true}) // A failure confirms nothing.
+	return !answer.isConfirmed || answer.NextSequence > signed.Sequence
 }
 
 // getRecordedSettlement returns false unless record holds an outcome whose evidence this client accepts.
@@ -168,7 +183,7 @@ func (w *Wallet) settleSale(entry *walletEntry, result Result) {
 }
 
 // settleEntry records the result of a submission of a pending payment. The caller holds the mutex.
-func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
+func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error, isExpiryDoubtful bool) {
 	if result.Status == payment.StatusFinal {
 		w.recordOutcome(entry, result)
 		return
@@ -187,8 +202,7 @@ func (w *Wallet) settleEntry(entry *walletEntry, result Result, err error) {
 	if isRefused && (entry.Reason == payment.ReasonConflict && !entry.IsAbandoned || s.isSpentByAnyClaim(entry)) {
 		s.skipTime = time.Now()
 	}
-	isExpiryRecent := entry.Signed.ExpiresAt+maxLedgerLagSeconds > w.config.Client.checks.getExpiryCutoff()
-	mayBeSpent := result.Reason == payment.ReasonConflict || isRefused && (entry.wasCancelledUnexpired || !entry.IsFiller && isExpiryRecent)
+	mayBeSpent := result.Reason == payment.ReasonConflict || isRefused && (isExpiryDoubtful || entry.wasCancelledUnexpired || !entry.IsFiller && entry.Signed.ExpiresAt > uint64(w.getLatestTime().Unix()))
 	switch {
 	case isRefused && entry.Reason == payment.ReasonConflict:
 		s.conflictCount = max(s.conflictCount, nextSequence)

@@ -4,8 +4,10 @@
 
 **Cause.** [KB204](kb204-false-expiry-of-cancellation.md) assumed that a void cannot spend the coin after the expiry. By R11 an earlier checkpoint's time judges that, and it is behind the device's clock. The same happened if an unfunded payment was voided before its expiry and its refusal arrived after it.
 
-**Fix.** After any refusal within a minute of the expiry, a filler spends the coin, which is right whether or not the reason is true.
+**Fix.** After such a refusal within a minute of the expiry, the wallet waits 1 s, by which every gateway reflects a spent coin, and reads the account. Unless a confirmed answer shows the coin as unspent, a filler spends it.
 
-**Cost.** A filler for each payment that is truly refused as expired within that minute. The wallet has no proof of the checkpoint's time, so a false reason can still fail one purchase while that time is over a minute behind, as right after an outage. No money is lost.
+**Failed attempt.** A filler without that query broke the promise that an expired payment's coin is reused, as `TestPaymentCommands/expiry` showed.
 
-**Tests.** `TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase`, `TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase`.
+**Cost.** Such a refusal is returned 1 to 2 s later. The wallet has no proof of the checkpoint's time, so a false reason can still fail one purchase while that time is over a minute behind, as right after an outage. No money is lost.
+
+**Tests.** `TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase`, `TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase`, `TestCoinOfAJustExpiredPaymentIsReusedIfTwoGatewaysConfirmIt`.
