@@ -1,6 +1,6 @@
 # KB255: a minority of wrong clocks moved the checkpoint time
 
-**Found by** a model tester, on five validator processes. **Fixed.**
+**Found by** a model tester, on five validator processes. **Fixed for jumps; open for a drift.**
 
 **Symptom.** Two of five clocks were a day ahead for 15 minutes, one right validator was down and another restarted. The checkpoint time moved a day ahead for good, and new payments were refused as expired.
 One wrong clock and a lying leader did the same.
@@ -8,14 +8,25 @@ One wrong clock and a lying leader did the same.
 **Cause.** The fix of [KB34](kb34-clocks-ahead.md) let a validator report its own clock after 15 minutes, whatever the others showed. The median is over one proposal's reports, of which a minority of all clocks can be most:
 four of ten among seven, as at 78884e1, or two of five among the three that [cosigning](../docs/safety.md#cosigning) permits.
 
-**Fix.** After the 15 minutes, a report still omits a jump that at least half of the known clocks contradict.
+**Fix.** A report omits a jump that most known clocks lack, and the 15 minutes then start again.
+
+The first version only raised the threshold to half after the 15 minutes. A model reviewer showed four faults of it, each in 2 of 2 runs of real processes, and each now has a test:
+
+| Trigger | Cause |
+|---|---|
+| The minority drifted 10 s ahead before its step | The right clocks were then behind the checkpoint time, and did not count |
+| Two of six wrong clocks stopped, of 11 | Only a contradicting reading expired |
+| Two right validators of 11 stopped for 12 s, after five clocks had been ahead for 15 minutes | The 15 minutes had elapsed |
+| Four of eight running clocks missed a correction, of 10 | A tie held the time back for good, and an expired payment became final. That was a regression |
 
 | Option | Why not |
 |---|---|
 | Take a lower clock than the median of a short proposal | One liar could then hold the time back, and stored checkpoints would get other roots |
 | No vote for a short proposal whose clocks disagree | One slow clock would prevent cosigning, and four of ten would still move the time |
 
-**Cost.** While exactly half of the running clocks have missed an outage, the checkpoint time stays early until they are corrected; it used to follow after 15 minutes if a proposal had enough right clocks.
-A validator whose clock stays ahead renews its leases at every checkpoint, as it did in the first 15 minutes.
+**Open.** A lead of under 5 s is no jump, so a drifting minority still moves the time. Comparing smaller leads was not built: a reading's age is uncertain by the path delay, and each report would renew every lease.
 
-**Tests.** `TestMinorityOfClocksNeverMovesTheCheckpointTime`, `TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime`, and two mutations of R11.
+**Cost.** While most running clocks have missed an outage, the checkpoint time stays early until they are corrected; it used to follow after 15 minutes if a proposal had enough right clocks.
+A validator renews all its leases at each report that has or omits a jump. That traffic was not measured.
+
+**Tests.** `replica/clock_minority_test.go`, and five mutations of R11. Expected to fail: `TestDriftOfAMinorityOfClocksMovesNoCheckpointTime`.

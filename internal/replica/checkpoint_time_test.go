@@ -175,30 +175,6 @@ func TestClocksBehindOnlyDelayAJump(t *testing.T) {
 	n.requireCheckpointLead(0)
 }
 
-// KB255: four of the seven reports in each proposal are from the validators whose clocks are ahead.
-func TestMinorityOfClocksNeverMovesTheCheckpointTime(t *testing.T) {
-	t.Parallel()
-	n := startSettledNetwork(t, 10)
-	n.restartWithOffsets(0, 10, 4, 24*time.Hour)
-	n.runFor(maxJumpDelay + time.Minute)
-	n.isLost = func(message delivery) bool {
-		return message.from >= 7 && message.from != message.to && isKind(checkpoint.KindReport)(message)
-	}
-	n.requireCheckpointLead(0)
-}
-
-// KB255: a cosigner sends no report, so two of the three reports are from the validators whose clocks are ahead.
-func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
-	t.Parallel()
-	n := startSettledNetwork(t, 5)
-	n.restartWithOffsets(0, 5, 2, 24*time.Hour)
-	n.runFor(maxJumpDelay + time.Minute)
-	n.replicas[4] = nil
-	n.requireCheckpointLead(0)
-	n.startValidator(3)
-	n.requireCheckpointLead(0)
-}
-
 func TestCheckpointTimeFollowsAnOutageWithMostClocksRight(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
 		return

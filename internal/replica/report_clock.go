@@ -14,7 +14,7 @@ import (
 const (
 	// maxClockLead is the largest lead that is not a jump. It exceeds the time from a report to its checkpoint.
 	maxClockLead = 5 * time.Second
-	// maxJumpDelay is the time after which a report has a jump unless at least half of the known clocks contradict it.
+	// maxJumpDelay is the time after which a report has a jump, counted from the last report at which most known clocks lacked it.
 	maxJumpDelay = 15 * time.Minute
 	// clockRenewalTimeout is how long a reading counts after the request for a newer one.
 	clockRenewalTimeout = 3 * time.Second
@@ -26,7 +26,7 @@ type reportClock struct {
 	// checkpointOrigin is the highest origin that a checkpoint's time has shown.
 	checkpointOrigin int64
 	readings         map[protocol.ValidatorIndex]clockReading
-	// jumpedAt is the time of the first report since the jump, or zero without a jump.
+	// jumpedAt is the start of maxJumpDelay, or zero without a jump.
 	jumpedAt time.Time
 }
 
@@ -58,10 +58,10 @@ func (c *reportClock) recordCheckpoint(now time.Time, checkpointMillis uint64) {
 	c.checkpointOrigin = max(c.checkpointOrigin, c.computeOrigin(now, int64(checkpointMillis)))
 }
 
-// collectContradictions returns the sample's origins below minOrigin in ascending order, and the number of all its readings.
-// It requests new readings from those members, whose clocks can have stepped too.
-// A clock behind the checkpoint time is wrong whether or not the jump is real, and does not count.
-func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, readingCount int) {
+// collectContradictions returns the sample's origins below minOrigin in ascending order, and the numbers of its readings below minOrigin and in all.
+// A clock behind the checkpoint time is wrong whether or not the jump is real, unless most are, so origins omits it.
+// It requests new readings from all members, which can have stopped or whose clocks can have stepped too.
+func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, behindCount, readingCount int) {
 	clock := &r.reportClock
 	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
 		reading, isKnown := clock.readings[member]
@@ -69,16 +69,19 @@ func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins
 			continue
 		}
 		readingCount++
-		if reading.origin < minOrigin && reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
-			origins = append(origins, reading.origin)
-			if reading.expiresAt.IsZero() {
-				clock.readings[member] = clockReading{origin: reading.origin, expiresAt: now.Add(clockRenewalTimeout)}
-				r.leases.ExpireGrants(member)
+		if reading.origin < minOrigin {
+			behindCount++
+			if reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
+				origins = append(origins, reading.origin)
 			}
+		}
+		if reading.expiresAt.IsZero() {
+			clock.readings[member] = clockReading{origin: reading.origin, expiresAt: now.Add(clockRenewalTimeout)}
+			r.leases.ExpireGrants(member)
 		}
 	}
 	slices.Sort(origins)
-	return origins, readingCount
+	return origins, behindCount, readingCount
 }
 
 // chooseReportTime returns the clock for the report of the closing epoch. It is never after now.
@@ -90,21 +93,23 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 		clock.jumpedAt = time.Time{}
 		return now
 	}
-	if isFirstReport {
-		clock.jumpedAt = now
-	}
 	minReadingCount, faultyCount := parameters.SampleSize/2, parameters.SampleSize-parameters.Alpha
 	if parameters.IsSampleComplete() {
 		minReadingCount, faultyCount = parameters.Quorum, max(parameters.FaultyCount, 1) // The median tolerates one wrong clock even if f is 0.
 	}
-	origins, readingCount := r.collectContradictions(now, minOrigin)
-	if now.Sub(clock.jumpedAt) >= maxJumpDelay { // A minority of the clocks can be a majority of one proposal's reports.
-		faultyCount = max(faultyCount, (readingCount-1)/2)
+	origins, behindCount, readingCount := r.collectContradictions(now, minOrigin)
+	// A minority of the clocks can be most of one proposal's reports. The median of a quorum's reports resolves a tie downward.
+	isMinority := behindCount > faultyCount && (2*behindCount > readingCount || 2*behindCount == readingCount && readingCount <= parameters.Quorum)
+	switch {
+	case isFirstReport || isMinority:
+		clock.jumpedAt = now
+	case now.Sub(clock.jumpedAt) >= maxJumpDelay:
+		return now
 	}
 	reportedOrigin := origin
 	if len(origins) > faultyCount {
 		reportedOrigin = max(origins[faultyCount], clock.checkpointOrigin)
-	} else if isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
+	} else if isMinority || isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
 		reportedOrigin = clock.checkpointOrigin
 	}
 	return time.UnixMilli(now.UnixMilli() - origin + reportedOrigin)

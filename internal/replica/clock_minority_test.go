@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
+)
+
+// dropReports keeps the reports of the validators from start up to, but not including, end from the other leaders.
+func (n *testNetwork) dropReports(start, end int) {
+	n.isLost = func(message delivery) bool {
+		return int(message.from) >= start && int(message.from) < end && message.from != message.to && isKind(checkpoint.KindReport)(message)
+	}
+}
+
+// KB255
+func TestMinorityOfClocksNeverMovesTheCheckpointTime(t *testing.T) {
+	t.Parallel()
+	n := startNetworkWithMinorityOfReports(t)
+	n.restartWithOffsets(0, 10, 4, 24*time.Hour)
+	n.runFor(maxJumpDelay + time.Minute)
+	n.requireCheckpointLead(0)
+}
+
+// KB255: a cosigner sends no report, so two of the three reports are from the validators whose clocks are ahead.
+func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 5)
+	n.restartWithOffsets(0, 5, 2, 24*time.Hour)
+	n.runFor(maxJumpDelay + time.Minute)
+	n.replicas[4] = nil
+	n.requireCheckpointLead(0)
+	n.startValidator(3)
+	n.requireCheckpointLead(0)
+}
+
+// startNetworkWithMinorityOfReports has ten validators. The first four sign most reports of each proposal.
+func startNetworkWithMinorityOfReports(t *testing.T) *testNetwork {
+	n := startSettledNetwork(t, 10)
+	n.dropReports(7, len(n.replicas))
+	return n
+}
+
+// driftClocks lets the first count clocks gain 2 s in each checkpoint, which is no jump.
+func (n *testNetwork) driftClocks(count int, offset time.Duration) {
+	for drift := 2 * time.Second; drift <= offset; drift += 2 * time.Second {
+		n.clockOffsets = map[int]time.Duration{}
+		for index := range count {
+			n.clockOffsets[index] = drift
+		}
+		n.waitForCheckpoint(0, n.replicas[0].header.Number+2)
+	}
+}
+
+func TestMinorityOfClocksMakesNoJumpAfterADrift(t *testing.T) {
+	n := startNetworkWithMinorityOfReports(t)
+	n.driftClocks(4, 12*time.Second)
+	n.restartWithOffsets(0, 10, 4, 24*time.Hour)
+	n.requireCheckpointLead(0)
+}
+
+func TestDriftOfAMinorityOfClocksMovesNoCheckpointTime(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
+		return
+	}
+	n := startNetworkWithMinorityOfReports(t)
+	n.driftClocks(4, time.Minute)
+	n.requireCheckpointLead(0)
+}
+
+func TestClocksOfStoppedValidatorsSupportNoJump(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 11)
+	n.restartWithOffsets(0, 11, 6, 24*time.Hour)
+	n.runFor(20 * time.Second)
+	clear(n.replicas[4:6])
+	n.dropReports(9, len(n.replicas))
+	n.runFor(maxJumpDelay + time.Minute)
+	n.requireCheckpointLead(0)
+	spend := n.createPayment(1, 10)
+	n.submitPayment(6, spend)
+	n.expectOutcome(spend, payment.StatusFinal, 2*time.Second)
+}
+
+func TestBriefMajorityOfClocksMovesNoCheckpointTime(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 11)
+	n.restartWithOffsets(0, 11, 5, 24*time.Hour)
+	n.runFor(maxJumpDelay + time.Minute)
+	clear(n.replicas[9:])
+	n.runFor(time.Minute)
+	n.requireCheckpointLead(0)
+}
+
+// The four right clocks can be most of a quorum's seven reports.
+func TestHalfOfMoreThanAQuorumOfClocksOnlyDelayAJump(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 10)
+	n.restartWithOffsets(time.Hour, 8, 4, -time.Hour)
+	n.dropReports(0, 1)
+	n.runFor(maxJumpDelay + time.Minute)
+	n.requireCheckpointLead(0)
+}
