@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"voltra.dev/voltra/internal/knownbug"
 )
 
 func TestAmbiguousBalancesAreRejectedWithTheirLine(t *testing.T) {
@@ -212,6 +214,24 @@ func TestNegativeSignsAmongEmptyCellsAreRejected(t *testing.T) {
 	} {
 		assertAccepted(t, content)
 	}
+}
+
+// KB276
+func TestZeroedBytesAreRejected(t *testing.T) {
+	zeros := strings.Repeat("\x00", 512)
+	assertRejected(t, "address,balance\n@1,10.00\n@2,12"+zeros, "line 3 has a NUL byte")
+	assertRejected(t, "address,balance\n@1,10.00\n"+zeros, "line 3 has a NUL byte")
+	assertRejected(t, "address,balance,note\n@1,10.00,first"+zeros+"ninth\n@2,3.00,\n", "line 2 has a NUL byte")
+}
+
+func TestColumnsThatCanChangeABalanceAreRejected(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB277", "An error is expected but got nil") {
+		return
+	}
+	assertRejected(t, "address,balance,DC\n@1,10.00,C\n@2,35.00,D\n", "line 3")
+	assertRejected(t, "address,amount,type\n@1,10.00,credit\n@2,35.00,debit\n", "line 3")
+	assertRejected(t, "address,balance,unit\n@1,10,1000\n@2,35,1000\n", "line 2")
+	assertRejected(t, "Address,Ledger Balance,Balance\n@1,10.00,5.00\n", "line 1")
 }
 
 func assertRejected(t *testing.T, content, expected string) {
