@@ -3,7 +3,8 @@
 **Found by** a model tester's files, with the command. **Open.**
 
 **Symptom.** It accepts `C` and `D` under `DC`, `credit` and `debit` under `type`, 1000 under `unit`, and `Ledger Balance` beside `Balance`.
-It also accepts a shifted row whose numbers line up with the other rows, and takes U+2028 in a note for text instead of the end of a row.
+A model reviewer added a second table without titles, a column `minor_unit`, and the title row "Importes en céntimos".
+It also accepts a shifted row whose numbers line up with the other rows or that ends with an empty field, and takes U+2028 in a note for text instead of the end of a row.
 
 **Cause.** Other columns are ignored, unless they match the [lists of signs, scales and second balances](../docs/formats/genesis.md).
 

@@ -21,7 +21,7 @@ var (
 		`[(\p{Sc}]000s?\b|\b000s\b|\b(in |x ?)1[,. ]?000\b|(?-i:\b[A-Z]{3} (thousand|million)\b)|` +
 		`\bin (thousand|tausend|[mb]illion)\b|(\b` + majorCodes + `|\p{Sc}) ?(k|m|mm|mn|mio|bn|thousand|million)\b|\b(k|t|m|(mn|bn|mio\.?|tsd\.?|thousand|million) )(` + majorCodes + `\b|\p{Sc})|(?-i:\bTsd\b)`)
 	// scaleExceptionPattern lists phrases that only resemble a scale. No rule tells "in Thousand Oaks" from "in Thousand Shillings".
-	scaleExceptionPattern = regexp.MustCompile(`(?i)\b(and cents|[ye] centavos|et centimes|thousand (oaks|palms|islands|lakes|hills)|m-pesa)\b`)
+	scaleExceptionPattern = regexp.MustCompile(`(?i)\b(and cents|([ye]|co[mn]) centavos|(et|avec) centimes|thousand (oaks|palms|islands|lakes|hills)|m-pesa)\b`)
 	// periodBalancePattern matches the title of the balance at the end of a period.
 	periodBalancePattern = regexp.MustCompile(`(?i)(^|[^a-z])(closing|ending|end|final|current|new)[^a-z]*(balance|bal\b)|balance[^a-z]*(closing|ending|final|end\b)`)
 	// laterBalancePattern matches further such titles, beside that of an opening balance.
@@ -34,6 +34,9 @@ var (
 	unitTitlePattern        = regexp.MustCompile(`(?i)^\s*(units?|scale)\s*$`)
 	// exponentTitlePattern matches the title of a column whose numbers can scale integer balances.
 	exponentTitlePattern = regexp.MustCompile(`(?i)^\s*(currency[ _]?)?(exponent|decimals|decimal[ _]?places|scale)\s*$`)
+
+	// absentValuePattern matches the forms in which programs export a missing value.
+	absentValuePattern = regexp.MustCompile(`(?i)^(|null|none|nan|#?n/?a|\\N|-+)$`)
 
 	ambiguousCommaPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2},\d{3}$`)
 	// splitNumberPattern matches two fields, joined by a comma, that can be the start of one number.
@@ -181,7 +184,7 @@ func (c *ambiguityChecker) recordRowLength(previous string, isNextNumeric bool) 
 	switch isPreviousNumeric := numberFieldPattern.MatchString(previous); {
 	case isPreviousNumeric && row.fieldCount < c.leftRow.fieldCount:
 		c.leftRow = row
-	case isPreviousNumeric || previous == "":
+	case isPreviousNumeric || absentValuePattern.MatchString(previous):
 	case !isNextNumeric:
 		c.hasUnshiftedText = true
 	case row.fieldCount > c.rightRow.fieldCount:

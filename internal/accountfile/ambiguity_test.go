@@ -176,6 +176,8 @@ func TestBalancesOutsideTheirColumnAreRejected(t *testing.T) {
 		"address;id;balance;branch\n@1;1043;1250\n@2;;3;7\n",
 		"address;name;balance;branch\n@1;Ann;1250\n@2;Bob;3;7\n",
 		"address;name;balance;note\n@1;1664;1250\n@2;Bob;3;new\n",
+		"address,phone,balance,branch\n@1,5550100,1250.00,NULL\n@2,NULL,3.00,7\n",
+		"address,phone,balance,branch\n@1,5550100,1250.00,\\N\n@2,\\N,3.00,7\n",
 	} {
 		assertAccepted(t, content)
 	}
@@ -203,12 +205,15 @@ func TestNegativeSignsAmongEmptyCellsAreRejected(t *testing.T) {
 		"address,balance,side\n@1,10.00,DR.\n@2,35.00\n":   `line 2: column "side" has "DR"`,
 		"address,balance,side\n@1,10.00,Dr\n@2,35.00,Dr\n": `line 2: column "side" has "Dr"`,
 		"address,balance,\n@1,10.00,\n@2,35.00,Debit\n":    `line 3: column "" has "Debit"`,
+		"address,balance,Soll/Haben\n@1,10,H\n@2,35,S\n":   `line 3: column "Soll/Haben" has "S"`,
 		"address,,balance\n@1,,10.00\n@2,-,35.00\n":        `line 3: column "" has "-"`,
 	} {
 		assertRejected(t, content, expected)
 	}
 	for _, content := range []string{
 		"address,balance,Title\n@1,1250,Dr\n@2,3,\n",
+		"Saldos en pesos con centavos\naddress,balance,note\n@1,1250,\n@2,3,\n",
+		"address,balance,Título\n@1,1250,Dr\n@2,3,\n",
 		"address,balance,\n@1,1250,Dr\n@2,3,Ms\n",
 		"address,balance,note,card\n@1,1250,-,Debit\n@2,3,,\n",
 	} {
@@ -231,6 +236,8 @@ func TestColumnsThatCanChangeABalanceAreRejected(t *testing.T) {
 	assertRejected(t, "address,balance,DC\n@1,10.00,C\n@2,35.00,D\n", "line 3")
 	assertRejected(t, "address,amount,type\n@1,10.00,credit\n@2,35.00,debit\n", "line 3")
 	assertRejected(t, "address,balance,unit\n@1,10,1000\n@2,35,1000\n", "line 2")
+	assertRejected(t, "address,name,balance,branch\n@1,Ann,10.00,7\n@2,20.00,8,\n", "line")
+	assertRejected(t, "Address,Balance,,,\n@1,10.00,,@2,30.00\n", "line")
 	assertRejected(t, "Address,Ledger Balance,Balance\n@1,10.00,5.00\n", "line 1")
 }
 

@@ -12,10 +12,10 @@ import (
 )
 
 var (
-	signTitlePattern = regexp.MustCompile(`(?i)^\s*(sign|\+ ?/ ?-|s ?/ ?h|cdtdbtind|(d|dr|debit) ?/ ?(c|cr|credit)|(c|cr|credit) ?/ ?(d|dr|debit)|dr[ _]?cr|cr[ _]?dr)( indicator| flag| code)?\s*$`)
-	positiveSigns    = []string{"", "+", "1", "+1", "c", "cr", "crdt", "credit", "h", "positive", "plus"}
+	signTitlePattern = regexp.MustCompile(`(?i)^\s*(sign|\+ ?/ ?-|s(oll)? ?/ ?h(aben)?|cdtdbtind|(d|dr|debit) ?/ ?(c|cr|credit)|(c|cr|credit) ?/ ?(d|dr|debit)|dr[ _]?cr|cr[ _]?dr)( indicator| flag| code)?\s*$`)
+	positiveSigns    = []string{"", "+", "1", "+1", "c", "cr", "crdt", "credit", "h", "haben", "positive", "plus"}
 	// honorificTitlePattern matches the title of a column in which "Dr" is a doctor.
-	honorificTitlePattern = regexp.MustCompile(`(?i)tit(le|el|re|ulo|olo)|salutation|prefix|honorific|anrede|degree`)
+	honorificTitlePattern = regexp.MustCompile(`(?i)t[ií]t(le|el|re|ulo|olo)|salutation|prefix|honorific|anrede|degree`)
 	// signPairs omits "credit" and "debit", which can be the types of cards.
 	signPairs = [...]struct{ positive, negative string }{{"+", "-"}, {"+", "−"}, {"+", "dr"}, {"+", "debit"}, {"cr", "dr"}, {"cr", "debit"}}
 )

@@ -26,10 +26,10 @@ var certificateStartPattern = regexp.MustCompile(`(?m)^[ \t]*-+BEGIN (TRUSTED )?
 
 // chainContentPattern matches the PEM blocks that a chain can have, so that group 1 matches only outside them.
 var chainContentPattern = regexp.MustCompile(`(?m)` +
-	`^-----BEGIN (?:CERTIFICATE|[A-Z0-9 ]*(?:KEY|PARAMETERS|REQUEST|CRL))-----(?:-?[^-])*-----END ` +
+	`^[ \t]*-----BEGIN (?:CERTIFICATE|[A-Z0-9. ]*(?:KEY|PARAMETERS|REQUEST|CRL))-----(?:-?[^-])*-----END ` +
 	`|^[ \t]*[#;][#; \t]*-----BEGIN [^-]*-----(?:-?[^-])*-----END ` + // A block that is commented out.
-	// The boundary of another block, base64 without one, DER and UTF-16.
-	`|(-(?:BEGIN|END)[A-Z0-9 #]*-*[ \t\r]*$|^MI[A-Za-z0-9+/]{62}|[\x01-\x08]|\x00[!-~])`)
+	// The boundary of another block, also with an escaped line break; base64 of DER or of PEM; DER and UTF-16.
+	`|(----(?:BEGIN|END)[A-Z0-9 #]*-*(?:[ \t\r]*$|\\[rn]MI)|^MI[A-Za-z0-9+/]{62}|^LS0tLS1CRUdJTiBDRVJU|[\x01-\x08]|\x00[!-~])`)
 
 // certificateStore holds the TLS certificate of the API.
 type certificateStore struct {

@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/base64"
 	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"math/big"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -140,6 +142,8 @@ func TestChainWithASkippedCertificateIsRefused(t *testing.T) {
 		"after Ctrl-Z":     "\x1a" + block,
 		"after NUL":        "\x00" + block,
 		"after a comment":  "# intermediate" + block,
+		"escaped":          strconv.Quote(block),
+		"base64 of PEM":    base64.StdEncoding.EncodeToString([]byte(block)),
 		"truncated label":  block[:20],
 		"no BEGIN line":    strings.Join(lines[1:], ""),
 		"no boundary line": strings.Join(lines[1:len(lines)-1], ""),
@@ -151,6 +155,8 @@ func TestChainWithASkippedCertificateIsRefused(t *testing.T) {
 		"terminators":     block + "\x00\n" + block + "\x00\x00\x1a",
 		"key, parameters": string(key) + relabelBlock("EC PARAMETERS") + block + block + relabelBlock("CERTIFICATE REQUEST"),
 		"text":            "Bag Attributes\n\tfriendlyName: Zürich\n" + block + "------\n# Paste from -----BEGIN CERTIFICATE----- on\n" + block,
+		"hyphens in text": "Subject: CN=PAY-FRONT-END\n" + block + "# ---BEGIN CHAIN---\n" + block,
+		"other blocks":    block + block + relabelBlock("X9.42 DH PARAMETERS") + "  " + strings.ReplaceAll(string(key), "\n", "\n  "),
 		"commented block": block + "#" + strings.Join(lines, "#") + "\n" + block,
 	} {
 		if assert.NoError(t, loadChain(content), name) {
