@@ -8,6 +8,11 @@
 
 **Fix** (`node/vouch.go`). The process keeps the vouch until the validator is ready, or an `Open` finds damage. It is not stored for a later start, because that start cannot know whether the disk was rolled back meanwhile.
 
-**Cost.** The validator's replies are uncertain for the epochs after the image too, as after a second vouch.
+A model reviewer made over 25 runs with 5 to 130 validators, without a loss. In one, the first version let an old copy vote that was falsely vouched for as current, where the reopening used to find a proof of its rollback. That proof counts again.
 
-**Tests.** `TestVouchOutlastsAStateSync` on real processes, `TestVouchLastsUntilTheValidatorIsReadyOrItsDiskIsStale`, and two mutations of R13.
+**Cost.** The validator's replies are uncertain for the epochs after the image too, as after a second vouch. It no longer cosigns after the sync, so a recovery of five validators took 13 s instead of 5 s, in two runs each.
+
+**Limit.** With 130 validators, a kill right after a vouched start left that disk stale again, in 2 of 3 runs and also before this fix. A second vouch resumed the network in 4 to 6 s.
+The diagnosis of the restarted survivors meanwhile suggests `--disk-is-current`, which did not help.
+
+**Tests.** `TestVouchOutlastsAStateSync` on real processes, `TestVouchLastsUntilTheValidatorIsReadyOrItsDiskIsStale`, `TestVouchAfterAStateSyncYieldsToAProofOfARollback`, and three mutations of R13.

@@ -156,7 +156,7 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	if !r.restart.isVoting {
 		r.applyEarlierReply(from, &reply)
 		r.restart.replies[from], r.restart.hasNewReply = reply, true
-		if !r.restart.isStale && !r.config.IsVouched && r.provesRollback(from, shown) {
+		if !r.restart.isStale && !r.ignoresRollbackProofs() && r.provesRollback(from, shown) {
 			r.writeStaleMark(true)
 		}
 	}

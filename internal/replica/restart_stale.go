@@ -81,11 +81,16 @@ func (r *Replica) countPassingReplies() int {
 	return r.restart.counts.unreservedCount - r.restart.counts.uncertainCount
 }
 
+// ignoresRollbackProofs is true after a vouch. One that has outlasted a state sync yields to a proof, unless it has accepted lost votes.
+func (r *Replica) ignoresRollbackProofs() bool {
+	return r.config.IsVouched && (!r.config.FollowsStateSync || r.config.HasLostVotes)
+}
+
 // hasLostSignature reports whether the sorted signers of a certified epoch prove a rollback.
 // A validator signs a report or a checkpoint vote of an epoch only after it has stored the previous checkpoint.
 func (r *Replica) hasLostSignature(epoch uint64, signers []protocol.ValidatorIndex) bool {
 	state := &r.restart
-	if state.isStale || r.config.IsVouched || epoch <= state.getTestedNumber()+1 || epoch <= state.cosigning.lastEpoch {
+	if state.isStale || r.ignoresRollbackProofs() || epoch <= state.getTestedNumber()+1 || epoch <= state.cosigning.lastEpoch {
 		return false
 	}
 	_, isSigner := slices.BinarySearch(signers, r.config.Self)

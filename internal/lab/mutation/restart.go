@@ -152,6 +152,7 @@ func init() {
 		{"R13 any nonce of an early requester omits the crash claim", "replica/reservation_table.go", "", "isFound && earlyNonce", "isFound || earlyNonce"},
 		{"R13 a suspend keeps the clocks of members", "replica/clock.go", "", "\tclear(r.freshness.members)\n", ""},
 		{"R13 a suspend keeps the report time", "replica/clock.go", "", "\tr.rounds.reportedAt = time.Time{}\n", ""},
+		{"R13 a vouch outlasts a proof of a rollback", "replica/restart_stale.go", "", "!r.config.FollowsStateSync || r.config.HasLostVotes", "true"},
 		{"R13 a vouch outlasts damage", "node/vouch.go", "", " && !recovery.IsStale", ""},
 		{"R13 a vouch covers every later state sync", "node/vouch.go", "", " && !status.IsReady", ""},
 		{"R13 the event loop ignores a suspend", "node/loop.go", "", "\t\tl.handleSuspend()\n", ""},
