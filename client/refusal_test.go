@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -291,7 +292,19 @@ func TestSequenceGapIsReportedAndIsNoRefusal(t *testing.T) {
 
 // The clock of the validators is behind the device's, so the void is in time for them.
 func TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase(t *testing.T) {
-	for _, delay := range []time.Duration{0, 450 * time.Millisecond, maxClockOffset} {
+	requirePurchaseAfterFalseExpiry(t, 0, 450*time.Millisecond, maxClockOffset)
+}
+
+func TestFalseExpiryWithALateCheckpointTimeDoesNotFailTheNextPurchase(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB263", "outcome is refused") {
+		return
+	}
+	requirePurchaseAfterFalseExpiry(t, 5*time.Minute)
+}
+
+// requirePurchaseAfterFalseExpiry makes a purchase at each delay after the expiry of an abandoned sale, whose void spends the coin.
+func requirePurchaseAfterFalseExpiry(t *testing.T, delays ...time.Duration) {
+	for _, delay := range delays {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			var abandoned payment.Signed
 			liar := f.replaceInResponses(`"conflict"`, `"expired"`)

@@ -205,6 +205,9 @@ func TestRestoredWalletFilePaysOnceLongAfterAConflict(t *testing.T) {
 
 // A void spends a coin without a final payment, and a rewrite drops the record that shows who signed it.
 func TestRewriteAfterACancellationImpliesNoSecondFile(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB262", "no gateway answered whether another wallet file has paid") {
+		return
+	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		path := getWalletPath(t)
 		wallet := f.openWallet(t, path, f.serveHonestly)

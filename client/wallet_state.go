@@ -39,8 +39,6 @@ type walletState struct {
 	reportedCount    uint64 // from the same answer, or from the file; a signed payment raises it to getFirstUnspent
 	unconfirmedCount uint64 // from a later answer of one gateway; it selects no coin
 	highestClaim     uint64 // of any gateway in the latest account query; it selects no coin
-	// ownCount follows the coins from spentCount on that this file has signed without a gap. A void can have spent them.
-	ownCount uint64
 	// cursor is a sequence number below which every unspent coin has a pending payment.
 	cursor uint64
 	// skipTime is at least the time at which the wallet last skipped a coin that it had not signed.
@@ -56,15 +54,13 @@ func newWalletState(content walletlog.Content) *walletState {
 	s.unverified = map[*walletEntry]struct{}{}
 	signedCount, hasSkipped := content.SpentCount, false
 	for _, record := range content.Records {
-		if record.IsFiller && record.State == walletlog.StateDiscarded && record.Signed.Amount == 0 { // See extractSettled.
-			if s.ownCount = record.Epoch; record.HandedOverAtMillis != 0 {
-				s.skipTime, s.hasSkippedCoin = time.UnixMilli(record.HandedOverAtMillis), true
-			}
+		if record.IsFiller && record.State == walletlog.StateDiscarded && record.HandedOverAtMillis > walletlog.UnknownHandOverMillis {
+			s.skipTime, s.hasSkippedCoin = time.UnixMilli(record.HandedOverAtMillis), true // See extractSettled.
 			continue
 		}
 		hasSkipped = hasSkipped || record.Signed.Sequence > signedCount || record.Reason == payment.ReasonConflict
 		if !record.IsFiller || record.State == walletlog.StateFinal { // A probe can have any sequence number.
-			s.hasSkippedCoin = s.hasSkippedCoin || record.Signed.Sequence > max(signedCount, s.ownCount)
+			s.hasSkippedCoin = s.hasSkippedCoin || record.Signed.Sequence > signedCount
 			signedCount = max(signedCount, record.Signed.Sequence+1)
 		}
 		entry := s.pending[record.Signed.Sequence]
@@ -84,7 +80,7 @@ func newWalletState(content walletlog.Content) *walletState {
 			s.conflictCount = max(s.conflictCount, record.Signed.Sequence+1)
 		}
 	}
-	s.hasSkippedCoin = s.hasSkippedCoin || content.ReportedCount > max(signedCount, s.ownCount)
+	s.hasSkippedCoin = s.hasSkippedCoin || content.ReportedCount > signedCount
 	if hasSkipped || content.ReportedCount > signedCount {
 		s.skipTime = time.Now()
 	}
@@ -104,9 +100,6 @@ func (s *walletState) setState(entry *walletEntry, state walletlog.State) {
 	}
 	if entry.State = state; key.Reference != (payment.Reference{}) {
 		s.sales[key] = entry
-	}
-	if !entry.IsFiller && sequence == max(s.ownCount, s.spentCount) {
-		s.ownCount = sequence + 1
 	}
 	if state == walletlog.StateFinal { // R5: a payment is final only after all earlier ones.
 		s.spentCount = max(s.spentCount, sequence+1)
@@ -169,13 +162,8 @@ func (s *walletState) listPending() []*walletEntry {
 // extractSettled returns the sales that belong in the index, and the rest of the state.
 func (s *walletState) extractSettled() (content walletlog.Content, settled []walletlog.Record) {
 	content.SpentCount, content.ReportedCount = s.spentCount, s.getFirstUnspent()
-	// This record has no amount, so it is no payment. Earlier releases ignore it.
-	summary := walletlog.Record{State: walletlog.StateDiscarded, IsFiller: true, Epoch: s.ownCount}
-	if s.hasSkippedCoin {
-		summary.HandedOverAtMillis = s.skipTime.UnixMilli()
-	}
-	if s.hasSkippedCoin || s.ownCount > s.spentCount {
-		content.Records = append(content.Records, summary)
+	if s.hasSkippedCoin { // No filler is handed over, so this record is no payment. Earlier releases ignore it.
+		content.Records = append(content.Records, walletlog.Record{State: walletlog.StateDiscarded, IsFiller: true, HandedOverAtMillis: s.skipTime.UnixMilli()})
 	}
 	for _, entry := range s.sales {
 		if entry.State != walletlog.StatePending {

@@ -8,6 +8,9 @@
 
 **Rejected.** A check of bbolt's free list misses a lost write. A scan at each open grows with the wallet.
 
-**Cost.** At 204,800 sales, 862 bytes per sale instead of 765, and 104 ms per rewrite instead of 72 (one run each of `BenchmarkRewrite`). A lookup takes 13 µs instead of 3. An index of version 3 is copied once, in 6 s at that size. That copy compares the sales with their expiry keys, so it misses an existing stale page that differs only in the state of a payment.
+**Cost.** At 204,800 sales, 862 bytes per sale instead of 765, and 104 ms per rewrite instead of 72 (one run each of `BenchmarkRewrite`). A lookup takes 13 µs instead of 3. An index of version 3 is copied once, in 6 s at that size. That copy follows the links and compares the sales with their expiry keys.
+A model reviewer showed that its first version, without the links, accepted a leaf from before a split and paid twice, and that a failed copy kept the disk full. Both are fixed.
 
-**Tests.** `TestStalePageOfTheIndexNeverHidesASale`, `TestIndexOfVersion3IsMigrated`.
+**Open.** The copy cannot detect an existing stale page whose links fit, such as one that differs only in the state of a payment. Version 3 stores nothing that tells it from a current page, so there is no test.
+
+**Tests.** `TestStalePageOfTheIndexNeverHidesASale`, `TestIndexOfVersion3IsMigrated`, `TestMigrationFollowsTheLinksOfVersion3`.

@@ -9,5 +9,6 @@
 **Rejected.** A fixed rotation can give one sale the same gateways in each search. A longer timeout multiplies by the 100 searched sales.
 
 **Cost.** That draw ignores the order of preference. If it hits a silent gateway, the page finds the sale in a later search, 10 s apart, and warns of unmatched money meanwhile.
+With `fanout: 1` it replaces the only gateway: beside a silent one, 6 of 40 waits of 3 s timed out in a model reviewer's runs, and none before.
 
 **Tests.** `TestShortWaitsDoNotAllGoToTheSameSilentGateways`; "short waits with a fanout of …" in `clients/typescript/test/wait.test.js`.

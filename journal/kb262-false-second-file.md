@@ -1,11 +1,10 @@
-# KB262: a sole wallet file assumed a second one
+# KB262: a sole wallet file assumes a second one
 
-**Found** by a model tester. After a cancellation and a rewrite of the log, `Send` without a connection signed nothing.
+**Found** by a model tester. After a cancellation and a rewrite of the log, `Send` without a connection signs nothing. **Open.**
 
-**Cause.** A void spends a coin but does not raise `spent_count`. The rewrite dropped the record that showed who had signed that coin, so the next process took it for another file's ([KB9](kb9-second-wallet-file.md)).
+**Cause.** A void spends a coin but does not raise `spent_count`. The rewrite drops the record that shows who has signed that coin, so the next process takes it for another file's ([KB9](kb9-second-wallet-file.md)).
 
-**Fix.** A rewrite [records](../docs/formats/payment.md#wallet-file) up to which coin the file has signed without a gap.
+**Failed attempt.** A rewrite recorded up to which coin the file had signed without a gap. That included coins that expired unspent. A model reviewer let a second file spend those, and the first one paid a request again after 10 minutes, in 3 of 3 wallets.
+A double charge is worse, so it was undone. Counting only refusals for a conflict would not suffice, because the winner can be another file's payment.
 
-**Cost.** One record per rewrite. A file that an earlier release rewrote in that state lacks the count, and still asks the gateways.
-
-**Test.** `TestRewriteAfterACancellationImpliesNoSecondFile`.
+**Test.** Expected to fail: `TestRewriteAfterACancellationImpliesNoSecondFile`.

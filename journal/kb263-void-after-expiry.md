@@ -11,3 +11,4 @@
 **Cost.** Such a refusal is returned 1 to 2 s later. The wallet has no proof of the checkpoint's time, so a false reason can still fail one purchase while that time is over a minute behind, as right after an outage. No money is lost.
 
 **Tests.** `TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase`, `TestFalseExpiryOfAnUnfundedPaymentDoesNotFailTheNextPurchase`, `TestCoinOfAJustExpiredPaymentIsReusedIfTwoGatewaysConfirmIt`.
+Expected to fail: `TestFalseExpiryWithALateCheckpointTimeDoesNotFailTheNextPurchase`.

@@ -30,8 +30,9 @@ func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
 	t.Parallel()
 	n := startSettledNetwork(t, 5)
 	n.restartWithOffsets(0, 5, 2, 24*time.Hour)
-	n.runFor(maxJumpDelay + time.Minute)
+	n.requireCheckpointLead(0)
 	n.replicas[4] = nil
+	n.runFor(maxJumpDelay + time.Minute)
 	n.requireCheckpointLead(0)
 	n.startValidator(3)
 	n.requireCheckpointLead(0)

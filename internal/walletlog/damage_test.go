@@ -220,3 +220,18 @@ func TestIndexOfVersion3IsMigrated(t *testing.T) {
 		requireOpenError(t, path, "corrupt")
 	}
 }
+
+// A leaf from before a split repeats keys of its neighbor, which make up for the missing ones in the count.
+func TestMigrationFollowsTheLinksOfVersion3(t *testing.T) {
+	const saleCount = 12
+	for _, hidden := range listSales(1, saleCount) {
+		path := filepath.Join(t.TempDir(), "wallet")
+		writeThreeGenerations(t, path, saleCount)
+		updateIndex(t, path, func(transaction *bbolt.Tx) error {
+			return errors.Join(transaction.DeleteBucket(digestsBucket), transaction.Bucket(expiriesBucket).Delete(encodeExpiryKey(&hidden)),
+				transaction.Bucket(salesBucket).Delete(GetSaleKey(&hidden.Signed.Payment).encode()))
+		})
+		requireOpenError(t, path, "corrupt")
+		require.NoFileExists(t, path+IndexSuffix+".tmp", "the failed copy keeps its disk space")
+	}
+}

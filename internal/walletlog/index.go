@@ -133,6 +133,7 @@ func (x *saleIndex) createFile(source []byte, addContent func(*bbolt.DB) error) 
 	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	defer func() { _ = os.Remove(temporaryPath) }() // A failed copy must not keep the disk full.
 	database, err := openDatabase(temporaryPath)
 	if err != nil {
 		return err

@@ -50,19 +50,32 @@ func (x *saleIndex) migrateFile(source []byte) error {
 	})
 }
 
-// copySales detects a hidden sale by a comparison with the bucket "expiries".
+// copySales detects a hidden sale by the links, if there are any, and by a comparison with the bucket "expiries".
 func copySales(source *bbolt.Tx, target *bbolt.DB, hasLinks bool) error {
 	cursor, expiries, saleCount := source.Bucket(salesBucket).Cursor(), source.Bucket(expiriesBucket), 0
 	key, value := cursor.First()
+	node := saleNode{nextKey: headKey}
+	followLink := func() (err error) {
+		if !bytes.Equal(key, node.nextKey) {
+			return errCorruptIndex
+		}
+		node, err = decodeNode(key, value)
+		value = node.record
+		return err
+	}
 	if hasLinks { // The first node is the head of the list.
+		if err := followLink(); err != nil {
+			return err
+		}
 		key, value = cursor.Next()
 	}
 	for key != nil {
 		err := target.Update(func(transaction *bbolt.Tx) error {
 			for end := saleCount + migrationBatchSize; key != nil && saleCount < end; key, value = cursor.Next() {
 				if hasLinks {
-					node, _ := decodeNode(key, value) // An invalid node has no record.
-					value = node.record
+					if err := followLink(); err != nil {
+						return err
+					}
 				}
 				if saleCount++; len(value) != recordSize || !hasValidCRC(value) {
 					return errCorruptIndex
@@ -81,7 +94,7 @@ func copySales(source *bbolt.Tx, target *bbolt.DB, hasLinks bool) error {
 			return err
 		}
 	}
-	if saleCount != expiries.Stats().KeyN {
+	if saleCount != expiries.Stats().KeyN || !bytes.Equal(node.nextKey, headKey) {
 		return errCorruptIndex
 	}
 	return nil

@@ -36,9 +36,13 @@ export class NetworkCheck {
    */
   async findMismatch(gateway: string, signal: AbortSignal, concurrentRequest?: Promise<unknown>): Promise<string | undefined> {
     if (performance.now() < (this.#expiryMillis.get(gateway) ?? 0)) return undefined;
-    if (this.#unanswered.has(gateway)) await concurrentRequest;
+    const hasResponded = this.#unanswered.has(gateway) && concurrentRequest !== undefined;
+    if (hasResponded) {
+      await concurrentRequest;
+      this.#unanswered.delete(gateway); // A slow link can lack the time for a second round trip, so the next check does not wait.
+    }
     const { status, body } = await fetchJson(`${gateway}/v1/status`, signal).catch((error) => {
-      this.#unanswered.add(gateway);
+      if (!hasResponded) this.#unanswered.add(gateway);
       throw error;
     });
     this.#unanswered.delete(gateway);

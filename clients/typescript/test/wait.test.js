@@ -139,3 +139,16 @@ test("the network check of a silent gateway does not hold a second connection in
   }
   assert.ok(statusRequests.length <= 1, `${statusRequests.length} requests for the status`);
 });
+
+test("the network check recovers on a link that allows one round trip in each call", async (context) => {
+  const server = createServer((request, response) => {
+    const account = { address: sale.payee, balance: "350", next_sequence: "0", checkpoint: 1 };
+    setTimeout(() => response.end(JSON.stringify(request.url === "/v1/status" ? { network_id: network.id } : account)), 1000);
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => (server.closeAllConnections(), server.close()));
+  const client = new Client({ network, gateways: [`http://127.0.0.1:${server.address().port}`] });
+  await assert.rejects(client.getAccount(sale.payee, 300));
+  await client.getAccount(sale.payee, 1900).catch(() => {});
+  assert.equal((await client.getAccount(sale.payee, 1900)).balance, 350n);
+});

@@ -20,10 +20,14 @@ export class NetworkCheck {
     async findMismatch(gateway, signal, concurrentRequest) {
         if (performance.now() < (this.#expiryMillis.get(gateway) ?? 0))
             return undefined;
-        if (this.#unanswered.has(gateway))
+        const hasResponded = this.#unanswered.has(gateway) && concurrentRequest !== undefined;
+        if (hasResponded) {
             await concurrentRequest;
+            this.#unanswered.delete(gateway);
+        }
         const { status, body } = await fetchJson(`${gateway}/v1/status`, signal).catch((error) => {
-            this.#unanswered.add(gateway);
+            if (!hasResponded)
+                this.#unanswered.add(gateway);
             throw error;
         });
         this.#unanswered.delete(gateway);
