@@ -9,6 +9,7 @@
 **Fix** (`node/vouch.go`). The process keeps the vouch until the validator is ready, or an `Open` finds damage. It is not stored for a later start, because that start cannot know whether the disk was rolled back meanwhile.
 
 A model reviewer made over 25 runs with 5 to 130 validators, without a loss. In one, the first version let an old copy vote that was falsely vouched for as current, where the reopening used to find a proof of its rollback. That proof counts again.
+A second reviewer confirmed that with up to 130 validators. After a recent image no proof remains, as before the fix.
 
 **Cost.** The validator's replies are uncertain for the epochs after the image too, as after a second vouch. It no longer cosigns after the sync, so a recovery of five validators took 13 s instead of 5 s, in two runs each.
 

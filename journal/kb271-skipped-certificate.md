@@ -7,7 +7,7 @@ The reload succeeded, and clients rejected the validator.
 
 **Fix.** A chain fails to load, with the line number, if it has binary data, a PEM boundary or a base64 certificate outside its blocks. Keys, parameters, requests, revocation lists, text and blocks that are commented out remain valid.
 
-A model reviewer found that the first version also refused text such as `CN=PAY-FRONT-END`, some parameters and an indented key, and skipped an escaped or twice encoded certificate. Those are fixed.
+A model reviewer found that the first version also refused text such as `CN=PAY-FRONT-END`, some parameters and an indented key, and skipped an escaped or twice encoded certificate. A second one found that it refused a boundary in a comment, and loaded a zeroed certificate. Those are fixed.
 
 **Cost.** A chain in which the skipped certificate was unneeded used to work, and now refuses the start.
 

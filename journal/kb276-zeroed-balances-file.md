@@ -6,7 +6,7 @@
 
 **Cause.** Control characters are trimmed from each value, and other columns are ignored.
 
-**Fix.** A row with a NUL byte is an error, in every CSV file.
+**Fix.** A row with a NUL byte is an error, in every CSV file. A field of one NUL is exempt, because a model reviewer noted that databases export an empty text so.
 
 **Cost.** A complete file that ends with NUL bytes is refused too.
 

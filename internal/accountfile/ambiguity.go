@@ -112,6 +112,8 @@ type ambiguityChecker struct {
 	leftRow, rightRow rowLength
 	// hasUnshiftedText reports a row with text before the balance and no number after it.
 	hasUnshiftedText bool
+	// hasWordAfterBalance is hasTextAfterBalance without the values of absentValuePattern.
+	hasWordAfterBalance bool
 
 	signColumns []signColumn // by field index
 	unitIndexes []int        // of the columns whose title names the unit or the currency
@@ -153,6 +155,7 @@ func (c *ambiguityChecker) checkRow() error {
 	c.minFieldCount = min(c.minFieldCount, fieldCount)
 	isNextNumeric := numberFieldPattern.MatchString(next)
 	c.hasTextAfterBalance = c.hasTextAfterBalance || next != "" && !isNextNumeric
+	c.hasWordAfterBalance = c.hasWordAfterBalance || !isNextNumeric && !absentValuePattern.MatchString(next)
 	c.recordRowLength(reader.GetField(balanceIndex-1), isNextNumeric)
 	isSplit := splitNumberPattern.MatchString(balance+","+next) || balanceIndex > 0 && splitNumberPattern.MatchString(reader.GetField(balanceIndex-1)+","+balance)
 	if reader.GetDelimiter() == ',' && isNextNumeric && fieldCount > c.splitFieldCount && isSplit {
@@ -222,7 +225,7 @@ func (c *ambiguityChecker) checkFile() error {
 		}
 	}
 	// An excess field and an omitted last one leave the length of a row equal.
-	if c.leftRow.fieldCount < c.rightRow.fieldCount || c.leftRow.fieldCount == c.rightRow.fieldCount && c.hasTextAfterBalance && !c.hasUnshiftedText {
+	if c.leftRow.fieldCount < c.rightRow.fieldCount || c.leftRow.fieldCount == c.rightRow.fieldCount && c.hasWordAfterBalance && !c.hasUnshiftedText {
 		return fmt.Errorf("lines %d and %d can have their balances in different columns; add missing fields and quote values that contain %q, or remove the columns beside the balance",
 			c.leftRow.line, c.rightRow.line, c.reader.GetDelimiter())
 	}

@@ -176,6 +176,7 @@ func TestBalancesOutsideTheirColumnAreRejected(t *testing.T) {
 		"address;id;balance;branch\n@1;1043;1250\n@2;;3;7\n",
 		"address;name;balance;branch\n@1;Ann;1250\n@2;Bob;3;7\n",
 		"address;name;balance;note\n@1;1664;1250\n@2;Bob;3;new\n",
+		"address,id,balance,limit\n@1,1001,1250.00,NULL\n@2,C1002,3.00,500\n",
 		"address,phone,balance,branch\n@1,5550100,1250.00,NULL\n@2,NULL,3.00,7\n",
 		"address,phone,balance,branch\n@1,5550100,1250.00,\\N\n@2,\\N,3.00,7\n",
 	} {
@@ -227,6 +228,7 @@ func TestZeroedBytesAreRejected(t *testing.T) {
 	assertRejected(t, "address,balance\n@1,10.00\n@2,12"+zeros, "line 3 has a NUL byte")
 	assertRejected(t, "address,balance\n@1,10.00\n"+zeros, "line 3 has a NUL byte")
 	assertRejected(t, "address,balance,note\n@1,10.00,first"+zeros+"ninth\n@2,3.00,\n", "line 2 has a NUL byte")
+	assertAccepted(t, "address,balance,note\n@1,1250,\x00\n@2,3,new\n")
 }
 
 func TestColumnsThatCanChangeABalanceAreRejected(t *testing.T) {

@@ -104,7 +104,8 @@ func (r *Reader) ReadRow() error {
 			return err
 		}
 		r.fields, r.previousLine = fields, r.GetLine()
-		if slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\x00") }) {
+		// Some databases export an empty text as one NUL.
+		if slices.ContainsFunc(fields, func(field string) bool { return len(field) > 1 && strings.Contains(field, "\x00") }) {
 			return fmt.Errorf("line %d has a NUL byte, so the file can be damaged or incomplete; export or copy it again", r.GetLine())
 		}
 		for len(fields) > 0 && trimField(fields[len(fields)-1]) == "" {

@@ -28,8 +28,9 @@ var certificateStartPattern = regexp.MustCompile(`(?m)^[ \t]*-+BEGIN (TRUSTED )?
 var chainContentPattern = regexp.MustCompile(`(?m)` +
 	`^[ \t]*-----BEGIN (?:CERTIFICATE|[A-Z0-9. ]*(?:KEY|PARAMETERS|REQUEST|CRL))-----(?:-?[^-])*-----END ` +
 	`|^[ \t]*[#;][#; \t]*-----BEGIN [^-]*-----(?:-?[^-])*-----END ` + // A block that is commented out.
-	// The boundary of another block, also with an escaped line break; base64 of DER or of PEM; DER and UTF-16.
-	`|(----(?:BEGIN|END)[A-Z0-9 #]*-*(?:[ \t\r]*$|\\[rn]MI)|^MI[A-Za-z0-9+/]{62}|^LS0tLS1CRUdJTiBDRVJU|[\x01-\x08]|\x00[!-~])`)
+	`|^[ \t]*[#;][#; \t]*-----(?:BEGIN|END).*` + // A boundary that is only a comment.
+	// The boundary of another block, also with an escaped line break; base64 of DER or of PEM; DER, UTF-16 and zeroed data.
+	`|(----(?:BEGIN|END)[A-Z0-9 #]*-*(?:[ \t\r]*$|\\[rn]MI)|^MI[A-Za-z0-9+/]{62}|^LS0tLS1CRUdJTiBDRVJU|[\x01-\x08]|\x00[!-~]|\x00{8})`)
 
 // certificateStore holds the TLS certificate of the API.
 type certificateStore struct {

@@ -144,6 +144,7 @@ func TestChainWithASkippedCertificateIsRefused(t *testing.T) {
 		"after a comment":  "# intermediate" + block,
 		"escaped":          strconv.Quote(block),
 		"base64 of PEM":    base64.StdEncoding.EncodeToString([]byte(block)),
+		"zeroed":           strings.Repeat("\x00", len(block)),
 		"truncated label":  block[:20],
 		"no BEGIN line":    strings.Join(lines[1:], ""),
 		"no boundary line": strings.Join(lines[1:len(lines)-1], ""),
@@ -157,6 +158,7 @@ func TestChainWithASkippedCertificateIsRefused(t *testing.T) {
 		"text":            "Bag Attributes\n\tfriendlyName: Zürich\n" + block + "------\n# Paste from -----BEGIN CERTIFICATE----- on\n" + block,
 		"hyphens in text": "Subject: CN=PAY-FRONT-END\n" + block + "# ---BEGIN CHAIN---\n" + block,
 		"other blocks":    block + block + relabelBlock("X9.42 DH PARAMETERS") + "  " + strings.ReplaceAll(string(key), "\n", "\n  "),
+		"banner":          block + "# -----BEGIN CHAIN-----\n" + block + "# -----END CHAIN-----\n",
 		"commented block": block + "#" + strings.Join(lines, "#") + "\n" + block,
 	} {
 		if assert.NoError(t, loadChain(content), name) {
