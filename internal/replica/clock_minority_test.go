@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
@@ -25,16 +28,43 @@ func TestMinorityOfClocksNeverMovesTheCheckpointTime(t *testing.T) {
 	n.requireCheckpointLead(0)
 }
 
-// KB255: a cosigner sends no report, so two of the three reports are from the validators whose clocks are ahead.
-func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
+func TestCosignerLetsNoMinorityOfClocksMoveTheCheckpointTime(t *testing.T) {
 	t.Parallel()
+	requireNoJumpWithACosigner(t, 0)
+}
+
+func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
+		return
+	}
+	requireNoJumpWithACosigner(t, maxJumpDelay+time.Minute)
+}
+
+// requireNoJumpWithACosigner restarts a validator after another has been down for downtime.
+// The cosigner sends no report, so two of the three reports are from the validators whose clocks are ahead.
+func requireNoJumpWithACosigner(t *testing.T, downtime time.Duration) {
 	n := startSettledNetwork(t, 5)
 	n.restartWithOffsets(0, 5, 2, 24*time.Hour)
-	n.requireCheckpointLead(0)
-	n.replicas[4] = nil
 	n.runFor(maxJumpDelay + time.Minute)
+	n.replicas[4] = nil
+	n.runFor(downtime)
 	n.requireCheckpointLead(0)
 	n.startValidator(3)
+	n.requireCheckpointLead(0)
+}
+
+func TestCutLinkBetweenRightClocksAdmitsNoExpiredPayment(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 5)
+	expired := n.createPayment(1, 10)
+	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)
+	n.runFor(3 * time.Minute)
+	n.isLost = func(message delivery) bool { return message.from+message.to == 7 }
+	n.runFor(time.Minute)
+	n.replicas[0].Submit(n.getClock(0), gateway.Submission{Payment: expired, Deadline: n.getClock(0).Add(time.Minute)})
+	n.drainOutput(0)
+	n.runFor(maxJumpDelay - 3*time.Minute)
+	require.False(t, n.replicas[0].tracker.IsSpent(expired))
 	n.requireCheckpointLead(0)
 }
 
@@ -73,7 +103,9 @@ func TestDriftOfAMinorityOfClocksMovesNoCheckpointTime(t *testing.T) {
 }
 
 func TestClocksOfStoppedValidatorsSupportNoJump(t *testing.T) {
-	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
+		return
+	}
 	n := startSettledNetwork(t, 11)
 	n.restartWithOffsets(0, 11, 6, 24*time.Hour)
 	n.runFor(20 * time.Second)

@@ -60,7 +60,7 @@ func (c *reportClock) recordCheckpoint(now time.Time, checkpointMillis uint64) {
 
 // collectContradictions returns the sample's origins below minOrigin in ascending order, and the numbers of its readings below minOrigin and in all.
 // A clock behind the checkpoint time is wrong whether or not the jump is real, unless most are, so origins omits it.
-// It requests new readings from all members, which can have stopped or whose clocks can have stepped too.
+// It requests new readings from those members, whose clocks can have stepped too. The others stay, so that silence creates no majority against a jump.
 func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, behindCount, readingCount int) {
 	clock := &r.reportClock
 	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
@@ -68,12 +68,11 @@ func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins
 		if !isKnown || reading.hasExpired(now) {
 			continue
 		}
-		readingCount++
-		if reading.origin < minOrigin {
-			behindCount++
-			if reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
-				origins = append(origins, reading.origin)
-			}
+		if readingCount++; reading.origin >= minOrigin {
+			continue
+		}
+		if behindCount++; reading.origin >= clock.checkpointOrigin-maxClockLead.Milliseconds() {
+			origins = append(origins, reading.origin)
 		}
 		if reading.expiresAt.IsZero() {
 			clock.readings[member] = clockReading{origin: reading.origin, expiresAt: now.Add(clockRenewalTimeout)}
@@ -98,8 +97,8 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 		minReadingCount, faultyCount = parameters.Quorum, max(parameters.FaultyCount, 1) // The median tolerates one wrong clock even if f is 0.
 	}
 	origins, behindCount, readingCount := r.collectContradictions(now, minOrigin)
-	// A minority of the clocks can be most of one proposal's reports. The median of a quorum's reports resolves a tie downward.
-	isMinority := behindCount > faultyCount && (2*behindCount > readingCount || 2*behindCount == readingCount && readingCount <= parameters.Quorum)
+	// A minority of the clocks can be most of one proposal's reports.
+	isMinority := behindCount > max(faultyCount, readingCount/2)
 	switch {
 	case isFirstReport || isMinority:
 		clock.jumpedAt = now
