@@ -224,3 +224,29 @@ func TestRewriteAfterACancellationImpliesNoSecondFile(t *testing.T) {
 		}
 	})
 }
+
+// KB266: the first file has signed the coins that the second one spends, but its own payments have expired.
+func TestExpiredCoinsHideNoSecondFile(t *testing.T) {
+	for _, hasSecondFile := range []bool{true, false} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			first := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+			requireSend(t, first, newRequest(1, 1), "final", 0)
+			first = f.reopenWallet(t, first, serveBadGateway)
+			for index := range byte(4) {
+				requireSign(t, first, newRequest(1, 10+index), 1+uint64(index))
+			}
+			time.Sleep(time.Hour)
+			first = f.reopenWallet(t, first, f.serveHonestly)
+			requireSend(t, first, newRequest(1, 2), "final", 1)
+			if !hasSecondFile {
+				requireSend(t, f.reopenWallet(t, first, serveBadGateway), newRequest(1, 3), "unknown", 2)
+				return
+			}
+			requireSend(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 3), "final", 2)
+			first = f.reopenWallet(t, first, f.serveHonestly)
+			requireSend(t, first, newRequest(1, 4), "final", 3)
+			time.Sleep(time.Hour)
+			requireSend(t, f.reopenWallet(t, first, f.serveHonestly), newRequest(350, 3), "final", 2)
+		})
+	}
+}

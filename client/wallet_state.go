@@ -52,7 +52,7 @@ type walletState struct {
 func newWalletState(content walletlog.Content) *walletState {
 	s := &walletState{pending: map[uint64]*walletEntry{}, sales: map[walletlog.SaleKey]*walletEntry{}, spentCount: content.SpentCount, reportedCount: content.ReportedCount}
 	s.unverified = map[*walletEntry]struct{}{}
-	signedCount, hasSkipped := content.SpentCount, false
+	signedCount, hasSkipped, freed := content.SpentCount, false, freedCoins{}
 	for _, record := range content.Records {
 		if record.IsFiller && record.State == walletlog.StateDiscarded && record.HandedOverAtMillis > walletlog.UnknownHandOverMillis {
 			s.skipTime, s.hasSkippedCoin = time.UnixMilli(record.HandedOverAtMillis), true // See extractSettled.
@@ -66,11 +66,15 @@ func newWalletState(content walletlog.Content) *walletState {
 		entry := s.pending[record.Signed.Sequence]
 		if entry == nil || entry.Signed != record.Signed {
 			entry = &walletEntry{}
+			if (!record.IsFiller || record.State == walletlog.StateFinal) && freed.removeBelow(record.Signed.Sequence) {
+				hasSkipped, s.hasSkippedCoin = true, true
+			}
 			// The skip precedes the expiry of the next payment that this file signs. An adopted payment can have expired before it.
 			if hasSkipped && record.State == walletlog.StatePending {
 				s.skipTime, hasSkipped = time.Unix(min(int64(record.Signed.ExpiresAt), time.Now().Unix()), 0), false
 			}
 		}
+		freed.recordState(&record)
 		entry.Record = record
 		s.setState(entry, record.State)
 		// An account query can miss a recent refusal. A later payment ends the claim, in case it is false.
@@ -80,11 +84,28 @@ func newWalletState(content walletlog.Content) *walletState {
 			s.conflictCount = max(s.conflictCount, record.Signed.Sequence+1)
 		}
 	}
-	s.hasSkippedCoin = s.hasSkippedCoin || content.ReportedCount > signedCount
-	if hasSkipped || content.ReportedCount > signedCount {
+	isReportedAhead := content.ReportedCount > signedCount || freed.removeBelow(content.ReportedCount)
+	s.hasSkippedCoin = s.hasSkippedCoin || isReportedAhead
+	if hasSkipped || isReportedAhead {
 		s.skipTime = time.Now()
 	}
 	return s
+}
+
+// freedCoins holds the sequence numbers whose latest record is a refusal that spends no coin. Only another file can have spent those.
+type freedCoins map[uint64]struct{}
+
+func (c freedCoins) recordState(record *walletlog.Record) {
+	if delete(c, record.Signed.Sequence); record.State == walletlog.StateRefused && record.Reason != payment.ReasonConflict {
+		c[record.Signed.Sequence] = struct{}{}
+	}
+}
+
+// removeBelow reports whether it has removed any sequence number.
+func (c freedCoins) removeBelow(end uint64) bool {
+	count := len(c)
+	maps.DeleteFunc(c, func(sequence uint64, _ struct{}) bool { return sequence < end })
+	return len(c) < count
 }
 
 func (s *walletState) setState(entry *walletEntry, state walletlog.State) {
