@@ -43,6 +43,9 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | d9bfa79 | The reproductions of the first row, with three cases of restored disks | 19 pass. With two of five disks erased the network waits |
 | d9bfa79 | Four checks of records with 10 validators (102,340 payments and voids), and two with 130 (7,241), with liars, power loss, partitions and vouches | No violation. With liars among 130, the checker allows a refusal 15 s, after one had taken 6.2 s at b74c55a under censoring leaders, as the promises permit |
 | d9bfa79 | Ten upgrades from 78884e1, e5cc682 and c669790, after SIGTERM and SIGKILL, four of them with 130 validators | All pass |
+| 72435d7 | Twelve audited records with 5 to 130 validators and 5.5 million exchanges, with liars, power loss, clock steps and recoveries | No loss or contradiction. Two failed liveness on saturated cores (see the leads), and one had two windows with a p99 over 2 s. Two more runs of 130 stalled before their audit (KB15, [KB256](kb256-state-sync-discards-vouch.md)) |
+| 72435d7 | 76 runs of random upgrades from three releases, moves, lost disks and archive restores, three of them with 130 validators | 73 pass. Two waited as documented. One lost payments after four of five disks were lost and three vouched for; that fits the documented exception, but was not traced |
+| 72435d7 | Wallets under kills, disk errors and liars, with about 5,000 paid requests; 30 power losses with 28,267 requests; 2,771 random commands | No double charge. The commands showed KB263 and KB264 |
 
 The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 
@@ -67,5 +70,7 @@ These come from reading, or from one tester's observation.
 - A `Sign` beside a `Send` can put the latter behind an abandoned payment until the next purchase. A new wallet file with one gateway signs nothing after one 503.
 - A liar could submit a just expired probe whose coin an offline `Sign` reuses.
 - `vouch --accept-lost-votes` on only empty directories starts the chain again.
+- On saturated cores, one checkpoint after a vouch took 65 s, while one survivor withheld its approval and another rejected an unpayable void. Two other recoveries took 30.4 and 31.0 s.
+- The Go SDK does not compile for 32-bit processors, as at 78884e1.
 - Keys and other new files are created with a hard link, which FAT lacks.
 - `TestIdleConnectionRetainsLittleOfALargeResponse` failed once, because its baseline was 27 KB instead of 46 KB, probably through memory of an earlier test. It now discards its first measurement.
