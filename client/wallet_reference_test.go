@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/walletlog"
 	"voltra.dev/voltra/payment"
 )
 
@@ -249,4 +250,46 @@ func TestExpiredCoinsHideNoSecondFile(t *testing.T) {
 			requireSend(t, f.reopenWallet(t, first, f.serveHonestly), newRequest(350, 3), "final", 2)
 		})
 	}
+}
+
+// The wallet stores a conflict as expired if it learns of it after the expiry and no second gateway confirms the account.
+func TestUnconfirmedConflictImpliesNoSecondFile(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB262", "no gateway answered whether another wallet file has paid") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 1), "final", 0)
+		f.cancelAsShop(requireSign(t, wallet, newRequest(1, 2), 1))
+		expiredRequest := newRequest(1, 3)
+		expiredRequest.ExpiresAt = uint64(time.Now().Unix()) - 5
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly, f.serveHonestly)
+		_, _, err := wallet.Send(t.Context(), expiredRequest)
+		require.ErrorContains(t, err, "expired")
+		time.Sleep(time.Hour)
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly, serveBadGateway)
+		requireSend(t, wallet, newRequest(1, 4), "final", 2)
+		time.Sleep(time.Minute)
+		requireSend(t, f.reopenWallet(t, wallet, serveBadGateway), newRequest(1, 5), "unknown", 3)
+	})
+}
+
+// A scan of all freed coins for each payment that reuses one would make an open quadratic.
+func TestExpiredCoinsDoNotSlowAnOpen(t *testing.T) {
+	measureOpen := func(reason payment.Reason) time.Duration {
+		var content walletlog.Content
+		for _, record := range []walletlog.Record{{State: walletlog.StatePending}, {State: walletlog.StateRefused, Reason: reason}, {State: walletlog.StatePending}} {
+			for record.Signed.Sequence = range uint64(2 * maxPendingCount) {
+				content.Records = append(content.Records, record)
+			}
+		}
+		minDuration := time.Hour
+		for range 3 {
+			startTime := time.Now()
+			require.False(t, newWalletState(content).hasSkippedCoin)
+			minDuration = min(minDuration, time.Since(startTime))
+		}
+		return minDuration
+	}
+	require.Less(t, measureOpen(payment.ReasonExpired), 10*measureOpen(payment.ReasonConflict)+time.Second)
 }

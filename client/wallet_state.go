@@ -92,20 +92,25 @@ func newWalletState(content walletlog.Content) *walletState {
 	return s
 }
 
-// freedCoins holds the sequence numbers whose latest record is a refusal that spends no coin. Only another file can have spent those.
-type freedCoins map[uint64]struct{}
+// freedCoins holds, in ascending order, the sequence numbers whose latest record is a refusal that spends no coin.
+// Only another file can have spent those.
+type freedCoins []uint64
 
-func (c freedCoins) recordState(record *walletlog.Record) {
-	if delete(c, record.Signed.Sequence); record.State == walletlog.StateRefused && record.Reason != payment.ReasonConflict {
-		c[record.Signed.Sequence] = struct{}{}
+func (c *freedCoins) recordState(record *walletlog.Record) {
+	index, isListed := slices.BinarySearch(*c, record.Signed.Sequence)
+	switch isFreed := record.State == walletlog.StateRefused && record.Reason != payment.ReasonConflict; {
+	case isFreed && !isListed:
+		*c = slices.Insert(*c, index, record.Signed.Sequence)
+	case !isFreed && isListed:
+		*c = slices.Delete(*c, index, index+1)
 	}
 }
 
 // removeBelow reports whether it has removed any sequence number.
-func (c freedCoins) removeBelow(end uint64) bool {
-	count := len(c)
-	maps.DeleteFunc(c, func(sequence uint64, _ struct{}) bool { return sequence < end })
-	return len(c) < count
+func (c *freedCoins) removeBelow(end uint64) bool {
+	count, _ := slices.BinarySearch(*c, end)
+	*c = (*c)[count:]
+	return count > 0
 }
 
 func (s *walletState) setState(entry *walletEntry, state walletlog.State) {
