@@ -22,6 +22,9 @@ The first version only raised the threshold to half after the 15 minutes. A mode
 The second version let every reading expire, and also held the time at a tie among at most a quorum. It passed all those runs, but a second reviewer found two regressions with two of five clocks slow:
 after a pause or a cut link of a right validator, an expired payment became final (4 of 4 runs), and the time stayed early. That is worse, so both parts were undone.
 
+A third reviewer found another regression: clocks that had a jump, but trailed by 7 s, counted as lacking it. With two of five clocks slow, the time then stayed early, and an expired payment became final in 10 of 12 runs.
+The votes against expired payments had the same fault already. Both now use the median clock if that has a jump too.
+
 | Option | Why not |
 |---|---|
 | Take a lower clock than the median of a short proposal | One liar could then hold the time back, and stored checkpoints would get other roots |
@@ -38,4 +41,4 @@ after a pause or a cut link of a right validator, an expired payment became fina
 **Cost.** While most running clocks have missed an outage, the checkpoint time stays early until they are corrected; it used to follow after 15 minutes if a proposal had enough right clocks.
 By a reviewer's calculation, about 41% of 2,000 suffice, because each new sample can restart the delay. A validator whose clock stays ahead renews its leases at every checkpoint.
 
-**Tests.** `replica/clock_minority_test.go`, with one expected failure for each open row, and three mutations of R11.
+**Tests.** `replica/clock_minority_test.go`, with one expected failure for each open row, and five mutations of R11.

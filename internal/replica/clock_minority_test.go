@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -53,16 +54,24 @@ func requireNoJumpWithACosigner(t *testing.T, downtime time.Duration) {
 	n.requireCheckpointLead(0)
 }
 
+// submitExpiredPayment gives validator 0 a payment that was signed age ago, with a lifetime of one minute.
+func (n *testNetwork) submitExpiredPayment(age time.Duration) *lane.Payment {
+	n.now = n.now.Add(-age)
+	expired := n.createPayment(1, 10)
+	n.now = n.now.Add(age)
+	n.replicas[0].Submit(n.getClock(0), gateway.Submission{Payment: expired, Deadline: n.getClock(0).Add(time.Minute)})
+	n.drainOutput(0)
+	return expired
+}
+
 func TestCutLinkBetweenRightClocksAdmitsNoExpiredPayment(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 5)
-	expired := n.createPayment(1, 10)
 	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)
 	n.runFor(3 * time.Minute)
 	n.isLost = func(message delivery) bool { return message.from+message.to == 7 }
 	n.runFor(time.Minute)
-	n.replicas[0].Submit(n.getClock(0), gateway.Submission{Payment: expired, Deadline: n.getClock(0).Add(time.Minute)})
-	n.drainOutput(0)
+	expired := n.submitExpiredPayment(time.Hour)
 	n.runFor(maxJumpDelay - 3*time.Minute)
 	require.False(t, n.replicas[0].tracker.IsSpent(expired))
 	n.requireCheckpointLead(0)
@@ -136,4 +145,25 @@ func TestHalfOfMoreThanAQuorumOfClocksOnlyDelayAJump(t *testing.T) {
 	n.dropReports(0, 1)
 	n.runFor(maxJumpDelay + time.Minute)
 	n.requireCheckpointLead(0)
+}
+
+// Two clocks miss an outage, and the three that have it differ by more than maxClockLead.
+func TestSpreadOfRightClocksAdmitsNoExpiredPayment(t *testing.T) {
+	for _, slowOffset := range []time.Duration{-time.Hour, -25 * time.Hour} {
+		t.Run(slowOffset.String(), func(t *testing.T) {
+			t.Parallel()
+			n := startSettledNetwork(t, 5)
+			n.restartWithOffsets(time.Hour, 3, 2, slowOffset)
+			for index := 3; index < 5; index++ {
+				n.clockOffsets[index] = maxClockLead + 2*time.Second
+				n.startValidator(index)
+			}
+			n.runFor(3 * time.Minute)
+			expired := n.submitExpiredPayment(time.Hour)
+			n.runFor(time.Minute)
+			require.False(t, n.replicas[0].tracker.IsSpent(expired))
+			n.runFor(maxJumpDelay - 3*time.Minute)
+			n.requireCheckpointLead(0)
+		})
+	}
 }

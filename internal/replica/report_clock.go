@@ -50,6 +50,11 @@ func (c *reportClock) computeOrigin(now time.Time, unixMillis int64) int64 {
 	return unixMillis - now.Sub(c.startedAt).Milliseconds()
 }
 
+// hasJump reports whether a clock with origin leads the checkpoint time by over maxClockLead.
+func (c *reportClock) hasJump(origin int64) bool {
+	return origin-maxClockLead.Milliseconds() > c.checkpointOrigin
+}
+
 func (c *reportClock) recordPeerClock(now time.Time, peer protocol.ValidatorIndex, unixMillis int64) {
 	c.readings[peer] = clockReading{origin: c.computeOrigin(now, unixMillis)}
 }
@@ -88,7 +93,7 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	clock, parameters := &r.reportClock, &r.config.Genesis.Parameters
 	origin := clock.computeOrigin(now, now.UnixMilli())
 	minOrigin, isFirstReport := origin-maxClockLead.Milliseconds(), clock.jumpedAt.IsZero()
-	if clock.checkpointOrigin >= minOrigin {
+	if !clock.hasJump(origin) {
 		clock.jumpedAt = time.Time{}
 		return now
 	}
@@ -98,14 +103,20 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	}
 	origins, behindCount, readingCount := r.collectContradictions(now, minOrigin)
 	// A minority of the clocks can be most of one proposal's reports.
-	isMinority := behindCount > max(faultyCount, readingCount/2)
+	medianIndex := max(faultyCount, readingCount/2)
+	reportedOrigin, isMinority := origin, behindCount > medianIndex
+	// Most clocks can lack only the end of a jump. Their median then replaces this validator's clock.
+	if index := medianIndex - (behindCount - len(origins)); isMinority && index >= 0 && clock.hasJump(origins[index]) {
+		reportedOrigin, isMinority = origins[index], false
+		contradictionCount, _ := slices.BinarySearch(origins, reportedOrigin-maxClockLead.Milliseconds())
+		origins = origins[:contradictionCount]
+	}
 	switch {
 	case isFirstReport || isMinority:
 		clock.jumpedAt = now
 	case now.Sub(clock.jumpedAt) >= maxJumpDelay:
-		return now
+		origins = nil
 	}
-	reportedOrigin := origin
 	if len(origins) > faultyCount {
 		reportedOrigin = max(origins[faultyCount], clock.checkpointOrigin)
 	} else if isMinority || isFirstReport && readingCount < minReadingCount { // The right clocks can be those that start later.
@@ -114,24 +125,30 @@ func (r *Replica) chooseReportTime(now time.Time) time.Time {
 	return time.UnixMilli(now.UnixMilli() - origin + reportedOrigin)
 }
 
-// listExpiredEntries returns the indexes of the payments of batch that have expired by this validator's clock, if that has a jump
-// which fewer than half of the known clocks lack (R11). A void is not among them, because it is the only way to free the coin meanwhile.
+// listExpiredEntries returns the indexes of the payments of batch that have expired by this validator's clock, if that has a jump (R11).
+// If half of the known clocks trail it by over maxClockLead, their lower median replaces it, and must have a jump too.
+// A void is not among them, because it is the only way to free the coin meanwhile.
 func (r *Replica) listExpiredEntries(batch *lane.Batch) (indexes []int) {
-	clock := &r.reportClock
-	minOrigin := clock.computeOrigin(r.now, r.now.UnixMilli()) - maxClockLead.Milliseconds()
-	if clock.checkpointOrigin >= minOrigin {
+	clock, nowMillis := &r.reportClock, r.now.UnixMilli()
+	origin := clock.computeOrigin(r.now, nowMillis)
+	if !clock.hasJump(origin) {
 		return nil
 	}
-	readingCount, behindCount := 1, 0
+	origins := []int64{origin}
 	for _, member := range r.leases.GetSample(batch.Epoch).Members {
 		if reading, isKnown := clock.readings[member]; isKnown && member != r.config.Self && !reading.hasExpired(r.now) {
-			if readingCount++; reading.origin < minOrigin {
-				behindCount++
-			}
+			origins = append(origins, reading.origin)
 		}
 	}
-	for index := 0; 2*behindCount < readingCount && index < len(batch.Payments); index++ {
-		if entry := &batch.Payments[index]; !entry.IsVoid() && lane.IsExpired(entry.ExpiresAt, uint64(r.now.UnixMilli())) {
+	slices.Sort(origins)
+	if median := origins[(len(origins)-1)/2]; median < origin-maxClockLead.Milliseconds() {
+		if !clock.hasJump(median) {
+			return nil
+		}
+		nowMillis -= origin - median
+	}
+	for index := range batch.Payments {
+		if entry := &batch.Payments[index]; !entry.IsVoid() && lane.IsExpired(entry.ExpiresAt, uint64(nowMillis)) {
 			indexes = append(indexes, index)
 		}
 	}
