@@ -62,6 +62,7 @@ func Execute(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	root.SetIn(cancellableStdin{ctx, root.InOrStdin()})
 	// A write to a closed stdout or stderr then returns EPIPE. Child processes would inherit signal.Ignore.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 

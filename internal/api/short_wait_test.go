@@ -1,0 +1,29 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/knownbug"
+)
+
+// The attestations take a round trip, and the gateway collects them only until the deadline.
+func TestZeroMaxWaitLeavesTimeForAttestations(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB290", "time for the attestations") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(func(limits *config.API) { limits.MaxWaitMillis = 0 })
+		body, _ := signPayment(0)
+		response := f.startRequest(http.MethodPost, submitPath+"?wait_ms=4000&attestors=AAMAAQ", body)
+		submission := f.answerSubmission(gateway.Reply{})
+		<-response
+		require.Positive(t, time.Until(submission.Deadline), "time for the attestations")
+	})
+}
