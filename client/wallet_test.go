@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -100,18 +101,33 @@ func TestWalletPaysRequestOnceAcrossRestarts(t *testing.T) {
 	})
 }
 
-// The fixture is from the released format: sales 1, 3 and 4 are final, 2 and 5 are declined, and 6 is signed for a shop.
+// writeVersion1Wallet copies a fixture of the released format: sales 1, 3 and 4 are final, 2 and 5 are declined, and 6 is signed for a shop.
+func (f *fakeNetwork) writeVersion1Wallet(t *testing.T) (path string, requests []payment.Request) {
+	path = getWalletPath(t)
+	requireValue(0, os.WriteFile(path, requireValue(os.ReadFile("testdata/version1.wallet")), 0o600))
+	requests = []payment.Request{newRequest(350, 1), newRequest(100, 3), newRequest(5, 4), newRequest(7, 6)}
+	for sequence, request := range requests[:3] {
+		signed, _ := payerKey.Sign(f.GetID(), payment.Payment{
+			Sequence: uint64(sequence), Payee: shop, Amount: request.Amount, Reference: request.Reference, ExpiresAt: uint64(time.Now().Add(DefaultLifetime).Unix()),
+		})
+		f.applyPayment(&signed)
+	}
+	return path, requests
+}
+
+func TestVersion1WalletReturnsAFinalPaymentBeyondTheRetention(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB294", "expected final") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		path, requests := f.writeVersion1Wallet(t)
+		requireSend(t, f.openWallet(t, path, f.forgetSpentCoins()), requests[0], "final", 0)
+	})
+}
+
 func TestWalletOpensVersion1(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		path := getWalletPath(t)
-		requireValue(0, os.WriteFile(path, requireValue(os.ReadFile("testdata/version1.wallet")), 0o600))
-		requests := []payment.Request{newRequest(350, 1), newRequest(100, 3), newRequest(5, 4), newRequest(7, 6)}
-		for sequence, request := range requests[:3] {
-			signed, _ := payerKey.Sign(f.GetID(), payment.Payment{
-				Sequence: uint64(sequence), Payee: shop, Amount: request.Amount, Reference: request.Reference, ExpiresAt: uint64(time.Now().Add(DefaultLifetime).Unix()),
-			})
-			f.applyPayment(&signed)
-		}
+		path, requests := f.writeVersion1Wallet(t)
 		for expectedPendingCount := 1; expectedPendingCount >= 0; expectedPendingCount-- {
 			wallet := f.openWallet(t, path, f.serveHonestly)
 			if pending := wallet.ListPending(); len(pending) != expectedPendingCount {

@@ -103,14 +103,29 @@ func TestVouchingForAllLostDisksKeepsLockedPayment(t *testing.T) {
 	})
 }
 
-// Validator 0 has locked a void that validator 1 rejects (R15), and the quorum needs both.
+// vouchBesideRejectedVoid lets validator 0 lock a void that validator 1 rejects (R15). The quorum needs both.
+func (n *testNetwork) vouchBesideRejectedVoid() {
+	p := n.genesis.Parameters
+	n.logConfidence([]int{0}, n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1)), p.LockConfidence)
+	n.logConfidence([]int{1}, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), p.LockConfidence)
+	n.restartValidators([]int{0, 1})
+	n.vouchWithLostVotes(listRange(2, p.Quorum))
+}
+
+func TestLockThatNoProposalCanKeepDelaysRecoveryByUnder30Seconds(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB295", "checkpoint 30 s after the vouch") {
+		return
+	}
+	n := startSettledNetwork(t, 10)
+	n.vouchBesideRejectedVoid()
+	initialNumber := n.replicas[0].header.Number
+	n.runFor(30 * time.Second)
+	require.Greater(t, n.replicas[0].header.Number, initialNumber, "checkpoint 30 s after the vouch")
+}
+
 func TestLockThatNoProposalCanKeepDoesNotBlockRecovery(t *testing.T) {
 	runWithSizes(t, "void", []int{5, 10}, func(_ *testing.T, n *testNetwork) {
-		p := n.genesis.Parameters
-		n.logConfidence([]int{0}, n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1)), p.LockConfidence)
-		n.logConfidence([]int{1}, n.sealBatch(n.replicas[0], 5, 1, *n.signTransfer(2, 0, 1, 1)), p.LockConfidence)
-		n.restartValidators([]int{0, 1})
-		n.vouchWithLostVotes(listRange(2, p.Quorum))
+		n.vouchBesideRejectedVoid()
 		n.runFor(30 * time.Second)
 		n.waitForCheckpoint(0, 6)
 	})

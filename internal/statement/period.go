@@ -24,6 +24,8 @@ type Bound struct {
 	Number uint64
 	// Time is inclusive at the start of a period and exclusive at its end.
 	Time time.Time
+	// isEndOfDay is true if Time follows the date that was given.
+	isEndOfDay bool
 }
 
 // ParseBound parses an empty string, a checkpoint number, a date in UTC or an RFC 3339 time.
@@ -39,7 +41,7 @@ func ParseBound(text string, isEnd bool) (Bound, error) {
 		if isEnd {
 			date = date.AddDate(0, 0, 1)
 		}
-		return newTimeBound(date), nil
+		return Bound{Time: newTimeBound(date).Time, isEndOfDay: isEnd}, nil
 	}
 	instant, err := time.Parse(time.RFC3339, text)
 	if err != nil {
@@ -76,7 +78,7 @@ func formatInstant(instant time.Time) string { return instant.UTC().Format(time.
 // ResolvePeriod returns the checkpoints between two bounds, and verifies each time against a certified header. The default start
 // is checkpoint 1. It waits for a checkpoint at or after the end, or at or after now if the period has not ended.
 func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodSource, address payment.Address, from, to Bound) (Period, error) {
-	if to.Number != 0 && from.Number > to.Number || !to.Time.IsZero() && from.Time.After(to.Time) {
+	if to.Number != 0 && from.Number > to.Number || !to.Time.IsZero() && from.Time.After(to.Time) || to.isEndOfDay && from.Time.Equal(to.Time) {
 		return Period{}, fmt.Errorf("%w: the period starts after its end", ErrNotCovered)
 	}
 	if genesisTime := convertMillis(network.TimeMillis); !to.Time.IsZero() && !to.Time.After(genesisTime) {

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/payment"
 )
 
 func TestDateIncludesItsDayAndTimeIsExact(t *testing.T) {
@@ -19,4 +22,16 @@ func TestDateIncludesItsDayAndTimeIsExact(t *testing.T) {
 			require.Equal(t, expected[index], bound.Time.UTC(), "%s with isEnd %t", text, isEnd)
 		}
 	}
+}
+
+// KB296: the day before the start ends at the same instant.
+func TestSwappedAdjacentDatesAreRefused(t *testing.T) {
+	from, err := ParseBound("2027-02-01", false)
+	require.NoError(t, err)
+	to, err := ParseBound("2027-01-31", true)
+	require.NoError(t, err)
+	network := &genesis.Genesis{}
+	network.TimeMillis = uint64(to.Time.UnixMilli())
+	_, err = ResolvePeriod(t.Context(), network, nil, payment.Address{}, from, to)
+	require.ErrorContains(t, err, "starts after its end")
 }
