@@ -42,7 +42,7 @@ type saleWait struct {
 
 	mutex        sync.Mutex
 	received     []ReceivedPayment         // only appended to
-	reports      map[int][]reportedPayment // the latest answer of each gateway that was not empty, until it fails
+	reports      map[int][]reportedPayment // the latest answer of each gateway that was not empty, and its earlier unverified claims, until it fails
 	idleGateways []int
 	cause        error
 }
@@ -191,13 +191,24 @@ func (w *saleWait) recordAnswer(gateway int, reported, verified []reportedPaymen
 	if len(w.received) == 0 && len(verified) > 0 {
 		w.client.collectingGateway.Store(&gateway)
 	}
-	w.reports[gateway] = reported
+	w.mergeReport(gateway, reported)
 	for _, claim := range verified {
 		if w.isUnverified(claim) && len(w.received) < payment.MaxSalePayments {
 			w.received = append(w.received, claim.ReceivedPayment)
 		}
 	}
 	w.signalChange()
+}
+
+// mergeReport keeps the unverified claims that reported omits, so that a retraction ends in dropUnprovenReport. It requires the mutex.
+func (w *saleWait) mergeReport(gateway int, reported []reportedPayment) {
+	merged := slices.Clone(reported)
+	for _, claim := range w.reports[gateway] {
+		if w.isUnverified(claim) && !slices.ContainsFunc(reported, func(other reportedPayment) bool { return other.PaymentID == claim.PaymentID }) {
+			merged = append(merged, claim)
+		}
+	}
+	w.reports[gateway] = merged
 }
 
 // dropUnprovenReport ends the wait for the proof of a gateway's report.

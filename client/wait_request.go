@@ -111,7 +111,7 @@ func (w *saleWait) fetchMissingReport(ctx context.Context, gateway int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(reported) > 0 && ctx.Err() == nil {
-		w.reports[gateway] = reported
+		w.mergeReport(gateway, reported)
 		w.signalChange()
 	}
 }

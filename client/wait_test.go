@@ -252,3 +252,38 @@ func TestShortWaitsDoNotAllGoToTheSameSilentGateways(t *testing.T) {
 		f.requirePayments(t, received, 1)
 	})
 }
+
+func TestGatewayThatRetractsAReportDelaysOneWait(t *testing.T) {
+	for _, collector := range []*int{nil, new(2)} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSaleFixture(t, 0, 0)
+			c := f.newClient(t, f.serveSale(1, 350), f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
+				if !request.URL.Query().Has("attestors") {
+					f.serveSale(2, 1)(writer, request)
+					return
+				}
+				sleepFor(request.Context(), 4500*time.Millisecond)
+				f.serveSale(1, 350)(writer, request)
+			})
+			for _, maxDuration := range []time.Duration{5400 * time.Millisecond, 400 * time.Millisecond} {
+				c.collectingGateway.Store(collector)
+				startTime := time.Now()
+				f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 1)
+				require.Less(t, time.Since(startTime), maxDuration)
+			}
+		})
+	}
+}
+
+func TestEarlierProofDoesNotRetractALaterReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture(t, 0, attestationRoundTrip/4)
+		c := f.newClient(t, func(writer http.ResponseWriter, request *http.Request) {
+			if !request.URL.Query().Has("attestors") {
+				sleepFor(request.Context(), attestationRoundTrip/2)
+			}
+			f.serveSale(2, 350)(writer, request)
+		}, f.serveSale(1, 350))
+		f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2)
+	})
+}

@@ -67,7 +67,7 @@ async function runWithWaitLimit<T>(gateway: string, sendRequest: (maxWaitMillis:
 export class SaleWait {
   readonly #sale: Sale;
   readonly #received = new Map<string, ReceivedPayment>();
-  /** The latest answer of each gateway that was not empty. */
+  /** The latest answer of each gateway that was not empty, and its earlier unverified claims. */
   readonly #reports = new Map<string, ReportedPayment[]>();
   readonly #completion = new AbortController();
   /** Aborts at the first report, whose proof then awaits a second gateway. */
@@ -164,8 +164,10 @@ export class SaleWait {
     if (reported.length > 0 && !signal.aborted) this.#recordReport(gateway, reported);
   }
 
+  /** Keeps the unverified claims that reported omits, so that a retraction ends in #dropUnprovenReport. */
   #recordReport(gateway: string, reported: ReportedPayment[]): void {
-    this.#reports.set(gateway, reported);
+    const isOmitted = ({ paymentId }: ReportedPayment) => !this.#received.has(paymentId) && !reported.some((other) => other.paymentId === paymentId);
+    this.#reports.set(gateway, [...reported, ...(this.#reports.get(gateway) ?? []).filter(isOmitted)]);
     this.#startConfirmation();
     this.#checkCompletion();
   }

@@ -8,7 +8,7 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 
 /** Each behavior lists the sequence numbers of the payments that the gateway reports, and the amount that it gets attested. */
 const behaviors = { honest: [[0n, 1n], 350n], hideBoth: [[], 350n], hideSecond: [[0n], 350n], attestSmaller: [[0n, 1n], 1n], stall: undefined, slowProof: [[0n, 1n], 350n] };
-Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest, paidOnOtherNetwork: behaviors.honest });
+Object.assign(behaviors, { distantSlowProof: behaviors.honest, lateHideSecond: behaviors.hideSecond, withholdProof: behaviors.honest, paidOnOtherNetwork: behaviors.honest, retractSecond: behaviors.honest });
 
 async function startClient(context, names, options) {
   const [proofRequests, saleWaits, statusRequests] = [[], [], []];
@@ -35,6 +35,7 @@ async function startClient(context, names, options) {
       const claim = { ...attestOutcome(id, "final", attestors)[1], payer: payer.address, sequence: `${sequence}`, expires_at: "1970-01-01T00:00:00Z" };
       if (!searchParams.get("known")?.includes(id)) payments.push(claim);
     }
+    if (name === "retractSecond" && attestors.length > 0) await sleep(4000).then(() => payments.pop());
     response.end(JSON.stringify({ payments }));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
@@ -86,6 +87,14 @@ test("a gateway that withholds a proof delays one wait", async (context) => {
   const startMillis = performance.now();
   await client.waitForPayments(sale, { timeoutMillis: 60_000 });
   assert.ok(performance.now() - startMillis < 4500);
+});
+
+test("a gateway that retracts a report delays one wait", async (context) => {
+  const { client } = await startClient(context, ["lateHideSecond", "lateHideSecond", "retractSecond"]);
+  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+  const startMillis = performance.now();
+  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+  assert.ok(performance.now() - startMillis < 3900);
 });
 
 test("in a browser, waits hold three connections of a gateway without TLS", async (context) => {

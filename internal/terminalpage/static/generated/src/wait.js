@@ -127,7 +127,8 @@ export class SaleWait {
             this.#recordReport(gateway, reported);
     }
     #recordReport(gateway, reported) {
-        this.#reports.set(gateway, reported);
+        const isOmitted = ({ paymentId }) => !this.#received.has(paymentId) && !reported.some((other) => other.paymentId === paymentId);
+        this.#reports.set(gateway, [...reported, ...(this.#reports.get(gateway) ?? []).filter(isOmitted)]);
         this.#startConfirmation();
         this.#checkCompletion();
     }
