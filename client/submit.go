@@ -107,6 +107,7 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	defer c.mutex.Unlock()
 	s.attempt = c.terminal.Begin(now, deadline)
 	s.attempt.SetPayer(s.signed.Payer)
+	s.attempt.SetPaymentID(s.id)
 	if (c.config.OnContested != nil || c.config.OnDeclined != nil) && s.void == nil {
 		pollContext, cancel := context.WithCancel(ctx)
 		defer cancel()

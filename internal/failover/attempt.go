@@ -84,6 +84,8 @@ type Attempt struct {
 	terminal            *Terminal
 	order               *Order
 	payer               payment.Address
+	paymentID           payment.ID // zero without SetPaymentID
+	chargeCount         int        // the payment's requests at the cost of the budget or the reserve
 	startTime, deadline time.Time
 	verdict             Verdict
 
@@ -137,7 +139,7 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			best = a.terminal.chooseTrialGateway(now)
 		}
 		isUsable := !isRejected && a.terminal.gateways[best].isProven || isRejected && a.terminal.mayHaveRoom(now, best)
-		if isUsable && a.findTried(best) == nil && !a.terminal.isRetryHeld(now, best) {
+		if isUsable && a.findTried(best) == nil && !a.isRetryHeld(now, best) {
 			requests = append(requests, a.startRequest(now, best))
 		} else {
 			next = getEarlier(next, now.Add(retryDelay))
@@ -152,11 +154,11 @@ func (a *Attempt) Poll(now time.Time) (requests []Request, next time.Time) {
 			next = getEarlier(next, readyTime)
 			break
 		}
-		if a.requestCount > 0 && a.terminal.isRetryHeld(now, gateway) && !a.isReservedFailover(now, gateway) {
+		if a.requestCount > 0 && a.isRetryHeld(now, gateway) && !a.isReservedFailover(now, gateway) {
 			next = getEarlier(next, now.Add(retryDelay))
 			break
 		}
-		if a.requestCount > 0 && !a.terminal.budget.TakeRequests(1) && !a.takeReserve(now) {
+		if a.requestCount > 0 && !a.chargeRequest(&a.terminal.budget) && !a.takeReserve(now) {
 			// Without a budget, a payment has one request at a time, and one per maxRequestGap or overloadGap.
 			if a.inFlightCount > 0 {
 				a.demoteFailedGateways(now)
@@ -350,6 +352,7 @@ func (a *Attempt) rankGateway(now time.Time, tried *triedGateway, kind AnswerKin
 // rankGateways compares the other gateways with the one that delivered the outcome.
 func (a *Attempt) rankGateways(now time.Time, winner *triedGateway) {
 	a.verdict = VerdictVerified
+	delete(a.terminal.chargeCounts, a.paymentID)
 	a.terminal.overload.recordVerified(now, a.payer)
 	if now.Sub(a.startTime) <= a.terminal.hedgeDelay {
 		a.terminal.lastPromptStartTime = getLater(a.terminal.lastPromptStartTime, a.startTime)

@@ -54,19 +54,19 @@ func (m *overloadMeter) recordVerified(now time.Time, payer payment.Address) {
 }
 
 // isRetryHeld reports whether an overload forbids a request to gateway, unless it is a payment's first.
-func (t *Terminal) isRetryHeld(now time.Time, gateway int) bool {
-	meter := &t.overload
+func (a *Attempt) isRetryHeld(now time.Time, gateway int) bool {
+	t, meter := a.terminal, &a.terminal.overload
 	if meter.dropExpired(now); t.hasOverloadEnded(now) {
 		clear(meter.gatewayTimes)
 	}
 	return len(meter.gatewayTimes) >= min(minOverloadedGateways, len(t.gateways)) && len(meter.payerTimes) > len(meter.verifiedTimes)+1 &&
-		!t.mayHaveRoom(now, gateway) && !t.isBudgetedFailover(now, gateway)
+		!t.mayHaveRoom(now, gateway) && !a.isBudgetedFailover(now, gateway)
 }
 
 // isBudgetedFailover reports whether the budget pays for a request to a gateway without a report, while no silence suggests full links.
-func (t *Terminal) isBudgetedFailover(now time.Time, gateway int) bool {
-	_, hasReported := t.overload.gatewayTimes[gateway]
-	return !hasReported && t.budget.HasRequests(1) && !t.suspectsFullLinks(now)
+func (a *Attempt) isBudgetedFailover(now time.Time, gateway int) bool {
+	_, hasReported := a.terminal.overload.gatewayTimes[gateway]
+	return !hasReported && a.mayCharge(&a.terminal.budget) && !a.terminal.suspectsFullLinks(now)
 }
 
 // isReservedFailover is isBudgetedFailover for the reserve, which pays for leaving a silent gateway.

@@ -54,7 +54,7 @@ func (a *Attempt) demoteFailedGateways(now time.Time) {
 }
 
 func (a *Attempt) takeReserve(now time.Time) bool {
-	return a.mayTakeReserve(now) && a.terminal.reserve.TakeRequests(1)
+	return a.mayTakeReserve(now) && a.chargeRequest(&a.terminal.reserve)
 }
 
 // mayTakeReserve reports whether the reserve has a request, and the payment waits for a silent gateway and for at most one other.
@@ -65,5 +65,5 @@ func (a *Attempt) mayTakeReserve(now time.Time) bool {
 			silentCount++
 		}
 	}
-	return silentCount > 0 && a.inFlightCount-silentCount <= 1 && a.terminal.reserve.HasRequests(1)
+	return silentCount > 0 && a.inFlightCount-silentCount <= 1 && a.mayCharge(&a.terminal.reserve)
 }

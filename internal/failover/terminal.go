@@ -5,6 +5,7 @@
 //
 //	attempt := terminal.Begin(now, deadline)
 //	attempt.SetPayer(payer)
+//	attempt.SetPaymentID(id)
 //	requests, next := attempt.Poll(now) // send these; call again at next and after each answer
 //	attempt.HandleAnswer(now, request, answer)
 //	attempt.GetVerdict()                // stop polling once it is not VerdictOpen
@@ -21,6 +22,7 @@ import (
 
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/retrybudget"
+	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -98,6 +100,7 @@ type Terminal struct {
 	lateRequests []lateRequest
 	// reserve pays, once budget is empty, for leaving silent gateways. Only payments that are on time refill it.
 	budget, reserve retrybudget.Budget
+	chargeCounts    map[payment.ID]int // Attempt.chargeCount of payments without a verified outcome
 	overload        overloadMeter
 	solo            soloLatencies
 
@@ -113,13 +116,14 @@ type Terminal struct {
 // NewTerminal returns a terminal that starts with the gateways ranked by index.
 func NewTerminal(config Config) *Terminal {
 	terminal := &Terminal{
-		config:     config,
-		ranking:    make([]int32, config.GatewayCount),
-		gateways:   make([]gatewayState, config.GatewayCount),
-		hedgeDelay: initialHedgeDelay,
-		overload:   newOverloadMeter(),
-		budget:     retrybudget.New(baseRequestBalance),
-		reserve:    retrybudget.New(baseRequestBalance),
+		config:       config,
+		ranking:      make([]int32, config.GatewayCount),
+		gateways:     make([]gatewayState, config.GatewayCount),
+		hedgeDelay:   initialHedgeDelay,
+		overload:     newOverloadMeter(),
+		chargeCounts: map[payment.ID]int{},
+		budget:       retrybudget.New(baseRequestBalance),
+		reserve:      retrybudget.New(baseRequestBalance),
 	}
 	_, terminal.attestorCount = params.ChooseAttestorCount(config.ValidatorCount)
 	for gateway := range terminal.ranking {

@@ -11,6 +11,7 @@ export interface AttemptOptions<T> {
   ranking: Ranking;
   /** Any text that identifies the payer. */
   payer: string;
+  paymentId: string;
   timeoutMillis: number;
   signal: AbortSignal | undefined;
   /** Never rejects, and settles soon after signal aborts. */
@@ -108,7 +109,7 @@ export class Attempt<T> {
     if (!isStranded || this.#retryMillis.size >= MAX_TRIED_COUNT) return Infinity;
     const best = isRejected ? ranking.chooseTrialGateway(now) : ranking.gateways[0]!;
     const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
-    if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now)) return now + RETRY_DELAY_MILLIS;
+    if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now, [], this.#options.paymentId)) return now + RETRY_DELAY_MILLIS;
     // This request needs no budget: it is sent at most once for each gateway that becomes proven.
     this.#startRequest(best, now, deadline);
     return Infinity;
@@ -116,6 +117,7 @@ export class Attempt<T> {
 
   /** Returns when another request becomes possible. */
   #startRequests(now: number, deadline: number): number {
+    const { paymentId } = this.#options;
     while (this.#inFlight.size < this.#fanout) {
       const getReadyTime = (gateway: string) => this.#retryMillis.get(gateway) ?? (this.#retryMillis.size < MAX_TRIED_COUNT ? 0 : Infinity);
       const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
@@ -125,8 +127,8 @@ export class Attempt<T> {
       const gateway = probed ?? responsive ?? idle.reduce((best, other) => (getReadyTime(other) < getReadyTime(best) ? other : best));
       const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
       if (readyTime > now) return readyTime;
-      if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()])) return now + RETRY_DELAY_MILLIS;
-      if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
+      if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()], paymentId)) return now + RETRY_DELAY_MILLIS;
+      if (this.#requestCount > 0 && !this.#options.ranking.takeRequest(paymentId) && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now, paymentId)) {
         // Without a budget, a payment has one request at a time, and one per MAX_REQUEST_GAP_MILLIS or overload gap.
         for (const [awaited, { sendMillis }] of this.#inFlight) this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
         if (this.#inFlight.size > 0) return now + RETRY_DELAY_MILLIS;
@@ -182,7 +184,8 @@ export class Attempt<T> {
   /** Shortens the timeouts of the other requests, so that a slow gateway fails. */
   #finishAttempt(verdict: Verdict<T>, now: number, latencyMillis: number): void {
     this.#verdict = verdict;
-    const { ranking, payer } = this.#options;
+    const { ranking, payer, paymentId } = this.#options;
+    ranking.deleteCharges(paymentId);
     ranking.overload.recordVerified(payer, now);
     ranking.recordLatency(now - this.#startMillis);
     // A gateway that withholds the payment learns the outcome as early as the one that submits it, so the time of its answer is no evidence.

@@ -12,6 +12,10 @@ const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
 const MAX_REQUEST_BALANCE = 32;
+/** A payment without an outcome can be repeated for ever. After this many requests at the cost of the budget or the reserve, it leaves PROTECTED_BALANCE of each to the others. */
+const MAX_UNRESTRICTED_CHARGES = 8;
+const PROTECTED_BALANCE = MAX_REQUEST_BALANCE / 2;
+const MAX_CHARGED_PAYMENT_COUNT = 1024;
 /** Each payment earns PAYMENT_CREDIT extra requests, and ON_TIME_CREDIT more if it finishes on time. */
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
@@ -50,6 +54,8 @@ export class Ranking {
   #requestBalance = MAX_REQUEST_BALANCE;
   /** Pays, once #requestBalance is empty, for leaving silent gateways. Only payments that are on time refill it. */
   #reserveBalance = MAX_REQUEST_BALANCE;
+  /** The requests at the cost of either balance, by the ID of a payment without a verified outcome. */
+  readonly #chargeCounts = new Map<string, number>();
 
   constructor(gateways: string[]) {
     this.gateways = gateways;
@@ -83,9 +89,9 @@ export class Ranking {
   }
 
   /** Reports whether an overload forbids a further request to gateway of a payment that waits for awaitedGateways. */
-  isRetryHeld(gateway: string, nowMillis: number, awaitedGateways: string[] = []): boolean {
+  isRetryHeld(gateway: string, nowMillis: number, awaitedGateways: string[] = [], paymentId?: string): boolean {
     // The budget and the reserve still pay for leaving the reporters, unless a silence suggests full links.
-    const hasBalance = this.#requestBalance >= 1 || this.#mayTakeReserve(awaitedGateways, nowMillis);
+    const hasBalance = this.#mayCharge(this.#requestBalance, paymentId) || this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId);
     if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis)) return false;
     return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
   }
@@ -108,10 +114,25 @@ export class Ranking {
   }
 
   /** Reports whether the budget allows a hedge or a retry. Without it they would multiply the load during an overload. */
-  takeRequest(): boolean {
-    if (this.#requestBalance < 1) return false;
+  takeRequest(paymentId?: string): boolean {
+    if (!this.#mayCharge(this.#requestBalance, paymentId)) return false;
     this.#requestBalance--;
+    this.#recordCharge(paymentId);
     return true;
+  }
+
+  #mayCharge(balance: number, paymentId = ""): boolean {
+    return balance >= ((this.#chargeCounts.get(paymentId) ?? 0) >= MAX_UNRESTRICTED_CHARGES ? PROTECTED_BALANCE + 1 : 1);
+  }
+
+  #recordCharge(paymentId?: string): void {
+    if (this.#chargeCounts.size === MAX_CHARGED_PAYMENT_COUNT) this.#chargeCounts.clear();
+    if (paymentId) this.#chargeCounts.set(paymentId, (this.#chargeCounts.get(paymentId) ?? 0) + 1);
+  }
+
+  /** Notes that the payment has a verified outcome. */
+  deleteCharges(paymentId: string): void {
+    this.#chargeCounts.delete(paymentId);
   }
 
   /** Reports whether a payment may be looked up for a rival. The limit is shared by all payments. */
@@ -168,14 +189,15 @@ export class Ranking {
   }
 
   /** Reports whether the reserve has a request, and a payment waits for a silent gateway and for at most one other. */
-  #mayTakeReserve(awaitedGateways: string[], nowMillis: number): boolean {
+  #mayTakeReserve(awaitedGateways: string[], nowMillis: number, paymentId?: string): boolean {
     const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
-    return this.#reserveBalance >= 1 && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+    return this.#mayCharge(this.#reserveBalance, paymentId) && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
   }
 
-  takeReserve(awaitedGateways: string[], nowMillis: number): boolean {
-    if (!this.#mayTakeReserve(awaitedGateways, nowMillis)) return false;
+  takeReserve(awaitedGateways: string[], nowMillis: number, paymentId?: string): boolean {
+    if (!this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId)) return false;
     this.#reserveBalance--;
+    this.#recordCharge(paymentId);
     return true;
   }
 

@@ -101,3 +101,28 @@ for (const faults of [["503"], ["429", "429", "429", "silent", "silent"]]) {
     for (const { kind } of await Promise.all(verdicts)) assert.equal(kind, "verified");
   });
 }
+
+test("a blocked payment that is repeated leaves other payments their failover", async (context) => {
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const ranking = new Ranking(["a", "b", "c"]);
+  const runAttempt = async (paymentId, getAnswer) => {
+    const sendRequest = (gateway, waitMillis) => {
+      const [kind, delayMillis] = getAnswer(gateway, waitMillis);
+      return new Promise((resolve) => setTimeout(() => resolve({ kind }), delayMillis));
+    };
+    let verdict;
+    new Attempt({ ranking, payer: paymentId, paymentId, timeoutMillis: 10_000, sendRequest }).awaitVerdict().then((value) => (verdict = value));
+    while (!verdict) {
+      nowMillis += 50;
+      context.mock.timers.tick(50);
+      await new Promise(setImmediate);
+    }
+  };
+  for (let index = 0; index < 20; index++) await runAttempt(`${index}`, () => ["verified", 200]);
+  for (let count = 0; count < 35; count++) await runAttempt("blocked", (_, waitMillis) => ["pending", waitMillis]);
+  const [pausedGateway, startMillis] = [ranking.gateways[0], nowMillis];
+  await runAttempt("valid", (gateway) => (gateway === pausedGateway ? ["failed", 4500] : ["verified", 200]));
+  assert.ok(nowMillis - startMillis < 1000, `the payment took ${nowMillis - startMillis} ms`);
+});

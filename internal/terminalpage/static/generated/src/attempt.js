@@ -83,12 +83,13 @@ export class Attempt {
             return Infinity;
         const best = isRejected ? ranking.chooseTrialGateway(now) : ranking.gateways[0];
         const isUsable = isRejected ? ranking.mayHaveRoom(best, now) : ranking.isProven(best);
-        if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now))
+        if (!isUsable || this.#retryMillis.has(best) || ranking.isRetryHeld(best, now, [], this.#options.paymentId))
             return now + RETRY_DELAY_MILLIS;
         this.#startRequest(best, now, deadline);
         return Infinity;
     }
     #startRequests(now, deadline) {
+        const { paymentId } = this.#options;
         while (this.#inFlight.size < this.#fanout) {
             const getReadyTime = (gateway) => this.#retryMillis.get(gateway) ?? (this.#retryMillis.size < MAX_TRIED_COUNT ? 0 : Infinity);
             const idle = this.#options.ranking.gateways.filter((gateway) => !this.#inFlight.has(gateway));
@@ -100,9 +101,9 @@ export class Attempt {
             const readyTime = Math.max(getReadyTime(gateway), this.#nextSendMillis);
             if (readyTime > now)
                 return readyTime;
-            if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()]))
+            if (this.#requestCount > 0 && this.#options.ranking.isRetryHeld(gateway, now, [...this.#inFlight.keys()], paymentId))
                 return now + RETRY_DELAY_MILLIS;
-            if (this.#requestCount > 0 && !this.#options.ranking.takeRequest() && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now)) {
+            if (this.#requestCount > 0 && !this.#options.ranking.takeRequest(paymentId) && !this.#options.ranking.takeReserve([...this.#inFlight.keys()], now, paymentId)) {
                 for (const [awaited, { sendMillis }] of this.#inFlight)
                     this.#options.ranking.demoteIfFailed(awaited, sendMillis, now);
                 if (this.#inFlight.size > 0)
@@ -162,7 +163,8 @@ export class Attempt {
     }
     #finishAttempt(verdict, now, latencyMillis) {
         this.#verdict = verdict;
-        const { ranking, payer } = this.#options;
+        const { ranking, payer, paymentId } = this.#options;
+        ranking.deleteCharges(paymentId);
         ranking.overload.recordVerified(payer, now);
         ranking.recordLatency(now - this.#startMillis);
         const [best, second = ""] = ranking.gateways;

@@ -8,6 +8,9 @@ const MAX_MEDIAN_FACTOR = 2;
 const PROBE_INTERVAL = 32;
 const MAX_IDLE_MILLIS = 5 * 60_000;
 const MAX_REQUEST_BALANCE = 32;
+const MAX_UNRESTRICTED_CHARGES = 8;
+const PROTECTED_BALANCE = MAX_REQUEST_BALANCE / 2;
+const MAX_CHARGED_PAYMENT_COUNT = 1024;
 const PAYMENT_CREDIT = 0.1;
 const ON_TIME_CREDIT = 0.4;
 const ON_TIME_FACTOR = 2;
@@ -33,6 +36,7 @@ export class Ranking {
     #lookupWindow = { second: 0, count: 0 };
     #requestBalance = MAX_REQUEST_BALANCE;
     #reserveBalance = MAX_REQUEST_BALANCE;
+    #chargeCounts = new Map();
     constructor(gateways) {
         this.gateways = gateways;
         this.overload = new OverloadMeter(gateways.length);
@@ -62,8 +66,8 @@ export class Ranking {
             latencies.length = 0;
         return isSlower;
     }
-    isRetryHeld(gateway, nowMillis, awaitedGateways = []) {
-        const hasBalance = this.#requestBalance >= 1 || this.#mayTakeReserve(awaitedGateways, nowMillis);
+    isRetryHeld(gateway, nowMillis, awaitedGateways = [], paymentId) {
+        const hasBalance = this.#mayCharge(this.#requestBalance, paymentId) || this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId);
         if (hasBalance && this.overload.isReportedOnlyByOthers(gateway) && !this.#suspectsFullLinks(nowMillis))
             return false;
         return this.overload.isRetryHeld(nowMillis, () => this.#isAnyGatewaySilent(nowMillis)) && !this.mayHaveRoom(gateway, nowMillis);
@@ -80,11 +84,24 @@ export class Ranking {
         if (nowMillis - sendMillis <= Math.min(this.getHedgeDelayMillis(), MAX_PROMPT_LATENCY_MILLIS))
             this.#promptMillis.set(gateway, nowMillis);
     }
-    takeRequest() {
-        if (this.#requestBalance < 1)
+    takeRequest(paymentId) {
+        if (!this.#mayCharge(this.#requestBalance, paymentId))
             return false;
         this.#requestBalance--;
+        this.#recordCharge(paymentId);
         return true;
+    }
+    #mayCharge(balance, paymentId = "") {
+        return balance >= ((this.#chargeCounts.get(paymentId) ?? 0) >= MAX_UNRESTRICTED_CHARGES ? PROTECTED_BALANCE + 1 : 1);
+    }
+    #recordCharge(paymentId) {
+        if (this.#chargeCounts.size === MAX_CHARGED_PAYMENT_COUNT)
+            this.#chargeCounts.clear();
+        if (paymentId)
+            this.#chargeCounts.set(paymentId, (this.#chargeCounts.get(paymentId) ?? 0) + 1);
+    }
+    deleteCharges(paymentId) {
+        this.#chargeCounts.delete(paymentId);
     }
     takeLookup() {
         const second = Math.floor(performance.now() / 1000);
@@ -134,14 +151,15 @@ export class Ranking {
         const oldestMillis = this.#unanswered.get(gateway)?.[0] ?? Infinity;
         return Math.min(this.getSilenceMillis(gateway), Math.max(oldestMillis + delayMillis, sendMillis + delayMillis / 2));
     }
-    #mayTakeReserve(awaitedGateways, nowMillis) {
+    #mayTakeReserve(awaitedGateways, nowMillis, paymentId) {
         const silentCount = awaitedGateways.filter((gateway) => this.getSilenceMillis(gateway) <= nowMillis).length;
-        return this.#reserveBalance >= 1 && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
+        return this.#mayCharge(this.#reserveBalance, paymentId) && silentCount > 0 && awaitedGateways.length - silentCount <= 1;
     }
-    takeReserve(awaitedGateways, nowMillis) {
-        if (!this.#mayTakeReserve(awaitedGateways, nowMillis))
+    takeReserve(awaitedGateways, nowMillis, paymentId) {
+        if (!this.#mayTakeReserve(awaitedGateways, nowMillis, paymentId))
             return false;
         this.#reserveBalance--;
+        this.#recordCharge(paymentId);
         return true;
     }
     demoteIfFailed(gateway, sendMillis, nowMillis) {

@@ -43,7 +43,7 @@ export class Submission {
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
             void this.#pollNotices(watch.signal);
-        const verdict = await new Attempt({ ranking, payer: this.signed.payer, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
+        const verdict = await new Attempt({ ranking, payer: this.signed.payer, paymentId, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
         this.#hasEnded = true;
         watch?.abort();
         const code = this.#declineCode;

@@ -1,0 +1,15 @@
+# KB281: one blocked payment disabled the failover of all others
+
+**Found** by a model tester. A shop repeated a payment behind a sequence gap for 90 s. With its first gateway paused, the next valid payment then took 4.7 s in both SDKs.
+
+**Cause.** Gateways hold such a payment for the whole wait, so they look silent. Its hedges and retries emptied the budget and the reserve, and other payments waited for the timeout of their request.
+
+**Fix** (`failover/charges.go`). A client counts the requests that the two balances pay for each payment ID, across calls. After 8, that payment leaves 16 in each.
+The rule only denies requests, and a balance that a payment cannot use lifts no hold of [KB24](kb24-collapse-under-overload.md).
+
+**Rejected.** A refund after a `pending` answer would refill the balances when the whole network is slow. A rule for `behind_gap` would miss other causes, and rely on an unproven claim.
+
+**Cost.** While the balances are low, such a payment and its cancellation have one request at a time. Each new blocked payment still takes 8, so many at once can empty both balances until prompt payments refill them.
+The counts restart once 1,024 payments have one.
+
+**Tests.** `TestBlockedPaymentLeavesOthersTheirFailover`, `TestBalanceThatAPaymentCannotUseLiftsNoHold`; "a blocked payment that is repeated …" in `clients/typescript/test/overload.test.js`.
