@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,5 +40,30 @@ func TestExpiredPaymentBlocksNoSendOfADeviceWhoseClockIsBehind(t *testing.T) {
 		wallet.config.KeepSigned = true
 		requireSign(t, wallet, newRequest(1, 1), 0)
 		requireSend(t, wallet, newLastingRequest(1, 2), "final", 1)
+	})
+}
+
+func TestLookupReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB283", "payment_not_found") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		signed := f.signPayment(0, 350)
+		f.applyPayment(signed)
+		validators := slices.Repeat([]http.HandlerFunc{newFakeNetwork(t, f.validatorCount).serveHonestly}, maxQueryGatewayCount)
+		_, err := f.newClient(t, append(validators, f.serveHonestly)...).LookUp(t.Context(), signed.ComputeID(f.GetID()))
+		require.NoError(t, err)
+	})
+}
+
+func TestLookupBesideASilentGatewayFindsALaterOutcome(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB284", "payment_not_found") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		signed := f.signPayment(0, 350)
+		time.AfterFunc(time.Second, func() { f.applyPayment(signed) })
+		_, err := f.newClient(t, serveNothing, f.serveHonestly, f.serveHonestly).LookUp(t.Context(), signed.ComputeID(f.GetID()))
+		require.NoError(t, err)
 	})
 }
