@@ -75,6 +75,10 @@ type Client struct {
 	wasWaitEmpty atomic.Bool
 	// proofFailureTimes maps a gateway index to the time.Time at which it last failed to prove its report of a sale.
 	proofFailureTimes sync.Map
+	// byteLimiters maps the base URL of a gateway to the *rate.Limiter of its large responses.
+	byteLimiters sync.Map
+	// proofLocks maps a gateway index to the channel, of capacity 1, that verifyPacedClaim holds.
+	proofLocks sync.Map
 
 	mutex    sync.Mutex // guards terminal and its attempts
 	terminal *failover.Terminal
@@ -107,7 +111,7 @@ func New(config Config) (*Client, error) {
 		c.httpClient = *config.HTTPClient
 	} else {
 		c.httpClient.Transport = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true,
+			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: DefaultTimeout,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: probeInterval, PingTimeout: probeTimeout},
 			DialContext: (&net.Dialer{Timeout: DefaultTimeout, KeepAliveConfig: net.KeepAliveConfig{

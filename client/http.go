@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -66,8 +65,9 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 	defer func() { _ = response.Body.Close() }() // The body is read-only.
 	c.checks.recordDate(request.URL.Host, response.Header)
 	var content bytes.Buffer
-	content.Grow(int(min(max(response.ContentLength, 0), maxResponseBytes)) + bytes.MinRead)
-	if _, err := content.ReadFrom(io.LimitReader(response.Body, maxResponseBytes+1)); err != nil {
+	content.Grow(int(min(max(response.ContentLength, 0), unthrottledBytes)) + bytes.MinRead)
+	throttled := &throttledBody{ReadCloser: response.Body, ctx: ctx, client: c, target: target}
+	if _, err := content.ReadFrom(io.LimitReader(throttled, maxResponseBytes+1)); err != nil {
 		return nil, err
 	}
 	if content.Len() > maxResponseBytes {
@@ -81,7 +81,7 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 
 func newStatusError(response *http.Response, content []byte) *statusError {
 	var problem payment.Problem
-	if json.Unmarshal(content, &problem) != nil {
+	if decodeJSON(content, &problem) != nil {
 		problem = payment.Problem{}
 	} else if !codePattern.MatchString(problem.Code) {
 		problem.Code = ""
@@ -114,7 +114,7 @@ func isDialError(err error) bool {
 func fetchJSON[T any](ctx context.Context, c *Client, target string) (value T, err error) {
 	content, err := c.sendRequest(ctx, target, nil)
 	if err == nil {
-		err = json.Unmarshal(content, &value)
+		err = decodeJSON(content, &value)
 	}
 	return value, err
 }
@@ -126,7 +126,7 @@ func decodeResponse(content []byte) (payment.Response, error) {
 		return response, nil
 	}
 	var response payment.Response
-	err := json.Unmarshal(content, &response)
+	err := decodeJSON(content, &response)
 	return response, err
 }
 

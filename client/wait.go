@@ -23,6 +23,9 @@ const jitterTimeout = 25 * time.Millisecond
 // suspicionPeriod follows a gateway's failure to prove a report. Meanwhile its reports delay no result that two others confirm.
 const suspicionPeriod = 10 * time.Minute
 
+// forgedProofDelay limits the rate at which all waits check the invalid attestations of one gateway.
+const forgedProofDelay = 100 * time.Millisecond
+
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
 var ErrNoPayment = errors.New("no payment of the sale was verified in time")
 

@@ -91,7 +91,7 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 	}
 	var verified []reportedPayment
 	for _, claim := range w.listUnverified(reported) {
-		if err = w.verifyClaim(requestContext, &claim); err != nil {
+		if err = w.verifyPacedClaim(requestContext, gateway, &claim); err != nil {
 			break
 		}
 		verified = append(verified, claim)
@@ -114,6 +114,31 @@ func (w *saleWait) fetchMissingReport(ctx context.Context, gateway int) {
 		w.mergeReport(gateway, reported)
 		w.signalChange()
 	}
+}
+
+// verifyPacedClaim is verifyClaim. Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure.
+func (w *saleWait) verifyPacedClaim(ctx context.Context, gateway int, claim *reportedPayment) error {
+	stored, hasForged := w.client.proofLocks.Load(gateway)
+	if !hasForged {
+		err := w.verifyClaim(ctx, claim)
+		if err != nil && len(claim.attestations) > 0 {
+			w.client.proofLocks.LoadOrStore(gateway, make(chan struct{}, 1))
+		}
+		return err
+	}
+	lock := stored.(chan struct{})
+	select {
+	case lock <- struct{}{}:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	err := w.verifyClaim(ctx, claim)
+	if err != nil {
+		time.AfterFunc(forgedProofDelay, func() { <-lock })
+	} else {
+		<-lock
+	}
+	return err
 }
 
 // verifyClaim sets the evidence of claim. The receipt is the fallback when too few attestors answer.

@@ -26,7 +26,9 @@ func (w *Wallet) findArchivedPayment(ctx context.Context, gateway string, reques
 	}
 	c := w.config.Client
 	archive := statement.NewClient(gateway, statement.NewAccountCredential(c.config.Network.GetID(), w.config.Key.GetSeed()))
-	archive.SetHTTPClient(&c.httpClient)
+	httpClient := c.httpClient
+	httpClient.Transport = archiveTransport{c}
+	archive.SetHTTPClient(&httpClient)
 	archive.DisableRetries()
 	fields, err := w.searchArchive(ctx, archive, request, coverageTimeout)
 	// The gateway is not at fault if the caller, or another gateway's proof, has ended the search.

@@ -1,4 +1,4 @@
-import { type Bytes, computeHash } from "./bytes.js";
+import { type Bytes, computeHash, decodeBase64 } from "./bytes.js";
 
 /** One validator's signature over a Merkle root of outcomes, with the path of one outcome. */
 export interface Attestation {
@@ -34,6 +34,13 @@ export function decodeAttestations(bytes: Bytes): Attestation[] {
     offset = end;
   }
   return attestations;
+}
+
+/** Decodes the base64 of a response, unless it exceeds the longest attestations of all attestors that a client names. */
+export function parseAttestations(text: string, validatorCount: number): Attestation[] {
+  const maxLength = 4 * Math.ceil((chooseAttestorCounts(validatorCount)[1] * (HEADER_SIZE + 32 * MAX_PATH_LENGTH + SIGNATURE_SIZE)) / 3);
+  if (text.length > maxLength) throw new RangeError(`attestations has ${text.length} characters, expected at most ${maxLength}`);
+  return decodeAttestations(decodeBase64(text));
 }
 
 /** Returns the Merkle root that a path implies for leaf, or undefined if the path has the wrong length. */

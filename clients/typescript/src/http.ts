@@ -1,4 +1,10 @@
 const MAX_RESPONSE_BYTES = 2 << 20;
+/** Exceeds the 113 elements of a full sale response. A parsed element is much larger than its JSON. */
+const MAX_ELEMENT_COUNT = 1024;
+/** Exceeds an outcome with the longest attestations of all named attestors. */
+const UNTHROTTLED_BYTES = 128 << 10;
+/** Applies to the further bytes of all responses of one gateway. */
+const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 /** setTimeout fires at once for a longer delay. */
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
@@ -10,22 +16,46 @@ export interface JsonResponse {
   dateMillis: number;
 }
 
+/** When the throttled bytes of each gateway so far are within the rate, for all clients. */
+const throttleEndMillis = new Map<string, number>();
+
+/** Returns the delay in milliseconds after byteCount further bytes from the gateway of url. It allows a burst of MAX_RESPONSE_BYTES. */
+function reserveBytes(url: string, byteCount: number): number {
+  const [gateway, nowMillis] = [url.slice(0, url.lastIndexOf("/v1/")), performance.now()];
+  const endMillis = Math.max(throttleEndMillis.get(gateway) ?? 0, nowMillis) + byteCount / THROTTLED_BYTES_PER_MILLISECOND;
+  throttleEndMillis.set(gateway, endMillis);
+  return endMillis - nowMillis - MAX_RESPONSE_BYTES / THROTTLED_BYTES_PER_MILLISECOND;
+}
+
 /** Takes signal itself, because in Node.js 20 that of fetch does not end a body after a decoding error. */
-async function readText(body: ReadableStream<Uint8Array>, signal: AbortSignal): Promise<string> {
+async function readText(url: string, body: ReadableStream<Uint8Array>, signal: AbortSignal): Promise<string> {
   const decoder = new TextDecoder();
   let text = "";
   let byteCount = 0;
-  const write = (chunk: Uint8Array) => {
+  const write = async (chunk: Uint8Array) => {
     if ((byteCount += chunk.length) > MAX_RESPONSE_BYTES) throw new RangeError(`response exceeds ${MAX_RESPONSE_BYTES} bytes`);
     text += decoder.decode(chunk, { stream: true });
+    const delayMillis = byteCount > UNTHROTTLED_BYTES ? reserveBytes(url, Math.min(chunk.length, byteCount - UNTHROTTLED_BYTES)) : 0;
+    if (delayMillis > 0) await waitMillis(delayMillis, signal);
   };
   await body.pipeTo(new WritableStream({ write }), { signal });
   return text;
 }
 
+/** The count is an upper bound, because it includes the characters in strings. */
+function checkElementCount(text: string): void {
+  let elementCount = 0;
+  for (const delimiter of ",[{") {
+    for (let index = text.indexOf(delimiter); index >= 0; index = text.indexOf(delimiter, index + 1)) {
+      if (++elementCount > MAX_ELEMENT_COUNT) throw new RangeError(`response exceeds ${MAX_ELEMENT_COUNT} JSON elements`);
+    }
+  }
+}
+
 /** The error page of a proxy counts as an empty body, so that its status and Retry-After apply. */
 function parseBody(text: string, status: number): JsonResponse["body"] {
   try {
+    checkElementCount(text);
     return JSON.parse(text) ?? {};
   } catch (error) {
     if (status === 429 || status >= 500) return {};
@@ -37,7 +67,7 @@ function parseBody(text: string, status: number): JsonResponse["body"] {
 export async function fetchJson(url: string, signal: AbortSignal, body?: string): Promise<JsonResponse> {
   const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
   const response = await fetch(url, { ...post, signal, redirect: "manual" });
-  const text = response.body ? await readText(response.body, signal) : "";
+  const text = response.body ? await readText(url, response.body, signal) : "";
   const { status, headers } = response;
   const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
   return { status, body: parseBody(text, status), retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };

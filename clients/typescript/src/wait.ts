@@ -1,8 +1,8 @@
 // A wait keeps a request open at several gateways. One collects attestations ahead of the outcome. The others only report
 // a final payment, and are asked for its attestations if the first has not delivered them in time. client/wait.go does the same.
 import { decodeAddress, encodeAddress } from "./address.js";
-import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
-import { decodeBase64, decodeHex, encodeHex } from "./bytes.js";
+import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { decodeHex, encodeHex } from "./bytes.js";
 import { NoPaymentError } from "./errors.js";
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { type Payment, type Sale, computePaymentId } from "./payment.js";
@@ -30,6 +30,8 @@ export interface WaitHistory {
   wasEmpty?: boolean;
   /** When each gateway last failed to prove its report. */
   proofFailureMillis?: Map<string, number>;
+  /** The end of the queued verifications of each gateway that has sent invalid attestations. */
+  proofQueues?: Map<string, Promise<void>>;
 }
 
 /** An unverified claim. Its ID is computed from the sale, so a proof of it covers all fields. */
@@ -48,6 +50,8 @@ const CONFIRMATION_TIMEOUT_MILLIS = 200;
 const JITTER_TIMEOUT_MILLIS = 25;
 /** Follows a gateway's failure to prove a report. Meanwhile its reports delay no result that two others confirm. */
 const SUSPICION_MILLIS = 10 * 60_000;
+/** Limits the rate at which all waits check the invalid attestations of one gateway. */
+const FORGED_PROOF_DELAY_MILLIS = 100;
 /** Without TLS, a browser has six connections to an origin. Waits hold this many, and poll beyond that, so that payments get the others. */
 const MAX_HELD_CONNECTION_COUNT = 3;
 
@@ -150,7 +154,7 @@ export class SaleWait {
     }
     for (const { attestations, ...claim } of reported) {
       if (this.#received.has(claim.paymentId)) continue;
-      await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#verifyClaim(claim, attestations, requestSignal));
+      await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#verifyPacedClaim(claim, attestations, requestSignal));
       if (!signal.aborted) this.#addPayment(claim);
     }
     return true;
@@ -210,10 +214,25 @@ export class SaleWait {
     if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && isConfirmed)) this.#completion.abort();
   }
 
+  /** Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure. */
+  #verifyPacedClaim(claim: ReceivedPayment, attestations: string, signal: AbortSignal): Promise<void> {
+    const queues = (this.history.proofQueues ??= new Map<string, Promise<void>>());
+    const queue = queues.get(claim.gateway);
+    if (!queue) {
+      return this.#verifyClaim(claim, attestations, signal).catch((error) => {
+        if (attestations && !queues.has(claim.gateway)) queues.set(claim.gateway, Promise.resolve());
+        throw error;
+      });
+    }
+    const verification = queue.then(() => (signal.throwIfAborted(), this.#verifyClaim(claim, attestations, signal)));
+    queues.set(claim.gateway, verification.catch((error) => (error === signal.reason ? undefined : waitMillis(FORGED_PROOF_DELAY_MILLIS))));
+    return Promise.race([verification, new Promise<void>((_, reject) => (signal.throwIfAborted(), signal.addEventListener("abort", () => reject(signal.reason))))]);
+  }
+
   /** The receipt is the fallback when too few attestors answer. */
   async #verifyClaim(claim: ReceivedPayment, attestations: string, signal: AbortSignal): Promise<void> {
     const { network, order, trustGateways } = this.context;
-    if (trustGateways || (await network.verifyAttestations(order, claim, decodeAttestations(decodeBase64(attestations))))) return;
+    if (trustGateways || (await network.verifyAttestations(order, claim, parseAttestations(attestations, order.length)))) return;
     const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
     if (status !== 200) throw new Error("the claim of a final payment failed verification");
     const receipt = body as unknown as Receipt;

@@ -60,3 +60,23 @@ test("a gateway that waits for another one to submit each payment loses the firs
     assert.equal(ranking.gateways.indexOf("withholding"), index === 0 ? 0 : 2);
   }
 });
+
+test("a response with many elements is not parsed", async (context) => {
+  for (const padding of [`[${"{},".repeat(10_000)}0]`, "[".repeat(2000) + "]".repeat(2000)]) {
+    const client = await startClient(context, ["faulty"], (response) => response.end(`{"padding":${padding},${ACCOUNT_BODY.slice(1)}`));
+    await assert.rejects(client.getAccount(payer.address), /JSON elements/);
+  }
+});
+
+test("attestations that exceed those of all named attestors are not decoded", async (context) => {
+  const claim = { payer: payer.address, sequence: "0", expires_at: "2030-01-01T00:00:00Z", epoch: 1, attestations: "A".repeat(31_600) };
+  const client = await startClient(context, ["faulty"], (response) => response.end(JSON.stringify({ network_id: network.id, payments: [claim] })));
+  await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 3000 }), /attestations has 31600 characters/);
+});
+
+test("large responses of one gateway are throttled", async (context) => {
+  const client = await startClient(context, ["faulty"], (response) => response.end(ACCOUNT_BODY.padEnd(2 << 20)));
+  const startMillis = performance.now();
+  await Promise.all(Array.from({ length: 4 }, () => client.getAccount(payer.address, 60_000)));
+  assert.ok(performance.now() - startMillis > 1500);
+});

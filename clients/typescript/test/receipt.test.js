@@ -87,3 +87,11 @@ test("ZIP-215 accepts an R of small order, which OpenSSL rejects, but no such ke
   for (const response of [challenge + 1n, challenge + groupOrder]) assert.equal(await verifyByZip215(key, message, createSignature(response)), false);
   assert.equal(await verifyByZip215(orderTwoPoint, message, createSignature(0n)), false);
 });
+
+test("the integers and the bitmap of a certificate have a bounded length", async () => {
+  const longInteger = Buffer.concat([Buffer.of(1), Buffer.alloc(90_000, 128)]);
+  const longBitmap = Buffer.concat([Buffer.of(1), Buffer.alloc(66), Buffer.of(128, 128, 4), Buffer.alloc(1 << 16)]);
+  for (const [certificate, expected] of [[longInteger, /over 64 bits/], [longBitmap, /bitmap exceeds/]]) {
+    await assert.rejects(verifyReceipt(network, payment, { ...receipt, certificate: certificate.toString("base64") }, payment), expected);
+  }
+});

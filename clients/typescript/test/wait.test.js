@@ -161,3 +161,10 @@ test("the network check recovers on a link that allows one round trip in each ca
   await client.getAccount(sale.payee, 1900).catch(() => {});
   assert.equal((await client.getAccount(sale.payee, 1900)).balance, 350n);
 });
+
+test("the forged proofs of a gateway are paced across waits", async (context) => {
+  const { client } = await startClient(context, ["attestSmaller"]);
+  const { mock } = context.mock.method(network, "verifyAttestations");
+  await Promise.all(Array.from({ length: 30 }, () => assert.rejects(client.waitForPayments(sale, { timeoutMillis: 3000 }))));
+  assert.ok(mock.callCount() < 100, `${mock.callCount()} verifications`);
+});

@@ -1,4 +1,4 @@
-import { computeHash } from "./bytes.js";
+import { computeHash, decodeBase64 } from "./bytes.js";
 const HEADER_SIZE = 15;
 const SIGNATURE_SIZE = 64;
 const MAX_PATH_LENGTH = 16;
@@ -22,6 +22,12 @@ export function decodeAttestations(bytes) {
         offset = end;
     }
     return attestations;
+}
+export function parseAttestations(text, validatorCount) {
+    const maxLength = 4 * Math.ceil((chooseAttestorCounts(validatorCount)[1] * (HEADER_SIZE + 32 * MAX_PATH_LENGTH + SIGNATURE_SIZE)) / 3);
+    if (text.length > maxLength)
+        throw new RangeError(`attestations has ${text.length} characters, expected at most ${maxLength}`);
+    return decodeAttestations(decodeBase64(text));
 }
 export async function computeRoot(leaf, { leafIndex, leafCount, path }) {
     if (leafIndex >= leafCount)

@@ -1,19 +1,42 @@
 const MAX_RESPONSE_BYTES = 2 << 20;
+const MAX_ELEMENT_COUNT = 1024;
+const UNTHROTTLED_BYTES = 128 << 10;
+const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
-async function readText(body, signal) {
+const throttleEndMillis = new Map();
+function reserveBytes(url, byteCount) {
+    const [gateway, nowMillis] = [url.slice(0, url.lastIndexOf("/v1/")), performance.now()];
+    const endMillis = Math.max(throttleEndMillis.get(gateway) ?? 0, nowMillis) + byteCount / THROTTLED_BYTES_PER_MILLISECOND;
+    throttleEndMillis.set(gateway, endMillis);
+    return endMillis - nowMillis - MAX_RESPONSE_BYTES / THROTTLED_BYTES_PER_MILLISECOND;
+}
+async function readText(url, body, signal) {
     const decoder = new TextDecoder();
     let text = "";
     let byteCount = 0;
-    const write = (chunk) => {
+    const write = async (chunk) => {
         if ((byteCount += chunk.length) > MAX_RESPONSE_BYTES)
             throw new RangeError(`response exceeds ${MAX_RESPONSE_BYTES} bytes`);
         text += decoder.decode(chunk, { stream: true });
+        const delayMillis = byteCount > UNTHROTTLED_BYTES ? reserveBytes(url, Math.min(chunk.length, byteCount - UNTHROTTLED_BYTES)) : 0;
+        if (delayMillis > 0)
+            await waitMillis(delayMillis, signal);
     };
     await body.pipeTo(new WritableStream({ write }), { signal });
     return text;
 }
+function checkElementCount(text) {
+    let elementCount = 0;
+    for (const delimiter of ",[{") {
+        for (let index = text.indexOf(delimiter); index >= 0; index = text.indexOf(delimiter, index + 1)) {
+            if (++elementCount > MAX_ELEMENT_COUNT)
+                throw new RangeError(`response exceeds ${MAX_ELEMENT_COUNT} JSON elements`);
+        }
+    }
+}
 function parseBody(text, status) {
     try {
+        checkElementCount(text);
         return JSON.parse(text) ?? {};
     }
     catch (error) {
@@ -25,7 +48,7 @@ function parseBody(text, status) {
 export async function fetchJson(url, signal, body) {
     const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
     const response = await fetch(url, { ...post, signal, redirect: "manual" });
-    const text = response.body ? await readText(response.body, signal) : "";
+    const text = response.body ? await readText(url, response.body, signal) : "";
     const { status, headers } = response;
     const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
     return { status, body: parseBody(text, status), retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };

@@ -7,6 +7,7 @@ const VOTE_DOMAIN = encodeText("voltra/checkpoint-vote/1");
 const FORMAT_VERSION = 1;
 const COMMIT_PHASE = 2;
 const SIGNATURE_SIZE = 64;
+const MAX_BITMAP_SIZE = 2 ** 16 / 8;
 const HEADER_OFFSETS = { networkId: 1, paymentsRoot: 65, number: 129, paymentCount: 169 };
 function requireThat(condition, failure) {
     if (!condition)
@@ -22,13 +23,14 @@ function decodeCertificate(encoded) {
         for (let value = 0n, shift = 0n;; shift += 7n) {
             const byte = readBytes(1)[0];
             value |= BigInt(byte & 127) << shift;
-            requireThat(value < 2n ** 64n, "certificate has an integer over 64 bits");
+            requireThat(value < 2n ** 64n && shift < 64n, "certificate has an integer over 64 bits");
             if (byte < 128)
                 return value;
         }
     };
     requireThat(readBytes(1)[0] === FORMAT_VERSION, `certificate version is not ${FORMAT_VERSION}`);
     const [epoch, view, previousRoot, proposalHash, bitmap] = [readVarint(), readVarint(), readBytes(32), readBytes(32), readBytes(Number(readVarint()))];
+    requireThat(bitmap.length <= MAX_BITMAP_SIZE, `certificate bitmap exceeds ${MAX_BITMAP_SIZE} bytes`);
     const signatures = new Map();
     for (let signer = 0; signer < 8 * bitmap.length; signer++) {
         if ((bitmap[signer >> 3] >> (signer & 7)) & 1)

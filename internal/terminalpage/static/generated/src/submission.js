@@ -1,6 +1,5 @@
 import { Attempt } from "./attempt.js";
-import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
-import { decodeBase64 } from "./bytes.js";
+import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
@@ -164,7 +163,7 @@ export class Submission {
         const value = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
         if (value.reason === "expired")
             this.#recordClock(response);
-        if (trustGateways || (await network.verifyAttestations(order, value, decodeAttestations(decodeBase64(attestations))))) {
+        if (trustGateways || (await network.verifyAttestations(order, value, parseAttestations(attestations, order.length)))) {
             return { kind: "verified", value };
         }
         const proven = attestations ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);

@@ -1,6 +1,6 @@
 import { decodeAddress, encodeAddress } from "./address.js";
-import { chooseAttestorCounts, decodeAttestations, encodeAttestors } from "./attestation.js";
-import { decodeBase64, decodeHex, encodeHex } from "./bytes.js";
+import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { decodeHex, encodeHex } from "./bytes.js";
 import { NoPaymentError } from "./errors.js";
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computePaymentId } from "./payment.js";
@@ -15,6 +15,7 @@ const MIN_POLL_INTERVAL_MILLIS = 250;
 const CONFIRMATION_TIMEOUT_MILLIS = 200;
 const JITTER_TIMEOUT_MILLIS = 25;
 const SUSPICION_MILLIS = 10 * 60_000;
+const FORGED_PROOF_DELAY_MILLIS = 100;
 const MAX_HELD_CONNECTION_COUNT = 3;
 const heldCounts = new Map();
 async function runWithWaitLimit(gateway, sendRequest) {
@@ -112,7 +113,7 @@ export class SaleWait {
         for (const { attestations, ...claim } of reported) {
             if (this.#received.has(claim.paymentId))
                 continue;
-            await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#verifyClaim(claim, attestations, requestSignal));
+            await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => this.#verifyPacedClaim(claim, attestations, requestSignal));
             if (!signal.aborted)
                 this.#addPayment(claim);
         }
@@ -169,9 +170,23 @@ export class SaleWait {
         if (this.#received.size === MAX_SALE_PAYMENTS || (!this.onPayment && isConfirmed))
             this.#completion.abort();
     }
+    #verifyPacedClaim(claim, attestations, signal) {
+        const queues = (this.history.proofQueues ??= new Map());
+        const queue = queues.get(claim.gateway);
+        if (!queue) {
+            return this.#verifyClaim(claim, attestations, signal).catch((error) => {
+                if (attestations && !queues.has(claim.gateway))
+                    queues.set(claim.gateway, Promise.resolve());
+                throw error;
+            });
+        }
+        const verification = queue.then(() => (signal.throwIfAborted(), this.#verifyClaim(claim, attestations, signal)));
+        queues.set(claim.gateway, verification.catch((error) => (error === signal.reason ? undefined : waitMillis(FORGED_PROOF_DELAY_MILLIS))));
+        return Promise.race([verification, new Promise((_, reject) => (signal.throwIfAborted(), signal.addEventListener("abort", () => reject(signal.reason))))]);
+    }
     async #verifyClaim(claim, attestations, signal) {
         const { network, order, trustGateways } = this.context;
-        if (trustGateways || (await network.verifyAttestations(order, claim, decodeAttestations(decodeBase64(attestations)))))
+        if (trustGateways || (await network.verifyAttestations(order, claim, parseAttestations(attestations, order.length))))
             return;
         const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
         if (status !== 200)

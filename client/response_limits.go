@@ -1,0 +1,72 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// These limits bound the memory and the processor time that a faulty gateway can use. The TypeScript SDK has the first three too.
+const (
+	// maxElementCount exceeds the 113 elements of a full sale response. A decoded element can be 50 times as large as its JSON.
+	maxElementCount = 1024
+	// unthrottledBytes exceeds an outcome with the longest attestations of all named attestors.
+	unthrottledBytes = 128 << 10
+	// throttledBytesPerSecond applies to the further bytes of all responses of one gateway.
+	throttledBytesPerSecond = 8 << 20
+	maxHeaderBytes          = 64 << 10
+	// maxArchiveResponseBytes exceeds an encrypted page of statement.MaxPageSize payments without proofs.
+	maxArchiveResponseBytes = 1 << 20
+)
+
+// decodeJSON is json.Unmarshal with maxElementCount. The count is an upper bound, because it includes the characters in strings.
+func decodeJSON(content []byte, value any) error {
+	if bytes.Count(content, []byte(","))+bytes.Count(content, []byte("["))+bytes.Count(content, []byte("{")) > maxElementCount {
+		return fmt.Errorf("response exceeds %d JSON elements", maxElementCount)
+	}
+	return json.Unmarshal(content, value)
+}
+
+// throttledBody is the body of the response to target, limited to throttledBytesPerSecond.
+type throttledBody struct {
+	io.ReadCloser
+	ctx       context.Context
+	client    *Client
+	target    string
+	byteCount int
+}
+
+func (b *throttledBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer[:min(len(buffer), unthrottledBytes)])
+	if b.byteCount += count; b.byteCount <= unthrottledBytes || count == 0 {
+		return count, err
+	}
+	gateway := b.target[:max(strings.LastIndex(b.target, "/v1/"), 0)]
+	limiter, _ := b.client.byteLimiters.LoadOrStore(gateway, rate.NewLimiter(throttledBytesPerSecond, maxResponseBytes))
+	sleepFor(b.ctx, limiter.(*rate.Limiter).ReserveN(time.Now(), min(count, b.byteCount-unthrottledBytes)).Delay())
+	return count, cmp.Or(err, context.Cause(b.ctx))
+}
+
+// archiveTransport applies the limits of a Client to the responses of an archive.
+type archiveTransport struct{ client *Client }
+
+func (t archiveTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	transport := t.client.httpClient.Transport
+	if transport == nil {
+		transport = http.DefaultTransport
+	}
+	response, err := transport.RoundTrip(request)
+	if err == nil && response.Body != nil {
+		body := http.MaxBytesReader(nil, response.Body, maxArchiveResponseBytes)
+		response.Body = &throttledBody{ReadCloser: body, ctx: request.Context(), client: t.client, target: request.URL.String()}
+	}
+	return response, err
+}
