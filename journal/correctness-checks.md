@@ -46,6 +46,10 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | 72435d7 | Twelve audited records with 5 to 130 validators and 5.5 million exchanges, with liars, power loss, clock steps and recoveries | No loss or contradiction. Two failed liveness on saturated cores (see the leads), and one had two windows with a p99 over 2 s. Two more runs of 130 stalled before their audit (KB15, [KB256](kb256-state-sync-discards-vouch.md)) |
 | 72435d7 | 76 runs of random upgrades from three releases, moves, lost disks and archive restores, three of them with 130 validators | 73 pass. Two waited as documented. One lost payments after four of five disks were lost and three vouched for; that fits the documented exception, but was not traced |
 | 72435d7 | Wallets under kills, disk errors and liars, with about 5,000 paid requests; 30 power losses with 28,267 requests; 2,771 random commands | No double charge. The commands showed KB263 and KB264 |
+| 73b8c6b | 42 audited records with 10 and 130 validators and 420,000 payments and voids, with liars, power loss, vouches and upgrades from 78884e1 | No loss or contradiction. Six failed liveness through [KB295](kb295-lock-delays-recovery.md) or KB29. With 130, one failed liveness, probably on saturated cores, and one was aborted on them |
+| 73b8c6b | 42 runs of upgrades from three releases, moves, vouches and restores, with up to 10 validators; six upgrades of wallets | One waited (KB30). The tester's aimed cases found KB292 to KB294 |
+| 73b8c6b | 10,998 payments of shops under 49 faults, also with the clients of 78884e1 | No wrong outcome. Two waits missed a second payment, under the condition of KB48. Aimed cases found KB280 to KB284, KB290 and KB291 |
+| 73b8c6b | `go test ./...` on 2 cores without root | Passes in 13 minutes |
 
 The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 
@@ -70,7 +74,7 @@ These come from reading, or from one tester's observation.
 - A `Sign` beside a `Send` can put the latter behind an abandoned payment until the next purchase. A new wallet file with one gateway signs nothing after one 503.
 - A liar could submit a just expired probe whose coin an offline `Sign` reuses.
 - `vouch --accept-lost-votes` on only empty directories starts the chain again.
-- On saturated cores, one checkpoint after a vouch took 65 s, while one survivor withheld its approval and another rejected an unpayable void. Two other recoveries took 30.4 and 31.0 s.
+- On saturated cores, two recoveries took 30.4 and 31.0 s.
 - The Go SDK does not compile for 32-bit processors, as at 78884e1.
 - Keys and other new files are created with a hard link, which FAT lacks.
 - `TestIdleConnectionRetainsLittleOfALargeResponse` failed once, because its baseline was 27 KB instead of 46 KB, probably through memory of an earlier test. It now discards its first measurement.

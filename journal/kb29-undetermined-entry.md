@@ -43,6 +43,7 @@ So no rule can settle V, and the network waits for more validators. Leaving V to
 The rule also waits for credits from 1/w of the shortfall, where one that knew all locked credits could go on.
 Such a rule was built: the validator that rejects V collects the locked credits of `exclude` validators, and accepts V if their union is below the shortfall. With 10 validators and a credit of half of it, the checkpoint formed in 11 s of virtual time.
 It was rejected, because that needs the answers of the validators that have just returned. More than f recent images among those could get a funded payment refused where the network now waits, as in [KB173](kb173-cosigner-with-images.md). Without their answers, the run stayed blocked.
+With three of ten disks erased, a model tester's run was blocked for 220 s, until all three were vouched for.
 
 **Tests.** `TestBareQuorumSettlesUndeterminedEntry` (10, 20 and 130 validators, also with votes for a rival), `TestBareQuorumSettlesUndeterminedVoid`, `TestBareQuorumSettlesUndeterminedVoidWithLaterCredit`,
 `TestBareQuorumSettlesManyUndeterminedEntries`, `TestFirstViewRejectsManyProvisionalPayments`, `TestFalseLockOfLeaderGetsNoQuorum`,
