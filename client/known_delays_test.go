@@ -67,3 +67,19 @@ func TestLookupBesideASilentGatewayFindsALaterOutcome(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestWaitOmitsNoPaymentWhoseProofTakesOver5Seconds(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB285", "payments in a result without an error") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f, proofTime := newSaleFixture(t, 0, 0), time.Now().Add(6*time.Second)
+		c := f.newClient(t, f.serveSale(1, 350), func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Query().Has("attestors") {
+				sleepFor(request.Context(), time.Until(proofTime))
+			}
+			f.serveSale(2, 350)(writer, request)
+		})
+		require.Len(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 2, "payments in a result without an error")
+	})
+}

@@ -24,6 +24,8 @@ after a pause or a cut link of a right validator, an expired payment became fina
 
 A third reviewer found another regression: clocks that had a jump, but trailed by 7 s, counted as lacking it. With two of five clocks slow, the time then stayed early, and an expired payment became final in 10 of 12 runs.
 The votes against expired payments had the same fault already. Both now use the median clock if that has a jump too.
+A fourth reviewer confirmed that in 10 of 10 runs. It found the last open row, and that valid payments now also stay pending while most clocks are ahead by unequal times, as they did with equal ones.
+It also showed an older part of KB34: one cut link can hide that most clocks are right (`TestRightClocksWithoutALinkAdmitNoExpiredPayment`).
 
 | Option | Why not |
 |---|---|
@@ -37,8 +39,9 @@ The votes against expired payments had the same fault already. Both now use the 
 | A drift, and after it a step while half of the running clocks have it | A lead of under 5 s is no jump. Comparing smaller leads was not built: a reading's age is uncertain by the path delay |
 | Wrong clocks stop while they are the majority | They look like right clocks behind a cut link |
 | Half of the running clocks are ahead for 15 minutes, and a validator cosigns or a leader lies | They look like right clocks beside two slow ones and a cut link. 78884e1 needed a fourth report there, and kept the time |
+| Such a tie begins just as the median's 15 minutes end | The validator's own clock inherits that delay. Restarting it passed 2 of 2 runs, but a cut link could then keep the time early for longer, which is worse |
 
 **Cost.** While most running clocks have missed an outage, the checkpoint time stays early until they are corrected; it used to follow after 15 minutes if a proposal had enough right clocks.
 By a reviewer's calculation, about 41% of 2,000 suffice, because each new sample can restart the delay. A validator whose clock stays ahead renews its leases at every checkpoint.
 
-**Tests.** `replica/clock_minority_test.go`, with one expected failure for each open row, and five mutations of R11.
+**Tests.** `replica/clock_minority_test.go`, with one expected failure for each open row, and six mutations of R11.

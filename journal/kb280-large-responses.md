@@ -19,5 +19,7 @@ TypeScript also bounds the length of attestations and of a certificate's fields.
 **Cost.** The rate limit also applies to the receipts of a network of 2,000 validators or more. A faulty gateway still costs each wait up to 128 KiB per request.
 
 **Not covered.** A wallet's search of an archive decodes up to 1 MiB in `internal/statement`, which counts no elements. Forged receipts without attestations are not paced across waits. Neither was measured.
+A model reviewer's gateway answered 100 waits in chunks of one byte, and TypeScript's submissions took up to 4.2 s. A limit of 4,096 chunks was built and undone, because they still took 4.3 and 5.4 s. The cost is probably inside `fetch`.
+The reviewer saw no honest response refused or slowed, with 5 or 130 validators.
 
 **Tests.** `client/response_limits_test.go`; in `clients/typescript/test`, the last three of `faulty_gateway.test.js`, and the last of `receipt.test.js` and of `wait.test.js`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -62,4 +63,20 @@ func TestBalanceThatAPaymentCannotUseLiftsNoHold(t *testing.T) {
 	require.False(t, attempt.isRetryHeld(startTime, 3))
 	attempt.chargeCount = maxUnrestrictedCharges
 	require.True(t, attempt.isRetryHeld(startTime, 3))
+}
+
+func TestManyBlockedPaymentsLeaveOthersTheirFailover(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB281", "latency beside a silent gateway") {
+		return
+	}
+	m := newModel(1, []behavior{answerHonestly, answerHonestly, answerHonestly})
+	m.runPayments(20, time.Second)
+	for index := range byte(32) {
+		m.repeatBlockedPayment(payment.ID{1, index}, 10*time.Second, m.now.Add(10*time.Second))
+	}
+	m.runPayments(0, 0)
+	m.gateways[m.terminal.GetBestGateways(1)[0]] = stallAfter(0, 1, never)
+	m.submitPayment()
+	m.runPayments(0, 0)
+	require.Less(t, m.latencies[20], 2*time.Second, "latency beside a silent gateway")
 }

@@ -167,3 +167,48 @@ func TestSpreadOfRightClocksAdmitsNoExpiredPayment(t *testing.T) {
 		})
 	}
 }
+
+// startWithOffsets restarts all validators after downtime, each with its clock offset.
+func (n *testNetwork) startWithOffsets(downtime time.Duration, offsets ...time.Duration) {
+	n.restartWithOffsets(downtime, 0, 0, 0)
+	for index, offset := range offsets {
+		n.clockOffsets[index] = offset
+		n.startValidator(index)
+	}
+}
+
+func TestMinorityOfClocksReportsOnlyTheJumpOfTheMedian(t *testing.T) {
+	t.Parallel()
+	n := startSettledNetwork(t, 5)
+	n.startWithOffsets(0, 24*time.Hour, 24*time.Hour, 0, 0, 7*time.Second)
+	for range maxJumpDelay/time.Second + 60 {
+		n.runFor(time.Second)
+		require.WithinDuration(t, n.now, n.replicas[0].chooseReportTime(n.getClock(0)), time.Minute)
+	}
+}
+
+func TestBriefTieAfterAJumpOfTheMedianMovesNoCheckpointTime(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
+		return
+	}
+	n := startSettledNetwork(t, 5)
+	n.startWithOffsets(0, 24*time.Hour, 24*time.Hour, 0, 0, 7*time.Second)
+	n.runFor(maxJumpDelay - 20*time.Second)
+	n.replicas[4] = nil
+	n.runFor(35 * time.Second)
+	n.startValidator(3)
+	n.requireCheckpointLead(0)
+}
+
+func TestRightClocksWithoutALinkAdmitNoExpiredPayment(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB34", "the expired payment is final") {
+		return
+	}
+	n := startSettledNetwork(t, 5)
+	n.isLost = func(message delivery) bool { return message.from+message.to == 7 }
+	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)
+	n.runFor(time.Minute)
+	expired := n.submitExpiredPayment(time.Hour)
+	n.runFor(time.Minute)
+	require.False(t, n.replicas[0].tracker.IsSpent(expired), "the expired payment is final")
+}

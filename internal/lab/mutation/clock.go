@@ -19,6 +19,7 @@ func init() {
 		{"R11 clock: a minority of clocks opposes payments", "replica/report_clock.go", "", "origins[(len(origins)-1)/2]", "origins[len(origins)-1]"},
 		{"R11 clock: a spread of the clocks admits expired payments", "replica/report_clock.go", "", "!clock.hasJump(median)", "true"},
 		{"R11 clock: a spread of the clocks delays a jump without end", "replica/report_clock.go", "", "clock.hasJump(origins[index])", "false"},
+		{"R11 clock: a jump of the median lets a minority report its own", "replica/report_clock.go", "", "= origins[index], false", "= origin, false"},
 		{"R11 clock: an omitted jump opposes voids", "replica/report_clock.go", "", "!entry.IsVoid() && ", ""},
 		{"R13 poll: a partial sample proves a time", "snow/locked_chains.go", "replica", "return v.polledTime", "return v.coveredTime"},
 		{"R13 poll: the statuses date a new batch", "snow/voter.go", "replica", "state.undecidedUntil = v.GetProvenTime()", "state.undecidedUntil = v.coveredTime"},
