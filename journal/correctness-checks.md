@@ -50,6 +50,7 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | 73b8c6b | 42 runs of upgrades from three releases, moves, vouches and restores, with up to 10 validators; six upgrades of wallets | One waited (KB30). The tester's aimed cases found KB292 to KB294 |
 | 73b8c6b | 10,998 payments of shops under 49 faults, also with the clients of 78884e1 | No wrong outcome. Two waits missed a second payment, under the condition of KB48. Aimed cases found KB280 to KB284, KB290 and KB291 |
 | 73b8c6b | `go test ./...` on 2 cores without root | Passes in 13 minutes |
+| After 64233f3 | The 39 cases of wallets and gateways among those known at 78884e1 | 36 pass. One shows KB85, and two sign a series without `--keep-signed` |
 
 The independent tests of the fixes found regressions in every area, among them undetected restores, lost payments in a recovery, a void of a funded payment and a double charge. The entries of the bugs have them.
 

@@ -61,3 +61,9 @@ The other 31 runs had their data on a tmpfs and passed, with controls of the las
 
 `--long --parallel 6` at d9bfa79, on 32 idle cores, has no result: the machine was shut down during it, after the scenarios seen until then had passed.
 The next run, at 72435d7 on 28 cores of their own, passed all 57 in 26 minutes. The worst window that is not exempt from `latency` had a p99 of 1.20 s, in `large-liars`.
+
+At fe0911c, on 32 idle virtual cores, **`--long --parallel 6`** passed 55 of 57:
+
+- **`archive-small-cap`** left one late rival without an outcome. None of its 25 submissions had drawn one of the two archives, so that is [KB12](kb12-late-rival.md).
+- **`sustained-processors`** fell to 70% of a capacity of 9,293/s (KB24). In four alternating runs after it, the worst windows were 57% of 11,942/s and 86% of 4,306/s at 72435d7, and 7% of 7,845/s and 92% of 6,163/s at fe0911c.
+  That spread of the capacity suggests other load on the physical host, but the cause was not traced.
