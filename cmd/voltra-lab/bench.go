@@ -3,13 +3,11 @@ package main
 import (
 	"log/slog"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/lab/bench"
-	"voltra.dev/voltra/internal/lab/load"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -30,7 +28,6 @@ func newBenchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			debug.SetGCPercent(load.GCPercent)
 			summary, err := benchmark.Run(command.Context(), executable)
 			if err != nil {
 				return err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -232,7 +231,6 @@ func newFleetLoadCommand() *cobra.Command {
 		if host.GetRole() != fleet.RoleLoad {
 			return cli.Print(command, []fleet.PhaseResult{}, "not a load host")
 		}
-		debug.SetGCPercent(load.GCPercent)
 		results, err := host.RunLoad(command.Context(), *auditLimit, newProgressLogger(command))
 		if len(results) == 0 {
 			return err

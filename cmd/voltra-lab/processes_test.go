@@ -51,7 +51,7 @@ func decodeOutput[T any](t *testing.T, output []byte) (value T) {
 }
 
 func TestBenchRejectsInvalidFlags(t *testing.T) {
-	for _, flags := range []string{"--validators 0", "--rate -1", "--faulty slow", "--geography absent", "--trace absent.csv", "--datagram-bytes 5", "--erase", "--dir ."} {
+	for _, flags := range []string{"--validators 0", "--rate -1", "--faulty slow", "--geography absent", "--trace absent.csv", "--datagram-bytes 5", "--erase", "--checkout --till-percent 5", "--dir ."} {
 		runLab(t, cli.ExitUsage, "", append([]string{"bench"}, strings.Fields(flags)...)...)
 	}
 }
@@ -68,6 +68,14 @@ func TestBenchReplaysTrace(t *testing.T) {
 	if summary.SubmittedCount != 7 || summary.FinalCount != 4 || summary.RefusedCount != 2 || summary.DeclinedCount != 1 ||
 		summary.UnfundedCount != 2 || summary.Latency.InfiniteCount != 0 ||
 		summary.AuditedCount != 7 || summary.SnapshotCheckedCount != 4 || summary.AccountCheckedCount != 6 || summary.ComparedRootCount < 5 {
+		t.Fatalf("summary:\n%s", summary.FormatText())
+	}
+}
+
+func TestBenchCheckoutHasTillForEveryPayment(t *testing.T) {
+	t.Parallel()
+	summary := decodeOutput[bench.Summary](t, runLab(t, cli.ExitSuccess, "", strings.Fields("bench --json --checkout --validators 5 --wallets 1000 --rate 20 --seconds 1 --warm-up 0")...))
+	if !summary.IsCheckout || summary.FinalCount == 0 || summary.TillDelay.Count != summary.SubmittedCount || summary.Latency.InfiniteCount != 0 {
 		t.Fatalf("summary:\n%s", summary.FormatText())
 	}
 }

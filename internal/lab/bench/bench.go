@@ -165,6 +165,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	if adversary.SplitsRivals(b.plan.Faulty) && len(b.plan.FaultyValidators) > 0 {
 		loadConfig.AccompliceURL = validators[b.plan.FaultyValidators[0]].APIURL
 	}
+	load.PrepareHeap(max(b.plan.Rate, b.plan.EndRate), b.plan.Tills)
 	loadConfig.Start = time.Now().Add(load.SigningLead/2 + b.plan.WarmUp)
 	faultPlan := &faults.Plan{
 		Events: b.options.Events, Conditions: conditions, ValidatorCount: b.plan.ValidatorCount,
@@ -188,7 +189,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	observation := host.TakeObservation(ctx, faultPlan)
 	observation.Usage, observation.Problems = usage, problems
 	record := &history.History{
-		Start: loadConfig.Start, Duration: b.plan.Duration, TotalSupply: network.Genesis.Accounts.TotalSupply,
+		Start: loadConfig.Start, Duration: b.plan.Duration, IsCheckout: b.plan.Tills.IsCheckout, TotalSupply: network.Genesis.Accounts.TotalSupply,
 		Payments: result.Payments, Checkpoints: observation.Checkpoints, Accounts: accounts,
 	}
 	return NewSummary(b.plan.Summarize(scenario.RunnerProcesses, record), b.options.Events, observation, result.Report), ctx.Err()

@@ -80,6 +80,9 @@ func (f *Fleet) RunLoad(ctx context.Context, auditLimit int, logger *slog.Logger
 		return nil, errors.New("no phase of the schedule is still to begin; run `voltra-lab fleet schedule` with a later --start")
 	}
 	loadHosts := listHosts(f.Hosts, RoleLoad)
+	for _, phase := range phases {
+		load.PrepareHeap(max(phase.Rate, phase.EndRate)/float64(len(loadHosts)), phase.getTills())
+	}
 	host := &loadHost{Fleet: f, logger: logger, network: network, wallets: wallets, auditLimit: auditLimit, rank: slices.Index(loadHosts, f.HostIndex), count: len(loadHosts)}
 	follower{fleet: f, logger: logger, lead: 2 * load.SigningLead, shouldStopWhenIdle: true, runPhase: host.runPhase}.followSchedule(ctx)
 	return host.results, errors.Join(host.failures...)
@@ -129,7 +132,7 @@ func (h *loadHost) sendPhase(ctx context.Context, phase ScheduledPhase, laterCou
 	output := h.newRecord(phase, ctx.Err() != nil)
 	output.Load = stored
 	path, err := output.save(h.OutputDirectory)
-	statistics := (&history.History{Duration: config.Duration, Payments: sent.Payments}).ComputeStatistics()
+	statistics := (&history.History{Duration: config.Duration, IsCheckout: phase.IsCheckout, Payments: sent.Payments}).ComputeStatistics()
 	return &PhaseResult{
 		Phase: phase.Name, SubmittedCount: statistics.SubmittedCount, FinalCount: statistics.FinalCount, Latency: statistics.Latency,
 		Generator: sent.Report, RecordPath: path, Problems: stored.Problems,

@@ -157,7 +157,8 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 	faultPlan := phase.buildFaultPlan(network)
 	summary := Summary{Phase: phase.Name, Start: phase.GetStart(), IsLinkEmulated: network.IsLinkEmulated}
 	merged := &history.History{
-		Start: phase.GetStart(), Duration: faultPlan.Duration, TotalSupply: uint64(network.WalletCount) * workload.WalletBalance, Checkpoints: checkpoints,
+		Start: phase.GetStart(), Duration: faultPlan.Duration, IsCheckout: phase.IsCheckout,
+		TotalSupply: uint64(network.WalletCount) * workload.WalletBalance, Checkpoints: checkpoints,
 	}
 	var observation faults.Observation
 	var reports []load.Report

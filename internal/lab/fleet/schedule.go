@@ -45,6 +45,7 @@ type Phase struct {
 	DoubleSpendPercent float64 `json:"double_spend_percent,omitempty"`
 	BusyPayerRate      float64 `json:"busy_payer_rate,omitempty"`
 	BusyPayeePercent   float64 `json:"busy_payee_percent,omitempty"`
+	IsCheckout         bool    `json:"checkout,omitempty"`
 	TillPercent        float64 `json:"till_percent,omitempty"`
 	TillStartMillis    float64 `json:"till_start_ms,omitempty"`
 	TimeoutSeconds     float64 `json:"timeout_seconds"`
@@ -116,7 +117,7 @@ func (p *Phase) validate(network Network) error {
 }
 
 func (p *Phase) getTills() workload.Tills {
-	return workload.Tills{Percent: p.TillPercent, Start: faults.ConvertSeconds(p.TillStartMillis / 1000)}
+	return workload.Tills{Percent: p.TillPercent, Start: faults.ConvertSeconds(p.TillStartMillis / 1000), IsCheckout: p.IsCheckout}
 }
 
 // GetStart returns the start of the measured period.

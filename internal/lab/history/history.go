@@ -61,6 +61,14 @@ func (p *Payment) SetTillWait(start, end time.Duration, isVerified bool) {
 	}
 }
 
+// getTillDelay returns Infinite if the till has missed the payment, and 0 if none waited.
+func (p *Payment) getTillDelay() Millis {
+	if p.Till == TillMissed {
+		return Infinite
+	}
+	return ConvertToMillis(p.TillDelay)
+}
+
 // FindLastEpoch returns the highest epoch that an outcome named.
 func FindLastEpoch(payments []Payment) (epoch uint64) {
 	for index := range payments {
@@ -90,6 +98,8 @@ type History struct {
 	// Start is the time at offset 0. Payments with a negative offset are checked but not measured.
 	Start    time.Time
 	Duration time.Duration
+	// IsCheckout makes the latency of a payment run until its till has verified the outcome too.
+	IsCheckout bool
 	// TotalSupply is that of the genesis.
 	TotalSupply uint64
 	Payments    []Payment

@@ -136,10 +136,11 @@ func (h *History) ComputeStatistics() Statistics {
 			latency = ConvertToMillis(payment.Latency)
 			finalTimes = append(finalTimes, ConvertToMillis(payment.Offset+payment.Latency))
 		}
-		if payment.Till == TillVerified && payment.Result == workload.ResultFinal {
-			tillDelays = append(tillDelays, ConvertToMillis(payment.TillDelay))
-		} else if payment.Till == TillMissed && payment.Result == workload.ResultFinal {
-			tillDelays = append(tillDelays, Infinite)
+		if payment.Till != TillNone && payment.Result == workload.ResultFinal {
+			tillDelays = append(tillDelays, payment.getTillDelay())
+		}
+		if h.IsCheckout {
+			latency += payment.getTillDelay()
 		}
 		if payment.ContestedAfter > 0 {
 			contested = append(contested, ConvertToMillis(payment.ContestedAfter))

@@ -31,8 +31,6 @@ import (
 const (
 	// SigningLead is how long before its time a generated payment is signed.
 	SigningLead = time.Second
-	// GCPercent is the garbage collector's target for a process that generates load. It trades memory for CPU.
-	GCPercent = 300
 
 	schedulerInterval = 20 * time.Millisecond
 	chunkSize         = 128
@@ -151,7 +149,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 			return nil, err
 		}
 		g.terminals = append(g.terminals, created)
-		if config.Tills.Percent > 0 {
+		if config.Tills.GetPercent() > 0 {
 			if created, err = newTerminal(config.Network, urls, g.link, config.Source.NeedsResults()); err != nil {
 				return nil, err
 			}
@@ -287,6 +285,9 @@ func (g *generator) submitPayment(current *submission) *completion {
 	recordWait := func(*history.Payment) {}
 	if g.Tills.IsAwaited(&item) {
 		recordWait = g.startTill(current)
+		if g.Tills.IsCheckout { // The workload knows the sequence number, like a wallet whose query has failed.
+			_, _ = g.terminals[item.Terminal].GetNextSequence(ctx, current.signed.Payer)
+		}
 	}
 	outcome, err := g.terminals[item.Terminal].Submit(ctx, &current.signed, client.ExpectAnySale())
 	scheduledTime := g.Start.Add(item.Offset)

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -89,7 +88,6 @@ const mockServerVariable = "VOLTRA_LOAD_MOCK_SERVER"
 // BenchmarkGenerator measures the CPU and the lag of the generator against mock gateways in another process.
 func BenchmarkGenerator(b *testing.B) {
 	g, network := newMockGenesis(b)
-	debug.SetGCPercent(GCPercent)
 	if os.Getenv(mockServerVariable) != "" {
 		var urls []string
 		for range mockValidatorCount {
@@ -102,6 +100,7 @@ func BenchmarkGenerator(b *testing.B) {
 	urls, wallets := startMockProcess(b), ledger.NewTestWalletAccounts(mockWalletCount)
 	for _, rate := range []float64{5000, 15_000, 30_000, 45_000, 60_000} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
+			PrepareHeap(rate, workload.Tills{})
 			for b.Loop() {
 				config := newTestConfig(b, network, urls, rate, 4*time.Second, 6*time.Second)
 				config.GetAddress = wallets.GetKey

@@ -31,6 +31,7 @@ type Conditions struct {
 	DoubleSpendPercent float64        `json:"double_spend_percent"`
 	BusyPayerRate      float64        `json:"busy_payer_rate,omitempty"`
 	BusyPayeePercent   float64        `json:"busy_payee_percent,omitempty"`
+	IsCheckout         bool           `json:"checkout,omitempty"`
 	TillPercent        float64        `json:"till_percent,omitempty"`
 	TillStart          history.Millis `json:"till_start_ms,omitempty"`
 	Trace              string         `json:"trace,omitempty"`
@@ -56,7 +57,7 @@ func (p *Plan) Summarize(runner string, record *history.History) Summary {
 			Runner: runner, ValidatorCount: p.ValidatorCount, WalletCount: p.WalletCount, Faulty: p.Faulty, FaultyCount: len(p.FaultyValidators),
 			Split: p.Split, Geography: p.Links.Name, Rate: p.Rate, EndRate: p.EndRate, Seconds: p.Seconds, Seed: p.Seed,
 			DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent, Trace: p.TracePath,
-			TillPercent: p.Tills.Percent, TillStart: history.ConvertToMillis(p.Tills.Start),
+			IsCheckout: p.Tills.IsCheckout, TillPercent: p.Tills.Percent, TillStart: history.ConvertToMillis(p.Tills.Start),
 			TerminalCount: p.TerminalCount, DatagramBytes: p.MaxDatagramBytes, CoreCount: runtime.NumCPU(),
 			Tick: history.ConvertToMillis(p.Tick), BatchInterval: history.ConvertToMillis(p.BatchInterval), LaneCount: p.LaneCount,
 		},
@@ -79,6 +80,9 @@ func (s *Summary) FormatText() string {
 	load := fmt.Sprintf("%.0f payments/s", s.Rate)
 	if s.EndRate > 0 {
 		load = fmt.Sprintf("%.0f to %.0f payments/s", s.Rate, s.EndRate)
+	}
+	if s.IsCheckout {
+		load += " at checkouts"
 	}
 	fmt.Fprintf(&text, "run         %d validators (%s), %d faulty (%s), %d wallets, %s, %d-byte datagrams, %d cores\n",
 		s.ValidatorCount, s.Runner, s.FaultyCount, s.Faulty, s.WalletCount, s.Geography, s.DatagramBytes, s.CoreCount)

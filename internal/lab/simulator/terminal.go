@@ -33,6 +33,7 @@ type sale struct {
 	terminal   *terminal
 	payment    *lane.Payment
 	record     history.Payment
+	deadline   time.Time
 	attempt    *failover.Attempt
 	pollStep   step // of the earliest pending poll, or 0
 	outcome    payment.Outcome
@@ -65,14 +66,32 @@ func (s *shard) startSale(item workload.Item) {
 	}
 	signed, _ := s.signer.Sign(item)
 	spend := lane.NewPayment(s.genesis.NetworkID, &signed)
-	now := s.getTime()
-	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, attempt: owner.policy.Begin(now, now.Add(item.LimitTimeout(s.plan.Timeout)))}
-	started.attempt.SetPayer(spend.Payer)
+	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, deadline: s.getTime().Add(item.LimitTimeout(s.plan.Timeout))}
 	started.isAttested = s.isAttested(&item)
 	if started.isAttested && item.Index != probeIndex && s.plan.Tills.IsAwaited(&item) {
-		started.scheduleTill()
+		if started.scheduleTill(); s.plan.Tills.IsCheckout {
+			started.startAccountRead()
+			return
+		}
 	}
-	started.pollAttempt()
+	started.startSubmission()
+}
+
+func (s *sale) startSubmission() {
+	s.attempt = s.terminal.policy.Begin(s.terminal.shard.getTime(), s.deadline)
+	s.attempt.SetPayer(s.payment.Payer)
+	s.pollAttempt()
+}
+
+// sendToGateway runs receive on the shard of a gateway, after the terminal link and the queue of its machine.
+func (s *sale) sendToGateway(index protocol.ValidatorIndex, receive func(*validator)) {
+	home := s.terminal.shard
+	target := home.validators[index]
+	packet := event{call: func() { receive(target) }, to: index}
+	if s.isAttested && target.machine != nil {
+		packet.stage, packet.size = stageReceiverQueue, getStreamSize(terminalRequestBytes)
+	}
+	home.sendEvent(target.shard, roundToSteps(home.plan.Links.DrawTerminalDelay(s.terminal.random)), packet)
 }
 
 func (s *sale) measureLatency() time.Duration { return s.terminal.shard.GetOffset() - s.record.Offset }
@@ -92,15 +111,11 @@ func (s *sale) pollAttempt() {
 	}
 	requests, next := s.attempt.Poll(now)
 	for _, request := range requests {
-		target, sent := home.validators[owner.gateways[request.Gateway]], &terminalRequest{Request: request, sale: s}
-		delay := roundToSteps(home.plan.Links.DrawTerminalDelay(owner.random))
-		packet := event{call: func() { target.receiveRequest(sent) }, to: target.index}
+		sent := &terminalRequest{Request: request, sale: s}
 		if !s.isAttested {
 			sent.Attestors = nil
-		} else if target.machine != nil {
-			packet.stage, packet.size = stageReceiverQueue, getStreamSize(terminalRequestBytes)
 		}
-		home.sendEvent(target.shard, delay, packet)
+		s.sendToGateway(owner.gateways[request.Gateway], func(target *validator) { target.receiveRequest(sent) })
 	}
 	if verdict := s.attempt.GetVerdict(); verdict != failover.VerdictOpen {
 		s.reportResult(verdict)

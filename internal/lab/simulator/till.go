@@ -78,17 +78,12 @@ func (w *tillWait) startRequests() {
 }
 
 func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay time.Duration) {
-	owner, home := w.sale.terminal, w.sale.terminal.shard
-	target, request := home.validators[index], &tillRequest{wait: w, gateway: index, proofDelay: proofDelay}
+	request := &tillRequest{wait: w, gateway: index, proofDelay: proofDelay}
 	if proofDelay == 0 {
-		_, attestorCount := params.ChooseAttestorCount(len(home.validators))
+		_, attestorCount := params.ChooseAttestorCount(len(w.sale.terminal.shard.validators))
 		request.attestors = w.order.GetPrefix(attestorCount)
 	}
-	packet := event{call: func() { target.receiveTillRequest(request) }, to: index}
-	if target.machine != nil {
-		packet.stage, packet.size = stageReceiverQueue, getStreamSize(terminalRequestBytes)
-	}
-	home.sendEvent(target.shard, roundToSteps(home.plan.Links.DrawTerminalDelay(owner.random)), packet)
+	w.sale.sendToGateway(index, func(target *validator) { target.receiveTillRequest(request) })
 }
 
 func (w *tillWait) endWait(isVerified bool) {
@@ -169,7 +164,7 @@ func (v *validator) matchTillRequests(matched *lane.Payment, isFinal bool) {
 func (v *validator) serveTillRequest(request *tillRequest) {
 	running, target := v.process, request.wait.sale
 	if len(request.attestors) == 0 {
-		v.sendToTerminal(&terminalRequest{sale: target}, 0, request.handleReport)
+		v.sendToTerminal(target, 0, request.handleReport)
 		return
 	}
 	running.lastRequestID++
@@ -186,7 +181,7 @@ func (v *validator) sendTillReply(reply gateway.Reply) bool {
 	request := v.process.tills.byRequestID[reply.RequestID]
 	if request != nil && !reply.IsInterim {
 		delete(v.process.tills.byRequestID, reply.RequestID)
-		v.sendToTerminal(&terminalRequest{sale: request.wait.sale}, len(reply.Attestations), func() { request.handleProof(reply) })
+		v.sendToTerminal(request.wait.sale, len(reply.Attestations), func() { request.handleProof(reply) })
 	}
 	return request != nil
 }

@@ -27,3 +27,15 @@ func TestTillVerifiesWithin300MillisOfTheCustomer(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckoutLatencyCoversAccountReadAndTill(t *testing.T) {
+	t.Parallel()
+	config := GetSmallConfig(1, 10)
+	config.DoubleSpendPercent = 0
+	plain := runSuccessfully(t, config)
+	config.Tills.IsCheckout = true
+	checkout := runSuccessfully(t, config)
+	require.Equal(t, checkout.SubmittedCount, checkout.TillDelay.Count)
+	require.Zero(t, checkout.Latency.InfiniteCount)
+	require.Greater(t, checkout.Latency.P50, plain.Latency.P50+30, "an account read takes a round trip of the terminal link")
+}

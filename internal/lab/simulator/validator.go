@@ -64,6 +64,9 @@ type process struct {
 	appendedCount, syncedCount int
 	held                       []heldOutput
 
+	// waitingQueries are for accounts that are not current yet, and answeredQueries belong to the next output.
+	waitingQueries, answeredQueries []*accountQuery
+
 	requests      map[uint64]*terminalRequest
 	tills         tillRequests
 	lastRequestID uint64
@@ -168,6 +171,7 @@ func (v *validator) scheduleTick(delay step) {
 			v.deliverMessages(&running.inbox)
 			v.deliverMessages(&running.statusInbox)
 			v.scheduleTickAt(running.machine.Tick(v.getClock()))
+			v.answerWaitingQueries()
 		}
 	})
 }
@@ -238,7 +242,7 @@ func (v *validator) sendReply(reply gateway.Reply) {
 	}
 	if reply.IsInterim { // as if the terminal looked the payment up at this moment
 		if reply.IsContested {
-			v.sendToTerminal(request, 0, request.sale.recordContested)
+			v.sendToTerminal(request.sale, 0, request.sale.recordContested)
 		}
 		return
 	}
@@ -249,20 +253,20 @@ func (v *validator) sendReply(reply gateway.Reply) {
 	if reply.Stages != nil && len(reply.Attestations) > 0 && !v.isByzantine && request.sale.record.Offset >= 0 {
 		v.shard.stages = append(v.shard.stages, *reply.Stages)
 	}
-	v.sendToTerminal(request, len(reply.Attestations), func() { request.handleReply(reply) })
+	v.sendToTerminal(request.sale, len(reply.Attestations), func() { request.handleReply(reply) })
 }
 
 func (v *validator) failRequest(request *terminalRequest, kind failover.AnswerKind) {
-	v.sendToTerminal(request, 0, func() { request.handleAnswer(failover.Answer{Kind: kind}) })
+	v.sendToTerminal(request.sale, 0, func() { request.handleAnswer(failover.Answer{Kind: kind}) })
 }
 
-func (v *validator) sendToTerminal(request *terminalRequest, attestationCount int, call func()) {
+func (v *validator) sendToTerminal(target *sale, attestationCount int, call func()) {
 	delay := roundToSteps(v.shard.plan.Links.DrawTerminalDelay(v.random))
-	if v.machine != nil && request.sale.isAttested {
+	if v.machine != nil && target.isAttested {
 		queueDelay, _ := v.machine.enqueuePacket(getStreamSize(terminalReplyBytes + attestationCount*attestationBytes))
 		delay += queueDelay
 	}
-	v.shard.sendEvent(request.sale.terminal.shard, delay, event{call: call})
+	v.shard.sendEvent(target.terminal.shard, delay, event{call: call})
 }
 
 func formatStatus(status replica.Status) string {

@@ -13,6 +13,17 @@ type Tills struct {
 	Percent float64
 	// Start is the time from the schedule of a payment to the start of its wait.
 	Start time.Duration
+	// IsCheckout replaces both. A till waits for every valid payment from its schedule on, and the payer makes the
+	// requests of a newly opened wallet. The latency then runs until both have verified the outcome.
+	IsCheckout bool
+}
+
+// GetPercent returns the share of the valid payments for which a till waits.
+func (t Tills) GetPercent() float64 {
+	if t.IsCheckout {
+		return 100
+	}
+	return t.Percent
 }
 
 // Validate checks the ranges of the fields.
@@ -20,10 +31,13 @@ func (t Tills) Validate() error {
 	if !(t.Percent >= 0 && t.Percent <= 100) || t.Start < 0 || t.Start > maxTillStart {
 		return fmt.Errorf("the till percentage is %g and the till start is %v; expected 0 to 100, and 0 to %v", t.Percent, t.Start, maxTillStart)
 	}
+	if t.IsCheckout && (t.Percent != 0 || t.Start != 0) {
+		return fmt.Errorf("the till percentage is %g and the till start is %v; expected neither with checkout, which has a till for every payment", t.Percent, t.Start)
+	}
 	return nil
 }
 
 // IsAwaited selects Percent of the valid payments, evenly spaced by their index.
 func (t Tills) IsAwaited(item *Item) bool {
-	return item.Class == ClassValid && math.Floor((float64(item.Index)+1)*t.Percent/100) > math.Floor(float64(item.Index)*t.Percent/100)
+	return item.Class == ClassValid && math.Floor((float64(item.Index)+1)*t.GetPercent()/100) > math.Floor(float64(item.Index)*t.GetPercent()/100)
 }

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package simulator
-
-func reserveHugePages(int) {}
