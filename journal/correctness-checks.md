@@ -19,20 +19,20 @@ Nothing was measured with 2,000 validator processes.
 
 ## Runs of the combined fixes
 
-One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the runs of all scenarios.
+One run each, on a shared machine. [KB90](bugs/kb90-loosened-tests.md#runs) has the runs of all scenarios.
 
 | Commit | Run | Result |
 |---|---|---|
 | bc77b02 | The reproductions of the bugs that 78884e1 had fixed | 18 pass, one of them with `--keep-signed` added (KB10). With two of five disks erased the network waits, as at 78884e1 |
 | aee9f68 | 39 of the testers' cases of the worst bugs | 38 pass. The upgrade with a lagging disk waits (KB30) |
 | ec8a73d | 20 scenarios, among them `random`, `liars`, `sales` and those with lost disks | 19 pass, and `archive-small-cap` fails as then expected (KB12) |
-| 4731357 | 17 checks of clients' records under faults, with 5, 10 and 130 validators | No loss or wrong balance. Three were aborted, and one liar stopped the checkpoints ([KB134](kb134-private-provisional-batches.md)) |
+| 4731357 | 17 checks of clients' records under faults, with 5, 10 and 130 validators | No loss or wrong balance. Three were aborted, and one liar stopped the checkpoints ([KB134](bugs/kb134-private-provisional-batches.md)) |
 | bdf0235, 7e5b802 | 11 such checks, with 97,880 payments and voids, and with upgrades after SIGKILL from 78884e1 (5 and 10 validators) and 4731357 (10 and 130) | No loss, double spend or old read. The 130 validators had little load |
 | bb1542e to d014ede | All 127 cases of the bugs that were known at 78884e1 | 113 pass. Ten show open bugs: KB1 (2), KB5, KB10, KB16 (4), KB85 and KB86. Three sign a series without `--keep-signed`. The setup of KB4's case no longer works |
 | 3fafb12 | Copies of KB4's and KB8's cases, and of two of those three, adapted to the fixes; the reproductions of the first row | The copies pass; the same result as in the first row |
 | c669790 | 15 checks of records with 4 to 16 validators and 308,000 payments and voids, and further ones with 130 | No loss. Two had old reads, with over a fifth vouched for or lying. Another run stalled, because its quorum needed a liar |
 | c669790 | 56 upgrades from four releases, 288 interrupted migrations, 103 interrupted recoveries, 268 power losses of wallets | No find |
-| 958a2cb | Six scenarios on busy cores | `random` fails `latency` ([KB213](kb213-paced-checkpoints.md)) |
+| 958a2cb | Six scenarios on busy cores | `random` fails `latency` ([KB213](bugs/kb213-paced-checkpoints.md)) |
 | 7775e5e | Three checks of records, with upgrades after SIGKILL from 78884e1 (10 validators) and c669790 (10 and 130), without liars | No violation in 11,941 payments and voids |
 | 0532034 | The reproductions of the first row | The same result |
 | b74c55a | Checks of records with 5 to 130 validators, also with liars | No violation of safety. They found KB231 and KB232. Two windows of 10 validators had a p99 of 2.3 and 2.8 s, probably through the tester's retries at paused gateways |
@@ -43,10 +43,10 @@ One run each, on a shared machine. [KB90](kb90-loosened-tests.md#runs) has the r
 | d9bfa79 | The reproductions of the first row, with three cases of restored disks | 19 pass. With two of five disks erased the network waits |
 | d9bfa79 | Four checks of records with 10 validators (102,340 payments and voids), and two with 130 (7,241), with liars, power loss, partitions and vouches | No violation. With liars among 130, the checker allows a refusal 15 s, after one had taken 6.2 s at b74c55a under censoring leaders, as the promises permit |
 | d9bfa79 | Ten upgrades from 78884e1, e5cc682 and c669790, after SIGTERM and SIGKILL, four of them with 130 validators | All pass |
-| 72435d7 | Twelve audited records with 5 to 130 validators and 5.5 million exchanges, with liars, power loss, clock steps and recoveries | No loss or contradiction. Two failed liveness on saturated cores (see the leads), and one had two windows with a p99 over 2 s. Two more runs of 130 stalled before their audit (KB15, [KB256](kb256-state-sync-discards-vouch.md)) |
+| 72435d7 | Twelve audited records with 5 to 130 validators and 5.5 million exchanges, with liars, power loss, clock steps and recoveries | No loss or contradiction. Two failed liveness on saturated cores (see the leads), and one had two windows with a p99 over 2 s. Two more runs of 130 stalled before their audit (KB15, [KB256](bugs/kb256-state-sync-discards-vouch.md)) |
 | 72435d7 | 76 runs of random upgrades from three releases, moves, lost disks and archive restores, three of them with 130 validators | 73 pass. Two waited as documented. One lost payments after four of five disks were lost and three vouched for; that fits the documented exception, but was not traced |
 | 72435d7 | Wallets under kills, disk errors and liars, with about 5,000 paid requests; 30 power losses with 28,267 requests; 2,771 random commands | No double charge. The commands showed KB263 and KB264 |
-| 73b8c6b | 42 audited records with 10 and 130 validators and 420,000 payments and voids, with liars, power loss, vouches and upgrades from 78884e1 | No loss or contradiction. Six failed liveness through [KB295](kb295-lock-delays-recovery.md) or KB29. With 130, one failed liveness, probably on saturated cores, and one was aborted on them |
+| 73b8c6b | 42 audited records with 10 and 130 validators and 420,000 payments and voids, with liars, power loss, vouches and upgrades from 78884e1 | No loss or contradiction. Six failed liveness through [KB295](bugs/kb295-lock-delays-recovery.md) or KB29. With 130, one failed liveness, probably on saturated cores, and one was aborted on them |
 | 73b8c6b | 42 runs of upgrades from three releases, moves, vouches and restores, with up to 10 validators; six upgrades of wallets | One waited (KB30). The tester's aimed cases found KB292 to KB294 |
 | 73b8c6b | 10,998 payments of shops under 49 faults, also with the clients of 78884e1 | No wrong outcome. Two waits missed a second payment, under the condition of KB48. Aimed cases found KB280 to KB284, KB290 and KB291 |
 | 73b8c6b | `go test ./...` on 2 cores without root | Passes in 13 minutes |

@@ -65,4 +65,4 @@ It was not measured at 2,000 validators.
 
 - The last eighth of the broadcast, 2 MB, holds the headers of shared chains: about 14 full chains per lane. That a lane has
   fewer follows from the sample threshold for typical samples only. It is not part of the 2^-64 bound, and affects liveness alone.
-- Above about 2,900 validators the budget stayed at its floor, and the worst case no longer fitted: [KB18](kb18-proposal-too-large.md).
+- Above about 2,900 validators the budget stayed at its floor, and the worst case no longer fitted: [KB18](bugs/kb18-proposal-too-large.md).

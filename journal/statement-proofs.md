@@ -43,4 +43,4 @@ of 1,000, and 5.5 s to restore the state. The database was 0.5 GB, so deeper com
 ## Limit
 
 At first, rows were bound only by the two balances, the sequence numbers and their IDs, to save a payment tree and a certificate check
-per checkpoint. That let an archive [invent and hide rows](kb8-false-rows.md).
+per checkpoint. That let an archive [invent and hide rows](bugs/kb8-false-rows.md).

@@ -100,7 +100,7 @@ the payments from before it from those after it, and k refused payments of k new
 | Option | Why not |
 |---|---|
 | The table above | The same |
-| A mask of the next 16 numbers, in the unused bits of the sequence number | Built as a [prototype](kb26-cancellation-waits.md). It breaks released statement verifiers. Released wallets take `conflict` to mean that all earlier coins are spent, and would sign behind the gap. It helps only a series, and not a till without a key or secret |
+| A mask of the next 16 numbers, in the unused bits of the sequence number | Built as a [prototype](bugs/kb26-cancellation-waits.md). It breaks released statement verifiers. Released wallets take `conflict` to mean that all earlier coins are spent, and would sign behind the gap. It helps only a series, and not a till without a key or secret |
 | Let the void spend the gap too | Any shop could cancel the payer's earlier payments to others |
 
 In both cases the till gets the cause within about a second, as `insufficient_funds` or `earlier_payment_pending`, and the outcome stays unknown. The wallet signs nothing for an account that was never funded.

@@ -49,7 +49,7 @@ After `Sign(A)` and `Sign(B)`, either A's shop has given up and B must not wait,
 | Attach the payer's void of A to B, for B's shop to send if B is stuck | Serves both cases, but changes the document that shops parse and shows A to B's shop. Not built: a shop that posts the file unchanged hands the void to a validator, and released shops reject the extra field |
 | Let B apply before A | Without an order, two validators could each finalize one of two payments that together overdraw the account |
 | The wallet watches B, and cancels A once B is stuck | A command or an offline phone is gone by then, and it breaks a series whose shops submit out of order |
-| Cancel A unless the previous `Sign` was under 5 s ago | Chosen at first, and [replaced](kb10-abandoned-sale.md) by `KeepSigned` |
+| Cancel A unless the previous `Sign` was under 5 s ago | Chosen at first, and [replaced](bugs/kb10-abandoned-sale.md) by `KeepSigned` |
 
 The 5 s run from the latest `Sign`, so a long series survives. A customer who retries after a till's timeout of 5 s is past them.
 The costs: a purchase signed within 5 s of an abandoned one is unknown until the next purchase, and a slow series needs `KeepSigned`.

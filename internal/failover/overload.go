@@ -11,7 +11,7 @@ import (
 // Once several gateways have reported an overload, a terminal therefore repeats a payment only while it has verified as many
 // payments as it has seen payers declined or repeated. Each success makes room for two more, so a backlog drains exponentially.
 // It counts payers, because gateways decline one payer's later payments until the first of them is repeated.
-// See journal/kb24-collapse-under-overload.md.
+// See journal/bugs/kb24-collapse-under-overload.md.
 const (
 	// minOverloadedGateways, or all of a shorter list, must have reported an overload within overloadDuration. One or two can be faulty.
 	minOverloadedGateways = 3

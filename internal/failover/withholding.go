@@ -7,7 +7,7 @@ import (
 
 // A gateway that withholds payments can raise its delay so slowly that the hedge delay follows. It loses no race either, because it
 // learns the outcome as early as the gateway that submits the payment. So a terminal compares each payment that starts at
-// several gateways with those that its best gateway had alone. See journal/kb127-gradual-withholding.md.
+// several gateways with those that its best gateway had alone. See journal/bugs/kb127-gradual-withholding.md.
 
 // soloLatencies holds the latest newestLatencyCount latencies of the payments that gateway had alone.
 type soloLatencies struct {

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected to fail. The README lists those bugs.
+// Package knownbug marks the tests of open bugs as expected to fail. docs/known-issues.md lists those bugs.
 package knownbug
 
 import (

@@ -34,7 +34,7 @@ func forkFromOldDisks(t *testing.T) (n *testNetwork, spend *lane.Payment) {
 	return n, spend
 }
 
-// journal/kb01-old-images.md shows that these validators have the inputs of a run that must resume.
+// journal/bugs/kb01-old-images.md shows that these validators have the inputs of a run that must resume.
 func TestOldDisksWithoutSurvivorKeepFinalPayment(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB1", "serves a chain without the final payment") {
 		return
@@ -44,7 +44,7 @@ func TestOldDisksWithoutSurvivorKeepFinalPayment(t *testing.T) {
 	require.False(t, n.replicas[9].isReady() && account.NextSequence == 0, "validator 9 serves a chain without the final payment")
 }
 
-// journal/kb05-duplicate-key.md. No message crosses the partition, so the test runs its two sides one after the other.
+// journal/bugs/kb05-duplicate-key.md. No message crosses the partition, so the test runs its two sides one after the other.
 func TestStandbysInPartitionFinalizeNoRival(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB5", "both rivals are final") {
 		return

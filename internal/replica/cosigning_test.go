@@ -224,7 +224,7 @@ func TestCosignerRejectsProvisionalVoidWithoutProof(t *testing.T) {
 	}
 }
 
-// journal/kb30-unsigned-claims.md shows that these validators have the inputs of a run that must wait.
+// journal/bugs/kb30-unsigned-claims.md shows that these validators have the inputs of a run that must wait.
 func TestQuorumResumesAfterAnUpgradeWithTwoLaggingDisks(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB30", "no checkpoint within 30 s.*cannot exclude later votes") {
 		return

@@ -11,7 +11,7 @@ import (
 // The rates of the serving queues suit a peer that is far behind, and can exceed what the links carry. So each peer also has a
 // quota at the rate of the lanes. It always covers what liars could order without end, and an honest peer needs little of:
 // the newest bundles, and batches that the peer has pulled before. While the links are congested, it covers every bundle and batch.
-// See journal/kb23-congested-large-network.md.
+// See journal/bugs/kb23-congested-large-network.md.
 const (
 	// congestedLateShare of the sample is more than the faulty validators can make late.
 	congestedLateShare = 1.0 / 3

@@ -29,7 +29,7 @@ func loseAllBundleHolders(t *testing.T) *testNetwork {
 	return n
 }
 
-// journal/kb211-certificate-without-bundle.md shows that these validators have the inputs of a run that must wait.
+// journal/bugs/kb211-certificate-without-bundle.md shows that these validators have the inputs of a run that must wait.
 func TestRecoveryResumesAfterLossOfAllBundleHolders(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB211", "no checkpoint within 30 s.*catching up from checkpoint 3") {
 		return

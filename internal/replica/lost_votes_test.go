@@ -304,7 +304,7 @@ func TestAnswerOfStaleValidatorExpiresAfterItsVetoAndApproval(t *testing.T) {
 	})
 }
 
-// Validator 0 claims a final payment, and never shows it. journal/kb146-liar-blocks-recovery.md
+// Validator 0 claims a final payment, and never shows it. journal/bugs/kb146-liar-blocks-recovery.md
 func TestVouchedQuorumResumesDespiteLiar(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB146", `validators \[0\], which can hold final payments`) {
 		return

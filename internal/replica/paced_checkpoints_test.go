@@ -35,7 +35,7 @@ func TestPacingLiarsDoNotDelayReturn(t *testing.T) {
 	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 10), stalledNetworkTimeout+time.Second, "time until the first vote")
 }
 
-// journal/kb213-paced-checkpoints.md shows that validator 0 has the inputs of a run in which it must wait.
+// journal/bugs/kb213-paced-checkpoints.md shows that validator 0 has the inputs of a run in which it must wait.
 func TestPacingLiarsDoNotDelayReturnWithoutCosigning(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB213", "time until the first vote") {
 		return

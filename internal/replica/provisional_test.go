@@ -222,7 +222,7 @@ func TestBareQuorumSettlesUndeterminedVoid(t *testing.T) {
 	})
 }
 
-// journal/kb29-undetermined-entry.md shows that this quorum can neither include nor exclude the void.
+// journal/bugs/kb29-undetermined-entry.md shows that this quorum can neither include nor exclude the void.
 func TestBareQuorumSettlesUndeterminedVoidWithLockedCredit(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB29", "void without a proof whose target can be funded") {
 		return
@@ -297,7 +297,7 @@ func TestBareQuorumSettlesEntryDespiteLockOnExcludedRival(t *testing.T) {
 	})
 }
 
-// journal/kb17-liars-between-thresholds.md shows that either rival can be decided.
+// journal/bugs/kb17-liars-between-thresholds.md shows that either rival can be decided.
 func TestBareQuorumSettlesLocksOnTwoRivals(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB17", "this validator has locked a rival") {
 		return

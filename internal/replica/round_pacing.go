@@ -4,7 +4,7 @@ import "time"
 
 // Rounds without their answers only add statuses to the queues that delay those answers, and stalled rounds run in every tick.
 // So a congestion would outlast its cause. While the statuses stay late, the least interval between rounds therefore grows,
-// until only the refreshes remain. No safety rule depends on it. See journal/kb25-latency-with-faults.md.
+// until only the refreshes remain. No safety rule depends on it. See journal/bugs/kb25-latency-with-faults.md.
 const (
 	// The interval grows by 1/pacingIncreaseDivisor of the time with late statuses, and falls by 1/pacingDecreaseDivisor of the other time.
 	pacingIncreaseDivisor, pacingDecreaseDivisor = 2, 10

@@ -57,7 +57,7 @@ func TestRoundsAreNotPacedWhileAlphaMembersHaveNoQueue(t *testing.T) {
 	require.Zero(t, measureCongestedTime(t, 15, getGrowingAge), "time with paced rounds")
 }
 
-// A full tail-drop queue has the same constant delay; see journal/kb231-route-change-paces-rounds.md.
+// A full tail-drop queue has the same constant delay; see journal/bugs/kb231-route-change-paces-rounds.md.
 func TestRouteChangePacesTheRoundsOnlyBriefly(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB231", "time with paced rounds") {
 		return

@@ -8,7 +8,7 @@ import (
 
 // Payments wait for checkpoints if too few members are left for the rounds, or if no batcher is left. The latency promise
 // has no room for snow.ResponseTimeout before those checkpoints, so these two cases act on the first missing refresh.
-// A wrong guess only ends an epoch or a view early. See journal/kb25-latency-with-faults.md.
+// A wrong guess only ends an epoch or a view early. See journal/bugs/kb25-latency-with-faults.md.
 
 // overdueMarginTicks covers a round that delays a refresh.
 const overdueMarginTicks = 3

@@ -1,32 +1,0 @@
-# KB15: a crash above 128 validators, with a short downtime
-
-**Found by** a model's reasoning about [long reservations](disk-identity.md#above-128-validators). **Partly fixed.**
-
-**Symptom.** A validator that crashed, and returned after two checkpoints but before the end of its reservation, was marked stale.
-
-**Cause.** Its disk has the same bytes as an image of a validator that went on voting, and the peers hold the same reservation in both cases.
-
-**Fix.** Since [KB30](kb30-unsigned-claims.md) the disk is not marked, and the diagnosis says what it waits for. It still cannot complete a quorum: it votes after three checkpoints of the others, or after `vouch --disk-is-current`.
-
-| Attempt | Why it failed |
-|---|---|
-| Pass if no later checkpoint has the validator's signature | A leader takes the first quorum, so a distant voter is in none. Images of up to 9 minutes would pass |
-| A reservation for each checkpoint at every size | Built. It is the rule under which such a disk passes up to 128 validators, but it breaks the latency promise of a large network without any fault; see below |
-| The proposal lists absent validators, which must reserve again | Sound. It needs a new proposal field and a bound on a leader that lists everybody. Not built |
-| [Cosigning](kb30-unsigned-claims.md) | Built. With one such disk among 130, checkpoints resumed in 17 s of virtual time. But an image cannot make a long reservation that is later than all that it has lost, so the cosigner had none. After a rollback it could then pass without that vote, and the bound of [read polls](../docs/safety.md#reads) needs every honest signer. It also covers only one validator, and a power loss stops many |
-
-One simulator run each, at 100 payments/s. The 2,000 validators ran 8 to a machine, for 6 s; the 500 ran for 10 s.
-
-| Validators | Reservations | Datagrams/s of a validator | p50 | p99 |
-|---|---|---|---|---|
-| 500 | Long | 2,665 | 554 ms | 610 ms |
-| 500 | For each checkpoint | 3,128 | 553 ms | 612 ms |
-| 2,000 | Long | 2,739 | 744 ms | 849 ms |
-| 2,000 | For each checkpoint | 6,645 | 1,462 ms | 2,078 ms |
-
-So up to about 500 validators the rule would be affordable. That needs a migration of the stored long reservations, which was not built.
-
-With long reservations no fix is possible for two or more such disks. Let A and B crash, and complete a bare quorum later. In another run they go on voting, too far away to be in any certificate,
-finalize a payment with the absent validators and f liars, and return to images. Their messages to the other validators are lost, so all honest ones that run have the same disks and messages in both.
-
-**Tests.** `TestOpenTestOutlastsACleanStopUntilTheOperatorVouches`. `TestCrashedDiskCompletesAQuorumBeforeItsLongReservationEnds` is expected to fail.

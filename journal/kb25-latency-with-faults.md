@@ -1,64 +1,0 @@
-# KB25: the p99 exceeds 2 s under four faults
-
-**Found by** models, in the [runs of 8b93da2 with 2,000 validators](full-scale.md) and in the [first fault scenarios](fault-testing.md). **Partly fixed.** Nothing could be run again at that size.
-
-These are the worst window's p99 in the simulator:
-
-| Fault | Before | After | Test |
-|---|---|---|---|
-| All batchers crash, 8 of 40; eight seeds and times | 1.9 to 6.9 s | 1.0 to 1.8 s | `TestCrashOfAllBatchersKeepsTheLatency`, `TestCrashOfAllBatchersLateInAnEpochKeepsTheLatency` |
-| 30% of 130 are cut off | 2.0 to 2.4 s, three seeds | 1.6 to 1.9 s, seven seeds | `TestLargeNetworkKeepsTheLatencyWith30PercentCutOff` |
-| 38% of 130 are cut off | | 1.4 to **2.2 s**, three seeds | Expected failure: `TestLargeNetworkKeepsTheLatencyWith38PercentCutOff` |
-| Worldwide, with liars | Not reproduced: 0.87 s with 40 validators, and 1.44 s with 130 | | None |
-| 400 crash | Not attempted at that size. The [guess](full-scale.md) is a stall of the virtual machines | | None |
-
-On real processes, in single runs, `short-one-lane` fell from 3.7 to 1.3 s and `kill-8-batchers` from 1.8 to 1.1 s. Neither may fail any longer.
-
-**All batchers.** Only a batcher can give a payment an entry, and a checkpoint replaces only one whose lane was empty. Both live epochs have batches at the crash, so that takes three checkpoints, and each waited for its grace period.
-A crashed batcher could also be their leader. The gateways' retries had backed off by then.
-
-**30% cut off.** Above 128 validators only checkpoints then finalize. The stall was detected after 1.2 s, and cut-off gateways held their payments for as long.
-
-**Fix** (`replica/silence.go`). A member is overdue after one missing refresh, about 550 ms. No safety rule depends on these times.
-
-| Observation | Response |
-|---|---|
-| No batch for that time, and over three quarters of the batchers are overdue or the gateway's payments have had no entry | The grace period ends at once |
-| A quarter of the sample has just become overdue, and nothing was decided for 400 ms | The rounds count as stalled |
-| In either case, a scheduled leader is overdue | Its view ends |
-| A batcher is overdue, or replaced | Gateways avoid its lane, or forward without a backoff |
-| Most of a partial sample is overdue, while others' statuses arrive | The gateway answers 503 |
-
-**Cost.** A wrong guess ends an epoch or a view early, or sends terminals to another gateway.
-
-**Not kept.** Stalling only with fewer than alpha members left missed the 30% of 130, where many samples keep alpha and still decide nothing.
-A leader that lists undetermined entries at once in an outage, and parity by the overdue members, changed nothing measurable.
-Replacing batchers that lack a report would save two checkpoints. It was rejected on paper, because a faulty leader could then replace them all.
-
-**Still open.** With more cut off, a terminal can meet several such gateways in turn, and its payment then still needs two checkpoints. [KB202](kb202-quarter-stopped.md) has the case of a quarter.
-
-## A congestion that sustained itself
-
-With 130 processes on few cores and a lying fifth, [some runs](kb90-loosened-tests.md#runs) had a p99 of over 20 s until the load ended.
-
-**Cause.** Late statuses stall the rounds, and stalled rounds ran in every tick. Their statuses then kept the queues full, and no checkpoint completed. In the simulator that outlasted the load.
-That the real runs had this cause is an inference.
-
-**Fix** (`replica/round_pacing.go`). From 33 validators on, rounds and batches that are not full slow down to at most 400 ms while a third of the sample's statuses stay late.
-Only a delay of 150 ms beyond a member's least counts, so a long path slows nothing; [KB231](kb231-route-change-paces-rounds.md) has the case of a path that changes.
-
-| A censoring fifth, 30 payments/s for 20 s, single runs | Before | After |
-|---|---|---|
-| 130 simulated validators, five to a machine, 140 us per datagram | No final payment, and no convergence | All final; p99 of 2.6 s |
-| The same with 80 us | p99 of 1.4 s, then no convergence | 1.3 s |
-| 100 validators, 100 us | No final payment | All final; 3.0 s |
-| 130 processes on 3 cores | p50 of 6.1 s, p99 of 11.4 s | 3.0 s and 5.0 s |
-
-Those runs paced only the rounds. With 40 validators and 200 us, the shards alone then kept the queues full in one of three seeds, so batches are paced too. Four seeds now have a p99 of 2.5 to 12.4 s.
-
-**Cost.** The rounds regain their full rate up to 3.5 s after the queues have drained. Machines this slow still miss the 2 s.
-
-**Still open.** With the fix, `large-liars` (p99 of 1.7 s) and `large-outages` (1.3 s) each passed one run on 8 cores. On 4 cores, `large-liars` fails `latency`, `overload` and `progress` with and without it, in one run each.
-Without it, no validator served the audit. With it, payments kept becoming final, but the p99 reached 58 s and more. The flooders' batches, which every validator must verify, are the likely cause there.
-
-**Tests.** `TestStatusesDoNotSustainACongestion`, `TestLongPathIsNoQueueThatPacesTheRounds`.

@@ -1,47 +1,0 @@
-# KB255: a minority of wrong clocks moved the checkpoint time
-
-**Found by** a model tester, on five validator processes. **Partly fixed.**
-
-**Symptom.** Two of five clocks were a day ahead for 15 minutes, one right validator was down and another restarted. The checkpoint time moved a day ahead for good, and new payments were refused as expired.
-One wrong clock and a lying leader did the same.
-
-**Cause.** The fix of [KB34](kb34-clocks-ahead.md) let a validator report its own clock after 15 minutes, whatever the others showed. The median is over one proposal's reports, of which a minority of all clocks can be most:
-four of ten among seven, as at 78884e1, or two of five among the three that [cosigning](../docs/safety.md#cosigning) permits.
-
-**Fix.** A report omits a jump that most known clocks lack, and the 15 minutes then start again.
-
-The first version only raised the threshold to half after the 15 minutes. A model reviewer showed four faults of it, each in 2 of 2 runs of real processes:
-
-| Trigger | Cause |
-|---|---|
-| The minority drifted 10 s ahead before its step | The right clocks were then behind the checkpoint time, and did not count |
-| Two of six wrong clocks stopped, of 11 | Only a contradicting reading expired |
-| Two right validators of 11 stopped for 12 s, after five clocks had been ahead for 15 minutes | The 15 minutes had elapsed |
-| Four of eight running clocks missed a correction, of 10 | A tie held the time back for good, and an expired payment became final. That was a regression |
-
-The second version let every reading expire, and also held the time at a tie among at most a quorum. It passed all those runs, but a second reviewer found two regressions with two of five clocks slow:
-after a pause or a cut link of a right validator, an expired payment became final (4 of 4 runs), and the time stayed early. That is worse, so both parts were undone.
-
-A third reviewer found another regression: clocks that had a jump, but trailed by 7 s, counted as lacking it. With two of five clocks slow, the time then stayed early, and an expired payment became final in 10 of 12 runs.
-The votes against expired payments had the same fault already. Both now use the median clock if that has a jump too.
-A fourth reviewer confirmed that in 10 of 10 runs. It found the last open row, and that valid payments now also stay pending while most clocks are ahead by unequal times, as they did with equal ones.
-It also showed an older part of KB34: one cut link can hide that most clocks are right (`TestRightClocksWithoutALinkAdmitNoExpiredPayment`).
-
-| Option | Why not |
-|---|---|
-| Take a lower clock than the median of a short proposal | One liar could then hold the time back, and stored checkpoints would get other roots |
-| No vote for a short proposal whose clocks disagree | One slow clock would prevent cosigning, and four of ten would still move the time |
-
-**Open.**
-
-| Trigger | Why it stays |
-|---|---|
-| A drift, and after it a step while half of the running clocks have it | A lead of under 5 s is no jump. Comparing smaller leads was not built: a reading's age is uncertain by the path delay |
-| Wrong clocks stop while they are the majority | They look like right clocks behind a cut link |
-| Half of the running clocks are ahead for 15 minutes, and a validator cosigns or a leader lies | They look like right clocks beside two slow ones and a cut link. 78884e1 needed a fourth report there, and kept the time |
-| Such a tie begins just as the median's 15 minutes end | The validator's own clock inherits that delay. Restarting it passed 2 of 2 runs, but a cut link could then keep the time early for longer, which is worse |
-
-**Cost.** While most running clocks have missed an outage, the checkpoint time stays early until they are corrected; it used to follow after 15 minutes if a proposal had enough right clocks.
-By a reviewer's calculation, about 41% of 2,000 suffice, because each new sample can restart the delay. A validator whose clock stays ahead renews its leases at every checkpoint.
-
-**Tests.** `replica/clock_minority_test.go`, with one expected failure for each open row, and six mutations of R11.
