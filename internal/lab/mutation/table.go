@@ -1,228 +1,102 @@
 package main
 
-// mutations lists, by rule: the name, the file, the tested package if it is another, the original and its replacement.
-var mutations = []mutation{
-	{"R1 any validator's answer counts", "snow/answer.go", "", "FindPosition(status.from); isMember {", "FindPosition(status.from); isMember || true {\nposition %= len(epoch.sample.Members)"},
-	{"R1 a missing answer agrees", "snow/rule.go", "", "total := 0", "total := 1 - min(int(confidence), 1)"},
-	{"R1 the sample is not uniform", "snow/sample.go", "", "position + int(value%bound)", "position + int(value%bound)/2"},
-	{"R1 the sample is never redrawn", "snow/sample.go", "", "AppendUint64(nil, period)", "AppendUint64(nil, 0)"},
-	{"R1 a lease needs no proof", "snow/lease.go", "", "if !isValid {", "if !isValid && false {"},
-	{"R1 a lease needs no membership", "snow/lease.go", "", " && g.members[period%2] != nil", ""},
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
 
-	{"R2 rivals are not detected", "snow/coin.go", "", "case earlier.getPayment().ID != spend.ID:", "case false:"},
-	{"R2 rivals of another epoch are not detected", "snow/coin.go", "", "			earlier = first\n", "			if epoch == batch.epoch {\nearlier = first\n}\n"},
-	{"R2 a third entry is not contested", "snow/coin.go", "", "		v.contestEntries(coin, len(coin.entries)-1)\n", "		v.contestEntries(coin, len(coin.entries)-1)\ncoin.entries[len(coin.entries)-1].state.coin = nil\n"},
-	{"R2 a vote does not bind", "snow/round.go", "", "if entry.state.confidence < Voted {\n			continue", "if entry.state.confidence <= Voted {\n			continue"},
-	{"R2 a spent coin gets a vote in a new batch", "snow/voter.go", "", "	v.withdrawSpent(state)\n", ""},
-	{"R2 a spent coin gets a vote in a live batch", "snow/voter.go", "", "		v.withdrawSpent(batch)\n", "		_ = batch\n"},
-	{"R2 the newest spent coin counts as unspent", "finality/tracker.go", "", "return spend.Sequence < account.NextSequence", "return spend.Sequence+1 < account.NextSequence"},
+	"github.com/pelletier/go-toml/v2"
+)
 
-	{"R3 alpha is one lower", "snow/rule.go", "", ">= parameters.Alpha", ">= parameters.Alpha-1"},
-	{"R3 the sample need not keep up", "snow/rule.go", "", "t.countAtLeast(mine) >=", "t.countAtLeast(max(mine-1, 0)) >="},
-	{"R3 the adoption threshold is one lower", "snow/rule.go", "", ">= parameters.AdoptThreshold", ">= parameters.AdoptThreshold-1"},
-	{"R3 adoption counts undecided members", "snow/rule.go", "", "if t.countAtLeast(beta) >=", "if t.countAtLeast(beta-1) >="},
-	{"R3 the chain hash is not compared", "snow/answer.go", "", "if tip.hash == l.", "if true || tip.hash == l."},
-	{"R3 only 11 bytes of the chain hash are compared", "snow/answer.go", "", "if tip.hash == l.batches[tip.length-1].hashChain(tip.salt) {", "if own := l.batches[tip.length-1].hashChain(tip.salt); [11]byte(tip.hash[:]) == [11]byte(own[:]) {"},
-	{"R3 the chain hash omits a byte of the salt", "snow/chainhash.go", "", "copy(h.block[:], salt[:])", "copy(h.block[:], salt[:11])"},
-	{"R3 every status has the same salt", "replica/rounds.go", "", "byte(r.random.Uint32())", "byte(index)"},
-	{"R3 claims beyond the bound prefix count", "snow/answer.go", "", "	return int(member.boundLength)\n", "	return len(l.batches)\n"},
-	{"R3 an unbound claim counts as a vote", "snow/group.go", "", "claim.limit = Preferred", "claim.limit = Voted"},
-	{"R3 the first batch beyond the bound prefix counts", "snow/group.go", "", "open >= claims.boundLength", "open > claims.boundLength"},
-	{"R3 an unbound member joins the group of a bound one", "snow/group.go", "", " && group.boundLength == claims.boundLength", ""},
-	{"R3 a member joins a group with other claims", "snow/group.go", "", "bytes.Equal(group.encoded, claims.encoded)", "bytes.Equal(group.encoded, group.encoded)"},
-	{"R3 an exception that is cut off inherits its batch's claim", "snow/group.go", "", " || (next.hasExceptions && reader.hasFailed())", ""},
-	{"R3 an exception can be beyond its batch", "snow/claims.go", "", "exception.Index+count > paymentCount", "exception.Index+count > paymentCount+1"},
-	{"R3 a member's sections are counted out of order", "snow/group.go", "", "max(int(member.groupIndex), count", "max(0, count"},
-	{"R3 an unbound exception counts as a vote", "snow/count.go", "", "min(exception.Confidence, claim.limit)", "min(exception.Confidence, v.beta)"},
-	{"R3 an unbound claim shares the pattern of a bound one", "snow/count.go", "", " && known.limit == claim.limit", ""},
-	{"R3 an exception inherits its batch's claim", "snow/count.go", "", "exception.entry.tally[confidence] -= count", "_ = confidence"},
-	{"R3 a new answer does not step its conflict", "snow/count.go", "", "			entry.requestStep()\n", ""},
-	{"R3 a new epoch phase does not step the conflicts", "snow/round.go", "", "		coin.needsStep = true\n", "		_ = coin\n"},
-	{"R3 a status lists outdated exceptions", "snow/round.go", "", "	batch.hasStaleExceptions = true\n", ""},
-	{"R3 a decision between ticks uses old tallies", "snow/round.go", "", "v.recountEntries(batch)\n					v.stepBatch(batch)", "v.stepBatch(batch)"},
-	{"R3 adoption replaces the vote", "snow/round.go", "", "			return nil // an adoption", "			_ = voted // an adoption"},
-	{"R3 a batch with payments is decided at once", "snow/voter.go", "", "if len(batch.Payments) == 0 {", "if len(batch.Payments) <= 1 {"},
-	{"R3 a member's statuses cost without limit", "snow/group.go", "", "if member.costlyPassCount < maxCostlyPasses {", "if true {"},
-	{"R3 a batch needs no signature", "replica/verification.go", "", "!hasItems && !config.Keyring.Verify(check.signed)", "false"},
-	{"R3 a group with an invalid signature is accepted", "replica/verification.go", "", "if signatures.Verify() {", "if true {"},
-	{"R3 a half-aggregate is not verified", "lane/verify.go", "", "if b.response != nil {\n", "if b.response != nil {\nreturn\n"},
-	{"R3 the errors of two half-aggregates can cancel", "edverify/aggregate.go", "", "if index < len(g.aggregates)-1 {", "if false {"},
-	{"R3 the coefficients do not depend on R", "edverify/aggregate.go", "", "[32]byte(item.Signature[:])", "[32]byte{}"},
-	{"R3 only the last part of an equation counts", "edverify/batch_amd64.go", "", "w.equationSum.addPoints(&w.total)", "w.equationSum = w.total"},
+// tableSuffix follows the directory of a package in the path of its mutations.
+const tableSuffix = "/testdata/mutations.toml"
 
-	{"R4 the status does not wait", "replica/rounds.go", "", "r.output.SendAfterSync(message", "r.output.Send(message"},
-	{"R4 attestations do not wait", "gateway/attestor.go", "", "SendAfterSync(", "Send("},
-	{"R4 the report does not wait", "checkpoint/follower.go", "replica", "SendAfterSync(encoded", "Send(encoded"},
-	{"R4 checkpoint votes do not wait", "checkpoint/follower.go", "replica", "SendAfterSync(EncodeVoteMessage", "Send(EncodeVoteMessage"},
-	{"R4 confidences are not logged", "replica/rounds.go", "", "	r.voter.LogChanges(&r.output.Actions)\n", ""},
-	{"R4 a decision between ticks is not logged", "replica/rounds.go", "", "DecideBatches()\n	r.logVotes()\n", "DecideBatches()\n"},
-	{"R4 batches are not logged", "replica/rounds.go", "", "	r.logBatches()\n", ""},
-	{"R4 confidences are not restored", "replica/restore.go", "", "RestoreBatch(linked, claim)", "AddBatch(linked)"},
-	{"R4 the freeze is not logged", "replica/epoch.go", "", "wire.RecordFreeze, nil)", "wire.RecordStart, nil)"},
-	{"R4 the report is not restored", "replica/restore.go", "", "err = r.coordinator.Restore(record)", ""},
-	{"R4 the checkpoint is not stored", "replica/apply.go", "", "err = config.Store.AppendCheckpoint(encoded, certificate, transition)", "_ = encoded"},
-	{"R4 the view and lock are not logged", "agreement/voter.go", "", "v.appendState() // R4", ""},
-	{"R4 the proposal is not logged before a vote", "checkpoint/follower.go", "", "		c.prepareRank = view + 1\n		c.logProposal(held)\n", "		c.prepareRank = view + 1\n"},
-	{"R4 a vote needs no eligible batches", "checkpoint/follower.go", "", "c.fetchBatches(now, held, held.Reporters) {", "(c.fetchBatches(now, held, held.Reporters) || true) {\nheld.batches = nil"},
-	{"R4 the node releases output before the fsync", "node/loop.go", "", "if held.position > durablePosition {", "if held.position > durablePosition && false {"},
-	{"R4 the node calls no fsync", "node/wal.go", "", "err := w.log.SyncRecords();", "err := error(nil);"},
-	{"R4 the store calls no fsync", "storage/store.go", "", "return s.wal.Sync(s.storedNumber.Load())", "return nil"},
+// mutation replaces the only occurrence of Original in File.
+type mutation struct {
+	// Name starts with the rule, and is unique in the module.
+	Name string `toml:"name"`
+	// File is relative to the directory of the package.
+	File        string `toml:"file"`
+	Original    string `toml:"original"`
+	Replacement string `toml:"replacement"`
+	// TestedPackage is relative to the root of the module. If it is empty, the mutated package is tested.
+	TestedPackage string `toml:"tested_package"`
+	// Test names a test of the tested package that detects the mutation.
+	Test string `toml:"test"`
 
-	{"R5 a sequence gap is final", "finality/tracker.go", "", "spend.Sequence > payer.NextSequence || ", ""},
-	{"R5 an unfunded payment is final", "finality/tracker.go", "", "spend.Amount > payer.Balance || ", ""},
-	{"R5 a payment needs one unit less", "finality/tracker.go", "", "spend.Amount > payer.Balance ||", "spend.Amount > payer.Balance+1 ||"},
-	{"R5 a later epoch funds a payment", "finality/tracker.go", "", "case live.number > epoch:", "case false:"},
-	{"R5 later spends are ignored", "finality/tracker.go", "", "laterSpendCount > 0 {", "laterSpendCount > 1<<60 {"},
-	{"R5 an applied payment counts twice", "finality/tracker.go", "", "range t.iterateSpent(closing.spends) {", "range t.iterateSpent(nil) {"},
-	{"R5 a created account loses its final payments", "finality/tracker.go", "", "	closing.deltas.indexCreated(t.state)\n", ""},
-	{"R5 duplicates of a blocked entry are kept", "finality/tracker.go", "", "held.Epoch == epoch && ", "false && "},
-	{"R5 a small first deposit is final", "finality/tracker.go", "", " || !t.isDepositAllowed(spend, entry.Epoch)", ""},
+	packageDirectory string
+}
 
-	{"R6 expiry comes one checkpoint early", "finality/watcher.go", "", "applied.PreviousTimeMillis)", "applied.TimeMillis)"},
-	{"R6 a spent coin expires", "finality/watcher.go", "", " && !w.tracker.IsSpent(watch.Payment)", ""},
-	{"R6 an unknown spender is a conflict", "finality/watcher.go", "", "GetCoin()); isKnown {", "GetCoin()); isKnown || true {"},
-	{"R6 a rival is final", "finality/watcher.go", "", "if watched.ID == spender {", "if true {"},
-	{"R6 a spent coin is declined", "gateway/admission.go", "", "if g.config.Tracker.IsSpent(spend) {", "if false {"},
-	{"R6 an attestation with torsion is passed on", "gateway/collection.go", "", "keyring.VerifyStrictly(signatures...)", "keyring != nil && g.config.Keyring.Verify(signatures...)"},
-	{"R6 an attestor's key can have torsion", "keyring/keyring.go", "gateway", "!k.hasPrimeOrder[signed.Signer].Load()", "false"},
-	{"R6 a pending payment is attested", "gateway/attestor.go", "", "if outcome.Status != payment.StatusPending {", "if true {"},
+// loadMutations reads the tables of all packages of the module at rootDirectory.
+func loadMutations(rootDirectory string) (mutations []mutation, err error) {
+	module := os.DirFS(rootDirectory)
+	err = fs.WalkDir(module, ".", func(filePath string, _ fs.DirEntry, err error) error {
+		packageDirectory, isTable := strings.CutSuffix(filePath, tableSuffix)
+		if err != nil || !isTable {
+			return err
+		}
+		content, err := fs.ReadFile(module, filePath)
+		if err != nil {
+			return err
+		}
+		var table struct {
+			Mutations []mutation `toml:"mutation"`
+		}
+		if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&table); err != nil {
+			return fmt.Errorf("%s: %w", filePath, err)
+		}
+		for _, m := range table.Mutations {
+			m.packageDirectory = packageDirectory
+			mutations = append(mutations, m)
+		}
+		return nil
+	})
+	return mutations, err
+}
 
-	{"R7 the freeze stops no batch", "snow/round.go", "", "mayRise := !batch.epoch.isFrozen", "mayRise := true"},
-	{"R7 the freeze stops no rival", "snow/round.go", "", "mayRise := !epoch.isFrozen && ", "mayRise := "},
-	{"R7 the freeze votes for every rival", "snow/round.go", "", "			if supported != nil && supported.ID == entry.getPayment().ID {", "			if supported != nil {"},
-	{"R7 a certificate leaves adoption", "snow/round.go", "", "epoch.isFrozen, epoch.isCertified = true, true", "epoch.isFrozen = true"},
-	{"R7 a certificate leaves decisions between ticks", "snow/round.go", "", "		if epoch.isFrozen {\n", "		if false {\n"},
-	{"R7 a certificate freezes nothing", "replica/catchup.go", "", "r.voter.MarkCertified(certificate.Epoch)", ""},
-	{"R7 the report precedes no freeze", "replica/epoch.go", "", "		r.voter.Freeze()\n", ""},
-	{"R7 a frozen epoch takes batches", "replica/lanes.go", "", "if epoch == nil || r.voter.IsFrozen(epoch.number) {", "if epoch == nil {"},
-	{"R7 the reported lock is one higher", "replica/epoch.go", "", "case confidence >= lock:", "case confidence > lock:"},
-	{"R7 the reported lock is one lower", "replica/epoch.go", "", "case confidence >= lock:", "case confidence >= lock-1:"},
-	{"R7 a preference is reported as a vote", "replica/epoch.go", "", "case confidence >= snow.Voted:", "case confidence >= snow.Preferred:"},
-	{"R7 a second report is signed", "checkpoint/coordinator.go", "", "	if c.report != nil {\n		return\n	}\n", ""},
-	{"R7 the budget drops locks", "checkpoint/budget.go", "", "			lockedLength = height + 1\n", ""},
-	{"R7 votes have no budget", "checkpoint/budget.go", "", "addedBytes <= max(remainingBytes, 0)", "true"},
-	{"R7 forks have no budget", "checkpoint/budget.go", "replica", "max(sharedLength, lockedLength)+b.UnsharedBatchCount, ", ""},
-	{"R7 locks have no budget", "snow/budget.go", "", "if budget == 0 ||", "if true ||"},
-	{"R7 the replica sets no budget for locks", "replica/replica.go", "", "checkpoint.ComputeBudget(network).LevelBytes", "0"},
+func (m mutation) getTestedPackage() string {
+	return "./" + cmp.Or(m.TestedPackage, m.packageDirectory)
+}
 
-	{"R8 the quorum of reports is one lower", "checkpoint/proposal.go", "", "< getMinReportCount(&g.Parameters)", "< getMinReportCount(&g.Parameters)-1"},
-	{"R8 eligible votes are one lower", "checkpoint/recount.go", "", ">= p.EligibleVotes", ">= p.EligibleVotes-1"},
-	{"R8 eligible locks are one lower", "checkpoint/recount.go", "", ">= p.EligibleLocks", ">= p.EligibleLocks-1"},
-	{"R8 excluding reports are one lower", "checkpoint/recount.go", "", ">= p.ExcludeReports", ">= p.ExcludeReports-1"},
-	{"R8 an undetermined entry is excluded", "checkpoint/recount.go", "", "} else if !entryCount.isExcludable(p, reportCount) {", "} else if false {"},
-	{"R8 reports need no signature", "checkpoint/proposal.go", "", "if !agreement.VerifySignatures(", "if false && !agreement.VerifySignatures("},
-	{"R8 a proposal can exceed a broadcast", "checkpoint/draft.go", "", "broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(g)", "48<<20"},
-	{"R8 an eligible batch can exceed its size limit", "wire/reader.go", "lane", " || (size > 1 && r.data[size-1] == 0)", ""},
+func (m mutation) getSourcePath() string {
+	return path.Join(m.packageDirectory, m.File)
+}
 
-	{"R9 the quorum is one lower", "agreement/certificate.go", "", "< max(quorum, 1)", "< max(quorum-1, 1)"},
-	{"R9 half-aggregated votes need no signature", "agreement/aggregate.go", "", "return keyring.VerifyAggregate(signatures, response)", "return true"},
-	{"R9 a certificate can be half-aggregated", "agreement/certificate.go", "", "phase == PhaseCommit && c.Response != nil", "false"},
-	{"R9 a signer counts twice", "agreement/certificate.go", "", "signer <= c.Signers[index-1]", "signer < c.Signers[index-1]"},
-	{"R9 a vote does not cover its phase", "agreement/certificate.go", "", "[]byte{byte(phase)}", "[]byte{0}"},
-	{"R9 the lock is ignored", "agreement/voter.go", "", " || (v.lock != nil && v.lock.ProposalHash != proposalHash)", ""},
-	{"R9 a view has two prepare votes", "agreement/voter.go", "", " || !v.assignOnce(&v.preparedHash, proposalHash)", ""},
-	{"R9 an old lock gets a commit vote", "agreement/voter.go", "", "v.lock == nil || v.lock.View != v.view", "v.lock == nil"},
-	{"R9 a lower lock replaces a higher one", "agreement/voter.go", "", "lock.View > v.lock.View", "lock.View != v.lock.View"},
-	{"R9 a pulled certificate is not verified", "replica/catchup.go", "", "isValid := r.verifyCertificate(certificate)", "isValid := true"},
-	{"R9 a pulled bundle is not verified", "replica/download.go", "", " && r.verifyCertificate(bundle.Certificate)", ""},
+// buildSource returns the mutated content of the file, in the module at rootDirectory.
+func (m mutation) buildSource(rootDirectory string) (string, error) {
+	source, err := os.ReadFile(filepath.Join(rootDirectory, m.getSourcePath()))
+	if err != nil {
+		return "", err
+	}
+	if count := strings.Count(string(source), m.Original); count != 1 {
+		return "", fmt.Errorf("%q occurs %d times in %s, expected once: update %s", m.Original, count, m.getSourcePath(), m.packageDirectory+tableSuffix)
+	}
+	return strings.Replace(string(source), m.Original, m.Replacement, 1), nil
+}
 
-	{"R10 the highest ID is kept", "ledger/execute.go", "", "bytes.Compare(first.ID[:], second.ID[:])", "bytes.Compare(second.ID[:], first.ID[:])"},
-	{"R10 a spent coin applies again", "ledger/execute.go", "", "continue // An earlier checkpoint spent the coin.", ""},
-	{"R10 a sequence gap applies", "ledger/execute.go", "", "next.sequence > account.NextSequence || ", ""},
-	{"R10 a balance can be negative", "ledger/execute.go", "", "next.amount > account.Balance", "next.amount > account.Balance+1"},
-	{"R10 the result depends on the order", "ledger/execute.go", "", "		e.enqueuePayer(payeeIndex)\n", ""},
-	{"R10 excluded entries apply", "checkpoint/bundle.go", "", "isEligible == nil || isEligible[index]", "isEligible == nil || true"},
-	{"R10 a later epoch's votes are released", "snow/coin.go", "", "return entry.batch.epoch == dropped", "return true"},
-	{"R10 no vote is released", "snow/voter.go", "", "	v.releaseCoins(dropped)\n", ""},
+var testLinePattern = regexp.MustCompile(`(?m)^test = .*\n`)
 
-	{"R11 the time is not the median", "checkpoint/proposal.go", "", "clocks[(len(clocks)-1)/2]", "clocks[(len(clocks)-1)/2+1]"},
-	{"R11 the time can decrease", "checkpoint/bundle.go", "", "max(proposal.MedianClockMillis, previous.TimeMillis)", "proposal.MedianClockMillis"},
-	{"R11 a batch can hold an expired payment", "lane/verify.go", "", "if IsExpired(packed.ExpiresAt, r.TimeMillis) {", "if false {"},
-	{"R11 expiry is one second later", "lane/verify.go", "", "expiresAt <= timeMillis/1000", "expiresAt < timeMillis/1000"},
-	{"R11 a restart judges expiry by checkpoint e-1", "checkpoint/evidence.go", "replica", "{applied.PreviousTimeMillis, applied.TimeMillis}", "{applied.TimeMillis, applied.TimeMillis}"},
-
-	{"R12 a proposal with another root gets a vote", "checkpoint/proposal.go", "", " || draft.PreviousRoot != root", ""},
-	{"R12 a valid batch is evidence for a ban", "checkpoint/evidence.go", "", "return err != nil || !batch", "return true || err != nil || !batch"},
-	{"R12 an unsigned batch is evidence for a ban", "checkpoint/evidence.go", "", "!isKnown || !keyring.Verify(", "!isKnown || false && !keyring.Verify("},
-	{"R12 a bundle applies on another root", "checkpoint/bundle.go", "", " || proposal.PreviousRoot != root", ""},
-	{"R12 a certificate does not cover the root", "agreement/certificate.go", "", "fields, c.PreviousRoot[:], ", "fields, "},
-	{"R12 an archive takes a bundle without a valid certificate", "archive/repair.go", "", "return apply, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)", "return apply, nil"},
-	{"R12 an archive takes an extract with an uncertified header", "archive/repair.go", "", "receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, nextCertificate),", "func() error { _, _ = receipt.Verify, nextCertificate; return nil }(),"},
-	{"R12 an archive takes an extract with other payments", "archive/repair.go", "", ".GetRoot() != header.PaymentsRoot {", ".GetRoot() != header.PaymentsRoot && false {"},
-	{"R12 the root omits the schedule", "ledger/header.go", "", "h.Encode()...))", "h.Encode()[:headerFixedSize]...))"},
-	{"R12 the root omits the previous time", "ledger/header.go", "", "{h.Number, h.TimeMillis, h.PreviousTimeMillis,", "{h.Number, h.TimeMillis, 0,"},
-	{"R12 a leader balances the lanes of a small network", "checkpoint/balance.go", "", "!canBalanceLanes(g) || ", ""},
-	{"R12 a stored proposal balances the lanes", "checkpoint/balance.go", "", "!proposal.BalancesLanes || ", ""},
-
-	{"R6 a payment is its own rival", "../payment/api.go", "../client", "if spend == *refused {", "if false {"},
-	{"R13 a follower votes", "replica/replica.go", "", "	if r.restart.isVoting {\n", "	if true {\n"},
-	{"R13 a read ignores the age of the statuses", "replica/freshness.go", "", "r.voter.GetProvenTime() >= required", "true"},
-	{"R13 a read ignores open entries", "replica/freshness.go", "", "return isUncertain", "return isUncertain && false"},
-	{"R13 a decline rests on an outdated payer", "gateway/admission.go", "", "isCurrent(requestedAt, spend.Payer) && ", ""},
-	{"R13 a decline rests on an outdated payee", "gateway/admission.go", "", "decline != DeclineDepositTooSmall", "true"},
-	{"R13 a delayed status counts as new", "replica/freshness.go", "", "min(member.getEarliestTime(header.ClockMillis), now.Sub(r.contact.origin))", "now.Sub(r.contact.origin)"},
-	{"R13 a lease ack dates a clock by its arrival", "replica/freshness.go", "", "ack.RequestedAt.Sub(", "now.Sub("},
-	{"R13 a read ignores the checkpoint locks of its sample", "replica/freshness.go", "", "return header.LockRank <= closing.heldLockRank", "return true"},
-	{"R13 a read ignores the batches of a checkpoint lock", "replica/freshness.go", "", " && r.coordinator.HoldsLockedBatches()", ""},
-	{"R13 a read ignores missing batches", "snow/coverage.go", "replica", " && e.isAwaitedBound(position)", ""},
-	{"R13 a read trusts a lock without a chain hash", "snow/answer.go", "replica", "parsed.length > int(member.boundLength) {", "parsed.length > len(chain.batches) || member.forkLength != 0 {"},
-	{"R13 a read ignores the locks that claims omit", "snow/coverage.go", "", "claimedLength+parsed.lockCorrection", "claimedLength"},
-	{"R13 a lock with exceptions is repeated once", "snow/announce.go", "", "chain.batches, v.needsSection)", "chain.batches, v.isActive)"},
-	{"R13 a read ignores the locks of a certified epoch", "snow/answer.go", "", "epoch == nil || ", "epoch == nil || epoch.isCertified || "},
-	{"R4 any record hides later votes", "storage/wal/recover.go", "storage", "record.Kind == wire.RecordFreeze &&", "isVote(record) &&"},
-	{"R4 a freeze hides the votes of the open epoch", "storage/wal/recover.go", "storage", "openEpoch := record.Epoch + 1;", "openEpoch := record.Epoch;"},
-	{"R13 a read ignores an opposed entry", "snow/coverage.go", "replica", " || batch.entries[position].isOpposed", ""},
-	{"R13 a read ignores a payable blocked entry", "finality/dependents.go", "replica", "pending = append(pending, entry.Payment)", "_ = entry"},
-	{"R13 a read ignores an entry behind an open one", "finality/dependents.go", "", " && !isPossible[debit]", ""},
-	{"R13 a read ignores an entry that an open one funds", "finality/dependents.go", "", " && !isPossible[funding]", ""},
-	{"R13 a read ignores a deposit that an open entry allows", "finality/dependents.go", "", " && !isPossible[deposit]", ""},
-	{"R13 a read ignores an entry behind a later spend", "finality/tracker.go", "replica", "return spend.Sequence >= payer.NextSequence+laterSpendCount", "return false"},
-	{"R13 a follower decides between ticks", "replica/rounds.go", "", " && rounds.mayDecide &&", " &&"},
-	{"R13 a follower casts checkpoint votes", "replica/apply.go", "", "if r.restart.isVoting {", "if true {"},
-	{"R13 a checkpoint is stored before the stale test", "replica/apply.go", "", " || !r.restart.canStore", ""},
-	{"R13 a stall takes 9 s", "replica/catchup.go", "", "certifiedAt) >= stalledNetworkTimeout", "certifiedAt) >= stalledNetworkTimeout-time.Second"},
-	{"R13 terminals are served three certificates behind", "replica/replica.go", "", "maxCertificateLag = 2", "maxCertificateLag = 3"},
-	{"R13 a status that is ahead confirms", "replica/contact.go", "", " && applied < r.header.Number+maxCertificateLag", ""},
-	{"R13 half of a sample confirms", "replica/contact.go", "", "&state.sampleConfirmedAt, parameters.Alpha,", "&state.sampleConfirmedAt, parameters.SampleSize/2,"},
-	{"R13 an unconfirmed sample confirms", "replica/contact.go", "", "state.peers[members[index]].latestConfirmed", "state.peers[members[index]].latest"},
-	{"R13 every status claims a confirmation", "replica/rounds.go", "", "IsConfirmed: r.hasContact()", "IsConfirmed: true"},
-	{"R13 a poll needs one reply less", "replica/contact.go", "", "&state.confirmedAt, requiredCount,", "&state.confirmedAt, requiredCount-1,"},
-	{"R13 a sample needs one confirmation less", "replica/contact.go", "", "&state.sampleConfirmedAt, parameters.Alpha,", "&state.sampleConfirmedAt, parameters.Alpha-1,"},
-	{"R13 a certificate without the own report confirms", "replica/contact.go", "", "isReporter && !r.rounds", "(isReporter || true) && !r.rounds"},
-	{"R13 a certificate confirms from its arrival", "replica/contact.go", "", "r.rounds.reportedAt.Sub(state.origin)", "r.now.Sub(state.origin)"},
-	{"R13 a buffered status confirms", "replica/contact.go", "", "elapsed-r.contact.resumedAt > maxTickDelay && ", ""},
-	{"R13 an oversized bundle gets no answer", "replica/serve.go", "", "len(header)+len(bundle) > maxServedBytes", "false"},
-	{"R13 an epoch opens without a reservation", "replica/apply.go", "", "!r.isReserved(r.header.Number+1)", "!r.isReserved(r.header.Number)"},
-
-	{"R14 a payable target is voided", "finality/guard.go", "", "!isVoting || !isUnpayable ||", "!isVoting ||"},
-	{"R14 an exact balance is unpayable", "finality/guard.go", "", "spend.Amount > payer.Balance", "spend.Amount >= payer.Balance"},
-	{"R14 a follower supports a void", "replica/replica.go", "", "guard.AddBatch(batch, r.restart.isVoting)", "guard.AddBatch(batch, true)"},
-	{"R14 the open epoch takes a void", "finality/guard.go", "", " || epoch != applied+1", ""},
-	{"R14 a credit in the closing epoch is ignored", "finality/guard.go", "", "target, applied) > applied", "target, applied) > applied+1"},
-	{"R14 a credit in the open epoch is ignored", "finality/guard.go", "", "epoch := applied + 2", "epoch := applied + 1"},
-	{"R14 a credit by key is ignored", "finality/guard.go", "", "c.keys[entry.Payee] = true", ""},
-	{"R14 a credit by index is ignored", "finality/guard.go", "", "|= 1 << (entry.PayeeIndex % 64)", "|= 0"},
-	{"R14 a credit that creates the payee is ignored", "finality/guard.go", "", "accounts = append(accounts, payee)", "_ = payee"},
-	{"R14 later credits put off a void", "finality/guard.go", "", "g.horizons[id] = horizon", ""},
-	{"R14 a payment to itself puts off a void", "finality/guard.go", "", "return entry.Payee != entry.Payer", "return !entry.IsVoid()"},
-	{"R14 any witness matches", "finality/witness.go", "", "isKnown && witness == expected", "isKnown && (witness == expected || true)"},
-	{"R14 a witness omits a credit", "finality/witness.go", "", "hash.Write(id[:])", "hash.Write(id[:0])"},
-	{"R14 a witness takes a credit that is not final", "finality/witness.go", "", " || credit.Sequence >= g.tracker.GetPayer(credit).NextSequence", ""},
-	{"R14 a witness omits the closing epoch", "finality/witness.go", "", "credits.epoch > applied {", "credits.epoch > applied+1 {"},
-	{"R14 a witness omits the open epoch", "finality/witness.go", "", "credits.epoch > applied {", "credits.epoch == applied+1 {"},
-	{"R14 the closing epoch takes a witness", "finality/guard.go", "", "epoch != applied+2 || ", ""},
-	{"R14 a partial sample takes a witness", "replica/voids.go", "", "parameters.IsSampleComplete() && ", ""},
-	{"R14 a witness ignores a checkpoint lock", "replica/voids.go", "", "r.coordinator.GetLockRank() == 0 ||", "true ||"},
-	{"R14 an unpayable target keeps getting votes", "finality/guard.go", "replica", "opposed = append(opposed, index)", "_ = index"},
-	{"R14 an opposed void gets a vote", "snow/voter.go", "replica", "v.withdrawEntry(state, index) // It", "// It"},
-	{"R14 an opposed void is a rival", "snow/voter.go", "replica", "v.withdrawEntry(state, index) // It", "v.withdrawEntry(state, index)\nv.indexEntry(state, index) // It"},
-	{"R14 a restart drops the vote for a void", "snow/voter.go", "replica", "isOpposed && state.getConfidence(index) < Voted", "isOpposed"},
-	{"R14 a void needs no signature", "lane/verify.go", "", "group.AddSignatures(b.Voids[index].AppendSignatureItems(nil, b.Voids[index].TargetID)...)", "_ = index"},
-	{"R14 a void needs no secret", "lane/void.go", "", "return v.ValidateForBatch()", "return nil"},
-	{"R14 a payee's void needs no proof", "../payment/void.go", "lane", "if v.Authority == AuthorityPayee {", "if false {"},
-	{"R14 a void outlives its target", "../payment/void.go", "lane", "ExpiresAt: p.ExpiresAt}", "ExpiresAt: MaxExpiresAt}"},
-
-	{"Wallet signs behind an unfinished cancellation", "../client/wallet_purchase.go", "", "else if entry.isCancelled && ", "else if false && "},
-	{"Wallet forgets the reference of a discarded payment", "../client/wallet.go", "", "(entry, walletlog.StateDiscarded)", "(entry, walletlog.StateRefused)"},
-	{"Wallet forgets references after a day", "../client/wallet.go", "", "31 * 24 * time.Hour", "24 * time.Hour"},
+// recordTest stores testName below the name of the mutation, and keeps the rest of its table as it is written.
+func (m mutation) recordTest(rootDirectory, testName string) error {
+	const entryHeader = "[[mutation]]"
+	tablePath, nameLine := filepath.Join(rootDirectory, m.packageDirectory+tableSuffix), "\nname = "+strconv.Quote(m.Name)+"\n"
+	content, err := os.ReadFile(tablePath)
+	if err != nil {
+		return err
+	}
+	entries := strings.Split(string(content), entryHeader)
+	for index, entry := range entries {
+		if strings.Contains(entry, nameLine) {
+			entries[index] = strings.Replace(testLinePattern.ReplaceAllString(entry, ""), nameLine, nameLine+"test = "+strconv.Quote(testName)+"\n", 1)
+			return os.WriteFile(tablePath, []byte(strings.Join(entries, entryHeader)), 0o644)
+		}
+	}
+	return fmt.Errorf("%s has no line %s", tablePath, strings.TrimSpace(nameLine))
 }
