@@ -26,6 +26,7 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -67,9 +68,10 @@ type view struct {
 
 // Archive is the database of one directory. Queries are safe for concurrent use with each other, with one Follow and with one Repair.
 type Archive struct {
-	options  Options
-	database *pebble.DB
-	verifier *keyring.Keyring
+	options    Options
+	database   *pebble.DB
+	verifier   *keyring.Keyring
+	membership *membership.History
 	// isReadOnly is set if the disk was full at Open.
 	isReadOnly  atomic.Bool
 	isOpen      atomic.Bool
@@ -103,6 +105,7 @@ func New(options Options) *Archive {
 		options.FS = vfs.Default
 	}
 	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys()), confirmations: newConfirmations()}
+	archive.membership = membership.NewHistory(options.Genesis)
 	archive.readWarningLimiter.Interval = time.Minute
 	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault, stalledReadCount: new(atomic.Int64)}
 	archive.operations = semaphore.NewWeighted(maxOperationCount)

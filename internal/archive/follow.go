@@ -93,7 +93,7 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		return false, nil
 	}
 	if encoded, isStored := source.ReadCheckpoint(last + 1); isStored {
-		bundle, err := checkpoint.DecodeBundle(a.options.Genesis, nil, encoded)
+		bundle, err := checkpoint.DecodeBundle(a.membership.GetConfiguration(last+1), nil, encoded)
 		if err != nil {
 			return false, fmt.Errorf("decode checkpoint %d: %w", last+1, err)
 		}
@@ -131,7 +131,7 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 }
 
 func (a *Archive) applyBundle(state *ledger.State, bundle *checkpoint.Bundle) error {
-	transition, err := checkpoint.Execute(a.options.Genesis, state, bundle, nil, nil)
+	transition, err := checkpoint.Execute(a.membership.GetConfiguration(bundle.Certificate.Epoch), state, bundle, nil, nil)
 	if err != nil {
 		return fmt.Errorf("execute checkpoint %d: %w", bundle.Proposal.Epoch, err)
 	}

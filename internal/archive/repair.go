@@ -122,11 +122,11 @@ func (a *Archive) fetchCheckpoint(ctx context.Context, peers Peers, number uint6
 
 // verifyCheckpoint accepts only what a quorum has certified as checkpoint number.
 func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (*verifiedCheckpoint, error) {
-	network := a.options.Genesis
+	members := a.membership.GetConfiguration(number)
 	if len(encoded) > 0 && encoded[0] == extractTag {
 		return a.verifyExtract(number, encoded[1:])
 	}
-	bundle, err := checkpoint.DecodeBundle(network, nil, encoded)
+	bundle, err := checkpoint.DecodeBundle(members, nil, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +134,7 @@ func (a *Archive) verifyCheckpoint(number uint64, encoded []byte) (*verifiedChec
 		return nil, fmt.Errorf("the bundle is of checkpoint %d, expected %d", bundle.Certificate.Epoch, number)
 	}
 	apply := &verifiedCheckpoint{bundle.Certificate.PreviousRoot, func(state *ledger.State) error { return a.applyBundle(state, bundle) }}
-	return apply, bundle.Certificate.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier)
+	return apply, bundle.Certificate.Verify(members.NetworkID, members.Parameters.Quorum, a.verifier)
 }
 
 // ReadExtract returns checkpoint number in the form that another archive fills a gap with.

@@ -51,7 +51,7 @@ func (c *Coordinator) HandleValidatorReturn(now time.Time) {
 // detectReturn reports whether validators have returned after a time without a quorum, whose views say nothing about the timeout.
 // A partial sample can still show no quorum then, so any rise after a long time without one counts.
 func (c *Coordinator) detectReturn(now time.Time) (hasReturned bool) {
-	state, p := &c.absence, &c.config.Genesis.Parameters
+	state, p := &c.absence, &c.config.Members.Parameters
 	count := int(math.Round((1 - c.config.Sample.GetSilentShare() - c.config.Sample.GetUnconfirmedShare()) * float64(p.ValidatorCount)))
 	if count > state.responsiveCount && state.startedAt.IsZero() {
 		c.HandleValidatorReturn(now)

@@ -3,7 +3,7 @@ package checkpoint
 import (
 	"slices"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -21,11 +21,13 @@ const (
 )
 
 // canBalanceLanes holds with a partial sample: each lane then has its own relays, and an unused lane overfills the datagrams of the others.
-func canBalanceLanes(g *genesis.Genesis) bool { return !g.Parameters.IsSampleComplete() }
+func canBalanceLanes(members *membership.Configuration) bool {
+	return !members.Parameters.IsSampleComplete()
+}
 
 // listUnbalancedLanes returns none unless proposal.BalancesLanes is set and canBalanceLanes holds.
-func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []int) {
-	entryCounts := make([]int, g.LaneCount)
+func listUnbalancedLanes(members *membership.Configuration, proposal *Proposal) (laneIndexes []int) {
+	entryCounts := make([]int, members.LaneCount)
 	for index := range proposal.Eligible {
 		batch := &proposal.Eligible[index]
 		entryCounts[batch.Lane] += batch.PaymentCount
@@ -35,8 +37,8 @@ func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []
 			}
 		}
 	}
-	median := slices.Sorted(slices.Values(entryCounts))[g.LaneCount/2]
-	if !proposal.BalancesLanes || !canBalanceLanes(g) || median < minBalancedEntries {
+	median := slices.Sorted(slices.Values(entryCounts))[members.LaneCount/2]
+	if !proposal.BalancesLanes || !canBalanceLanes(members) || median < minBalancedEntries {
 		return nil
 	}
 	for laneIndex, count := range entryCounts {
@@ -49,9 +51,9 @@ func listUnbalancedLanes(g *genesis.Genesis, proposal *Proposal) (laneIndexes []
 
 // chooseSubstitute returns the batcher of the lane two epochs after the proposal. The lane's term has a fixed list of
 // substitutes. The result is the first one after batcher that is a reporter and not in excluded, or else batcher.
-func chooseSubstitute(g *genesis.Genesis, proposal *Proposal, laneIndex int, batcher protocol.ValidatorIndex, excluded []protocol.ValidatorIndex) protocol.ValidatorIndex {
-	termEpochs := uint64(g.TermEpochs)
-	order := shuffleValidators(g, substituteOrderDomain, (proposal.Epoch+2+termEpochs-getTermOffset(g, laneIndex))/termEpochs)
+func chooseSubstitute(members *membership.Configuration, proposal *Proposal, laneIndex int, batcher protocol.ValidatorIndex, excluded []protocol.ValidatorIndex) protocol.ValidatorIndex {
+	termEpochs := uint64(members.TermEpochs)
+	order := shuffleValidators(members, substituteOrderDomain, (proposal.Epoch+2+termEpochs-getTermOffset(members, laneIndex))/termEpochs)
 	var substitutes [substituteCount]protocol.ValidatorIndex
 	for rank := range substitutes {
 		substitutes[rank] = order[(laneIndex*substituteCount+rank)%len(order)]

@@ -14,5 +14,5 @@ func TestFreePaymentsReplaceNoBatcher(t *testing.T) {
 		return
 	}
 	f := newFixture(t, 200, 8)
-	require.Empty(t, listUnbalancedLanes(f.genesis, f.buildLoadedProposal(1800, 1800, 1800, 2800, 1800, 1800, 1800, 1800)))
+	require.Empty(t, listUnbalancedLanes(f.members, f.buildLoadedProposal(1800, 1800, 1800, 2800, 1800, 1800, 1800, 1800)))
 }

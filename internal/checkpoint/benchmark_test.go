@@ -31,7 +31,7 @@ func BenchmarkProposal(b *testing.B) {
 	f, keyrings := newFixture(b, 2000, 8), newSigningKeyrings(2000)
 	for _, contestedCount := range []int{0, 30, 300, 15_000} {
 		random := rand.New(rand.NewPCG(1, 1))
-		selection := &selector{genesis: f.genesis, epoch: testEpoch}
+		selection := &selector{members: f.members, epoch: testEpoch}
 		var chains [][]*lane.Batch
 		for laneIndex := range 8 {
 			chains = append(chains, f.extendChain(nil, laneIndex, 0, slices.Repeat([]int{188}, 20)...))
@@ -48,7 +48,7 @@ func BenchmarkProposal(b *testing.B) {
 					return LevelLock
 				}))
 			}
-			selection.reports = append(selection.reports, SignReport(f.genesis, keyrings[signer], protocol.ValidatorIndex(signer), testEpoch, report))
+			selection.reports = append(selection.reports, SignReport(f.members, keyrings[signer], protocol.ValidatorIndex(signer), testEpoch, report))
 		}
 		draft, _ := selection.selectReports()
 		draft.PreviousRoot = f.previous.ComputeRoot()
@@ -56,9 +56,9 @@ func BenchmarkProposal(b *testing.B) {
 		b.Run(fmt.Sprintf("contested=%d/build", contestedCount), func(b *testing.B) {
 			for b.Loop() {
 				draft, _ := selection.selectReports()
-				_, err := recountDraft(f.genesis, draft)
+				_, err := recountDraft(f.members, draft)
 				require.NoError(b, err)
-				_, err = DecodeProposal(f.genesis, nil, draft.Encode())
+				_, err = DecodeProposal(f.members, nil, draft.Encode())
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(len(encoded)), "proposal-bytes")
@@ -66,13 +66,13 @@ func BenchmarkProposal(b *testing.B) {
 		})
 		b.Run(fmt.Sprintf("contested=%d/recount", contestedCount), func(b *testing.B) {
 			for b.Loop() {
-				_, err := DecodeProposal(f.genesis, nil, encoded)
+				_, err := DecodeProposal(f.members, nil, encoded)
 				require.NoError(b, err)
 			}
 		})
 		b.Run(fmt.Sprintf("contested=%d/verify", contestedCount), func(b *testing.B) {
 			for b.Loop() {
-				_, err := VerifyProposal(f.genesis, keyrings[0], nil, f.previous, nil, encoded)
+				_, err := VerifyProposal(f.members, keyrings[0], nil, f.previous, nil, encoded)
 				require.NoError(b, err)
 			}
 		})
@@ -82,8 +82,8 @@ func BenchmarkProposal(b *testing.B) {
 // BenchmarkQuorum verifies the 1,201 votes of a certificate, all valid and with a fifth invalid.
 func BenchmarkQuorum(b *testing.B) {
 	f, keyrings := newFixture(b, 2000, 8), newSigningKeyrings(2000)
-	certificate := f.signQuorum(agreement.PhaseCommit, 0, protocol.Hash{1}, f.genesis.Parameters.Quorum)
-	digest := certificate.ComputeDigest(f.genesis.NetworkID, agreement.PhaseCommit)
+	certificate := f.signQuorum(agreement.PhaseCommit, 0, protocol.Hash{1}, f.members.Parameters.Quorum)
+	digest := certificate.ComputeDigest(f.members.NetworkID, agreement.PhaseCommit)
 	votes := make([]protocol.SignedDigest, len(certificate.Signers))
 	for index, signer := range certificate.Signers {
 		certificate.Signatures[index] = keyrings[signer].Sign(digest)
@@ -94,7 +94,7 @@ func BenchmarkQuorum(b *testing.B) {
 	}
 	b.Run("valid", func(b *testing.B) {
 		for b.Loop() {
-			require.NoError(b, certificate.Verify(f.genesis.NetworkID, len(votes), keyrings[0]))
+			require.NoError(b, certificate.Verify(f.members.NetworkID, len(votes), keyrings[0]))
 		}
 		b.ReportMetric(float64(len(certificate.Encode())), "certificate-bytes")
 	})

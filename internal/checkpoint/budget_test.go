@@ -15,11 +15,11 @@ import (
 func (f fixture) extendHeaders(chain []*lane.Batch, laneIndex, variant, batchCount int) []*lane.Batch {
 	chain = slices.Clip(chain)
 	for range batchCount {
-		header := lane.Header{Epoch: testEpoch, Lane: laneIndex, Height: len(chain), PaymentCount: f.genesis.MaxBatchPayments}
+		header := lane.Header{Epoch: testEpoch, Lane: laneIndex, Height: len(chain), PaymentCount: f.members.MaxBatchPayments}
 		if header.BodyHash = (protocol.Hash{byte(variant), byte(variant >> 8)}); len(chain) > 0 {
-			header.PreviousHash, header.BodyHash = chain[len(chain)-1].Hash, protocol.ComputeDigest("", f.genesis.NetworkID, header.BodyHash[:], chain[len(chain)-1].Hash[:])
+			header.PreviousHash, header.BodyHash = chain[len(chain)-1].Hash, protocol.ComputeDigest("", f.members.NetworkID, header.BodyHash[:], chain[len(chain)-1].Hash[:])
 		}
-		chain = append(chain, &lane.Batch{Sealed: &lane.Sealed{SignedHeader: lane.SignedHeader{Header: header}, Hash: header.ComputeHash(f.genesis.NetworkID)}})
+		chain = append(chain, &lane.Batch{Sealed: &lane.Sealed{SignedHeader: lane.SignedHeader{Header: header}, Hash: header.ComputeHash(f.members.NetworkID)}})
 	}
 	return chain
 }
@@ -81,13 +81,13 @@ func requireWorstCaseReportsFit(t *testing.T, validatorCount int) {
 	t.Helper()
 	const sharedLength, variantCount = 60, 16
 	f, random := newFixture(t, validatorCount, 8), rand.New(rand.NewPCG(1, 3))
-	g, budget := f.genesis, ComputeBudget(f.genesis)
+	g, budget := f.members, ComputeBudget(f.members)
 	lockedCount := budget.LevelBytes / (3 + g.MaxBatchPayments/8)
 	var locked, voted []BatchReport
 	for range variantCount {
 		locked, voted = append(locked, drawBatchReport(random, g.MaxBatchPayments, 3)), append(voted, drawBatchReport(random, g.MaxBatchPayments, 2))
 	}
-	selection := &selector{genesis: g, epoch: testEpoch, fetchedChains: map[chainKey][]ChainHeader{}, doublingCount: 24}
+	selection := &selector{members: g, epoch: testEpoch, fetchedChains: map[chainKey][]ChainHeader{}, doublingCount: 24}
 	var shared [][]*lane.Batch
 	for laneIndex := range g.LaneCount {
 		shared = append(shared, f.extendHeaders(nil, laneIndex, 0, sharedLength))
@@ -124,11 +124,11 @@ func TestHoldersOfOneForkShareTheCostOfItsHeaders(t *testing.T) {
 	const holderCount = 20
 	f := newFixture(t, holderCount, 1)
 	fork := f.extendHeaders(nil, 0, 1, 100)
-	selection := &selector{genesis: f.genesis, ownChains: make([][]ChainHeader, 1), fetchedChains: map[chainKey][]ChainHeader{}}
+	selection := &selector{members: f.members, ownChains: make([][]ChainHeader, 1), fetchedChains: map[chainKey][]ChainHeader{}}
 	for signer := range holderCount {
 		report := buildLaneReport(fork[:len(fork)-signer], LevelVote, nil)
 		selection.fetchedChains[chainKey{0, len(report.Batches), report.ChainHash}] = listHeaders(fork[:len(report.Batches)])
-		selection.reports = append(selection.reports, SignReport(f.genesis, getKeyring(signer), protocol.ValidatorIndex(signer), testEpoch, Report{Lanes: []LaneReport{report}}))
+		selection.reports = append(selection.reports, SignReport(f.members, getKeyring(signer), protocol.ValidatorIndex(signer), testEpoch, Report{Lanes: []LaneReport{report}}))
 	}
 	costs, _ := selection.computeCosts()
 	totalCost := 0

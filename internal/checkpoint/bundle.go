@@ -6,9 +6,9 @@ import (
 	"fmt"
 
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -40,19 +40,19 @@ func (b *Bundle) Encode() []byte {
 
 // DecodeBundle is the inverse of Bundle.Encode. It checks the proposal hash, the recount and the batch
 // hashes, and retains encoded. The caller verifies Certificate if the source is a peer.
-func DecodeBundle(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*Bundle, error) {
+func DecodeBundle(members *membership.Configuration, cache protocol.Cache, encoded []byte) (*Bundle, error) {
 	type result struct {
 		bundle *Bundle
 		err    error
 	}
 	decoded := protocol.Memoize(cache, "checkpoint/bundle", func() protocol.Hash { return sha256.Sum256(encoded) }, func() result {
-		bundle, err := readBundle(g, cache, encoded)
+		bundle, err := readBundle(members, cache, encoded)
 		return result{bundle, err}
 	})
 	return decoded.bundle, decoded.err
 }
 
-func readBundle(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*Bundle, error) {
+func readBundle(members *membership.Configuration, cache protocol.Cache, encoded []byte) (*Bundle, error) {
 	reader := wire.NewReader(encoded)
 	if version := reader.ReadUint8(); version != bundleVersion {
 		return nil, fmt.Errorf("bundle version is %d, expected %d", version, bundleVersion)
@@ -61,7 +61,7 @@ func readBundle(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*Bund
 	if err != nil {
 		return nil, err
 	}
-	proposal, err := DecodeProposal(g, cache, reader.ReadBytes())
+	proposal, err := DecodeProposal(members, cache, reader.ReadBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func readBundle(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*Bund
 	}
 	bundle := &Bundle{Certificate: certificate, Proposal: proposal, Batches: make([]*lane.Sealed, len(proposal.Eligible))}
 	for index, eligible := range proposal.Eligible {
-		batch, err := lane.ParseSealed(g.NetworkID, reader.ReadBytes())
+		batch, err := lane.ParseSealed(members.NetworkID, reader.ReadBytes())
 		if err != nil || batch.Hash != eligible.Hash {
 			return nil, fmt.Errorf("bundle %d does not hold the eligible batch of lane %d, height %d", proposal.Epoch, eligible.Lane, eligible.Height)
 		}
@@ -84,7 +84,7 @@ func readBundle(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*Bund
 
 // Execute prepares the transition of a bundle on state, which must be at the preceding snapshot.
 // decoded optionally holds batches by hash, so that they are not decoded again. The caller commits the result.
-func Execute(g *genesis.Genesis, state ledger.Ledger, bundle *Bundle, decoded map[protocol.Hash]*lane.Batch, cache protocol.Cache) (*ledger.Transition, error) {
+func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bundle, decoded map[protocol.Hash]*lane.Batch, cache protocol.Cache) (*ledger.Transition, error) {
 	previous, proposal := state.GetHeader(), bundle.Proposal
 	if root := previous.ComputeRoot(); proposal.Epoch != previous.Number+1 || proposal.PreviousRoot != root {
 		return nil, fmt.Errorf("checkpoint %d follows root %x, but the ledger is at snapshot %d with root %x", proposal.Epoch, proposal.PreviousRoot, previous.Number, root)
@@ -94,11 +94,11 @@ func Execute(g *genesis.Genesis, state ledger.Ledger, bundle *Bundle, decoded ma
 		err   error
 	}
 	prepared := protocol.Memoize(cache, "checkpoint/input", func() protocol.Hash { return proposal.Hash }, func() result {
-		batches, err := DecodeBatches(g, state, bundle.Batches, decoded)
+		batches, err := DecodeBatches(members, state, bundle.Batches, decoded)
 		return result{ledger.Input{
 			Key:        proposal.Hash,
 			TimeMillis: max(proposal.MedianClockMillis, previous.TimeMillis), // R11
-			Schedule:   computeSchedule(g, previous, proposal),
+			Schedule:   computeSchedule(members, previous, proposal),
 			Eligible:   proposal.ListPayments(batches),
 		}, err}
 	})
@@ -110,7 +110,7 @@ func Execute(g *genesis.Genesis, state ledger.Ledger, bundle *Bundle, decoded ma
 
 // DecodeBatches decodes batches of the epoch after state, unless decoded has them. The result
 // has nil for a batch that is nil or invalid, and the error describes the invalid ones.
-func DecodeBatches(g *genesis.Genesis, state ledger.Ledger, sealedBatches []*lane.Sealed, decoded map[protocol.Hash]*lane.Batch) ([]*lane.Batch, error) {
+func DecodeBatches(members *membership.Configuration, state ledger.Ledger, sealedBatches []*lane.Sealed, decoded map[protocol.Hash]*lane.Batch) ([]*lane.Batch, error) {
 	batches := make([]*lane.Batch, len(sealedBatches))
 	var errs []error
 	for index, sealed := range sealedBatches {
@@ -121,7 +121,7 @@ func DecodeBatches(g *genesis.Genesis, state ledger.Ledger, sealedBatches []*lan
 			continue
 		}
 		// A batch of epoch e names accounts of snapshot e-2.
-		if batch, err := sealed.Decode(g.NetworkID, state, state.GetHeader().PreviousAccountCount); err != nil {
+		if batch, err := sealed.Decode(members.NetworkID, state, state.GetHeader().PreviousAccountCount); err != nil {
 			errs = append(errs, fmt.Errorf("decode eligible batch of epoch %d, lane %d, height %d: %w", sealed.Epoch, sealed.Lane, sealed.Height, err))
 		} else {
 			batches[index] = batch

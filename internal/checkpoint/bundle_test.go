@@ -14,9 +14,9 @@ func TestStoredBundleOfVersion1Opens(t *testing.T) {
 	f := newFixture(t, 5, 2)
 	encoded, err := os.ReadFile("testdata/bundle-version-1.bin")
 	require.NoError(t, err)
-	bundle, err := DecodeBundle(f.genesis, nil, encoded)
+	bundle, err := DecodeBundle(f.members, nil, encoded)
 	require.NoError(t, err)
 	require.Len(t, bundle.Batches, 2)
 	require.Equal(t, encoded, bundle.Encode())
-	require.Equal(t, []protocol.ValidatorIndex{1}, computeSchedule(f.genesis, f.previous, bundle.Proposal).Banned)
+	require.Equal(t, []protocol.ValidatorIndex{1}, computeSchedule(f.members, f.previous, bundle.Proposal).Banned)
 }

@@ -88,7 +88,7 @@ func (c *Coordinator) getHeldBatches() map[protocol.Hash]bool {
 	for hash := range c.holdings.fetched {
 		isHeld[hash] = true
 	}
-	for laneIndex := range c.config.Genesis.LaneCount {
+	for laneIndex := range c.config.Members.LaneCount {
 		for _, batch := range c.config.Lanes.GetChain(laneIndex) {
 			isHeld[batch.Hash] = true
 		}
@@ -98,7 +98,7 @@ func (c *Coordinator) getHeldBatches() map[protocol.Hash]bool {
 
 // awaitsReports reports whether a candidate that retains locks should wait for a validator whose report it lacks.
 func (c *Coordinator) awaitsReports(proposal *Proposal, elapsed time.Duration) bool {
-	for index := range c.config.Genesis.Validators {
+	for index := range c.config.Members.Validators {
 		validator := protocol.ValidatorIndex(index)
 		if _, hasReport := slices.BinarySearch(proposal.Reporters, validator); hasReport || c.isFaulty[validator] {
 			continue
@@ -111,17 +111,17 @@ func (c *Coordinator) awaitsReports(proposal *Proposal, elapsed time.Duration) b
 }
 
 func (c *Coordinator) newSelector(elapsed time.Duration, policy buildPolicy) *selector {
-	g := c.config.Genesis
+	members := c.config.Members
 	selection := &selector{
-		genesis: g, epoch: c.epoch, reports: slices.Clip(c.pool.reports), fetchedChains: maps.Clone(c.pool.chains),
+		members: members, epoch: c.epoch, reports: slices.Clip(c.pool.reports), fetchedChains: maps.Clone(c.pool.chains),
 		doublingCount: int(elapsed * doublingsPerTimeout / max(c.config.ViewTimeout, 1)),
 	}
 	if policy.retainsLocks {
 		selection.doublingCount += retentionDoublings
 	}
-	for laneIndex := range g.LaneCount {
+	for laneIndex := range members.LaneCount {
 		chain := c.config.Lanes.GetChain(laneIndex)
-		headers := make([]ChainHeader, min(len(chain), g.MaxEpochBatches))
+		headers := make([]ChainHeader, min(len(chain), members.MaxEpochBatches))
 		for height := range headers {
 			headers[height] = ChainHeader{Header: chain[height].Header, Hash: chain[height].Hash}
 		}
@@ -132,7 +132,7 @@ func (c *Coordinator) newSelector(elapsed time.Duration, policy buildPolicy) *se
 
 // buildProposal reviews the candidate, or starts a job that selects reports for the next one (R8).
 func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
-	pool, g := &c.pool, c.config.Genesis
+	pool, members := &c.pool, c.config.Members
 	c.verifyReports()
 	if lead.candidate != nil {
 		c.reviewCandidate(now, lead)
@@ -145,7 +145,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		lead.quorumTime, lead.rejectedEntries, lead.unavailableBatches = now, map[EntryKey]bool{}, map[protocol.Hash]bool{}
 	}
 	elapsed := now.Sub(lead.quorumTime)
-	if (elapsed < lingerDuration && len(pool.reports) < len(g.Validators)) || now.Before(lead.nextBuildTime) {
+	if (elapsed < lingerDuration && len(pool.reports) < len(members.Validators)) || now.Before(lead.nextBuildTime) {
 		return
 	}
 	policy := c.choosePolicy(now, lead)
@@ -164,10 +164,10 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		var holders []protocol.ValidatorIndex
 		if err == nil {
 			draft.PreviousRoot, draft.ForkProofs = c.root, c.mergeForkProofs(verifiedProofs, ownProofs)
-			draft.BalancesLanes, draft.ClosesLanes, holders = canBalanceLanes(g), true, selection.listHolders(draft, proposal.Eligible)
-			draft.AggregateSignatures(g.NetworkID, c.config.Keyring)
+			draft.BalancesLanes, draft.ClosesLanes, holders = canBalanceLanes(members), true, selection.listHolders(draft, proposal.Eligible)
+			draft.AggregateSignatures(members.NetworkID, c.config.Keyring)
 			// Decoding gives the leader exactly the Proposal that every other validator computes.
-			proposal, err = DecodeProposal(g, c.config.Cache, draft.encodeWithBatchIfItFits(g, invalidBatch))
+			proposal, err = DecodeProposal(members, c.config.Cache, draft.encodeWithBatchIfItFits(members, invalidBatch))
 		}
 		return func(now time.Time) {
 			lead.isBuilding, lead.nextBuildTime = false, now.Add(lingerDuration)
@@ -193,18 +193,18 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 
 // recountWithPolicy runs in a job. The sets of state change only while there is a candidate, and so no job.
 func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, view uint32, state *candidateState) (*Proposal, error) {
-	g := c.config.Genesis
+	members := c.config.Members
 	if draft.RequiresLocks = policy.requiresLocks; policy.retainsLocks {
-		draft.markProvisional(g, view, func(key EntryKey, count voteCount) bool {
+		draft.markProvisional(members, view, func(key EntryKey, count voteCount) bool {
 			isAvailable := policy.heldBatches[key.BatchHash] || (policy.heldBatches == nil && !state.unavailableBatches[key.BatchHash])
 			return (count.locks > 0 || policy.decidedEntries[key]) && isAvailable && !state.rejectedEntries[key]
 		})
-		return recountDraft(g, draft)
+		return recountDraft(members, draft)
 	}
-	proposal, err := recountDraft(g, draft)
+	proposal, err := recountDraft(members, draft)
 	if policy.listsUndetermined && errors.Is(err, errUndetermined) {
-		draft.markProvisional(g, view, nil)
-		return recountDraft(g, draft)
+		draft.markProvisional(members, view, nil)
+		return recountDraft(members, draft)
 	}
 	return proposal, err
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 )
 
-func requireReportsFit(t *testing.T, g *genesis.Genesis) {
+func requireReportsFit(t *testing.T, g *membership.Configuration) {
 	t.Helper()
 	budget := ComputeBudget(g)
 	sectionBytes := sectionOverheadBytes + budget.LevelBytes + budget.UnsharedBatchCount*maxHeaderSize
@@ -18,9 +19,9 @@ func requireReportsFit(t *testing.T, g *genesis.Genesis) {
 
 // KB18
 func TestReportsFitAtEverySizeOfNewGenesis(t *testing.T) {
-	g := *newFixture(t, 3000, 0).genesis
+	g := *newFixture(t, 3000, 0).members
 	requireReportsFit(t, &g)
-	validators := make([]genesis.Validator, params.MaxValidatorCount)
+	validators := make([]membership.Validator, params.MaxValidatorCount)
 	for count := 1; count <= len(validators); count++ {
 		g.Validators, g.LaneCount = validators[:count], genesis.GetDefaultLaneCount(count)
 		requireReportsFit(t, &g)
@@ -28,8 +29,8 @@ func TestReportsFitAtEverySizeOfNewGenesis(t *testing.T) {
 }
 
 func TestReportsFitInLargeGenesisWithEightLanes(t *testing.T) {
-	g := *newFixture(t, 3000, 8).genesis
-	validators := make([]genesis.Validator, params.MaxValidatorCount)
+	g := *newFixture(t, 3000, 8).members
+	validators := make([]membership.Validator, params.MaxValidatorCount)
 	for count := g.LaneCount; count <= len(validators); count++ {
 		g.Validators = validators[:count]
 		requireReportsFit(t, &g)

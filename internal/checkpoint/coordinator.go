@@ -8,9 +8,9 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/broadcast"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -43,7 +43,7 @@ type Sample interface {
 
 // Config configures a Coordinator.
 type Config struct {
-	Genesis  *genesis.Genesis
+	Members  *membership.Configuration
 	Self     protocol.ValidatorIndex
 	Keyring  protocol.Keyring
 	Cache    protocol.Cache
@@ -112,21 +112,21 @@ type Coordinator struct {
 
 // NewCoordinator returns a Coordinator that only follows until EnableVoting.
 func NewCoordinator(config Config) *Coordinator {
-	g := config.Genesis
+	members := config.Members
 	c := &Coordinator{
 		config: config, epoch: config.Previous.Number + 1, root: config.Previous.ComputeRoot(),
 		// A leader needs longer to receive more votes: 100 ms for a few validators, 300 ms for 2,000.
-		retryInterval:  min(100*time.Millisecond+time.Duration(len(g.Validators))*100*time.Microsecond, config.ViewTimeout/4),
+		retryInterval:  min(100*time.Millisecond+time.Duration(len(members.Validators))*100*time.Microsecond, config.ViewTimeout/4),
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
 		repeatedBytes: peerbudget.New(repeatedLimits),
 		review:        reviewState{isBatchValid: map[protocol.Hash]bool{}},
 		holdings:      holdings{fetched: map[protocol.Hash]*lane.Sealed{}, isLogged: map[protocol.Hash]bool{}},
 	}
 	c.leaders = protocol.Memoize(config.Cache, "checkpoint/leaders", func() protocol.Hash { return c.root },
-		func() LeaderOrder { return NewLeaderOrder(g, config.Previous) })
+		func() LeaderOrder { return NewLeaderOrder(members, config.Previous) })
 	c.random = rand.New(rand.NewPCG(binary.BigEndian.Uint64(c.root[:]), uint64(config.Self)))
 	c.voter = agreement.NewVoter(agreement.Config{
-		NetworkID: g.NetworkID, Epoch: c.epoch, PreviousRoot: c.root, Keyring: config.Keyring,
+		NetworkID: members.NetworkID, Epoch: c.epoch, PreviousRoot: c.root, Keyring: config.Keyring,
 		Actions: config.Actions, RecordKind: recordVoter, BaseTimeout: config.ViewTimeout,
 	})
 	return c
@@ -150,7 +150,7 @@ func (c *Coordinator) restorePayload(kind wire.RecordKind, payload []byte) error
 	switch kind {
 	case recordReport:
 		reader := wire.NewReader(payload[1:])
-		c.report = readSignedReport(c.config.Genesis, &reader, c.config.Self)
+		c.report = readSignedReport(c.config.Members, &reader, c.config.Self)
 		return reader.Finish()
 	case recordVoter:
 		return c.voter.Restore(payload)
@@ -187,7 +187,7 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 
 // ReplaceReport signs the report for the leaders of the next views. Only a veto permits a second one (R16).
 func (c *Coordinator) ReplaceReport(report Report) {
-	c.report = SignReport(c.config.Genesis, c.config.Keyring, c.config.Self, c.epoch, report)
+	c.report = SignReport(c.config.Members, c.config.Keyring, c.config.Self, c.epoch, report)
 	c.config.Actions.AppendRecord(c.epoch, recordReport, c.report.appendTo([]byte{recordVersion}))
 }
 
@@ -220,7 +220,7 @@ func (c *Coordinator) HandleMessage(now time.Time, from protocol.ValidatorIndex,
 	reader := wire.NewReader(message)
 	kind, epoch := wire.Kind(reader.ReadUint8()), reader.ReadUvarint()
 	isForPreviousBundle := epoch == c.epoch-1 && (kind == KindProposalRequest || kind == KindEligibleRequest)
-	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Genesis.Validators) || c.isFaulty[from] {
+	if (epoch != c.epoch && !isForPreviousBundle) || int(from) >= len(c.config.Members.Validators) || c.isFaulty[from] {
 		return
 	}
 	switch kind {
@@ -261,7 +261,7 @@ func (c *Coordinator) Authorize(origin protocol.ValidatorIndex, topic broadcast.
 }
 
 func (c *Coordinator) isValidBroadcast(origin protocol.ValidatorIndex, topic broadcast.Topic, payloadSize int) bool {
-	maxSize := agreement.GetMaxCertificateSize(len(c.config.Genesis.Validators))
+	maxSize := agreement.GetMaxCertificateSize(len(c.config.Members.Validators))
 	if topic.Kind == TopicEnvelope {
 		maxSize = c.getMaxBroadcastEnvelopeSize(topic.Index)
 	}
@@ -274,14 +274,14 @@ func (c *Coordinator) isValidBroadcast(origin protocol.ValidatorIndex, topic bro
 // multiplies that by 4, so every valid proposal can be broadcast in some view.
 func (c *Coordinator) getMaxBroadcastEnvelopeSize(view uint32) int {
 	const baseBytes, baseReportBytes, maxGrowthViews = 128 << 10, 256, 4
-	g, reportBytes := c.config.Genesis, baseReportBytes
+	members, reportBytes := c.config.Members, baseReportBytes
 	if c.report != nil {
 		for _, section := range c.report.Sections {
 			reportBytes += 2 * len(section.groups)
 		}
 	}
-	estimatedBytes := int64(baseBytes + getMaxBatchSize(g) + len(g.Validators)*reportBytes)
-	return getMaxEnvelopeOverhead(g) + int(min(estimatedBytes<<(2*min(view, c.voter.GetTimerView(), maxGrowthViews)), int64(getMaxProposalSize(g))))
+	estimatedBytes := int64(baseBytes + getMaxBatchSize(members) + len(members.Validators)*reportBytes)
+	return getMaxEnvelopeOverhead(members) + int(min(estimatedBytes<<(2*min(view, c.voter.GetTimerView(), maxGrowthViews)), int64(getMaxProposalSize(members))))
 }
 
 // HandleBroadcast processes a delivered payload of a checkpoint topic. It can retain payload.

@@ -45,7 +45,7 @@ func TestLockedValidatorChecksEnvelopes(t *testing.T) {
 	draftA, chain := f.buildValidDraft(1)
 	draftB, _ := f.buildValidDraft(2)
 	proposalA, proposalB := draftA.Encode(), draftB.Encode()
-	hashA, hashB := ComputeProposalHash(f.genesis.NetworkID, proposalA), ComputeProposalHash(f.genesis.NetworkID, proposalB)
+	hashA, hashB := ComputeProposalHash(f.members.NetworkID, proposalA), ComputeProposalHash(f.members.NetworkID, proposalB)
 	signViewChange := func(view uint32, signerCount int) *agreement.Certificate {
 		return f.signQuorum(agreement.PhaseViewChange, view, protocol.Hash{}, signerCount)
 	}
@@ -96,7 +96,7 @@ func TestVoteWaitsForEligibleBatches(t *testing.T) {
 	node.start()
 	fresh := node.network.addNode(3, [][]*lane.Batch{nil, nil}, Report{})
 	fresh.start()
-	certificate := f.signQuorum(agreement.PhaseCommit, 0, ComputeProposalHash(f.genesis.NetworkID, draft.Encode()), 5)
+	certificate := f.signQuorum(agreement.PhaseCommit, 0, ComputeProposalHash(f.members.NetworkID, draft.Encode()), 5)
 	fresh.coordinator.HandleCertificate(node.network.now, 4, certificate)
 	node.network.requireBundles(2 * time.Second)
 }
@@ -109,7 +109,7 @@ func TestLeaderIgnoresInvalidSignaturesAndFalseLockClaims(t *testing.T) {
 		node.start()
 	}
 	n.runFor(500 * time.Millisecond)
-	forged := ReportMessage{Epoch: testEpoch, View: 1, Report: SignReport(n.genesis, getKeyring(8), 9, testEpoch, Report{})}
+	forged := ReportMessage{Epoch: testEpoch, View: 1, Report: SignReport(n.members, getKeyring(8), 9, testEpoch, Report{})}
 	leader.deliverMessage(9, EncodeVoteMessage(testEpoch, agreement.Vote{View: 1}, 0))
 	leader.deliverMessage(9, forged.Encode())
 	claim := agreement.Vote{View: 1, Signature: n.signQuorum(agreement.PhaseViewChange, 1, protocol.Hash{}, 1).Signatures[0]}

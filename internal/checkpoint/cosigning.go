@@ -44,10 +44,10 @@ func (c *Coordinator) GetSignedVotes() SignedVotes {
 // countRequiredReports returns the fewest reports of this validator's own proposal. A false cosigner
 // gains nothing from the lower count, because the last report has a quarter of a view timeout to arrive.
 func (c *Coordinator) countRequiredReports(elapsed time.Duration) int {
-	if p := &c.config.Genesis.Parameters; c.hasCosigner && elapsed >= c.config.ViewTimeout/4 {
+	if p := &c.config.Members.Parameters; c.hasCosigner && elapsed >= c.config.ViewTimeout/4 {
 		return getMinReportCount(p)
 	}
-	return c.config.Genesis.Parameters.Quorum
+	return c.config.Members.Parameters.Quorum
 }
 
 // canSignVote is true for a voting validator, and for a cosigner once enough others have signed the same vote.

@@ -8,8 +8,8 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/broadcast"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -77,27 +77,27 @@ var (
 
 // getMaxProposalSize returns the largest size in bytes of a proposal, before and after compression.
 // Its envelope fits one broadcast, because every later leader must publish a locked proposal again.
-func getMaxProposalSize(g *genesis.Genesis) int {
-	perValidator := getMaxReportSize(g) + g.LaneCount*(3+g.MaxEpochBatches*maxHeaderSize)
-	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(g), 1024+getMaxForkProofCount(g)*maxForkProofSize+getMaxBatchSize(g)+getMaxProvisionalSize(g)+len(g.Validators)*perValidator)
+func getMaxProposalSize(members *membership.Configuration) int {
+	perValidator := getMaxReportSize(members) + members.LaneCount*(3+members.MaxEpochBatches*maxHeaderSize)
+	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(members), 1024+getMaxForkProofCount(members)*maxForkProofSize+getMaxBatchSize(members)+getMaxProvisionalSize(members)+len(members.Validators)*perValidator)
 }
 
 // getMaxEnvelopeOverhead returns the most bytes that an Envelope adds to its proposal.
-func getMaxEnvelopeOverhead(g *genesis.Genesis) int {
-	return 16 + 2*agreement.GetMaxCertificateSize(len(g.Validators))
+func getMaxEnvelopeOverhead(members *membership.Configuration) int {
+	return 16 + 2*agreement.GetMaxCertificateSize(len(members.Validators))
 }
 
 // getMaxForkProofCount allows one proof per lane for each of the two live epochs.
-func getMaxForkProofCount(g *genesis.Genesis) int { return 2 * g.LaneCount }
+func getMaxForkProofCount(members *membership.Configuration) int { return 2 * members.LaneCount }
 
 // Encode returns the proposal. Identical sections are stored once, and zstd stores the others as differences.
 func (d *Draft) Encode() []byte { return d.encodeWithTable(d.encodeTable()) }
 
 // encodeWithBatchIfItFits sets InvalidBatch, which can be nil, unless the reports need its space.
-func (d *Draft) encodeWithBatchIfItFits(g *genesis.Genesis, invalidBatch *lane.Sealed) []byte {
+func (d *Draft) encodeWithBatchIfItFits(members *membership.Configuration, invalidBatch *lane.Sealed) []byte {
 	table := d.encodeTable()
 	d.InvalidBatch = invalidBatch
-	if encoded := d.encodeWithTable(table); len(encoded) <= getMaxProposalSize(g) {
+	if encoded := d.encodeWithTable(table); len(encoded) <= getMaxProposalSize(members) {
 		return encoded
 	}
 	d.InvalidBatch = nil
@@ -172,9 +172,9 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 	return encoded
 }
 
-// DecodeDraft is the inverse of Draft.Encode. It checks the genesis caps, but no signature and no count.
-func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
-	maxSize := getMaxProposalSize(g)
+// DecodeDraft is the inverse of Draft.Encode. It checks the limits of members, but no signature and no count.
+func DecodeDraft(members *membership.Configuration, encoded []byte) (*Draft, error) {
+	maxSize := getMaxProposalSize(members)
 	reader := wire.NewReader(encoded)
 	version := reader.ReadUint8()
 	if version < baseVersion || version > maxVersion || len(encoded) > maxSize {
@@ -189,13 +189,13 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 		return nil, fmt.Errorf("decompress proposal table of %d bytes: %w", tableSize, wire.ErrMalformed)
 	}
 	tableReader := wire.NewReader(table)
-	draft.Headers = readHeaders(g, &tableReader, draft.Epoch)
-	draft.Reports = readReports(g, &tableReader)
-	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(g))
+	draft.Headers = readHeaders(members, &tableReader, draft.Epoch)
+	draft.Reports = readReports(members, &tableReader)
+	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(members))
 	flags := version - baseVersion
 	draft.BalancesLanes, draft.RequiresLocks, draft.ClosesLanes = flags&balancingFlag != 0, flags&lockFlag != 0, flags&closingFlag != 0
 	if flags&provisionalFlag != 0 {
-		draft.provisional = readProvisional(g, &tableReader, draft.Headers)
+		draft.provisional = readProvisional(members, &tableReader, draft.Headers)
 	}
 	if flags&aggregatedFlag != 0 {
 		draft.Response = agreement.ReadResponse(&reader)
@@ -204,7 +204,7 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 		agreement.ReadSignature(&reader, &report.Signature, draft.Response)
 	}
 	if flags&accusingFlag != 0 {
-		if draft.InvalidBatch, err = lane.ParseSealed(g.NetworkID, reader.ReadRemaining()); err != nil || len(draft.InvalidBatch.Encoded) > getMaxBatchSize(g) {
+		if draft.InvalidBatch, err = lane.ParseSealed(members.NetworkID, reader.ReadRemaining()); err != nil || len(draft.InvalidBatch.Encoded) > getMaxBatchSize(members) {
 			reader.Fail()
 		}
 	}
@@ -214,15 +214,15 @@ func DecodeDraft(g *genesis.Genesis, encoded []byte) (*Draft, error) {
 	return draft, nil
 }
 
-func readHeaders(g *genesis.Genesis, reader *wire.Reader, epoch uint64) []ChainHeader {
+func readHeaders(members *membership.Configuration, reader *wire.Reader, epoch uint64) []ChainHeader {
 	headers := make([]ChainHeader, reader.ReadInt(min(maxHeaderCount, reader.CountRemaining()/35)))
 	for index := range headers {
-		laneIndex, parentDistance := reader.ReadInt(g.LaneCount-1), reader.ReadInt(index)
+		laneIndex, parentDistance := reader.ReadInt(members.LaneCount-1), reader.ReadInt(index)
 		var parent *ChainHeader
 		if parentDistance > 0 {
 			parent = &headers[index-parentDistance]
 		}
-		if headers[index] = readChainLink(g, reader, epoch, laneIndex, parent); reader.HasFailed() {
+		if headers[index] = readChainLink(members, reader, epoch, laneIndex, parent); reader.HasFailed() {
 			return nil
 		}
 	}
@@ -231,39 +231,39 @@ func readHeaders(g *genesis.Genesis, reader *wire.Reader, epoch uint64) []ChainH
 
 // readChainLink reads a body hash and a payment count, and returns the header that follows parent,
 // which is nil at height 0. A chain hash commits to all of them, so they need no signature.
-func readChainLink(g *genesis.Genesis, reader *wire.Reader, epoch uint64, laneIndex int, parent *ChainHeader) ChainHeader {
+func readChainLink(members *membership.Configuration, reader *wire.Reader, epoch uint64, laneIndex int, parent *ChainHeader) ChainHeader {
 	header := lane.Header{Epoch: epoch, Lane: laneIndex}
 	if parent != nil {
 		header.Height, header.PreviousHash = parent.Height+1, parent.Hash
-		if parent.Lane != laneIndex || header.Height >= g.MaxEpochBatches {
+		if parent.Lane != laneIndex || header.Height >= members.MaxEpochBatches {
 			reader.Fail()
 		}
 	}
 	reader.ReadInto(header.BodyHash[:])
-	header.PaymentCount = reader.ReadInt(g.MaxBatchPayments)
-	return ChainHeader{Header: header, Hash: header.ComputeHash(g.NetworkID)}
+	header.PaymentCount = reader.ReadInt(members.MaxBatchPayments)
+	return ChainHeader{Header: header, Hash: header.ComputeHash(members.NetworkID)}
 }
 
 // readReports reads reports without their signatures. The encoding makes the signers distinct (R8).
-func readReports(g *genesis.Genesis, reader *wire.Reader) []*SignedReport {
-	reportCount := reader.ReadInt(len(g.Validators))
-	storage, sections := make([]SignedReport, reportCount), make([]*Section, reportCount*g.LaneCount)
+func readReports(members *membership.Configuration, reader *wire.Reader) []*SignedReport {
+	reportCount := reader.ReadInt(len(members.Validators))
+	storage, sections := make([]SignedReport, reportCount), make([]*Section, reportCount*members.LaneCount)
 	reports := make([]*SignedReport, reportCount)
 	nextSigner := 0
 	for index := range reports {
-		signer := nextSigner + reader.ReadInt(len(g.Validators)-1-nextSigner)
-		storage[index] = SignedReport{Signer: protocol.ValidatorIndex(signer), Sections: sections[index*g.LaneCount:][:g.LaneCount:g.LaneCount]}
+		signer := nextSigner + reader.ReadInt(len(members.Validators)-1-nextSigner)
+		storage[index] = SignedReport{Signer: protocol.ValidatorIndex(signer), Sections: sections[index*members.LaneCount:][:members.LaneCount:members.LaneCount]}
 		reports[index], nextSigner = &storage[index], signer+1
 	}
 	for _, report := range reports {
 		report.ClockMillis = reader.ReadUvarint()
 	}
-	for laneIndex := range g.LaneCount {
+	for laneIndex := range members.LaneCount {
 		var distinct []*Section
 		for _, report := range reports {
 			reference := reader.ReadInt(len(distinct))
 			if reference == 0 {
-				distinct = append(distinct, readSection(g, reader))
+				distinct = append(distinct, readSection(members, reader))
 				reference = len(distinct)
 			}
 			if reader.HasFailed() {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -19,16 +19,16 @@ const invalidBatchSenderCount = 32
 
 // GetLaneRules returns the rules of the closing epoch (epochOffset 0) or the open one (1) of the applied snapshot.
 // R11: checkpoint e-2 gives the time for epoch e.
-func GetLaneRules(g *genesis.Genesis, applied *ledger.Header, epochOffset int) lane.Rules {
+func GetLaneRules(members *membership.Configuration, applied *ledger.Header, epochOffset int) lane.Rules {
 	return lane.Rules{
-		NetworkID: g.NetworkID, MaxBatchPayments: g.MaxBatchPayments, MaxEpochBatches: g.MaxEpochBatches,
+		NetworkID: members.NetworkID, MaxBatchPayments: members.MaxBatchPayments, MaxEpochBatches: members.MaxEpochBatches,
 		AccountCount: [2]uint32{applied.PreviousAccountCount, applied.AccountCount}[epochOffset],
 		TimeMillis:   [2]uint64{applied.PreviousTimeMillis, applied.TimeMillis}[epochOffset],
 	}
 }
 
-func getMaxBatchSize(g *genesis.Genesis) int {
-	return lane.Rules{MaxBatchPayments: g.MaxBatchPayments}.GetMaxBatchSize()
+func getMaxBatchSize(members *membership.Configuration) int {
+	return lane.Rules{MaxBatchPayments: members.MaxBatchPayments}.GetMaxBatchSize()
 }
 
 // findBatcher returns the batcher of header, if its epoch is one of the two after previous.
@@ -64,12 +64,12 @@ func verifyForkProof(keyring protocol.Keyring, previous *ledger.Header, proof Fo
 }
 
 // isSignedInvalidBatch runs in a job. It reports whether the batcher has signed sealed and sealed breaks the rules of its epoch.
-func isSignedInvalidBatch(g *genesis.Genesis, keyring protocol.Keyring, keys lane.KeySource, previous *ledger.Header, sealed *lane.Sealed) bool {
+func isSignedInvalidBatch(members *membership.Configuration, keyring protocol.Keyring, keys lane.KeySource, previous *ledger.Header, sealed *lane.Sealed) bool {
 	batcher, isKnown := findBatcher(previous, &sealed.Header)
 	if !isKnown || !keyring.Verify(protocol.SignedDigest{Signer: batcher, Digest: sealed.Hash, Signature: sealed.Signature}) {
 		return false
 	}
-	batch, err := GetLaneRules(g, previous, int(sealed.Epoch-previous.Number-1)).DecodeBatch(sealed, keys)
+	batch, err := GetLaneRules(members, previous, int(sealed.Epoch-previous.Number-1)).DecodeBatch(sealed, keys)
 	return err != nil || !batch.VerifySignatures()
 }
 
@@ -82,7 +82,7 @@ func (c *Coordinator) isUnbannedBatcher(header *lane.Header) bool {
 // findInvalidBatch returns an invalid batch that this validator holds of a batcher without a ban, or nil.
 func (c *Coordinator) findInvalidBatch() *lane.Sealed {
 	for _, sealed := range c.config.Lanes.GetInvalidBatches() {
-		if c.isUnbannedBatcher(&sealed.Header) && len(sealed.Encoded) <= getMaxBatchSize(c.config.Genesis) {
+		if c.isUnbannedBatcher(&sealed.Header) && len(sealed.Encoded) <= getMaxBatchSize(c.config.Members) {
 			return sealed
 		}
 	}
@@ -97,7 +97,7 @@ func (c *Coordinator) offerInvalidBatch() {
 	}
 	if sealed := c.findInvalidBatch(); sealed != nil {
 		c.offeredRank = view + 1
-		if leader := c.leaders.GetLeader(view); leader != c.config.Self && c.random.IntN(len(c.config.Genesis.Validators)) < invalidBatchSenderCount {
+		if leader := c.leaders.GetLeader(view); leader != c.config.Self && c.random.IntN(len(c.config.Members.Validators)) < invalidBatchSenderCount {
 			c.config.Actions.Send(append(wire.NewMessage(KindInvalidBatch, c.epoch, uint64(view)), sealed.Encoded...), leader)
 		}
 	}
@@ -105,18 +105,18 @@ func (c *Coordinator) offerInvalidBatch() {
 
 // handleInvalidBatch keeps the first proven batch. A false accusation silences its sender for the epoch.
 func (c *Coordinator) handleInvalidBatch(from protocol.ValidatorIndex, view uint32, encoded []byte) {
-	g, pool := c.config.Genesis, &c.pool
-	if !c.canLead(view) || pool.invalidBatch != nil || pool.isVerifyingBatch || len(encoded) > getMaxBatchSize(g) {
+	members, pool := c.config.Members, &c.pool
+	if !c.canLead(view) || pool.invalidBatch != nil || pool.isVerifyingBatch || len(encoded) > getMaxBatchSize(members) {
 		return
 	}
-	sealed, err := lane.ParseSealed(g.NetworkID, encoded)
+	sealed, err := lane.ParseSealed(members.NetworkID, encoded)
 	if err != nil || !c.isUnbannedBatcher(&sealed.Header) {
 		c.isFaulty[from] = true
 		return
 	}
 	pool.isVerifyingBatch = true
 	c.startJob(func() protocol.Completion {
-		isProven := isSignedInvalidBatch(g, c.config.Keyring, c.config.Keys, c.config.Previous, sealed)
+		isProven := isSignedInvalidBatch(members, c.config.Keyring, c.config.Keys, c.config.Previous, sealed)
 		return func(time.Time) {
 			if pool.isVerifyingBatch = false; isProven {
 				pool.invalidBatch = sealed

@@ -19,12 +19,12 @@ const accusedLane = 1
 // sealOnePayment returns a batch of accusedLane with one signed payment, which edit can change.
 func (f fixture) sealOnePayment(signer int, epoch, expiresAt uint64, edit func(*lane.Payment)) *lane.Sealed {
 	key := payment.NewKey(genesis.DeriveTestWalletSeed(0))
-	signed, _ := key.Sign(f.genesis.NetworkID, payment.Payment{Payer: key.GetAddress(), Payee: key.GetAddress(), Amount: 1, ExpiresAt: expiresAt})
-	packed := lane.NewPayment(f.genesis.NetworkID, &signed)
+	signed, _ := key.Sign(f.members.NetworkID, payment.Payment{Payer: key.GetAddress(), Payee: key.GetAddress(), Amount: 1, ExpiresAt: expiresAt})
+	packed := lane.NewPayment(f.members.NetworkID, &signed)
 	if packed.PayerIndex = 0; edit != nil {
 		edit(&packed)
 	}
-	return lane.Seal(f.genesis.NetworkID, getKeyring(signer), lane.Header{Epoch: epoch, Lane: accusedLane}, []lane.Payment{packed}).Sealed
+	return lane.Seal(f.members.NetworkID, getKeyring(signer), lane.Header{Epoch: epoch, Lane: accusedLane}, []lane.Payment{packed}).Sealed
 }
 
 func corruptSignature(packed *lane.Payment) { packed.Signature[40] ^= 1 }
@@ -56,7 +56,7 @@ func TestOnlyASignedInvalidBatchBansItsBatcher(t *testing.T) {
 		proposal, err := f.verifyDraft(draft)
 		require.Equal(t, test.isEvidence, err == nil, "%s: error is %v", name, err)
 		if test.isEvidence {
-			schedule := computeSchedule(f.genesis, f.previous, proposal)
+			schedule := computeSchedule(f.members, f.previous, proposal)
 			require.Equal(t, []protocol.ValidatorIndex{accusedLane}, schedule.Banned, name)
 			require.NotContains(t, schedule.Batchers[1], protocol.ValidatorIndex(accusedLane), name)
 		}
@@ -69,7 +69,7 @@ func TestProposalWithoutAnInvalidBatchKeepsVersion1(t *testing.T) {
 	plain := draft.Encode()
 	draft.InvalidBatch = f.sealOnePayment(accusedLane, testEpoch, 30, corruptSignature)
 	require.Equal(t, []byte{1, 2}, []byte{plain[0], draft.Encode()[0]})
-	_, err := DecodeDraft(f.genesis, append(plain, draft.InvalidBatch.Encoded...))
+	_, err := DecodeDraft(f.members, append(plain, draft.InvalidBatch.Encoded...))
 	require.ErrorIs(t, err, wire.ErrMalformed)
 }
 

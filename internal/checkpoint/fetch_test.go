@@ -30,10 +30,10 @@ func measureChainFetch(t *testing.T, validatorCount int, outage time.Duration) t
 	for _, batch := range chain {
 		held.Eligible = append(held.Eligible, EligibleBatch{ChainHeader: ChainHeader{batch.Header, batch.Hash}})
 	}
-	requester, quorum := startAlone(t, f, validatorCount-1, nil), listValidators(f.genesis.Parameters.Quorum)
+	requester, quorum := startAlone(t, f, validatorCount-1, nil), listValidators(f.members.Parameters.Quorum)
 	requester.coordinator.holdings.proposals = []*heldProposal{held}
 	start := requester.network.now
-	holders := make([]*testNode, len(quorum)-f.genesis.Parameters.FaultyCount)
+	holders := make([]*testNode, len(quorum)-f.members.Parameters.FaultyCount)
 	for index := range holders {
 		holders[index] = startAlone(t, f, index, chain)
 		holders[index].lanes.forkProofs = []ForkProof{{chain[0].SignedHeader, chain[0].SignedHeader}}

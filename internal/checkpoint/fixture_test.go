@@ -14,6 +14,7 @@ import (
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -35,6 +36,7 @@ var (
 // fixture is a network at snapshot testEpoch-1. Validator i is the batcher of lane i, and leads view i for i < 3.
 type fixture struct {
 	genesis  *genesis.Genesis
+	members  *membership.Configuration
 	previous *ledger.Header
 }
 
@@ -53,7 +55,7 @@ func newFixture(t testing.TB, validatorCount, laneCount int) fixture {
 	g := cached.(*genesis.Genesis)
 	batchers := listValidators(g.LaneCount)
 	schedule := ledger.Schedule{Batchers: [2][]protocol.ValidatorIndex{batchers, batchers}, Leaders: listValidators(min(3, validatorCount))}
-	return fixture{g, &ledger.Header{NetworkID: g.NetworkID, Number: testEpoch - 1, Schedule: schedule}}
+	return fixture{g, membership.NewGenesisConfiguration(g), &ledger.Header{NetworkID: g.NetworkID, Number: testEpoch - 1, Schedule: schedule}}
 }
 
 func listValidators(count int) []protocol.ValidatorIndex {
@@ -77,10 +79,10 @@ func (f fixture) extendChain(chain []*lane.Batch, laneIndex, variant int, paymen
 		for index := range payments {
 			payer := uint32(index % testWalletCount)
 			fields := payment.Payment{Payer: getTestAccounts().GetKey(payer), Payee: getTestAccounts().GetKey(0), Amount: uint64(1 + variant), ExpiresAt: payment.MaxExpiresAt}
-			payments[index] = lane.NewPayment(f.genesis.NetworkID, &payment.Signed{Payment: fields})
+			payments[index] = lane.NewPayment(f.members.NetworkID, &payment.Signed{Payment: fields})
 			payments[index].PayerIndex = payer
 		}
-		chain = append(chain, lane.Seal(f.genesis.NetworkID, getKeyring(int(f.previous.Schedule.Batchers[0][laneIndex])), header, payments))
+		chain = append(chain, lane.Seal(f.members.NetworkID, getKeyring(int(f.previous.Schedule.Batchers[0][laneIndex])), header, payments))
 	}
 	return chain
 }
@@ -104,7 +106,7 @@ func buildLaneReport(chain []*lane.Batch, batchLevel Level, getLevel func(batch 
 func (f fixture) buildDraft(reports []Report, chains ...[]*lane.Batch) *Draft {
 	draft := &Draft{Epoch: f.previous.Number + 1, PreviousRoot: f.previous.ComputeRoot()}
 	for signer, report := range reports {
-		draft.Reports = append(draft.Reports, SignReport(f.genesis, getKeyring(signer), protocol.ValidatorIndex(signer), draft.Epoch, report))
+		draft.Reports = append(draft.Reports, SignReport(f.members, getKeyring(signer), protocol.ValidatorIndex(signer), draft.Epoch, report))
 	}
 	isIncluded := map[protocol.Hash]bool{}
 	for _, batch := range slices.Concat(chains...) {
@@ -117,7 +119,7 @@ func (f fixture) buildDraft(reports []Report, chains ...[]*lane.Batch) *Draft {
 }
 
 func (f fixture) verifyDraft(draft *Draft) (*Proposal, error) {
-	return VerifyProposal(f.genesis, getKeyring(0), nil, f.previous, getTestAccounts(), draft.Encode())
+	return VerifyProposal(f.members, getKeyring(0), nil, f.previous, getTestAccounts(), draft.Encode())
 }
 
 // signQuorum returns the votes of the first signerCount validators.
@@ -126,7 +128,7 @@ func (f fixture) signQuorum(phase agreement.Phase, view uint32, proposalHash pro
 		Epoch: f.previous.Number + 1, View: view, PreviousRoot: f.previous.ComputeRoot(), ProposalHash: proposalHash, Signers: listValidators(signerCount),
 	}
 	for signer := range signerCount {
-		certificate.Signatures = append(certificate.Signatures, getKeyring(signer).Sign(certificate.ComputeDigest(f.genesis.NetworkID, phase)))
+		certificate.Signatures = append(certificate.Signatures, getKeyring(signer).Sign(certificate.ComputeDigest(f.members.NetworkID, phase)))
 	}
 	return certificate
 }

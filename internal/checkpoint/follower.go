@@ -147,8 +147,8 @@ func (c *Coordinator) verifyEnvelope(encoded []byte) (*Envelope, *Proposal) {
 	if lock := envelope.Lock; lock != nil && (lock.View >= envelope.View || !c.verifyQuorum(agreement.PhasePrepare, lock)) {
 		return nil, nil
 	}
-	proposal, err := VerifyProposal(c.config.Genesis, c.config.Keyring, c.config.Cache, c.config.Previous, c.config.Keys, envelope.Proposal)
-	if err != nil || proposal.countProvisionalPayments() > getMaxProvisionalPayments(c.config.Genesis, envelope.View) {
+	proposal, err := VerifyProposal(c.config.Members, c.config.Keyring, c.config.Cache, c.config.Previous, c.config.Keys, envelope.Proposal)
+	if err != nil || proposal.countProvisionalPayments() > getMaxProvisionalPayments(c.config.Members, envelope.View) {
 		return nil, nil
 	}
 	return envelope, proposal
@@ -156,11 +156,11 @@ func (c *Coordinator) verifyEnvelope(encoded []byte) (*Envelope, *Proposal) {
 
 // verifyQuorum runs in a job. It reports whether certificate is a quorum of votes of phase for this checkpoint.
 func (c *Coordinator) verifyQuorum(phase agreement.Phase, certificate *agreement.Certificate) bool {
-	g := c.config.Genesis
+	members := c.config.Members
 	return certificate.Epoch == c.epoch && certificate.PreviousRoot == c.root && protocol.Memoize(c.config.Cache, "checkpoint/quorum",
 		func() protocol.Hash { return sha256.Sum256(append(certificate.Encode(), byte(phase))) },
 		func() bool {
-			return certificate.VerifyPhase(g.NetworkID, phase, g.Parameters.Quorum, c.config.Keyring) == nil
+			return certificate.VerifyPhase(members.NetworkID, phase, members.Parameters.Quorum, c.config.Keyring) == nil
 		})
 }
 
@@ -191,7 +191,7 @@ func (c *Coordinator) handleLockReply(from protocol.ValidatorIndex, payload []by
 // handleQuorumCertificate verifies a lock or a certificate of view, one per peer and phase at a time.
 func (c *Coordinator) handleQuorumCertificate(from protocol.ValidatorIndex, phase agreement.Phase, view uint32, encoded []byte) {
 	key, isObsolete := verification{from, phase}, phase == agreement.PhasePrepare && view < getLockRank(c.voter.GetLock())
-	if c.certificate != nil || isObsolete || c.isVerifying[key] || len(encoded) > agreement.GetMaxCertificateSize(len(c.config.Genesis.Validators)) {
+	if c.certificate != nil || isObsolete || c.isVerifying[key] || len(encoded) > agreement.GetMaxCertificateSize(len(c.config.Members.Validators)) {
 		return
 	}
 	c.isVerifying[key] = true

@@ -73,7 +73,7 @@ func (c *Coordinator) openLeadership(view uint32) *leadership {
 
 func (c *Coordinator) newCollector(phase agreement.Phase, view uint32, proposalHash protocol.Hash) *agreement.Collector {
 	subject := agreement.Certificate{Epoch: c.epoch, View: view, PreviousRoot: c.root, ProposalHash: proposalHash}
-	return agreement.NewCollector(c.config.Genesis.NetworkID, phase, subject, c.config.Genesis.Parameters.Quorum)
+	return agreement.NewCollector(c.config.Members.NetworkID, phase, subject, c.config.Members.Parameters.Quorum)
 }
 
 func (c *Coordinator) advanceLeaderships(now time.Time) {
@@ -103,7 +103,7 @@ func (c *Coordinator) requestMissingVotes(now time.Time, lead *leadership) {
 		return
 	}
 	var missing []protocol.ValidatorIndex
-	for index := range c.config.Genesis.Validators {
+	for index := range c.config.Members.Validators {
 		validator := protocol.ValidatorIndex(index)
 		hasAnswered := lead.collectors[lead.phase].HasVoted(validator)
 		if lead.phase == agreement.PhaseViewChange {
@@ -135,7 +135,7 @@ func (c *Coordinator) handleVote(now time.Time, from protocol.ValidatorIndex, re
 		lead.lockClaims = append(lead.lockClaims, lockClaim{from, lockRank})
 	}
 	c.verifyVotes(lead, phase)
-	if phase == agreement.PhaseViewChange && collector.CountVotes() == len(c.config.Genesis.Validators) {
+	if phase == agreement.PhaseViewChange && collector.CountVotes() == len(c.config.Members.Validators) {
 		c.advanceState(now)
 	}
 }
@@ -153,7 +153,7 @@ func (c *Coordinator) verifyVotes(lead *leadership, phase agreement.Phase) {
 			if certificate := collector.AddVerified(valid); certificate == nil {
 				c.verifyVotes(lead, phase)
 			} else if c.certificate == nil {
-				c.completePhase(now, lead, phase, certificate.Aggregate(c.config.Genesis.NetworkID, phase, c.config.Keyring))
+				c.completePhase(now, lead, phase, certificate.Aggregate(c.config.Members.NetworkID, phase, c.config.Keyring))
 			}
 		}
 	})
@@ -219,7 +219,7 @@ func (c *Coordinator) awaitHigherLock(now time.Time, lead *leadership) bool {
 	}
 	elapsed, timeout := now.Sub(lead.viewChangeTime), c.voter.GetTimeout(lead.view)
 	if len(claimants) == 0 || elapsed >= timeout/3 {
-		return elapsed < timeout/16 && lead.collectors[agreement.PhaseViewChange].CountVotes() < len(c.config.Genesis.Validators)
+		return elapsed < timeout/16 && lead.collectors[agreement.PhaseViewChange].CountVotes() < len(c.config.Members.Validators)
 	}
 	if len(c.isVerifying) == 0 && lead.lockFetch.beginAttempt(now, c.retryInterval/2) > 0 {
 		if c.pool.isLockRequested == nil {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -109,12 +109,12 @@ func (m *ReportMessage) Encode() []byte {
 }
 
 // DecodeReportMessage is the inverse of ReportMessage.Encode, for a message from signer. It verifies no signature.
-func DecodeReportMessage(g *genesis.Genesis, signer protocol.ValidatorIndex, message []byte) (*ReportMessage, error) {
+func DecodeReportMessage(members *membership.Configuration, signer protocol.ValidatorIndex, message []byte) (*ReportMessage, error) {
 	reader := wire.NewReader(message)
 	if wire.Kind(reader.ReadUint8()) != KindReport {
 		reader.Fail()
 	}
-	decoded := &ReportMessage{Epoch: reader.ReadUvarint(), View: readView(&reader), Report: readSignedReport(g, &reader, signer), ForkProofs: readForkProofs(&reader, 1)}
+	decoded := &ReportMessage{Epoch: reader.ReadUvarint(), View: readView(&reader), Report: readSignedReport(members, &reader, signer), ForkProofs: readForkProofs(&reader, 1)}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode report of validator %d: %w", signer, err)
 	}

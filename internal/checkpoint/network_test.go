@@ -132,11 +132,11 @@ func (s testSample) IsSubscriber(peer protocol.ValidatorIndex) bool {
 func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator {
 	n := node.network
 	coordinator := NewCoordinator(Config{
-		Genesis: n.genesis, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
-		Requests: NewRequestQueue(len(n.genesis.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
+		Members: n.members, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
+		Requests: NewRequestQueue(len(n.members.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
 		Sample: testSample{}, Reviewer: &node.reviewer,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {
-			others := slices.Delete(listValidators(len(n.genesis.Validators)), int(node.self), int(node.self)+1)
+			others := slices.Delete(listValidators(len(n.members.Validators)), int(node.self), int(node.self)+1)
 			return []protocol.Message{{To: others, Payload: append(wire.NewMessage(kindTestBroadcast, uint64(topic.Kind), uint64(topic.Index)), payload...)}}
 		},
 	})
@@ -189,7 +189,7 @@ func (node *testNode) runTick() {
 	c.Tick(n.now)
 	var views []uint32
 	for index, peer := range n.nodes {
-		if peer.coordinator == nil || index >= len(n.genesis.Validators) || n.isLost(peer, node, []byte{byte(wire.KindStatus)}) {
+		if peer.coordinator == nil || index >= len(n.members.Validators) || n.isLost(peer, node, []byte{byte(wire.KindStatus)}) {
 			continue
 		}
 		views = append(views, peer.coordinator.GetView())
@@ -199,7 +199,7 @@ func (node *testNode) runTick() {
 			c.HandleCertificate(n.now, peer.self, certificate)
 		}
 	}
-	if faultyCount := n.genesis.Parameters.FaultyCount; len(views) > faultyCount {
+	if faultyCount := n.members.Parameters.FaultyCount; len(views) > faultyCount {
 		slices.SortFunc(views, func(first, second uint32) int { return cmp.Compare(second, first) })
 		c.AdvanceToView(n.now, views[faultyCount])
 	}
@@ -297,7 +297,7 @@ func (node *testNode) checkMessage(message []byte) {
 	case KindEnvelope:
 		node.checkEnvelope(reader.ReadRemaining())
 	case KindReport:
-		decoded, err := DecodeReportMessage(n.genesis, node.self, message)
+		decoded, err := DecodeReportMessage(n.members, node.self, message)
 		require.NoError(n.t, err)
 		if durable := node.restoreCoordinator(nil).report; durable == nil || durable.Signature != decoded.Report.Signature {
 			n.t.Fatalf("R4: validator %d sent a report that is not durable", node.self)
@@ -330,7 +330,7 @@ func (node *testNode) checkVote(vote agreement.Vote) {
 		n.t.Fatalf("R4: validator %d sent a vote of phase %d, view %d before its view and lock were durable", node.self, vote.Phase, vote.View)
 	}
 	if !slices.ContainsFunc(durable.holdings.proposals, func(held *heldProposal) bool {
-		digest := n.signQuorum(vote.Phase, vote.View, held.Hash, 0).ComputeDigest(n.genesis.NetworkID, vote.Phase)
+		digest := n.signQuorum(vote.Phase, vote.View, held.Hash, 0).ComputeDigest(n.members.NetworkID, vote.Phase)
 		return getKeyring(int(node.self)).Sign(digest) == vote.Signature && durable.fetchBatches(n.now, held, nil)
 	}) {
 		n.t.Fatalf("R4: validator %d sent a vote in view %d before the proposal and its batches were durable", node.self, vote.View)
@@ -341,7 +341,7 @@ func (node *testNode) checkEnvelope(encoded []byte) {
 	n := node.network
 	envelope, err := DecodeEnvelope(encoded)
 	require.NoError(n.t, err)
-	hash := ComputeProposalHash(n.genesis.NetworkID, envelope.Proposal)
+	hash := ComputeProposalHash(n.members.NetworkID, envelope.Proposal)
 	if !slices.Contains(n.proposalOrder, hash) {
 		n.proposalOrder = append(n.proposalOrder, hash)
 	}
@@ -359,7 +359,7 @@ func (node *testNode) checkEnvelope(encoded []byte) {
 
 func (node *testNode) checkCertificate(_ time.Time, certificate *agreement.Certificate) {
 	n := node.network
-	require.NoError(n.t, certificate.Verify(n.genesis.NetworkID, n.genesis.Parameters.Quorum, getKeyring(0)))
+	require.NoError(n.t, certificate.Verify(n.members.NetworkID, n.members.Parameters.Quorum, getKeyring(0)))
 	if n.decidedHash != (protocol.Hash{}) && n.decidedHash != certificate.ProposalHash {
 		n.t.Fatalf("R9: two proposals have certificates:\n%s", n.formatStatus())
 	}
@@ -371,7 +371,7 @@ func (node *testNode) checkBundle(_ time.Time, bundle *Bundle) {
 	if node.bundle != nil || bundle.Proposal.Hash != n.decidedHash {
 		n.t.Fatalf("validator %d received a second bundle, or one without a certificate", node.self)
 	}
-	decoded, err := DecodeBundle(n.genesis, nil, bundle.Encode())
+	decoded, err := DecodeBundle(n.members, nil, bundle.Encode())
 	require.NoError(n.t, err)
 	node.bundle = decoded
 }

@@ -43,7 +43,7 @@ type reportPool struct {
 func (c *Coordinator) handleReport(from protocol.ValidatorIndex, view uint32, message []byte) {
 	pool := &c.pool
 	isRepeated := pool.hasReported[from] && view <= pool.reportViews[from]
-	if !c.isVoting || !c.canLead(view) || isRepeated || len(message) > 32+getAcceptedReportSize(c.config.Genesis)+maxForkProofSize {
+	if !c.isVoting || !c.canLead(view) || isRepeated || len(message) > 32+getAcceptedReportSize(c.config.Members)+maxForkProofSize {
 		return
 	}
 	if pool.hasReported == nil {
@@ -61,7 +61,7 @@ func (c *Coordinator) handleReport(from protocol.ValidatorIndex, view uint32, me
 // or they could complete a quorum. Reports that arrive during the job form the next batch.
 func (c *Coordinator) verifyReports() {
 	const efficientBatchSize = 64
-	pool, g := &c.pool, c.config.Genesis
+	pool, members := &c.pool, c.config.Members
 	if pool.isVerifying || len(pool.unverified) == 0 || (len(pool.unverified) < efficientBatchSize && len(pool.hasReported) < c.countRequiredReports(c.config.ViewTimeout)) ||
 		!slices.ContainsFunc(c.leaderships, func(lead *leadership) bool { return lead.envelope == nil }) {
 		return
@@ -73,12 +73,12 @@ func (c *Coordinator) verifyReports() {
 		var signatures []protocol.SignedDigest
 		var malformed []protocol.ValidatorIndex
 		for _, item := range received {
-			decoded, err := DecodeReportMessage(g, item.from, item.message)
+			decoded, err := DecodeReportMessage(members, item.from, item.message)
 			if err != nil {
 				malformed = append(malformed, item.from)
 				continue
 			}
-			reports, signatures = append(reports, decoded.Report), append(signatures, decoded.Report.getSignedDigest(g.NetworkID, c.epoch))
+			reports, signatures = append(reports, decoded.Report), append(signatures, decoded.Report.getSignedDigest(members.NetworkID, c.epoch))
 			forkProofs = c.mergeForkProofs(forkProofs, decoded.ForkProofs)
 		}
 		_, invalid := agreement.PartitionValid(c.config.Keyring, signatures)
@@ -145,18 +145,18 @@ func (c *Coordinator) requestChains(now time.Time, missingChains []missingChain)
 
 // handleChain keeps the headers of a chain if they hash to a requested chain hash.
 func (c *Coordinator) handleChain(from protocol.ValidatorIndex, payload []byte) {
-	g := c.config.Genesis
-	if c.pool.expectedChainCounts[from] == 0 || len(payload) > 8+g.MaxEpochBatches*maxHeaderSize {
+	members := c.config.Members
+	if c.pool.expectedChainCounts[from] == 0 || len(payload) > 8+members.MaxEpochBatches*maxHeaderSize {
 		return
 	}
 	c.pool.expectedChainCounts[from]--
 	c.startJob(func() protocol.Completion {
 		reader := wire.NewReader(payload)
-		key := chainKey{lane: reader.ReadInt(g.LaneCount - 1), batchCount: reader.ReadInt(g.MaxEpochBatches)}
+		key := chainKey{lane: reader.ReadInt(members.LaneCount - 1), batchCount: reader.ReadInt(members.MaxEpochBatches)}
 		headers := make([]ChainHeader, key.batchCount)
 		var parent *ChainHeader
 		for height := 0; height < len(headers) && !reader.HasFailed(); height++ {
-			headers[height] = readChainLink(g, &reader, c.epoch, key.lane, parent)
+			headers[height] = readChainLink(members, &reader, c.epoch, key.lane, parent)
 			parent, key.hash = &headers[height], headers[height].Hash
 		}
 		return func(time.Time) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -43,14 +43,14 @@ func ComputeProposalHash(network payment.NetworkID, encoded []byte) protocol.Has
 
 // DecodeProposal decodes and recounts a proposal. It verifies no signature, so the
 // caller holds a quorum certificate of the proposal or has verified it before.
-func DecodeProposal(g *genesis.Genesis, cache protocol.Cache, encoded []byte) (*Proposal, error) {
-	return checkProposal(g, cache, "checkpoint/decode", encoded, func(*Draft) error { return nil })
+func DecodeProposal(members *membership.Configuration, cache protocol.Cache, encoded []byte) (*Proposal, error) {
+	return checkProposal(members, cache, "checkpoint/decode", encoded, func(*Draft) error { return nil })
 }
 
 // VerifyProposal checks every condition for a vote on a proposal that follows the snapshot previous.
-func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, keys lane.KeySource, encoded []byte) (*Proposal, error) {
+func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring, cache protocol.Cache, previous *ledger.Header, keys lane.KeySource, encoded []byte) (*Proposal, error) {
 	root := previous.ComputeRoot()
-	return checkProposal(g, cache, "checkpoint/verify/"+string(root[:]), encoded, func(draft *Draft) error {
+	return checkProposal(members, cache, "checkpoint/verify/"+string(root[:]), encoded, func(draft *Draft) error {
 		// R12: a proposal gets no vote from a validator with another root.
 		if draft.Epoch != previous.Number+1 || draft.PreviousRoot != root {
 			return fmt.Errorf("proposal has epoch %d and previous root %x, expected %d and %x", draft.Epoch, draft.PreviousRoot, previous.Number+1, root)
@@ -60,10 +60,10 @@ func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol
 				return fmt.Errorf("fork proof %d of the proposal is invalid", index)
 			}
 		}
-		if sealed := draft.InvalidBatch; sealed != nil && !isSignedInvalidBatch(g, keyring, keys, previous, sealed) {
+		if sealed := draft.InvalidBatch; sealed != nil && !isSignedInvalidBatch(members, keyring, keys, previous, sealed) {
 			return fmt.Errorf("accused batch of epoch %d, lane %d, height %d is valid or not signed by its batcher", sealed.Epoch, sealed.Lane, sealed.Height)
 		}
-		if !agreement.VerifySignatures(keyring, draft.listSignatures(g.NetworkID), draft.Response) {
+		if !agreement.VerifySignatures(keyring, draft.listSignatures(members.NetworkID), draft.Response) {
 			return errors.New("proposal has a report with an invalid signature")
 		}
 		return nil
@@ -71,17 +71,17 @@ func VerifyProposal(g *genesis.Genesis, keyring protocol.Keyring, cache protocol
 }
 
 // checkProposal runs verifyDraft before the recount, so that the recount sees at most f invented reports.
-func checkProposal(g *genesis.Genesis, cache protocol.Cache, namespace string, encoded []byte, verifyDraft func(*Draft) error) (*Proposal, error) {
-	hash := ComputeProposalHash(g.NetworkID, encoded)
+func checkProposal(members *membership.Configuration, cache protocol.Cache, namespace string, encoded []byte, verifyDraft func(*Draft) error) (*Proposal, error) {
+	hash := ComputeProposalHash(members.NetworkID, encoded)
 	result := protocol.Memoize(cache, namespace, func() protocol.Hash { return hash }, func() proposalResult {
-		draft, err := DecodeDraft(g, encoded)
+		draft, err := DecodeDraft(members, encoded)
 		if err == nil {
 			err = verifyDraft(draft)
 		}
 		if err != nil {
 			return proposalResult{err: err}
 		}
-		proposal, err := recountDraft(g, draft)
+		proposal, err := recountDraft(members, draft)
 		if err == nil {
 			proposal.Encoded, proposal.Hash = encoded, hash
 		}
@@ -91,11 +91,11 @@ func checkProposal(g *genesis.Genesis, cache protocol.Cache, namespace string, e
 }
 
 // recountDraft applies R8 and returns a Proposal without Encoded and Hash.
-func recountDraft(g *genesis.Genesis, draft *Draft) (*Proposal, error) {
-	if len(draft.Reports) < getMinReportCount(&g.Parameters) {
-		return nil, fmt.Errorf("proposal has %d reports, quorum is %d", len(draft.Reports), g.Parameters.Quorum)
+func recountDraft(members *membership.Configuration, draft *Draft) (*Proposal, error) {
+	if len(draft.Reports) < getMinReportCount(&members.Parameters) {
+		return nil, fmt.Errorf("proposal has %d reports, quorum is %d", len(draft.Reports), members.Parameters.Quorum)
 	}
-	tally, err := recountEntries(g, draft)
+	tally, err := recountEntries(members, draft)
 	if err != nil {
 		return nil, err
 	}

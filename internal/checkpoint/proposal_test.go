@@ -15,7 +15,7 @@ import (
 // buildValidDraft returns a quorum of reports that lock all of a two-batch chain but entry 1 of each batch.
 func (f fixture) buildValidDraft(clockMillis ...uint64) (*Draft, []*lane.Batch) {
 	chain := f.extendChain(nil, 0, 0, 3, 4)
-	reports := make([]Report, max(f.genesis.Parameters.Quorum, len(clockMillis)))
+	reports := make([]Report, max(f.members.Parameters.Quorum, len(clockMillis)))
 	for index := range reports {
 		reports[index].Lanes = []LaneReport{buildLaneReport(chain, LevelLock, func(_ *lane.Batch, index int) Level { return Level(2 * min((index-1)*(index-1), 1)) })}
 		if index < len(clockMillis) {
@@ -32,21 +32,21 @@ func (f fixture) buildForkProof(laneIndex int) ForkProof {
 func (f fixture) buildBundle(t testing.TB, draft *Draft, chain []*lane.Batch) *Bundle {
 	proposal, err := f.verifyDraft(draft)
 	require.NoError(t, err)
-	certificate := f.signQuorum(agreement.PhaseCommit, 0, proposal.Hash, f.genesis.Parameters.Quorum)
+	certificate := f.signQuorum(agreement.PhaseCommit, 0, proposal.Hash, f.members.Parameters.Quorum)
 	return &Bundle{Certificate: certificate, Proposal: proposal, Batches: []*lane.Sealed{chain[0].Sealed, chain[1].Sealed}}
 }
 
 func TestInvalidProposalsAreRejected(t *testing.T) {
 	f := newFixture(t, 5, 2)
 	resign := func(header *lane.SignedHeader, signer int) {
-		header.Signature = getKeyring(signer).Sign(header.ComputeHash(f.genesis.NetworkID))
+		header.Signature = getKeyring(signer).Sign(header.ComputeHash(f.members.NetworkID))
 	}
 	for name, mutate := range map[string]func(d *Draft){
 		"none":                 nil,
 		"too few reports":      func(d *Draft) { d.Reports = d.Reports[2:] },
 		"repeated reporter":    func(d *Draft) { d.Reports[1] = d.Reports[0] },
-		"unknown reporter":     func(d *Draft) { d.Reports[3] = SignReport(f.genesis, getKeyring(5), 5, testEpoch, Report{}) },
-		"report of next epoch": func(d *Draft) { d.Reports[3] = SignReport(f.genesis, getKeyring(3), 3, testEpoch+1, Report{}) },
+		"unknown reporter":     func(d *Draft) { d.Reports[3] = SignReport(f.members, getKeyring(5), 5, testEpoch, Report{}) },
+		"report of next epoch": func(d *Draft) { d.Reports[3] = SignReport(f.members, getKeyring(3), 3, testEpoch+1, Report{}) },
 		"changed clock":        func(d *Draft) { d.Reports[2].ClockMillis++ },
 		"changed signature":    func(d *Draft) { d.Reports[2].Signature[40]++ },
 		"changed section":      func(d *Draft) { d.Reports[2].Sections[0] = d.Reports[2].Sections[1] },
@@ -56,10 +56,10 @@ func TestInvalidProposalsAreRejected(t *testing.T) {
 		"repeated header":      func(d *Draft) { d.Headers = append(d.Headers, d.Headers[1]) },
 		"changed count":        func(d *Draft) { d.Headers[0].PaymentCount-- },
 		"chain in another lane": func(d *Draft) {
-			d.Reports[3] = SignReport(f.genesis, getKeyring(3), 3, testEpoch, Report{Lanes: []LaneReport{{}, {ChainHash: d.Headers[0].Hash, Batches: make([]BatchReport, 1)}}})
+			d.Reports[3] = SignReport(f.members, getKeyring(3), 3, testEpoch, Report{Lanes: []LaneReport{{}, {ChainHash: d.Headers[0].Hash, Batches: make([]BatchReport, 1)}}})
 		},
 		"chain of another length": func(d *Draft) {
-			d.Reports[3] = SignReport(f.genesis, getKeyring(3), 3, testEpoch, Report{Lanes: []LaneReport{{ChainHash: d.Headers[0].Hash, Batches: make([]BatchReport, 2)}}})
+			d.Reports[3] = SignReport(f.members, getKeyring(3), 3, testEpoch, Report{Lanes: []LaneReport{{ChainHash: d.Headers[0].Hash, Batches: make([]BatchReport, 2)}}})
 		},
 		"fork of one header":    func(d *Draft) { d.ForkProofs[0][1] = d.ForkProofs[0][0] },
 		"fork of two heights":   func(d *Draft) { d.ForkProofs[0][1].Height++; resign(&d.ForkProofs[0][1], 1) },
@@ -75,7 +75,7 @@ func TestInvalidProposalsAreRejected(t *testing.T) {
 				mutate(draft)
 			}
 			if isAggregated {
-				draft.AggregateSignatures(f.genesis.NetworkID, getKeyring(0))
+				draft.AggregateSignatures(f.members.NetworkID, getKeyring(0))
 			}
 			if _, err := f.verifyDraft(draft); (err == nil) != (mutate == nil) {
 				t.Errorf("mutation %q, isAggregated %t: error is %v", name, isAggregated, err)
@@ -97,14 +97,14 @@ func TestExecuteAppliesEligibleEntriesAtMedianTime(t *testing.T) {
 		state := ledger.NewState(f.genesis, getTestAccounts())
 		f.previous = state.GetHeader()
 		draft, chain := f.buildValidDraft(test.clockMillis...)
-		bundle, err := DecodeBundle(f.genesis, nil, f.buildBundle(t, draft, chain).Encode())
+		bundle, err := DecodeBundle(f.members, nil, f.buildBundle(t, draft, chain).Encode())
 		require.NoError(t, err)
 		otherRoot := *bundle.Proposal
 		otherRoot.PreviousRoot[0]++
-		if _, err := Execute(f.genesis, state, &Bundle{Proposal: &otherRoot, Batches: bundle.Batches}, nil, nil); err == nil {
+		if _, err := Execute(f.members, state, &Bundle{Proposal: &otherRoot, Batches: bundle.Batches}, nil, nil); err == nil {
 			t.Fatal("Execute accepted a bundle that follows another root (R12)")
 		}
-		transition, err := Execute(f.genesis, state, bundle, map[protocol.Hash]*lane.Batch{chain[0].Hash: chain[0]}, nil)
+		transition, err := Execute(f.members, state, bundle, map[protocol.Hash]*lane.Batch{chain[0].Hash: chain[0]}, nil)
 		require.NoError(t, err)
 		var payers []uint32
 		for _, applied := range transition.Applied {
@@ -114,7 +114,7 @@ func TestExecuteAppliesEligibleEntriesAtMedianTime(t *testing.T) {
 			t.Errorf("%+v: time is %d and payers are %v, expected payers [0 2 3]", test, transition.Header.TimeMillis, payers)
 		}
 		state.Commit(transition)
-		if _, err := Execute(f.genesis, state, bundle, nil, nil); err == nil {
+		if _, err := Execute(f.members, state, bundle, nil, nil); err == nil {
 			t.Error("Execute accepted a bundle twice")
 		}
 	}
@@ -134,7 +134,7 @@ func TestMismatchedBundlesAreRejected(t *testing.T) {
 		draft, chain := f.buildValidDraft()
 		bundle := f.buildBundle(t, draft, chain)
 		mutate(bundle)
-		if _, err := DecodeBundle(f.genesis, nil, bundle.Encode()); err == nil {
+		if _, err := DecodeBundle(f.members, nil, bundle.Encode()); err == nil {
 			t.Errorf("mutation %q: DecodeBundle accepted the bundle", name)
 		}
 	}
@@ -145,8 +145,8 @@ func FuzzDecodeBundle(fuzz *testing.F) {
 	draft, chain := f.buildValidDraft()
 	fuzz.Add(f.buildBundle(fuzz, draft, chain).Encode())
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
-		if bundle, err := DecodeBundle(f.genesis, nil, encoded); err == nil {
-			_, err = DecodeBundle(f.genesis, nil, bundle.Encode())
+		if bundle, err := DecodeBundle(f.members, nil, encoded); err == nil {
+			_, err = DecodeBundle(f.members, nil, bundle.Encode())
 			require.NoError(t, err)
 		}
 	})
@@ -158,12 +158,12 @@ func FuzzProposalTable(fuzz *testing.F) {
 	draft, _ := f.buildValidDraft()
 	fuzz.Add(draft.encodeTable())
 	fuzz.Fuzz(func(t *testing.T, table []byte) {
-		decoded, err := DecodeDraft(f.genesis, draft.encodeWithTable(table))
+		decoded, err := DecodeDraft(f.members, draft.encodeWithTable(table))
 		if err != nil {
 			return
 		}
-		_, firstErr := recountDraft(f.genesis, decoded)
-		if _, err := DecodeProposal(f.genesis, nil, decoded.Encode()); (err == nil) != (firstErr == nil) {
+		_, firstErr := recountDraft(f.members, decoded)
+		if _, err := DecodeProposal(f.members, nil, decoded.Encode()); (err == nil) != (firstErr == nil) {
 			t.Fatalf("recount error is %v, but %v after encoding again", firstErr, err)
 		}
 	})

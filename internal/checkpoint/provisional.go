@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -23,11 +23,11 @@ const (
 	maxProvisionalPayments = 1 << 22
 )
 
-func getMaxProvisionalPayments(g *genesis.Genesis, view uint32) int {
+func getMaxProvisionalPayments(members *membership.Configuration, view uint32) int {
 	if view < fullEpochView {
 		return baseProvisionalPayments
 	}
-	return min(max(g.LaneCount*g.MaxEpochBatches*g.MaxBatchPayments, baseProvisionalPayments), maxProvisionalPayments)
+	return min(max(members.LaneCount*members.MaxEpochBatches*members.MaxBatchPayments, baseProvisionalPayments), maxProvisionalPayments)
 }
 
 // EntryKey names an entry of the Coordinator's epoch.
@@ -43,13 +43,13 @@ func getBitmapSize(entryCount int) int { return (entryCount + 7) / 8 }
 
 func (b entryBitmap) hasIndex(index int) bool { return b != nil && b[index/8]>>(index%8)&1 == 1 }
 
-func getMaxProvisionalBatches(g *genesis.Genesis) int {
-	return min(g.LaneCount*g.MaxEpochBatches, 1<<14)
+func getMaxProvisionalBatches(members *membership.Configuration) int {
+	return min(members.LaneCount*members.MaxEpochBatches, 1<<14)
 }
 
 // getMaxProvisionalSize bounds the result of appendProvisional: 3 bytes for the count and each index, and the bitmaps.
-func getMaxProvisionalSize(g *genesis.Genesis) int {
-	return 3 + 4*getMaxProvisionalBatches(g) + getMaxProvisionalPayments(g, fullEpochView)/8
+func getMaxProvisionalSize(members *membership.Configuration) int {
+	return 3 + 4*getMaxProvisionalBatches(members) + getMaxProvisionalPayments(members, fullEpochView)/8
 }
 
 func (d *Draft) appendProvisional(table []byte) []byte {
@@ -63,11 +63,11 @@ func (d *Draft) appendProvisional(table []byte) []byte {
 	return table
 }
 
-func readProvisional(g *genesis.Genesis, reader *wire.Reader, headers []ChainHeader) map[int]entryBitmap {
+func readProvisional(members *membership.Configuration, reader *wire.Reader, headers []ChainHeader) map[int]entryBitmap {
 	provisional, nextIndex, paymentCount := map[int]entryBitmap{}, 0, 0
-	for range reader.ReadInt(min(getMaxProvisionalBatches(g), len(headers))) {
+	for range reader.ReadInt(min(getMaxProvisionalBatches(members), len(headers))) {
 		headerIndex := reader.ReadInt(len(headers) - 1)
-		if paymentCount += headers[headerIndex].PaymentCount; headerIndex < nextIndex || paymentCount > getMaxProvisionalPayments(g, fullEpochView) {
+		if paymentCount += headers[headerIndex].PaymentCount; headerIndex < nextIndex || paymentCount > getMaxProvisionalPayments(members, fullEpochView) {
 			reader.Fail()
 		}
 		provisional[headerIndex], nextIndex = slices.Clone(reader.ReadFixed(getBitmapSize(headers[headerIndex].PaymentCount))), headerIndex+1
@@ -88,13 +88,13 @@ func (d *Draft) addHeaders(chain []ChainHeader) {
 
 // markProvisional lists the entries that are neither eligible nor excludable, and then the excludable ones
 // for which isRetained holds, as far as the limits of view allow. isRetained can be nil.
-func (d *Draft) markProvisional(g *genesis.Genesis, view uint32, isRetained func(EntryKey, voteCount) bool) {
+func (d *Draft) markProvisional(members *membership.Configuration, view uint32, isRetained func(EntryKey, voteCount) bool) {
 	counts, err := countBatches(d)
 	if err != nil {
 		return // recountEntries returns the same error.
 	}
 	d.provisional = map[int]entryBitmap{}
-	p, paymentCount := &g.Parameters, 0
+	p, paymentCount := &members.Parameters, 0
 	var entryCounts []voteCount
 	markEntries := func(isSelected func(EntryKey, voteCount) bool) {
 		for headerIndex := range counts {
@@ -105,7 +105,7 @@ func (d *Draft) markProvisional(g *genesis.Genesis, view uint32, isRetained func
 					continue
 				}
 				if d.provisional[headerIndex] == nil {
-					if paymentCount+header.PaymentCount > getMaxProvisionalPayments(g, view) || len(d.provisional) == getMaxProvisionalBatches(g) {
+					if paymentCount+header.PaymentCount > getMaxProvisionalPayments(members, view) || len(d.provisional) == getMaxProvisionalBatches(members) {
 						break
 					}
 					d.provisional[headerIndex], paymentCount = make(entryBitmap, getBitmapSize(header.PaymentCount)), paymentCount+header.PaymentCount

@@ -15,7 +15,7 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 	chain := f.extendChain(nil, 0, 0, 5)
 	// By index: eligible by locks, eligible by votes, undetermined, excludable with a lock, without a vote.
 	lockCounts, voteCounts := []int{3, 0, 2, 1, 0}, []int{3, 6, 2, 1, 0}
-	reports := make([]Report, f.genesis.Parameters.Quorum)
+	reports := make([]Report, f.members.Parameters.Quorum)
 	for signer := range reports {
 		reports[signer].Lanes = []LaneReport{buildLaneReport(chain, LevelNone, func(_ *lane.Batch, index int) Level {
 			switch {
@@ -37,10 +37,10 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []EligibleBatch{{ChainHeader: draft.Headers[0], IsEligible: isEligible, ProvisionalIndexes: provisionalIndexes}}, proposal.Eligible)
 	}
-	draft.markProvisional(f.genesis, 0, nil)
+	draft.markProvisional(f.members, 0, nil)
 	requireTally([]bool{true, true, true, false, false}, 2)
 	draft.RequiresLocks = true
-	draft.markProvisional(f.genesis, 0, func(_ EntryKey, count voteCount) bool { return count.locks > 0 })
+	draft.markProvisional(f.members, 0, func(_ EntryKey, count voteCount) bool { return count.locks > 0 })
 	requireTally([]bool{true, false, true, true, false}, 2, 3)
 
 	for _, provisional := range []map[int]entryBitmap{{1: {1}}, {0: {}}, {0: {4, 0}}} {
@@ -52,8 +52,8 @@ func TestProvisionalEntriesAreEligibleAfterDecoding(t *testing.T) {
 
 func TestProvisionalPaymentsHaveLimit(t *testing.T) {
 	f := newFixture(t, 5, 1)
-	g := *f.genesis
-	g.MaxBatchPayments, f.genesis = lane.MaxPaymentCount, &g
+	g := *f.members
+	g.MaxBatchPayments, f.members = lane.MaxPaymentCount, &g
 	draft, batchCount := f.buildDraft(make([]Report, g.Parameters.Quorum)), getMaxProvisionalPayments(&g, fullEpochView)/g.MaxBatchPayments
 	header := lane.Header{Epoch: testEpoch, PaymentCount: g.MaxBatchPayments}
 	for ; header.Height <= batchCount; header.Height++ {
@@ -72,16 +72,16 @@ func TestProvisionalPaymentsHaveLimit(t *testing.T) {
 
 // buildOversizedChain returns a chain of lane 0 with more than baseProvisionalPayments.
 func (n *testNetwork) buildOversizedChain() []*lane.Batch {
-	size := n.genesis.MaxBatchPayments
+	size := n.members.MaxBatchPayments
 	return n.extendChain(nil, 0, 0, slices.Repeat([]int{size}, baseProvisionalPayments/size+1)...)
 }
 
 func TestFirstViewRejectsManyProvisionalPayments(t *testing.T) {
 	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
-	draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), n.buildOversizedChain())
+	draft := n.buildDraft(make([]Report, n.members.Parameters.Quorum), n.buildOversizedChain())
 	c := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
 	for _, view := range []uint32{0, fullEpochView} {
-		draft.markProvisional(n.genesis, view, func(EntryKey, voteCount) bool { return true })
+		draft.markProvisional(n.members, view, func(EntryKey, voteCount) bool { return true })
 		_, proposal := c.verifyEnvelope((&Envelope{Proposal: draft.Encode()}).Encode())
 		require.Equal(t, view == 0, proposal != nil, "validity in view 0 with the limit of view %d", view)
 	}
@@ -96,8 +96,8 @@ func TestEarlyViewFetchesFewProvisionalBatches(t *testing.T) {
 			isFetched  bool
 		}{{0, 4, true}, {0, 5, false}, {2, 5, false}, {3, 16, true}, {3, 17, false}} {
 			n := newTestNetwork(t, newFixture(t, validatorCount, 1), 1)
-			draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), n.extendChain(nil, 0, 0, slices.Repeat([]int{n.genesis.MaxBatchPayments}, test.batchCount)...))
-			draft.markProvisional(n.genesis, test.view, func(EntryKey, voteCount) bool { return true })
+			draft := n.buildDraft(make([]Report, n.members.Parameters.Quorum), n.extendChain(nil, 0, 0, slices.Repeat([]int{n.members.MaxBatchPayments}, test.batchCount)...))
+			draft.markProvisional(n.members, test.view, func(EntryKey, voteCount) bool { return true })
 			proposal, err := n.verifyDraft(draft)
 			require.NoError(t, err)
 
@@ -117,7 +117,7 @@ func TestEarlyViewFetchesFewProvisionalBatches(t *testing.T) {
 func TestBareQuorumSettlesManyUndeterminedEntries(t *testing.T) {
 	for _, validatorCount := range []int{10, 20} {
 		n := newTestNetwork(t, newFixture(t, validatorCount, 1), 1)
-		p, chain := n.genesis.Parameters, n.buildOversizedChain()
+		p, chain := n.members.Parameters, n.buildOversizedChain()
 		for index := range p.Quorum {
 			var report Report
 			if index < p.EligibleLocks-1 {
@@ -134,7 +134,7 @@ func TestBareQuorumSettlesManyUndeterminedEntries(t *testing.T) {
 func TestLeaderListsUndeterminedEntryInFirstView(t *testing.T) {
 	for _, validatorCount := range []int{20, 130} {
 		n := newTestNetwork(t, newFixture(t, validatorCount, 1), 1)
-		p, chain := n.genesis.Parameters, n.extendChain(nil, 0, 0, 1)
+		p, chain := n.members.Parameters, n.extendChain(nil, 0, 0, 1)
 		for index := range p.Quorum {
 			var report Report
 			if index < p.EligibleLocks-1 {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -76,13 +76,13 @@ type batchCount struct {
 }
 
 // recountEntries applies R8 to the reports of a draft. It fails unless every entry is eligible or excludable.
-func recountEntries(g *genesis.Genesis, draft *Draft) (Tally, error) {
+func recountEntries(members *membership.Configuration, draft *Draft) (Tally, error) {
 	counts, err := countBatches(draft)
 	if err != nil {
 		return Tally{}, err
 	}
-	p, reportCount := &g.Parameters, len(draft.Reports)
-	tally := Tally{IsLaneActive: make([]bool, g.LaneCount)}
+	p, reportCount := &members.Parameters, len(draft.Reports)
+	tally := Tally{IsLaneActive: make([]bool, members.LaneCount)}
 	var entryCounts []voteCount
 	var isEligible []bool
 	for headerIndex := range counts {

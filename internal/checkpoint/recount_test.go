@@ -66,7 +66,7 @@ type entryKey struct {
 // TestRecountMatchesNaiveCount uses forked chains of different lengths, and both forms of exceptions.
 func TestRecountMatchesNaiveCount(t *testing.T) {
 	f := newFixture(t, 15, 2)
-	p := f.genesis.Parameters
+	p := f.members.Parameters
 	var validCount, partialCount, undeterminedCount int
 	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 2))

@@ -8,7 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -61,8 +61,8 @@ type SignedReport struct {
 }
 
 // SignReport encodes and signs report as validator signer. Lanes that report omits are empty.
-func SignReport(g *genesis.Genesis, keyring protocol.Keyring, signer protocol.ValidatorIndex, epoch uint64, report Report) *SignedReport {
-	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, Sections: make([]*Section, g.LaneCount)}
+func SignReport(members *membership.Configuration, keyring protocol.Keyring, signer protocol.ValidatorIndex, epoch uint64, report Report) *SignedReport {
+	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, Sections: make([]*Section, members.LaneCount)}
 	for laneIndex := range signed.Sections {
 		var laneReport LaneReport
 		if laneIndex < len(report.Lanes) {
@@ -70,7 +70,7 @@ func SignReport(g *genesis.Genesis, keyring protocol.Keyring, signer protocol.Va
 		}
 		signed.Sections[laneIndex] = encodeSection(laneReport)
 	}
-	signed.Signature = keyring.Sign(signed.getSignedDigest(g.NetworkID, epoch).Digest)
+	signed.Signature = keyring.Sign(signed.getSignedDigest(members.NetworkID, epoch).Digest)
 	return signed
 }
 
@@ -93,16 +93,16 @@ func (r *SignedReport) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func readSignedReport(g *genesis.Genesis, reader *wire.Reader, signer protocol.ValidatorIndex) *SignedReport {
-	report := &SignedReport{Signer: signer, ClockMillis: reader.ReadUvarint(), Sections: make([]*Section, g.LaneCount)}
+func readSignedReport(members *membership.Configuration, reader *wire.Reader, signer protocol.ValidatorIndex) *SignedReport {
+	report := &SignedReport{Signer: signer, ClockMillis: reader.ReadUvarint(), Sections: make([]*Section, members.LaneCount)}
 	reader.ReadInto(report.Signature[:])
 	for laneIndex := range report.Sections {
-		report.Sections[laneIndex] = readSection(g, reader)
+		report.Sections[laneIndex] = readSection(members, reader)
 	}
 	return report
 }
 
-// getMaxReportSize returns the largest size in bytes of a report within the genesis caps.
-func getMaxReportSize(g *genesis.Genesis) int {
-	return 80 + g.LaneCount*(48+g.MaxEpochBatches*(4+getDenseSize(g.MaxBatchPayments)))
+// getMaxReportSize returns the largest size in bytes of a report within the limits of members.
+func getMaxReportSize(members *membership.Configuration) int {
+	return 80 + members.LaneCount*(48+members.MaxEpochBatches*(4+getDenseSize(members.MaxBatchPayments)))
 }

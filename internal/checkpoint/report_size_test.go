@@ -14,7 +14,7 @@ import (
 func TestLeaderKeepsTheLargestHonestReportAndNoneFarBeyondIt(t *testing.T) {
 	for _, validatorCount := range []int{200, 2000} {
 		f := newFixture(t, validatorCount, 8)
-		g, leader := f.genesis, startAlone(t, f, 0, nil).coordinator
+		g, leader := f.members, startAlone(t, f, 0, nil).coordinator
 		chain := f.extendHeaders(nil, 0, 0, g.MaxEpochBatches)
 		batch := drawBatchReport(rand.New(rand.NewPCG(1, 3)), g.MaxBatchPayments, 2)
 		full := LaneReport{ChainHash: chain[len(chain)-1].Hash, Batches: slices.Repeat([]BatchReport{batch}, len(chain))}

@@ -81,7 +81,7 @@ func (c *Coordinator) permitsFetch(held *heldProposal, view uint32) bool {
 		return true
 	}
 	doublingCount := doublingsPerView * max(int(view)+1-scheduledLeaderCount, 0)
-	paymentCount, maxCount := 0, baseBatchCount*c.config.Genesis.MaxBatchPayments<<doublingCount
+	paymentCount, maxCount := 0, baseBatchCount*c.config.Members.MaxBatchPayments<<doublingCount
 	batchCount, maxBatchCount := 0, baseSmallBatchCount<<doublingCount
 	for index := range held.Eligible {
 		eligible := &held.Eligible[index]
@@ -170,7 +170,7 @@ func (c *Coordinator) verifyProvisionalBatches(held *heldProposal) bool {
 	unverified = slices.Clip(unverified[:min(len(unverified), maxJobBatches)])
 	c.review.isVerifying = true
 	c.startJob(func() protocol.Completion {
-		rules, verdicts := GetLaneRules(c.config.Genesis, c.config.Previous, 0), make([]bool, len(unverified))
+		rules, verdicts := GetLaneRules(c.config.Members, c.config.Previous, 0), make([]bool, len(unverified))
 		for index, sealed := range unverified {
 			batch, err := rules.DecodeBatch(sealed, c.config.Keys)
 			verdicts[index] = err == nil && batch.VerifySignatures()

@@ -31,8 +31,8 @@ func (*testReviewer) CheckProvisional(*Proposal, []*lane.Sealed) ([]EntryKey, er
 func TestProvisionalEntryGetsNoVoteBeforeFreeze(t *testing.T) {
 	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
 	chain := n.extendChain(nil, 0, 0, 1)
-	draft := n.buildDraft(make([]Report, n.genesis.Parameters.Quorum), chain)
-	draft.markProvisional(n.genesis, 0, func(EntryKey, voteCount) bool { return true })
+	draft := n.buildDraft(make([]Report, n.members.Parameters.Quorum), chain)
+	draft.markProvisional(n.members, 0, func(EntryKey, voteCount) bool { return true })
 	proposal, err := n.verifyDraft(draft)
 	require.NoError(t, err)
 

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -21,9 +21,9 @@ const (
 )
 
 // shuffleValidators returns a permutation that depends only on domain, the network ID and epoch.
-func shuffleValidators(g *genesis.Genesis, domain string, epoch uint64) []protocol.ValidatorIndex {
-	source := rand.NewChaCha8(protocol.ComputeDigest(domain, g.NetworkID, binary.BigEndian.AppendUint64(nil, epoch)))
-	order := make([]protocol.ValidatorIndex, len(g.Validators))
+func shuffleValidators(members *membership.Configuration, domain string, epoch uint64) []protocol.ValidatorIndex {
+	source := rand.NewChaCha8(protocol.ComputeDigest(domain, members.NetworkID, binary.BigEndian.AppendUint64(nil, epoch)))
+	order := make([]protocol.ValidatorIndex, len(members.Validators))
 	for index := range order {
 		other := source.Uint64() % uint64(index+1)
 		order[index] = order[other]
@@ -39,8 +39,8 @@ type LeaderOrder struct {
 
 // NewLeaderOrder returns the leaders of checkpoint previous.Number+1: those of the schedule, then
 // all validators in rotation, so that an honest leader follows whatever the last proposal chose.
-func NewLeaderOrder(g *genesis.Genesis, previous *ledger.Header) LeaderOrder {
-	return LeaderOrder{scheduled: previous.Schedule.Leaders, rotation: shuffleValidators(g, leaderOrderDomain, previous.Number+1)}
+func NewLeaderOrder(members *membership.Configuration, previous *ledger.Header) LeaderOrder {
+	return LeaderOrder{scheduled: previous.Schedule.Leaders, rotation: shuffleValidators(members, leaderOrderDomain, previous.Number+1)}
 }
 
 // GetLeader returns the leader of view.
@@ -67,11 +67,11 @@ func chooseCandidate(candidates, reporters []protocol.ValidatorIndex) (chosen pr
 }
 
 // computeSchedule returns the schedule of the snapshot that proposal produces from previous (R12).
-func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Proposal) ledger.Schedule {
+func computeSchedule(members *membership.Configuration, previous *ledger.Header, proposal *Proposal) ledger.Schedule {
 	schedule := ledger.Schedule{Banned: slices.Clone(previous.Schedule.Banned)}
-	maxBanCount := len(g.Validators) - g.LaneCount // which leaves each lane its own unbanned batcher
+	maxBanCount := len(members.Validators) - members.LaneCount // which leaves each lane its own unbanned batcher
 	if proposal.ClosesLanes {
-		maxBanCount = max(maxBanCount, g.Parameters.FaultyCount)
+		maxBanCount = max(maxBanCount, members.Parameters.FaultyCount)
 	}
 	for _, header := range proposal.listAccusedHeaders() {
 		batcher, isKnown := findBatcher(previous, header)
@@ -87,7 +87,7 @@ func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Prop
 
 	current := previous.Schedule.Batchers[1]
 	next := slices.Clone(current)
-	candidates := slices.DeleteFunc(shuffleValidators(g, batcherOrderDomain, proposal.Epoch+2), func(validator protocol.ValidatorIndex) bool {
+	candidates := slices.DeleteFunc(shuffleValidators(members, batcherOrderDomain, proposal.Epoch+2), func(validator protocol.ValidatorIndex) bool {
 		return isBanned(validator) || slices.Contains(current, validator)
 	})
 	// Banned batchers are replaced first, because they cannot keep their lanes if candidates run out.
@@ -98,19 +98,19 @@ func computeSchedule(g *genesis.Genesis, previous *ledger.Header, proposal *Prop
 	}
 	for laneIndex, batcher := range current {
 		isInactive := proposal.Epoch > 1 && previous.Schedule.Batchers[0][laneIndex] == batcher && !proposal.IsLaneActive[laneIndex]
-		if !isBanned(batcher) && (isInactive || isTermStart(g, laneIndex, proposal.Epoch+2)) {
+		if !isBanned(batcher) && (isInactive || isTermStart(members, laneIndex, proposal.Epoch+2)) {
 			// The outgoing batcher is the last candidate, which matters in a small network.
 			next[laneIndex], candidates = chooseCandidate(append(candidates, batcher), proposal.Reporters)
 		}
 	}
-	for _, laneIndex := range listUnbalancedLanes(g, proposal) {
+	for _, laneIndex := range listUnbalancedLanes(members, proposal) {
 		if batcher := current[laneIndex]; next[laneIndex] == batcher && previous.Schedule.Batchers[0][laneIndex] == batcher {
-			next[laneIndex] = chooseSubstitute(g, proposal, laneIndex, batcher, slices.Concat(current, next, schedule.Banned))
+			next[laneIndex] = chooseSubstitute(members, proposal, laneIndex, batcher, slices.Concat(current, next, schedule.Banned))
 		}
 	}
 	schedule.Batchers = [2][]protocol.ValidatorIndex{current, next}
 
-	candidates = slices.DeleteFunc(shuffleValidators(g, leaderOrderDomain, proposal.Epoch+1), isBanned)
+	candidates = slices.DeleteFunc(shuffleValidators(members, leaderOrderDomain, proposal.Epoch+1), isBanned)
 	for len(schedule.Leaders) < scheduledLeaderCount && len(candidates) > 0 {
 		var leader protocol.ValidatorIndex
 		leader, candidates = chooseCandidate(candidates, proposal.Reporters)
@@ -127,10 +127,10 @@ func IsLaneClosed(schedule *ledger.Schedule, epochOffset, laneIndex int) bool {
 }
 
 // isTermStart reports whether a new term of the lane starts with epoch. Terms are staggered by lane.
-func isTermStart(g *genesis.Genesis, laneIndex int, epoch uint64) bool {
-	return epoch%uint64(g.TermEpochs) == getTermOffset(g, laneIndex)
+func isTermStart(members *membership.Configuration, laneIndex int, epoch uint64) bool {
+	return epoch%uint64(members.TermEpochs) == getTermOffset(members, laneIndex)
 }
 
-func getTermOffset(g *genesis.Genesis, laneIndex int) uint64 {
-	return uint64(laneIndex * g.TermEpochs / g.LaneCount)
+func getTermOffset(members *membership.Configuration, laneIndex int) uint64 {
+	return uint64(laneIndex * members.TermEpochs / members.LaneCount)
 }

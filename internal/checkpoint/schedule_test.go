@@ -12,11 +12,11 @@ import (
 // advanceSchedule applies a checkpoint in which exactly the live validators report and seal batches.
 func (f *fixture) advanceSchedule(isLive func(protocol.ValidatorIndex) bool, proofs ...ForkProof) ledger.Schedule {
 	proposal := &Proposal{Epoch: f.previous.Number + 1, ForkProofs: proofs}
-	proposal.Reporters = slices.DeleteFunc(listValidators(len(f.genesis.Validators)), func(validator protocol.ValidatorIndex) bool { return !isLive(validator) })
+	proposal.Reporters = slices.DeleteFunc(listValidators(len(f.members.Validators)), func(validator protocol.ValidatorIndex) bool { return !isLive(validator) })
 	for _, batcher := range f.previous.Schedule.Batchers[0] {
 		proposal.IsLaneActive = append(proposal.IsLaneActive, isLive(batcher))
 	}
-	f.previous = &ledger.Header{NetworkID: f.genesis.NetworkID, Number: proposal.Epoch, Schedule: computeSchedule(f.genesis, f.previous, proposal)}
+	f.previous = &ledger.Header{NetworkID: f.members.NetworkID, Number: proposal.Epoch, Schedule: computeSchedule(f.members, f.previous, proposal)}
 	return f.previous.Schedule
 }
 
@@ -25,7 +25,7 @@ func isAlwaysLive(protocol.ValidatorIndex) bool { return true }
 func TestTermsAreStaggered(t *testing.T) {
 	f := newFixture(t, 40, 8)
 	changeCounts := make([]int, 8)
-	for range 3 * f.genesis.TermEpochs {
+	for range 3 * f.members.TermEpochs {
 		fixed := f.previous.Schedule.Batchers[1]
 		schedule, changedCount := f.advanceSchedule(isAlwaysLive), 0
 		for laneIndex, batcher := range schedule.Batchers[1] {
@@ -80,7 +80,7 @@ func TestForksBanBatchers(t *testing.T) {
 
 func TestLeaderRotationCoversAllValidators(t *testing.T) {
 	f := newFixture(t, 13, 2)
-	order := NewLeaderOrder(f.genesis, f.previous)
+	order := NewLeaderOrder(f.members, f.previous)
 	var leaders []protocol.ValidatorIndex
 	for view := range uint32(13) {
 		leaders = append(leaders, order.GetLeader(scheduledLeaderCount+view))
@@ -97,7 +97,7 @@ func measureLeaderShare(t *testing.T, areCrashed bool) float64 {
 	f, random, leaderCount := newFixture(t, 200, 8), rand.New(rand.NewPCG(1, 1)), 0
 	for range epochCount {
 		isLedByFaulty := !areCrashed && f.previous.Schedule.Leaders[0] < 40
-		firstCandidates := shuffleValidators(f.genesis, leaderOrderDomain, f.previous.Number+2)[:40]
+		firstCandidates := shuffleValidators(f.members, leaderOrderDomain, f.previous.Number+2)[:40]
 		schedule := f.advanceSchedule(func(validator protocol.ValidatorIndex) bool {
 			if validator < 40 {
 				return !areCrashed
@@ -128,7 +128,7 @@ func TestBanWithoutReplacementNeedsClosesLanes(t *testing.T) {
 	}
 	for expectedCount, closesLanes := range []bool{false, true} {
 		proposal.ClosesLanes = closesLanes
-		if banned := computeSchedule(f.genesis, f.previous, proposal).Banned; len(banned) != expectedCount {
+		if banned := computeSchedule(f.members, f.previous, proposal).Banned; len(banned) != expectedCount {
 			t.Fatalf("bans with ClosesLanes %t are %v, expected %d", closesLanes, banned, expectedCount)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"iter"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -123,17 +123,17 @@ func encodeExceptions(batch BatchReport) (form int, encoded []byte) {
 	return formDense, encoded
 }
 
-// readSection reads a length-prefixed section and checks it against the genesis caps.
-func readSection(g *genesis.Genesis, outer *wire.Reader) *Section {
+// readSection reads a length-prefixed section and checks it against the limits of members.
+func readSection(members *membership.Configuration, outer *wire.Reader) *Section {
 	section := &Section{encoded: outer.ReadBytes()}
 	reader := wire.NewReader(section.encoded)
-	if section.batchCount = reader.ReadInt(g.MaxEpochBatches); section.batchCount > 0 {
+	if section.batchCount = reader.ReadInt(members.MaxEpochBatches); section.batchCount > 0 {
 		reader.ReadInto(section.chainHash[:])
 	}
 	section.groups = section.encoded[len(section.encoded)-reader.CountRemaining():]
 	for remainingCount := section.batchCount; remainingCount > 0 && !reader.HasFailed(); {
 		levels, batchCount := readGroup(&reader, remainingCount)
-		if len(levels.exceptions) > getDenseSize(g.MaxBatchPayments) || !levels.isWellFormed(g.MaxBatchPayments) {
+		if len(levels.exceptions) > getDenseSize(members.MaxBatchPayments) || !levels.isWellFormed(members.MaxBatchPayments) {
 			reader.Fail()
 		}
 		if remainingCount -= batchCount; levels.form != formRun {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -39,7 +39,7 @@ type missingChain struct {
 // proposal results. Honest reports alone are always sufficient and they determine the median, so a
 // large false report is included only if honest reports stay away for much of the view.
 type selector struct {
-	genesis       *genesis.Genesis
+	members       *membership.Configuration
 	epoch         uint64
 	reports       []*SignedReport
 	ownChains     [][]ChainHeader // by lane
@@ -116,13 +116,13 @@ func (s *selector) selectReports() (*Draft, []missingChain) {
 		order[index] = index
 	}
 	slices.SortStableFunc(order, func(first, second int) int { return cmp.Compare(costs[first], costs[second]) })
-	costLimit := (2*costs[order[(len(order)-1)/2]] + slackBytes/max(s.genesis.Parameters.FaultyCount, 1)) << min(s.doublingCount, 24)
+	costLimit := (2*costs[order[(len(order)-1)/2]] + slackBytes/max(s.members.Parameters.FaultyCount, 1)) << min(s.doublingCount, 24)
 
 	builder := draftBuilder{draft: Draft{Epoch: s.epoch}, isIncluded: map[protocol.Hash]bool{}}
-	sizeLimit := getMaxProposalSize(s.genesis) - 1024 - getMaxForkProofCount(s.genesis)*maxForkProofSize - getMaxProvisionalSize(s.genesis)
+	sizeLimit := getMaxProposalSize(s.members) - 1024 - getMaxForkProofCount(s.members)*maxForkProofSize - getMaxProvisionalSize(s.members)
 	var missingChains []missingChain
 	hasSpace := true
-	chains := make([][]ChainHeader, s.genesis.LaneCount)
+	chains := make([][]ChainHeader, s.members.LaneCount)
 	for _, reportIndex := range order {
 		if costs[reportIndex] > costLimit {
 			break
@@ -189,7 +189,7 @@ func (s *selector) listHolders(draft *Draft, eligible []EligibleBatch) (holders 
 	if len(missing) == 0 {
 		return nil
 	}
-	chains := make([][]ChainHeader, s.genesis.LaneCount)
+	chains := make([][]ChainHeader, s.members.LaneCount)
 	for _, report := range draft.Reports {
 		for laneIndex, section := range report.Sections {
 			chains[laneIndex], _, _ = s.findChain(getChainKey(laneIndex, section))

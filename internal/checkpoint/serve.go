@@ -111,7 +111,7 @@ func (c *Coordinator) isForked(epoch uint64, laneIndex int) bool {
 // A batch is charged when it is requested, whether or not it is sent. An honest peer spreads its requests over many
 // holders, and a peer that asks all the time has no share left when a fork or a late view opens the urgent queue.
 func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex, kind wire.Kind, epoch uint64, reader *wire.Reader) {
-	g, queues := c.config.Genesis, c.config.Requests
+	members, queues := c.config.Members, c.config.Requests
 	if queues.shares.Renew(now); queues.shares.GetAvailable(from) == 0 {
 		return
 	}
@@ -122,7 +122,7 @@ func (c *Coordinator) handleRequest(now time.Time, from protocol.ValidatorIndex,
 		case KindEnvelopeRequest, KindLockRequest:
 			next.view = readView(reader)
 		case KindChainRequest, KindEligibleRequest:
-			next.lane, next.height = reader.ReadInt(g.LaneCount-1), reader.ReadInt(g.MaxEpochBatches)
+			next.lane, next.height = reader.ReadInt(members.LaneCount-1), reader.ReadInt(members.MaxEpochBatches)
 		}
 		if kind == KindProposalRequest || kind == KindEligibleRequest {
 			reader.ReadInto(next.hash[:])
@@ -194,7 +194,7 @@ func (c *Coordinator) findAnswer(next request) answer {
 		}
 	case KindLockRequest:
 		if lock := c.voter.GetLock(); getLockRank(lock) > next.view {
-			return answer{KindLock, agreement.GetMaxCertificateSize(len(c.config.Genesis.Validators)), func(message []byte) []byte {
+			return answer{KindLock, agreement.GetMaxCertificateSize(len(c.config.Members.Validators)), func(message []byte) []byte {
 				return append(wire.AppendUvarint(message, lock.View), lock.Encode()...)
 			}}
 		}

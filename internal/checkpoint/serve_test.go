@@ -60,7 +60,7 @@ func checkFloodOfBatchRequests(t *testing.T, faultyCount int, takesTurns bool) {
 func TestRelayedEnvelopeSizeGrowsOnlyWithTheTimerView(t *testing.T) {
 	f := newFixture(t, 2000, 8)
 	node := startAlone(t, f, 4, nil)
-	c, largestSize := node.coordinator, getMaxEnvelopeOverhead(f.genesis)+getMaxProposalSize(f.genesis)
+	c, largestSize := node.coordinator, getMaxEnvelopeOverhead(f.members)+getMaxProposalSize(f.members)
 	authorize := func(view uint32, size int) broadcast.Verdict {
 		return c.Authorize(c.leaders.GetLeader(view), broadcast.Topic{Kind: TopicEnvelope, Epoch: testEpoch, Index: view}, size)
 	}

@@ -16,7 +16,7 @@ import (
 func (n *testNetwork) addMixedNodes() (decided *lane.Batch) {
 	straight, trunk := n.extendChain(nil, 0, 0, 4, 0, 9), n.extendChain(nil, 1, 0, 2)
 	forks := [][]*lane.Batch{n.extendChain(trunk, 1, 1, 3, 3), n.extendChain(trunk, 1, 2, 5)}
-	for index := range n.genesis.Validators {
+	for index := range n.members.Validators {
 		chains := [][]*lane.Batch{straight[:1+n.random.IntN(3)], forks[n.random.IntN(4)/3]}
 		var report Report
 		for _, chain := range chains {
@@ -78,7 +78,7 @@ func TestAgreementUnderFaults(t *testing.T) {
 			t.Parallel()
 			n := newTestNetwork(t, newFixture(t, validatorCount, 2), seed)
 			decided := n.addMixedNodes()
-			for index := range n.genesis.Parameters.FaultyCount {
+			for index := range n.members.Parameters.FaultyCount {
 				original := n.nodes[index+int(seed/12%2)]
 				n.corruptNode(n.addNode(int(original.self), original.lanes.chains, original.report))
 				n.corruptNode(original)
@@ -177,7 +177,7 @@ func TestLiarsCannotEnlargeProposal(t *testing.T) {
 			n.scheduleEvent(time.Duration(1+index/9*100)*time.Millisecond, node.start)
 			continue
 		}
-		invented := n.extendChain(nil, 1, index, slices.Repeat([]int{128}, n.genesis.MaxEpochBatches)...)
+		invented := n.extendChain(nil, 1, index, slices.Repeat([]int{128}, n.members.MaxEpochBatches)...)
 		node.isFaulty, node.lanes.chains[1] = true, invented
 		node.report.Lanes = append(node.report.Lanes, buildLaneReport(invented, LevelLock, func(*lane.Batch, int) Level { return Level(n.random.IntN(3)) }))
 		n.scheduleEvent(2*time.Millisecond, node.start)

@@ -23,7 +23,7 @@ var (
 
 func (f *fixture) sendAttestation(from, signer protocol.ValidatorIndex, outcome payment.Outcome) {
 	unrelated := payment.Outcome{ID: payment.ID{1}, Status: payment.StatusFinal}
-	f.HandleAttestations(f.now, from, EncodeAttestations(f.config.Genesis.NetworkID, f.keyrings[signer], []payment.Outcome{unrelated, outcome}))
+	f.HandleAttestations(f.now, from, EncodeAttestations(f.config.Members.NetworkID, f.keyrings[signer], []payment.Outcome{unrelated, outcome}))
 }
 
 // expectRequestsAtFirstEntry adds the payment's first entry, and requires that firstAttestors are asked only after that.
@@ -60,7 +60,7 @@ func TestCollectionIgnoresForgers(t *testing.T) {
 		t.Fatalf("validators %v are asked again, expected only the silent ones", asked)
 	}
 	f.sendAttestation(4, 4, final)
-	reply, network := f.takeOnlyReply(), f.config.Genesis
+	reply, network := f.takeOnlyReply(), f.config.Members
 	verifier := failover.Verifier{NetworkID: network.NetworkID, Keyring: f.keyrings[0], Thresholds: network.AttestationThresholds}
 	err := failover.VerifyAttestations(&verifier, failover.NewOrder(append(slices.Clone(testAttestors), 1, 0)), reply.Outcome, reply.Attestations)
 	if err != nil || reply.Outcome != final || len(reply.Attestations) != network.Parameters.FaultyCount+1 {
@@ -153,7 +153,7 @@ func TestAttestorWatchesAreBoundedAndExpire(t *testing.T) {
 
 func TestEveryOutcomeUnderASharedSignatureVerifies(t *testing.T) {
 	f := newFixture(t)
-	network := f.config.Genesis.NetworkID
+	network := f.config.Members.NetworkID
 	verifier := failover.Verifier{NetworkID: network, Keyring: f.keyrings[0], Thresholds: []params.AttestationThreshold{{PrefixLength: 1, RequiredCount: 1}}}
 	order := failover.NewOrder([]protocol.ValidatorIndex{0})
 	var groups [][]payment.Outcome
@@ -192,7 +192,7 @@ func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 	f.runFor(testTick)
 	sendGroup := func(groupIndex int, signatureMask byte) {
 		for _, attestor := range testAttestors[:3] {
-			message := signAttestations(f.config.Genesis.NetworkID, f.keyrings[attestor], groups)[groupIndex]
+			message := signAttestations(f.config.Members.NetworkID, f.keyrings[attestor], groups)[groupIndex]
 			message.Signature[0] ^= signatureMask
 			f.HandleAttestations(f.now, attestor, message.Encode())
 		}
@@ -230,7 +230,7 @@ func TestArrivingAnswersDeferTheFirstRetry(t *testing.T) {
 func TestLargeNetworkHasShorterSharedPaths(t *testing.T) {
 	for faultyCount, expectedLength := range map[int]int{2: maxSharedPathLength, 25: 2, 400: 1} {
 		f := newFixture(t)
-		f.config.Genesis.Parameters.FaultyCount = faultyCount
+		f.config.Members.Parameters.FaultyCount = faultyCount
 		attestor, spend := NewAttestor(f.config), f.createPayment(1)
 		f.decidePayment(0, spend)
 		for gateway := range protocol.ValidatorIndex(maxMessagesPerRoot) {

@@ -79,7 +79,7 @@ type missingEntry struct {
 
 // NewAttestor returns an Attestor.
 func NewAttestor(config Config) *Attestor {
-	validatorCount := len(config.Genesis.Validators)
+	validatorCount := len(config.Members.Validators)
 	return &Attestor{
 		config: config, dueCounts: make([]int32, validatorCount),
 		watches:        peerbudget.New(peerbudget.Limits{Reserved: guaranteedWatches, Shared: maxSharedWatches}),
@@ -106,7 +106,7 @@ func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, me
 		return
 	}
 	signed := payment.Signed{Payment: payment.DecodeFields((*[payment.FieldsSize]byte)(message[1:]))}
-	watched := lane.NewPayment(a.config.Genesis.NetworkID, &signed)
+	watched := lane.NewPayment(a.config.Members.NetworkID, &signed)
 	existing := a.config.Watcher.FindWatch(&watched, func(watch *finality.Watch) bool {
 		other, isRequest := watch.Listener.(*attestorRequest)
 		return isRequest && other.gateway == from && watch.Payment.ID == watched.ID
@@ -245,8 +245,8 @@ func (a *Attestor) SendOutcomes() {
 		}
 		start, a.dueCounts[gateway] = a.dueCounts[gateway], 0
 	}
-	for block := range slices.Chunk(groups, chooseMessagesPerRoot(a.config.Genesis.Parameters.FaultyCount)) {
-		signed := signAttestations(a.config.Genesis.NetworkID, a.config.Keyring, block)
+	for block := range slices.Chunk(groups, chooseMessagesPerRoot(a.config.Members.Parameters.FaultyCount)) {
+		signed := signAttestations(a.config.Members.NetworkID, a.config.Keyring, block)
 		for index := range signed {
 			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[:1:1]...)
 			recipients = recipients[1:]

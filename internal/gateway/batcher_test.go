@@ -125,7 +125,7 @@ func TestBatcherPrefersBalancePerRecentPayment(t *testing.T) {
 
 func TestFullQueueKeepsOtherGatewaysAndHighPriorities(t *testing.T) {
 	f := newBatcherFixture(t)
-	limit, behindGap := maxQueuedBatches*f.config.Genesis.MaxBatchPayments, f.createPayment(1, setSequence(1))
+	limit, behindGap := maxQueuedBatches*f.config.Members.MaxBatchPayments, f.createPayment(1, setSequence(1))
 	for range 4 * limit {
 		f.forwardPayments(1, behindGap)
 	}

@@ -19,7 +19,7 @@ func (f *fixture) derivePayment(template *lane.Payment, edits ...func(*payment.P
 	for _, edit := range edits {
 		edit(&signed.Payment)
 	}
-	return new(lane.NewPayment(f.config.Genesis.NetworkID, &signed))
+	return new(lane.NewPayment(f.config.Members.NetworkID, &signed))
 }
 
 func setUnknownPayer(index int) func(*payment.Payment) {

@@ -191,7 +191,7 @@ func prefetchCollections(payments []*trackedPayment) {
 
 // completeCollection returns attestations that meet a threshold, or nil, and the epoch to claim with them.
 func (g *Gateway) completeCollection(attested *collection, outcome payment.Outcome) ([]payment.Attestation, uint64) {
-	thresholds := g.config.Genesis.AttestationThresholds
+	thresholds := g.config.Members.AttestationThresholds
 	if !attested.hasNewAnswer || attested.answerCount < g.selector.minRequiredCount {
 		return nil, outcome.Epoch
 	}
@@ -292,6 +292,6 @@ func (g *Gateway) hashSources(sources []*signedOutcomes) {
 	}
 	for index, tree := range appendOutcomeTrees(make([]merkle.Tree, 0, maxRequiredCount), nil, groups...) {
 		source := sources[index]
-		source.tree, source.signed.Digest = tree, source.computeDigest(g.config.Genesis.NetworkID, tree)
+		source.tree, source.signed.Digest = tree, source.computeDigest(g.config.Members.NetworkID, tree)
 	}
 }

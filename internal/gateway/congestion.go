@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 )
 
 // Congestion is a queue delay in front of the lanes or on the links. It lowers the admission limit, and paces the retries.
@@ -70,13 +70,13 @@ func (g *Gateway) RecordPacedTick(now time.Time) {
 }
 
 // getLaneCapacity returns the most entries of one lane in rateWindow.
-func getLaneCapacity(network *genesis.Genesis) float64 {
-	return float64(network.MaxBatchPayments) * float64(rateWindow/lane.BudgetInterval)
+func getLaneCapacity(members *membership.Configuration) float64 {
+	return float64(members.MaxBatchPayments) * float64(rateWindow/lane.BudgetInterval)
 }
 
 // countNeededLanes returns how many lanes carry the present load of the network.
-func (c *congestion) countNeededLanes(network *genesis.Genesis) int {
-	return int(math.Ceil(c.recentFinalCount / (maxLaneUtilization * getLaneCapacity(network))))
+func (c *congestion) countNeededLanes(members *membership.Configuration) int {
+	return int(math.Ceil(c.recentFinalCount / (maxLaneUtilization * getLaneCapacity(members))))
 }
 
 func (c *congestion) isActive(now time.Time) bool { return now.Before(c.endsAt) }
@@ -106,7 +106,7 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Co
 	if c.tickInterval > 0 && elapsed > c.tickInterval+maxTickWeight {
 		windowCount += (elapsed - c.tickInterval).Seconds() / rateWindow.Seconds()
 	}
-	capacity := windowCount * float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis)
+	capacity := windowCount * float64(config.Members.LaneCount) * getLaneCapacity(config.Members)
 	laneShare, maxShare := c.recentLaneEntryCount/capacity, maxFaultyLateShare
 	if c.recentFinalCount >= peakLaneShare*capacity {
 		maxShare = maxLateShare

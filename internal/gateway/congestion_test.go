@@ -76,7 +76,7 @@ func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
 		f := newFixture(t)
 		f.submitBacklog(minOverdueCount)
 		f.lateShare = test.lateShare
-		peakCount := peakLaneShare * testLaneCount * getLaneCapacity(f.config.Genesis)
+		peakCount := peakLaneShare * testLaneCount * getLaneCapacity(f.config.Members)
 		f.congestion.recentLaneEntryCount, f.congestion.recentFinalCount = test.entryShare*peakCount, test.finalShare*peakCount
 		if f.runFor(testTick); f.isNewPaymentDeclined() != test.isDeclined {
 			t.Errorf("isDeclined is %t in the case %+v", !test.isDeclined, test)
@@ -129,7 +129,7 @@ func TestFullLanesGetNoSecondEntryOfASlowPayment(t *testing.T) {
 // runWithFullLanes is runFor while other gateways' payments fill the lanes.
 func (f *fixture) runWithFullLanes(duration time.Duration) {
 	for range duration / testTick {
-		f.RecordEntries(f.now, make([]lane.Payment, testLaneCount*f.config.Genesis.MaxBatchPayments))
+		f.RecordEntries(f.now, make([]lane.Payment, testLaneCount*f.config.Members.MaxBatchPayments))
 		f.runFor(testTick)
 	}
 }

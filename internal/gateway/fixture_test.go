@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -59,14 +60,15 @@ func newFixture(t *testing.T) *fixture {
 		f.keyrings = append(f.keyrings, keyring.New([32]byte{byte(index)}, network.GetPublicKeys()))
 	}
 	f.state = ledger.NewState(network, ledger.NewTestWalletAccounts(testWalletCount))
-	config := Config{Genesis: network, Keyring: f.keyrings[0], Actions: &f.actions, Ledger: f.state, MaxMessageBytes: 1400}
+	members := membership.NewGenesisConfiguration(network)
+	config := Config{Members: members, Keyring: f.keyrings[0], Actions: &f.actions, Ledger: f.state, MaxMessageBytes: 1400}
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
 	config.MeasureLateShare = func(time.Time) float64 { return f.lateShare }
 	config.Activity = &PayerActivity{}
 	config.Tracker = finality.NewTracker(f.state, testFirstDeposit, func(final finality.Finalized) { config.Watcher.HandleFinal(final) })
 	config.Watcher = finality.NewWatcher(config.Tracker, f, &f.actions)
 	config.Voter = snow.NewVoter(snow.Config{
-		Parameters: &network.Parameters, LaneCount: testLaneCount, IsSpent: config.Tracker.IsSpent, OnDecided: config.Tracker.AddDecided,
+		Parameters: &members.Parameters, LaneCount: testLaneCount, IsSpent: config.Tracker.IsSpent, OnDecided: config.Tracker.AddDecided,
 		GetSample: func(uint64) *snow.Sample {
 			return snow.DrawSample(protocol.Hash{}, testValidatorCount, testValidatorCount)
 		},
@@ -92,8 +94,8 @@ func (f *fixture) createPayment(wallet uint64, edits ...func(*payment.Payment)) 
 	for _, edit := range edits {
 		edit(&fields)
 	}
-	signed, _ := key.Sign(f.config.Genesis.NetworkID, fields)
-	spend := lane.NewPayment(f.config.Genesis.NetworkID, &signed)
+	signed, _ := key.Sign(f.config.Members.NetworkID, fields)
+	spend := lane.NewPayment(f.config.Members.NetworkID, &signed)
 	return &spend
 }
 
@@ -128,11 +130,11 @@ func (f *fixture) addEntry(laneIndex int, spend *lane.Payment, confidence snow.C
 	header := lane.Header{Epoch: f.state.GetHeader().Number + openEpoch, Lane: laneIndex, Height: f.heights[laneIndex]}
 	f.heights[laneIndex]++
 	f.config.Activity.recordEntry(f.now, spend)
-	f.config.Voter.RestoreBatch(lane.Seal(f.config.Genesis.NetworkID, f.keyrings[laneIndex], header, []lane.Payment{*spend}), snow.Claim{Confidence: confidence})
+	f.config.Voter.RestoreBatch(lane.Seal(f.config.Members.NetworkID, f.keyrings[laneIndex], header, []lane.Payment{*spend}), snow.Claim{Confidence: confidence})
 }
 
 func (f *fixture) decidePayment(laneIndex int, spend *lane.Payment) {
-	f.addEntry(laneIndex, spend, snow.Confidence(f.config.Genesis.Parameters.Beta))
+	f.addEntry(laneIndex, spend, snow.Confidence(f.config.Members.Parameters.Beta))
 }
 
 func (f *fixture) applyCheckpoint(eligible ...*lane.Payment) {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/finality"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
@@ -32,7 +32,7 @@ const (
 
 // Config holds the dependencies that a Gateway, a Batcher and an Attestor share.
 type Config struct {
-	Genesis         *genesis.Genesis
+	Members         *membership.Configuration
 	Self            protocol.ValidatorIndex
 	Keyring         protocol.Keyring
 	Actions         *protocol.Actions
@@ -127,13 +127,13 @@ type trackedPayment struct {
 
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
 func New(config Config, onReply func(Reply)) *Gateway {
-	validatorCount := len(config.Genesis.Validators)
+	validatorCount := len(config.Members.Validators)
 	return &Gateway{
-		config: config, onReply: onReply, router: newRouter(config.Genesis.LaneCount),
+		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
 		chains: newChainCache(config), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
 		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
-		selector: newAttestorSelector(config.Self, validatorCount, config.Genesis.AttestationThresholds),
+		selector: newAttestorSelector(config.Self, validatorCount, config.Members.AttestationThresholds),
 	}
 }
 
@@ -244,7 +244,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.selector.finishMeasurements(now)
 	hasLaneDelay := g.congestion.recordTick(now, elapsed, &g.config, pendingCount, overdueCount)
 	g.controller.adjustLimit(elapsed, queuedCount, hasLaneDelay)
-	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Genesis))
+	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Members))
 }
 
 // prefetchPending loads into the cache what Tick reads about the payments without an outcome.

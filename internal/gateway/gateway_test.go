@@ -167,7 +167,7 @@ func TestRetryThatWinsInFullLanesMarksNoBatcher(t *testing.T) {
 		home := int(f.takeRecipients(wire.KindForward)[0])
 		f.runFor(initialTimeout + 2*testTick)
 		if areLanesFull {
-			f.RecordEntries(f.now, make([]lane.Payment, 100*f.config.Genesis.MaxBatchPayments))
+			f.RecordEntries(f.now, make([]lane.Payment, 100*f.config.Members.MaxBatchPayments))
 			f.runFor(testTick)
 		}
 		f.decidePayment((home+1)%len(f.router.lanes), spend)
@@ -208,7 +208,7 @@ func TestAvoidanceLeavesEnoughLanesForTheLoad(t *testing.T) {
 		for laneIndex := 1; laneIndex < testLaneCount; laneIndex++ {
 			f.router.avoidLane(laneIndex, f.now.Add(avoidTime))
 		}
-		for range int(test.loadLanes * getLaneCapacity(f.config.Genesis) / (1 - float64(testTick)/float64(rateWindow))) {
+		for range int(test.loadLanes * getLaneCapacity(f.config.Members) / (1 - float64(testTick)/float64(rateWindow))) {
 			f.RecordFinal()
 		}
 		f.runFor(testTick)

@@ -26,7 +26,7 @@ func (f *fixture) expectAttestedReply(final *lane.Payment) {
 	}
 	reply := f.takeOnlyReply()
 	require.Equal(f.t, payment.StatusFinal, reply.Outcome.Status)
-	require.Len(f.t, reply.Attestations, f.config.Genesis.Parameters.FaultyCount+1)
+	require.Len(f.t, reply.Attestations, f.config.Members.Parameters.FaultyCount+1)
 }
 
 func TestObservationAsksAheadOfTheOutcome(t *testing.T) {
@@ -101,7 +101,7 @@ func TestOpenObservationsDoNotDelayAnother(t *testing.T) {
 		f.runFor(testTick)
 		reply := f.takeOnlyReply()
 		require.EqualValues(t, 1, reply.RequestID)
-		require.Len(t, reply.Attestations, f.config.Genesis.Parameters.FaultyCount+1)
+		require.Len(t, reply.Attestations, f.config.Members.Parameters.FaultyCount+1)
 		f.runFor(time.Second)
 		require.Len(t, f.replies, heldCount)
 		require.Zero(t, f.CountTracked())

@@ -23,7 +23,7 @@ func TestEntriesOfAPauseDoNotFillTheLanes(t *testing.T) {
 	const pendingCount = 100
 	for _, pause := range []time.Duration{350 * time.Millisecond, 650 * time.Millisecond, 2 * time.Second} {
 		f := newFixture(t)
-		peakRate := peakLaneShare * float64(f.config.Genesis.LaneCount) * getLaneCapacity(f.config.Genesis) / rateWindow.Seconds()
+		peakRate := peakLaneShare * float64(f.config.Members.LaneCount) * getLaneCapacity(f.config.Members) / rateWindow.Seconds()
 		recordTick := func(elapsed time.Duration) {
 			f.now = f.now.Add(elapsed)
 			f.congestion.recentLaneEntryCount += peakRate * elapsed.Seconds()

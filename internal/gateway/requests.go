@@ -31,7 +31,7 @@ const (
 
 // canNameEntries is false where a request datagram rarely covers more than a few payments. Names would save no
 // datagram there, and would let a faulty gateway order answers of seven times the size of its requests.
-func (c *Config) canNameEntries() bool { return len(c.Genesis.Validators) <= maxNamingValidatorCount }
+func (c *Config) canNameEntries() bool { return len(c.Members.Validators) <= maxNamingValidatorCount }
 
 // entryLocation names an entry. After a fork, it can name different payments at different validators.
 type entryLocation struct {
@@ -120,7 +120,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 		case attested.requestedAt.IsZero():
 			g.unasked = append(g.unasked, unaskedCollection{tracked, attested})
 			// A request can wait for later ones and share their datagrams, until two rounds remain.
-			dueRound := g.config.Genesis.Parameters.Beta - 2
+			dueRound := g.config.Members.Parameters.Beta - 2
 			g.areRequestsDue = g.areRequestsDue || max(g.tickCount-tracked.route.seenTick, int(tracked.route.confidence)) >= dueRound
 		case tracked.hasOutcome && !attested.sawOutcome:
 			attested.requestedAt = now
@@ -137,7 +137,7 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 
 // addEarlyRequests does nothing if the sample is the whole network, because every request then shares the datagram of a status.
 func (g *Gateway) addEarlyRequests(tracked *trackedPayment) {
-	parameters, forwarded := &g.config.Genesis.Parameters, &tracked.route
+	parameters, forwarded := &g.config.Members.Parameters, &tracked.route
 	if parameters.IsSampleComplete() || len(g.early) > maxEarlyCount || !forwarded.isQueued() || forwarded.isBehindGap {
 		return
 	}

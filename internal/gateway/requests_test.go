@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -114,7 +114,7 @@ func TestNamedEntriesAreLimitedInEachPeriod(t *testing.T) {
 				attestor.HandleRequest(f.now, gateway, request)
 			}
 		}
-		require.Equal(t, maxEntriesPerPeriod+maxEntriesPerPeriod/len(f.config.Genesis.Validators), len(f.takeAttestedOutcomes(attestor)))
+		require.Equal(t, maxEntriesPerPeriod+maxEntriesPerPeriod/len(f.config.Members.Validators), len(f.takeAttestedOutcomes(attestor)))
 		f.now = f.now.Add(entryPeriod)
 	}
 }
@@ -132,7 +132,7 @@ func TestEntriesThatNeverArriveDoNotDisplaceThoseOfAnotherGateway(t *testing.T) 
 
 func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
 	f := newFixture(t)
-	attestor, share := NewAttestor(f.config), maxEntriesPerPeriod/len(f.config.Genesis.Validators)
+	attestor, share := NewAttestor(f.config), maxEntriesPerPeriod/len(f.config.Members.Validators)
 	f.decidePayment(0, f.createPayment(1))
 	for range 2 * maxEntriesPerPeriod {
 		attestor.HandleRequest(f.now, 5, encodeEntryRequest(entryLocation{epoch: 1 << 40}))
@@ -146,8 +146,8 @@ func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
 func TestFaultyFifthOfALargeNetworkGetsFewAnswers(t *testing.T) {
 	const validatorCount, faultyCount = 750, 150
 	f := newFixture(t)
-	config, network := f.config, *f.config.Genesis
-	network.Validators, config.Genesis = make([]genesis.Validator, validatorCount), &network
+	config, members := f.config, *f.config.Members
+	members.Validators, config.Members = make([]membership.Validator, validatorCount), &members
 	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: openEpoch}}, 100)...)
 	f.decidePayment(0, f.createPayment(1))
 	for gateway := range protocol.ValidatorIndex(faultyCount) {
@@ -166,7 +166,7 @@ func TestLargestNetworksRequestByPaymentAndAnswerNoNames(t *testing.T) {
 	f := newFixture(t)
 	attestor, spend := NewAttestor(f.config), f.createPayment(1)
 	f.submitPayment(spend, 4)
-	f.config.Genesis.Validators = make([]genesis.Validator, maxNamingValidatorCount+1)
+	f.config.Members.Validators = make([]membership.Validator, maxNamingValidatorCount+1)
 	f.addEntry(1, spend, snow.Voted)
 	f.runFor(testTick)
 	require.Equal(t, []protocol.Message{{To: []protocol.ValidatorIndex{4}, Payload: encodeAttestationRequest(spend)}}, f.actions.SyncedMessages)
@@ -206,7 +206,7 @@ func TestFewPaymentsWithoutAnEntryJoinADueRequest(t *testing.T) {
 		{testValidatorCount - 1, maxEarlyCount, maxEarlyCount}, {testValidatorCount - 1, maxEarlyCount + 1, 0}, {testValidatorCount, 1, 0},
 	} {
 		f := newFixture(t)
-		f.config.Genesis.Parameters.SampleSize = test.sampleSize
+		f.config.Members.Parameters.SampleSize = test.sampleSize
 		due, early := f.createPayment(1), f.createPayment(2)
 		f.submitPayment(early, 4)
 		for wallet := range uint64(test.earlyCount - 1) {

@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
 func TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames(t *testing.T) {
 	const validatorCount, faultyCount = 2000, 400
 	f := newFixture(t)
-	config, network := f.config, *f.config.Genesis
-	network.Validators, config.Genesis = make([]genesis.Validator, validatorCount), &network
+	config, members := f.config, *f.config.Members
+	members.Validators, config.Members = make([]membership.Validator, validatorCount), &members
 	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: openEpoch}}, 100)...)
 	spend := f.createPayment(1)
 	f.decidePayment(0, spend)

@@ -107,7 +107,7 @@ func (g *Gateway) HasQueuedPayments() bool { return g.controller.countQueued(pri
 
 // RecordRoundTimeout notes that a round has not got its answers. All lanes are then late, and retries would add to the backlog.
 // So the timeouts double until the payments that are in flight can have an outcome.
-func (g *Gateway) RecordRoundTimeout() { g.router.slowTickCount = g.config.Genesis.Parameters.Beta + 3 }
+func (g *Gateway) RecordRoundTimeout() { g.router.slowTickCount = g.config.Members.Parameters.Beta + 3 }
 
 // IsLaneIdle reports whether the lane's batcher must seal a batch to show that it is running.
 func (g *Gateway) IsLaneIdle(laneIndex int) bool {

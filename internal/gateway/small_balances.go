@@ -50,7 +50,7 @@ func (b *Batcher) promoteOccasional(limit int) {
 		}
 	}
 	slices.SortStableFunc(promoted, func(first, second *queuedPayment) int { return first.queuedAt.Compare(second.queuedAt) })
-	for _, queued := range promoted[:min(len(promoted), maxQueuedBatches*b.config.Genesis.MaxBatchPayments/reserveDivisor+1)] {
+	for _, queued := range promoted[:min(len(promoted), maxQueuedBatches*b.config.Members.MaxBatchPayments/reserveDivisor+1)] {
 		queued.isReserved = true
 	}
 	promoted = promoted[:min(len(promoted), b.reserveCredit/reserveDivisor)]

@@ -61,7 +61,7 @@ func TestManySmallAccountsCannotFillTheReserve(t *testing.T) {
 func TestSmallBatchesPackSmallBalancesFromAFullQueue(t *testing.T) {
 	const limit, richWallet = 4, 5
 	f := newBatcherFixture(t)
-	f.config.Genesis.MaxBatchPayments = 2 * limit
+	f.config.Members.MaxBatchPayments = 2 * limit
 	var small, rich []*lane.Payment
 	for wallet := uint64(1); wallet <= 2; wallet++ {
 		f.decidePayment(0, f.createPayment(wallet, setAmount(genesis.TestWalletBalance-2<<wallet)))

@@ -41,7 +41,7 @@ func (p *SpendProof) Encode(rival *payment.Payment) []byte {
 	return wire.AppendBytes(wire.AppendBytes(message, p.Receipt.Header), p.Receipt.Certificate)
 }
 
-func decodeSpendProof(network payment.NetworkID, message []byte) (proof SpendProof, rival payment.Payment, isValid bool) {
+func decodeSpendProof(members payment.NetworkID, message []byte) (proof SpendProof, rival payment.Payment, isValid bool) {
 	reader := wire.NewReader(message[1:])
 	proof.Receipt.Epoch, proof.Receipt.LeafIndex = reader.ReadUvarint(), uint32(reader.ReadUvarint())
 	for _, decoded := range []*payment.Payment{&rival, &proof.Spender} {
@@ -49,7 +49,7 @@ func decodeSpendProof(network payment.NetworkID, message []byte) (proof SpendPro
 		reader.ReadInto(fields[:])
 		*decoded = payment.DecodeFields(&fields)
 	}
-	proof.Receipt.PaymentID, proof.Receipt.Path = proof.Spender.ComputeID(network), make([]payment.Hash, reader.ReadInt(maxReceiptPathLength))
+	proof.Receipt.PaymentID, proof.Receipt.Path = proof.Spender.ComputeID(members), make([]payment.Hash, reader.ReadInt(maxReceiptPathLength))
 	for level := range proof.Receipt.Path {
 		reader.ReadInto(proof.Receipt.Path[level][:])
 	}
@@ -104,14 +104,14 @@ func (v *SpendProofVerifier) HandleProof(now time.Time, from protocol.ValidatorI
 	if !v.chargeProof(now, from, len(message)) {
 		return
 	}
-	config, network := &v.attestor.config, v.attestor.config.Genesis
-	proof, rival, isValid := decodeSpendProof(network.NetworkID, slices.Clone(message))
-	if !isValid || len(proof.Receipt.Certificate) > agreement.GetMaxCertificateSize(len(network.Validators)) {
+	config, members := &v.attestor.config, v.attestor.config.Members
+	proof, rival, isValid := decodeSpendProof(members.NetworkID, slices.Clone(message))
+	if !isValid || len(proof.Receipt.Certificate) > agreement.GetMaxCertificateSize(len(members.Validators)) {
 		return
 	}
 	config.Actions.StartJob(protocol.JobService, func() protocol.Completion {
-		spender := lane.NewPayment(network.NetworkID, &payment.Signed{Payment: proof.Spender})
-		_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, config.Keyring, spender.ID, &proof.Receipt)
+		spender := lane.NewPayment(members.NetworkID, &payment.Signed{Payment: proof.Spender})
+		_, err := receipt.Verify(members.NetworkID, members.Parameters.Quorum, config.Keyring, spender.ID, &proof.Receipt)
 		return func(now time.Time) {
 			if err == nil { // R6
 				config.Watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
@@ -47,7 +47,7 @@ func TestSpendProofRefusesTheRivalsAndNotTheSpender(t *testing.T) {
 	attestor, spender, rival := NewAttestor(f.config), f.createPayment(1), f.createPayment(1, setAmount(2))
 	ofOtherCoin := f.createPayment(2)
 	f.applyCheckpoint(ofOtherCoin)
-	proof, verifier := f.applyWithProof(spender, f.config.Genesis.Parameters.Quorum), NewSpendProofVerifier(attestor)
+	proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum), NewSpendProofVerifier(attestor)
 	for asked, expected := range map[*lane.Payment][]payment.Status{rival: {payment.StatusRefused}, spender: {payment.StatusFinal}, ofOtherCoin: nil} {
 		verifier.HandleProof(f.now, 5, proof.Encode(&asked.Payment))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
@@ -59,7 +59,7 @@ func TestSpendProofRefusesTheRivalsAndNotTheSpender(t *testing.T) {
 func TestSpendProofResolvesARequestDuringItsLookup(t *testing.T) {
 	f := newFixture(t)
 	attestor, rival := NewAttestor(f.config), f.createPayment(1, setAmount(2))
-	proof := f.applyWithProof(f.createPayment(1), f.config.Genesis.Parameters.Quorum)
+	proof := f.applyWithProof(f.createPayment(1), f.config.Members.Parameters.Quorum)
 	NewSpendProofVerifier(attestor).HandleProof(f.now, 5, proof.Encode(&rival.Payment))
 	attestor.HandleRequest(f.now, 5, encodeAttestationRequest(rival))
 	require.Contains(t, f.takeAttestedStatuses(attestor), payment.StatusRefused)
@@ -69,7 +69,7 @@ func TestInvalidSpendProofGetsNoAttestation(t *testing.T) {
 	for name, missingSignerCount := range map[string]int{"no quorum": 1, "another spender": 0} {
 		f := newFixture(t)
 		attestor, spender, rival := NewAttestor(f.config), f.createPayment(1), f.createPayment(1, setAmount(2))
-		proof, verifier := f.applyWithProof(spender, f.config.Genesis.Parameters.Quorum-missingSignerCount), NewSpendProofVerifier(attestor)
+		proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum-missingSignerCount), NewSpendProofVerifier(attestor)
 		valid := proof.Encode(&rival.Payment)
 		for length := 1; length < len(valid); length++ {
 			f.now = f.now.Add(time.Second)
@@ -85,7 +85,7 @@ func TestInvalidSpendProofGetsNoAttestation(t *testing.T) {
 
 func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 	f := newFixture(t)
-	message := f.applyWithProof(f.createPayment(1), f.config.Genesis.Parameters.Quorum).Encode(&payment.Payment{})
+	message := f.applyWithProof(f.createPayment(1), f.config.Members.Parameters.Quorum).Encode(&payment.Payment{})
 	verifier := NewSpendProofVerifier(NewAttestor(f.config))
 	for range 10_000 {
 		verifier.HandleProof(f.now, 5, message)
@@ -100,7 +100,7 @@ func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 func countAdmittedProofs(t *testing.T, liarCount int) (honestCount int) {
 	t.Helper()
 	const proofBytes, durationSeconds = 78_000, 600
-	verifier := NewSpendProofVerifier(&Attestor{config: Config{Genesis: &genesis.Genesis{Validators: make([]genesis.Validator, 2000)}}})
+	verifier := NewSpendProofVerifier(&Attestor{config: Config{Members: &membership.Configuration{Validators: make([]membership.Validator, 2000)}}})
 	totalCount := 0
 	for step := range int64(10 * durationSeconds) {
 		now := time.UnixMilli(100 * step)

@@ -47,7 +47,7 @@ func TestCollectionPassesOnNoSignatureWithTorsion(t *testing.T) {
 	const faulty = 9
 	for _, torsions := range [][2]int{{0, 0}, {0, 1}, {0, 2}, {0, 4}, {1, 0}, {4, 0}, {4, 4}} {
 		f, signer := newFixture(t), newTorsionKeyring(faulty, torsions[0], torsions[1])
-		publicKeys := slices.Clone(f.config.Genesis.GetPublicKeys())
+		publicKeys := slices.Clone(f.config.Members.GetPublicKeys())
 		publicKeys[faulty] = encodeWithTorsion(signer.secret, signer.keyTorsion)
 		f.config.Keyring, f.keyrings[faulty] = keyring.New([32]byte{}, publicKeys), signer
 		if !f.config.Keyring.Verify(protocol.SignedDigest{Signer: faulty, Signature: signer.Sign(protocol.Hash{})}) {

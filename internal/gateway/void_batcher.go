@@ -56,8 +56,8 @@ type queuedVoid struct {
 // NewVoidBatcher returns a VoidBatcher that shares its chains with payments.
 func NewVoidBatcher(config Config, payments *Batcher, guard *finality.VoidGuard) *VoidBatcher {
 	return &VoidBatcher{
-		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Genesis.Validators)),
-		hasForged: make([]bool, len(config.Genesis.Validators)), chains: newChainCache(config),
+		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Members.Validators)),
+		hasForged: make([]bool, len(config.Members.Validators)), chains: newChainCache(config),
 	}
 }
 
@@ -70,7 +70,7 @@ func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex,
 	if !isValid {
 		return
 	}
-	queued := &queuedVoid{Void: void, entry: lane.NewVoidEntry(b.config.Genesis.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
+	queued := &queuedVoid{Void: void, entry: lane.NewVoidEntry(b.config.Members.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
 	if b.rankVoid(queued); !queued.isBehindGap || b.shares.hasRoom(from, maxArrivalsBehindGap) {
 		b.queue = append(b.queue, queued)
 		b.shares.countElement(from)
@@ -128,7 +128,7 @@ func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payme
 	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
 		var forgers []protocol.ValidatorIndex
 		for _, queued := range selected {
-			if !slices.Contains(forgers, queued.gateway) && queued.Verify(b.config.Genesis.NetworkID) != nil {
+			if !slices.Contains(forgers, queued.gateway) && queued.Verify(b.config.Members.NetworkID) != nil {
 				forgers = append(forgers, queued.gateway)
 			}
 		}

@@ -61,7 +61,7 @@ func (g *Gateway) hasLostFunds(tracked *trackedPayment) bool {
 // addVoid keeps the first void with a proof, and otherwise the first one.
 func (g *Gateway) addVoid(tracked *trackedPayment, void *payment.Void) {
 	if tracked.void == nil || (tracked.void.Authority == payment.AuthorityUnpayable && void.Authority != payment.AuthorityUnpayable) {
-		tracked.void = &trackedVoid{Void: void, entry: lane.NewVoidEntry(g.config.Genesis.NetworkID, &void.Target.Payment)}
+		tracked.void = &trackedVoid{Void: void, entry: lane.NewVoidEntry(g.config.Members.NetworkID, &void.Target.Payment)}
 	}
 }
 

@@ -16,13 +16,13 @@ import (
 )
 
 func (f *fixture) signPayerVoid(wallet uint64, spend *lane.Payment) payment.Void {
-	void, err := payment.NewKey(genesis.DeriveTestWalletSeed(wallet)).SignVoid(f.config.Genesis.NetworkID, &spend.Signed)
+	void, err := payment.NewKey(genesis.DeriveTestWalletSeed(wallet)).SignVoid(f.config.Members.NetworkID, &spend.Signed)
 	require.NoError(f.t, err)
 	return void
 }
 
 func (f *fixture) submitVoid(void payment.Void) {
-	target := lane.NewPayment(f.config.Genesis.NetworkID, &void.Target)
+	target := lane.NewPayment(f.config.Members.NetworkID, &void.Target)
 	f.Submit(f.now, Submission{Payment: &target, Void: &void, Deadline: f.now.Add(10 * time.Second)})
 }
 
@@ -171,12 +171,12 @@ func TestVoidOfANewAccountEntersTheEpochOfItsDeposit(t *testing.T) {
 func TestForwardOfACancellationHoldsNoValidPayment(t *testing.T) {
 	f, secret := newFixture(t), payment.Secret{1}
 	spend := f.createPayment(1, func(fields *payment.Payment) { fields.Reference = payment.DeriveReference(secret) })
-	bySecret, err := secret.SignVoid(f.config.Genesis.NetworkID, &spend.Signed)
+	bySecret, err := secret.SignVoid(f.config.Members.NetworkID, &spend.Signed)
 	require.NoError(t, err)
 	var chargeable []payment.Authority
 	for _, void := range []payment.Void{f.signPayerVoid(1, spend), f.signPayerVoid(0, spend), bySecret} { // Wallet 0 is the payee.
 		forwarded, _ := DecodeVoidForward(EncodeVoidForward(&void))
-		if target := lane.NewPayment(f.config.Genesis.NetworkID, &forwarded.Target); edverify.Verify(new(target.GetSignatureItem())) {
+		if target := lane.NewPayment(f.config.Members.NetworkID, &forwarded.Target); edverify.Verify(new(target.GetSignatureItem())) {
 			chargeable = append(chargeable, void.Authority)
 		}
 	}

@@ -8,14 +8,16 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyfile"
 	"voltra.dev/voltra/internal/keyring"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 )
 
 // Identity is a validator's key and its position in a network.
 type Identity struct {
-	Genesis *genesis.Genesis
-	Self    protocol.ValidatorIndex
-	Seed    [32]byte
+	Genesis    *genesis.Genesis
+	Membership *membership.History
+	Self       protocol.ValidatorIndex
+	Seed       [32]byte
 }
 
 // LoadIdentity reads the key and the genesis that configuration names, and checks that they belong together.
@@ -34,7 +36,7 @@ func LoadIdentity(configuration *config.Config) (*Identity, error) {
 		return nil, fmt.Errorf("wrong genesis or key: %s (network %s) has no validator with the public key %x of %s",
 			configuration.GenesisPath, network.NetworkID, publicKey, configuration.KeyPath)
 	}
-	return &Identity{Genesis: network, Self: protocol.ValidatorIndex(index), Seed: seed}, nil
+	return &Identity{Genesis: network, Membership: membership.NewHistory(network), Self: protocol.ValidatorIndex(index), Seed: seed}, nil
 }
 
 // NewDescriptor returns the public descriptor of the validator that has the given seed.

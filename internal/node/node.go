@@ -179,9 +179,10 @@ func newNode(options Options, identity *Identity) (*node, error) {
 }
 
 func (n *node) listenForValidators() (*transport.Transport, error) {
-	peers := make([]transport.Peer, len(n.Genesis.Validators))
-	for index, validator := range n.Genesis.Validators {
-		peers[index] = transport.Peer{Address: validator.Address, PublicKey: validator.TransportKey}
+	validators := n.Membership.GetConfiguration(0).Validators
+	peers := make([]transport.Peer, len(validators))
+	for _, validator := range validators {
+		peers[validator.PeerID] = transport.Peer{Address: validator.Address, PublicKey: validator.TransportKey}
 	}
 	privateKey, _ := genesis.DeriveTransportKey(n.Seed)
 	listening, err := transport.Listen(transport.Config{

@@ -132,6 +132,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 	configuration := replica.Config{
 		Conflict:          conflict,
 		Genesis:           n.Genesis,
+		Membership:        n.Membership,
 		Self:              n.Self,
 		Keyring:           n.keyring,
 		Ledger:            recovery.State,

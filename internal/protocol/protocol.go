@@ -8,7 +8,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// ValidatorIndex is a position in the validator list of the genesis.
+// ValidatorIndex is a position in the validator list of one membership.Configuration.
 type ValidatorIndex = uint16
 
 // Hash is a SHA-256 digest.

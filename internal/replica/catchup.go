@@ -119,7 +119,7 @@ func (r *Replica) isCertificateOverdue(now time.Time) bool {
 func (r *Replica) pullCertificate(now time.Time) {
 	state := &r.catchUp
 	requestCount, delay := 1, certificatePullDelay
-	if 3*len(state.claimants) > r.config.Genesis.Parameters.SampleSize {
+	if 3*len(state.claimants) > r.members.Parameters.SampleSize {
 		requestCount, delay = 2, 0
 	}
 	if now.Sub(state.claimedAt) < delay || now.Sub(state.pulledAt) < certificatePullInterval {
@@ -142,9 +142,9 @@ func (r *Replica) pullCertificate(now time.Time) {
 }
 
 func (r *Replica) verifyCertificate(certificate *agreement.Certificate) bool {
-	network := r.config.Genesis
+	members := r.config.Membership.GetConfiguration(certificate.Epoch)
 	return protocol.Memoize(r.config.Cache, "pulled certificate", func() protocol.Hash { return sha256.Sum256(certificate.Encode()) }, func() bool {
-		return certificate.Verify(network.NetworkID, network.Parameters.Quorum, r.config.Keyring) == nil
+		return certificate.Verify(members.NetworkID, members.Parameters.Quorum, r.config.Keyring) == nil
 	})
 }
 
@@ -188,7 +188,7 @@ func (r *Replica) needsSnapshot() bool {
 // isPruned reports whether the peers have pruned a bundle. A network without a quorum can have a single surviving log,
 // so there one answer suffices once every holder has had the time to send the bundle.
 func (r *Replica) isPruned(pull *bundlePull) bool {
-	requiredCount := min(prunedAnswerCount, r.config.Genesis.Parameters.FaultyCount+1)
+	requiredCount := min(prunedAnswerCount, r.members.Parameters.FaultyCount+1)
 	hasNoHolder := len(pull.senders)+pull.verifyingCount == 0 && r.now.Sub(pull.startedAt) >= 2*requestLifetime
 	if hasNoHolder && !r.restart.isVoting && r.isCertificateOverdue(r.now) {
 		requiredCount = 1

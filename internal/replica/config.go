@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 )
@@ -68,10 +69,12 @@ type Store interface {
 
 // Config holds the dependencies of a Replica, and what its disk held at the start.
 type Config struct {
-	Genesis *genesis.Genesis
-	Self    protocol.ValidatorIndex
-	Keyring protocol.Keyring
-	Cache   protocol.Cache
+	// Genesis supplies only the constants of the ledger. Membership has the validators and their parameters.
+	Genesis    *genesis.Genesis
+	Membership *membership.History
+	Self       protocol.ValidatorIndex
+	Keyring    protocol.Keyring
+	Cache      protocol.Cache
 	// Ledger is at the last stored checkpoint.
 	Ledger ledger.Ledger
 	Store  Store

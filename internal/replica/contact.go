@@ -85,7 +85,7 @@ func (r *Replica) recordCertifiedReport(bundle *checkpoint.Bundle) {
 }
 
 func (r *Replica) tickContact(now time.Time) {
-	state, parameters := &r.contact, &r.config.Genesis.Parameters
+	state, parameters := &r.contact, &r.members.Parameters
 	previousTick := state.tickedAt
 	state.tickedAt = r.detectPause(now)
 	if !parameters.IsSampleComplete() {
@@ -146,5 +146,5 @@ func (r *Replica) isIsolated() bool {
 	if r.rounds.silence.isInMinority && r.restart.isVoting { // The others then need a checkpoint, so its terminals have less time.
 		return true
 	}
-	return r.getContactDuration() < contactTimeout-snow.ResponseTimeout && 2*r.leases.CountResponsive(r.now) < r.config.Genesis.Parameters.SampleSize
+	return r.getContactDuration() < contactTimeout-snow.ResponseTimeout && 2*r.leases.CountResponsive(r.now) < r.members.Parameters.SampleSize
 }

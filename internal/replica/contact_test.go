@@ -52,7 +52,7 @@ func TestOldCertificatesFromOnePeerAreNotContact(t *testing.T) {
 	n.isLost = func(next delivery) bool { return (next.from == 4) != (next.to == 4) }
 	n.runAndCheckFreshness(4, 40*time.Second, func() {
 		if encoded, isStored := n.disks[0].ReadCheckpoint(cutOff.header.Number + 1); isStored && n.now.Sub(deliveredAt) > 3*time.Second {
-			bundle, err := checkpoint.DecodeBundle(n.genesis, nil, encoded)
+			bundle, err := checkpoint.DecodeBundle(n.getMembers(), nil, encoded)
 			require.NoError(t, err)
 			cutOff.queueBundle(n.now, bundle)
 			deliveredAt = n.now

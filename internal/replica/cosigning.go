@@ -43,7 +43,7 @@ func (s *restartState) isCosigning() bool { return s.cosigning.isStarted && !s.i
 
 // canStartCosigning reports whether the network has stalled with enough voting validators. The open test, or its end, is durable by then.
 func (r *Replica) canStartCosigning(now time.Time) bool {
-	state, parameters := &r.restart, &r.config.Genesis.Parameters
+	state, parameters := &r.restart, &r.members.Parameters
 	if !checkpoint.PermitsCosigning(parameters) || state.reservations.long.isEnabled || state.isStale ||
 		r.header.Number < r.catchUp.highestNumber || state.counts.votingCount < parameters.Quorum-1 {
 		return false
@@ -172,7 +172,7 @@ func (p *proposalReviewer) CanCosign(phase agreement.Phase, view uint32, proposa
 			signerCount++
 		}
 	}
-	isPermitted := signerCount >= r.config.Genesis.Parameters.Quorum-1 && r.isReserved(r.header.Number) && !p.hasProvisionalUnprovenVoid(proposal, sealed)
+	isPermitted := signerCount >= r.members.Parameters.Quorum-1 && r.isReserved(r.header.Number) && !p.hasProvisionalUnprovenVoid(proposal, sealed)
 	if state := &r.restart.cosigning; isPermitted && phase == agreement.PhaseCommit { // Only commit votes are in a certificate.
 		state.lastEpoch = max(state.lastEpoch, r.epochs[0].number)
 	}

@@ -236,9 +236,9 @@ func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byt
 		return
 	}
 	pull.verifyingCount++
-	config := &r.config
+	config, members := &r.config, r.config.Membership.GetConfiguration(number)
 	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
-		bundle, err := checkpoint.DecodeBundle(config.Genesis, config.Cache, encoded)
+		bundle, err := checkpoint.DecodeBundle(members, config.Cache, encoded)
 		isValid := err == nil && bundle.Certificate.Epoch == number && r.verifyCertificate(bundle.Certificate)
 		return func(now time.Time) {
 			pull.verifyingCount--

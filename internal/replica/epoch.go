@@ -58,11 +58,11 @@ type liveLane struct {
 
 // newEpoch returns the closing epoch (offset 0) or the open one (offset 1) of the applied checkpoint.
 func (r *Replica) newEpoch(now time.Time, offset int) *liveEpoch {
-	network := r.config.Genesis
+	members := r.members
 	epoch := &liveEpoch{
 		number: r.header.Number + 1 + uint64(offset), batchers: r.header.Schedule.Batchers[offset], openedAt: now,
-		lanes: make([]liveLane, network.LaneCount),
-		rules: checkpoint.GetLaneRules(network, r.header, offset),
+		lanes: make([]liveLane, members.LaneCount),
+		rules: checkpoint.GetLaneRules(members, r.header, offset),
 	}
 	epoch.ownBudget = epoch.rules.NewBudget(now)
 	for index := range epoch.lanes {
@@ -107,7 +107,7 @@ func (r *Replica) tickEpoch(now time.Time) {
 // A fifth cannot cause that: the others decide the honest lanes without it.
 func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 	rounds := &r.rounds
-	rounds.silence.isClosingStalled = r.isSampleDepleted() && !progress.IsClosingDecided && progress.ClosingIdleTicks >= r.config.Genesis.Parameters.Beta
+	rounds.silence.isClosingStalled = r.isSampleDepleted() && !progress.IsClosingDecided && progress.ClosingIdleTicks >= r.members.Parameters.Beta
 	if progress.DecidedBatchCount != rounds.decidedBatchCount {
 		rounds.decidedBatchCount, rounds.waitingSince, rounds.isStalled = progress.DecidedBatchCount, time.Time{}, false
 	}
@@ -124,7 +124,7 @@ func (r *Replica) detectStall(now time.Time, progress snow.Progress) {
 		rounds.isStalled = true
 	case now.Sub(rounds.waitingSince) > 2*r.getDecisionDuration() && r.isSampleDepleted():
 		rounds.isStalled = true
-	case now.Sub(rounds.votingSince) > snow.ResponseTimeout && r.leases.CountResponsive(now) < r.config.Genesis.Parameters.Alpha:
+	case now.Sub(rounds.votingSince) > snow.ResponseTimeout && r.leases.CountResponsive(now) < r.members.Parameters.Alpha:
 		rounds.isStalled = true
 	}
 }
@@ -154,7 +154,7 @@ func (r *Replica) getGracePeriod() time.Duration {
 
 // BuildReport returns every lock in the closing epoch (R7), and the votes that fit the budget. It changes nothing.
 func (r *Replica) BuildReport(now time.Time) checkpoint.Report {
-	closing, lock := r.epochs[0], snow.Confidence(r.config.Genesis.Parameters.LockConfidence)
+	closing, lock := r.epochs[0], snow.Confidence(r.members.Parameters.LockConfidence)
 	getLevel := func(confidence snow.Confidence) checkpoint.Level {
 		switch {
 		case confidence >= lock:
@@ -166,7 +166,7 @@ func (r *Replica) BuildReport(now time.Time) checkpoint.Report {
 		}
 	}
 	report := checkpoint.Report{ClockMillis: uint64(max(now.UnixMilli(), 0)), Lanes: make([]checkpoint.LaneReport, len(closing.lanes))}
-	budget := checkpoint.ComputeBudget(r.config.Genesis)
+	budget := checkpoint.ComputeBudget(r.members)
 	for laneIndex := range report.Lanes {
 		var batches []checkpoint.BatchReport
 		for _, claim := range r.voter.GetClaims(closing.number, laneIndex) {

@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -158,15 +159,15 @@ func startTestNetwork(t testing.TB, validatorCount int, checkpointNumber uint64)
 func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 	state := ledger.NewState(n.genesis, getTestAccounts())
 	for _, encoded := range disk.bundles {
-		bundle, err := checkpoint.DecodeBundle(n.genesis, nil, encoded)
+		bundle, err := checkpoint.DecodeBundle(n.getMembers(), nil, encoded)
 		require.NoError(n.t, err)
-		transition, err := checkpoint.Execute(n.genesis, state, bundle, nil, nil)
+		transition, err := checkpoint.Execute(n.getMembers(), state, bundle, nil, nil)
 		require.NoError(n.t, err)
 		state.Commit(transition)
 	}
 	n.startCount++
 	restored, err := New(n.getClock(index), Config{
-		Genesis: n.genesis, Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
+		Genesis: n.genesis, Membership: membership.NewHistory(n.genesis), Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
 		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly, HasLostVotes: disk.hasLostVotes,
@@ -296,4 +297,8 @@ func (n *testNetwork) deliverBatch(index int, batch *lane.Batch) {
 	machine := n.replicas[index]
 	machine.deliverBroadcast(n.now, machine.findEpoch(batch.Epoch).batchers[batch.Lane], GetBatchTopic(&batch.Header), batch.Encoded)
 	n.drainOutput(index)
+}
+
+func (n *testNetwork) getMembers() *membership.Configuration {
+	return membership.NewGenesisConfiguration(n.genesis)
 }

@@ -110,7 +110,7 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 	isCovered := r.voter.GetProvenTime() >= required
 	hasOpenEntry := isCovered && r.isAccountUncertain(required, address)
 	// While queues keep the statuses far behind, a poll would only add to the congestion.
-	if hasOpenEntry || !r.config.Genesis.Parameters.IsSampleComplete() && (state.coveredTime >= required-MaxReadAge || r.measureLateShare(r.now) < 0.5) {
+	if hasOpenEntry || !r.members.Parameters.IsSampleComplete() && (state.coveredTime >= required-MaxReadAge || r.measureLateShare(r.now) < 0.5) {
 		r.advanceReadPoll(requestedAt, hasOpenEntry)
 	}
 	if isCovered && !hasOpenEntry && !r.hasLostVotes() { // Validators with lost votes would confirm each other (R16).

@@ -209,7 +209,7 @@ func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T) {
 	n := startQuietNetwork(t)
 	closing, spend := n.replicas[0].epochs[0], n.createPayment(1, 100)
-	leader := int(checkpoint.NewLeaderOrder(n.genesis, n.replicas[0].header).GetLeader(0))
+	leader := int(checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header).GetLeader(0))
 	reader, batch := n.replicas[(leader+4)%5], n.sealBatch(n.replicas[0], closing.number, 0, *spend)
 	for offset := range 3 {
 		n.deliverBatch((leader+offset)%5, batch)

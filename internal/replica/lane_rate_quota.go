@@ -40,7 +40,7 @@ type pulledTip struct {
 // newLaneRateQuota gives a peer the byte rate of all lanes from its providers together. That is twice the peak load, so it still catches up.
 func (r *Replica) newLaneRateQuota() laneRateQuota {
 	laneBytes := r.epochs[0].rules.GetBudgetBytes() * int(laneRateQuotaPeriod/lane.BudgetInterval)
-	periodBytes := laneBytes * r.config.Genesis.LaneCount / max(1, min(maxProviderCount, len(r.peers)-1))
+	periodBytes := laneBytes * r.members.LaneCount / max(1, min(maxProviderCount, len(r.peers)-1))
 	return laneRateQuota{
 		usedBytes:  peerbudget.New(peerbudget.Limits{Reserved: periodBytes, Period: laneRateQuotaPeriod}),
 		pulledTips: map[pulledChain]pulledTip{},

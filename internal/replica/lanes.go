@@ -77,7 +77,7 @@ func (r *Replica) deliverBroadcast(now time.Time, origin protocol.ValidatorIndex
 
 // parseBatch returns nil unless payload is a batch of topic in a live epoch. It verifies no signature.
 func (r *Replica) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed {
-	sealed, err := lane.ParseSealed(r.config.Genesis.NetworkID, payload)
+	sealed, err := lane.ParseSealed(r.members.NetworkID, payload)
 	if err != nil || GetBatchTopic(&sealed.Header) != topic || r.findEpoch(topic.Epoch) == nil {
 		return nil
 	}
@@ -94,7 +94,7 @@ func (r *Replica) admitBatch(now time.Time, origin protocol.ValidatorIndex, seal
 
 // computeCheckKey covers the signature, so that a copy with a bad one cannot displace the genuine batch.
 func (r *Replica) computeCheckKey(sealed *lane.Sealed) protocol.Hash {
-	return protocol.ComputeDigest("voltra/verification/1", r.config.Genesis.NetworkID, sealed.Hash[:], sealed.Signature[:])
+	return protocol.ComputeDigest("voltra/verification/1", r.members.NetworkID, sealed.Hash[:], sealed.Signature[:])
 }
 
 // verifyBatch checks a batch from source in a job, and then adds it to its chain.

@@ -29,7 +29,7 @@ func (p *proposalReviewer) canFetchedBatchesPay(account payment.Address) bool {
 	if state.proposalHash != proposal.Hash {
 		chained := r.epochs[0].indexBatches()
 		fetched := slices.DeleteFunc(slices.Clone(sealed), func(batch *lane.Sealed) bool { return chained[batch.Hash] != nil })
-		batches, err := checkpoint.DecodeBatches(r.config.Genesis, r.config.Ledger, fetched, nil)
+		batches, err := checkpoint.DecodeBatches(r.members, r.config.Ledger, fetched, nil)
 		*state = lockedCreditState{proposalHash: proposal.Hash, payees: map[payment.Address]bool{}, hasInvalidBatch: err != nil}
 		if err != nil {
 			return true

@@ -49,7 +49,7 @@ func getRenewalPeriod(parameters *params.Parameters) uint64 {
 
 // countLongEpochs returns the number of epochs above the highest certificate that a new reservation covers.
 func (r *Replica) countLongEpochs() uint64 {
-	return getRenewalPeriod(&r.config.Genesis.Parameters) + renewalMarginCount
+	return getRenewalPeriod(&r.members.Parameters) + renewalMarginCount
 }
 
 // initializeLongReservations sets startEpoch to the lowest last epoch of any later reservation if the disk has all its votes,
@@ -109,7 +109,7 @@ func (r *Replica) tickLongReservation(now time.Time) {
 
 // isRenewalDue holds once in each period, at a checkpoint that depends on the index, so that few validators renew at once.
 func (r *Replica) isRenewalDue() bool {
-	period, self := getRenewalPeriod(&r.config.Genesis.Parameters), uint64(r.config.Self)
+	period, self := getRenewalPeriod(&r.members.Parameters), uint64(r.config.Self)
 	return (r.catchUp.highestNumber+self)/period > (r.getOwnReservedEpoch()-r.countLongEpochs()+self)/period
 }
 
@@ -192,7 +192,7 @@ func (r *Replica) recordLongAck(from protocol.ValidatorIndex, acked reservation)
 		return
 	}
 	state.hasAcked[from] = true
-	if state.ackCount++; state.ackCount == r.config.Genesis.Parameters.Quorum {
+	if state.ackCount++; state.ackCount == r.members.Parameters.Quorum {
 		r.restart.reservations.confirmedEpoch = state.saved.lastEpoch
 		r.applyNextBundle()
 	}

@@ -166,7 +166,7 @@ func (r *Replica) handleApproval(now time.Time, from protocol.ValidatorIndex, me
 	if previous := state.approvals[from]; previous.isRequired && !previous.canExpire && answer.proposalHash == (protocol.Hash{}) {
 		answer.canExpire = false // A restart makes a stale validator forget its veto.
 	}
-	if state.approvals[from] = answer; state.quorumTime.IsZero() && len(state.approvals) >= r.config.Genesis.Parameters.Quorum {
+	if state.approvals[from] = answer; state.quorumTime.IsZero() && len(state.approvals) >= r.members.Parameters.Quorum {
 		state.quorumTime = now
 	}
 }

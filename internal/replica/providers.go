@@ -41,7 +41,7 @@ type provider struct {
 
 func (r *Replica) initializeProviders() {
 	state, otherCount := &r.providers, len(r.peers)-1
-	state.offsets = snow.DrawSample(protocol.ComputeDigest("voltra/provider/2", r.config.Genesis.NetworkID), otherCount, min(maxProviderCount, otherCount))
+	state.offsets = snow.DrawSample(protocol.ComputeDigest("voltra/provider/2", r.members.NetworkID), otherCount, min(maxProviderCount, otherCount))
 	state.usedBytes = map[protocol.ValidatorIndex]int{}
 	for _, offset := range state.offsets.Members {
 		state.providers = append(state.providers, provider{index: protocol.ValidatorIndex((int(r.config.Self) + 1 + int(offset)) % len(r.peers))})
@@ -71,7 +71,7 @@ func (r *Replica) findOwnProvider(server protocol.ValidatorIndex) *provider {
 
 // listBackups returns the backups of peer for the highest certificate. They can repeat and include peer.
 func (r *Replica) listBackups(peer protocol.ValidatorIndex) (backups [backupCount]protocol.ValidatorIndex) {
-	digest := protocol.ComputeDigest("voltra/backup/1", r.config.Genesis.NetworkID, wire.NewMessage(wire.KindBundleRequest, uint64(peer), r.catchUp.highestNumber))
+	digest := protocol.ComputeDigest("voltra/backup/1", r.members.NetworkID, wire.NewMessage(wire.KindBundleRequest, uint64(peer), r.catchUp.highestNumber))
 	for rank := range backups {
 		backups[rank] = protocol.ValidatorIndex(binary.BigEndian.Uint32(digest[4*rank:]) % uint32(len(r.peers)))
 	}

@@ -91,12 +91,12 @@ func (r *Replica) sendDuePollRequests(requestedAt time.Time, hasOpenEntry bool) 
 	case poll.sufficientIndex < 0:
 		r.sendPollRequests(poll, elapsed, poll.thresholdIndex+pollRetryThresholdCount)
 	case hasOpenEntry: // Faulty validators can claim a lock on it.
-		r.sendPollRequests(poll, elapsed, state.findThreshold(r.config.Genesis.Parameters.CountHonest(), len(r.peers)))
+		r.sendPollRequests(poll, elapsed, state.findThreshold(r.members.Parameters.CountHonest(), len(r.peers)))
 	}
 }
 
 func (r *Replica) startReadPoll(elapsed time.Duration) {
-	state, parameters := &r.readPolls, &r.config.Genesis.Parameters
+	state, parameters := &r.readPolls, &r.members.Parameters
 	if state.thresholds == nil {
 		state.thresholds = parameters.ComputePollThresholds()
 	}
@@ -141,7 +141,7 @@ func (r *Replica) sendPollRequests(poll *readPoll, elapsed time.Duration, thresh
 }
 
 func (r *Replica) handlePollReply(from protocol.ValidatorIndex, message []byte) {
-	nonce, reply, err := decodePollReply(message, r.config.Genesis.LaneCount)
+	nonce, reply, err := decodePollReply(message, r.members.LaneCount)
 	for _, poll := range r.readPolls.polls {
 		if err == nil && poll != nil && poll.nonce == nonce {
 			if position := slices.Index(poll.order[:len(poll.replies)], from); position >= 0 && poll.replies[position] == nil {
@@ -154,7 +154,7 @@ func (r *Replica) handlePollReply(from protocol.ValidatorIndex, message []byte) 
 // tickReadPolls counts the replies. One that shows a missing batch or checkpoint counts once that has arrived.
 func (r *Replica) tickReadPolls(now time.Time) {
 	state, elapsed := &r.readPolls, now.Sub(r.contact.origin)
-	if !r.config.Genesis.Parameters.IsSampleComplete() {
+	if !r.members.Parameters.IsSampleComplete() {
 		r.recordLockSnapshot(elapsed)
 	}
 	for _, poll := range state.polls {
@@ -177,7 +177,7 @@ func (r *Replica) tickReadPolls(now time.Time) {
 			r.markUnlockedBatches(poll, earlierTime, func(locks *epochLocks) []int { return locks.earlierLengths })
 		}
 	}
-	if !r.config.Genesis.Parameters.IsSampleComplete() {
+	if !r.members.Parameters.IsSampleComplete() {
 		r.extendSlowPolls(now)
 	}
 }

@@ -139,7 +139,7 @@ func TestAccountsAreServedWhileTheRoundsStall(t *testing.T) {
 func TestEligibleBatchWithoutALockHoldsItsAccounts(t *testing.T) {
 	n := startQuietNetwork(t)
 	closing, spend := n.replicas[0].epochs[0], n.createPayment(1, 100)
-	leader := int(checkpoint.NewLeaderOrder(n.genesis, n.replicas[0].header).GetLeader(0))
+	leader := int(checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header).GetLeader(0))
 	n.isLost = func(next delivery) bool {
 		isFrozen := !slices.ContainsFunc(n.replicas, func(machine *Replica) bool {
 			return machine.header.Number < closing.number && !machine.voter.IsFrozen(closing.number)

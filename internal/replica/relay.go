@@ -26,11 +26,11 @@ const (
 )
 
 func (r *Replica) buildSampleRoute() *broadcast.SampleRoute {
-	network := r.config.Genesis
+	members := r.members
 	return broadcast.NewSampleRoute(broadcast.SampleConfig{
-		NetworkID: network.NetworkID, Self: r.config.Self, Cache: r.config.Cache, Actions: &r.output.Actions,
-		ValidatorCount: len(network.Validators), SampleSize: network.Parameters.SampleSize, LaneCount: network.LaneCount,
-		RelayLimits:     peerbudget.Limits{Reserved: relayedBatchCount * lane.Rules{MaxBatchPayments: network.MaxBatchPayments}.GetBudgetBytes(), Period: relayPeriod},
+		NetworkID: members.NetworkID, Self: r.config.Self, Cache: r.config.Cache, Actions: &r.output.Actions,
+		ValidatorCount: len(members.Validators), SampleSize: members.Parameters.SampleSize, LaneCount: members.LaneCount,
+		RelayLimits:     peerbudget.Limits{Reserved: relayedBatchCount * lane.Rules{MaxBatchPayments: members.MaxBatchPayments}.GetBudgetBytes(), Period: relayPeriod},
 		GetTime:         func() time.Time { return r.now },
 		ListSubscribers: func(epoch uint64) []protocol.ValidatorIndex { return r.leases.GetLessees(epoch, epoch) },
 		GetMembers:      r.leases.GetMembers, Authorize: r.authorizeRelayed, Deliver: r.deliverRelayed,

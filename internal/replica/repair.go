@@ -31,7 +31,7 @@ type pullQueues struct {
 }
 
 func (r *Replica) newPullQueues() pullQueues {
-	rules, sampleSize := r.epochs[0].rules, r.config.Genesis.Parameters.SampleSize
+	rules, sampleSize := r.epochs[0].rules, r.members.Parameters.SampleSize
 	withinRate, beyondRate := maxServedBytesPerSecond, r.getUploadShare(networkPulledBytesPerSecond)
 	if laneRate := rules.GetBudgetBytes() * int(time.Second/lane.BudgetInterval); sampleSize < len(r.peers) {
 		withinRate, beyondRate = laneRate*withinSharePercent/100, laneRate*beyondSharePercent/100
@@ -40,7 +40,7 @@ func (r *Replica) newPullQueues() pullQueues {
 	newQueue := func(bytesPerSecond int) *peerbudget.Queue[*lane.Batch] {
 		return peerbudget.NewQueue[*lane.Batch](peerbudget.QueueLimits{
 			BytesPerSecond: bytesPerSecond, BurstBytes: min(getPeriodBytes(bytesPerSecond), servedBurstBytes),
-			RequestBytes: minPulledBytes, MaxPeerRequests: maxPulledBatches * r.config.Genesis.LaneCount, Lifetime: pullPeriod,
+			RequestBytes: minPulledBytes, MaxPeerRequests: maxPulledBatches * r.members.LaneCount, Lifetime: pullPeriod,
 		})
 	}
 	return pullQueues{
@@ -66,7 +66,7 @@ func (r *Replica) pullMissingBatches() {
 		r.random.Shuffle(len(holders), func(first, second int) { holders[first], holders[second] = holders[second], holders[first] })
 		holders = holders[:min(len(holders), pullSourceCount)]
 		for _, holder := range holders {
-			r.lanes.expectedBatches[holder] = min(r.lanes.expectedBatches[holder]+count, maxPulledBatches*2*r.config.Genesis.LaneCount)
+			r.lanes.expectedBatches[holder] = min(r.lanes.expectedBatches[holder]+count, maxPulledBatches*2*r.members.LaneCount)
 		}
 		r.output.Send(wire.NewMessage(wire.KindBatchRequest, gap.Epoch, uint64(gap.Lane), uint64(gap.Height), uint64(count)), holders...)
 	}
@@ -75,7 +75,7 @@ func (r *Replica) pullMissingBatches() {
 func (r *Replica) handleBatchRequest(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	epoch := r.findEpoch(reader.ReadUvarint())
-	laneIndex, height, count := reader.ReadInt(r.config.Genesis.LaneCount-1), reader.ReadInt(lane.MaxHeight), reader.ReadInt(maxPulledBatches)
+	laneIndex, height, count := reader.ReadInt(r.members.LaneCount-1), reader.ReadInt(lane.MaxHeight), reader.ReadInt(maxPulledBatches)
 	if reader.Finish() != nil || epoch == nil {
 		return
 	}
@@ -113,7 +113,7 @@ func (r *Replica) handlePulledBatch(from protocol.ValidatorIndex, message []byte
 		return
 	}
 	r.lanes.expectedBatches[from]--
-	sealed, err := lane.ParseSealed(r.config.Genesis.NetworkID, message[1:])
+	sealed, err := lane.ParseSealed(r.members.NetworkID, message[1:])
 	if err != nil {
 		return
 	}

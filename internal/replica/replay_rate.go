@@ -28,7 +28,7 @@ func (r *Replica) measureReplayRate(now time.Time) {
 	switch {
 	case lag <= maxImageAge || !r.restart.isVoting || r.config.IsArchive || r.isCertificateOverdue(now):
 		*rate = replayRate{}
-	case countCoveringReplies(&network.Parameters) >= network.Parameters.Quorum: // A bare quorum could not answer the stale test after an image.
+	case countCoveringReplies(&r.members.Parameters) >= r.members.Parameters.Quorum: // A bare quorum could not answer the stale test after an image.
 	case rate.periodStartedAt.IsZero():
 		*rate = replayRate{startNumber: number, periodStartedAt: now, periodStartNumber: number}
 	case now.Sub(rate.periodStartedAt) >= replayPeriod:

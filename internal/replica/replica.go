@@ -24,6 +24,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -39,7 +40,9 @@ const (
 
 // Replica is one validator. It is not safe for concurrent use.
 type Replica struct {
-	config        Config
+	config Config
+	// members is the configuration of both live epochs. It is fixed, so another one needs a new Replica.
+	members       *membership.Configuration
 	output, taken Output
 	random        *rand.Rand
 	// now is the time of the current event, for callbacks that do not carry it.
@@ -100,9 +103,10 @@ func New(now time.Time, config Config) (*Replica, error) {
 	config.MaxMessageBytes = min(config.MaxMessageBytes, MaxShardBytes)
 	records := config.Records
 	config.Records = nil
+	members := config.Membership.GetConfiguration(config.Ledger.GetHeader().Number + 1)
 	r := &Replica{
-		config: config, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
-		header: config.Ledger.GetHeader(), peers: make([]peerState, len(config.Genesis.Validators)), conflict: config.Conflict,
+		config: config, members: members, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
+		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict,
 	}
 	r.composePackages(now)
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
@@ -124,20 +128,20 @@ func New(now time.Time, config Config) (*Replica, error) {
 
 func (r *Replica) composePackages(now time.Time) {
 	config, actions := &r.config, &r.output.Actions
-	network := config.Genesis
-	r.tracker = finality.NewTracker(config.Ledger, network.MinFirstDeposit, func(final finality.Finalized) {
+	members := r.members
+	r.tracker = finality.NewTracker(config.Ledger, config.Genesis.MinFirstDeposit, func(final finality.Finalized) {
 		r.output.Finalized = append(r.output.Finalized, final)
 		r.watcher.HandleFinal(final)
 		r.gateway.RecordFinal()
 	})
 	r.watcher = finality.NewWatcher(r.tracker, config.Store, actions)
 	r.leases = snow.NewLeases(now, snow.LeaseConfig{
-		NetworkID: network.NetworkID, Parameters: &network.Parameters, Self: config.Self,
+		NetworkID: members.NetworkID, Parameters: &members.Parameters, Self: config.Self,
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
 	r.voids.guard = finality.NewVoidGuard(r.tracker, r.canWitness)
 	r.voter = snow.NewVoter(snow.Config{
-		Parameters: &network.Parameters, LaneCount: network.LaneCount, Preference: config.Preference,
+		Parameters: &members.Parameters, LaneCount: members.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
 		PrefetchPayers: r.tracker.PrefetchPayers, PrefetchDecided: func(epoch uint64, payments []lane.Payment) {
 			r.tracker.PrefetchDecided(epoch, payments)
@@ -149,22 +153,22 @@ func (r *Replica) composePackages(now time.Time) {
 			return opposed
 		},
 		OmitsClaims:     r.omitsClaims,
-		LockBudgetBytes: checkpoint.ComputeBudget(network).LevelBytes,
+		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{
 		Activity: &gateway.PayerActivity{},
-		Genesis:  network, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
+		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
 		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
 	r.spendProofs = gateway.NewSpendProofVerifier(r.attestor)
 	r.voids.batcher = gateway.NewVoidBatcher(shared, r.batcher, r.voids.guard)
-	if broadcast.UsesSamples(len(network.Validators), network.Parameters.SampleSize, network.LaneCount) {
+	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
 		r.sampleRoute = r.buildSampleRoute()
 	}
 	r.broadcaster = broadcast.New(broadcast.Config{
-		NetworkID: network.NetworkID, Self: config.Self, ValidatorCount: len(network.Validators), HasSampleRoute: r.sampleRoute != nil,
+		NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators), HasSampleRoute: r.sampleRoute != nil,
 		MaxMessageBytes: config.MaxMessageBytes, Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 		Authorize: r.authorizeBroadcast, Deliver: r.deliverBroadcast,
 	})
@@ -349,7 +353,7 @@ func (r *Replica) GetStatus() Status {
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
-		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.config.Genesis.Parameters.SampleSize),
+		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
 		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.hasLostVotes(), Conflict: r.conflict,
 	}

@@ -166,7 +166,7 @@ func TestBatchNeedsItsBatchersSignature(t *testing.T) {
 
 func TestPulledCertificateAndBundleNeedAQuorum(t *testing.T) {
 	s := newRestartScript(t, 5)
-	bundle, err := checkpoint.DecodeBundle(s.genesis, nil, s.source.bundles[scriptStartNumber])
+	bundle, err := checkpoint.DecodeBundle(s.getMembers(), nil, s.source.bundles[scriptStartNumber])
 	require.NoError(t, err)
 	bundle.Certificate.Signers, bundle.Certificate.Signatures = bundle.Certificate.Signers[1:], bundle.Certificate.Signatures[1:]
 	s.source.bundles[scriptStartNumber] = bundle.Encode()
@@ -201,7 +201,7 @@ func TestPrivateForkStaysOutOfTheReport(t *testing.T) {
 	for range n.genesis.MaxEpochBatches {
 		machine.addBatch(n.sealBatch(machine, 1, 0, *spend))
 	}
-	expectedCount := checkpoint.ComputeBudget(n.genesis).UnsharedBatchCount
+	expectedCount := checkpoint.ComputeBudget(n.getMembers()).UnsharedBatchCount
 	if count := len(machine.BuildReport(n.now).Lanes[0].Batches); count != expectedCount || count >= n.genesis.MaxEpochBatches {
 		t.Fatalf("the report covers %d batches that no sample member holds, expected %d", count, expectedCount)
 	}
@@ -239,8 +239,8 @@ func TestReportOfContestedLaneKeepsItsLocksWithinTheBudget(t *testing.T) {
 		}
 	}
 	const overheadBytes = 128
-	message := checkpoint.ReportMessage{Report: checkpoint.SignReport(n.genesis, keyringtest.PlainKeyring(0), 0, 1, report)}
-	if size, limit := len(message.Encode()), checkpoint.ComputeBudget(n.genesis).LevelBytes+overheadBytes; size > limit || lockedCount == 0 {
+	message := checkpoint.ReportMessage{Report: checkpoint.SignReport(n.getMembers(), keyringtest.PlainKeyring(0), 0, 1, report)}
+	if size, limit := len(message.Encode()), checkpoint.ComputeBudget(n.getMembers()).LevelBytes+overheadBytes; size > limit || lockedCount == 0 {
 		t.Fatalf("the report has %d bytes and %d locked batches, expected at most %d bytes and some locks", size, lockedCount, limit)
 	}
 }

@@ -90,7 +90,7 @@ func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins
 
 // chooseReportTime returns the clock for the report of the closing epoch. It is never after now.
 func (r *Replica) chooseReportTime(now time.Time) time.Time {
-	clock, parameters := &r.reportClock, &r.config.Genesis.Parameters
+	clock, parameters := &r.reportClock, &r.members.Parameters
 	origin := clock.computeOrigin(now, now.UnixMilli())
 	minOrigin, isFirstReport := origin-maxClockLead.Milliseconds(), clock.jumpedAt.IsZero()
 	if !clock.hasJump(origin) {

@@ -116,7 +116,7 @@ func (r *Replica) computeReservationDigest(signed *reservation) protocol.Hash {
 	if signed.startMillis != 0 {
 		content = binary.BigEndian.AppendUint64(content, signed.startMillis)
 	}
-	return protocol.ComputeDigest(reservationDomain, r.config.Genesis.NetworkID, content)
+	return protocol.ComputeDigest(reservationDomain, r.members.NetworkID, content)
 }
 
 func (r *Replica) signReservation(signed reservation) reservation {
@@ -235,7 +235,7 @@ func (r *Replica) recordReservationAck(from protocol.ValidatorIndex, lastEpoch u
 		return
 	}
 	state.ackedEpochs[from] = lastEpoch
-	if state.ackCounts[lastEpoch]++; state.ackCounts[lastEpoch] == r.config.Genesis.Parameters.Quorum {
+	if state.ackCounts[lastEpoch]++; state.ackCounts[lastEpoch] == r.members.Parameters.Quorum {
 		state.confirmedEpoch = lastEpoch
 		maps.DeleteFunc(state.ackCounts, func(epoch uint64, _ int) bool { return epoch <= lastEpoch })
 		r.applyNextBundle()

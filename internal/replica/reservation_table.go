@@ -125,7 +125,7 @@ func (r *Replica) recordRecovery(now time.Time) {
 func (r *Replica) isAwaitingTables(now time.Time) bool {
 	state := &r.restart.reservations
 	return state.tables != nil && now.Sub(state.tables.startedAt) < tableTimeout && state.recoveredNumber > r.restart.startNumber &&
-		(state.tables.completeCount < r.config.Genesis.Parameters.Quorum || state.saved.isWritePending())
+		(state.tables.completeCount < r.members.Parameters.Quorum || state.saved.isWritePending())
 }
 
 // collectTables requests the missing pages until all lost reservations have ended.
@@ -215,7 +215,7 @@ func (r *Replica) recordTableEntry(validator protocol.ValidatorIndex, entry rese
 	for _, counted := range tally {
 		totalCount += counted.count
 	}
-	if last := len(tally) - 1; totalCount == countCoveringReplies(&r.config.Genesis.Parameters) {
+	if last := len(tally) - 1; totalCount == countCoveringReplies(&r.members.Parameters) {
 		if state.saved.bounds == nil {
 			state.saved.bounds = slices.Repeat([]reservationRank{r.getLostBound(validator)}, len(r.peers))
 		}

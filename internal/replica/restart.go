@@ -96,7 +96,7 @@ func (r *Replica) initializeRestart(now time.Time, hasRecords bool) error {
 		r.lanes.firstOwnEpoch = firstBatchEpoch
 	}
 	r.initializeLostVotes()
-	if !r.config.Genesis.Parameters.IsSampleComplete() {
+	if !r.members.Parameters.IsSampleComplete() {
 		return r.initializeLongReservations()
 	}
 	return r.restoreSavedState()
@@ -196,7 +196,7 @@ func (r *Replica) tickFollower(now time.Time) {
 	if state.resumeNumber == 0 && state.counts.votingCount >= r.countNormalPathReplies() {
 		state.resumeNumber = state.counts.highestVoting + bindingEpochs
 	}
-	state.hasVotingQuorum = state.hasVotingQuorum || state.counts.votingCount >= r.config.Genesis.Parameters.Quorum
+	state.hasVotingQuorum = state.hasVotingQuorum || state.counts.votingCount >= r.members.Parameters.Quorum
 	isNormalPathDone := state.resumeNumber != 0 && r.header.Number >= state.resumeNumber
 	switch {
 	case isNormalPathDone && state.isStale:
@@ -224,7 +224,7 @@ func (r *Replica) tickFollower(now time.Time) {
 // While checkpoints form there is no other path, so it must not depend on a faulty validator's reply, as a quorum does
 // at n = 5. The lower count includes an honest signer of every certificate, as in the stale test.
 func (r *Replica) countNormalPathReplies() int {
-	parameters := &r.config.Genesis.Parameters
+	parameters := &r.members.Parameters
 	if r.restart.isCosigning() && r.restart.cosigning.lastEpoch > 0 {
 		return countCoveringReplies(parameters)
 	}
@@ -233,7 +233,7 @@ func (r *Replica) countNormalPathReplies() int {
 
 // isNetworkStalled reports whether the normal path cannot be expected to complete.
 func (r *Replica) isNetworkStalled(now time.Time) bool {
-	state, parameters := &r.restart, &r.config.Genesis.Parameters
+	state, parameters := &r.restart, &r.members.Parameters
 	isQuorumImpossible := !state.hasVotingQuorum && state.counts.followingCount+1 > parameters.ValidatorCount-parameters.Quorum
 	return r.catchUp.highestNumber == 0 || isQuorumImpossible || r.isCertificateOverdue(now)
 }
@@ -297,7 +297,7 @@ func (r *Replica) describeRestart() string {
 	case state.isTestOpen() && (state.resumeNumber == 0 || r.isCertificateOverdue(r.now)):
 		return r.describeStaleTest()
 	case state.hasPassed && !r.isReserved(r.catchUp.highestNumber):
-		return fmt.Sprintf("fewer than %d other validators have logged this validator's reservation", r.config.Genesis.Parameters.Quorum-1)
+		return fmt.Sprintf("fewer than %d other validators have logged this validator's reservation", r.members.Parameters.Quorum-1)
 	case state.resumeNumber != 0 && state.hasPassed && !state.hasVotingQuorum:
 		return fmt.Sprintf("voting resumes after checkpoint %d, or %s after the last certificate", state.resumeNumber, stalledNetworkTimeout)
 	case state.resumeNumber != 0:

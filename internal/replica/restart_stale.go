@@ -120,7 +120,7 @@ func (r *Replica) findHighestReply() (highestNumber uint64, isComplete bool) {
 		return counts.highestCurrent, true
 	}
 	isComplete = r.hasTestTimedOut() &&
-		counts.currentCount+1 >= r.config.Genesis.Parameters.Quorum && counts.currentCount+counts.informedCount >= requiredCount
+		counts.currentCount+1 >= r.members.Parameters.Quorum && counts.currentCount+counts.informedCount >= requiredCount
 	return max(counts.highestCurrent, counts.highestInformed), isComplete
 }
 
@@ -130,7 +130,7 @@ func (r *Replica) findHighestReply() (highestNumber uint64, isComplete bool) {
 // others include one of them. The test asks for more at first, in case several disks were lost at once.
 // It then settles for that least number, so that a bare quorum of current disks can resume.
 func (r *Replica) countStaleTestReplies() int {
-	parameters := &r.config.Genesis.Parameters
+	parameters := &r.members.Parameters
 	count := min(parameters.Quorum, parameters.CountHonest()-1)
 	if r.hasTestTimedOut() {
 		count = min(count, countCoveringReplies(parameters))

@@ -44,7 +44,7 @@ func (e *liveEpoch) indexBatches() map[protocol.Hash]*lane.Batch {
 func (p *proposalReviewer) getAudit(proposal *checkpoint.Proposal, sealed []*lane.Sealed) *finality.Audit {
 	if r := p.replica; p.audit == nil || p.hash != proposal.Hash {
 		// R15 rejects an invalid batch with a provisional entry, and checkpoint.Execute any other.
-		p.batches, _ = checkpoint.DecodeBatches(r.config.Genesis, r.config.Ledger, sealed, r.epochs[0].indexBatches())
+		p.batches, _ = checkpoint.DecodeBatches(r.members, r.config.Ledger, sealed, r.epochs[0].indexBatches())
 		p.hash, p.audit = proposal.Hash, r.tracker.NewAudit(proposal.ListPayments(p.batches))
 		if slices.Contains(sealed, nil) {
 			p.hash = protocol.Hash{}
@@ -98,7 +98,7 @@ func (p *proposalReviewer) keepsLocks(proposal *checkpoint.Proposal, sealed []*l
 
 func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (rejected []checkpoint.EntryKey, err error) {
 	r, locks := p.replica, p.replica.voter.NewLockIndex()
-	voids := r.voids.guard.NewVoidCheck(&r.config.Genesis.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
+	voids := r.voids.guard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
 			if cause := p.findObjection(proposal.Hash, p.batches[position], index, locks, voids); cause != "" {

@@ -25,14 +25,14 @@ type rivalLockState struct {
 
 // recordRivalLock selects the proposal whose signed votes are requested.
 func (p *proposalReviewer) recordRivalLock(proposalHash protocol.Hash) {
-	if state := &p.rivalLocks; state.proposalHash != proposalHash && !p.replica.config.Genesis.Parameters.IsSampleComplete() {
+	if state := &p.rivalLocks; state.proposalHash != proposalHash && !p.replica.members.Parameters.IsSampleComplete() {
 		state.proposalHash, state.signers = proposalHash, map[protocol.ValidatorIndex]bool{}
 	}
 }
 
 // areRivalsExcluded refers to the proposal of the last recordRivalLock.
 func (p *proposalReviewer) areRivalsExcluded() bool {
-	return len(p.rivalLocks.signers) >= p.replica.config.Genesis.Parameters.ExcludeReports
+	return len(p.rivalLocks.signers) >= p.replica.members.Parameters.ExcludeReports
 }
 
 func (p *proposalReviewer) requestPrepareVotes(now time.Time) {

@@ -199,7 +199,7 @@ func (r *Replica) followSampleView(now time.Time) {
 			views = append(views, peer.view)
 		}
 	}
-	if threshold := r.config.Genesis.Parameters.AdoptThreshold; len(views) >= threshold {
+	if threshold := r.members.Parameters.AdoptThreshold; len(views) >= threshold {
 		slices.Sort(views)
 		r.coordinator.AdvanceToView(now, views[len(views)-threshold])
 	}

@@ -80,13 +80,13 @@ func countValidators(validators []protocol.ValidatorIndex, isCounted func(protoc
 
 // isOutageStarting reports whether the overdue members will make checkpoint.Coordinator.IsOutage true once they are quiet.
 func (r *Replica) isOutageStarting() bool {
-	return 4*r.rounds.silence.overdueCount >= r.config.Genesis.Parameters.SampleSize && !r.coordinator.IsOutage()
+	return 4*r.rounds.silence.overdueCount >= r.members.Parameters.SampleSize && !r.coordinator.IsOutage()
 }
 
 // isSampleDepleted reports whether a sixth of a partial sample is overdue. With about a quarter down, the rounds fail at
 // some validators and resume as the samples change. A quorum then also needs the validators whose samples show no outage.
 func (r *Replica) isSampleDepleted() bool {
-	return r.sampleRoute != nil && 6*r.rounds.silence.overdueCount >= r.config.Genesis.Parameters.SampleSize
+	return r.sampleRoute != nil && 6*r.rounds.silence.overdueCount >= r.members.Parameters.SampleSize
 }
 
 // getDecisionDuration returns the usual time of the rounds of one batch.
@@ -95,7 +95,7 @@ func (r *Replica) getDecisionDuration() time.Duration {
 	if !r.leases.IsSampleNear() {
 		roundDuration = max(roundDuration, distantRoundTimeout)
 	}
-	return time.Duration(r.config.Genesis.Parameters.Beta) * roundDuration
+	return time.Duration(r.members.Parameters.Beta) * roundDuration
 }
 
 // skipOverdueLeader ends the view of an overdue leader while payments wait for the checkpoint.

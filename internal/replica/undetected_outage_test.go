@@ -16,7 +16,7 @@ import (
 // Absent validators lead the view of that return and the next one.
 func (n *testNetwork) requireCheckpointAfterUndetectedOutage(isLost func(message delivery, faulty protocol.ValidatorIndex) bool) {
 	const firstView = 3
-	order, absentCount := checkpoint.NewLeaderOrder(n.genesis, n.replicas[0].header), uint32(len(n.replicas)-n.genesis.Parameters.Quorum)
+	order, absentCount := checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header), uint32(len(n.replicas)-n.genesis.Parameters.Quorum)
 	faulty, survivor := order.GetLeader(firstView), n.replicas[order.GetLeader(firstView+absentCount+1)]
 	n.isLost = func(message delivery) bool { return isLost(message, faulty) }
 	for offset := range absentCount {

@@ -20,7 +20,7 @@ func TestAbsentLeaderAfterLongOutageCostsBaseTimeout(t *testing.T) {
 			view := machine.coordinator.GetView() + 1
 			n.waitUntil("the next view", func() bool { return machine.coordinator.GetView() == view })
 			for offset := range uint32(n.genesis.Parameters.FaultyCount) {
-				n.replicas[checkpoint.NewLeaderOrder(n.genesis, machine.header).GetLeader(view-offset)] = nil
+				n.replicas[checkpoint.NewLeaderOrder(n.getMembers(), machine.header).GetLeader(view-offset)] = nil
 			}
 			running := slices.DeleteFunc(listRange(0, len(n.replicas)), func(index int) bool { return n.replicas[index] == nil })
 			if n.isLost = nil; restartsAll {

@@ -21,7 +21,7 @@ type voidState struct {
 
 // canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.
 func (r *Replica) canWitness(account payment.Address) bool {
-	parameters := &r.config.Genesis.Parameters
+	parameters := &r.members.Parameters
 	isSampleComplete := parameters.IsSampleComplete() && parameters.Alpha <= parameters.Quorum
 	return isSampleComplete && (r.coordinator.GetLockRank() == 0 || r.coordinator.HoldsLockedBatches() || !r.reviewer.canFetchedBatchesPay(account))
 }

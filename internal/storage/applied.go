@@ -33,7 +33,7 @@ func (s *Store) decodeApplied(previousHeader, encoded []byte, ids []payment.ID, 
 	if err != nil {
 		return nil, err
 	}
-	bundle, err := checkpoint.DecodeBundle(s.options.Genesis, nil, encoded)
+	bundle, err := checkpoint.DecodeBundle(s.options.membership.GetConfiguration(previous.Number+1), nil, encoded)
 	if err != nil {
 		return nil, err
 	}

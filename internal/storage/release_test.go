@@ -16,6 +16,7 @@ import (
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -97,7 +98,7 @@ func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
 	}
 
 	restored, err := replica.New(time.Unix(1, 0), replica.Config{
-		Genesis: network, Keyring: keyringtest.PlainKeyring(0), Ledger: recovery.State, Store: store, Timing: replica.GetDefaultTiming(network.Parameters.SampleSize),
+		Genesis: network, Membership: membership.NewHistory(network), Keyring: keyringtest.PlainKeyring(0), Ledger: recovery.State, Store: store, Timing: replica.GetDefaultTiming(network.Parameters.SampleSize),
 		MaxMessageBytes: 1400, Certificate: recovery.Certificate, Records: recovery.Records,
 	})
 	require.NoError(t, err)

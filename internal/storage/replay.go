@@ -96,7 +96,7 @@ func (o *opener) readBundles(ctx context.Context, firstNumber, endNumber uint64,
 		} else if err != nil {
 			return err
 		}
-		bundle, err := checkpoint.DecodeBundle(o.options.Genesis, nil, encoded)
+		bundle, err := checkpoint.DecodeBundle(o.options.membership.GetConfiguration(number), nil, encoded)
 		if err != nil {
 			return fmt.Errorf("bundle of checkpoint %d: %w: %w", number, err, disk.ErrDamaged)
 		}
@@ -134,7 +134,7 @@ func (o *opener) decodeBatches(ctx context.Context, keys lane.KeySource, input <
 
 func (o *opener) executeItem(item *replayItem, endNumber uint64) error {
 	state := o.recovery.State
-	transition, err := checkpoint.Execute(o.options.Genesis, state, item.bundle, item.batches, nil)
+	transition, err := checkpoint.Execute(o.options.membership.GetConfiguration(item.number), state, item.bundle, item.batches, nil)
 	if err != nil {
 		return fmt.Errorf("execute checkpoint %d: %w: %w", item.number, err, disk.ErrDamaged)
 	}

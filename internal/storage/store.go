@@ -30,6 +30,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/checkpointlog"
 	"voltra.dev/voltra/internal/storage/disk"
@@ -67,9 +68,12 @@ type Options struct {
 	ObserveWrite disk.WriteObserver
 	Logger       *slog.Logger
 	FS           vfs.FS
+
+	membership *membership.History
 }
 
 func (o *Options) applyDefaults() {
+	o.membership = membership.NewHistory(o.Genesis)
 	if o.DiskCapBytes <= 0 {
 		o.DiskCapBytes = DefaultDiskCapBytes
 	}

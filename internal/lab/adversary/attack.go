@@ -97,7 +97,7 @@ func (l *Liar) runAttack() {
 }
 
 func (l *Liar) sendToRandomPeers(payload []byte) {
-	validatorCount := len(l.config.Genesis.Validators)
+	validatorCount := len(l.members.Validators)
 	peers, first := make([]protocol.ValidatorIndex, min(requestedPeerCount, validatorCount)), l.random.IntN(validatorCount)
 	for offset := range peers {
 		peers[offset] = protocol.ValidatorIndex((first + offset) % validatorCount)
@@ -113,7 +113,7 @@ func (l *Liar) broadcastLargeEnvelopes(epoch uint64) {
 		return
 	}
 	l.attack.envelopeEpoch = epoch
-	validatorCount := len(l.config.Genesis.Validators)
+	validatorCount := len(l.members.Validators)
 	relayedBytes := 128<<10 + 256*validatorCount
 	for root, size := range []int{min(broadcast.MaxPayloadBytes, validatorCount*160<<10), relayedBytes, relayedBytes} {
 		payload := make([]byte, size)
@@ -167,7 +167,7 @@ func (l *Liar) attackLane() (isEnded bool) {
 		}
 		return true
 	case scenario.FaultyInvalidBatch:
-		receivers := make([]protocol.ValidatorIndex, max(1, len(l.config.Genesis.Validators)*invalidBatchPercent/100))
+		receivers := make([]protocol.ValidatorIndex, max(1, len(l.members.Validators)*invalidBatchPercent/100))
 		for position := range receivers {
 			receivers[position] = honest[position*len(honest)/len(receivers)]
 		}
@@ -178,7 +178,7 @@ func (l *Liar) attackLane() (isEnded bool) {
 
 // sendUnfundedBatch sends only receivers a batch for the next height with one new payment.
 func (l *Liar) sendUnfundedBatch(expiresAt time.Time, receivers ...protocol.ValidatorIndex) {
-	networkID, tip := l.config.Genesis.NetworkID, l.lane.tip
+	networkID, tip := l.members.NetworkID, l.lane.tip
 	signed, _ := unfundedKey.Sign(networkID, payment.Payment{
 		Payer: unfundedKey.GetAddress(), Sequence: l.drawUnusedSequence(), Payee: l.config.Ledger.GetKey(0), Amount: 1, ExpiresAt: uint64(expiresAt.Unix()),
 	})

@@ -55,7 +55,7 @@ func (l *Liar) tamperWithCheckpoint(message protocol.Message) bool {
 // or an invented chain. The clock is an hour off.
 func (l *Liar) forgeReport(message protocol.Message) {
 	const behaviorCount, maxExceptionCount = 4, 32
-	network := l.config.Genesis
+	network := l.members
 	decoded, err := checkpoint.DecodeReportMessage(network, l.config.Self, message.Payload)
 	if err != nil || decoded.Epoch != l.config.Ledger.GetHeader().Number+1 {
 		return
@@ -90,22 +90,22 @@ func (l *Liar) sendTwoProposals(message []byte) {
 	if err != nil {
 		return
 	}
-	draft, err := checkpoint.DecodeDraft(l.config.Genesis, envelope.Proposal)
+	draft, err := checkpoint.DecodeDraft(l.members, envelope.Proposal)
 	if err != nil {
 		return
 	}
 	for index, report := range draft.Reports { // The proposal holds only half of each signature.
-		if decoded, err := checkpoint.DecodeReportMessage(l.config.Genesis, report.Signer, l.reports[report.Signer]); err == nil {
+		if decoded, err := checkpoint.DecodeReportMessage(l.members, report.Signer, l.reports[report.Signer]); err == nil {
 			draft.Reports[index] = decoded.Report
 		}
 	}
 	changed := max(0, slices.IndexFunc(draft.Reports, func(report *checkpoint.SignedReport) bool { return report.Signer == l.config.Self }))
 	if draft.Reports[changed].Signer == l.config.Self {
-		draft.Reports[changed] = checkpoint.SignReport(l.config.Genesis, l.config.Keyring, l.config.Self, epoch, checkpoint.Report{})
+		draft.Reports[changed] = checkpoint.SignReport(l.members, l.config.Keyring, l.config.Self, epoch, checkpoint.Report{})
 	} else {
 		draft.Reports = draft.Reports[1:]
 	}
-	draft.AggregateSignatures(l.config.Genesis.NetworkID, l.config.Keyring)
+	draft.AggregateSignatures(l.members.NetworkID, l.config.Keyring)
 	envelope.Proposal = draft.Encode()
 	first, second := partitionValidators(l.listOthers(), isInHalf)
 	l.pending.Send(message, first...)

@@ -23,7 +23,7 @@ var unfundedKey = payment.NewKey([32]byte{'f', 'l', 'o', 'o', 'd'})
 
 // signUnfundedPayment returns a validly signed payment of unfundedKey. Two results with one sequence are rivals.
 func (l *Liar) signUnfundedPayment(sequence uint64) payment.Signed {
-	signed, _ := unfundedKey.Sign(l.config.Genesis.NetworkID, payment.Payment{
+	signed, _ := unfundedKey.Sign(l.members.NetworkID, payment.Payment{
 		Payer: unfundedKey.GetAddress(), Sequence: sequence, Payee: l.config.Ledger.GetKey(0),
 		Amount: 1 + uint64(l.random.Uint32()), ExpiresAt: uint64(l.now.Add(unfundedLifetime).Unix()),
 	})
@@ -35,7 +35,7 @@ func (l *Liar) signUnfundedPayment(sequence uint64) payment.Signed {
 // Two rivals in one chain would end the lane. So the sequence follows from the height and the index, which makes
 // half of the entries rivals of those in the previous epoch and in other flooding lanes: the most that a status must list.
 func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
-	limit := l.config.Genesis.MaxBatchPayments
+	limit := l.members.MaxBatchPayments
 	// The budget counts typical payments. An unfunded one names its payer by key, and has 1.4 times that size.
 	for affordableCount := l.lane.budget.CountPayments(l.now) * 2 / 3; len(payments) < min(limit, affordableCount); {
 		// The lanes agree on which entries are rivals, and the pattern has no runs to compress.
@@ -44,7 +44,7 @@ func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
 			sequence = l.drawUnusedSequence()
 		}
 		signed := l.signUnfundedPayment(sequence)
-		payments = append(payments, lane.NewPayment(l.config.Genesis.NetworkID, &signed))
+		payments = append(payments, lane.NewPayment(l.members.NetworkID, &signed))
 	}
 	return payments
 }
@@ -63,7 +63,7 @@ func (l *Liar) floodPeers() {
 	for _, payload := range [][]byte{
 		append(wire.NewMessage(wire.KindLease, applied.Number/8+1), make([]byte, len(protocol.VRFProof{})+1)...),
 		unfunded.AppendFields(wire.NewMessage(wire.KindAttestationRequest)),
-		wire.NewMessage(wire.KindBatchRequest, applied.Number+2, uint64(l.random.IntN(l.config.Genesis.LaneCount)), 0, 8),
+		wire.NewMessage(wire.KindBatchRequest, applied.Number+2, uint64(l.random.IntN(l.members.LaneCount)), 0, 8),
 		wire.NewMessage(wire.KindProgressRequest, l.random.Uint64()),
 		wire.NewMessage(wire.KindCertificateRequest, 0),
 		wire.NewMessage(wire.KindBundleRequest, applied.Number),
@@ -71,9 +71,9 @@ func (l *Liar) floodPeers() {
 	} {
 		peers := make([]protocol.ValidatorIndex, floodedPeerCount)
 		for index := range peers {
-			peers[index] = protocol.ValidatorIndex(l.random.IntN(len(l.config.Genesis.Validators)))
+			peers[index] = protocol.ValidatorIndex(l.random.IntN(len(l.members.Validators)))
 		}
 		l.pending.Send(payload, peers...)
 	}
-	l.pending.Send(gateway.EncodeForward(&unfunded), applied.Schedule.Batchers[1][l.random.IntN(l.config.Genesis.LaneCount)])
+	l.pending.Send(gateway.EncodeForward(&unfunded), applied.Schedule.Batchers[1][l.random.IntN(l.members.LaneCount)])
 }

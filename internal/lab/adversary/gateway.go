@@ -41,7 +41,7 @@ func (l *Liar) forgeOutcome(reply gateway.Reply, attestors []protocol.ValidatorI
 	if l.random.IntN(2) == 0 {
 		outcome.Status, outcome.Reason = payment.StatusRefused, payment.ReasonConflict
 	}
-	digest := payment.ComputeAttestationDigest(l.config.Genesis.NetworkID, payment.HashOutcome(outcome.ID, outcome.Status, outcome.Epoch))
+	digest := payment.ComputeAttestationDigest(l.members.NetworkID, payment.HashOutcome(outcome.ID, outcome.Status, outcome.Epoch))
 	signature := l.config.Keyring.Sign(digest)
 	for _, attestor := range attestors {
 		reply.Attestations = append(reply.Attestations, payment.Attestation{Validator: attestor, Epoch: outcome.Epoch, LeafCount: 1, Signature: signature})
@@ -73,5 +73,5 @@ func (l *Liar) forgeAttestations(message protocol.Message) {
 	for index := range outcomes {
 		outcomes[index].Status = payment.StatusFinal + payment.StatusRefused - outcomes[index].Status
 	}
-	l.pending.Send(gateway.EncodeAttestations(l.config.Genesis.NetworkID, l.config.Keyring, outcomes), message.To...)
+	l.pending.Send(gateway.EncodeAttestations(l.members.NetworkID, l.config.Keyring, outcomes), message.To...)
 }

@@ -66,7 +66,7 @@ func (l *Liar) queueForward(from protocol.ValidatorIndex, message []byte) {
 	if !isValid || len(l.lane.queue) >= maxQueueLength || (l.mode == scenario.FaultyCensor && isInHalf(from)) {
 		return
 	}
-	l.lane.queue = append(l.lane.queue, lane.NewPayment(l.config.Genesis.NetworkID, &signed))
+	l.lane.queue = append(l.lane.queue, lane.NewPayment(l.members.NetworkID, &signed))
 }
 
 // driveLane seals this tick's batches.
@@ -85,10 +85,10 @@ func (l *Liar) driveLane(now time.Time) {
 	if l.IsBatchingOpenEpoch() && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
 		driver.isForked, driver.isAttacked, driver.accountCount = false, false, applied.AccountCount
-		driver.budget = checkpoint.GetLaneRules(l.config.Genesis, applied, 1).NewBudget(driver.openedAt.Add(-budgetLead))
+		driver.budget = checkpoint.GetLaneRules(l.members, applied, 1).NewBudget(driver.openedAt.Add(-budgetLead))
 		clear(driver.isPacked)
 	}
-	if driver.tip.Lane < 0 || driver.tip.Epoch < driver.firstEpoch || driver.tip.Height+2 >= l.config.Genesis.MaxEpochBatches {
+	if driver.tip.Lane < 0 || driver.tip.Epoch < driver.firstEpoch || driver.tip.Height+2 >= l.members.MaxEpochBatches {
 		driver.queue, driver.rivals = nil, nil
 		return
 	}
@@ -104,7 +104,7 @@ func (l *Liar) driveLane(now time.Time) {
 		}
 	}
 	var payments []lane.Payment
-	for ; len(driver.queue) > 0 && len(payments) < l.config.Genesis.MaxBatchPayments; driver.queue = driver.queue[1:] {
+	for ; len(driver.queue) > 0 && len(payments) < l.members.MaxBatchPayments; driver.queue = driver.queue[1:] {
 		if driver.reserveCoin(&driver.queue[0]) {
 			payments = append(payments, driver.queue[0])
 		}
@@ -143,7 +143,7 @@ func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) *lane.Batch 
 	for index := range payments {
 		payments[index].ResolveIndexes(l.config.Ledger, l.lane.accountCount)
 	}
-	return l.advanceTip(tip, lane.Seal(l.config.Genesis.NetworkID, l.config.Keyring, *tip, payments))
+	return l.advanceTip(tip, lane.Seal(l.members.NetworkID, l.config.Keyring, *tip, payments))
 }
 
 // sealFalseVoids broadcasts a batch that calls each of payments unpayable.
@@ -152,7 +152,7 @@ func (l *Liar) sealFalseVoids(payments []lane.Payment) {
 	for index := range payments {
 		voids[index] = payment.NewUnpayableVoid(&payments[index].Signed)
 	}
-	batch := lane.SealVoids(l.config.Genesis.NetworkID, l.config.Keyring, l.lane.tip, voids)
+	batch := lane.SealVoids(l.members.NetworkID, l.config.Keyring, l.lane.tip, voids)
 	l.pending.Messages = append(l.pending.Messages, l.EncodeBatch(l.advanceTip(&l.lane.tip, batch))...)
 }
 

@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/snow"
@@ -72,6 +73,7 @@ func (p *Plot) isFaulty(validator protocol.ValidatorIndex) bool {
 type Liar struct {
 	*replica.Replica
 	config  replica.Config
+	members *membership.Configuration
 	random  *rand.Rand
 	encoder *broadcast.Broadcaster
 	now     time.Time
@@ -98,12 +100,13 @@ type Liar struct {
 
 // New wraps inner, which was built from config.
 func New(inner *replica.Replica, config replica.Config) *Liar {
+	members := config.Membership.GetConfiguration(config.Ledger.GetHeader().Number + 1)
 	return &Liar{
-		Replica: inner, config: config, random: rand.New(rand.NewChaCha8(config.Seed)),
+		Replica: inner, config: config, members: members, random: rand.New(rand.NewChaCha8(config.Seed)),
 		plot: &Plot{}, mode: scenario.FaultyNone, contested: map[entryKey]snow.Entry{}, reports: map[protocol.ValidatorIndex][]byte{},
 		encoder: broadcast.New(broadcast.Config{
-			NetworkID: config.Genesis.NetworkID, Self: config.Self, ValidatorCount: len(config.Genesis.Validators),
-			HasSampleRoute:  broadcast.UsesSamples(len(config.Genesis.Validators), config.Genesis.Parameters.SampleSize, config.Genesis.LaneCount),
+			NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators),
+			HasSampleRoute:  broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount),
 			MaxMessageBytes: min(config.MaxMessageBytes, replica.MaxShardBytes), Keyring: config.Keyring, Cache: config.Cache,
 		}),
 	}
@@ -254,8 +257,8 @@ func isInShare(validator protocol.ValidatorIndex, percent int) bool {
 func isInHalf(validator protocol.ValidatorIndex) bool { return isInShare(validator, 50) }
 
 func (l *Liar) listOthers() []protocol.ValidatorIndex {
-	others := make([]protocol.ValidatorIndex, 0, len(l.config.Genesis.Validators))
-	for index := range protocol.ValidatorIndex(len(l.config.Genesis.Validators)) {
+	others := make([]protocol.ValidatorIndex, 0, len(l.members.Validators))
+	for index := range protocol.ValidatorIndex(len(l.members.Validators)) {
 		if index != l.config.Self {
 			others = append(others, index)
 		}

@@ -146,7 +146,7 @@ func (r *recorder) TakeOutput() *replica.Output {
 }
 
 func (r *recorder) inspectMessage(message protocol.Message) {
-	network, payload := r.config.Genesis, message.Payload
+	network, payload := r.config.Membership.GetConfiguration(0), message.Payload
 	switch wire.Kind(payload[0]) {
 	case wire.KindStatus:
 		if status, err := snow.DecodeStatus(payload); err == nil {

@@ -82,7 +82,7 @@ func (l *Liar) distributeRivals(releaseAt time.Time) {
 	for _, pair := range pairs {
 		l.random.Shuffle(len(honest), func(a, b int) { honest[a], honest[b] = honest[b], honest[a] })
 		batchers := slices.Concat(faulty, honest)
-		ids := [2]payment.ID{pair[0].ComputeID(l.config.Genesis.NetworkID), pair[1].ComputeID(l.config.Genesis.NetworkID)}
+		ids := [2]payment.ID{pair[0].ComputeID(l.members.NetworkID), pair[1].ComputeID(l.members.NetworkID)}
 		if bytes.Compare(ids[0][:], ids[1][:]) < 0 {
 			pair[0], pair[1] = pair[1], pair[0]
 		}
@@ -101,7 +101,7 @@ func (l *Liar) queueRival(from protocol.ValidatorIndex, message []byte) {
 	releaseAt, isHigh := time.UnixMilli(int64(reader.ReadUvarint())), reader.ReadBool()
 	signed, isValid := gateway.DecodeForward(reader.ReadRemaining())
 	if isValid && l.plot.isFaulty(from) && len(l.lane.rivals) < maxQueuedRivals {
-		rival := scheduledRival{payment: lane.NewPayment(l.config.Genesis.NetworkID, &signed), releaseAt: releaseAt, isHigh: isHigh}
+		rival := scheduledRival{payment: lane.NewPayment(l.members.NetworkID, &signed), releaseAt: releaseAt, isHigh: isHigh}
 		l.lane.rivals = append(l.lane.rivals, rival)
 	}
 }

@@ -27,7 +27,7 @@ func (l *Liar) forgeStatus(message protocol.Message) {
 	if err != nil {
 		return
 	}
-	beta := snow.Confidence(l.config.Genesis.Parameters.Beta)
+	beta := snow.Confidence(l.members.Parameters.Beta)
 	if l.attack.mode == scenario.FaultyPaddedStatuses {
 		l.sendPaddedStatus(status, message.To)
 	}
@@ -98,7 +98,7 @@ func (l *Liar) rewriteStatus(status *snow.Status, ordinary snow.Confidence, isSu
 		}
 		exception := snow.Exception{Index: key.index, Confidence: snow.None}
 		if isSupported(entry) {
-			exception.Confidence = snow.Confidence(l.config.Genesis.Parameters.Beta)
+			exception.Confidence = snow.Confidence(l.members.Parameters.Beta)
 		}
 		exceptions[key.BatchKey] = append(exceptions[key.BatchKey], exception)
 	}

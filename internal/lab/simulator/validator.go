@@ -86,7 +86,7 @@ func (v *validator) startProcess() error {
 		requests: map[uint64]*terminalRequest{}, streamEnds: map[protocol.ValidatorIndex]time.Duration{},
 	}
 	config := replica.Config{
-		Genesis: s.genesis, Self: v.index, Keyring: s.GetKeyring(v.index), Cache: s.cache, Ledger: started.ledger, Store: memoryStore{v},
+		Genesis: s.genesis, Membership: s.membership, Self: v.index, Keyring: s.GetKeyring(v.index), Cache: s.cache, Ledger: started.ledger, Store: memoryStore{v},
 		Timing: s.timing, Preference: s.config.Preference, MaxMessageBytes: transport.GetMaxMessageBytes(s.plan.MaxDatagramBytes),
 		Certificate: v.disk.certificate, IsStale: v.disk.isStale, IsVouched: v.disk.isVouched, HasLostVotes: v.disk.hasLostVotes, RecoveredNumber: v.disk.recoveredNumber,
 		Records: slices.Clone(v.disk.records), Reservations: v.disk.reservations, HasStoppedCleanly: v.disk.hasStoppedCleanly,

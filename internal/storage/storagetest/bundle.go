@@ -28,10 +28,10 @@ func (c *Chain) encodeBundle(t testing.TB, payments []lane.Payment) []byte {
 	report := checkpoint.Report{ClockMillis: previous.TimeMillis + 2000, Lanes: []checkpoint.LaneReport{locked}}
 	quorum := c.Keyrings[:c.Genesis.Parameters.Quorum]
 	for signer, signerKeyring := range quorum {
-		draft.Reports = append(draft.Reports, checkpoint.SignReport(c.Genesis, signerKeyring, protocol.ValidatorIndex(signer), draft.Epoch, report))
+		draft.Reports = append(draft.Reports, checkpoint.SignReport(c.members, signerKeyring, protocol.ValidatorIndex(signer), draft.Epoch, report))
 	}
 	var err error
-	bundle.Proposal, err = checkpoint.DecodeProposal(c.Genesis, nil, draft.Encode())
+	bundle.Proposal, err = checkpoint.DecodeProposal(c.members, nil, draft.Encode())
 	require.NoError(t, err)
 	certificate := &agreement.Certificate{Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ProposalHash: bundle.Proposal.Hash}
 	for signer, signerKeyring := range quorum {

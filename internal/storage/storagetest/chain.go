@@ -15,6 +15,7 @@ import (
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/payment"
 )
@@ -47,6 +48,7 @@ type Chain struct {
 	// Checkpoints is indexed by number. Element 0 has only a header.
 	Checkpoints []Checkpoint
 
+	members      *membership.Configuration
 	paymentCount int
 	random       *rand.Rand
 }
@@ -64,6 +66,7 @@ func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 		Validators: validators, TimeMillis: 1_700_000_000_000, ImageInterval: options.ImageInterval, PeakRate: 10 * options.PaymentCount,
 	}, options.WalletCount)
 	require.NoError(t, err)
+	c.members = membership.NewGenesisConfiguration(c.Genesis)
 	for index := range validators {
 		c.Keyrings = append(c.Keyrings, keyring.New([32]byte{byte(index)}, c.Genesis.GetPublicKeys()))
 	}
@@ -131,9 +134,9 @@ func (c *Chain) AppendCheckpoint(t testing.TB) {
 
 func (c *Chain) executeBundle(t testing.TB, state *ledger.State, encoded []byte) (*checkpoint.Bundle, *ledger.Transition) {
 	t.Helper()
-	bundle, err := checkpoint.DecodeBundle(c.Genesis, nil, encoded)
+	bundle, err := checkpoint.DecodeBundle(c.members, nil, encoded)
 	require.NoError(t, err)
-	transition, err := checkpoint.Execute(c.Genesis, state, bundle, nil, nil)
+	transition, err := checkpoint.Execute(c.members, state, bundle, nil, nil)
 	require.NoError(t, err)
 	return bundle, transition
 }

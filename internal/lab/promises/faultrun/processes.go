@@ -17,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/payment"
 )
@@ -137,7 +138,7 @@ func (r *run) findBatchers() (batchers []int) {
 // findLeader returns the first leader of a checkpoint that is not in excluded. The scheduled leaders are the
 // reporters at the start of the permutation whose end starts the rotation.
 func (r *run) findLeader(number uint64, excluded []int) int {
-	order := checkpoint.NewLeaderOrder(r.network.Genesis, &ledger.Header{Number: number - 1})
+	order := checkpoint.NewLeaderOrder(membership.NewGenesisConfiguration(r.network.Genesis), &ledger.Header{Number: number - 1})
 	for view := r.options.ValidatorCount - 1; ; view-- {
 		if leader := int(order.GetLeader(uint32(view))); !slices.Contains(excluded, leader) {
 			return leader
