@@ -110,24 +110,26 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 		require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(body), response.Body.Close()))
 		return response.StatusCode
 	}
-	signHeader := func(signer [32]byte) string {
-		expiresAt := time.Now().Add(5 * time.Minute).Unix()
-		text := fmt.Appendf(nil, "voltra/history/1 %s %s %d", f.Genesis.NetworkID, address, expiresAt)
-		return fmt.Sprintf("Voltra %d.%x", expiresAt, ed25519.Sign(ed25519.NewKeyFromSeed(signer[:]), text))
+	page, err := statement.NewClient(f.urls[0], statement.NewAccountCredential(f.Genesis.NetworkID, seed)).
+		FindPayments(t.Context(), payment.NewKey(seed).GetAddress(), statement.Range{}, sale.Reference)
+	require.NoError(t, err)
+	require.Len(t, page.Payments, 1)
+	require.Equal(t, saleID, page.Payments[0].PaymentID)
+	signHeader := func(signer [32]byte, path string) string {
+		authorization, err := statement.NewAccountCredential(f.Genesis.NetworkID, signer)(time.Now(), "/v1/archive/accounts/"+address+path)
+		require.NoError(t, err)
+		return authorization.Header
 	}
-	own := signHeader(seed)
-	var page statement.Page
-	if status := fetch("/payments?reference="+sale.Reference.String(), own, &page); status != http.StatusOK ||
-		len(page.Payments) != 1 || page.Payments[0].PaymentID != saleID {
-		t.Errorf("the query by reference gave %d %+v, expected payment %s", status, page, saleID)
-	}
+	expiresAt := time.Now().Add(5 * time.Minute).Unix()
+	withoutResponseKey := fmt.Sprintf("Voltra %d.%x", expiresAt,
+		ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), fmt.Appendf(nil, "voltra/history/1 %s %s %d", f.Genesis.NetworkID, address, expiresAt)))
 	for _, query := range []string{"reference=xyz", "cursor=abc", "limit=1001", "from=3&to=2", "from=-1"} {
-		if status := fetch("/payments?"+query, own, new(payment.Problem)); status != http.StatusBadRequest {
+		if status := fetch("/payments?"+query, signHeader(seed, "/payments?"+query), new(payment.Problem)); status != http.StatusBadRequest {
 			t.Errorf("the query %s gave status %d, expected 400", query, status)
 		}
 	}
 	for _, path := range []string{"/payments", "/balances/1"} {
-		for _, authorization := range []string{"", "Bearer guess", signHeader([32]byte{1})} {
+		for _, authorization := range []string{"", "Bearer guess", signHeader([32]byte{1}, path), withoutResponseKey} {
 			require.Equal(t, http.StatusUnauthorized, fetch(path, authorization, new(payment.Problem)), "%s with %q", path, authorization)
 		}
 	}

@@ -44,7 +44,7 @@ func (h *archiveHandle) acquireProofPermit(ctx context.Context, account payment.
 // ArchiveAccountInput names an account, and proves the right to read its history. huma reads only exported embedded types.
 type ArchiveAccountInput struct {
 	Address       string `path:"address" doc:"bech32m with the prefix vlt"`
-	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE' by the account's key, or 'Bearer TOKEN' of the archive's operator. With 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY', a body with status 200 is encrypted, as the only field ciphertext"`
+	Authorization string `header:"Authorization" doc:"Required: 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by the account's key, or 'Bearer TOKEN' of the archive's operator. With the first, a body with status 200 is encrypted, as the only field ciphertext"`
 	// target is the path and the query of the request.
 	target string
 }

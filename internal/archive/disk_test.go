@@ -139,3 +139,14 @@ func TestHungDiskDoesNotDelayLookupsByTheirTimeout(t *testing.T) {
 	diskMutex.Unlock()
 	require.Eventually(t, func() bool { _, isKnown := archive.FindPayment(id); return isKnown }, 10*time.Second, time.Millisecond)
 }
+
+// failingStatfs is a file system whose free space is unknown.
+type failingStatfs struct{ vfs.FS }
+
+func (failingStatfs) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, syscall.EIO }
+
+func TestFailedStatfsDoesNotStopTheArchive(t *testing.T) {
+	archive := openArchive(t, newSmallChain(t, 5), failingStatfs{vfs.NewMem()}, "/archive")
+	archive.archiveThrough(t, 5)
+	archive.requireComplete(t, 4)
+}

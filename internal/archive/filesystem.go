@@ -178,9 +178,14 @@ func (m monitoredFS) Stat(path string) (vfs.FileInfo, error) {
 	return m.FS.Stat(path)
 }
 
+// GetDiskUsage marks every error as vfs.ErrUnsupported. Pebble reports any other as a background error, which stops the archive.
 func (m monitoredFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	defer m.startWatchdog("statfs", path)()
-	return m.FS.GetDiskUsage(path)
+	usage, err := m.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, fmt.Errorf("%w: statfs %s: %w", vfs.ErrUnsupported, path, err)
+	}
+	return usage, nil
 }
 
 type monitoredFile struct {

@@ -36,11 +36,8 @@ type Authorization struct {
 // Credential authorizes a request that is sent at now. target is its path, from /v1/archive on, with its query.
 type Credential func(now time.Time, target string) (Authorization, error)
 
-// getSignedText is ASCII, and no other signed message has its prefix. Without a responseKey it omits target.
+// getSignedText is ASCII, and no other signed message has its prefix.
 func getSignedText(network payment.NetworkID, address payment.Address, expiresAtSeconds int64, responseKey, target string) []byte {
-	if responseKey == "" {
-		return fmt.Appendf(nil, "voltra/history/1 %s %s %d", network, address, expiresAtSeconds)
-	}
 	return fmt.Appendf(nil, "voltra/history/2 %s %s %d %s %s", network, address, expiresAtSeconds, responseKey, target)
 }
 
@@ -93,8 +90,8 @@ func VerifyAuthorization(header, target string, network payment.NetworkID, addre
 	expiresAt, expiryErr := strconv.ParseInt(expiryText, 10, 64)
 	signature, signatureErr := hex.DecodeString(signatureText)
 	switch {
-	case !strings.EqualFold(scheme, schemeAccount) || expiryErr != nil || signatureErr != nil:
-		return errors.New("an account's history needs the Authorization header 'Voltra EXPIRY.SIGNATURE' by its key, or 'Bearer TOKEN' of the archive's operator")
+	case !strings.EqualFold(scheme, schemeAccount) || expiryErr != nil || signatureErr != nil || responseKey == "":
+		return errors.New("an account's history needs the Authorization header 'Voltra EXPIRY.SIGNATURE.RESPONSE_KEY' by its key, or 'Bearer TOKEN' of the archive's operator")
 	case expiresAt < now.Unix() || expiresAt > now.Add(maxSignatureLifetime).Unix():
 		return fmt.Errorf("the signature expires at Unix time %d, expected %d to %d; check this device's clock", expiresAt, now.Unix(), now.Add(maxSignatureLifetime).Unix())
 	case !ed25519.Verify(address[:], getSignedText(network, address, expiresAt, responseKey, target), signature):

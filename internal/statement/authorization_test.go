@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -31,21 +30,21 @@ func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
 	validKey, zeroKey := strings.Repeat("09", 32), strings.Repeat("00", 32)
 	for _, header := range []string{
 		sign(now), sign(now.Add(-4 * time.Minute)), sign(now.Add(4 * time.Minute)), getHeader(NewOperatorCredential(token), now, target),
-		signText(1, ""), signText(2, " "+validKey+" "+target) + "." + validKey,
+		signText(2, " "+validKey+" "+target) + "." + validKey,
 	} {
 		require.NoError(t, VerifyAuthorization(header, target, network, address, token, now), header)
 	}
 	for header, cause := range map[string]string{
-		"":                              "Authorization header",
-		"Voltra 1800000100.zz":          "Authorization header",
-		"Voltra 1800000100.":            "not by account",
-		"Bearer " + token[1:]:           "operator token",
-		sign(now.Add(-6 * time.Minute)): "clock",
-		sign(now.Add(6 * time.Minute)):  "clock",
+		"":                               "Authorization header",
+		"Voltra 1800000100.zz":           "Authorization header",
+		"Voltra 1800000100.." + validKey: "not by account",
+		"Bearer " + token[1:]:            "operator token",
+		sign(now.Add(-6 * time.Minute)):  "clock",
+		sign(now.Add(6 * time.Minute)):   "clock",
 		"Voltra 1800000301" + sign(now)[len("Voltra 1800000300"):]:         "not by account",
 		getHeader(NewAccountCredential(network, [32]byte{3}), now, target): "not by account",
-		withoutKey:                  "not by account",
-		withoutKey + ".":            "not by account",
+		withoutKey:                  "RESPONSE_KEY",
+		withoutKey + ".":            "RESPONSE_KEY",
 		withoutKey + "." + validKey: "not by account",
 		signText(2, " "+zeroKey+" "+target) + "." + zeroKey:                      "X25519",
 		getHeader(NewAccountCredential(network, seed), now, target+"?to=1"):      "not by account",
@@ -56,14 +55,15 @@ func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
 	require.Error(t, VerifyAuthorization("Bearer ", target, network, address, "", now), "an archive without a token")
 }
 
-func TestAuthorizationWithoutAResponseKeyCannotBeReplayed(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB22", "the header also authorizes another request") {
-		return
-	}
+// KB22: whoever received such a header could read the history with it.
+func TestAuthorizationWithoutAResponseKeyReadsNothing(t *testing.T) {
+	const target = "/v1/archive/accounts/a/payments"
 	network, seed, now := payment.NetworkID{1}, [32]byte{2}, time.Unix(1_800_000_000, 0)
 	address := payment.NewKey(seed).GetAddress()
-	text := fmt.Appendf(nil, "voltra/history/1 %s %s 1800000100", network, address)
-	header := fmt.Sprintf("Voltra 1800000100.%x", ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), text))
-	require.NoError(t, VerifyAuthorization(header, "/v1/archive/accounts/a/payments?to=1", network, address, "", now))
-	require.Error(t, VerifyAuthorization(header, "/v1/archive/accounts/a/payments", network, address, "", now), "the header also authorizes another request")
+	for _, format := range []string{"voltra/history/1 %s %s 1800000100", "voltra/history/2 %s %s 1800000100  " + target} {
+		header := fmt.Sprintf("Voltra 1800000100.%x", ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), fmt.Appendf(nil, format, network, address)))
+		require.ErrorContains(t, VerifyAuthorization(header, target, network, address, "", now), "RESPONSE_KEY")
+		_, err := EncryptResponse(header, "history")
+		require.Error(t, err)
+	}
 }

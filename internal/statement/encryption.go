@@ -14,19 +14,18 @@ const encryptionInfo = "voltra/history/2"
 
 var responseKEM = hpke.DHKEM(ecdh.X25519())
 
-// EncryptedResponse replaces the body of a successful request whose authorization has a response key.
+// EncryptedResponse replaces the body of a successful request that an account has signed.
 type EncryptedResponse struct {
 	Ciphertext []byte `json:"ciphertext"`
 }
 
-// EncryptResponse returns body, or its EncryptedResponse if the Authorization header has a response key.
+// EncryptResponse returns the EncryptedResponse of body for the response key of the Authorization header. Only the operator gets body itself.
 func EncryptResponse(header string, body any) (any, error) {
 	scheme, value, _ := strings.Cut(header, " ")
-	fields := strings.SplitN(value, ".", 3)
-	if !strings.EqualFold(scheme, schemeAccount) || len(fields) < 3 {
+	if strings.EqualFold(scheme, schemeOperator) {
 		return body, nil
 	}
-	encodedKey, err := hex.DecodeString(fields[2])
+	encodedKey, err := hex.DecodeString(value[strings.LastIndex(value, ".")+1:])
 	if err != nil {
 		return nil, err
 	}

@@ -13,10 +13,13 @@ could read that history at any real one for up to 10 minutes.
 **Fix.** `statement export` signs a new X25519 key and the request's path and query, and the archive encrypts its response with HPKE.
 Without the query in the text, the length of a response would tell whether any chosen reference was paid. Neither SDK signs this header.
 
-**Limit.** The header without a key stays valid, because programs that follow the released docs sign it. Those programs can still be replayed until they add a key (`TestAuthorizationWithoutAResponseKeyCannotBeReplayed` is expected to fail).
-The command never falls back to it. A replay also still shows the length of the one response.
+At first the header without a key stayed valid for the programs that signed it, and so those could still be replayed. No repair of that header exists: it names no request and no recipient. It now gets 401, with a message that names the new form.
+The invariant is that only the holder of the account's key, or of the operator's token, learns a response. `EncryptResponse` returns plaintext only for the token.
+
+**Limit.** A replay still shows the length of the one response.
 
 **Cost.** A response is a third larger. The new command gets 401 from an earlier archive.
 
 **Tests.** The last part of `TestStatementOfShopBalancesAcrossRestart` exports through a gateway that replays each header. It replaces an expected failure that asked for a rejection,
 which no archive can give without knowing its name. `TestOnlyTheAccountAndTheOperatorAreAuthorized` removes and replaces the key.
+`TestAuthorizationWithoutAResponseKeyReadsNothing` replaces the expected failure `TestAuthorizationWithoutAResponseKeyCannotBeReplayed`, which required that such a header authorizes one request.

@@ -2,7 +2,9 @@ package promises
 
 import (
 	"context"
+	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/hpke"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -48,8 +50,8 @@ func (r *Recorder) CheckArchive(ctx context.Context, validator int, report *Repo
 	payees, proofStride := slices.Sorted(maps.Keys(byPayee)), len(r.record.Payments)/maxReceiptCount+1
 	runInParallel(len(payees), func(position int) {
 		payee := payees[position]
-		for _, authorization := range []string{"", r.signHistoryRequest(payee^1, payee)} {
-			for _, route := range []string{"/payments", "/balances/1"} {
+		for _, route := range []string{"/payments", "/balances/1"} {
+			for _, authorization := range []string{"", r.signHistoryRequest(payee^1, payee, route)} {
 				if status := r.readHistory(ctx, validator, payee, route, authorization, new(any)); status != http.StatusUnauthorized {
 					addViolation(PromisePrivacy, "%s of wallet %d has status %d without its signature, expected 401", route, payee, status)
 				}
@@ -88,11 +90,21 @@ func (r *Recorder) waitUntilArchived(ctx context.Context, validator int) bool {
 	return false
 }
 
+// getResponseKey returns the key to which the archive encrypts its responses.
+var getResponseKey = sync.OnceValue(func() hpke.PrivateKey {
+	key, _ := hpke.DHKEM(ecdh.X25519()).GenerateKey() // It fails only in the FIPS 140-only mode.
+	return key
+})
+
+func getHistoryTarget(wallet uint32, route string) string {
+	return "/v1/archive/accounts/" + deriveKey(wallet).GetAddress().String() + route
+}
+
 // signHistoryRequest follows docs/statements.md.
-func (r *Recorder) signHistoryRequest(signer, wallet uint32) string {
-	seed, expiresAt := genesis.DeriveTestWalletSeed(uint64(signer)), time.Now().Add(5*time.Minute).Unix()
-	text := fmt.Appendf(nil, "voltra/history/1 %s %s %d", r.record.NetworkID, deriveKey(wallet).GetAddress(), expiresAt)
-	return fmt.Sprintf("Voltra %d.%x", expiresAt, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), text))
+func (r *Recorder) signHistoryRequest(signer, wallet uint32, route string) string {
+	seed, expiresAt, responseKey := genesis.DeriveTestWalletSeed(uint64(signer)), time.Now().Add(5*time.Minute).Unix(), getResponseKey().PublicKey().Bytes()
+	text := fmt.Appendf(nil, "voltra/history/2 %s %s %d %x %s", r.record.NetworkID, deriveKey(wallet).GetAddress(), expiresAt, responseKey, getHistoryTarget(wallet, route))
+	return fmt.Sprintf("Voltra %d.%x.%x", expiresAt, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), text), responseKey)
 }
 
 // readHistory returns the HTTP status of a route under the archived account of wallet, or 0 if no valid response arrived.
@@ -100,7 +112,7 @@ func (r *Recorder) readHistory(ctx context.Context, validator int, wallet uint32
 	return retryRateLimited(ctx, func() int {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		location := r.config.APIURLs[validator] + "/v1/archive/accounts/" + deriveKey(wallet).GetAddress().String() + route
+		location := r.config.APIURLs[validator] + getHistoryTarget(wallet, route)
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
 		if err != nil {
 			return 0
@@ -111,8 +123,17 @@ func (r *Recorder) readHistory(ctx context.Context, validator int, wallet uint32
 			return 0
 		}
 		defer func() { _ = response.Body.Close() }()
-		if json.NewDecoder(response.Body).Decode(result) != nil {
+		var encrypted struct {
+			Ciphertext []byte `json:"ciphertext"`
+		}
+		if json.NewDecoder(response.Body).Decode(&encrypted) != nil {
 			return 0
+		}
+		if response.StatusCode == http.StatusOK {
+			body, err := hpke.Open(getResponseKey(), hpke.HKDFSHA256(), hpke.AES128GCM(), []byte("voltra/history/2"), encrypted.Ciphertext)
+			if err != nil || json.Unmarshal(body, result) != nil {
+				return 0
+			}
 		}
 		return response.StatusCode
 	})
@@ -126,7 +147,8 @@ func (r *Recorder) listArchivedPayments(ctx context.Context, validator int, wall
 			Payments   []archivedPayment `json:"payments"`
 			NextCursor string            `json:"next_cursor"`
 		}
-		r.readHistory(ctx, validator, wallet, "/payments?limit=1000&cursor="+cursor, r.signHistoryRequest(wallet, wallet), &page)
+		route := "/payments?limit=1000&cursor=" + cursor
+		r.readHistory(ctx, validator, wallet, route, r.signHistoryRequest(wallet, wallet, route), &page)
 		for _, entry := range page.Payments {
 			listed[entry.PaymentID] = append(listed[entry.PaymentID], entry)
 		}
