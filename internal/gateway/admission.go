@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
 )
@@ -15,8 +16,6 @@ const (
 	AdmissionTimeout = time.Second
 	// gapReportDelay is how long a payment waits for a predecessor that is on its way through another gateway, before its terminal is told.
 	gapReportDelay = 500 * time.Millisecond
-	// MaxSequenceGap is how far a sequence number can be ahead of the payer's next one.
-	MaxSequenceGap = 1 << 14
 )
 
 // pendingPayer sums up one payer's tracked payments without an outcome.
@@ -24,7 +23,7 @@ type pendingPayer struct {
 	reserved reservations
 	// nextSequence follows the payments that this gateway has admitted without a gap, or is 0.
 	nextSequence uint64
-	// blocked holds its payments of priorityBlocked, by sequence number and ID.
+	// blocked holds its payments of payerchain.PriorityBlocked, by sequence number and ID.
 	blocked []*trackedPayment
 	// voidLane and voidForwardedAt describe the latest forward of a void that is not behind a gap.
 	voidLane        int
@@ -56,7 +55,7 @@ func checkPayable(tracker *finality.Tracker, spend *lane.Payment, reservedAmount
 	payer := tracker.GetPayer(spend)
 	if spend.Sequence <= payer.NextSequence {
 		reservedAmount = 0
-	} else if spend.Sequence-payer.NextSequence > MaxSequenceGap {
+	} else if spend.Sequence-payer.NextSequence > payerchain.MaxSequenceGap {
 		return DeclineSequenceTooFar
 	}
 	if reservedAmount > payer.Balance || spend.Amount > payer.Balance-reservedAmount {
@@ -78,7 +77,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 	entries := g.listEntries(spend)
 	isLive, hasEntry := len(entries) > 0, slices.ContainsFunc(entries, func(entry snow.Entry) bool { return entry.Payment.ID == spend.ID })
 	decline := checkPayable(g.config.Tracker, spend, g.sumEarlierAmounts(spend))
-	priority, overload := priorityBlocked, OverloadNone
+	priority, overload := payerchain.PriorityBlocked, OverloadNone
 	if hasEntry || decline == "" && !isLive {
 		priority = g.choosePriority(spend, hasEntry)
 	}
@@ -94,12 +93,12 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		decline, overload = DeclineExpired, OverloadNone
 	case !isLive && decline == DeclineSequenceTooFar:
 		overload = OverloadNone
-	case overload != OverloadNone || isFirstAttempt && !hasEntry && priority == priorityBlocked && !g.acquireBlockedRoom(tracked):
+	case overload != OverloadNone || isFirstAttempt && !hasEntry && priority == payerchain.PriorityBlocked && !g.acquireBlockedCapacity(tracked):
 		decline = DeclineOverloaded // With a live coin this is mostly a hedge, whose attestations would cost as much as a new payment.
 	case isLive:
 		decline = "" // the coin is being voted on, so the answer is an outcome
 	case decline != "" && now.Before(tracked.admitBy):
-		g.setPriority(now, tracked, priorityBlocked)
+		g.setPriority(now, tracked, payerchain.PriorityBlocked)
 		if tracked.admitBy.Sub(now) <= maxConfirmationWait {
 			g.awaitsConfirmation(now, tracked, decline) // The two waits end together.
 		}
@@ -126,7 +125,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		})
 		g.router.addRetryBudget(retriesPerPayment)
 	}
-	if priority == priorityBlocked {
+	if priority == payerchain.PriorityBlocked {
 		g.markBlockedRivals(tracked)
 	}
 	g.followEntries(now, tracked, 0)
@@ -143,20 +142,20 @@ func (g *Gateway) confirmDecline(requestedAt time.Time, spend *lane.Payment, dec
 
 // getNextSequence returns the payer's first coin that has no entry and that this gateway has not forwarded.
 func (g *Gateway) getNextSequence(spend *lane.Payment) uint64 {
-	return max(g.chains.getChain(spend).nextSequence, g.payers[spend.Payer].nextSequence)
+	return max(g.chains.GetChain(spend).NextSequence, g.payers[spend.Payer].nextSequence)
 }
 
-// choosePriority returns priorityBlocked for a new payment behind a gap, although another gateway may have its predecessor.
+// choosePriority returns payerchain.PriorityBlocked for a new payment behind a gap, although another gateway may have its predecessor.
 // It does the same for a rival of a payment that this gateway has forwarded, because rivals would all have one priority.
-func (g *Gateway) choosePriority(spend *lane.Payment, hasEntry bool) Priority {
+func (g *Gateway) choosePriority(spend *lane.Payment, hasEntry bool) payerchain.Priority {
 	nextSequence := g.getNextSequence(spend)
 	if spend.Sequence < nextSequence && !hasEntry {
-		return priorityBlocked
+		return payerchain.PriorityBlocked
 	}
-	if chain := g.chains.getChain(spend); spend.Sequence <= nextSequence || chain.isInWindow(spend) && (hasEntry || g.findRival(spend) == nil) {
-		return chain.getPriority(spend)
+	if chain := g.chains.GetChain(spend); spend.Sequence <= nextSequence || chain.IsInWindow(spend) && (hasEntry || g.findRival(spend) == nil) {
+		return chain.GetPriority(spend)
 	}
-	return priorityBlocked
+	return payerchain.PriorityBlocked
 }
 
 // isBehindGap reports whether a payment has waited gapReportDelay, and an earlier coin of its payer still has no usable entry.
@@ -166,20 +165,20 @@ func (g *Gateway) isBehindGap(now time.Time, tracked *trackedPayment) bool {
 	if !tracked.isCounted || now.Sub(tracked.times.startedAt) < gapReportDelay {
 		return false
 	}
-	if tracked.priority == priorityBlocked {
-		return spend.Sequence > g.chains.getChain(spend).nextSequence
+	if tracked.priority == payerchain.PriorityBlocked {
+		return spend.Sequence > g.chains.GetChain(spend).NextSequence
 	}
 	return spend.Sequence > g.config.Tracker.GetPayer(spend).NextSequence && spend.Sequence > g.getNextSequence(spend) // The first test is cheaper.
 }
 
 // setPriority counts the payment as pending with priority.
-func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority Priority) {
+func (g *Gateway) setPriority(now time.Time, tracked *trackedPayment, priority payerchain.Priority) {
 	if tracked.isCounted && tracked.priority == priority {
 		return
 	}
 	g.changeCounts(tracked, -1)
 	tracked.isCounted, tracked.priority, tracked.prioritizedAt = true, priority, now
-	if tracked.rank = priority; priority == priorityBlocked {
+	if tracked.rank = priority; priority == payerchain.PriorityBlocked {
 		tracked.rank = g.computeBlockedRank(tracked)
 	}
 	g.changeCounts(tracked, 1)
@@ -198,11 +197,11 @@ func (g *Gateway) changeCounts(tracked *trackedPayment, change int) {
 	if !tracked.isCounted {
 		return
 	}
-	if g.pendingCount += change; tracked.hasEntry && tracked.priority != priorityBlocked {
+	if g.pendingCount += change; tracked.hasEntry && tracked.priority != payerchain.PriorityBlocked {
 		return
 	}
 	g.controller.queuedCounts[tracked.priority] += change
-	if tracked.priority == priorityBlocked {
+	if tracked.priority == payerchain.PriorityBlocked {
 		g.editPayer(tracked.watch.Payment, func(payer *pendingPayer) { payer.setBlocked(tracked, change > 0) })
 	} else if tracked.usesReserve {
 		g.controller.reserveCount += change
@@ -233,6 +232,6 @@ func (g *Gateway) releasePayment(tracked *trackedPayment) {
 
 // canApply reports whether an entry of the payment in the open epoch could become final.
 func (g *Gateway) canApply(spend *lane.Payment) bool {
-	return g.chains.getChain(spend).canEnter(spend) && g.config.Tracker.IsDepositAllowed(spend) &&
+	return g.chains.GetChain(spend).CanEnter(spend) && g.config.Tracker.IsDepositAllowed(spend) &&
 		!lane.IsExpired(spend.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis)
 }

@@ -6,14 +6,15 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/payment"
 )
 
 const (
-	// The room for payments of priorityBlocked is baseBlockedRoom, and blockedRoomPerPriority more for each level of the payer's
-	// priority, which poorer payers cannot fill. One payer gets as many as remain free, and at most baseBlockedRoom.
-	baseBlockedRoom        = 4096
-	blockedRoomPerPriority = 256
+	// The room for payments of payerchain.PriorityBlocked is baseBlockedCapacity, and blockedCapacityPerPriority more for each level of the payer's
+	// priority, which poorer payers cannot fill. One payer gets as many as remain free, and at most baseBlockedCapacity.
+	baseBlockedCapacity        = 4096
+	blockedCapacityPerPriority = 256
 	// maxBlockedPayments also bounds the payments that become blocked after their admission, so that those cannot fill maxTrackedPayments.
 	maxBlockedPayments = maxTrackedPayments / 2
 )
@@ -46,25 +47,25 @@ func (t *trackedPayment) getExemptionKind() exemptionKind {
 
 // computeBlockedRank is the priority that a payment would have without being blocked. Unless it has an exemption,
 // its payer's other blocked payments count as earlier ones, because rivals would all have one rank.
-func (g *Gateway) computeBlockedRank(tracked *trackedPayment) Priority {
+func (g *Gateway) computeBlockedRank(tracked *trackedPayment) payerchain.Priority {
 	spend := tracked.watch.Payment
-	chain := g.chains.getChain(spend)
+	chain := g.chains.GetChain(spend)
 	if tracked.exemptionKind != exemptionNone {
-		return chain.getPriority(spend)
+		return chain.GetPriority(spend)
 	}
-	return min(chain.getPriority(spend), chain.computePriority(uint64(len(g.payers[spend.Payer].blocked))))
+	return min(chain.GetPriority(spend), chain.ComputePriority(uint64(len(g.payers[spend.Payer].blocked))))
 }
 
-// acquireBlockedRoom reports whether a new payment or void may count as blocked. If the room is full, it evicts a later payment
+// acquireBlockedCapacity reports whether a new payment or void may count as blocked. If the room is full, it evicts a later payment
 // of its payer, or else another payer's of a lower rank. So a gateway keeps the lowest sequence numbers, whatever their order of arrival.
-func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
+func (g *Gateway) acquireBlockedCapacity(tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
 	_, exists := g.config.Tracker.GetAccount(&spend.Payer)
 	if exists && g.acquireExemption(tracked) {
 		return true
 	}
 	rank, blocked := g.computeBlockedRank(tracked), g.payers[spend.Payer].blocked
-	if len(blocked) < min(baseBlockedRoom, computeBlockedRoom(rank)-g.countBlocked(rank)) {
+	if len(blocked) < min(baseBlockedCapacity, computeBlockedCapacity(rank)-g.countBlocked(rank)) {
 		return true
 	}
 	if exists && len(blocked) > 0 && blocked[len(blocked)-1].watch.Payment.Sequence > spend.Sequence {
@@ -72,7 +73,7 @@ func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
 		return true
 	}
 	lowest := g.blockedByRank.findLowest(rank)
-	if lowest == nil || lowest.watch.Payment.Payer == spend.Payer || len(blocked) >= baseBlockedRoom {
+	if lowest == nil || lowest.watch.Payment.Payer == spend.Payer || len(blocked) >= baseBlockedCapacity {
 		return false
 	}
 	g.evictBlocked(lowest, OverloadNone)
@@ -82,11 +83,11 @@ func (g *Gateway) acquireBlockedRoom(tracked *trackedPayment) bool {
 // acquireExemption reports whether tracked has got one. If their room is full, it evicts a holder of a lower priority.
 func (g *Gateway) acquireExemption(tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
-	chain, key := g.chains.getChain(spend), exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
-	if spend.Sequence != chain.finalSequence && spend.Sequence != chain.nextSequence || g.exemptions[key] {
+	chain, key := g.chains.GetChain(spend), exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
+	if spend.Sequence != chain.FinalSequence && spend.Sequence != chain.NextSequence || g.exemptions[key] {
 		return false
 	}
-	if priority := chain.getPriority(spend); len(g.exemptions) >= computeBlockedRoom(priority) {
+	if priority := chain.GetPriority(spend); len(g.exemptions) >= computeBlockedCapacity(priority) {
 		lowest := g.exemptByRank.findLowest(priority)
 		if lowest == nil {
 			return false
@@ -97,16 +98,16 @@ func (g *Gateway) acquireExemption(tracked *trackedPayment) bool {
 	return true
 }
 
-func computeBlockedRoom(priority Priority) int {
-	return baseBlockedRoom + blockedRoomPerPriority*int(priority)
+func computeBlockedCapacity(priority payerchain.Priority) int {
+	return baseBlockedCapacity + blockedCapacityPerPriority*int(priority)
 }
 
 // countBlocked returns how much of the room of priority is taken. Payments that become blocked after their admission
 // can exceed their own room, and then take no more of a higher one.
-func (g *Gateway) countBlocked(priority Priority) (count int) {
-	for rank := range Priority(priorityCount) {
+func (g *Gateway) countBlocked(priority payerchain.Priority) (count int) {
+	for rank := range payerchain.Priority(payerchain.PriorityCount) {
 		if count += len(g.blockedByRank[rank]); rank < priority {
-			count = min(count, computeBlockedRoom(rank))
+			count = min(count, computeBlockedCapacity(rank))
 		}
 	}
 	return count

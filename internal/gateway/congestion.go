@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/membership"
 )
@@ -34,8 +35,8 @@ const (
 	// minPauseDuration between two ticks is a pause, unless the previous interval was as long. With pending payments
 	// the replica skips no tick, and minBusyPauseDuration applies, which exceeds the timeout of a round.
 	minPauseDuration, minBusyPauseDuration = 700 * time.Millisecond, 450 * time.Millisecond
-	// congestedRetryInterval exceeds maxQueueTime, so that a payment waits in one lane at a time.
-	congestedRetryInterval = maxQueueTime + 200*time.Millisecond
+	// congestedRetryInterval exceeds batcher.MaxQueueTime, so that a payment waits in one lane at a time.
+	congestedRetryInterval = batcher.MaxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
 	retriesPerEntry = 1.5
 )
@@ -56,7 +57,7 @@ type congestion struct {
 func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
 	g.congestion.recentLaneEntryCount += float64(len(payments))
 	for index := range payments {
-		g.config.Activity.recordEntry(now, &payments[index])
+		g.config.Activity.RecordEntry(now, &payments[index])
 	}
 }
 

@@ -6,17 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/internal/wire"
 )
 
 // submitBacklog submits payments that no lane takes.
 func (f *fixture) submitBacklog(count int) (backlog []*lane.Payment) {
 	for index := range uint64(count) {
-		backlog = append(backlog, f.createPayment(index%(testWalletCount-1), setSequence(index/(testWalletCount-1))))
+		backlog = append(backlog, f.CreatePayment(index%(validatortest.WalletCount-1), validatortest.SetSequence(index/(validatortest.WalletCount-1))))
 		f.submitPayment(backlog[index])
 	}
 	return backlog
@@ -24,7 +26,7 @@ func (f *fixture) submitBacklog(count int) (backlog []*lane.Payment) {
 
 func (f *fixture) isNewPaymentDeclined() bool {
 	f.replies = nil
-	f.submitPayment(f.createPayment(testWalletCount - 1))
+	f.submitPayment(f.CreatePayment(validatortest.WalletCount - 1))
 	return len(f.replies) == 1 && f.replies[0].Decline == DeclineOverloaded
 }
 
@@ -33,15 +35,15 @@ func TestBacklogIsRetriedWithoutBackoff(t *testing.T) {
 	f := newFixture(t)
 	backlog := f.submitBacklog(backlogCount)
 	f.runFor(20 * time.Second)
-	f.takeRecipients(wire.KindForward)
-	f.runFor(congestedRetryInterval + testTick)
-	if count := len(f.takeRecipients(wire.KindForward)); count < backlogCount || !f.isNewPaymentDeclined() {
+	f.TakeRecipients(wire.KindForward)
+	f.runFor(congestedRetryInterval + validatortest.TickInterval)
+	if count := len(f.TakeRecipients(wire.KindForward)); count < backlogCount || !f.isNewPaymentDeclined() {
 		t.Fatalf("%d forwards in one retry interval, expected at least %d and no admission", count, backlogCount)
 	}
 	for _, spend := range backlog {
-		f.decidePayment(0, spend)
+		f.DecidePayment(0, spend)
 	}
-	f.runFor(testTick)
+	f.runFor(validatortest.TickInterval)
 	if f.isNewPaymentDeclined() {
 		t.Error("a payment is declined although the backlog is final")
 	}
@@ -55,7 +57,7 @@ func TestOverdueTimeOfFullLanesDoesNotFollowTheMeasuredDelay(t *testing.T) {
 	if limit := f.controller.limit; limit != maxTrackedPayments {
 		t.Fatalf("the limit is %g before a payment is overdue, expected %d", limit, maxTrackedPayments)
 	}
-	if f.runWithFullLanes(testTick); !f.isNewPaymentDeclined() {
+	if f.runWithFullLanes(validatortest.TickInterval); !f.isNewPaymentDeclined() {
 		t.Error("a payment is admitted behind overdue ones")
 	}
 }
@@ -76,9 +78,9 @@ func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
 		f := newFixture(t)
 		f.submitBacklog(minOverdueCount)
 		f.lateShare = test.lateShare
-		peakCount := peakLaneShare * testLaneCount * getLaneCapacity(f.config.Members)
+		peakCount := peakLaneShare * validatortest.LaneCount * getLaneCapacity(f.config.Members)
 		f.congestion.recentLaneEntryCount, f.congestion.recentFinalCount = test.entryShare*peakCount, test.finalShare*peakCount
-		if f.runFor(testTick); f.isNewPaymentDeclined() != test.isDeclined {
+		if f.runFor(validatortest.TickInterval); f.isNewPaymentDeclined() != test.isDeclined {
 			t.Errorf("isDeclined is %t in the case %+v", !test.isDeclined, test)
 		}
 	}
@@ -87,16 +89,16 @@ func TestLateStatusesLowerTheLimitOnlyUnderLoad(t *testing.T) {
 func TestEntryFreesItsShareOfTheLimit(t *testing.T) {
 	f := newFixture(t)
 	backlog := f.submitBacklog(2 * minOverdueCount)
-	f.runFor(overdueTimeouts*initialTimeout + 2*testTick)
-	hedged := f.createPayment(testWalletCount - 2)
-	f.addEntry(1, hedged, snow.Voted)
+	f.runFor(overdueTimeouts*initialTimeout + 2*validatortest.TickInterval)
+	hedged := f.CreatePayment(validatortest.WalletCount - 2)
+	f.AddEntry(1, hedged, snow.Voted)
 	if f.submitPayment(hedged); f.takeOnlyReply().Decline != DeclineOverloaded {
 		t.Error("a payment that has an entry through another gateway is admitted beyond the limit")
 	}
 	for _, spend := range backlog {
-		f.addEntry(0, spend, snow.Voted)
+		f.AddEntry(0, spend, snow.Voted)
 	}
-	if f.runFor(testTick); f.isNewPaymentDeclined() {
+	if f.runFor(validatortest.TickInterval); f.isNewPaymentDeclined() {
 		t.Error("a payment is declined although all others have entries")
 	}
 }
@@ -106,13 +108,13 @@ func TestFullLanesGetNoSecondEntryOfASlowPayment(t *testing.T) {
 	f.submitBacklog(2 * minOverdueCount)
 	f.runWithFullLanes(time.Second)
 	f.controller.limit = maxTrackedPayments
-	f.takeRecipients(wire.KindForward)
-	spend := f.createPayment(testWalletCount - 1)
+	f.TakeRecipients(wire.KindForward)
+	spend := f.CreatePayment(validatortest.WalletCount - 1)
 	f.submitPayment(spend)
 	listBatchers := func(duration time.Duration) (batchers []protocol.ValidatorIndex) {
 		f.runWithFullLanes(duration)
-		for _, message := range f.actions.Messages {
-			if bytes.Equal(message.Payload, EncodeForward(&spend.Signed)) {
+		for _, message := range f.Actions.Messages {
+			if bytes.Equal(message.Payload, batcher.EncodeForward(&spend.Signed)) {
 				batchers = append(batchers, message.To...)
 			}
 		}
@@ -128,30 +130,30 @@ func TestFullLanesGetNoSecondEntryOfASlowPayment(t *testing.T) {
 
 // runWithFullLanes is runFor while other gateways' payments fill the lanes.
 func (f *fixture) runWithFullLanes(duration time.Duration) {
-	for range duration / testTick {
-		f.RecordEntries(f.now, make([]lane.Payment, testLaneCount*f.config.Members.MaxBatchPayments))
-		f.runFor(testTick)
+	for range duration / validatortest.TickInterval {
+		f.RecordEntries(f.Now, make([]lane.Payment, validatortest.LaneCount*f.config.Members.MaxBatchPayments))
+		f.runFor(validatortest.TickInterval)
 	}
 }
 
 // countForwards returns the forwards of one payment since the last call, and drops all messages.
 func (f *fixture) countForwards(spend *lane.Payment) (count int) {
-	for _, message := range f.actions.Messages {
-		if bytes.Equal(message.Payload, EncodeForward(&spend.Signed)) {
+	for _, message := range f.Actions.Messages {
+		if bytes.Equal(message.Payload, batcher.EncodeForward(&spend.Signed)) {
 			count++
 		}
 	}
-	f.actions.Messages = nil
+	f.Actions.Messages = nil
 	return count
 }
 
 func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 	f := newFixture(t)
-	f.submitBacklog(testWalletCount - 2)
+	f.submitBacklog(validatortest.WalletCount - 2)
 	f.runWithFullLanes(initialTimeout / 2)
-	unfunded := f.createPayment(testWalletCount-2, setAmount(genesis.TestWalletBalance+1))
+	unfunded := f.CreatePayment(validatortest.WalletCount-2, validatortest.SetAmount(genesis.TestWalletBalance+1))
 	f.submitPayment(unfunded)
-	f.runWithFullLanes(AdmissionTimeout + testTick)
+	f.runWithFullLanes(AdmissionTimeout + validatortest.TickInterval)
 	if reply := f.takeOnlyReply(); reply.Decline != DeclineInsufficientFunds {
 		t.Errorf("the decline is %q, expected %q", reply.Decline, DeclineInsufficientFunds)
 	}
@@ -162,9 +164,9 @@ func TestPaymentThatWaitsForFundsGetsNoLateOverloadDecline(t *testing.T) {
 
 func TestSmallBalanceIsAdmittedDuringASurgeOfRicherPayers(t *testing.T) {
 	f := newFixture(t)
-	f.decidePayment(0, f.createPayment(testWalletCount-1, setAmount(genesis.TestWalletBalance-2)))
+	f.DecidePayment(0, f.CreatePayment(validatortest.WalletCount-1, validatortest.SetAmount(genesis.TestWalletBalance-2)))
 	f.submitBacklog(2 * minOverdueCount)
 	f.runWithFullLanes(time.Second)
-	f.submitPayment(f.createPayment(testWalletCount-1, setSequence(1)))
+	f.submitPayment(f.CreatePayment(validatortest.WalletCount-1, validatortest.SetSequence(1)))
 	f.expectNoReply()
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"math"
 	"time"
+
+	"voltra.dev/voltra/internal/payerchain"
 )
 
 // journal/admission.md has the measurements behind these values.
@@ -46,7 +48,7 @@ type admissionController struct {
 	// overload is the cause of the last decrease.
 	overload Overload
 	// queuedCounts is by priority. It includes blocked payments that have an entry.
-	queuedCounts [priorityCount]int
+	queuedCounts [payerchain.PriorityCount]int
 	// reserveCount counts those of them that have trackedPayment.usesReserve.
 	reserveCount int
 	// voidReserveCount counts those that have trackedPayment.usesVoidReserve.
@@ -59,7 +61,7 @@ type admissionController struct {
 }
 
 // countQueued returns the queued payments of at least the given priority.
-func (c *admissionController) countQueued(lowest Priority) (count int) {
+func (c *admissionController) countQueued(lowest payerchain.Priority) (count int) {
 	for _, queuedCount := range c.queuedCounts[lowest:] {
 		count += queuedCount
 	}
@@ -67,9 +69,9 @@ func (c *admissionController) countQueued(lowest Priority) (count int) {
 }
 
 // checkLimit returns OverloadNone if a payment is within the limit. Payments of a lower priority do not count against it.
-func (c *admissionController) checkLimit(priority Priority) Overload {
+func (c *admissionController) checkLimit(priority payerchain.Priority) Overload {
 	if c.overload == OverloadLanes { // Blocked payments take processor time, and no room in the lanes.
-		priority = max(priority, priorityBlocked+1)
+		priority = max(priority, payerchain.PriorityBlocked+1)
 	}
 	if float64(c.countQueued(priority)) < c.limit {
 		return OverloadNone

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/validatortest"
 )
 
 // queueModel is a server with a FIFO queue, whose entries appear after a fixed latency. Work that waits for over a tick is a backlog.
@@ -16,13 +17,13 @@ type queueModel struct {
 }
 
 func newQueueModel(capacity int) *queueModel {
-	return &queueModel{admissionController: admissionController{limit: maxTrackedPayments}, capacityPerTick: capacity / int(time.Second/testTick)}
+	return &queueModel{admissionController: admissionController{limit: maxTrackedPayments}, capacityPerTick: capacity / int(time.Second/validatortest.TickInterval)}
 }
 
 func (m *queueModel) runLoad(rate int, duration time.Duration) (finalRate, declinedCount, maxQueuedCount int) {
 	const priority = 10
-	for range duration / testTick {
-		for range rate / int(time.Second/testTick) {
+	for range duration / validatortest.TickInterval {
+		for range rate / int(time.Second/validatortest.TickInterval) {
 			if m.checkLimit(priority) != OverloadNone {
 				declinedCount++
 				continue
@@ -36,7 +37,7 @@ func (m *queueModel) runLoad(rate int, duration time.Duration) (finalRate, decli
 		m.inLatency[len(m.inLatency)-1], m.queuedCount = servedCount, m.queuedCount-servedCount
 		m.queuedCounts[priority] -= finalCount
 		finalRate, maxQueuedCount, m.hasBacklog = finalRate+finalCount, max(maxQueuedCount, m.queuedCount), m.queuedCount > m.capacityPerTick
-		m.adjustLimit(testTick, queuedCount, false)
+		m.adjustLimit(validatortest.TickInterval, queuedCount, false)
 	}
 	return finalRate / int(duration/time.Second), declinedCount, maxQueuedCount
 }
@@ -61,7 +62,7 @@ func TestPausesAndScatteredBacklogsLowerNoLimit(t *testing.T) {
 	controller.adjustLimit(time.Second, 0, false)
 	for tick := range 1000 {
 		controller.hasBacklog = tick%4 == 3
-		if controller.adjustLimit(testTick, 0, false); controller.limit != maxTrackedPayments {
+		if controller.adjustLimit(validatortest.TickInterval, 0, false); controller.limit != maxTrackedPayments {
 			t.Fatalf("the limit is %g at tick %d, expected %d", controller.limit, tick, maxTrackedPayments)
 		}
 	}
@@ -72,7 +73,7 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 	controller.queuedCounts[1] = int(minLimits[OverloadProcessors]) - 1
 	for range 1000 {
 		controller.hasBacklog = true
-		controller.adjustLimit(testTick, controller.queuedCounts[1], false)
+		controller.adjustLimit(validatortest.TickInterval, controller.queuedCounts[1], false)
 	}
 	below := controller.checkLimit(1)
 	controller.queuedCounts[1]++
@@ -83,15 +84,15 @@ func TestLightLoadPassesOnSaturatedProcessors(t *testing.T) {
 
 func TestOverloadDeclinesOnlyPayersWithLessBalancePerPayment(t *testing.T) {
 	f := newFixture(t)
-	for wallet := range uint64(testWalletCount - 1) {
-		f.decidePayment(0, f.createPayment(wallet+1, setAmount(genesis.TestWalletBalance-100)))
-		f.submitPayment(f.createPayment(wallet+1, setSequence(1)))
+	for wallet := range uint64(validatortest.WalletCount - 1) {
+		f.DecidePayment(0, f.CreatePayment(wallet+1, validatortest.SetAmount(genesis.TestWalletBalance-100)))
+		f.submitPayment(f.CreatePayment(wallet+1, validatortest.SetSequence(1)))
 	}
 	f.runWithFullLanes(time.Second)
-	f.submitPayment(f.createPayment(1, setSequence(2)))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetSequence(2)))
 	if reply := f.takeOnlyReply(); reply.Decline != DeclineOverloaded || reply.Overload != OverloadLanes {
 		t.Fatalf("the reply is %+v, expected a decline for the lanes", reply)
 	}
-	f.submitPayment(f.createPayment(0))
+	f.submitPayment(f.CreatePayment(0))
 	f.expectNoReply()
 }

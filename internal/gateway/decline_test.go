@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/payerchain"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/payment"
 )
 
@@ -12,7 +14,7 @@ func TestDeclineWaitsForItsAccount(t *testing.T) {
 	for _, isVoid := range []bool{false, true} {
 		for _, expected := range []Decline{DeclineSequenceTooFar, DeclineNotReady} {
 			f := newFixture(t)
-			spend := f.createPayment(1, setSequence(MaxSequenceGap+1))
+			spend := f.CreatePayment(1, validatortest.SetSequence(payerchain.MaxSequenceGap+1))
 			if f.outdatedAddress = spend.Payer; isVoid {
 				f.submitVoid(payment.NewUnpayableVoid(&spend.Signed))
 			} else {
@@ -23,7 +25,7 @@ func TestDeclineWaitsForItsAccount(t *testing.T) {
 			if expected != DeclineNotReady {
 				f.outdatedAddress = payment.Address{}
 			}
-			f.runFor(maxConfirmationWait/2 + testTick)
+			f.runFor(maxConfirmationWait/2 + validatortest.TickInterval)
 			require.Equal(t, expected, f.takeOnlyReply().Decline)
 			require.Zero(t, f.CountTracked()+len(f.unconfirmedVoids))
 		}

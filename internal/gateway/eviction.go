@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 )
 
 // rankedPayments holds payments by trackedPayment.rank.
-type rankedPayments [priorityCount][]*trackedPayment
+type rankedPayments [payerchain.PriorityCount][]*trackedPayment
 
 // setMember adds tracked, or removes it. A payment is in at most one rankedPayments.
 func (r *rankedPayments) setMember(tracked *trackedPayment, isMember bool) {
@@ -23,7 +24,7 @@ func (r *rankedPayments) setMember(tracked *trackedPayment, isMember bool) {
 }
 
 // findLowest returns a payment of the lowest rank, or nil if none is below limit.
-func (r *rankedPayments) findLowest(limit Priority) *trackedPayment {
+func (r *rankedPayments) findLowest(limit payerchain.Priority) *trackedPayment {
 	for _, members := range r[:limit] {
 		if len(members) > 0 {
 			return members[len(members)-1]
@@ -34,7 +35,7 @@ func (r *rankedPayments) findLowest(limit Priority) *trackedPayment {
 
 func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
 	switch {
-	case tracked.priority != priorityBlocked:
+	case tracked.priority != payerchain.PriorityBlocked:
 		return &g.queuedByRank
 	case tracked.exemptionKind != exemptionNone:
 		return &g.exemptByRank
@@ -44,7 +45,7 @@ func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
 
 // checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
 // At maxTrackedPayments, it evicts a payment that ranks below spend, which must be tracked.
-func (g *Gateway) checkLimits(spend *lane.Payment, priority Priority) Overload {
+func (g *Gateway) checkLimits(spend *lane.Payment, priority payerchain.Priority) Overload {
 	added, overload := g.byID[spend.ID], g.controller.checkLimit(priority)
 	if overload != OverloadNone && g.acquireReserve(added, priority) {
 		overload = OverloadNone
@@ -67,9 +68,9 @@ func (g *Gateway) evictBlocked(tracked *trackedPayment, overload Overload) {
 
 // evictBelow declines one payment to make room for added, and reports whether there was one. Whatever the balances,
 // a payment or void that can get an entry ranks above the blocked ones.
-func (g *Gateway) evictBelow(added *trackedPayment, priority Priority) bool {
-	spend, limit := added.watch.Payment, Priority(priorityCount)
-	isBlocked := priority == priorityBlocked || g.isExpired(added.submittedAt, spend) ||
+func (g *Gateway) evictBelow(added *trackedPayment, priority payerchain.Priority) bool {
+	spend, limit := added.watch.Payment, payerchain.Priority(payerchain.PriorityCount)
+	isBlocked := priority == payerchain.PriorityBlocked || g.isExpired(added.submittedAt, spend) ||
 		added.void != nil && (spend.Sequence > g.getNextSequence(spend) || g.findRival(spend) != nil)
 	if isBlocked {
 		limit = g.computeBlockedRank(added)
@@ -90,7 +91,7 @@ func (g *Gateway) evictBelow(added *trackedPayment, priority Priority) bool {
 
 // limitBlocked evicts a blocked payment of the lowest rank if there are over maxBlockedPayments.
 func (g *Gateway) limitBlocked() {
-	if g.controller.queuedCounts[priorityBlocked] > maxBlockedPayments {
-		g.evictBlocked(g.blockedByRank.findLowest(priorityCount), OverloadNone)
+	if g.controller.queuedCounts[payerchain.PriorityBlocked] > maxBlockedPayments {
+		g.evictBlocked(g.blockedByRank.findLowest(payerchain.PriorityCount), OverloadNone)
 	}
 }

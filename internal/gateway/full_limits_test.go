@@ -7,45 +7,47 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/payment"
 )
 
 func TestBlockedPaymentEvictsNoFundedOne(t *testing.T) {
 	f := newFixture(t)
-	f.submitPoorSeries(maxTrackedPayments/MaxSequenceGap, func(*lane.Payment) {})
-	for _, edit := range []func(*payment.Payment){setSequence(5), setAmount(genesis.TestWalletBalance + 1), f.setLifetime(-1)} {
-		spend := f.createPayment(10, edit)
+	f.submitPoorSeries(maxTrackedPayments/payerchain.MaxSequenceGap, func(*lane.Payment) {})
+	for _, edit := range []func(*payment.Payment){validatortest.SetSequence(5), validatortest.SetAmount(genesis.TestWalletBalance + 1), f.setLifetime(-1)} {
+		spend := f.CreatePayment(10, edit)
 		f.submitPayment(spend)
 		require.Equal(t, spend.ID, f.takeOnlyReply().Outcome.ID)
 	}
-	behindGap := f.createPayment(10, setSequence(5))
+	behindGap := f.CreatePayment(10, validatortest.SetSequence(5))
 	f.submitCancellation(behindGap)
 	require.Equal(t, behindGap.ID, f.takeOnlyReply().Outcome.ID)
 }
 
 func TestFundedPaymentEvictsTheBlockedOneOfARicherPayer(t *testing.T) {
 	f := newFixture(t)
-	f.decidePayment(0, f.createPayment(11, setAmount(genesis.TestWalletBalance-1)))
-	blocked := f.createPayment(10, setSequence(5))
+	f.DecidePayment(0, f.CreatePayment(11, validatortest.SetAmount(genesis.TestWalletBalance-1)))
+	blocked := f.CreatePayment(10, validatortest.SetSequence(5))
 	f.submitPayment(blocked)
-	f.submitPoorSeries(maxTrackedPayments/MaxSequenceGap, func(*lane.Payment) {})
-	require.Equal(t, maxTrackedPayments, f.controller.countQueued(priorityBlocked+1))
+	f.submitPoorSeries(maxTrackedPayments/payerchain.MaxSequenceGap, func(*lane.Payment) {})
+	require.Equal(t, maxTrackedPayments, f.controller.countQueued(payerchain.PriorityBlocked+1))
 }
 
 func TestRivalsOfAFewEqualPayersLeaveBlockedRoom(t *testing.T) {
 	f := newFixture(t)
-	f.decidePayment(0, f.createPayment(1, setAmount(genesis.TestWalletBalance-1)))
-	poorNext := f.createPayment(1, setSequence(1))
+	f.DecidePayment(0, f.CreatePayment(1, validatortest.SetAmount(genesis.TestWalletBalance-1)))
+	poorNext := f.CreatePayment(1, validatortest.SetSequence(1))
 	f.submitCancellation(poorNext)
-	for wallet := uint64(3); wallet < testWalletCount; wallet++ {
-		template := f.createPayment(wallet, setSequence(1))
-		for index := range int64(baseBlockedRoom) {
+	for wallet := uint64(3); wallet < validatortest.WalletCount; wallet++ {
+		template := f.CreatePayment(wallet, validatortest.SetSequence(1))
+		for index := range int64(baseBlockedCapacity) {
 			f.submitPayment(f.derivePayment(template, f.setLifetime(1000+index)))
 		}
 	}
 	for sequence := uint64(1); sequence <= 100; sequence++ {
-		reordered := f.createPayment(2, setSequence(sequence))
+		reordered := f.CreatePayment(2, validatortest.SetSequence(sequence))
 		f.submitPayment(reordered)
 		require.NotNil(t, f.byID[reordered.ID], "sequence %d", sequence)
 	}
@@ -55,57 +57,57 @@ func TestRivalsOfAFewEqualPayersLeaveBlockedRoom(t *testing.T) {
 // createAccounts returns count new addresses, each with the given balance.
 func (f *fixture) createAccounts(count int, balance uint64) (addresses []payment.Address) {
 	var deposits []*lane.Payment
-	template := f.createPayment(1, setAmount(balance))
+	template := f.CreatePayment(1, validatortest.SetAmount(balance))
 	for index := range count {
 		addresses = append(addresses, f.derivePayment(template, setUnknownPayer(index)).Payer)
-		deposits = append(deposits, f.derivePayment(template, setSequence(uint64(index)), func(fields *payment.Payment) { fields.Payee = addresses[index] }))
+		deposits = append(deposits, f.derivePayment(template, validatortest.SetSequence(uint64(index)), func(fields *payment.Payment) { fields.Payee = addresses[index] }))
 	}
-	f.applyCheckpoint(deposits...)
+	f.ApplyCheckpoint(deposits...)
 	return addresses
 }
 
 func TestFewRichAccountsCannotFillTheExemptions(t *testing.T) {
 	f := newFixture(t)
-	template := f.createPayment(2)
+	template := f.CreatePayment(2)
 	fillExemptions := func(payer payment.Address) {
 		for index := range int64(4) { // The first rival can be forwarded or take the other room.
 			rival := func(offset int64) *lane.Payment {
-				return f.derivePayment(template, f.setLifetime(1000+3*index+offset), setAmount(genesis.TestWalletBalance), func(fields *payment.Payment) { fields.Payer = payer })
+				return f.derivePayment(template, f.setLifetime(1000+3*index+offset), validatortest.SetAmount(genesis.TestWalletBalance), func(fields *payment.Payment) { fields.Payer = payer })
 			}
 			f.submitPayment(rival(0))
 			f.submitCancellation(rival(1))
 			f.submitVoid(payment.NewUnpayableVoid(&rival(2).Signed))
 		}
 	}
-	const poorCount, richCount, richBalance = 3000, 200, 2 * testFirstDeposit
-	addresses := f.createAccounts(poorCount+richCount+1, testFirstDeposit)
+	const poorCount, richCount, richBalance = 3000, 200, 2 * validatortest.MinFirstDeposit
+	addresses := f.createAccounts(poorCount+richCount+1, validatortest.MinFirstDeposit)
 	var credits []*lane.Payment
 	for index, address := range addresses[poorCount:] {
-		credits = append(credits, f.derivePayment(template, setSequence(uint64(index)), setAmount(richBalance-testFirstDeposit), func(fields *payment.Payment) { fields.Payee = address }))
+		credits = append(credits, f.derivePayment(template, validatortest.SetSequence(uint64(index)), validatortest.SetAmount(richBalance-validatortest.MinFirstDeposit), func(fields *payment.Payment) { fields.Payee = address }))
 	}
-	f.applyCheckpoint(credits...)
+	f.ApplyCheckpoint(credits...)
 	for _, address := range addresses[:poorCount+richCount] {
 		fillExemptions(address)
 	}
 	next := f.derivePayment(template, func(fields *payment.Payment) { fields.Payer = addresses[poorCount+richCount] })
 	f.submitCancellation(next)
 	require.NotNil(t, f.byID[next.ID])
-	require.LessOrEqual(t, len(f.exemptions), computeBlockedRoom(f.byID[next.ID].rank))
+	require.LessOrEqual(t, len(f.exemptions), computeBlockedCapacity(f.byID[next.ID].rank))
 }
 
 func TestAttestorWithoutRoomForWatchesAnswersKnownOutcomes(t *testing.T) {
 	f := newFixture(t)
-	attestor, unspent := NewAttestor(f.config), f.createPayment(1)
+	attestor, unspent := NewAttestor(f.config), f.CreatePayment(1)
 	for _, gateway := range []protocol.ValidatorIndex{5, 6} {
 		for attestor.watches.GetAvailable(gateway) > 0 {
 			unspent.Sequence++
-			attestor.HandleRequest(f.now, gateway, encodeAttestationRequest(unspent))
+			attestor.HandleRequest(f.Now, gateway, encodeAttestationRequest(unspent))
 		}
 	}
-	final := f.createPayment(2)
-	f.decidePayment(0, final)
+	final := f.CreatePayment(2)
+	f.DecidePayment(0, final)
 	for range 2 * guaranteedWatches {
-		attestor.HandleRequest(f.now, 6, encodeAttestationRequest(final))
+		attestor.HandleRequest(f.Now, 6, encodeAttestationRequest(final))
 	}
 	require.Len(t, attestor.due, 2*guaranteedWatches)
 }

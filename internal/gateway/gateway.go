@@ -1,5 +1,5 @@
 // Package gateway serves terminals: it admits payments, routes them to lanes, retries them, and
-// collects attestations. It also holds the other side of each exchange, the Batcher and the Attestor.
+// collects attestations. It also holds the Attestor.
 // It does no I/O and reads no clock.
 package gateway
 
@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
@@ -24,13 +25,13 @@ const (
 	maxRequestsPerPayment = 16
 	// maxTrackingTime ends the retries of a payment that nobody has submitted again.
 	maxTrackingTime = 10 * time.Minute
-	// maxBlockedTime ends the tracking of a payment that has had priorityBlocked for that long, without a submission. A follow-up is none.
+	// maxBlockedTime ends the tracking of a payment that has had payerchain.PriorityBlocked for that long, without a submission. A follow-up is none.
 	maxBlockedTime = 30 * time.Second
 	// maxPrefetchedPayments fit into a second-level cache.
 	maxPrefetchedPayments = 512
 )
 
-// Config holds the dependencies that a Gateway, a Batcher and an Attestor share.
+// Config holds the dependencies that a Gateway and an Attestor share.
 type Config struct {
 	Members         *membership.Configuration
 	Self            protocol.ValidatorIndex
@@ -40,7 +41,7 @@ type Config struct {
 	Voter           *snow.Voter
 	Tracker         *finality.Tracker
 	Watcher         *finality.Watcher
-	Activity        *PayerActivity
+	Activity        *payerchain.Activity
 	MaxMessageBytes int
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
@@ -66,7 +67,7 @@ type Gateway struct {
 	blockedByRank, exemptByRank, queuedByRank rankedPayments
 	// pendingCount is the number of payments with isCounted.
 	pendingCount int
-	chains       chainCache // reset at each tick
+	chains       payerchain.Cache // reset at each tick
 	controller   admissionController
 	congestion   congestion
 	lateness     latenessMeter
@@ -98,10 +99,10 @@ type trackedPayment struct {
 	confirmBy time.Time
 	// isCounted tells that the payment is pending, with priority since prioritizedAt.
 	isCounted     bool
-	priority      Priority
+	priority      payerchain.Priority
 	prioritizedAt time.Time
 	// rank is the priority that it had at prioritizedAt, or would have had without being blocked.
-	rank        Priority
+	rank        payerchain.Priority
 	rankIndex   int  // in rankedPayments
 	hasEntry    bool // of its coin
 	isReserved  bool
@@ -131,7 +132,7 @@ func New(config Config, onReply func(Reply)) *Gateway {
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
-		chains: newChainCache(config), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
+		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
 		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
 		selector: newAttestorSelector(config.Self, validatorCount, config.Members.AttestationThresholds),
 	}
@@ -195,10 +196,10 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.tickCount, g.tickedAt = g.tickCount+1, now
 	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
-	g.chains.resetChains()
+	g.chains.ResetChains()
 	g.retryUnconfirmedVoids(now)
 	g.lateness.overdueCount = 0
-	queuedCount, pendingCount, overdueCount := g.controller.countQueued(priorityBlocked+1), 0, 0
+	queuedCount, pendingCount, overdueCount := g.controller.countQueued(payerchain.PriorityBlocked+1), 0, 0
 	maxQueuedTime := g.congestion.getOverdueTime(now, g.router.getTimeout())
 	var stalledLanes uint64
 	if isStalled {
@@ -217,14 +218,14 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 			g.admitVoid(now, tracked, false)
 		case !tracked.admitBy.IsZero():
 			g.admitPayment(now, tracked, false)
-		case tracked.priority == priorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
-			g.config.Activity.canSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
+		case tracked.priority == payerchain.PriorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
+			g.config.Activity.CanSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
 		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
 			g.releasePayment(tracked)
 			tracked.admitBy, tracked.route.isBehindGap = tracked.times.startedAt.Add(AdmissionTimeout), true
 		default:
 			g.followEntries(now, tracked, stalledLanes)
-			if tracked.priority != priorityBlocked {
+			if tracked.priority != payerchain.PriorityBlocked {
 				if pendingCount++; g.isOverdue(now, tracked, maxQueuedTime) {
 					overdueCount++
 				}
@@ -285,7 +286,7 @@ func (g *Gateway) ExpireRequests(now time.Time) {
 }
 
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
-	isBlocked := tracked.isCounted && tracked.priority == priorityBlocked
+	isBlocked := tracked.isCounted && tracked.priority == payerchain.PriorityBlocked
 	idleTime := now.Sub(tracked.submittedAt)
 	return tracked.hasOutcome || tracked.isObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
 }

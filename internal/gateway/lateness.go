@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/payerchain"
+)
 
 const (
 	// PromisedLatency is the time within which 99% of the valid payments are final.
@@ -25,7 +29,7 @@ type latenessMeter struct {
 // measureLateness runs at each tick, after the payment's route is updated.
 func (g *Gateway) measureLateness(now time.Time, tracked *trackedPayment) {
 	times := &tracked.times
-	if tracked.isContested || tracked.void != nil || tracked.isCounted && tracked.priority == priorityBlocked {
+	if tracked.isContested || tracked.void != nil || tracked.isCounted && tracked.priority == payerchain.PriorityBlocked {
 		times.isLatenessDone = true
 	}
 	if times.isLatenessDone || !tracked.hasOutcome && !tracked.isReserved {

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/validatortest"
 )
 
 func TestPauseOfTheGatewayIsNoQueueDelay(t *testing.T) {
 	f := newFixture(t)
 	f.runFor(3 * time.Second)
 	f.submitBacklog(2 * minOverdueCount)
-	f.runFor(testTick)
-	f.now = f.now.Add(2 * time.Second)
+	f.runFor(validatortest.TickInterval)
+	f.Now = f.Now.Add(2 * time.Second)
 	f.runFor(time.Second)
 	require.EqualValues(t, maxTrackedPayments, f.controller.limit, "limit 1 s after the pause")
 	f.runFor(3 * time.Second)
@@ -25,13 +27,13 @@ func TestEntriesOfAPauseDoNotFillTheLanes(t *testing.T) {
 		f := newFixture(t)
 		peakRate := peakLaneShare * float64(f.config.Members.LaneCount) * getLaneCapacity(f.config.Members) / rateWindow.Seconds()
 		recordTick := func(elapsed time.Duration) {
-			f.now = f.now.Add(elapsed)
+			f.Now = f.Now.Add(elapsed)
 			f.congestion.recentLaneEntryCount += peakRate * elapsed.Seconds()
-			f.congestion.recordTick(f.now, min(elapsed, time.Second), &f.config, pendingCount, 0)
-			require.False(t, f.congestion.wereLanesFull(f.now), "pause of %v", pause)
+			f.congestion.recordTick(f.Now, min(elapsed, time.Second), &f.config, pendingCount, 0)
+			require.False(t, f.congestion.wereLanesFull(f.Now), "pause of %v", pause)
 		}
 		for index := range 100 {
-			if recordTick(testTick); index == 50 {
+			if recordTick(validatortest.TickInterval); index == 50 {
 				recordTick(pause)
 			}
 		}
@@ -44,8 +46,8 @@ func TestShortPauseOfABusyGatewayIsNoQueueDelay(t *testing.T) {
 	f.router.medianDelay = minTimeout / 2
 	f.submitBacklog(2 * minOverdueCount)
 	f.runFor(150 * time.Millisecond)
-	f.now = f.now.Add(600 * time.Millisecond)
-	f.runFor(2 * testTick)
+	f.Now = f.Now.Add(600 * time.Millisecond)
+	f.runFor(2 * validatortest.TickInterval)
 	require.EqualValues(t, maxTrackedPayments, f.controller.limit)
 }
 
@@ -53,15 +55,15 @@ func TestShortPauseOfABusyGatewayIsNoQueueDelay(t *testing.T) {
 // Every fourth round is late by lateness.
 func (f *fixture) runPacedRounds(roundCount int, lateness time.Duration) {
 	for index := range roundCount {
-		roundTime := f.now.Add(400 * time.Millisecond)
-		for f.now = f.now.Add(testTick); f.now.Before(roundTime); f.now = f.now.Add(testTick) {
-			f.RecordPacedTick(f.now)
+		roundTime := f.Now.Add(400 * time.Millisecond)
+		for f.Now = f.Now.Add(validatortest.TickInterval); f.Now.Before(roundTime); f.Now = f.Now.Add(validatortest.TickInterval) {
+			f.RecordPacedTick(f.Now)
 		}
-		if f.now = roundTime; index%4 == 0 {
-			f.now = f.now.Add(lateness)
+		if f.Now = roundTime; index%4 == 0 {
+			f.Now = f.Now.Add(lateness)
 		}
-		f.runJobs()
-		f.Tick(f.now, false)
+		f.RunJobs()
+		f.Tick(f.Now, false)
 	}
 }
 
@@ -71,9 +73,9 @@ func TestLatePacedRoundIsNoPause(t *testing.T) {
 		f := newFixture(t)
 		f.runFor(3 * time.Second)
 		f.submitBacklog(2 * minOverdueCount)
-		f.runFor(testTick)
+		f.runFor(validatortest.TickInterval)
 		f.runPacedRounds(20, lateness)
-		require.True(t, f.congestion.isActive(f.now), "congestion with a lateness of %v", lateness)
+		require.True(t, f.congestion.isActive(f.Now), "congestion with a lateness of %v", lateness)
 		require.True(t, f.isNewPaymentDeclined(), "decline with a lateness of %v", lateness)
 	}
 }
@@ -83,7 +85,7 @@ func TestPauseBetweenPacedRoundsIsNoQueueDelay(t *testing.T) {
 	f.runFor(3 * time.Second)
 	f.router.medianDelay = minTimeout / 2
 	f.submitBacklog(2 * minOverdueCount)
-	f.runFor(testTick)
+	f.runFor(validatortest.TickInterval)
 	f.runPacedRounds(3, minBusyPauseDuration)
 	require.EqualValues(t, maxTrackedPayments, f.controller.limit)
 }

@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -17,24 +18,24 @@ func TestHeldRequestsHideNoOutcome(t *testing.T) {
 	const heldCount = 1000
 	for _, isLate := range []bool{false, true} {
 		f := newFixture(t)
-		spend := f.createPayment(1)
+		spend := f.CreatePayment(1)
 		for range heldCount {
 			f.submitPayment(spend, testAttestors[0])
 		}
-		if f.addEntry(0, spend, snow.Preferred); isLate {
-			f.decidePayment(1, spend)
+		if f.AddEntry(0, spend, snow.Preferred); isLate {
+			f.DecidePayment(1, spend)
 		}
 		f.submitPayment(spend, testAttestors...)
-		f.runFor(testTick)
+		f.runFor(validatortest.TickInterval)
 		f.expectNoReply()
-		require.LessOrEqual(t, len(f.takeRecipients(wire.KindAttestationRequest)), maxRequestsPerPayment+len(testAttestors))
+		require.LessOrEqual(t, len(f.TakeRecipients(wire.KindAttestationRequest)), maxRequestsPerPayment+len(testAttestors))
 		if !isLate {
-			f.decidePayment(1, spend)
+			f.DecidePayment(1, spend)
 		}
 		for _, attestor := range firstAttestors {
-			f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch})
+			f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch})
 		}
-		f.runFor(testTick)
+		f.runFor(validatortest.TickInterval)
 		require.NotEmpty(t, f.takeOnlyReply().Attestations)
 		f.submitPayment(spend, testAttestors...)
 		require.NotEmpty(t, f.takeOnlyReply().Attestations)
@@ -49,7 +50,7 @@ func TestHeldRequestsHideNoOutcome(t *testing.T) {
 func TestHeldRequestsHideNoDeclineOrGapAndBlockNoVoid(t *testing.T) {
 	const heldCount = 100
 	f := newFixture(t)
-	unfunded, behindGap := f.createPayment(1, setAmount(genesis.TestWalletBalance+1)), f.createPayment(2, setSequence(1))
+	unfunded, behindGap := f.CreatePayment(1, validatortest.SetAmount(genesis.TestWalletBalance+1)), f.CreatePayment(2, validatortest.SetSequence(1))
 	for range heldCount {
 		f.submitPayment(unfunded)
 		f.submitPayment(behindGap)
@@ -67,60 +68,60 @@ func TestHeldRequestsHideNoDeclineOrGapAndBlockNoVoid(t *testing.T) {
 
 func TestHeldRequestsForSettledPaymentsLeaveRoomForOthers(t *testing.T) {
 	f := newFixture(t)
-	final := f.createPayment(1)
-	f.decidePayment(0, final)
+	final := f.CreatePayment(1)
+	f.DecidePayment(0, final)
 	for index := range uint64(maxTrackedPayments) {
-		f.submitPayment(f.derivePayment(final, setAmount(2+index)), testAttestors[0])
+		f.submitPayment(f.derivePayment(final, validatortest.SetAmount(2+index)), testAttestors[0])
 	}
-	f.submitPayment(f.createPayment(2))
+	f.submitPayment(f.CreatePayment(2))
 	f.submitPayment(final)
 	require.Equal(t, payment.StatusFinal, f.takeOnlyReply().Outcome.Status)
 }
 
 func TestDeclinedSubmissionEndsNoObservation(t *testing.T) {
 	f := newFixture(t)
-	spend := f.createPayment(1)
-	f.addEntry(0, spend, snow.Preferred)
+	spend := f.CreatePayment(1)
+	f.AddEntry(0, spend, snow.Preferred)
 	f.observeUnsigned(spend, time.Second)
 	f.controller.limit = 0
 	f.submitPayment(spend)
 	require.Equal(t, DeclineOverloaded, f.takeOnlyReply().Decline)
-	f.decidePayment(1, spend)
-	f.runFor(testTick)
+	f.DecidePayment(1, spend)
+	f.runFor(validatortest.TickInterval)
 	f.expectAttestedReply(spend)
 }
 
 func TestExpiredRequestIsDeclinedInsteadOfPending(t *testing.T) {
 	f := newFixture(t)
-	f.submitPayment(f.createPayment(1))
-	f.ExpireRequests(f.now)
-	f.runFor(testTick)
+	f.submitPayment(f.CreatePayment(1))
+	f.ExpireRequests(f.Now)
+	f.runFor(validatortest.TickInterval)
 	require.Equal(t, DeclineNotReady, f.takeOnlyReply().Decline)
 	require.Equal(t, 1, f.CountTracked())
 }
 
 func TestFollowUpNeitherProlongsNorResubmitsAPayment(t *testing.T) {
 	f := newFixture(t)
-	spend := f.createPayment(1, setSequence(1))
-	followUp := Submission{Payment: spend, IsFollowUp: true, Deadline: f.now.Add(time.Hour)}
-	f.Submit(f.now, Submission{Payment: spend, Void: new(f.signPayerVoid(1, spend)), Deadline: f.now})
+	spend := f.CreatePayment(1, validatortest.SetSequence(1))
+	followUp := Submission{Payment: spend, IsFollowUp: true, Deadline: f.Now.Add(time.Hour)}
+	f.Submit(f.Now, Submission{Payment: spend, Void: new(f.SignPayerVoid(1, spend)), Deadline: f.Now})
 	f.takeOnlyReply()
-	f.Submit(f.now, followUp)
+	f.Submit(f.Now, followUp)
 	f.runFor(maxBlockedTime)
 	f.expectNoReply()
-	f.runFor(testTick)
+	f.runFor(validatortest.TickInterval)
 	require.True(t, f.takeOnlyReply().IsAbandoned)
 	require.Zero(t, f.CountTracked())
 
-	f.decidePayment(0, f.createPayment(1))
-	f.Submit(f.now, followUp)
-	f.runFor(testTick)
+	f.DecidePayment(0, f.CreatePayment(1))
+	f.Submit(f.Now, followUp)
+	f.runFor(validatortest.TickInterval)
 	require.True(t, f.takeOnlyReply().IsAbandoned)
 	paymentCount, _ := f.takeForwardCounts()
 	require.Zero(t, paymentCount)
 
-	f.decidePayment(0, f.createPayment(1, setSequence(1), setAmount(2)))
-	f.Submit(f.now, followUp)
-	f.runFor(testTick)
+	f.DecidePayment(0, f.CreatePayment(1, validatortest.SetSequence(1), validatortest.SetAmount(2)))
+	f.Submit(f.Now, followUp)
+	f.runFor(validatortest.TickInterval)
 	require.Equal(t, payment.StatusRefused, f.takeOnlyReply().Outcome.Status)
 }

@@ -69,7 +69,7 @@ type entryRequests struct {
 	indexes   []uint16
 }
 
-func (r *entryRequests) addEntry(actions *protocol.Actions, location *entryLocation, attestors []protocol.ValidatorIndex) {
+func (r *entryRequests) AddEntry(actions *protocol.Actions, location *entryLocation, attestors []protocol.ValidatorIndex) {
 	var storage [32]byte
 	encoded := location.appendEncoding(storage[:0])
 	for _, attestor := range attestors {
@@ -205,5 +205,5 @@ func (g *Gateway) sendFirstRequest(now time.Time, tracked *trackedPayment, attes
 		return
 	}
 	attested.namedEntry = tracked.route.location
-	g.entryRequests.addEntry(g.config.Actions, &attested.namedEntry, attestors)
+	g.entryRequests.AddEntry(g.config.Actions, &attested.namedEntry, attestors)
 }

@@ -10,18 +10,19 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/validatortest"
 )
 
 func TestOnlyEarlierCoinsReserveFunds(t *testing.T) {
 	const tenth = genesis.TestWalletBalance / 10
 	f := newFixture(t)
-	f.submitPayment(f.createPayment(1, setSequence(5), setAmount(9*tenth)))
-	f.submitPayment(f.createPayment(1, setSequence(1), setAmount(7*tenth)))
-	f.submitPayment(f.createPayment(1, setSequence(1), setAmount(6*tenth)))
-	f.submitPayment(f.createPayment(1, setSequence(2), setAmount(4*tenth)))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetSequence(5), validatortest.SetAmount(9*tenth)))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetSequence(1), validatortest.SetAmount(7*tenth)))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetSequence(1), validatortest.SetAmount(6*tenth)))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetSequence(2), validatortest.SetAmount(4*tenth)))
 	f.runFor(AdmissionTimeout)
 	f.expectNoReply()
-	f.submitPayment(f.createPayment(1, setSequence(3), setAmount(tenth)))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetSequence(3), validatortest.SetAmount(tenth)))
 	f.runFor(AdmissionTimeout)
 	require.Equal(t, DeclineInsufficientFunds, f.takeOnlyReply().Decline)
 }

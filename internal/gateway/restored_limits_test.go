@@ -9,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/validatortest"
 )
 
 func TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames(t *testing.T) {
@@ -16,18 +17,18 @@ func TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames(t *testing.T) {
 	f := newFixture(t)
 	config, members := f.config, *f.config.Members
 	members.Validators, config.Members = make([]membership.Validator, validatorCount), &members
-	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: openEpoch}}, 100)...)
-	spend := f.createPayment(1)
-	f.decidePayment(0, spend)
+	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: validatortest.OpenEpoch}}, 100)...)
+	spend := f.CreatePayment(1)
+	f.DecidePayment(0, spend)
 	for gateway := range protocol.ValidatorIndex(faultyCount) {
 		for range 200 {
-			attestor.HandleRequest(f.now, gateway, request)
+			attestor.HandleRequest(f.Now, gateway, request)
 		}
 	}
 	require.Empty(t, attestor.due)
 	const honestShare = maxEntriesPerPeriod / validatorCount
 	for range honestShare {
-		attestor.HandleRequest(f.now, faultyCount, encodeAttestationRequest(spend))
+		attestor.HandleRequest(f.Now, faultyCount, encodeAttestationRequest(spend))
 	}
 	require.Len(t, attestor.due, honestShare, "answers to an honest gateway")
 }
@@ -42,7 +43,7 @@ func TestLoadSheddingStartsAtTheDocumentedTime(t *testing.T) {
 		f.submitBacklog(2 * minOverdueCount)
 		runFor(f, sheddingTime)
 		require.EqualValues(t, maxTrackedPayments, f.controller.limit, "limit after %v", sheddingTime)
-		runFor(f, testTick)
+		runFor(f, validatortest.TickInterval)
 		require.True(t, f.isNewPaymentDeclined(), "no decline one tick after %v", sheddingTime)
 	}
 }

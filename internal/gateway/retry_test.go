@@ -7,25 +7,26 @@ import (
 
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/internal/wire"
 )
 
 // stallPayment gives a new payment an entry that stays undecided past the timeout, and then decides it: in a lane
 // of the retry if retryWins and there is one, or else in its first lane. It returns the count of retries.
 func (f *fixture) stallPayment(sequence uint64, retryWins bool) (retryCount int) {
-	spend := f.createPayment(1, setSequence(sequence))
+	spend := f.CreatePayment(1, validatortest.SetSequence(sequence))
 	f.submitPayment(spend)
-	winner := f.takeRecipients(wire.KindForward)[0]
-	f.addEntry(int(winner), spend, snow.Voted)
-	f.runFor(f.router.getTimeout() + 2*testTick)
-	retries := f.takeRecipients(wire.KindForward)
+	winner := f.TakeRecipients(wire.KindForward)[0]
+	f.AddEntry(int(winner), spend, snow.Voted)
+	f.runFor(f.router.getTimeout() + 2*validatortest.TickInterval)
+	retries := f.TakeRecipients(wire.KindForward)
 	if index := slices.IndexFunc(retries, func(other protocol.ValidatorIndex) bool { return other != winner }); retryWins && index >= 0 {
 		winner = retries[index]
 	}
-	f.decidePayment(int(winner), spend)
-	f.runFor(testTick)
-	f.applyCheckpoint()
-	f.applyCheckpoint(spend)
+	f.DecidePayment(int(winner), spend)
+	f.runFor(validatortest.TickInterval)
+	f.ApplyCheckpoint()
+	f.ApplyCheckpoint(spend)
 	return len(retries)
 }
 
@@ -45,13 +46,13 @@ func TestOnlyUsefulRetriesContinue(t *testing.T) {
 func TestMissingEntryIsRetriedInOneLaneWithoutADuplicateBudget(t *testing.T) {
 	f := newFixture(t)
 	f.router.duplicateBudget.TakeRequests(baseDuplicateBalance)
-	spend := f.createPayment(1)
+	spend := f.CreatePayment(1)
 	f.submitPayment(spend)
-	f.runFor(testTick)
+	f.runFor(validatortest.TickInterval)
 	f.countForwards(spend)
-	f.runFor(congestedRetryInterval - testTick)
+	f.runFor(congestedRetryInterval - validatortest.TickInterval)
 	earlyCount := f.countForwards(spend)
-	f.runFor(testTick)
+	f.runFor(validatortest.TickInterval)
 	if count := f.countForwards(spend); earlyCount != 0 || count != 1 {
 		t.Fatalf("%d retries within congestedRetryInterval and %d after it, expected 0 and 1", earlyCount, count)
 	}
@@ -59,15 +60,15 @@ func TestMissingEntryIsRetriedInOneLaneWithoutADuplicateBudget(t *testing.T) {
 
 func TestEntryOfALaterEpochGetsItsOwnTimeout(t *testing.T) {
 	f := newFixture(t)
-	spend := f.createPayment(1, setSequence(1))
+	spend := f.CreatePayment(1, validatortest.SetSequence(1))
 	f.submitPayment(spend)
-	f.decidePayment(0, spend)
+	f.DecidePayment(0, spend)
 	f.runFor(2 * time.Second)
-	f.applyCheckpoint()
-	f.applyCheckpoint()
-	f.addEntry(1, spend, snow.Voted) // Another gateway has submitted it again.
+	f.ApplyCheckpoint()
+	f.ApplyCheckpoint()
+	f.AddEntry(1, spend, snow.Voted) // Another gateway has submitted it again.
 	f.countForwards(spend)
-	if f.runFor(2 * testTick); f.countForwards(spend) > 0 {
+	if f.runFor(2 * validatortest.TickInterval); f.countForwards(spend) > 0 {
 		t.Fatal("an entry of two ticks' age is retried")
 	}
 }

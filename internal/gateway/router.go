@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/retrybudget"
 )
@@ -103,7 +104,9 @@ func (g *Gateway) AvoidBatchers(until time.Time, isSilent func(protocol.Validato
 }
 
 // HasQueuedPayments reports whether a payment that is not blocked waits for an entry.
-func (g *Gateway) HasQueuedPayments() bool { return g.controller.countQueued(priorityBlocked+1) > 0 }
+func (g *Gateway) HasQueuedPayments() bool {
+	return g.controller.countQueued(payerchain.PriorityBlocked+1) > 0
+}
 
 // RecordRoundTimeout notes that a round has not got its answers. All lanes are then late, and retries would add to the backlog.
 // So the timeouts double until the payments that are in flight can have an outcome.

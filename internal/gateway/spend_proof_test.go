@@ -12,88 +12,89 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/payment"
 )
 
 // applyWithProof applies a checkpoint with only spender, which the history then does not know.
 func (f *fixture) applyWithProof(spender *lane.Payment, signerCount int) *SpendProof {
-	f.applyCheckpoint(spender)
-	header := f.state.GetHeader()
+	f.ApplyCheckpoint(spender)
+	header := f.Ledger.GetHeader()
 	certificate := agreement.Certificate{Epoch: header.Number + 1, PreviousRoot: header.ComputeRoot()}
 	for signer := range signerCount {
 		certificate.Signers = append(certificate.Signers, protocol.ValidatorIndex(signer))
-		certificate.Signatures = append(certificate.Signatures, f.keyrings[signer].Sign(certificate.ComputeDigest(header.NetworkID, agreement.PhaseCommit)))
+		certificate.Signatures = append(certificate.Signatures, f.Keyrings[signer].Sign(certificate.ComputeDigest(header.NetworkID, agreement.PhaseCommit)))
 	}
 	return &SpendProof{Spender: spender.Payment, Receipt: receipt.Build(spender.ID, header, certificate.Encode(), 0, nil)}
 }
 
 // takeAttestedStatuses returns the statuses that attestor signs for its open requests.
 func (f *fixture) takeAttestedStatuses(attestor *Attestor) (statuses []payment.Status) {
-	f.runJobs()
-	attestor.Tick(f.now)
-	for _, message := range f.actions.SyncedMessages {
+	f.RunJobs()
+	attestor.Tick(f.Now)
+	for _, message := range f.Actions.SyncedMessages {
 		decoded, err := DecodeAttestations(message.Payload)
 		require.NoError(f.t, err)
 		for _, outcome := range decoded.Outcomes {
 			statuses = append(statuses, outcome.Status)
 		}
 	}
-	f.actions.SyncedMessages = nil
+	f.Actions.SyncedMessages = nil
 	return statuses
 }
 
 func TestSpendProofRefusesTheRivalsAndNotTheSpender(t *testing.T) {
 	f := newFixture(t)
-	attestor, spender, rival := NewAttestor(f.config), f.createPayment(1), f.createPayment(1, setAmount(2))
-	ofOtherCoin := f.createPayment(2)
-	f.applyCheckpoint(ofOtherCoin)
+	attestor, spender, rival := NewAttestor(f.config), f.CreatePayment(1), f.CreatePayment(1, validatortest.SetAmount(2))
+	ofOtherCoin := f.CreatePayment(2)
+	f.ApplyCheckpoint(ofOtherCoin)
 	proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum), NewSpendProofVerifier(attestor)
 	for asked, expected := range map[*lane.Payment][]payment.Status{rival: {payment.StatusRefused}, spender: {payment.StatusFinal}, ofOtherCoin: nil} {
-		verifier.HandleProof(f.now, 5, proof.Encode(&asked.Payment))
+		verifier.HandleProof(f.Now, 5, proof.Encode(&asked.Payment))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
-		attestor.HandleRequest(f.now, 6, encodeAttestationRequest(asked))
+		attestor.HandleRequest(f.Now, 6, encodeAttestationRequest(asked))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
 	}
 }
 
 func TestSpendProofResolvesARequestDuringItsLookup(t *testing.T) {
 	f := newFixture(t)
-	attestor, rival := NewAttestor(f.config), f.createPayment(1, setAmount(2))
-	proof := f.applyWithProof(f.createPayment(1), f.config.Members.Parameters.Quorum)
-	NewSpendProofVerifier(attestor).HandleProof(f.now, 5, proof.Encode(&rival.Payment))
-	attestor.HandleRequest(f.now, 5, encodeAttestationRequest(rival))
+	attestor, rival := NewAttestor(f.config), f.CreatePayment(1, validatortest.SetAmount(2))
+	proof := f.applyWithProof(f.CreatePayment(1), f.config.Members.Parameters.Quorum)
+	NewSpendProofVerifier(attestor).HandleProof(f.Now, 5, proof.Encode(&rival.Payment))
+	attestor.HandleRequest(f.Now, 5, encodeAttestationRequest(rival))
 	require.Contains(t, f.takeAttestedStatuses(attestor), payment.StatusRefused)
 }
 
 func TestInvalidSpendProofGetsNoAttestation(t *testing.T) {
 	for name, missingSignerCount := range map[string]int{"no quorum": 1, "another spender": 0} {
 		f := newFixture(t)
-		attestor, spender, rival := NewAttestor(f.config), f.createPayment(1), f.createPayment(1, setAmount(2))
+		attestor, spender, rival := NewAttestor(f.config), f.CreatePayment(1), f.CreatePayment(1, validatortest.SetAmount(2))
 		proof, verifier := f.applyWithProof(spender, f.config.Members.Parameters.Quorum-missingSignerCount), NewSpendProofVerifier(attestor)
 		valid := proof.Encode(&rival.Payment)
 		for length := 1; length < len(valid); length++ {
-			f.now = f.now.Add(time.Second)
-			verifier.HandleProof(f.now, 5, valid[:length])
+			f.Now = f.Now.Add(time.Second)
+			verifier.HandleProof(f.Now, 5, valid[:length])
 		}
 		if missingSignerCount == 0 {
 			proof.Spender, rival = rival.Payment, spender
 		}
-		verifier.HandleProof(f.now, 5, proof.Encode(&rival.Payment))
+		verifier.HandleProof(f.Now, 5, proof.Encode(&rival.Payment))
 		require.Empty(t, f.takeAttestedStatuses(attestor), name)
 	}
 }
 
 func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 	f := newFixture(t)
-	message := f.applyWithProof(f.createPayment(1), f.config.Members.Parameters.Quorum).Encode(&payment.Payment{})
+	message := f.applyWithProof(f.CreatePayment(1), f.config.Members.Parameters.Quorum).Encode(&payment.Payment{})
 	verifier := NewSpendProofVerifier(NewAttestor(f.config))
 	for range 10_000 {
-		verifier.HandleProof(f.now, 5, message)
+		verifier.HandleProof(f.Now, 5, message)
 	}
-	jobCount := len(f.actions.Jobs)
+	jobCount := len(f.Actions.Jobs)
 	require.LessOrEqual(t, jobCount, 2*verifiedProofBytesPerSecond/minProofCostBytes)
-	verifier.HandleProof(f.now, 6, message)
-	require.Len(t, f.actions.Jobs, jobCount+1)
+	verifier.HandleProof(f.Now, 6, message)
+	require.Len(t, f.Actions.Jobs, jobCount+1)
 }
 
 // countAdmittedProofs offers a proof for 2,000 validators from peer 0 each second for 10 minutes, behind those of liarCount peers.
@@ -135,8 +136,8 @@ func TestLateRivalIsRefusedWithoutAnArchive(t *testing.T) {
 		return
 	}
 	f := newFixture(t)
-	f.applyCheckpoint(f.createPayment(1))
-	f.submitPayment(f.createPayment(1, setAmount(2)))
+	f.ApplyCheckpoint(f.CreatePayment(1))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetAmount(2)))
 	f.runFor(10 * time.Second)
 	reply := f.takeOnlyReply()
 	require.Equal(t, payment.StatusRefused, reply.Outcome.Status, "%+v", reply)

@@ -4,22 +4,23 @@ import (
 	"testing"
 
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/payment"
 )
 
 func TestStagesDivideTheLatencyOfAForwardedPayment(t *testing.T) {
 	f := newFixture(t)
-	spend := f.createPayment(1)
+	spend := f.CreatePayment(1)
 	f.submitPayment(spend, testAttestors...)
-	f.runFor(testTick)
-	f.addEntry(0, spend, snow.Voted)
-	f.runFor(3 * testTick)
-	f.decidePayment(1, spend)
-	f.runFor(2 * testTick)
+	f.runFor(validatortest.TickInterval)
+	f.AddEntry(0, spend, snow.Voted)
+	f.runFor(3 * validatortest.TickInterval)
+	f.DecidePayment(1, spend)
+	f.runFor(2 * validatortest.TickInterval)
 	for _, attestor := range testAttestors {
-		f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: openEpoch})
+		f.sendAttestation(attestor, attestor, payment.Outcome{ID: spend.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch})
 	}
-	expected := Stages{Entry: 2 * testTick, Outcome: 3 * testTick, Attestations: testTick}
+	expected := Stages{Entry: 2 * validatortest.TickInterval, Outcome: 3 * validatortest.TickInterval, Attestations: validatortest.TickInterval}
 	if stages := f.takeOnlyReply().Stages; stages == nil || *stages != expected {
 		t.Fatalf("the stages are %+v, expected %+v", stages, expected)
 	}
@@ -31,11 +32,11 @@ func TestStagesDivideTheLatencyOfAForwardedPayment(t *testing.T) {
 
 func TestPaymentThatAnotherGatewayForwardedHasNoStages(t *testing.T) {
 	f := newFixture(t)
-	spend := f.createPayment(1)
-	f.addEntry(0, spend, snow.Voted)
+	spend := f.CreatePayment(1)
+	f.AddEntry(0, spend, snow.Voted)
 	f.submitPayment(spend)
-	f.decidePayment(1, spend)
-	f.runFor(testTick)
+	f.DecidePayment(1, spend)
+	f.runFor(validatortest.TickInterval)
 	if reply := f.takeOnlyReply(); reply.Outcome.Status != payment.StatusFinal || reply.Stages != nil {
 		t.Fatalf("the reply is %+v, expected a final payment without stages", reply)
 	}

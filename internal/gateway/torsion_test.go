@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/payment"
 )
 
@@ -49,19 +50,19 @@ func TestCollectionPassesOnNoSignatureWithTorsion(t *testing.T) {
 		f, signer := newFixture(t), newTorsionKeyring(faulty, torsions[0], torsions[1])
 		publicKeys := slices.Clone(f.config.Members.GetPublicKeys())
 		publicKeys[faulty] = encodeWithTorsion(signer.secret, signer.keyTorsion)
-		f.config.Keyring, f.keyrings[faulty] = keyring.New([32]byte{}, publicKeys), signer
+		f.config.Keyring, f.Keyrings[faulty] = keyring.New([32]byte{}, publicKeys), signer
 		if !f.config.Keyring.Verify(protocol.SignedDigest{Signer: faulty, Signature: signer.Sign(protocol.Hash{})}) {
 			t.Fatalf("torsions %v: the signature fails ZIP-215", torsions)
 		}
-		signed := f.createPayment(1)
+		signed := f.CreatePayment(1)
 		f.submitPayment(signed, testAttestors...)
-		f.runFor(testTick)
+		f.runFor(validatortest.TickInterval)
 		f.expectRequestsAtFirstEntry(signed)
-		f.decidePayment(0, signed)
+		f.DecidePayment(0, signed)
 		for _, attestor := range firstAttestors {
-			f.sendAttestation(attestor, attestor, payment.Outcome{ID: signed.ID, Status: payment.StatusFinal, Epoch: openEpoch})
+			f.sendAttestation(attestor, attestor, payment.Outcome{ID: signed.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch})
 		}
-		f.runFor(testTick)
+		f.runFor(validatortest.TickInterval)
 		attestations := f.takeOnlyReply().Attestations
 		isIncluded := slices.ContainsFunc(attestations, func(attestation payment.Attestation) bool { return attestation.Validator == faulty })
 		if expected := torsions == [2]int{}; len(attestations) == 0 || isIncluded != expected {

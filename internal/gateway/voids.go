@@ -4,22 +4,21 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/snow"
-	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
 const (
-	// voidForwardInterval is under half of maxQueueTime, so that two batchers hold a void when their closing epoch takes it.
+	// voidForwardInterval is under half of batcher.MaxQueueTime, so that two batchers hold a void when their closing epoch takes it.
 	voidForwardInterval = 250 * time.Millisecond
 	// voidRetryTimeouts is the age of an undecided entry, in timeouts of the router, from which its void is forwarded again.
 	voidRetryTimeouts = 2
 	// maxVoidGap is how many earlier coins of the payer can lack an entry while the gateway forwards a void.
-	// In the payer's window and near its run, it is maxBatchVoids.
+	// In the payer's window and near its run, it is batcher.MaxBatchVoids.
 	maxVoidGap = 16
-
-	voidForwardSize = forwardSize + 1 + len(payment.Void{}.Proof) + len(payment.Void{}.SignatureProof)
 )
 
 // trackedVoid is a request to void a tracked payment. The outcome and the attestations are those of that payment.
@@ -41,7 +40,7 @@ func (g *Gateway) checkVoid(now time.Time, spend *lane.Payment) Decline {
 		return ""
 	case !exists:
 		return DeclineUnknownPayer
-	case spend.Sequence > payer.NextSequence && spend.Sequence-payer.NextSequence > MaxSequenceGap:
+	case spend.Sequence > payer.NextSequence && spend.Sequence-payer.NextSequence > payerchain.MaxSequenceGap:
 		return DeclineSequenceTooFar
 	}
 	return ""
@@ -55,7 +54,7 @@ func (g *Gateway) isExpired(now time.Time, spend *lane.Payment) bool {
 // hasLostFunds reports whether an admitted payment has no entry, and earlier payments have taken its funds since.
 func (g *Gateway) hasLostFunds(tracked *trackedPayment) bool {
 	spend := tracked.watch.Payment
-	return tracked.priority == priorityBlocked && tracked.hasRequests() && g.config.Tracker.IsUnpayable(spend) && len(g.listEntries(spend)) == 0
+	return tracked.priority == payerchain.PriorityBlocked && tracked.hasRequests() && g.config.Tracker.IsUnpayable(spend) && len(g.listEntries(spend)) == 0
 }
 
 // addVoid keeps the first void with a proof, and otherwise the first one.
@@ -82,16 +81,16 @@ func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttem
 		return // the history has the outcome
 	}
 	if isFirstAttempt {
-		if overload := g.checkLimits(spend, g.chains.getChain(spend).getPriority(spend)); overload != OverloadNone || !g.acquireBlockedRoom(tracked) {
+		if overload := g.checkLimits(spend, g.chains.GetChain(spend).GetPriority(spend)); overload != OverloadNone || !g.acquireBlockedCapacity(tracked) {
 			g.declinePayment(tracked, DeclineOverloaded, overload)
 			return
 		}
 	}
-	wasUnblocked := tracked.isCounted && tracked.priority != priorityBlocked
+	wasUnblocked := tracked.isCounted && tracked.priority != payerchain.PriorityBlocked
 	if tracked.admitBy, tracked.route.isBehindGap = (time.Time{}), true; tracked.isReserved {
 		g.releasePayment(tracked)
 	}
-	g.setPriority(now, tracked, priorityBlocked)
+	g.setPriority(now, tracked, payerchain.PriorityBlocked)
 	if g.followVoid(now, tracked.void); wasUnblocked {
 		g.limitBlocked()
 	}
@@ -105,7 +104,7 @@ func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 	if void.forwardedAt = now; !g.config.Tracker.IsDepositAllowed(&void.entry) { // The payer has no account.
 		return
 	}
-	if void.entry.Sequence > g.chains.getChain(&void.entry).nextSequence {
+	if void.entry.Sequence > g.chains.GetChain(&void.entry).NextSequence {
 		g.followVoidGap(now, void)
 		return
 	}
@@ -116,7 +115,7 @@ func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 		void.enteredAt = now
 	}
 	isRetry := !void.enteredAt.IsZero() && now.Sub(void.enteredAt) > voidRetryTimeouts*g.router.getTimeout()
-	if mustWaitForEntries(&g.config, void.Void, entries, isRetry) {
+	if batcher.MustWaitForEntries(g.config.Tracker, g.config.Voter, void.Void, entries, isRetry) {
 		return
 	}
 	if isRetry {
@@ -128,16 +127,16 @@ func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 	laneIndex := g.router.chooseLane(now, &void.entry, void.triedLanes)
 	void.triedLanes |= 1 << laneIndex
 	g.editPayer(&void.entry, func(payer *pendingPayer) { payer.voidLane, payer.voidForwardedAt = laneIndex, now })
-	g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+	g.config.Actions.Send(batcher.EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
 }
 
 // followVoidGap forwards a void behind a short gap once for each length of that gap, so that one that never closes costs nothing.
 // It also follows each void that can close the gap into its lane, where they can share a batch.
 func (g *Gateway) followVoidGap(now time.Time, void *trackedVoid) {
 	entry := &void.entry
-	chain := g.chains.getChain(entry)
-	gapLength := entry.Sequence - chain.nextSequence
-	if gapLength > maxBatchVoids || gapLength > maxVoidGap && !chain.isInWindow(entry) && !chain.isNearRun(entry) {
+	chain := g.chains.GetChain(entry)
+	gapLength := entry.Sequence - chain.NextSequence
+	if gapLength > batcher.MaxBatchVoids || gapLength > maxVoidGap && !chain.IsInWindow(entry) && !chain.IsNearRun(entry) {
 		return
 	}
 	payer, laneIndex := g.payers[entry.Payer], g.router.chooseLane(now, entry, 0)
@@ -146,49 +145,8 @@ func (g *Gateway) followVoidGap(now time.Time, void *trackedVoid) {
 	} else if gapLength == void.gapLength {
 		return
 	}
-	if !mustWaitForEntries(&g.config, void.Void, g.listEntries(entry), false) {
+	if !batcher.MustWaitForEntries(g.config.Tracker, g.config.Voter, void.Void, g.listEntries(entry), false) {
 		void.gapLength = gapLength
-		g.config.Actions.Send(EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
+		g.config.Actions.Send(batcher.EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
 	}
-}
-
-// mustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
-// target cannot, and the entry of the void makes the validators oppose further ones. Neither can a withheld entry,
-// which a faulty batcher can renew in each epoch. A retry ignores the undecided entries of the void itself.
-func mustWaitForEntries(config *Config, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
-	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
-		if entry.Payment.Payment == void.Target.GetVoidEntry() {
-			return !isRetry || entry.IsDecided
-		}
-		if config.isWithheld(entry) {
-			return false
-		}
-		return entry.Payment.Payment != void.Target.Payment || !config.Tracker.IsUnpayable(entry.Payment)
-	})
-}
-
-func (c *Config) isWithheld(entry snow.Entry) bool {
-	return !entry.IsDecided && c.Voter.IsLaneWithheld(entry.Lane)
-}
-
-// EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proofs.
-func EncodeVoidForward(void *payment.Void) []byte {
-	return slices.Concat(EncodeForward(&void.Target), []byte{byte(void.Authority)}, void.Proof[:], void.SignatureProof[:])
-}
-
-// IsVoidForward tells a result of EncodeVoidForward from one of EncodeForward.
-func IsVoidForward(message []byte) bool {
-	return len(message) == voidForwardSize && wire.Kind(message[0]) == wire.KindForward
-}
-
-// DecodeVoidForward is the inverse of EncodeVoidForward. It verifies no signature.
-func DecodeVoidForward(message []byte) (payment.Void, bool) {
-	if !IsVoidForward(message) {
-		return payment.Void{}, false
-	}
-	target, _ := DecodeForward(message[:forwardSize])
-	void := payment.Void{Target: target, Authority: payment.Authority(message[forwardSize])}
-	copy(void.Proof[:void.Authority.GetProofSize()], message[forwardSize+1:])
-	copy(void.SignatureProof[:], message[forwardSize+1+len(void.Proof):])
-	return void, void.ValidateForBatch() == nil
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -18,17 +18,17 @@ func TestRelayedBatchWaitsForARoundUnlessTheLastWasFull(t *testing.T) {
 	for _, wasBatchFull := range []bool{false, true} {
 		n := startTestNetwork(t, 5, 2)
 		index := int(n.replicas[0].epochs[1].batchers[0])
-		batcher, spend := n.replicas[index], n.createPayment(1, 5)
-		batcher.idle.recordRequest(n.now) // An idle replica would skip ticks.
+		recipient, spend := n.replicas[index], n.createPayment(1, 5)
+		recipient.idle.recordRequest(n.now) // An idle replica would skip ticks.
 		n.runFor(switchDelay + 5*testTiming.Tick)
-		batcher.sampleRoute, batcher.lanes.wasBatchFull = batcher.buildSampleRoute(), wasBatchFull
-		batcher.HandleMessage(n.now, 0, gateway.EncodeForward(&spend.Signed))
-		batcher.tickBatcher(n.now)
+		recipient.sampleRoute, recipient.lanes.wasBatchFull = recipient.buildSampleRoute(), wasBatchFull
+		recipient.HandleMessage(n.now, 0, batcher.EncodeForward(&spend.Signed))
+		recipient.tickBatcher(n.now)
 		n.drainOutput(index)
-		require.Equal(t, wasBatchFull, len(listConfidences(batcher, spend)) == 1)
-		batcher.runRound(n.now)
+		require.Equal(t, wasBatchFull, len(listConfidences(recipient, spend)) == 1)
+		recipient.runRound(n.now)
 		n.drainOutput(index)
-		require.Len(t, listConfidences(batcher, spend), 1)
+		require.Len(t, listConfidences(recipient, spend), 1)
 	}
 }
 

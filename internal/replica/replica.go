@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/finality"
@@ -25,6 +26,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
@@ -56,7 +58,7 @@ type Replica struct {
 	tracker     *finality.Tracker
 	watcher     *finality.Watcher
 	gateway     *gateway.Gateway
-	batcher     *gateway.Batcher
+	batcher     *batcher.Batcher
 	attestor    *gateway.Attestor
 	spendProofs *gateway.SpendProofVerifier
 	broadcaster *broadcast.Broadcaster
@@ -156,14 +158,17 @@ func (r *Replica) composePackages(now time.Time) {
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
 	}, r.header.Number)
 	shared := gateway.Config{
-		Activity: &gateway.PayerActivity{},
+		Activity: &payerchain.Activity{},
 		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
 		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
-	r.batcher, r.attestor = gateway.NewBatcher(shared), gateway.NewAttestor(shared)
+	r.batcher = batcher.New(batcher.Config{
+		Members: r.members, Actions: actions, Ledger: config.Ledger, Accounts: r.tracker, Entries: r.voter, Activity: shared.Activity,
+	})
+	r.attestor = gateway.NewAttestor(shared)
 	r.spendProofs = gateway.NewSpendProofVerifier(r.attestor)
-	r.voids.batcher = gateway.NewVoidBatcher(shared, r.batcher, r.voids.guard)
+	r.voids.batcher = batcher.NewVoidBatcher(r.batcher, r.voids.guard)
 	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
 		r.sampleRoute = r.buildSampleRoute()
 	}
@@ -215,7 +220,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindBatch:
 		r.handlePulledBatch(from, message)
 	case wire.KindForward:
-		if gateway.IsVoidForward(message) {
+		if batcher.IsVoidForward(message) {
 			r.voids.batcher.HandleForward(now, from, message)
 		} else {
 			r.batcher.HandleForward(now, from, message)

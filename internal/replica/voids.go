@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/finality"
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -15,7 +15,7 @@ const voidBatchInterval = 200 * time.Millisecond
 
 type voidState struct {
 	guard    *finality.VoidGuard
-	batcher  *gateway.VoidBatcher
+	batcher  *batcher.VoidBatcher
 	packedAt time.Time
 }
 
@@ -46,7 +46,7 @@ func (r *Replica) packVoids(now time.Time, epoch *liveEpoch) {
 	if laneIndex < 0 || !r.canExtendChain(epoch, laneIndex) || epoch.ownBudget.CountPayments(now) <= 0 {
 		return
 	}
-	r.voids.batcher.Pack(gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}, func(_ time.Time, voids []payment.Void) {
+	r.voids.batcher.PackVoids(batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}, func(_ time.Time, voids []payment.Void) {
 		if r.canExtendChain(epoch, laneIndex) {
 			batch := lane.SealVoids(epoch.rules.NetworkID, r.config.Keyring, getNextHeader(epoch, laneIndex), voids)
 			epoch.ownBudget.Charge(batch.Sealed)

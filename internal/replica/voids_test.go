@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
@@ -173,8 +174,8 @@ func TestVoidWithAForgedProofIsInvalid(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	n.runFor(300 * time.Millisecond)
 	forged := payment.Void{Target: n.signTransfer(1, 0, 2, 5).Signed, Authority: payment.AuthorityPayee}
-	for _, batcher := range n.replicas[0].epochs[0].batchers {
-		n.replicas[batcher].HandleMessage(n.now, 4, gateway.EncodeVoidForward(&forged))
+	for _, recipient := range n.replicas[0].epochs[0].batchers {
+		n.replicas[recipient].HandleMessage(n.now, 4, batcher.EncodeVoidForward(&forged))
 	}
 	n.runFor(300 * time.Millisecond)
 	for index := range n.replicas[0].epochs[0].lanes {

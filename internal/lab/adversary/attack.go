@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lane"
@@ -132,12 +132,12 @@ func (l *Liar) forwardRivalsBehindGap() {
 	wallet := payment.NewKey(genesis.DeriveTestWalletSeed(uint64(network.Accounts.Count - 1)))
 	account, _ := l.GetAccount(wallet.GetAddress())
 	sequence := account.NextSequence + sequenceGap + uint64((l.attack.tickCount/interval*liarCount+l.rank)%sequenceGap)
-	for laneIndex, batcher := range l.config.Ledger.GetHeader().Schedule.Batchers[1] {
+	for laneIndex, recipient := range l.config.Ledger.GetHeader().Schedule.Batchers[1] {
 		signed, _ := wallet.Sign(network.NetworkID, payment.Payment{
 			Payer: wallet.GetAddress(), Payee: wallet.GetAddress(), Sequence: sequence, Amount: 1,
 			ExpiresAt: uint64(l.now.Add(unfundedLifetime).Unix()), Reference: payment.Reference{byte(laneIndex)},
 		})
-		l.pending.Send(gateway.EncodeForward(&signed), batcher)
+		l.pending.Send(batcher.EncodeForward(&signed), recipient)
 	}
 }
 

@@ -3,7 +3,7 @@ package adversary
 import (
 	"time"
 
-	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -75,5 +75,5 @@ func (l *Liar) floodPeers() {
 		}
 		l.pending.Send(payload, peers...)
 	}
-	l.pending.Send(gateway.EncodeForward(&unfunded), applied.Schedule.Batchers[1][l.random.IntN(l.members.LaneCount)])
+	l.pending.Send(batcher.EncodeForward(&unfunded), applied.Schedule.Batchers[1][l.random.IntN(l.members.LaneCount)])
 }

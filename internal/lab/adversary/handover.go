@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/payment"
 )
 
@@ -29,16 +29,16 @@ func (p *Pairer) Add(group uint32, signed payment.Signed) (pair [2]payment.Signe
 
 // AppendRivals appends a pair as two forward messages.
 func AppendRivals(body []byte, pair [2]payment.Signed) []byte {
-	return slices.Concat(body, gateway.EncodeForward(&pair[0]), gateway.EncodeForward(&pair[1]))
+	return slices.Concat(body, batcher.EncodeForward(&pair[0]), batcher.EncodeForward(&pair[1]))
 }
 
 // DecodeRivals is the inverse of any number of AppendRivals calls.
 func DecodeRivals(body []byte) ([][2]payment.Signed, error) {
-	size := len(gateway.EncodeForward(&payment.Signed{}))
+	size := len(batcher.EncodeForward(&payment.Signed{}))
 	var pairs [][2]payment.Signed
 	for encoded := range slices.Chunk(body, 2*size) {
-		first, isFirstValid := gateway.DecodeForward(encoded[:len(encoded)/2])
-		second, isSecondValid := gateway.DecodeForward(encoded[len(encoded)/2:])
+		first, isFirstValid := batcher.DecodeForward(encoded[:len(encoded)/2])
+		second, isSecondValid := batcher.DecodeForward(encoded[len(encoded)/2:])
 		if !isFirstValid || !isSecondValid {
 			return nil, fmt.Errorf("pair %d is malformed: expected two forward messages of %d bytes", len(pairs), size)
 		}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -62,7 +62,7 @@ func (d *laneDriver) reserveCoin(spend *lane.Payment) bool {
 
 // queueForward takes a payment from an honest gateway. A censor ignores half of the gateways.
 func (l *Liar) queueForward(from protocol.ValidatorIndex, message []byte) {
-	signed, isValid := gateway.DecodeForward(message)
+	signed, isValid := batcher.DecodeForward(message)
 	if !isValid || len(l.lane.queue) >= maxQueueLength || (l.mode == scenario.FaultyCensor && isInHalf(from)) {
 		return
 	}

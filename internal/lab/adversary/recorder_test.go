@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
@@ -108,7 +109,7 @@ func (r *recorder) HandleMessage(now time.Time, from protocol.ValidatorIndex, me
 	case wire.KindShard:
 		r.receivedShards[string(message)] = true
 	case wire.KindForward:
-		signed, _ := gateway.DecodeForward(message)
+		signed, _ := batcher.DecodeForward(message)
 		wasCensored, isKnown := r.isCensored[signed.Signature]
 		r.isCensored[signed.Signature] = adversary.IsInHalf(from) && (wasCensored || !isKnown)
 	}
@@ -155,7 +156,7 @@ func (r *recorder) inspectMessage(message protocol.Message) {
 	case wire.KindShard:
 		r.inspectShard(payload)
 	case wire.KindForward:
-		signed, _ := gateway.DecodeForward(payload)
+		signed, _ := batcher.DecodeForward(payload)
 		r.isForwarded[signed.ComputeID(network.NetworkID)] = true
 		r.recordIf(forwardsUnfunded, signed.Payer == r.unfundedPayer)
 	case wire.KindAttestations:

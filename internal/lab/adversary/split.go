@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
@@ -75,8 +75,8 @@ func (l *Liar) distributeRivals(releaseAt time.Time) {
 		return
 	}
 	faulty, honest := partitionValidators(l.config.Ledger.GetHeader().Schedule.Batchers[1], l.plot.isFaulty)
-	faulty = slices.DeleteFunc(faulty, func(batcher protocol.ValidatorIndex) bool {
-		mode, _ := l.plot.getRole(batcher)
+	faulty = slices.DeleteFunc(faulty, func(recipient protocol.ValidatorIndex) bool {
+		mode, _ := l.plot.getRole(recipient)
 		return mode == scenario.FaultyEquivocate
 	})
 	for _, pair := range pairs {
@@ -86,12 +86,12 @@ func (l *Liar) distributeRivals(releaseAt time.Time) {
 		if bytes.Compare(ids[0][:], ids[1][:]) < 0 {
 			pair[0], pair[1] = pair[1], pair[0]
 		}
-		for side, batcher := range batchers[:min(len(batchers), len(pair))] {
-			message := gateway.EncodeForward(&pair[side])
+		for side, recipient := range batchers[:min(len(batchers), len(pair))] {
+			message := batcher.EncodeForward(&pair[side])
 			if side < len(faulty) {
 				message = append(wire.AppendBool(wire.NewMessage(kindRival, uint64(releaseAt.UnixMilli())), side == 0), message...)
 			}
-			l.pending.Send(message, batcher)
+			l.pending.Send(message, recipient)
 		}
 	}
 }
@@ -99,7 +99,7 @@ func (l *Liar) distributeRivals(releaseAt time.Time) {
 func (l *Liar) queueRival(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	releaseAt, isHigh := time.UnixMilli(int64(reader.ReadUvarint())), reader.ReadBool()
-	signed, isValid := gateway.DecodeForward(reader.ReadRemaining())
+	signed, isValid := batcher.DecodeForward(reader.ReadRemaining())
 	if isValid && l.plot.isFaulty(from) && len(l.lane.rivals) < maxQueuedRivals {
 		rival := scheduledRival{payment: lane.NewPayment(l.members.NetworkID, &signed), releaseAt: releaseAt, isHigh: isHigh}
 		l.lane.rivals = append(l.lane.rivals, rival)

@@ -1,8 +1,8 @@
-package gateway
+package batcher
 
 import "voltra.dev/voltra/internal/protocol"
 
-// guaranteedQueueLength is the room of any gateway in a full queue of a batcher.
+// guaranteedQueueLength is the capacity of any gateway in a full queue of a batcher.
 const guaranteedQueueLength = 8
 
 // queueShares divides a batcher's queue between the gateways.
@@ -17,8 +17,8 @@ func newQueueShares(validatorCount int) queueShares {
 	return queueShares{counts: make([]int, validatorCount)}
 }
 
-// hasRoom reports whether the queue holds fewer than limit elements, or gateway has less than an equal share of those.
-func (s *queueShares) hasRoom(gateway protocol.ValidatorIndex, limit int) bool {
+// hasCapacity reports whether the queue holds fewer than limit elements, or gateway has less than an equal share of those.
+func (s *queueShares) hasCapacity(gateway protocol.ValidatorIndex, limit int) bool {
 	return s.totalCount < limit || s.counts[gateway] < max(guaranteedQueueLength, limit/(len(s.gateways)+1))
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package batcher
 
 import (
 	"cmp"
@@ -6,33 +6,40 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
 )
 
 const (
-	// maxBatchVoids bounds the exceptions that one batch can add to the statuses.
-	maxBatchVoids = 128
+	// MaxBatchVoids bounds the exceptions that one batch can add to the statuses.
+	MaxBatchVoids = 128
 	// After each tick, the queue holds maxQueuedVoids, and guaranteedQueueLength for any gateway.
 	maxQueuedVoids = 2048
 	// Between ticks it takes more, so that the next one drops the lowest ranks instead of the latest arrivals.
 	maxArrivalsBehindGap, maxArrivals = 3 * maxQueuedVoids / 2, 2 * maxQueuedVoids
 )
 
+// WitnessSource adds the witness of R14 to a void without a proof, if one exists. finality.VoidGuard implements it.
+type WitnessSource interface {
+	AddWitness(void *payment.Void) bool
+}
+
 // VoidBatcher queues forwarded voids, and selects those of a batch.
 type VoidBatcher struct {
-	config      Config
-	payments    *Batcher
-	guard       *finality.VoidGuard
-	queue       []*queuedVoid
-	shares      queueShares // of queue
-	hasForged   []bool      // by gateway: it has forwarded an invalid signature
-	chains      chainCache
+	config   Config
+	payments *Batcher
+	guard    WitnessSource
+	queue    []*queuedVoid
+	shares   queueShares
+	// hasForged marks the gateways that have forwarded an invalid signature.
+	hasForged   []bool
+	chains      payerchain.Cache
 	isVerifying bool
-	entries     []snow.Entry // scratch space
+	// entries is scratch space.
+	entries []snow.Entry
 }
 
 // packedVoids holds the last void of each coin in this validator's chain of epoch. The voter does not list an opposed one.
@@ -43,27 +50,29 @@ type packedVoids struct {
 
 type queuedVoid struct {
 	payment.Void
-	entry       lane.Payment
-	gateway     protocol.ValidatorIndex
-	queuedAt    time.Time
-	priority    Priority
-	isBehindGap bool // at its arrival, or when the queue was last full
+	entry    lane.Payment
+	gateway  protocol.ValidatorIndex
+	queuedAt time.Time
+	priority payerchain.Priority
+	// isBehindGap is computed when the void arrives, and whenever the queue is full.
+	isBehindGap bool
 	// hasWitness is computed once, because a faulty gateway can fill the queue with voids that are never selected.
 	// An honest one forwards its void again.
 	hasWitness, isWitnessChecked bool
 }
 
-// NewVoidBatcher returns a VoidBatcher that shares its chains with payments.
-func NewVoidBatcher(config Config, payments *Batcher, guard *finality.VoidGuard) *VoidBatcher {
+// NewVoidBatcher returns a VoidBatcher that extends the same lanes as payments.
+func NewVoidBatcher(payments *Batcher, guard WitnessSource) *VoidBatcher {
+	config := payments.config
 	return &VoidBatcher{
 		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Members.Validators)),
-		hasForged: make([]bool, len(config.Members.Validators)), chains: newChainCache(config),
+		hasForged: make([]bool, len(config.Members.Validators)), chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries),
 	}
 }
 
 // HandleForward queues a void from a gateway.
 func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if b.hasForged[from] || !b.shares.hasRoom(from, maxArrivals) {
+	if b.hasForged[from] || !b.shares.hasCapacity(from, maxArrivals) {
 		return
 	}
 	void, isValid := DecodeVoidForward(message)
@@ -71,21 +80,21 @@ func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex,
 		return
 	}
 	queued := &queuedVoid{Void: void, entry: lane.NewVoidEntry(b.config.Members.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
-	if b.rankVoid(queued); !queued.isBehindGap || b.shares.hasRoom(from, maxArrivalsBehindGap) {
+	if b.rankVoid(queued); !queued.isBehindGap || b.shares.hasCapacity(from, maxArrivalsBehindGap) {
 		b.queue = append(b.queue, queued)
 		b.shares.countElement(from)
 	}
 }
 
 func (b *VoidBatcher) rankVoid(queued *queuedVoid) {
-	chain := b.chains.getChain(&queued.entry)
-	queued.priority, queued.isBehindGap = chain.getPriority(&queued.entry), !chain.canEnter(&queued.entry)
+	chain := b.chains.GetChain(&queued.entry)
+	queued.priority, queued.isBehindGap = chain.GetPriority(&queued.entry), !chain.CanEnter(&queued.entry)
 }
 
 // DropExpired is called at each tick. It removes the voids that have waited too long. Of a full queue it also removes
 // those behind a gap, and then the lowest priorities. Their gateways forward them again.
 func (b *VoidBatcher) DropExpired(now time.Time) {
-	if b.chains.resetChains(); len(b.queue) > maxQueuedVoids {
+	if b.chains.ResetChains(); len(b.queue) > maxQueuedVoids {
 		for _, queued := range b.queue {
 			b.rankVoid(queued)
 		}
@@ -93,7 +102,7 @@ func (b *VoidBatcher) DropExpired(now time.Time) {
 	}
 	b.shares.resetCounts()
 	b.queue = slices.DeleteFunc(b.queue, func(queued *queuedVoid) bool {
-		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > maxQueueTime || !b.shares.hasRoom(queued.gateway, maxQueuedVoids)
+		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > MaxQueueTime || !b.shares.hasCapacity(queued.gateway, maxQueuedVoids)
 		if !isDropped {
 			b.shares.countElement(queued.gateway)
 		}
@@ -111,11 +120,11 @@ func compareRanks(first, second *queuedVoid) int {
 	return -1
 }
 
-// HasWork reports whether voids are queued and no call of Pack is in progress.
+// HasWork reports whether voids are queued and no call of PackVoids is in progress.
 func (b *VoidBatcher) HasWork() bool { return len(b.queue) > 0 && !b.isVerifying }
 
-// Pack selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
-func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payment.Void)) {
+// PackVoids selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
+func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []payment.Void)) {
 	packed := &b.payments.packedVoids[target.Epoch%2]
 	if packed.epoch != target.Epoch {
 		*packed = packedVoids{epoch: target.Epoch, byCoin: map[payment.Coin]*queuedVoid{}}
@@ -154,20 +163,20 @@ func (b *VoidBatcher) Pack(target Target, seal func(now time.Time, voids []payme
 	})
 }
 
-// selectVoids returns, by Priority, those of candidates that can become final in the target's epoch.
+// selectVoids returns, by priority, those of candidates that can become final in the target's epoch.
 func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (selected []*queuedVoid) {
-	b.chains.resetChains()
+	b.chains.ResetChains()
 	byCoin := map[payment.Coin]*queuedVoid{}
 	for _, queued := range candidates {
 		// Of two voids of one coin, the one with a proof is kept, because no validator opposes it.
 		if coin := queued.entry.GetCoin(); (byCoin[coin] == nil || byCoin[coin].Authority == payment.AuthorityUnpayable) && b.needsEntry(target, queued) {
-			byCoin[coin], queued.priority = queued, b.chains.getChain(&queued.entry).getPriority(&queued.entry)
+			byCoin[coin], queued.priority = queued, b.chains.GetChain(&queued.entry).GetPriority(&queued.entry)
 		}
 	}
 	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
-		chain := b.chains.getChain(&queued.entry)
-		if len(selected) < min(maxBatchVoids, target.Rules.GetMaxVoidCount()) && chain.canEnter(&queued.entry) && chain.epoch <= target.Epoch { // R5
-			chain.addEntry(&queued.entry, target.Lane, target.Epoch)
+		chain := b.chains.GetChain(&queued.entry)
+		if len(selected) < min(MaxBatchVoids, target.Rules.GetMaxVoidCount()) && chain.CanEnter(&queued.entry) && chain.Epoch <= target.Epoch { // R5
+			chain.AddEntry(&queued.entry, target.Lane, target.Epoch)
 			selected = append(selected, queued)
 		}
 	}
@@ -182,7 +191,7 @@ func compareVoids(first, second *queuedVoid) int {
 
 // needsWitness reports whether R14 permits a vote for the void in the target's epoch only with a witness.
 func (b *VoidBatcher) needsWitness(target Target, queued *queuedVoid) bool {
-	return queued.Authority == payment.AuthorityUnpayable && target.Epoch > b.chains.getClosingEpoch()
+	return queued.Authority == payment.AuthorityUnpayable && target.Epoch > b.chains.GetClosingEpoch()
 }
 
 func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
@@ -194,26 +203,47 @@ func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
 
 // needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
 func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
-	entry, tracker := &queued.entry, b.config.Tracker
+	entry, accounts := &queued.entry, b.config.Accounts
 	if earlier := b.payments.packedVoids[target.Epoch%2].byCoin[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
 		return false
 	}
-	if queued.Authority == payment.AuthorityUnpayable && !tracker.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
+	if queued.Authority == payment.AuthorityUnpayable && !accounts.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
 		return false
 	}
 	if b.needsWitness(target, queued) && !b.checkWitness(queued) {
 		return false
 	}
 	// Validators end a lane that holds two rivals.
-	b.entries = b.config.Voter.ListEntries(b.entries[:0], entry)
+	b.entries = b.config.Entries.ListEntries(b.entries[:0], entry)
 	isInChain := func(live snow.Entry) bool { return live.Epoch == target.Epoch && live.Lane == target.Lane }
-	if slices.ContainsFunc(b.entries, isInChain) || b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
+	if slices.ContainsFunc(b.entries, isInChain) || b.config.Entries.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
 		return false
 	}
-	b.entries = slices.DeleteFunc(b.entries, b.config.isWithheld) // also one of the void itself, whose retries the gateway paces
-	if entry.Sequence < tracker.GetPayer(entry).NextSequence || mustWaitForEntries(&b.config, &queued.Void, b.entries, target.Epoch > b.chains.getClosingEpoch()) {
+	// This also removes a withheld entry of the void itself, whose retries the gateway paces.
+	b.entries = slices.DeleteFunc(b.entries, func(live snow.Entry) bool { return isWithheld(b.config.Entries, live) })
+	if entry.Sequence < accounts.GetPayer(entry).NextSequence ||
+		MustWaitForEntries(accounts, b.config.Entries, &queued.Void, b.entries, target.Epoch > b.chains.GetClosingEpoch()) {
 		return false
 	}
 	// The payee of the entry is the payer, so IsDepositAllowedIn tells whether that has an account by the target's epoch (R5).
-	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && tracker.IsDepositAllowedIn(entry, target.Epoch)
+	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && accounts.IsDepositAllowedIn(entry, target.Epoch)
+}
+
+// MustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
+// target cannot, and the entry of the void makes the validators oppose further ones. Neither can a withheld entry,
+// which a faulty batcher can renew in each epoch. A retry ignores the undecided entries of the void itself.
+func MustWaitForEntries(accounts Accounts, index EntryIndex, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
+	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
+		if entry.Payment.Payment == void.Target.GetVoidEntry() {
+			return !isRetry || entry.IsDecided
+		}
+		if isWithheld(index, entry) {
+			return false
+		}
+		return entry.Payment.Payment != void.Target.Payment || !accounts.IsUnpayable(entry.Payment)
+	})
+}
+
+func isWithheld(index EntryIndex, entry snow.Entry) bool {
+	return !entry.IsDecided && index.IsLaneWithheld(entry.Lane)
 }

@@ -1,4 +1,6 @@
-package gateway
+// Package batcher queues the payments and voids that gateways forward, and selects those of a lane's next batch.
+// It does no I/O and reads no clock.
+package batcher
 
 import (
 	"cmp"
@@ -8,43 +10,76 @@ import (
 	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/payment"
 )
 
 const (
-	// maxQueueTime drops a payment that its gateway has retried elsewhere by then.
-	maxQueueTime = 600 * time.Millisecond
+	// MaxQueueTime drops a payment that its gateway has retried elsewhere by then.
+	MaxQueueTime = 600 * time.Millisecond
 	// maxGapTime replaces it behind a sequence gap. It covers the failover of the predecessor's terminal,
 	// so that one batch takes all the payments that have waited for that one.
 	maxGapTime = 5 * time.Second
 	// maxReorderTime is how long a payment in its payer's window or near its run waits for the previous one. If that one
 	// landed in a later epoch, R5 would make this one need a second entry.
 	maxReorderTime = 120 * time.Millisecond
-	// After each Pack, the queue holds maxQueuedBatches full batches, and guaranteedQueueLength payments for any gateway.
+	// After each PackPayments, the queue holds maxQueuedBatches full batches, and guaranteedQueueLength payments for any gateway.
 	maxQueuedBatches = 8
 )
 
-// Batcher queues forwarded payments, and selects those of the next batch by their Priority.
+// Accounts gives the accounts after all final payments. finality.Tracker implements it.
+type Accounts interface {
+	payerchain.Accounts
+	IsUnpayable(candidate *lane.Payment) bool
+	IsDepositAllowedIn(candidate *lane.Payment, epoch uint64) bool
+}
+
+// EntryIndex describes the live entries and their lanes. snow.Voter implements it.
+type EntryIndex interface {
+	payerchain.EntryIndex
+	HasRivalInChain(epoch uint64, laneIndex int, candidate *lane.Payment) bool
+	FindWithheldLanes() (lanes uint64)
+	IsLaneWithheld(laneIndex int) bool
+}
+
+// Config holds the dependencies of a Batcher.
+type Config struct {
+	Members  *membership.Configuration
+	Actions  *protocol.Actions
+	Ledger   ledger.Ledger
+	Accounts Accounts
+	Entries  EntryIndex
+	// Activity is shared with this validator's gateway, which records the entries of all lanes in it.
+	Activity *payerchain.Activity
+}
+
+// Batcher queues forwarded payments, and selects those of the next batch by their priority.
 // It also queues while this validator has no lane, because a gateway can learn of a new term first.
 type Batcher struct {
 	config Config
 	queue  []*queuedPayment
-	shares queueShares // of queue
-	chains chainCache
+	shares queueShares
+	chains payerchain.Cache
 	// spare holds up to two full batches of unused elements, so that a forward allocates nothing.
-	spare       []*queuedPayment
-	hasForged   []bool // by gateway: it has forwarded an invalid signature
+	spare []*queuedPayment
+	// hasForged marks the gateways that have forwarded an invalid signature.
+	hasForged   []bool
 	isVerifying bool
-	// withheldLanes is Voter.FindWithheldLanes at the latest Pack with Target.IsStalled.
+	// withheldLanes is EntryIndex.FindWithheldLanes at the latest PackPayments with Target.IsStalled.
 	withheldLanes uint64
 	packCount     int
-	reserveCredit int            // the unused room for occasional payments, in 1/reserveDivisor of a payment
-	packedVoids   [2]packedVoids // by the parity of the epoch; the VoidBatcher fills it
-	// The job of Pack owns selected and items while isVerifying is set.
-	selected      []*queuedPayment
-	selectedCoins hashindex.Index // holds indexes into selected, so only selectPayment and takeSelected change either
+	// reserveCredit is the unused capacity for occasional payments, in 1/payerchain.ReserveDivisor of a payment.
+	reserveCredit int
+	// packedVoids is indexed by the parity of the epoch. The VoidBatcher fills it.
+	packedVoids [2]packedVoids
+	// The job of PackPayments owns selected and items while isVerifying is set.
+	selected []*queuedPayment
+	// selectedCoins holds indexes into selected, so only selectPayment and takeSelected change either.
+	selectedCoins hashindex.Index
 	items         []edverify.Item
 	// The following fields are scratch space.
 	entries          []snow.Entry
@@ -55,9 +90,9 @@ type queuedPayment struct {
 	gateway  protocol.ValidatorIndex
 	queuedAt time.Time
 	// selectPayments sets priority, and distance to the number of the payer's earlier coins that are not final.
-	priority Priority
+	priority payerchain.Priority
 	distance uint64
-	// isBehindGap tells that the latest Pack found no entry of an earlier coin.
+	// isBehindGap tells that the latest PackPayments found no entry of an earlier coin.
 	isBehindGap bool
 	// isReserved tells that promoteOccasional keeps it in a full queue.
 	isReserved bool
@@ -75,17 +110,20 @@ type Target struct {
 	FitCount func(availableCount int) int
 }
 
-// NewBatcher returns a Batcher.
-func NewBatcher(config Config) *Batcher {
+// New returns a Batcher.
+func New(config Config) *Batcher {
 	validatorCount := len(config.Members.Validators)
-	return &Batcher{config: config, chains: newChainCache(config), shares: newQueueShares(validatorCount), hasForged: make([]bool, validatorCount)}
+	return &Batcher{
+		config: config, chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries),
+		shares: newQueueShares(validatorCount), hasForged: make([]bool, validatorCount),
+	}
 }
 
 // HandleForward queues a payment from a gateway.
 func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	signed, isValid := DecodeForward(message)
-	// The room beyond the limit lets the next Pack drop the lowest priorities instead of the latest arrivals.
-	if !isValid || b.hasForged[from] || !b.hasRoom(from, 2*maxQueuedBatches) {
+	// The capacity beyond the limit lets the next PackPayments drop the lowest priorities instead of the latest arrivals.
+	if !isValid || b.hasForged[from] || !b.hasCapacity(from, 2*maxQueuedBatches) {
 		return
 	}
 	var queued *queuedPayment
@@ -98,9 +136,9 @@ func (b *Batcher) HandleForward(now time.Time, from protocol.ValidatorIndex, mes
 	b.enqueuePayment(queued)
 }
 
-// hasRoom is queueShares.hasRoom for a limit of batchCount full batches.
-func (b *Batcher) hasRoom(gateway protocol.ValidatorIndex, batchCount int) bool {
-	return b.shares.hasRoom(gateway, batchCount*b.config.Members.MaxBatchPayments)
+// hasCapacity is queueShares.hasCapacity for a limit of batchCount full batches.
+func (b *Batcher) hasCapacity(gateway protocol.ValidatorIndex, batchCount int) bool {
+	return b.shares.hasCapacity(gateway, batchCount*b.config.Members.MaxBatchPayments)
 }
 
 func (b *Batcher) enqueuePayment(queued *queuedPayment) {
@@ -115,9 +153,9 @@ func (b *Batcher) takeQueue() (taken []*queuedPayment) {
 	return taken
 }
 
-// requeuePayment drops a payment for which the queue has no room.
+// requeuePayment drops a payment for which the queue has no capacity.
 func (b *Batcher) requeuePayment(queued *queuedPayment) {
-	if queued.isReserved || b.hasRoom(queued.gateway, maxQueuedBatches) {
+	if queued.isReserved || b.hasCapacity(queued.gateway, maxQueuedBatches) {
 		b.enqueuePayment(queued)
 	} else {
 		b.releasePayment(queued)
@@ -133,7 +171,7 @@ func (b *Batcher) releasePayment(queued *queuedPayment) {
 // DropExpired removes the payments that have waited too long.
 func (b *Batcher) DropExpired(now time.Time) {
 	for _, queued := range b.takeQueue() {
-		if age := now.Sub(queued.queuedAt); b.hasForged[queued.gateway] || age > maxGapTime || age > maxQueueTime && !queued.isBehindGap {
+		if age := now.Sub(queued.queuedAt); b.hasForged[queued.gateway] || age > maxGapTime || age > MaxQueueTime && !queued.isBehindGap {
 			b.releasePayment(queued)
 		} else {
 			b.enqueuePayment(queued)
@@ -141,12 +179,12 @@ func (b *Batcher) DropExpired(now time.Time) {
 	}
 }
 
-// IsBusy reports whether a call of Pack has not completed yet.
+// IsBusy reports whether a call of PackPayments has not completed yet.
 func (b *Batcher) IsBusy() bool { return b.isVerifying }
 
-// Pack selects up to limit payments, verifies their signatures in a job, and passes the valid ones to seal.
+// PackPayments selects up to limit payments, verifies their signatures in a job, and passes the valid ones to seal.
 // If it selects none, it calls seal at once. The Batcher must not be busy.
-func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now time.Time, payments []lane.Payment)) {
+func (b *Batcher) PackPayments(now time.Time, target Target, limit int, seal func(now time.Time, payments []lane.Payment)) {
 	if b.selectPayments(now, target, min(limit, target.Rules.MaxBatchPayments)); len(b.selected) == 0 {
 		seal(now, nil)
 		return
@@ -182,34 +220,34 @@ func (b *Batcher) Pack(now time.Time, target Target, limit int, seal func(now ti
 // selectPayments fills b.selected by priority with payments that can become final. A payment that lacks funds or an earlier
 // sequence number stays queued, because this validator can be a tick behind the gateway and forwards can be reordered.
 func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
-	if b.chains.resetChains(); target.IsStalled {
-		b.withheldLanes = b.config.Voter.FindWithheldLanes()
+	if b.chains.ResetChains(); target.IsStalled {
+		b.withheldLanes = b.config.Entries.FindWithheldLanes()
 	}
 	b.skipInactive(now)
 	b.sortQueue()
 	b.promoteOccasional(limit)
 	b.blocked = b.blocked[:0]
 	for _, next := range b.takeQueue() {
-		chain := b.chains.getChain(&next.Payment)
-		hasMoved := next.isBehindGap && next.Sequence < chain.nextSequence // It has got an entry while it waited here.
-		switch next.isBehindGap = next.Sequence > chain.nextSequence; {
+		chain := b.chains.GetChain(&next.Payment)
+		hasMoved := next.isBehindGap && next.Sequence < chain.NextSequence // It has got an entry while it waited here.
+		switch next.isBehindGap = next.Sequence > chain.NextSequence; {
 		case hasMoved || b.hasForged[next.gateway] || b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
 			b.releasePayment(next)
-		case !chain.canEnter(&next.Payment) || !b.config.Tracker.IsDepositAllowed(&next.Payment):
+		case !chain.CanEnter(&next.Payment) || !b.config.Accounts.IsDepositAllowed(&next.Payment):
 			b.blocked = append(b.blocked, next)
 		case len(b.selected) < limit:
-			chain.addEntry(&next.Payment, target.Lane, target.Epoch)
+			chain.AddEntry(&next.Payment, target.Lane, target.Epoch)
 			b.selectPayment(next)
 		default:
-			chain.addEntry(&next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
+			chain.AddEntry(&next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
 			b.requeuePayment(next)
 		}
 	}
 	for _, next := range b.blocked {
-		chain := b.chains.getChain(&next.Payment)
-		isPermitted := chain.isInWindow(&next.Payment) || chain.isNearRun(&next.Payment) && next.Amount <= chain.balance
-		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.nextSequence && isPermitted
-		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && checkPayable(b.config.Tracker, &next.Payment, 0) == "" {
+		chain := b.chains.GetChain(&next.Payment)
+		isPermitted := chain.IsInWindow(&next.Payment) || chain.IsNearRun(&next.Payment) && next.Amount <= chain.Balance
+		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.NextSequence && isPermitted
+		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && b.isPayable(&next.Payment) {
 			b.selectPayment(next)
 		} else {
 			b.requeuePayment(next)
@@ -220,16 +258,22 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	}
 }
 
+// isPayable reports whether the final payments alone fund candidate, and its sequence number is within payerchain.MaxSequenceGap.
+func (b *Batcher) isPayable(candidate *lane.Payment) bool {
+	payer := b.config.Accounts.GetPayer(candidate)
+	return candidate.Sequence <= payer.NextSequence+payerchain.MaxSequenceGap && candidate.Amount <= payer.Balance && b.config.Accounts.IsDepositAllowed(candidate)
+}
+
 // skipInactive moves the payments that need no check from the queue to b.skipped.
 func (b *Batcher) skipInactive(now time.Time) {
 	b.packCount, b.skipped = b.packCount+1, b.skipped[:0]
 	for _, queued := range b.queue { // One batch takes a missing payment and those that have waited for it.
-		if !queued.isBehindGap && b.chains.getChain(&queued.Payment).canEnter(&queued.Payment) {
-			b.config.Activity.recordEntry(now, &queued.Payment)
+		if !queued.isBehindGap && b.chains.GetChain(&queued.Payment).CanEnter(&queued.Payment) {
+			b.config.Activity.RecordEntry(now, &queued.Payment)
 		}
 	}
 	for _, queued := range b.takeQueue() {
-		if queued.isBehindGap && b.config.Activity.canSkip(now, b.packCount, &queued.Payment, queued.queuedAt) {
+		if queued.isBehindGap && b.config.Activity.CanSkip(now, b.packCount, &queued.Payment, queued.queuedAt) {
 			b.skipped = append(b.skipped, queued)
 		} else {
 			b.enqueuePayment(queued)
@@ -243,7 +287,8 @@ func (b *Batcher) deferNewest(keptCount int) {
 		return
 	}
 	byAge := slices.SortedStableFunc(slices.Values(b.selected), func(first, second *queuedPayment) int { return first.queuedAt.Compare(second.queuedAt) })
-	firstDeferred := map[payment.Address]uint64{} // the sequence number, by payer
+	// firstDeferred holds each payer's lowest deferred sequence number.
+	firstDeferred := map[payment.Address]uint64{}
 	for _, queued := range byAge[keptCount:] {
 		if sequence, isKnown := firstDeferred[queued.Payer]; !isKnown || queued.Sequence < sequence {
 			firstDeferred[queued.Payer] = queued.Sequence
@@ -272,8 +317,8 @@ func (b *Batcher) takeSelected() (taken []*queuedPayment) {
 // sortQueue puts each payer's payments in the order of their sequence numbers, and otherwise keeps the order within one priority.
 func (b *Batcher) sortQueue() {
 	for _, queued := range b.queue {
-		chain := b.chains.getChain(&queued.Payment)
-		queued.priority, queued.distance = chain.getPriority(&queued.Payment), max(queued.Sequence, chain.finalSequence)-chain.finalSequence
+		chain := b.chains.GetChain(&queued.Payment)
+		queued.priority, queued.distance = chain.GetPriority(&queued.Payment), max(queued.Sequence, chain.FinalSequence)-chain.FinalSequence
 	}
 	slices.SortStableFunc(b.queue, func(first, second *queuedPayment) int {
 		return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(first.distance, second.distance))
@@ -285,32 +330,32 @@ func (b *Batcher) selectPayment(queued *queuedPayment) {
 	b.selected = append(b.selected, queued)
 }
 
-func (b *Batcher) isCoinSelected(spend *lane.Payment) bool {
-	_, isFound := b.selectedCoins.Find(spend.HashCoin(), func(position int) bool { return b.selected[position].HasSameCoin(spend) })
+func (b *Batcher) isCoinSelected(candidate *lane.Payment) bool {
+	_, isFound := b.selectedCoins.Find(candidate.HashCoin(), func(position int) bool { return b.selected[position].HasSameCoin(candidate) })
 	return isFound
 }
 
 // needsEntry is false for a payment that is expired, spent, a rival of a live entry, or already packed.
-func (b *Batcher) needsEntry(target Target, spend *lane.Payment) bool {
-	if lane.IsExpired(spend.ExpiresAt, target.Rules.TimeMillis) {
+func (b *Batcher) needsEntry(target Target, candidate *lane.Payment) bool {
+	if lane.IsExpired(candidate.ExpiresAt, target.Rules.TimeMillis) {
 		return false
 	}
-	if packed := &b.packedVoids[target.Epoch%2]; packed.epoch == target.Epoch && packed.byCoin[spend.GetCoin()] != nil {
+	if packed := &b.packedVoids[target.Epoch%2]; packed.epoch == target.Epoch && packed.byCoin[candidate.GetCoin()] != nil {
 		return false
 	}
-	b.entries = b.config.Voter.ListEntries(b.entries[:0], spend)
+	b.entries = b.config.Entries.ListEntries(b.entries[:0], candidate)
 	for _, entry := range b.entries {
 		isPacked := entry.IsDecided || entry.Lane == target.Lane || target.IsStalled && b.withheldLanes&(1<<entry.Lane) == 0
-		isUseless := entry.Epoch < target.Epoch && b.chains.getChain(spend).isMisordered(entry)
-		if entry.Payment.ID != spend.ID || (isPacked && !isUseless) {
+		isUseless := entry.Epoch < target.Epoch && b.chains.GetChain(candidate).IsMisordered(entry)
+		if entry.Payment.ID != candidate.ID || (isPacked && !isUseless) {
 			return false
 		}
 	}
-	// Validators end a lane that holds two rivals, and copies of spend in a faulty lane can hide one from the list.
-	if len(b.entries) > 1 && b.config.Voter.HasRivalInChain(target.Epoch, target.Lane, spend) {
+	// Validators end a lane that holds two rivals, and copies of candidate in a faulty lane can hide one from the list.
+	if len(b.entries) > 1 && b.config.Entries.HasRivalInChain(target.Epoch, target.Lane, candidate) {
 		return false
 	}
-	return spend.Sequence >= b.config.Tracker.GetPayer(spend).NextSequence
+	return candidate.Sequence >= b.config.Accounts.GetPayer(candidate).NextSequence
 }
 
 // findForgers returns the gateways that forwarded an invalid signature. An honest gateway verifies first.

@@ -1,4 +1,4 @@
-package gateway
+package batcher
 
 import (
 	"testing"
@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/validatortest"
 )
 
 // A faulty gateway sends the two rivals of each coin to two lanes at once, so each becomes an exception in every status.
@@ -17,21 +18,21 @@ func TestGatewayCannotKeepPuttingRivalsIntoAnHonestLane(t *testing.T) {
 		return
 	}
 	const coinCount = 100
-	f, packedCount := newBatcherFixture(t), 0
+	f, packedCount := newFixture(t), 0
 	for sequence := range uint64(coinCount) {
-		spend := f.createPayment(1, setSequence(sequence))
-		f.forwardPayments(1, spend)
-		f.now = f.now.Add(testTick)
-		target := Target{Epoch: f.state.GetHeader().Number + openEpoch, Rules: lane.Rules{MaxBatchPayments: 100}}
-		f.batcher.Pack(f.now, target, 100, func(_ time.Time, packed []lane.Payment) {
+		candidate := f.CreatePayment(1, validatortest.SetSequence(sequence))
+		f.forwardPayments(1, candidate)
+		f.Now = f.Now.Add(validatortest.TickInterval)
+		target := Target{Epoch: f.Ledger.GetHeader().Number + validatortest.OpenEpoch, Rules: lane.Rules{MaxBatchPayments: 100}}
+		f.batcher.PackPayments(f.Now, target, 100, func(_ time.Time, packed []lane.Payment) {
 			for index := range packed {
-				f.addEntry(0, &packed[index], snow.Preferred)
+				f.AddEntry(0, &packed[index], snow.Preferred)
 				packedCount++
 			}
 		})
-		f.runJobs()
-		f.addEntry(1, f.createPayment(1, setSequence(sequence), setAmount(2)), snow.Preferred)
-		f.applyCheckpoint(spend)
+		f.RunJobs()
+		f.AddEntry(1, f.CreatePayment(1, validatortest.SetSequence(sequence), validatortest.SetAmount(2)), snow.Preferred)
+		f.ApplyCheckpoint(candidate)
 	}
 	require.Less(t, packedCount, coinCount*3/4, "contested entries from one gateway")
 }
