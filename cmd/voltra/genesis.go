@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ import (
 
 type genesisFlags struct {
 	balancesPath, outputPath, time, minFirstDeposit string
+	expectedSupply, expectedAccountCount            string
 	peakRate                                        int
 }
 
@@ -40,7 +42,9 @@ func newGenesisCommand() *cobra.Command {
 		Use:   "create DESCRIPTOR... --balances FILE",
 		Short: "Create a genesis from validator descriptors and opening balances",
 		Long: "Combine the descriptors that the operators made with 'voltra node init' and a CSV file of opening\n" +
-			"balances. The CSV file has the columns address and balance; a balance of 3.50 is 350 minor units.\n\n" +
+			"balances. The CSV file has the columns address and balance; a balance of 3.50 is 350 minor units.\n" +
+			"A file with anything else, such as other columns, title rows or zero padding, needs --expected-supply\n" +
+			"and --expected-account-count.\n\n" +
 			"The outputs are the genesis file and, in the same directory, an accounts file. Validators need both\n" +
 			"and terminals only the first. The same inputs and --time give the same files. No file is overwritten.",
 		Example: "  voltra genesis create descriptors/*.json --balances balances.csv --output network/genesis.json",
@@ -57,6 +61,8 @@ func newGenesisCommand() *cobra.Command {
 		},
 	}
 	create.Flags().StringVar(&flags.balancesPath, "balances", "", "CSV file of opening balances (required)")
+	create.Flags().StringVar(&flags.expectedSupply, "expected-supply", "", "sum of the balances according to your accounting records, such as 1250.00")
+	create.Flags().StringVar(&flags.expectedAccountCount, "expected-account-count", "", "number of accounts according to your accounting records")
 	create.Flags().StringVar(&flags.outputPath, "output", "genesis.json", "path of the genesis file")
 	create.Flags().StringVar(&flags.time, "time", "", "time of the genesis in RFC 3339, not in the future (default: now)")
 	create.Flags().StringVar(&flags.minFirstDeposit, "min-first-deposit", "0.01", "smallest amount that creates an account")
@@ -90,8 +96,49 @@ func (f genesisFlags) parseOptions() (options genesis.Options, err error) {
 	return options, nil
 }
 
+// expectedTotals holds --expected-supply in minor units and --expected-account-count. An absent flag is 0.
+type expectedTotals struct {
+	supply       uint64
+	accountCount int
+}
+
+func (f genesisFlags) parseExpectedTotals() (expected expectedTotals, err error) {
+	if f.expectedSupply != "" {
+		if expected.supply, err = payment.ParseAmount(f.expectedSupply); err != nil {
+			return expected, fmt.Errorf("--expected-supply: %w", err)
+		}
+	}
+	if f.expectedAccountCount != "" {
+		if expected.accountCount, err = strconv.Atoi(f.expectedAccountCount); err != nil || expected.accountCount < 1 {
+			return expected, fmt.Errorf("--expected-account-count is %q, expected a positive integer", f.expectedAccountCount)
+		}
+	}
+	return expected, nil
+}
+
+func (e expectedTotals) checkAccounts(accounts genesis.Accounts, ambiguity string) error {
+	suffix := ""
+	if ambiguity != "" {
+		suffix = "; " + ambiguity
+	}
+	switch {
+	case ambiguity != "" && (e.supply == 0 || e.accountCount == 0):
+		// The error omits the totals of the file, because a copy of them would verify nothing.
+		return fmt.Errorf("%s; pass --expected-supply and --expected-account-count from your accounting records, or use a file with only the columns address and balance", ambiguity)
+	case e.accountCount != 0 && e.accountCount != accounts.Count:
+		return fmt.Errorf("the account count is %d, but --expected-account-count is %d%s", accounts.Count, e.accountCount, suffix)
+	case e.supply != 0 && e.supply != accounts.TotalSupply:
+		return fmt.Errorf("the sum of the balances is %s, but --expected-supply is %s%s", payment.FormatAmount(accounts.TotalSupply), payment.FormatAmount(e.supply), suffix)
+	}
+	return nil
+}
+
 func createGenesis(flags genesisFlags, descriptorPaths []string) (*genesisOutput, error) {
 	options, err := flags.parseOptions()
+	if err != nil {
+		return nil, cli.NewUsageError("%w", err)
+	}
+	expected, err := flags.parseExpectedTotals()
 	if err != nil {
 		return nil, cli.NewUsageError("%w", err)
 	}
@@ -101,7 +148,7 @@ func createGenesis(flags genesisFlags, descriptorPaths []string) (*genesisOutput
 	if options.Validators, err = genesis.LoadDescriptors(descriptorPaths); err != nil {
 		return nil, err
 	}
-	accountsContent, accounts, err := encodeBalances(flags.balancesPath)
+	accountsContent, accounts, err := encodeBalances(flags.balancesPath, expected)
 	if err != nil {
 		return nil, err
 	}
@@ -137,16 +184,19 @@ func createGenesis(flags genesisFlags, descriptorPaths []string) (*genesisOutput
 // maxBalancesFileBytes leaves 128 bytes for each of genesis.MaxAccountCount rows.
 const maxBalancesFileBytes = 128 << 30
 
-func encodeBalances(path string) ([]byte, genesis.Accounts, error) {
+func encodeBalances(path string, expected expectedTotals) ([]byte, genesis.Accounts, error) {
 	file, err := inputfile.Open(path, maxBalancesFileBytes)
 	if err != nil {
 		return nil, genesis.Accounts{}, err
 	}
 	defer func() { _ = file.Close() }()
-	keys, balances, err := accountfile.ReadBalances(file)
+	parsed, err := accountfile.ReadBalances(file)
 	if err != nil {
 		return nil, genesis.Accounts{}, fmt.Errorf("%s: %w", path, err)
 	}
-	content, accounts := accountfile.Encode(keys, balances)
+	content, accounts := accountfile.Encode(parsed.Keys, parsed.Balances)
+	if err := expected.checkAccounts(accounts, parsed.Ambiguity); err != nil {
+		return nil, genesis.Accounts{}, fmt.Errorf("%s: %w", path, err)
+	}
 	return content, accounts, nil
 }

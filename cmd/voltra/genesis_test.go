@@ -94,3 +94,29 @@ func TestGenesisCreateRejectsInvalidInput(t *testing.T) {
 		}
 	}
 }
+
+// KB277
+func TestGenesisCreateRequiresTotalsForAnAmbiguousFile(t *testing.T) {
+	for _, test := range []struct {
+		flags, expectedOutput string
+		expectedCode          int
+	}{
+		{"", `column "DC", which can change the sign, the unit or the column of a balance; pass --expected-supply and --expected-account-count`, cli.ExitFailure},
+		{"--expected-supply 45", "pass --expected-supply and --expected-account-count", cli.ExitFailure},
+		{"--expected-account-count 2", "pass --expected-supply and --expected-account-count", cli.ExitFailure},
+		{"--expected-supply 25 --expected-account-count 2", "the sum of the balances is 45.00, but --expected-supply is 25.00; line 1", cli.ExitFailure},
+		{"--expected-supply 45 --expected-account-count 3", "the account count is 2, but --expected-account-count is 3", cli.ExitFailure},
+		{"--expected-supply 45 --expected-account-count 0", "expected a positive integer", cli.ExitUsage},
+		{"--expected-supply 45,00 --expected-account-count 2", "--expected-supply: amount", cli.ExitUsage},
+		{"--expected-supply 45.00 --expected-account-count 2", "Total supply:  45.00", 0},
+	} {
+		paths := writeGenesisInputs(t, nil)
+		if err := os.WriteFile("balances.csv", fmt.Appendf(nil, "address,balance,DC\n%s,35.00,C\n%s,10.00,D\n", payment.Address{1}, payment.Address{2}), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		code, output := runGenesisCreate(paths, strings.Fields(test.flags)...)
+		if _, err := os.Stat("genesis.json"); code != test.expectedCode || !strings.Contains(output, test.expectedOutput) || (err == nil) != (code == 0) {
+			t.Errorf("%+v: exit code %d, output %q, genesis.json error %v", test, code, output, err)
+		}
+	}
+}

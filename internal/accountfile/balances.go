@@ -18,73 +18,78 @@ const (
 	balanceColumn
 )
 
-// ReadBalances reads a CSV file of opening balances, with the columns "address" and either "balance"
-// or "amount", in which 3.50 is 350 minor units. It rejects a file that is ambiguous or has several currencies.
-// The result is valid input for Encode.
-func ReadBalances(input io.ReadSeeker) (keys []payment.Address, balances []uint64, err error) {
-	reader, err := openBalances(input)
-	if err != nil {
-		return nil, nil, err
-	}
-	var lines []int
-	var totalSupply uint64
-	ambiguities := newAmbiguityChecker(reader)
-	currencies, err := newCurrencyChecker(reader)
-	if err := cmp.Or(checkTitleRows(reader), err); err != nil {
-		return nil, nil, err
-	}
-	for err = reader.ReadRow(); err == nil; err = reader.ReadRow() {
-		if err := checkQuotes(reader); err != nil {
-			return nil, nil, err
-		}
-		key, err := payment.ParseAddress(reader.GetText(addressColumn))
-		if err != nil {
-			return nil, nil, reader.WrapError(addressColumn, err)
-		}
-		currencies.recordRow()
-		balance, err := parseBalance(reader)
-		if err != nil {
-			return nil, nil, err
-		}
-		if err := ambiguities.checkRow(); err != nil {
-			return nil, nil, err
-		}
-		if balance > genesis.MaxTotalSupply-totalSupply {
-			return nil, nil, reader.WrapError(balanceColumn, fmt.Errorf("the total supply exceeds %s", payment.FormatAmount(genesis.MaxTotalSupply)))
-		}
-		if len(keys) == genesis.MaxAccountCount {
-			return nil, nil, fmt.Errorf("line %d: the file has more than %d accounts", reader.GetLine(), genesis.MaxAccountCount)
-		}
-		keys, balances, lines, totalSupply = append(keys, key), append(balances, balance), append(lines, reader.GetLine()), totalSupply+balance
-	}
-	if !errors.Is(err, io.EOF) {
-		return nil, nil, err
-	}
-	if err := cmp.Or(ambiguities.checkFile(), currencies.checkFile()); err != nil {
-		return nil, nil, err
-	}
-	if totalSupply == 0 {
-		return nil, nil, errors.New("no account has a positive balance, and the total supply can never grow")
-	}
-	_, err = ledger.BuildGenesisTables(keys, balances, runInParallel)
-	if duplicate := (*ledger.DuplicateKeyError)(nil); errors.As(err, &duplicate) {
-		err = fmt.Errorf("line %d: address %s is also on line %d; merge the two rows or remove one",
-			lines[duplicate.SecondIndex], keys[duplicate.SecondIndex], lines[duplicate.FirstIndex])
-	}
-	return keys, balances, err
+// BalancesFile is the content of a CSV file of opening balances.
+type BalancesFile struct {
+	// Keys and Balances are valid input for Encode.
+	Keys     []payment.Address
+	Balances []uint64
+	// Ambiguity describes the first part of the file that can change the meaning of the balances, or is empty.
+	// The caller must then compare the account count and the total supply with an independent source.
+	Ambiguity string
 }
 
-func openBalances(input io.ReadSeeker) (*csvfile.Reader, error) {
-	reader, err := csvfile.NewMappedReader(input, mapTitle, []string{"address", "balance"})
-	if !errors.Is(err, csvfile.ErrNoHeader) {
-		return reader, err
+// ReadBalances reads a CSV file with the columns "address" and either "balance" or "amount", in which 3.50 is 350 minor units.
+func ReadBalances(input io.ReadSeeker) (*BalancesFile, error) {
+	reader, err := openBalances(input)
+	if err != nil {
+		return nil, err
 	}
-	if _, seekErr := input.Seek(0, io.SeekStart); seekErr == nil {
-		if reader, amountErr := csvfile.NewMappedReader(input, mapTitle, []string{"address", "amount"}); !errors.Is(amountErr, csvfile.ErrNoHeader) {
-			return reader, amountErr
+	file := &BalancesFile{Ambiguity: findHeaderAmbiguity(reader)}
+	var lines []int
+	var totalSupply uint64
+	var marks decimalMarks
+	for err = reader.ReadRow(); err == nil; err = reader.ReadRow() {
+		key, err := payment.ParseAddress(reader.GetText(addressColumn))
+		if err != nil {
+			return nil, reader.WrapError(addressColumn, err)
+		}
+		balance, err := parseBalance(reader)
+		if err != nil {
+			return nil, err
+		}
+		if balance > genesis.MaxTotalSupply-totalSupply {
+			return nil, reader.WrapError(balanceColumn, fmt.Errorf("the total supply exceeds %s", payment.FormatAmount(genesis.MaxTotalSupply)))
+		}
+		if len(file.Keys) == genesis.MaxAccountCount {
+			return nil, fmt.Errorf("line %d: the file has more than %d accounts", reader.GetLine(), genesis.MaxAccountCount)
+		}
+		marks.recordRow(reader)
+		if file.Ambiguity == "" {
+			file.Ambiguity = findRowAmbiguity(reader)
+		}
+		file.Keys, file.Balances = append(file.Keys, key), append(file.Balances, balance)
+		lines, totalSupply = append(lines, reader.GetLine()), totalSupply+balance
+	}
+	if errors.Is(err, io.EOF) {
+		err = marks.checkFile()
+	}
+	if err != nil || totalSupply == 0 {
+		return nil, cmp.Or(err, errors.New("no account has a positive balance, and the total supply can never grow"))
+	}
+	_, err = ledger.BuildGenesisTables(file.Keys, file.Balances, runInParallel)
+	if duplicate, isDuplicate := errors.AsType[*ledger.DuplicateKeyError](err); isDuplicate {
+		err = fmt.Errorf("line %d: address %s is also on line %d; merge the two rows or remove one",
+			lines[duplicate.SecondIndex], file.Keys[duplicate.SecondIndex], lines[duplicate.FirstIndex])
+	}
+	return file, err
+}
+
+// openBalances prefers exact titles, because a title row can contain the same words.
+func openBalances(input io.ReadSeeker) (*csvfile.Reader, error) {
+	var firstErr error
+	for _, newReader := range []func(io.Reader, []string, ...string) (*csvfile.Reader, error){csvfile.NewReader, csvfile.NewSubstringReader} {
+		for _, balanceName := range []string{"balance", "amount"} {
+			reader, err := newReader(input, []string{"address", balanceName})
+			if !errors.Is(err, csvfile.ErrNoHeader) {
+				return reader, err
+			}
+			firstErr = cmp.Or(firstErr, err)
+			if _, err := input.Seek(0, io.SeekStart); err != nil {
+				return nil, firstErr
+			}
 		}
 	}
-	return nil, fmt.Errorf("%w; a title can add a currency or one of the words %s, and %s; a file with symbols must be UTF-8, UTF-16 or Windows-1252", err, strings.Join(neutralWords, ", "), wholeUnitsRule)
+	return nil, firstErr
 }
 
 // parseBalance accepts zero, unlike payment.ParseAmount, because a shop can open with an empty account.

@@ -8,27 +8,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/payment"
 )
-
-// KB270
-func TestStrayQuotesAreRejectedWithTheirLine(t *testing.T) {
-	for content, expected := range map[string]string{
-		"address,balance,branch\n@1,5,North\n@2,10,\"\n@3,20,\"\n":     "line 3: a quoted value continues",
-		"address\tbalance\tbranch\r\n@1\t5\t\" \r\n\r\n@2\t10\t\"\r\n": "line 2: a quoted value continues",
-		"branch,address,balance\nNorth,@1,5\n\",@2,10\n\",@3,20\n":     "line 3: a quoted value continues",
-		"name;address;balance\n\"Al;@1;10\nBob\";@2;20\n":              "line 2: a quoted value continues",
-		"name,address,balance\n\"Al, Inc,@1,10\nBob\",@2,20\n":         "line 2: a quoted value continues",
-		"address,balance,note,owner\n@1,10,\"\n@2\",20\n":              "line 2: a quoted value continues",
-		"branch,address,balance,note,a,b\nNorth,@1,10,\"\n\",@2,20\n":  "line 2: a quoted value continues",
-		"address,city,branch,balance,limit\n@1,\",\",10,500\n":         `line 2: the quoted value ","`,
-		"address;city;balance;branch;limit\n@1;\";10;\";500\n":         `line 2: the quoted value ";10;"`,
-		"address,a,b,balance,limit\n@1,x,y,5,500\n@2,\" , \",10,500\n": `line 3: the quoted value " , "`,
-	} {
-		assertRejected(t, content, expected)
-	}
-}
 
 func TestQuotedValuesOfSpreadsheetsAreAccepted(t *testing.T) {
 	for _, content := range []string{
@@ -41,12 +24,14 @@ func TestQuotedValuesOfSpreadsheetsAreAccepted(t *testing.T) {
 		"address,name,balance,note\n@1,\", \",1250,\n@2,\"Smith, Bob\",3\n",
 		"address,balance,city,branch\n@1,1250,Lyon,North\n@2,3,\",\"\n",
 	} {
-		assertAccepted(t, content)
+		file, err := readContent(content)
+		require.NoError(t, err, "%q", content)
+		assert.Equal(t, []uint64{125000, 300}, file.Balances, "%q", content)
 	}
 }
 
 // KB270
-func TestNoPairOfStrayQuotesChangesTheAccounts(t *testing.T) {
+func TestNoPairOfStrayQuotesChangesAnUnambiguousFile(t *testing.T) {
 	const rowCount, columnCount = 3, 5
 	formats := []string{`"%.0s`, ` " %.0s`, `"%s`, `%s"`}
 	for layout := range columnCount * columnCount {
@@ -54,7 +39,7 @@ func TestNoPairOfStrayQuotesChangesTheAccounts(t *testing.T) {
 		if addressIndex == balanceIndex {
 			continue
 		}
-		cells := slices.Repeat([]string{"7"}, (rowCount+1)*columnCount)
+		cells := slices.Repeat([]string{""}, (rowCount+1)*columnCount)
 		cells[addressIndex], cells[balanceIndex] = "address", "balance"
 		for row := 1; row <= rowCount; row++ {
 			cells[row*columnCount+addressIndex], cells[row*columnCount+balanceIndex] = payment.Address{byte(row)}.String(), strconv.Itoa(row)
@@ -72,8 +57,8 @@ func TestNoPairOfStrayQuotesChangesTheAccounts(t *testing.T) {
 					for fields := range slices.Chunk(changed, columnCount) {
 						content += strings.Join(fields, ";") + "\n"
 					}
-					if _, balances, err := ReadBalances(strings.NewReader(content)); err == nil {
-						assert.Equal(t, []uint64{100, 200, 300}, balances, "%q", content)
+					if file, err := readContent(content); err == nil && file.Ambiguity == "" {
+						assert.Equal(t, []uint64{100, 200, 300}, file.Balances, "%q", content)
 					}
 				}
 			}

@@ -21,7 +21,7 @@ func (r *Reader) CheckQuotes(patterns ...*regexp.Regexp) error {
 			}
 		}
 		if rowCount > 1 {
-			return r.NewLineBreakError()
+			return fmt.Errorf("line %d: a quoted value continues on the next line, and can hide a row; remove the quote or the line break", r.GetLine())
 		}
 	}
 	if len(r.fields) < len(r.header) {
@@ -33,11 +33,6 @@ func (r *Reader) CheckQuotes(patterns ...*regexp.Regexp) error {
 		}
 	}
 	return nil
-}
-
-// NewLineBreakError reports that a quoted value of the current row can hide another row.
-func (r *Reader) NewLineBreakError() error {
-	return fmt.Errorf("line %d: a quoted value continues on the next line, and can hide a row; remove the quote or the line break", r.GetLine())
 }
 
 func (r *Reader) matchColumns(fields []string, patterns []*regexp.Regexp) bool {

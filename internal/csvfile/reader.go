@@ -47,11 +47,15 @@ type Reader struct {
 // NewReader finds the first line that names every required column. Names are matched without
 // regard to case, spaces and punctuation. Other columns are ignored.
 func NewReader(input io.Reader, required []string, optional ...string) (*Reader, error) {
-	return NewMappedReader(input, func(title string) string { return title }, required, optional...)
+	return newReader(input, false, required, optional)
 }
 
-// NewMappedReader is NewReader for a header whose titles mapTitle converts to names.
-func NewMappedReader(input io.Reader, mapTitle func(title string) (name string), required []string, optional ...string) (*Reader, error) {
+// NewSubstringReader is NewReader that also accepts a title which contains a name, if no title equals that name.
+func NewSubstringReader(input io.Reader, required []string, optional ...string) (*Reader, error) {
+	return newReader(input, true, required, optional)
+}
+
+func newReader(input io.Reader, allowsSubstrings bool, required, optional []string) (*Reader, error) {
 	decoded := transform.NewReader(input, textunicode.BOMOverride(fallbackDecoder{}))
 	lines := bufio.NewReaderSize(&newlineReader{input: decoded}, maxLineBytes)
 	names := slices.Concat(required, optional)
@@ -69,7 +73,7 @@ func NewMappedReader(input io.Reader, mapTitle func(title string) (name string),
 			if parseErr != nil {
 				continue
 			}
-			fieldIndex, duplicate := matchHeader(header, mapTitle, names)
+			fieldIndex, duplicate := matchHeader(header, names, allowsSubstrings)
 			if slices.Contains(fieldIndex[:len(required)], -1) {
 				continue
 			}
@@ -112,7 +116,7 @@ func (r *Reader) ReadRow() error {
 			fields = fields[:len(fields)-1]
 		}
 		if len(fields) > len(r.header) {
-			return r.NewFieldCountError()
+			return r.newFieldCountError()
 		}
 		if len(fields) > 0 {
 			return nil
@@ -139,14 +143,16 @@ func (r *Reader) GetField(index int) string {
 	return ""
 }
 
-// GetRawField is GetField with the surrounding white space. It requires an index below CountFields.
-func (r *Reader) GetRawField(index int) string { return r.fields[index] }
-
 // GetHeader returns the titles of all fields, as the file has them. The result is read-only.
 func (r *Reader) GetHeader() []string { return r.header }
 
 // GetTitle returns the title of a required column.
 func (r *Reader) GetTitle(column int) string { return r.header[r.fieldIndex[column]] }
+
+// HasExactTitle reports whether the title of a required column differs from its name only in case and surrounding white space.
+func (r *Reader) HasExactTitle(column int) bool {
+	return strings.EqualFold(trimField(r.GetTitle(column)), r.names[column])
+}
 
 // GetHeaderLine returns the line number of the header, counted from 1.
 func (r *Reader) GetHeaderLine() int { return r.headerLine }
@@ -154,17 +160,11 @@ func (r *Reader) GetHeaderLine() int { return r.headerLine }
 // GetTitleRows returns the lines above the header. The result is read-only.
 func (r *Reader) GetTitleRows() []string { return r.titleRows }
 
-// GetDelimiter returns the character that separates the fields.
-func (r *Reader) GetDelimiter() rune { return r.records.Comma }
-
 // GetFieldIndex returns the index in the file of a required column.
 func (r *Reader) GetFieldIndex(column int) int { return r.fieldIndex[column] }
 
-// CountFields returns the number of fields of the current row, including empty ones at its end.
-func (r *Reader) CountFields() int { return len(r.fields) }
-
-// NewFieldCountError reports that the current row has more fields than the header.
-func (r *Reader) NewFieldCountError() error {
+// newFieldCountError reports that the current row has more fields than the header.
+func (r *Reader) newFieldCountError() error {
 	return fmt.Errorf("line %d has %d fields and the header has %d; quote values that contain %q", r.GetLine(), len(r.fields), len(r.header), r.records.Comma)
 }
 
@@ -181,14 +181,16 @@ func newRecordReader(input io.Reader, delimiter rune) *csv.Reader {
 }
 
 // matchHeader returns the field index of each name, and describes a name that two titles have, if any.
-func matchHeader(header []string, mapTitle func(string) string, names []string) (fieldIndex []int, duplicate string) {
-	mapped := make([]string, len(header))
-	for index, title := range header {
-		mapped[index] = normalizeName(mapTitle(title))
-	}
+func matchHeader(header, names []string, allowsSubstrings bool) (fieldIndex []int, duplicate string) {
 	for _, name := range names {
-		index := slices.Index(mapped, normalizeName(name))
-		if offset := slices.Index(mapped[index+1:], normalizeName(name)); offset >= 0 {
+		isMatch := func(title string) bool { return normalizeName(title) == normalizeName(name) }
+		if allowsSubstrings && !slices.ContainsFunc(header, isMatch) {
+			isMatch = func(title string) bool { return strings.Contains(normalizeName(title), normalizeName(name)) }
+		}
+		index := slices.IndexFunc(header, isMatch)
+		if slices.Contains(fieldIndex, index) {
+			index = -1
+		} else if offset := slices.IndexFunc(header[index+1:], isMatch); offset >= 0 {
 			duplicate = fmt.Sprintf("%s, %q and %q", name, header[index], header[index+1+offset])
 		}
 		fieldIndex = append(fieldIndex, index)
