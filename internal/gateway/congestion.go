@@ -4,8 +4,9 @@ import (
 	"math"
 	"time"
 
-	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 )
 
 // Congestion is a queue delay in front of the lanes or on the links. It lowers the admission limit, and paces the retries.
@@ -34,8 +35,8 @@ const (
 	// minPauseDuration between two ticks is a pause, unless the previous interval was as long. With pending payments
 	// the replica skips no tick, and minBusyPauseDuration applies, which exceeds the timeout of a round.
 	minPauseDuration, minBusyPauseDuration = 700 * time.Millisecond, 450 * time.Millisecond
-	// congestedRetryInterval exceeds maxQueueTime, so that a payment waits in one lane at a time.
-	congestedRetryInterval = maxQueueTime + 200*time.Millisecond
+	// congestedRetryInterval exceeds batcher.MaxQueueTime, so that a payment waits in one lane at a time.
+	congestedRetryInterval = batcher.MaxQueueTime + 200*time.Millisecond
 	// retriesPerEntry lets the rate at which a backlog drains grow until the lanes are full.
 	retriesPerEntry = 1.5
 )
@@ -56,7 +57,7 @@ type congestion struct {
 func (g *Gateway) RecordEntries(now time.Time, payments []lane.Payment) {
 	g.congestion.recentLaneEntryCount += float64(len(payments))
 	for index := range payments {
-		g.config.Activity.recordEntry(now, &payments[index])
+		g.config.Activity.RecordEntry(now, &payments[index])
 	}
 }
 
@@ -70,13 +71,13 @@ func (g *Gateway) RecordPacedTick(now time.Time) {
 }
 
 // getLaneCapacity returns the most entries of one lane in rateWindow.
-func getLaneCapacity(network *genesis.Genesis) float64 {
-	return float64(network.MaxBatchPayments) * float64(rateWindow/lane.BudgetInterval)
+func getLaneCapacity(members *membership.Configuration) float64 {
+	return float64(members.MaxBatchPayments) * float64(rateWindow/lane.BudgetInterval)
 }
 
 // countNeededLanes returns how many lanes carry the present load of the network.
-func (c *congestion) countNeededLanes(network *genesis.Genesis) int {
-	return int(math.Ceil(c.recentFinalCount / (maxLaneUtilization * getLaneCapacity(network))))
+func (c *congestion) countNeededLanes(members *membership.Configuration) int {
+	return int(math.Ceil(c.recentFinalCount / (maxLaneUtilization * getLaneCapacity(members))))
 }
 
 func (c *congestion) isActive(now time.Time) bool { return now.Before(c.endsAt) }
@@ -106,7 +107,7 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Co
 	if c.tickInterval > 0 && elapsed > c.tickInterval+maxTickWeight {
 		windowCount += (elapsed - c.tickInterval).Seconds() / rateWindow.Seconds()
 	}
-	capacity := windowCount * float64(config.Genesis.LaneCount) * getLaneCapacity(config.Genesis)
+	capacity := windowCount * float64(config.Members.LaneCount) * getLaneCapacity(config.Members)
 	laneShare, maxShare := c.recentLaneEntryCount/capacity, maxFaultyLateShare
 	if c.recentFinalCount >= peakLaneShare*capacity {
 		maxShare = maxLateShare

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/retrybudget"
 )
@@ -103,11 +104,13 @@ func (g *Gateway) AvoidBatchers(until time.Time, isSilent func(protocol.Validato
 }
 
 // HasQueuedPayments reports whether a payment that is not blocked waits for an entry.
-func (g *Gateway) HasQueuedPayments() bool { return g.controller.countQueued(priorityBlocked+1) > 0 }
+func (g *Gateway) HasQueuedPayments() bool {
+	return g.controller.countQueued(payerchain.PriorityBlocked+1) > 0
+}
 
 // RecordRoundTimeout notes that a round has not got its answers. All lanes are then late, and retries would add to the backlog.
 // So the timeouts double until the payments that are in flight can have an outcome.
-func (g *Gateway) RecordRoundTimeout() { g.router.slowTickCount = g.config.Genesis.Parameters.Beta + 3 }
+func (g *Gateway) RecordRoundTimeout() { g.router.slowTickCount = g.config.Members.Parameters.Beta + 3 }
 
 // IsLaneIdle reports whether the lane's batcher must seal a batch to show that it is running.
 func (g *Gateway) IsLaneIdle(laneIndex int) bool {

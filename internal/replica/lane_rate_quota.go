@@ -11,7 +11,7 @@ import (
 // The rates of the serving queues suit a peer that is far behind, and can exceed what the links carry. So each peer also has a
 // quota at the rate of the lanes. It always covers what liars could order without end, and an honest peer needs little of:
 // the newest bundles, and batches that the peer has pulled before. While the links are congested, it covers every bundle and batch.
-// See journal/kb23-congested-large-network.md.
+// See journal/bugs/kb23-congested-large-network.md.
 const (
 	// congestedLateShare of the sample is more than the faulty validators can make late.
 	congestedLateShare = 1.0 / 3
@@ -40,7 +40,7 @@ type pulledTip struct {
 // newLaneRateQuota gives a peer the byte rate of all lanes from its providers together. That is twice the peak load, so it still catches up.
 func (r *Replica) newLaneRateQuota() laneRateQuota {
 	laneBytes := r.epochs[0].rules.GetBudgetBytes() * int(laneRateQuotaPeriod/lane.BudgetInterval)
-	periodBytes := laneBytes * r.config.Genesis.LaneCount / max(1, min(maxProviderCount, len(r.peers)-1))
+	periodBytes := laneBytes * r.members.LaneCount / max(1, min(maxProviderCount, len(r.peers)-1))
 	return laneRateQuota{
 		usedBytes:  peerbudget.New(peerbudget.Limits{Reserved: periodBytes, Period: laneRateQuotaPeriod}),
 		pulledTips: map[pulledChain]pulledTip{},

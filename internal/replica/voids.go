@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/finality"
-	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -15,13 +15,13 @@ const voidBatchInterval = 200 * time.Millisecond
 
 type voidState struct {
 	guard    *finality.VoidGuard
-	batcher  *gateway.VoidBatcher
+	batcher  *batcher.VoidBatcher
 	packedAt time.Time
 }
 
 // canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.
 func (r *Replica) canWitness(account payment.Address) bool {
-	parameters := &r.config.Genesis.Parameters
+	parameters := &r.members.Parameters
 	isSampleComplete := parameters.IsSampleComplete() && parameters.Alpha <= parameters.Quorum
 	return isSampleComplete && (r.coordinator.GetLockRank() == 0 || r.coordinator.HoldsLockedBatches() || !r.reviewer.canFetchedBatchesPay(account))
 }
@@ -46,7 +46,7 @@ func (r *Replica) packVoids(now time.Time, epoch *liveEpoch) {
 	if laneIndex < 0 || !r.canExtendChain(epoch, laneIndex) || epoch.ownBudget.CountPayments(now) <= 0 {
 		return
 	}
-	r.voids.batcher.Pack(gateway.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}, func(_ time.Time, voids []payment.Void) {
+	r.voids.batcher.PackVoids(batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}, func(_ time.Time, voids []payment.Void) {
 		if r.canExtendChain(epoch, laneIndex) {
 			batch := lane.SealVoids(epoch.rules.NetworkID, r.config.Keyring, getNextHeader(epoch, laneIndex), voids)
 			epoch.ownBudget.Charge(batch.Sealed)

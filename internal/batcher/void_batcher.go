@@ -1,0 +1,249 @@
+package batcher
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// MaxBatchVoids bounds the exceptions that one batch can add to the statuses.
+	MaxBatchVoids = 128
+	// After each tick, the queue holds maxQueuedVoids, and guaranteedQueueLength for any gateway.
+	maxQueuedVoids = 2048
+	// Between ticks it takes more, so that the next one drops the lowest ranks instead of the latest arrivals.
+	maxArrivalsBehindGap, maxArrivals = 3 * maxQueuedVoids / 2, 2 * maxQueuedVoids
+)
+
+// WitnessSource adds the witness of R14 to a void without a proof, if one exists. finality.VoidGuard implements it.
+type WitnessSource interface {
+	AddWitness(void *payment.Void) bool
+}
+
+// VoidBatcher queues forwarded voids, and selects those of a batch.
+type VoidBatcher struct {
+	config   Config
+	payments *Batcher
+	guard    WitnessSource
+	queue    []*queuedVoid
+	shares   queueShares
+	// hasForged marks the gateways that have forwarded an invalid signature.
+	hasForged   []bool
+	chains      payerchain.Cache
+	isVerifying bool
+	// entries is scratch space.
+	entries []snow.Entry
+}
+
+// packedVoids holds the last void of each coin in this validator's chain of epoch. The voter does not list an opposed one.
+type packedVoids struct {
+	epoch  uint64
+	byCoin map[payment.Coin]*queuedVoid
+}
+
+type queuedVoid struct {
+	payment.Void
+	entry    lane.Payment
+	gateway  protocol.ValidatorIndex
+	queuedAt time.Time
+	priority payerchain.Priority
+	// isBehindGap is computed when the void arrives, and whenever the queue is full.
+	isBehindGap bool
+	// hasWitness is computed once, because a faulty gateway can fill the queue with voids that are never selected.
+	// An honest one forwards its void again.
+	hasWitness, isWitnessChecked bool
+}
+
+// NewVoidBatcher returns a VoidBatcher that extends the same lanes as payments.
+func NewVoidBatcher(payments *Batcher, guard WitnessSource) *VoidBatcher {
+	config := payments.config
+	return &VoidBatcher{
+		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Members.Validators)),
+		hasForged: make([]bool, len(config.Members.Validators)), chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries),
+	}
+}
+
+// HandleForward queues a void from a gateway.
+func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	if b.hasForged[from] || !b.shares.hasCapacity(from, maxArrivals) {
+		return
+	}
+	void, isValid := DecodeVoidForward(message)
+	if !isValid {
+		return
+	}
+	queued := &queuedVoid{Void: void, entry: lane.NewVoidEntry(b.config.Members.NetworkID, &void.Target.Payment), gateway: from, queuedAt: now}
+	if b.rankVoid(queued); !queued.isBehindGap || b.shares.hasCapacity(from, maxArrivalsBehindGap) {
+		b.queue = append(b.queue, queued)
+		b.shares.countElement(from)
+	}
+}
+
+func (b *VoidBatcher) rankVoid(queued *queuedVoid) {
+	chain := b.chains.GetChain(&queued.entry)
+	queued.priority, queued.isBehindGap = chain.GetPriority(&queued.entry), !chain.CanEnter(&queued.entry)
+}
+
+// DropExpired is called at each tick. It removes the voids that have waited too long. Of a full queue it also removes
+// those behind a gap, and then the lowest priorities. Their gateways forward them again.
+func (b *VoidBatcher) DropExpired(now time.Time) {
+	if b.chains.ResetChains(); len(b.queue) > maxQueuedVoids {
+		for _, queued := range b.queue {
+			b.rankVoid(queued)
+		}
+		slices.SortFunc(b.queue, compareRanks)
+	}
+	b.shares.resetCounts()
+	b.queue = slices.DeleteFunc(b.queue, func(queued *queuedVoid) bool {
+		isDropped := b.hasForged[queued.gateway] || now.Sub(queued.queuedAt) > MaxQueueTime || !b.shares.hasCapacity(queued.gateway, maxQueuedVoids)
+		if !isDropped {
+			b.shares.countElement(queued.gateway)
+		}
+		return isDropped
+	})
+}
+
+func compareRanks(first, second *queuedVoid) int {
+	switch {
+	case first.isBehindGap == second.isBehindGap:
+		return compareVoids(first, second)
+	case first.isBehindGap:
+		return 1
+	}
+	return -1
+}
+
+// HasWork reports whether voids are queued and no call of PackVoids is in progress.
+func (b *VoidBatcher) HasWork() bool { return len(b.queue) > 0 && !b.isVerifying }
+
+// PackVoids selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
+func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []payment.Void)) {
+	packed := &b.payments.packedVoids[target.Epoch%2]
+	if packed.epoch != target.Epoch {
+		*packed = packedVoids{epoch: target.Epoch, byCoin: map[payment.Coin]*queuedVoid{}}
+	}
+	selected := b.selectVoids(target, b.queue)
+	if len(selected) == 0 {
+		return
+	}
+	b.isVerifying = true
+	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
+		var forgers []protocol.ValidatorIndex
+		for _, queued := range selected {
+			if !slices.Contains(forgers, queued.gateway) && queued.Verify(b.config.Members.NetworkID) != nil {
+				forgers = append(forgers, queued.gateway)
+			}
+		}
+		return func(now time.Time) {
+			for _, gateway := range forgers {
+				b.hasForged[gateway] = true
+			}
+			b.isVerifying = false
+			var voids []payment.Void
+			for _, queued := range selected {
+				queued.isWitnessChecked = false
+			}
+			for _, queued := range b.selectVoids(target, selected) { // Rivals and credits can have arrived during the job.
+				void := queued.Void
+				if !b.needsWitness(target, queued) || b.guard.AddWitness(&void) {
+					voids, packed.byCoin[queued.entry.GetCoin()] = append(voids, void), queued
+				}
+			}
+			if len(voids) > 0 {
+				seal(now, voids)
+			}
+		}
+	})
+}
+
+// selectVoids returns, by priority, those of candidates that can become final in the target's epoch.
+func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (selected []*queuedVoid) {
+	b.chains.ResetChains()
+	byCoin := map[payment.Coin]*queuedVoid{}
+	for _, queued := range candidates {
+		// Of two voids of one coin, the one with a proof is kept, because no validator opposes it.
+		if coin := queued.entry.GetCoin(); (byCoin[coin] == nil || byCoin[coin].Authority == payment.AuthorityUnpayable) && b.needsEntry(target, queued) {
+			byCoin[coin], queued.priority = queued, b.chains.GetChain(&queued.entry).GetPriority(&queued.entry)
+		}
+	}
+	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
+		chain := b.chains.GetChain(&queued.entry)
+		if len(selected) < min(MaxBatchVoids, target.Rules.GetMaxVoidCount()) && chain.CanEnter(&queued.entry) && chain.Epoch <= target.Epoch { // R5
+			chain.AddEntry(&queued.entry, target.Lane, target.Epoch)
+			selected = append(selected, queued)
+		}
+	}
+	return selected
+}
+
+// compareVoids is a total order of the voids of different coins, in which each payer's sequence numbers ascend.
+func compareVoids(first, second *queuedVoid) int {
+	return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(first.entry.Sequence, second.entry.Sequence),
+		slices.Compare(first.entry.ID[:], second.entry.ID[:]))
+}
+
+// needsWitness reports whether R14 permits a vote for the void in the target's epoch only with a witness.
+func (b *VoidBatcher) needsWitness(target Target, queued *queuedVoid) bool {
+	return queued.Authority == payment.AuthorityUnpayable && target.Epoch > b.chains.GetClosingEpoch()
+}
+
+func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
+	if void := queued.Void; !queued.isWitnessChecked {
+		queued.hasWitness, queued.isWitnessChecked = b.guard.AddWitness(&void), true
+	}
+	return queued.hasWitness
+}
+
+// needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
+func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
+	entry, accounts := &queued.entry, b.config.Accounts
+	if earlier := b.payments.packedVoids[target.Epoch%2].byCoin[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
+		return false
+	}
+	if queued.Authority == payment.AuthorityUnpayable && !accounts.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
+		return false
+	}
+	if b.needsWitness(target, queued) && !b.checkWitness(queued) {
+		return false
+	}
+	// Validators end a lane that holds two rivals.
+	b.entries = b.config.Entries.ListEntries(b.entries[:0], entry)
+	isInChain := func(live snow.Entry) bool { return live.Epoch == target.Epoch && live.Lane == target.Lane }
+	if slices.ContainsFunc(b.entries, isInChain) || b.config.Entries.HasRivalInChain(target.Epoch, target.Lane, entry) || b.payments.isCoinSelected(entry) {
+		return false
+	}
+	// This also removes a withheld entry of the void itself, whose retries the gateway paces.
+	b.entries = slices.DeleteFunc(b.entries, func(live snow.Entry) bool { return isWithheld(b.config.Entries, live) })
+	if entry.Sequence < accounts.GetPayer(entry).NextSequence ||
+		MustWaitForEntries(accounts, b.config.Entries, &queued.Void, b.entries, target.Epoch > b.chains.GetClosingEpoch()) {
+		return false
+	}
+	// The payee of the entry is the payer, so IsDepositAllowedIn tells whether that has an account by the target's epoch (R5).
+	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && accounts.IsDepositAllowedIn(entry, target.Epoch)
+}
+
+// MustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
+// target cannot, and the entry of the void makes the validators oppose further ones. Neither can a withheld entry,
+// which a faulty batcher can renew in each epoch. A retry ignores the undecided entries of the void itself.
+func MustWaitForEntries(accounts Accounts, index EntryIndex, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
+	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
+		if entry.Payment.Payment == void.Target.GetVoidEntry() {
+			return !isRetry || entry.IsDecided
+		}
+		if isWithheld(index, entry) {
+			return false
+		}
+		return entry.Payment.Payment != void.Target.Payment || !accounts.IsUnpayable(entry.Payment)
+	})
+}
+
+func isWithheld(index EntryIndex, entry snow.Entry) bool {
+	return !entry.IsDecided && index.IsLaneWithheld(entry.Lane)
+}
