@@ -49,11 +49,12 @@ type keyDeriver struct {
 	hasher
 	sum, term        pointVector
 	x, y, z, inverse fieldBlock
+	productInverse   fieldVector
 	scalars          [pointsPerBlock]scalar
 }
 
 func convertSeeds(seeds [][32]byte) {
-	if !hasIFMA || len(seeds) < minVectorSeedCount {
+	if !hasVectorSupport || len(seeds) < minVectorSeedCount {
 		convertSeedsPortably(seeds)
 		return
 	}
@@ -115,18 +116,28 @@ func (d *keyDeriver) multiplyBasePoint(scalars *[laneCount]scalar) {
 	}
 }
 
-// divideByZ makes count vectors of x and y affine and canonical, with 1/z = z^(p-2) = (z^((p-5)/8))^8 * z^3.
+// divideByZ makes count vectors of x and y affine and canonical. It inverts only the product of all z in
+// each lane (Montgomery's trick), with 1/z = z^(p-2) = (z^((p-5)/8))^8 * z^3.
 func (d *keyDeriver) divideByZ(count int) {
-	inverse, z := &d.inverse[0], &d.z[0]
-	d.raiseToP58(inverse, z, count)
+	d.inverse[0] = d.z[0] // Until the second loop, d.inverse holds the products of the prefixes of d.z.
+	for vector := 1; vector < count; vector++ {
+		multiplyVectors(&d.inverse[vector], &d.inverse[vector-1], &d.z[vector], 1)
+	}
+	product, inverse := &d.inverse[count-1], &d.productInverse
+	d.raiseToP58(inverse, product, 1)
 	for range 3 {
-		squareVectors(inverse, inverse, count)
+		squareVectors(inverse, inverse, 1)
 	}
 	for range 3 {
-		multiplyVectors(inverse, inverse, z, count)
+		multiplyVectors(inverse, inverse, product, 1)
 	}
+	for vector := count - 1; vector > 0; vector-- {
+		multiplyVectors(&d.inverse[vector], inverse, &d.inverse[vector-1], 1)
+		multiplyVectors(inverse, inverse, &d.z[vector], 1)
+	}
+	d.inverse[0] = *inverse
 	for _, coordinate := range [...]*fieldVector{&d.x[0], &d.y[0]} {
-		multiplyVectors(coordinate, coordinate, inverse, count)
+		multiplyVectors(coordinate, coordinate, &d.inverse[0], count)
 		canonicalizeVectors(coordinate, coordinate, count)
 	}
 }

@@ -1,6 +1,7 @@
 package edverify
 
 import (
+	"crypto/sha512"
 	"encoding/binary"
 	"math/bits"
 )
@@ -20,11 +21,31 @@ func (h *hasher) setMessagePart(lane, part int, content *[32]byte) {
 
 // hashMessages pads and hashes messages of partCount parts, at most 3.
 func (h *hasher) hashMessages(partCount int) {
+	if !hasIFMA {
+		h.hashMessagesSingly(partCount)
+		return
+	}
 	clear(h.blocks[4*partCount:])
 	for lane := range laneCount {
 		h.blocks[4*partCount][lane], h.blocks[len(h.blocks)-1][lane] = 1<<63, uint64(256*partCount)
 	}
 	hashBlocks(&h.digests, &h.blocks)
+}
+
+func (h *hasher) hashMessagesSingly(partCount int) {
+	for lane := range laneCount {
+		message := make([]byte, 0, 3*32)
+		for word := range 4 * partCount {
+			message = binary.BigEndian.AppendUint64(message, h.blocks[word][lane])
+		}
+		h.setDigest(lane, sha512.Sum512(message))
+	}
+}
+
+func (h *hasher) setDigest(lane int, digest [sha512.Size]byte) {
+	for word := range h.digests {
+		h.digests[word][lane] = binary.BigEndian.Uint64(digest[8*word:])
+	}
 }
 
 func (h *hasher) hashChallenges(items []Item) {
@@ -42,10 +63,7 @@ func (h *hasher) hashChallenges(items []Item) {
 
 func (h *hasher) hashChallengesSingly(items []Item) {
 	for lane := range items {
-		digest := items[lane].hashChallenge()
-		for word := range h.digests {
-			h.digests[word][lane] = binary.BigEndian.Uint64(digest[8*word:])
-		}
+		h.setDigest(lane, items[lane].hashChallenge())
 	}
 }
 

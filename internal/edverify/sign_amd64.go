@@ -10,7 +10,7 @@ import (
 var deriverPool = sync.Pool{New: func() any { return new(keyDeriver) }}
 
 func signItems(items []Item, seeds [][32]byte) {
-	if !hasIFMA || len(items) < laneCount {
+	if !hasVectorSupport || len(items) < laneCount {
 		signItemsPortably(items, seeds)
 		return
 	}

@@ -34,7 +34,7 @@ func (m mockLedger) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 }
 
 func TestAuditJudgesWhatValidatorsAnswer(t *testing.T) {
-	_, network := newMockGenesis(t)
+	_, network := newMockGenesis(t, mockValidatorCount)
 	final, refused := &payment.Response{Status: payment.StatusFinal, Epoch: mockEpoch}, &payment.Response{Status: payment.StatusRefused, Reason: payment.ReasonConflict}
 	for name, test := range map[string]struct {
 		result   workload.Result

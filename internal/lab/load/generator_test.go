@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,13 +35,15 @@ func newTestConfig(t testing.TB, network *client.Network, urls []string, rate fl
 	}
 	config := Config{Network: network, Links: links, Source: source, Start: time.Now().Add(warmUp + 100*time.Millisecond), Timeout: 10 * time.Second}
 	for terminal := range terminalCount {
-		config.GatewayURLs = append(config.GatewayURLs, slices.Concat(urls[terminal%len(urls):], urls[:terminal%len(urls)]))
+		const maxGatewayCount = 16
+		first := terminal * (1 + len(urls)/terminalCount) % len(urls)
+		config.GatewayURLs = append(config.GatewayURLs, slices.Concat(urls[first:], urls[:first])[:min(len(urls), maxGatewayCount)])
 	}
 	return config
 }
 
 func TestLatencyIncludesTerminalLinkAndSurvivesBadGateways(t *testing.T) {
-	g, network := newMockGenesis(t)
+	g, network := newMockGenesis(t, mockValidatorCount)
 	urls := []string{
 		startServer(t, newMockGateway(g, 100*time.Millisecond)),
 		startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })),
@@ -57,7 +60,7 @@ func TestLatencyIncludesTerminalLinkAndSurvivesBadGateways(t *testing.T) {
 }
 
 func TestForgedOutcomeIsNotCounted(t *testing.T) {
-	g, network := newMockGenesis(t)
+	g, network := newMockGenesis(t, mockValidatorCount)
 	forger := newMockGateway(g, 0)
 	slices.Reverse(forger.keyrings)
 	config := newTestConfig(t, network, []string{startServer(t, forger)}, 100, 0, 200*time.Millisecond)
@@ -69,7 +72,7 @@ func TestForgedOutcomeIsNotCounted(t *testing.T) {
 }
 
 func TestCancellationKeepsPrefixOfWorkload(t *testing.T) {
-	g, network := newMockGenesis(t)
+	g, network := newMockGenesis(t, mockValidatorCount)
 	ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
 	defer cancel()
 	result, err := Run(ctx, newTestConfig(t, network, []string{startServer(t, newMockGateway(g, 0))}, 300, 0, time.Hour))
@@ -85,20 +88,23 @@ func TestCancellationKeepsPrefixOfWorkload(t *testing.T) {
 
 const mockServerVariable = "VOLTRA_LOAD_MOCK_SERVER"
 
+var benchmarkValidatorCount = flag.Int("mock-validators", mockValidatorCount, "number of gateways and attestors in BenchmarkGenerator")
+
 // BenchmarkGenerator measures the CPU and the lag of the generator against mock gateways in another process.
 func BenchmarkGenerator(b *testing.B) {
-	g, network := newMockGenesis(b)
+	g, network := newMockGenesis(b, *benchmarkValidatorCount)
 	if os.Getenv(mockServerVariable) != "" {
 		var urls []string
-		for range mockValidatorCount {
-			urls = append(urls, startServer(b, newMockGateway(g, 250*time.Millisecond)))
+		gateway := newMockGateway(g, 250*time.Millisecond)
+		for range g.Validators {
+			urls = append(urls, startServer(b, gateway))
 		}
 		fmt.Println("\nurls", strings.Join(urls, " "))
 		_, _ = io.Copy(io.Discard, os.Stdin) // until the parent exits
 		return
 	}
 	urls, wallets := startMockProcess(b), ledger.NewTestWalletAccounts(mockWalletCount)
-	for _, rate := range []float64{5000, 15_000, 30_000, 45_000, 60_000} {
+	for _, rate := range []float64{2500, 5000, 15_000, 30_000, 45_000, 60_000} {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
 			PrepareHeap(rate, workload.Tills{})
 			for b.Loop() {
@@ -119,7 +125,8 @@ func BenchmarkGenerator(b *testing.B) {
 }
 
 func startMockProcess(b *testing.B) (urls []string) {
-	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkGenerator$", "-test.benchtime=1x", "-test.cpu=16")
+	command := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkGenerator$", "-test.benchtime=1x", "-test.cpu=16",
+		fmt.Sprint("-mock-validators=", *benchmarkValidatorCount))
 	command.Env = append(os.Environ(), mockServerVariable+"=1")
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()

@@ -25,10 +25,12 @@ const (
 	mockTick           = 50 * time.Millisecond
 )
 
-func newMockGenesis(t testing.TB) (*genesis.Genesis, *client.Network) {
+func getMockSeed(index int) [32]byte { return [32]byte{byte(index), byte(index >> 8)} }
+
+func newMockGenesis(t testing.TB, validatorCount int) (*genesis.Genesis, *client.Network) {
 	var options genesis.Options
-	for index := range mockValidatorCount {
-		options.Validators = append(options.Validators, node.NewDescriptor(fmt.Sprint("mock-", index), fmt.Sprint("127.0.0.1:", 1+index), [32]byte{byte(index)}))
+	for index := range validatorCount {
+		options.Validators = append(options.Validators, node.NewDescriptor(fmt.Sprint("mock-", index), fmt.Sprint("127.0.0.1:", 1+index), getMockSeed(index)))
 	}
 	g, err := genesis.NewWithTestWallets(options, mockWalletCount)
 	if err != nil {
@@ -45,7 +47,7 @@ func newMockGenesis(t testing.TB) (*genesis.Genesis, *client.Network) {
 type mockRound struct {
 	leaves     [][32]byte
 	tree       merkle.Tree
-	signatures [mockValidatorCount]payment.Signature
+	signatures []payment.Signature
 	signed     chan struct{}
 }
 
@@ -54,15 +56,17 @@ type mockGateway struct {
 	networkID payment.NetworkID
 	keyrings  []*keyring.Keyring
 	delay     time.Duration
+	// requiredCount is the number of attestations that the first threshold needs.
+	requiredCount int
 
 	mutex sync.Mutex
 	round *mockRound
 }
 
 func newMockGateway(g *genesis.Genesis, delay time.Duration) *mockGateway {
-	gateway := &mockGateway{networkID: g.NetworkID, delay: delay}
-	for index := range mockValidatorCount {
-		gateway.keyrings = append(gateway.keyrings, keyring.New([32]byte{byte(index)}, nil))
+	gateway := &mockGateway{networkID: g.NetworkID, delay: delay, requiredCount: g.AttestationThresholds[0].RequiredCount}
+	for index := range g.Validators {
+		gateway.keyrings = append(gateway.keyrings, keyring.New(getMockSeed(index), nil))
 	}
 	return gateway
 }
@@ -85,8 +89,8 @@ func (m *mockGateway) signRound() {
 	m.round = nil
 	m.mutex.Unlock()
 	round.tree = merkle.Build(round.leaves)
-	for index, signer := range m.keyrings {
-		round.signatures[index] = signer.Sign(payment.ComputeAttestationDigest(m.networkID, round.tree.GetRoot()))
+	for _, signer := range m.keyrings {
+		round.signatures = append(round.signatures, signer.Sign(payment.ComputeAttestationDigest(m.networkID, round.tree.GetRoot())))
 	}
 	time.Sleep(m.delay)
 	close(round.signed)
@@ -95,7 +99,7 @@ func (m *mockGateway) signRound() {
 func (m *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	var signed payment.Signed
 	body, _ := io.ReadAll(request.Body)
-	attestors, err := payment.DecodeAttestors(request.URL.Query().Get("attestors"), mockValidatorCount)
+	attestors, err := payment.DecodeAttestors(request.URL.Query().Get("attestors"), len(m.keyrings))
 	if err != nil || signed.UnmarshalJSON(body) != nil {
 		http.Error(writer, "malformed", http.StatusBadRequest)
 		return
@@ -104,7 +108,7 @@ func (m *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	round, index := m.joinRound(id)
 	<-round.signed
 	var attestations []payment.Attestation
-	for _, validator := range attestors[:mockValidatorCount/5+1] {
+	for _, validator := range attestors[:m.requiredCount] {
 		attestations = append(attestations, payment.Attestation{
 			Validator: validator, Epoch: mockEpoch, LeafIndex: uint16(index), LeafCount: uint16(len(round.leaves)),
 			Path: round.tree.GetPath(index), Signature: round.signatures[validator],
