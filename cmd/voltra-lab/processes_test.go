@@ -75,7 +75,7 @@ func TestBenchReplaysTrace(t *testing.T) {
 func TestBenchCheckoutHasTillForEveryPayment(t *testing.T) {
 	t.Parallel()
 	summary := decodeOutput[bench.Summary](t, runLab(t, cli.ExitSuccess, "", strings.Fields("bench --json --checkout --validators 5 --wallets 1000 --rate 20 --seconds 1 --warm-up 0")...))
-	if !summary.IsCheckout || summary.FinalCount == 0 || summary.TillDelay.Count != summary.SubmittedCount || summary.Latency.InfiniteCount != 0 {
+	if !summary.IsCheckout || summary.FinalCount == 0 || summary.TillDelay.Count != summary.SubmittedCount || summary.Latency.InfiniteCount != 0 || len(summary.Epochs.Checkpoints) == 0 {
 		t.Fatalf("summary:\n%s", summary.FormatText())
 	}
 }
@@ -133,7 +133,7 @@ func TestFleetOnLoopback(t *testing.T) {
 	runOnAllHosts("", func(int) string { return "stop" })
 	summaries := decodeOutput[[]fleet.Summary](t, runLab(t, cli.ExitSuccess, "", "fleet", "merge", "--json", directory))
 	if summary := summaries[0]; summary.FaultyCount != 1 || summary.FinalCount == 0 || summary.RefusedCount == 0 || summary.Latency.InfiniteCount != 0 ||
-		summary.AuditedCount < summary.SubmittedCount || summary.ComparedRootCount < 4 || summary.RSSBytes == 0 || summary.TillDelay.Count == 0 || summary.TillDelay.Max == history.Infinite {
+		summary.AuditedCount < summary.SubmittedCount || summary.ComparedRootCount < 4 || summary.RSSBytes == 0 || len(summary.Epochs.Checkpoints) == 0 || summary.TillDelay.Count == 0 || summary.TillDelay.Max == history.Infinite {
 		t.Fatalf("summary:\n%s", summary.FormatText())
 	}
 }

@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -27,6 +29,7 @@ type simulateOptions struct {
 	seedCount        int
 	logsEvents       bool
 	isReduced        bool
+	costsPath        string
 	profile          labnode.Profile
 }
 
@@ -73,6 +76,13 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.Float64Var(&config.Machine.StallPercent, "stall-percent", config.Machine.StallPercent, "share of the time in which a machine's queue stops")
 	flags.DurationVar(&config.Machine.StallDuration, "stall-duration", config.Machine.StallDuration, "mean length of such a stop")
 	flags.DurationVar(&config.Machine.ProcessDelay, "process-delay", config.Machine.ProcessDelay, "time from a machine's queue to the replica")
+	flags.StringVar(&config.Processor.Costs, "processor", config.Processor.Costs, "processor costs of the shared machines: none, avx2, ifma, or a `FILE` from --measure-costs")
+	flags.Float64Var(&config.Processor.CoreCount, "machine-cores", config.Processor.CoreCount, "cores that the validators of a machine can use")
+	flags.Float64Var(&config.Processor.Slowdown, "slowdown", config.Processor.Slowdown, "factor of the processor costs on the median machine")
+	flags.Float64Var(&config.Processor.SlowdownSigma, "slowdown-sigma", config.Processor.SlowdownSigma, "standard deviation of the logarithm of that factor over the machines")
+	flags.StringVar(&options.costsPath, "measure-costs", "", "time the replicas' code on this machine, and write the costs of --processor with the new values to `FILE`")
+	flags.BoolVar(&config.TrustsGateways, "trust-gateways", false, "terminals accept the answer of an honest gateway without attestations")
+	flags.Float64Var(&config.ReadPercent, "read-percent", 0, "share of the payers that first read their account at three gateways")
 	flags.DurationVar(&config.ConvergenceTimeout, "convergence-timeout", config.ConvergenceTimeout, "virtual time allowed for convergence after the faults end")
 	flags.DurationVar(&config.VouchAfter, "vouch-after", 0, "vouch for disks that are still stale this long after the faults end (default: never)")
 	flags.IntVar(&config.Division.HighPercent, "split-high-percent", 0, "share of the validators that get the rival with the higher ID first; replaces --split, with --split-lag")
@@ -98,6 +108,7 @@ func (o *simulateOptions) runCommand(command *cobra.Command) error {
 		}
 		o.config.Faults = append(o.config.Faults, fault)
 	}
+	o.config.Processor.MeasuresCosts = o.costsPath != ""
 	o.logsEvents = o.logsEvents || o.config.LogsMessages
 	switch {
 	case o.seedCount < 1 || o.randomFaultCount < 0:
@@ -124,7 +135,18 @@ func (o *simulateOptions) runCommand(command *cobra.Command) error {
 	if err = errors.Join(err, eventLog.Flush(), o.profile.SetActive(false)); err != nil {
 		return err
 	}
-	return errors.Join(cli.Print(command, result, result.FormatText()), result.GetError())
+	return errors.Join(cli.Print(command, result, result.FormatText()), o.saveCosts(result), result.GetError())
+}
+
+func (o *simulateOptions) saveCosts(result *simulator.Result) error {
+	if o.costsPath == "" || result.Processors == nil {
+		return nil
+	}
+	encoded, err := json.MarshalIndent(result.Processors.Measurement.Costs, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(o.costsPath, append(encoded, '\n'), 0o644)
 }
 
 // applyReducedDefaults takes the values of simulator.GetReducedConfig for the flags that were not given.
@@ -133,6 +155,7 @@ func (o *simulateOptions) applyReducedDefaults(flags *pflag.FlagSet) {
 	applyDefault(flags, "validators", &config.ValidatorCount, reduced.ValidatorCount)
 	applyDefault(flags, "modelled-validators", &config.ModelledValidatorCount, reduced.ModelledValidatorCount)
 	applyDefault(flags, "validators-per-machine", &config.ValidatorsPerMachine, reduced.ValidatorsPerMachine)
+	applyDefault(flags, "processor", &config.Processor.Costs, reduced.Processor.Costs)
 	applyDefault(flags, "wallets", &config.WalletCount, reduced.WalletCount)
 	applyDefault(flags, "rate", &config.Rate, reduced.Rate)
 	applyDefault(flags, "seconds", &config.Seconds, reduced.Seconds)

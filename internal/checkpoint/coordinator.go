@@ -116,7 +116,7 @@ func NewCoordinator(config Config) *Coordinator {
 	c := &Coordinator{
 		config: config, epoch: config.Previous.Number + 1, root: config.Previous.ComputeRoot(),
 		// A leader needs longer to receive more votes: 100 ms for a few validators, 300 ms for 2,000.
-		retryInterval:  min(100*time.Millisecond+time.Duration(len(members.Validators))*100*time.Microsecond, config.ViewTimeout/4),
+		retryInterval:  min(100*time.Millisecond+time.Duration(members.CountBudgetedValidators())*100*time.Microsecond, config.ViewTimeout/4),
 		isEnvelopeSeen: map[uint32]bool{}, isFaulty: map[protocol.ValidatorIndex]bool{}, isVerifying: map[verification]bool{},
 		repeatedBytes: peerbudget.New(repeatedLimits),
 		review:        reviewState{isBatchValid: map[protocol.Hash]bool{}},

@@ -70,6 +70,14 @@ func VerifyProposal(members *membership.Configuration, keyring protocol.Keyring,
 	})
 }
 
+// GetProposalSize tells a protocol.Cache that charges for processor time how many bytes were recounted.
+func (r proposalResult) GetProposalSize() int {
+	if r.proposal == nil {
+		return 0
+	}
+	return len(r.proposal.Encoded)
+}
+
 // checkProposal runs verifyDraft before the recount, so that the recount sees at most f invented reports.
 func checkProposal(members *membership.Configuration, cache protocol.Cache, namespace string, encoded []byte, verifyDraft func(*Draft) error) (*Proposal, error) {
 	hash := ComputeProposalHash(members.NetworkID, encoded)

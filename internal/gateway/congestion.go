@@ -123,7 +123,7 @@ func (c *congestion) recordTick(now time.Time, elapsed time.Duration, config *Co
 	if wasPaused {
 		return false
 	}
-	if hasLaneDelay = areLinksFull || overdueCount > minOverdueCount+pendingCount/overdueDivisor; hasLaneDelay {
+	if hasLaneDelay = areLinksFull || overdueCount > int(minOverdueCount*config.Members.CountRepresentedGateways())+pendingCount/overdueDivisor; hasLaneDelay {
 		c.endsAt = now.Add(congestionHoldTime)
 	}
 	return hasLaneDelay

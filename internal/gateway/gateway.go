@@ -130,7 +130,7 @@ type trackedPayment struct {
 func New(config Config, onReply func(Reply)) *Gateway {
 	validatorCount := len(config.Members.Validators)
 	return &Gateway{
-		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount),
+		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount, config.Members.CountRepresentedGateways()),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
 		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
 		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
@@ -194,7 +194,7 @@ func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcom
 func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	elapsed := min(max(now.Sub(g.tickedAt), 0), time.Second)
 	g.tickCount, g.tickedAt = g.tickCount+1, now
-	g.router.addRetryBudget(retriesPerSecond * elapsed.Seconds())
+	g.router.addRetryBudget(retriesPerSecond * g.config.Members.CountRepresentedGateways() * elapsed.Seconds())
 	g.router.slowTickCount = max(g.router.slowTickCount-1, 0)
 	g.chains.ResetChains()
 	g.retryUnconfirmedVoids(now)

@@ -31,7 +31,9 @@ const (
 
 // canNameEntries is false where a request datagram rarely covers more than a few payments. Names would save no
 // datagram there, and would let a faulty gateway order answers of seven times the size of its requests.
-func (c *Config) canNameEntries() bool { return len(c.Members.Validators) <= maxNamingValidatorCount }
+func (c *Config) canNameEntries() bool {
+	return c.Members.CountBudgetedValidators() <= maxNamingValidatorCount
+}
 
 // entryLocation names an entry. After a fork, it can name different payments at different validators.
 type entryLocation struct {

@@ -55,10 +55,10 @@ type laneHealth struct {
 	lastBatch    int // router.batchCount at the lane's latest batch
 }
 
-func newRouter(laneCount int) router {
+func newRouter(laneCount int, gatewayCount float64) router {
 	return router{
 		lanes: make([]laneHealth, laneCount), medianDelay: initialTimeout / 2,
-		retryBudget: maxRetryBudget, duplicateBudget: retrybudget.New(baseDuplicateBalance),
+		retryBudget: maxRetryBudget, duplicateBudget: retrybudget.New(baseDuplicateBalance * gatewayCount),
 	}
 }
 

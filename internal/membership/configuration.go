@@ -36,6 +36,18 @@ type Configuration struct {
 	MaxEpochBatches int
 	// TermEpochs is the length of a batcher's term.
 	TermEpochs int
+	// ModelledValidatorCount is 0, except in a simulation whose few validators stand for that many.
+	ModelledValidatorCount int
+}
+
+// CountBudgetedValidators returns the network size from which each validator's budgets follow.
+func (c *Configuration) CountBudgetedValidators() int {
+	return max(len(c.Validators), c.ModelledValidatorCount)
+}
+
+// CountRepresentedGateways returns how many gateways' payments one validator takes, and so their fixed budgets. It is 1 in a real network.
+func (c *Configuration) CountRepresentedGateways() float64 {
+	return max(1, float64(c.ModelledValidatorCount)/float64(max(1, len(c.Validators))))
 }
 
 // NewGenesisConfiguration returns configuration 0 of network.

@@ -55,7 +55,7 @@ type servingQueue = peerbudget.Queue[uint64]
 
 // getUploadShare returns this validator's part of a rate for the network, in bytes per second.
 func (r *Replica) getUploadShare(networkBytesPerSecond int) int {
-	return min(maxServedBytesPerSecond, networkBytesPerSecond/len(r.peers))
+	return min(maxServedBytesPerSecond, networkBytesPerSecond/r.members.CountBudgetedValidators())
 }
 
 func (r *Replica) initializeServing() {
@@ -71,7 +71,7 @@ func (r *Replica) initializeServing() {
 		providedBundles:      newQueue(maxServedBytesPerSecond),
 		backupBundles:        newQueue(r.getUploadShare(networkBackupBytesPerSecond)),
 		lastBundles:          map[protocol.ValidatorIndex]servedBundle{},
-		checkpointParts:      checkpoint.NewRequestQueue(len(r.peers)),
+		checkpointParts:      checkpoint.NewRequestQueue(r.members.CountBudgetedValidators()),
 		pulls:                r.newPullQueues(),
 		laneRateQuota:        r.newLaneRateQuota(),
 	}

@@ -49,6 +49,18 @@ func SplitsRivals(mode scenario.FaultyMode) bool {
 	return mode == scenario.FaultyLosingSide || mode == scenario.FaultyEcho || isMixedMode(mode)
 }
 
+// FormatRole returns what a validator does, or "" if it is honest.
+func (p *Plot) FormatRole(validator protocol.ValidatorIndex) string {
+	switch mode, _ := p.getRole(validator); {
+	case !slices.Contains(p.FaultyValidators, validator):
+		return ""
+	case isMixedMode(p.Mode):
+		return string(mode)
+	default:
+		return string(p.Mode)
+	}
+}
+
 // getRole returns the mode of one validator, and its rank among the liars, which selects its variant of each lie.
 func (p *Plot) getRole(validator protocol.ValidatorIndex) (mode scenario.FaultyMode, rank int) {
 	rank, isFaulty := slices.BinarySearch(p.FaultyValidators, validator)

@@ -42,6 +42,7 @@ type Options struct {
 	ProfilePath          string
 	GeneratorProfilePath string
 	AuditLimit           int
+	UsesSDK              bool
 }
 
 // GetDefaultOptions returns the default of every flag.
@@ -56,6 +57,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Directory, "dir", o.Directory, "keep the validators' logs and data in this new or empty `DIR`")
 	flags.StringVar(&o.ProfilePath, "cpu-profile", o.ProfilePath, "write a CPU profile of one honest validator to `FILE`, and its heap profile to FILE.heap")
 	flags.StringVar(&o.GeneratorProfilePath, "generator-profile", o.GeneratorProfilePath, "write the same profiles of the load generator to `FILE`")
+	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it costs several times the CPU")
 	flags.IntVar(&o.AuditLimit, "audit-limit", o.AuditLimit, "ordinary final payments to look up after the run; more are sampled")
 }
 
@@ -154,7 +156,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	host := faults.NewHost(network, validators, conditionsPath)
 	defer host.Close()
 	loadConfig := load.Config{
-		Network: clientNetwork, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout, Tills: b.plan.Tills,
+		Network: clientNetwork, Genesis: network.Genesis, UsesSDK: b.options.UsesSDK, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout, Tills: b.plan.Tills,
 		GetAddress: wallets.GetKey, GatewayURLs: make([][]string, b.plan.TerminalCount),
 	}
 	for terminal := range loadConfig.GatewayURLs {
@@ -192,7 +194,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 		Start: loadConfig.Start, Duration: b.plan.Duration, IsCheckout: b.plan.Tills.IsCheckout, TotalSupply: network.Genesis.Accounts.TotalSupply,
 		Payments: result.Payments, Checkpoints: observation.Checkpoints, Accounts: accounts,
 	}
-	return NewSummary(b.plan.Summarize(scenario.RunnerProcesses, record), b.options.Events, observation, result.Report), ctx.Err()
+	return NewSummary(b.plan.Summarize(scenario.RunnerProcesses, record), faultPlan, observation, result.Report), ctx.Err()
 }
 
 // runLoad runs the load and the faults together. Events that outlast the load end with it.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"voltra.dev/voltra/internal/lab/adversary"
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/faults"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/load"
@@ -27,12 +29,14 @@ type Summary struct {
 }
 
 // NewSummary combines the checked history with what the validators' hosts and the generator observed.
-func NewSummary(checked scenario.Summary, events faults.Events, observation faults.Observation, generator load.Report) *Summary {
+func NewSummary(checked scenario.Summary, plan *faults.Plan, observation faults.Observation, generator load.Report) *Summary {
+	plot := adversary.Plot{Mode: plan.Conditions.Faulty, FaultyValidators: plan.Conditions.FaultyValidators}
+	checked.Epochs = epochs.Summarize(observation.Epochs, plan.Start, plan.Duration, plot.FormatRole)
 	summary := &Summary{
 		Summary: checked, Resources: observation.Usage.ComputeResources(), Generator: generator,
 		ProblemCount: len(observation.Problems), Problems: observation.Problems[:min(len(observation.Problems), maxListedProblems)],
 	}
-	if events.PartitionPercent > 0 || events.RestartCount > 0 {
+	if events := plan.Events; events.PartitionPercent > 0 || events.RestartCount > 0 {
 		summary.Events = &events
 	}
 	if len(observation.TimesToVote) > 0 {

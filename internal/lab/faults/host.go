@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/protocol"
@@ -39,6 +40,7 @@ type Validator struct {
 type Observation struct {
 	Usage       monitor.Usage        `json:"usage"`
 	Checkpoints []history.Checkpoint `json:"checkpoints"`
+	Epochs      []epochs.Epoch       `json:"epochs"`
 	// TimesToVote has, for each restart, the time from the start of the process until it voted again.
 	TimesToVote []history.Millis `json:"times_to_vote_ms,omitempty"`
 	// Problems names the validators that were not voting at the end.
@@ -180,7 +182,7 @@ func (h *Host) TakeCheckpoints(ctx context.Context, plan *Plan) []history.Checkp
 
 // TakeObservation reads the remaining checkpoints, and returns them with the times to vote since the previous call.
 func (h *Host) TakeObservation(ctx context.Context, plan *Plan) Observation {
-	observation := Observation{Checkpoints: h.TakeCheckpoints(ctx, plan)}
+	observation := Observation{Checkpoints: h.TakeCheckpoints(ctx, plan), Epochs: monitor.FetchEpochs(ctx, h.httpClient, h.ListHonestTargets(plan), plan.Start)}
 	// A validator that votes by now is seen by the next probe.
 	time.AfterFunc(2*probeInterval, h.cancelProbes)
 	h.probes.Wait()

@@ -116,7 +116,7 @@ func (h *loadHost) sendPhase(ctx context.Context, phase ScheduledPhase, laterCou
 		return nil, err
 	}
 	sent, err := load.Run(ctx, load.Config{
-		Network: h.network, GetAddress: h.wallets.GetKey, GatewayURLs: h.chooseGatewayURLs(config), AccompliceURL: h.chooseAccompliceURL(phase), Links: phase.Links,
+		Network: h.network, Genesis: h.Genesis, GetAddress: h.wallets.GetKey, GatewayURLs: h.chooseGatewayURLs(config), AccompliceURL: h.chooseAccompliceURL(phase), Links: phase.Links,
 		Source: source, Tills: phase.getTills(), Start: phase.GetStart(), Timeout: faults.ConvertSeconds(phase.TimeoutSeconds),
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/lab/bench"
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/faults"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/load"
@@ -171,6 +172,7 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 			summary.ValidatorHostCount++
 			coreCount += current.CoreCount
 			observation.Usage.Add(current.Observation.Usage)
+			observation.Epochs = epochs.Merge(observation.Epochs, current.Observation.Epochs)
 			observation.TimesToVote = append(observation.TimesToVote, current.Observation.TimesToVote...)
 			observation.Problems = append(observation.Problems, current.Observation.Problems...)
 			continue
@@ -204,7 +206,7 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 	}
 	checked := plan.Summarize(scenario.RunnerProcesses, merged)
 	checked.CoreCount = coreCount
-	summary.Summary = bench.NewSummary(checked, phase.Events, observation, mergeReports(reports))
+	summary.Summary = bench.NewSummary(checked, faultPlan, observation, mergeReports(reports))
 	return summary, nil
 }
 

@@ -1,6 +1,7 @@
 package labnode
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/adversary"
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/replica"
 )
@@ -28,6 +30,7 @@ func (c *controller) wrapMachine(config replica.Config, inner *replica.Replica) 
 func (c *controller) newControlledMachine(config replica.Config, inner *replica.Replica) *controlledMachine {
 	liar := adversary.New(inner, config)
 	c.liar.Store(liar)
+	c.recorder.Store(epochs.NewRecorder(config.Ledger.GetHeader()))
 	return &controlledMachine{Liar: liar, controller: c, config: config}
 }
 
@@ -49,6 +52,21 @@ func (m *controlledMachine) Tick(now time.Time) time.Time {
 	}
 	m.isFloodDue = slices.Contains(m.applied.SyncFlooders, m.config.Self)
 	return m.Liar.Tick(now)
+}
+
+// GetStatus implements replica.Machine. The node calls it in every tick.
+func (m *controlledMachine) GetStatus() replica.Status {
+	status := m.Liar.GetStatus()
+	m.controller.recorder.Load().RecordStatus(&status)
+	return status
+}
+
+func (c *controller) serveEpochs(writer http.ResponseWriter, request *http.Request) {
+	if recorder := c.recorder.Load(); recorder == nil {
+		http.NotFound(writer, request)
+	} else {
+		_ = json.NewEncoder(writer).Encode(recorder.ListEpochs()) // The client notices a truncated body.
+	}
 }
 
 // acceptRivals takes double spends from the load generator.
@@ -77,6 +95,10 @@ func (c *controller) wrapHandler(inner http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == adversary.HandOverPath {
 			c.acceptRivals(writer, request)
+			return
+		}
+		if request.URL.Path == epochs.HTTPPath {
+			c.serveEpochs(writer, request)
 			return
 		}
 		if path := request.URL.Path; strings.HasPrefix(path, "/v1/") && path != "/v1/status" {

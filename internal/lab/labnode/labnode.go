@@ -12,6 +12,7 @@ import (
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/lab/adversary"
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/node"
@@ -54,6 +55,7 @@ type controller struct {
 	clockOffset    time.Duration
 	state          atomic.Pointer[state]
 	liar           atomic.Pointer[adversary.Liar]
+	recorder       atomic.Pointer[epochs.Recorder]
 }
 
 // state is immutable.

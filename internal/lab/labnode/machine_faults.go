@@ -31,6 +31,7 @@ func (c *controller) limitFileSize(conditions *Conditions) error {
 // TakeOutput implements replica.Machine.
 func (m *controlledMachine) TakeOutput() *replica.Output {
 	output := m.Liar.TakeOutput()
+	m.controller.recorder.Load().RecordOutput(time.Now(), output)
 	if !m.isFloodDue {
 		return output
 	}

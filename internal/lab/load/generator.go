@@ -1,10 +1,10 @@
-// Package load sends an open-loop workload to real validators through the SDK, and audits its outcomes.
+// Package load sends an open-loop workload to real validators, and audits its outcomes.
 //
 // Pipeline:
 //
 //	scheduler    takes items from the source ahead of their time, in chunks
 //	signers      sign the chunks in parallel
-//	dispatcher   starts one goroutine for each payment at its scheduled time
+//	dispatcher   passes each payment to an event loop, or at its scheduled time to a goroutine that calls the SDK
 //	collector    records the results and reports them to the source
 package load
 
@@ -35,13 +35,18 @@ const (
 	schedulerInterval = 20 * time.Millisecond
 	chunkSize         = 128
 	maxQueuedChunks   = 4096
-	// maxInFlightCount bounds the memory under overload. Later payments wait, which counts as latency and as lag.
-	maxInFlightCount = 250_000
+	// These bound the payments in flight, and so the memory under overload. Later payments wait, which counts as latency and as lag.
+	maxSDKPaymentCount, maxLoopPaymentCount = 250_000, 2_000_000
 )
 
 // Config describes one run of a generator.
 type Config struct {
+	// Network and Genesis describe the same network.
 	Network *client.Network
+	Genesis *genesis.Genesis
+	// UsesSDK sends every payment through package client, as a run with tills or a trace always does. It adds the SDK's voids and
+	// its receipt fallback. It is off because the SDK then limits the rate (journal/load-generator.md). Turn it on to measure the SDK.
+	UsesSDK bool
 	// GetAddress is optional. It reads the address of a test wallet from the key cache, which halves the cost of signing.
 	GetAddress func(wallet uint32) payment.Address
 	// GatewayURLs has the gateways of each terminal.
@@ -58,11 +63,12 @@ type Config struct {
 
 // Report describes the generator itself. A high lag means that it, and not the network, was the limit.
 type Report struct {
-	// Lag runs from the time at which a measured payment was due to its submission to the SDK.
+	// Lag runs from the time at which a measured payment was due to its first request.
 	Lag history.Quantiles `json:"scheduling_lag_ms"`
 	// CPUCores and CPUMicrosPerPayment are the use of the generator's process, warm-up included.
 	CPUCores            float64 `json:"cpu_cores"`
 	CPUMicrosPerPayment int64   `json:"cpu_us_per_payment"`
+	UsesSDK             bool    `json:"sdk"`
 	// RequestsPerPayment counts hedges and retries.
 	RequestsPerPayment float64 `json:"requests_per_payment"`
 	// ErrorCounts counts the funded payments without an outcome, under "unknown".
@@ -112,7 +118,8 @@ type generator struct {
 	Config
 	link      *terminalLink
 	terminals []*terminal
-	tills     []*terminal // with the gateways of terminals, but clients of their own
+	tills     []*terminal  // with the gateways of terminals, but clients of their own
+	loops     []*eventLoop // empty if terminals is not
 	payers    *dishonestPayers
 	// resultReported wakes the scheduler of a source that needs results.
 	resultReported chan struct{}
@@ -120,7 +127,8 @@ type generator struct {
 	// completions has room for every payment in flight, so that no submission waits for a lock.
 	completions chan *completion
 	// slots holds one value for each payment in flight.
-	slots chan struct{}
+	slots    chan struct{}
+	inFlight sync.WaitGroup
 
 	// The collector owns these two fields.
 	result Result
@@ -133,6 +141,10 @@ type generator struct {
 // Run sends the workload, and returns once every payment has a result. If ctx ends first, the result
 // holds the payments that were sent.
 func Run(ctx context.Context, config Config) (*Result, error) {
+	maxInFlightCount := maxLoopPaymentCount
+	if config.UsesSDK = config.UsesSDK || config.Tills.GetPercent() > 0 || config.Source.NeedsResults(); config.UsesSDK {
+		maxInFlightCount = maxSDKPaymentCount
+	}
 	g := &generator{
 		Config: config, link: newTerminalLink(config.Links), resultReported: make(chan struct{}, 1),
 		completions: make(chan *completion, maxInFlightCount), slots: make(chan struct{}, maxInFlightCount),
@@ -143,28 +155,16 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		g.result.signer.UseAddresses(config.GetAddress)
 	}
 	g.result.Report.ErrorCounts = map[string]int{}
-	for _, urls := range config.GatewayURLs {
-		created, err := newTerminal(config.Network, urls, g.link, config.Source.NeedsResults())
-		if err != nil {
-			return nil, err
-		}
-		g.terminals = append(g.terminals, created)
-		if config.Tills.GetPercent() > 0 {
-			if created, err = newTerminal(config.Network, urls, g.link, config.Source.NeedsResults()); err != nil {
-				return nil, err
-			}
-			g.tills, g.result.signer.ReferencePrefix = append(g.tills, created), 1|rand.Uint64()
-		}
-	}
-
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g.payers = startDishonestPayers(ctx, config.AccompliceURL)
-	context.AfterFunc(ctx, func() {
-		for _, created := range slices.Concat(g.terminals, g.tills) {
-			created.Close()
-		}
-	})
+	if !config.UsesSDK {
+		var stopLoops func()
+		g.loops, stopLoops = g.startEventLoops(ctx)
+		defer stopLoops()
+	} else if err := g.createClients(ctx); err != nil {
+		return nil, err
+	}
 
 	startTime, startCPU := time.Now(), readProcessCPU()
 	unsigned, queued := make(chan *chunk, maxQueuedChunks), make(chan *chunk, maxQueuedChunks)
@@ -179,12 +179,31 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	stages.Wait()
 
 	report := &g.result.Report
-	report.Lag = history.ComputeQuantiles(g.lags)
+	report.UsesSDK, report.Lag = g.UsesSDK, history.ComputeQuantiles(g.lags)
 	cpuTime := readProcessCPU() - startCPU
 	report.CPUMicrosPerPayment = cpuTime.Microseconds() / int64(max(1, len(g.result.Payments)))
 	report.CPUCores = monitor.RoundFigure(cpuTime.Seconds() / time.Since(startTime).Seconds())
 	report.RequestsPerPayment = monitor.RoundFigure(float64(g.link.requestCount.Load()) / float64(max(1, len(g.result.Payments))))
 	return &g.result, nil
+}
+
+// createClients creates the SDK clients of the terminals and the tills, which close when ctx ends.
+func (g *generator) createClients(ctx context.Context) error {
+	lists := []*[]*terminal{&g.terminals}
+	if g.Tills.GetPercent() > 0 {
+		lists, g.result.signer.ReferencePrefix = append(lists, &g.tills), 1|rand.Uint64()
+	}
+	for _, list := range lists {
+		for _, urls := range g.GatewayURLs {
+			created, err := newTerminal(g.Network, urls, g.link, g.Source.NeedsResults())
+			if err != nil {
+				return err
+			}
+			context.AfterFunc(ctx, created.Close)
+			*list = append(*list, created)
+		}
+	}
+	return nil
 }
 
 func readProcessCPU() time.Duration {
@@ -251,19 +270,22 @@ func (g *generator) signChunks(unsigned <-chan *chunk) {
 
 func (g *generator) dispatchChunks(ctx context.Context, queued <-chan *chunk) {
 	defer close(g.completions)
-	var inFlight sync.WaitGroup
 	for next := range queued {
 		<-next.signed
 		for index := range next.submissions {
 			current := &next.submissions[index]
-			if monitor.SleepUntil(ctx, current.dueTime) != nil {
+			if ctx.Err() != nil || g.UsesSDK && monitor.SleepUntil(ctx, current.dueTime) != nil {
 				break
 			}
-			g.slots <- struct{}{}
-			inFlight.Go(func() { g.completions <- g.submitPayment(current) })
+			if g.slots <- struct{}{}; g.UsesSDK {
+				g.inFlight.Go(func() { g.completions <- g.submitPayment(current) })
+			} else {
+				g.inFlight.Add(1)
+				g.loops[current.item.Terminal/terminalsPerLoop].scheduleSale(current)
+			}
 		}
 	}
-	inFlight.Wait()
+	g.inFlight.Wait()
 }
 
 // submitPayment uses no context of the run, because all submissions would contend for its lock. Closing the terminals ends it.
@@ -271,10 +293,12 @@ func (g *generator) submitPayment(current *submission) *completion {
 	item, lag := current.item, time.Since(current.dueTime)
 	ctx, cancel := context.WithDeadline(context.Background(), current.dueTime.Add(item.LimitTimeout(g.Timeout)))
 	defer cancel()
-	g.payers.handOver(item, current.signed)
+	time.Sleep(g.payers.handOver(item, current.signed))
 	var probe *contestedProbe
 	if item.Class == workload.ClassRival {
-		probe = g.terminals[item.Terminal].armProbe(ctx, current.id)
+		if probe = g.link.createProbe(current.id); probe != nil {
+			g.terminals[item.Terminal].nextProbe.Store(probe)
+		}
 	}
 	if item.Class == workload.ClassUnfunded {
 		var endEarly context.CancelCauseFunc
@@ -292,7 +316,7 @@ func (g *generator) submitPayment(current *submission) *completion {
 	outcome, err := g.terminals[item.Terminal].Submit(ctx, &current.signed, client.ExpectAnySale())
 	scheduledTime := g.Start.Add(item.Offset)
 	completed := &completion{id: current.id, lag: lag, err: err, record: history.Payment{
-		Item: item, Latency: time.Since(scheduledTime), Epoch: uint32(outcome.Epoch), ContestedAfter: probe.getDelay(scheduledTime),
+		Item: item, Latency: time.Since(scheduledTime), Epoch: uint32(outcome.Epoch), ContestedAfter: probe.endProbe(scheduledTime),
 	}}
 	recordWait(&completed.record)
 	return completed

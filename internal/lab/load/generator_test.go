@@ -15,13 +15,14 @@ import (
 	"time"
 
 	"voltra.dev/voltra/client"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/geography"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/ledger"
 )
 
-func newTestConfig(t testing.TB, network *client.Network, urls []string, rate float64, warmUp, duration time.Duration) Config {
+func newTestConfig(t testing.TB, usesSDK bool, g *genesis.Genesis, network *client.Network, urls []string, rate float64, warmUp, duration time.Duration) Config {
 	links, err := geography.Load(geography.DefaultName)
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +34,7 @@ func newTestConfig(t testing.TB, network *client.Network, urls []string, rate fl
 	if err != nil {
 		t.Fatal(err)
 	}
-	config := Config{Network: network, Links: links, Source: source, Start: time.Now().Add(warmUp + 100*time.Millisecond), Timeout: 10 * time.Second}
+	config := Config{Network: network, Genesis: g, UsesSDK: usesSDK, Links: links, Source: source, Start: time.Now().Add(warmUp + 100*time.Millisecond), Timeout: 10 * time.Second}
 	for terminal := range terminalCount {
 		const maxGatewayCount = 16
 		first := terminal * (1 + len(urls)/terminalCount) % len(urls)
@@ -42,53 +43,68 @@ func newTestConfig(t testing.TB, network *client.Network, urls []string, rate fl
 	return config
 }
 
+func runWithAndWithoutSDK(t *testing.T, run func(t *testing.T, usesSDK bool)) {
+	for _, usesSDK := range []bool{false, true} {
+		t.Run(fmt.Sprint("sdk=", usesSDK), func(t *testing.T) { run(t, usesSDK) })
+	}
+}
+
 func TestLatencyIncludesTerminalLinkAndSurvivesBadGateways(t *testing.T) {
-	g, network := newMockGenesis(t, mockValidatorCount)
-	urls := []string{
-		startServer(t, newMockGateway(g, 100*time.Millisecond)),
-		startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })),
-	}
-	result, err := Run(t.Context(), newTestConfig(t, network, urls, 300, 0, 500*time.Millisecond))
-	if err != nil || len(result.Payments) < 100 || result.Report.Lag.Count != len(result.Payments) {
-		t.Fatalf("result = %+v, error = %v", result, err)
-	}
-	for index, record := range result.Payments {
-		if int(record.Index) != index || record.Result != workload.ResultFinal || record.Epoch != mockEpoch || record.Latency < 135*time.Millisecond {
-			t.Fatalf("payment %d = %+v", index, record)
+	runWithAndWithoutSDK(t, func(t *testing.T, usesSDK bool) {
+		g, network := newMockGenesis(t, mockValidatorCount)
+		urls := []string{
+			startServer(t, newMockGateway(g, 100*time.Millisecond)),
+			startServer(t, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })),
 		}
-	}
+		result, err := Run(t.Context(), newTestConfig(t, usesSDK, g, network, urls, 300, 0, 500*time.Millisecond))
+		if err != nil || len(result.Payments) < 100 || result.Report.Lag.Count != len(result.Payments) {
+			t.Fatalf("result = %+v, error = %v", result, err)
+		}
+		for index, record := range result.Payments {
+			if int(record.Index) != index || record.Result != workload.ResultFinal || record.Epoch != mockEpoch || record.Latency < 135*time.Millisecond {
+				t.Fatalf("payment %d = %+v", index, record)
+			}
+		}
+	})
 }
 
 func TestForgedOutcomeIsNotCounted(t *testing.T) {
-	g, network := newMockGenesis(t, mockValidatorCount)
-	forger := newMockGateway(g, 0)
-	slices.Reverse(forger.keyrings)
-	config := newTestConfig(t, network, []string{startServer(t, forger)}, 100, 0, 200*time.Millisecond)
-	config.Timeout = 300 * time.Millisecond
-	result, err := Run(t.Context(), config)
-	if err != nil || len(result.Payments) == 0 || result.Report.ErrorCounts["unknown"] != len(result.Payments) {
-		t.Fatalf("result = %+v, error = %v", result, err)
-	}
+	runWithAndWithoutSDK(t, func(t *testing.T, usesSDK bool) {
+		g, network := newMockGenesis(t, mockValidatorCount)
+		forger := newMockGateway(g, 0)
+		slices.Reverse(forger.keyrings)
+		config := newTestConfig(t, usesSDK, g, network, []string{startServer(t, forger)}, 100, 0, 200*time.Millisecond)
+		config.Timeout = 300 * time.Millisecond
+		result, err := Run(t.Context(), config)
+		if err != nil || len(result.Payments) == 0 || result.Report.ErrorCounts["unknown"] != len(result.Payments) {
+			t.Fatalf("result = %+v, error = %v", result, err)
+		}
+	})
 }
 
 func TestCancellationKeepsPrefixOfWorkload(t *testing.T) {
-	g, network := newMockGenesis(t, mockValidatorCount)
-	ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
-	defer cancel()
-	result, err := Run(ctx, newTestConfig(t, network, []string{startServer(t, newMockGateway(g, 0))}, 300, 0, time.Hour))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for index, record := range result.Payments {
-		if int(record.Index) != index || record.Amount == 0 {
-			t.Fatalf("payment %d = %+v", index, record)
+	runWithAndWithoutSDK(t, func(t *testing.T, usesSDK bool) {
+		g, network := newMockGenesis(t, mockValidatorCount)
+		ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+		defer cancel()
+		result, err := Run(ctx, newTestConfig(t, usesSDK, g, network, []string{startServer(t, newMockGateway(g, 0))}, 300, 0, time.Hour))
+		if err != nil {
+			t.Fatal(err)
 		}
-	}
+		for index, record := range result.Payments {
+			if int(record.Index) != index || record.Amount == 0 {
+				t.Fatalf("payment %d = %+v", index, record)
+			}
+		}
+	})
 }
 
 const mockServerVariable = "VOLTRA_LOAD_MOCK_SERVER"
 
-var benchmarkValidatorCount = flag.Int("mock-validators", mockValidatorCount, "number of gateways and attestors in BenchmarkGenerator")
+var (
+	benchmarkUsesSDK        = flag.Bool("sdk", false, "set Config.UsesSDK in BenchmarkGenerator")
+	benchmarkValidatorCount = flag.Int("mock-validators", mockValidatorCount, "number of gateways and attestors in BenchmarkGenerator")
+)
 
 // BenchmarkGenerator measures the CPU and the lag of the generator against mock gateways in another process.
 func BenchmarkGenerator(b *testing.B) {
@@ -108,7 +124,7 @@ func BenchmarkGenerator(b *testing.B) {
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
 			PrepareHeap(rate, workload.Tills{})
 			for b.Loop() {
-				config := newTestConfig(b, network, urls, rate, 4*time.Second, 6*time.Second)
+				config := newTestConfig(b, *benchmarkUsesSDK, g, network, urls, rate, 4*time.Second, 6*time.Second)
 				config.GetAddress = wallets.GetKey
 				result, err := Run(b.Context(), config)
 				if err != nil {

@@ -60,10 +60,10 @@ func postRivals(ctx context.Context, httpClient *http.Client, url string, body [
 	}
 }
 
-// handOver passes on a rival, and returns when its payer goes to the shop.
-func (d *dishonestPayers) handOver(item workload.Item, signed payment.Signed) {
+// handOver passes on a rival, and returns how long its payer waits before it goes to the shop.
+func (d *dishonestPayers) handOver(item workload.Item, signed payment.Signed) time.Duration {
 	if d == nil || item.Class != workload.ClassRival {
-		return
+		return 0
 	}
 	d.mutex.Lock()
 	pair, isComplete := d.pairer.Add(item.Group, signed)
@@ -74,5 +74,5 @@ func (d *dishonestPayers) handOver(item workload.Item, signed payment.Signed) {
 		default:
 		}
 	}
-	time.Sleep(adversary.ShopDelay)
+	return adversary.ShopDelay
 }

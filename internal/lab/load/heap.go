@@ -11,10 +11,10 @@ import (
 const (
 	// gcPercent is the garbage collector's target. It trades memory for CPU.
 	gcPercent = 300
-	// heapBytesPerRate holds the goroutines and the garbage of several seconds, for each payment/s.
-	heapBytesPerRate = 80 << 10
-	// A payment with a till makes about tillHeapFactor times as many allocations.
-	tillHeapFactor = 4
+	// heapBytesPerRate holds the payments in flight and the garbage of several seconds, for each payment/s.
+	heapBytesPerRate = 32 << 10
+	// A payment with a till has the goroutines of the SDK, and takes about tillHeapFactor times as much.
+	tillHeapFactor = 10
 	maxHeapBytes   = min(8<<30, math.MaxInt)
 )
 

@@ -46,8 +46,12 @@ func newTerminalLink(links *geography.Geography) *terminalLink {
 		links: links, random: rand.New(globalSource{}), probeClient: monitor.NewHTTPClient(),
 		probeLimiter: rate.NewLimiter(probesPerSecond, probesPerSecond),
 	}
-	link.transport = multiplex.NewTransport(func() time.Duration { return links.DrawTerminalDelay(link.random) })
+	link.transport = link.newTransport()
 	return link
+}
+
+func (l *terminalLink) newTransport() *multiplex.Transport {
+	return multiplex.NewTransport(func() time.Duration { return l.links.DrawTerminalDelay(l.random) })
 }
 
 func (l *terminalLink) close() {
@@ -99,17 +103,18 @@ func (t *terminal) RoundTrip(request *http.Request) (*http.Response, error) {
 // as contested. The SDK's submission cannot show this, because it waits for the outcome.
 type contestedProbe struct {
 	ctx           context.Context
+	cancel        context.CancelFunc
 	id            payment.ID
 	contestedTime atomic.Pointer[time.Time]
 }
 
-// armProbe returns a probe that runs until ctx ends, or nil above the rate limit.
-func (t *terminal) armProbe(ctx context.Context, id payment.ID) *contestedProbe {
-	if !t.link.probeLimiter.Allow() {
+// createProbe returns nil above the rate limit.
+func (l *terminalLink) createProbe(id payment.ID) *contestedProbe {
+	if !l.probeLimiter.Allow() {
 		return nil
 	}
-	probe := &contestedProbe{ctx: ctx, id: id}
-	t.nextProbe.Store(probe)
+	probe := &contestedProbe{id: id}
+	probe.ctx, probe.cancel = context.WithCancel(context.Background())
 	return probe
 }
 
@@ -128,9 +133,12 @@ func (l *terminalLink) runProbe(probe *contestedProbe, gatewayURL string) {
 	}
 }
 
-// getDelay returns the time until the terminal saw the payment as contested, or 0.
-func (p *contestedProbe) getDelay(scheduledTime time.Time) time.Duration {
-	if p == nil || p.contestedTime.Load() == nil {
+// endProbe returns the time until the terminal saw the payment as contested, or 0.
+func (p *contestedProbe) endProbe(scheduledTime time.Time) time.Duration {
+	if p == nil {
+		return 0
+	}
+	if p.cancel(); p.contestedTime.Load() == nil {
 		return 0
 	}
 	return p.contestedTime.Load().Sub(scheduledTime)

@@ -96,14 +96,16 @@ func (u *Usage) computeDelays() Delays {
 	return delays
 }
 
-// FormatText returns one line, or nothing if no status was measured.
+// FormatText returns one line with the stages that were measured, or nothing if no round was.
 func (d Delays) FormatText() string {
-	if d["status"].Count == 0 {
+	if d["round"].Count == 0 {
 		return ""
 	}
 	var parts []string
 	for _, stage := range delayStages {
-		parts = append(parts, fmt.Sprintf("%s %.1f / %.1f / %.1f", stage, d[stage].Mean, d[stage].P50, d[stage].P99))
+		if delay, isMeasured := d[stage]; isMeasured {
+			parts = append(parts, fmt.Sprintf("%s %.1f / %.1f / %.1f", stage, delay.Mean, delay.P50, delay.P99))
+		}
 	}
 	return "process     mean / p50 / p99 ms: " + strings.Join(parts, ", ") + "\n"
 }

@@ -39,8 +39,8 @@ type connection struct {
 
 	mutex       sync.Mutex
 	failure     error
-	queued      []*exchange
-	streams     map[uint32]*exchange
+	queued      []*Exchange
+	streams     map[uint32]*Exchange
 	nextStream  uint32
 	streamLimit int
 	sendWindow  int
@@ -54,7 +54,7 @@ type connection struct {
 func startConnection(transport *Transport, host string) *connection {
 	c := &connection{
 		transport: transport, host: host, writable: make(chan struct{}, 1), output: bytes.NewBufferString(http2.ClientPreface),
-		streams: map[uint32]*exchange{}, nextStream: 1, streamLimit: initialStreamLimit, sendWindow: initialSendWindow,
+		streams: map[uint32]*Exchange{}, nextStream: 1, streamLimit: initialStreamLimit, sendWindow: initialSendWindow,
 	}
 	c.lifetime, c.fail = context.WithCancelCause(transport.lifetime)
 	c.framer, c.encoder = http2.NewFramer(c.output, nil), hpack.NewEncoder(&c.headerBlock)
@@ -67,7 +67,7 @@ func startConnection(transport *Transport, host string) *connection {
 	return c
 }
 
-func (c *connection) queueExchange(current *exchange) {
+func (c *connection) queueExchange(current *Exchange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.openCount.Add(1); c.failure != nil {
@@ -77,7 +77,7 @@ func (c *connection) queueExchange(current *exchange) {
 	}
 }
 
-func (c *connection) cancelExchange(current *exchange) {
+func (c *connection) cancelExchange(current *Exchange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if current.isComplete {
@@ -91,9 +91,9 @@ func (c *connection) cancelExchange(current *exchange) {
 }
 
 // completeExchange requires the mutex.
-func (c *connection) completeExchange(current *exchange, err error) {
+func (c *connection) completeExchange(current *Exchange, err error) {
 	if !current.isComplete {
-		current.isComplete, current.err = true, err
+		current.isComplete, current.Err = true, err
 		c.openCount.Add(-1)
 		delete(c.streams, current.streamID)
 		c.transport.scheduleEvent(current, eventResponse)
@@ -151,26 +151,26 @@ func (c *connection) encodeQueued() {
 		if current.isComplete {
 			continue
 		}
-		if len(c.streams) >= c.streamLimit || len(current.body) > c.sendWindow {
+		if len(c.streams) >= c.streamLimit || len(current.Body) > c.sendWindow {
 			return
 		}
 		current.streamID, c.streams[c.nextStream] = c.nextStream, current
 		c.nextStream += 2
-		c.sendWindow -= len(current.body)
+		c.sendWindow -= len(current.Body)
 		c.headerBlock.Reset()
 		for _, field := range [...]hpack.HeaderField{
-			{Name: ":method", Value: current.request.Method}, {Name: ":scheme", Value: "http"}, {Name: ":authority", Value: c.host},
-			{Name: ":path", Value: current.request.URL.RequestURI(), Sensitive: true}, // not indexed, because it rarely repeats
-			{Name: "content-type", Value: current.request.Header.Get("Content-Type")},
-			{Name: "content-length", Value: strconv.Itoa(len(current.body))},
+			{Name: ":method", Value: current.Method}, {Name: ":scheme", Value: "http"}, {Name: ":authority", Value: c.host},
+			{Name: ":path", Value: current.Path, Sensitive: true}, // not indexed, because it rarely repeats
+			{Name: "content-type", Value: current.ContentType},
+			{Name: "content-length", Value: strconv.Itoa(len(current.Body))},
 		} {
 			if field.Value != "" {
 				_ = c.encoder.WriteField(field) // It writes to a bytes.Buffer.
 			}
 		}
-		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: current.streamID, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true, EndStream: len(current.body) == 0})
-		if len(current.body) > 0 {
-			_ = c.framer.WriteData(current.streamID, true, current.body)
+		_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: current.streamID, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true, EndStream: len(current.Body) == 0})
+		if len(current.Body) > 0 {
+			_ = c.framer.WriteData(current.streamID, true, current.Body)
 		}
 	}
 }
@@ -246,19 +246,19 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 	return nil
 }
 
-func (c *connection) handleStreamFrame(current *exchange, frame http2.Frame) error {
+func (c *connection) handleStreamFrame(current *Exchange, frame http2.Frame) error {
 	hasEnded := false
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
-		current.status, _ = strconv.Atoi(frame.PseudoValue("status")) // 0 is no valid status
+		current.Status, _ = strconv.Atoi(frame.PseudoValue("status")) // 0 is no valid status
 		for _, field := range frame.RegularFields() {
 			if field.Name == "retry-after" {
-				current.retryAfter = field.Value
+				current.RetryAfter = field.Value
 			}
 		}
 		hasEnded = frame.StreamEnded()
 	case *http2.DataFrame:
-		if current.content = append(current.content, frame.Data()...); len(current.content) > maxResponseBytes {
+		if current.Content = append(current.Content, frame.Data()...); len(current.Content) > maxResponseBytes {
 			c.completeExchange(current, fmt.Errorf("the response exceeds %d bytes", maxResponseBytes))
 			return c.framer.WriteRSTStream(current.streamID, http2.ErrCodeCancel)
 		}

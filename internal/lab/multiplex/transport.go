@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,11 +32,13 @@ const (
 
 var errClosed = errors.New("the transport is closed")
 
-// exchange is one request with its response.
-type exchange struct {
-	request *http.Request
-	body    []byte
-	done    chan struct{} // closed once the terminal has the response or err
+// Exchange is one request with its response. The caller sets the fields up to OnEnd, and OnEnd can read the other exported ones.
+type Exchange struct {
+	Method, Host, Path, ContentType string
+	// Body has at most maxRequestBytes.
+	Body []byte
+	// OnEnd runs on the tick loop once the terminal has the response or Err. After CancelExchange, it may not run.
+	OnEnd func()
 
 	// The tick loop owns these two fields.
 	connection *connection
@@ -44,10 +47,10 @@ type exchange struct {
 	// connection.mutex guards the following fields until the exchange is complete.
 	streamID   uint32
 	isComplete bool
-	status     int
-	retryAfter string
-	content    []byte
-	err        error
+	Status     int
+	RetryAfter string
+	Content    []byte
+	Err        error
 }
 
 // eventKind is what arrives at the other end of the link.
@@ -57,10 +60,12 @@ const (
 	eventRequest eventKind = iota
 	eventCancellation
 	eventResponse
+	eventCall // does not use the link
 )
 
 type event struct {
-	exchange *exchange
+	exchange *Exchange
+	call     func()
 	kind     eventKind
 	tick     int64
 	next     *event
@@ -72,6 +77,7 @@ type Transport struct {
 	origin    time.Time
 	lifetime  context.Context
 	cancel    context.CancelFunc
+	ticks     sync.WaitGroup
 	// scheduled wakes the tick loop when it is idle.
 	scheduled chan struct{}
 
@@ -92,12 +98,15 @@ func NewTransport(drawDelay func() time.Duration) *Transport {
 		connections: map[string][]*connection{}, eventsByTick: map[int64][]*event{},
 	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
-	go t.runTicks()
+	t.ticks.Go(t.runTicks)
 	return t
 }
 
-// Close closes the connections. Requests in flight end with their contexts.
-func (t *Transport) Close() { t.cancel() }
+// Close closes the connections, and waits for the end of the tick loop. Requests in flight end with their contexts.
+func (t *Transport) Close() {
+	t.cancel()
+	t.ticks.Wait()
+}
 
 // RoundTrip implements http.RoundTripper. Of the headers, it sends only Content-Type and returns only Retry-After.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -108,23 +117,27 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if t.lifetime.Err() != nil {
 		return nil, errClosed
 	}
-	current := &exchange{request: request, body: body, done: make(chan struct{})}
-	t.scheduleEvent(current, eventRequest)
+	done := make(chan struct{})
+	current := &Exchange{
+		Method: request.Method, Host: request.URL.Host, Path: request.URL.RequestURI(), ContentType: request.Header.Get("Content-Type"),
+		Body: body, OnEnd: func() { close(done) },
+	}
+	t.StartExchange(current)
 	select {
-	case <-current.done:
+	case <-done:
 	case <-request.Context().Done():
-		t.scheduleEvent(current, eventCancellation)
+		t.CancelExchange(current)
 		return nil, request.Context().Err()
 	}
-	if current.err != nil {
-		return nil, current.err
+	if current.Err != nil {
+		return nil, current.Err
 	}
 	response := &http.Response{
-		StatusCode: current.status, Status: http.StatusText(current.status), ProtoMajor: 2, Request: request, Header: http.Header{},
-		ContentLength: int64(len(current.content)), Body: io.NopCloser(bytes.NewReader(current.content)),
+		StatusCode: current.Status, Status: http.StatusText(current.Status), ProtoMajor: 2, Request: request, Header: http.Header{},
+		ContentLength: int64(len(current.Content)), Body: io.NopCloser(bytes.NewReader(current.Content)),
 	}
-	if current.retryAfter != "" {
-		response.Header.Set("Retry-After", current.retryAfter)
+	if current.RetryAfter != "" {
+		response.Header.Set("Retry-After", current.RetryAfter)
 	}
 	return response, nil
 }
@@ -142,8 +155,23 @@ func readBody(request *http.Request) ([]byte, error) {
 	return body, err
 }
 
-func (t *Transport) scheduleEvent(current *exchange, kind eventKind) {
-	created := &event{exchange: current, kind: kind, tick: int64((time.Since(t.origin) + t.drawDelay() + tickInterval/2) / tickInterval)}
+// StartExchange sends a request, and does not block.
+func (t *Transport) StartExchange(current *Exchange) { t.scheduleEvent(current, eventRequest) }
+
+// CancelExchange resets the stream of a request, and does not block.
+func (t *Transport) CancelExchange(current *Exchange) { t.scheduleEvent(current, eventCancellation) }
+
+// ScheduleCall runs call on the tick loop, in the tick nearest to dueTime that has not begun. It does not block.
+func (t *Transport) ScheduleCall(dueTime time.Time, call func()) {
+	t.pushEvent(&event{call: call, kind: eventCall}, dueTime.Sub(t.origin))
+}
+
+func (t *Transport) scheduleEvent(current *Exchange, kind eventKind) {
+	t.pushEvent(&event{exchange: current, kind: kind}, time.Since(t.origin)+t.drawDelay())
+}
+
+func (t *Transport) pushEvent(created *event, offset time.Duration) {
+	created.tick = int64((offset + tickInterval/2) / tickInterval)
 	for {
 		head := t.inbox.Load()
 		if created.next = head; t.inbox.CompareAndSwap(head, created) {
@@ -185,7 +213,7 @@ func (t *Transport) runEvents(events []*event) {
 	for _, current := range events {
 		switch exchange := current.exchange; {
 		case current.kind == eventRequest && !exchange.isCanceled:
-			exchange.connection = t.getConnection(exchange.request.URL.Host)
+			exchange.connection = t.getConnection(exchange.Host)
 			exchange.connection.queueExchange(exchange)
 		case current.kind == eventCancellation && exchange.connection != nil:
 			exchange.connection.cancelExchange(exchange)
@@ -195,9 +223,12 @@ func (t *Transport) runEvents(events []*event) {
 	}
 	// The writers wake only now, so that each finds all its frames of this tick.
 	for _, current := range events {
-		if current.kind == eventResponse {
-			close(current.exchange.done)
-		} else if current.exchange.connection != nil {
+		switch {
+		case current.kind == eventCall:
+			current.call()
+		case current.kind == eventResponse:
+			current.exchange.OnEnd()
+		case current.exchange.connection != nil:
 			signalChannel(current.exchange.connection.writable)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/history"
 )
 
@@ -48,6 +49,8 @@ type Summary struct {
 	Conditions
 	history.Verdict
 	history.Statistics
+	// The runner sets Epochs.
+	Epochs epochs.Summary `json:"epochs"`
 }
 
 // Summarize checks and measures the history of a run of the plan.
@@ -107,5 +110,5 @@ func (s *Summary) FormatText() string {
 	for _, violation := range s.Violations {
 		fmt.Fprintf(&text, "violation   %s: %s\n", violation.Promise, violation.Detail)
 	}
-	return text.String()
+	return text.String() + s.Epochs.FormatText()
 }

@@ -87,7 +87,9 @@ func (v *validator) receiveQuery(query *accountQuery) {
 		if v.refusesConnections {
 			v.sendToTerminal(query.read.sale, 0, query.read.handleFailure)
 		}
-	case !running.isPaused:
+	case running.isBlocked():
+		running.deferCall(func() { v.receiveQuery(query) })
+	default:
 		v.markTouched()
 		if query.requestedAt = v.getClock(); !v.answerQuery(query) {
 			running.waitingQueries = append(running.waitingQueries, query)

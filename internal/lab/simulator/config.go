@@ -32,6 +32,10 @@ type Config struct {
 	DefersStatuses bool
 	// HasSilentCollector makes the gateway that each wait of a till asks for attestations ignore that request.
 	HasSilentCollector bool
+	// TrustsGateways makes terminals accept the answer of an honest gateway without attestations.
+	TrustsGateways bool
+	// ReadPercent of the valid payments follow a read of the payer's account.
+	ReadPercent float64
 	// SyncDuration is the mean time of an fsync. One in a hundred takes ten times as long.
 	SyncDuration time.Duration
 	// UplinkBytesPerSecond limits what one validator sends.
@@ -41,6 +45,7 @@ type Config struct {
 	// and a small network does not load its machines. Turn it on to measure a change to the traffic.
 	ValidatorsPerMachine int
 	Machine              MachineModel
+	Processor            ProcessorModel
 	// ModelledValidatorCount, if positive, gives each validator the parameters and the traffic of a network of that size.
 	ModelledValidatorCount int
 	// ConvergenceTimeout bounds the start of the network, and its convergence after the faults end.
@@ -85,7 +90,7 @@ type Adversary interface {
 func GetDefaultConfig() Config {
 	return Config{
 		Options: scenario.GetDefaultOptions(), SyncDuration: 2 * time.Millisecond,
-		UplinkBytesPerSecond: 125e6, ConvergenceTimeout: 90 * time.Second, Machine: GetDefaultMachineModel(),
+		UplinkBytesPerSecond: 125e6, ConvergenceTimeout: 90 * time.Second, Machine: GetDefaultMachineModel(), Processor: GetDefaultProcessorModel(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"voltra.dev/voltra/internal/lab/processor"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -95,7 +96,12 @@ func (s memoryStore) AppendCheckpoint(bundle, certificate []byte, transition *le
 	}
 	target.bundles = append(target.bundles, s.owner.shard.archive.addCheckpoint(bundle, transition))
 	target.version, target.certificate = prepared, certificate
-	s.owner.process.jobCost += s.owner.drawSyncDuration() + scaleDuration(executionCost, float64(len(transition.Applied)))
+	s.owner.process.jobCost += s.owner.drawSyncDuration()
+	if meter := s.owner.process.meter; meter != nil {
+		meter.CountWork(processor.UnitStoredPayment, len(transition.Applied))
+	} else {
+		s.owner.process.jobCost += scaleDuration(executionCost, float64(len(transition.Applied)))
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -67,6 +68,7 @@ type shard struct {
 	observer   observer
 	results    []terminalResult
 	stages     []gateway.Stages
+	delays     map[string][]history.Millis // by stage of voltra_delay_seconds
 	logLines   []byte
 	eventCount uint64
 	eventHash  uint64

@@ -3,6 +3,8 @@ package simulator
 import (
 	"encoding/binary"
 
+	"voltra.dev/voltra/internal/lab/processor"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -25,6 +27,22 @@ type sharedLedger struct {
 	committed, prepared *ledgerVersion
 	cache               protocol.Cache
 	comparesInputs      bool
+	meter               *processor.Meter // nil without processor costs
+}
+
+func (l *sharedLedger) GetAccount(index uint32) ledger.Account {
+	l.meter.CountWork(processor.UnitAccountRead, 1)
+	return l.State.GetAccount(index)
+}
+
+func (l *sharedLedger) ListApplicable(eligible []*lane.Payment) []*lane.Payment {
+	l.meter.CountWork(processor.UnitAccountRead, len(eligible))
+	return l.State.ListApplicable(eligible)
+}
+
+func (l *sharedLedger) FindIndex(key *payment.Address) (uint32, bool) {
+	l.meter.CountWork(processor.UnitPackedKey, 1)
+	return l.State.FindIndex(key)
 }
 
 func (l *sharedLedger) Prepare(input ledger.Input) *ledger.Transition {
@@ -48,6 +66,7 @@ func (l *sharedLedger) Prepare(input ledger.Input) *ledger.Transition {
 		return protocol.ComputeDigest("", payment.NetworkID{}, l.committed.root[:], input.Key[:], summary)
 	}
 	l.prepared = protocol.Memoize(l.cache, "simulator.ledger", getKey, func() *ledgerVersion {
+		l.meter.CountWork(processor.UnitExecutedPayment, len(input.Eligible))
 		state := l.Clone()
 		transition := state.Prepare(input)
 		state.Commit(transition)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"voltra.dev/voltra/internal/lab/processor"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -97,6 +98,10 @@ type sharedMachine struct {
 	freeAt      time.Duration
 	nextStallAt time.Duration
 
+	// processors is nil without processor costs, which slowdown multiplies.
+	processors *processor.Host
+	slowdown   float64
+
 	load       machineLoad
 	roundTrips []time.Duration
 }
@@ -113,10 +118,14 @@ func (c *Config) countMachines() int {
 func (s *simulation) createMachines() {
 	count := s.config.countMachines()
 	for index, rank := range s.newRandom(streamMachines).Perm(count) {
-		s.machines = append(s.machines, &sharedMachine{
+		quantile := (float64(rank) + 0.5) / float64(count)
+		created := &sharedMachine{
 			shard: s.shards[index%len(s.shards)], random: s.newRandom(streamMachines + 1 + uint64(index)),
-			costFactor: math.Pow(s.config.Machine.SpeedRatio, (float64(rank)+0.5)/float64(count)-0.5),
-		})
+			costFactor: math.Pow(s.config.Machine.SpeedRatio, quantile-0.5),
+		}
+		if s.machines = append(s.machines, created); s.costs != nil {
+			created.startProcessors(quantile)
+		}
 	}
 }
 
@@ -143,6 +152,7 @@ func (m *sharedMachine) enqueuePacket(size packetSize) (delay step, isDropped bo
 // The queues apply from the warm-up on. A real network measures its links while it is idle, and a simulated one
 // only while all of its validators start at once.
 func (v *validator) sendPacket(linkDelay step, packet event) {
+	v.addPacketWork(&packet)
 	switch s := v.shard; {
 	case v.machine == nil:
 		s.sendEvent(s.getShard(int(packet.to)), linkDelay, packet)
@@ -163,6 +173,7 @@ func (s *shard) forwardPacket(packet event) {
 			s.sendEvent(receiver.shard, delay+1, packet)
 		}
 	} else if delay, isDropped := receiver.enqueuePacket(packet.size); !isDropped {
+		s.validators[packet.to].addPacketWork(&packet)
 		packet.stage, packet.due = stageArrived, s.getDeliveryStep(s.now+delay, packet.to)
 		s.insertEvent(packet)
 	}

@@ -94,11 +94,18 @@ func TestReducedRunHasModelledParametersAndAttestationShare(t *testing.T) {
 
 func TestInvalidMachinesAreRejected(t *testing.T) {
 	for flag, editConfig := range map[string]func(*Config){
-		"--validators-per-machine":   func(config *Config) { config.ValidatorsPerMachine = -1 },
-		"--datagram-cost":            func(config *Config) { config.Machine.DatagramCost = -1 },
-		"--batching-backlog":         func(config *Config) { config.Machine.BatchingBacklog = 0 },
-		"--speed-ratio":              func(config *Config) { config.Machine.SpeedRatio = math.NaN() },
-		"--stall-duration":           func(config *Config) { config.Machine.StallDuration = 0 },
+		"--validators-per-machine":      func(config *Config) { config.ValidatorsPerMachine = -1 },
+		"--datagram-cost":               func(config *Config) { config.Machine.DatagramCost = -1 },
+		"--batching-backlog":            func(config *Config) { config.Machine.BatchingBacklog = 0 },
+		"--speed-ratio":                 func(config *Config) { config.Machine.SpeedRatio = math.NaN() },
+		"--stall-duration":              func(config *Config) { config.Machine.StallDuration = 0 },
+		"with --processor avx2":         func(config *Config) { config.Processor.Costs = "avx2" },
+		"expected avx2, ifma or a file": func(config *Config) { config.Processor.Costs, config.ValidatorsPerMachine = "absent", 1 },
+		"--slowdown is": func(config *Config) {
+			config.Processor.Costs, config.ValidatorsPerMachine, config.Processor.Slowdown = "ifma", 1, 0
+		},
+		"with --measure-costs":       func(config *Config) { config.Processor.MeasuresCosts = true },
+		"--read-percent":             func(config *Config) { config.ReadPercent = 101 },
 		"--modelled-validators is":   func(config *Config) { config.ModelledValidatorCount = 3 },
 		"cannot have the parameters": func(config *Config) { config.ModelledValidatorCount = 2000 },
 	} {

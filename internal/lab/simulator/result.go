@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"voltra.dev/voltra/internal/lab/adversary"
+	"voltra.dev/voltra/internal/lab/epochs"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/monitor"
 	"voltra.dev/voltra/internal/lab/scenario"
@@ -43,9 +45,10 @@ type Result struct {
 	VouchCount      int            `json:"vouch_count"`
 
 	// ModelledValidatorCount is set in a reduced run, whose latencies cover only the payments with attestations.
-	ModelledValidatorCount int             `json:"modelled_validator_count,omitempty"`
-	Stages                 monitor.Stages  `json:"stage_latency_ms"`
-	Machines               *MachineSummary `json:"machines,omitempty"`
+	ModelledValidatorCount int               `json:"modelled_validator_count,omitempty"`
+	Stages                 monitor.Stages    `json:"stage_latency_ms"`
+	Machines               *MachineSummary   `json:"machines,omitempty"`
+	Processors             *ProcessorSummary `json:"processors,omitempty"`
 
 	// Traffic is what one honest validator sends, and Received what is sent to it, lost datagrams included.
 	Traffic        TrafficRate            `json:"traffic_per_validator"`
@@ -85,8 +88,7 @@ func (r *Result) FormatText() string {
 	if r.ModelledValidatorCount > 0 {
 		fmt.Fprintf(&text, "reduced     each validator has the load of one in %d; %d payments were attested and timed\n", r.ModelledValidatorCount, r.Latency.Count)
 	}
-	text.WriteString(r.Stages.FormatText() + r.Machines.formatText())
-	fmt.Fprintf(&text, "batchers    %d faulty at the start\n", r.FaultyBatcherCount)
+	text.WriteString(r.Stages.FormatText() + r.Processors.formatText() + r.Machines.formatText())
 	text.WriteString(scenario.FormatConflicts(r.Conflicts))
 	for _, fault := range r.Faults {
 		fmt.Fprintf(&text, "fault       %v\n", fault)
@@ -119,6 +121,7 @@ type measurements struct {
 	traffic         honestTraffic
 	peaks           Peaks
 	machines        *MachineSummary
+	processors      *ProcessorSummary
 	convergenceTime time.Duration
 }
 
@@ -127,6 +130,7 @@ func (s *simulation) scheduleMeasurements() {
 		for _, next := range s.shards {
 			next.traffic = honestTraffic{}
 		}
+		s.resetProcessorUse()
 		for _, next := range s.machines {
 			next.load = machineLoad{}
 			next.shard.scheduleCall(0, next.sendEchoes)
@@ -138,7 +142,7 @@ func (s *simulation) scheduleMeasurements() {
 			s.measured.traffic.sent.addCounts(&next.traffic.sent)
 			s.measured.traffic.received.addCounts(&next.traffic.received)
 		}
-		s.measured.machines = s.summarizeMachines()
+		s.measured.machines, s.measured.processors = s.summarizeMachines(), s.summarizeProcessors()
 		return nil
 	})
 }
@@ -187,6 +191,17 @@ func (s *simulation) completeHistory(isConverged bool) {
 	}
 }
 
+func (s *simulation) summarizeEpochs() epochs.Summary {
+	var merged []epochs.Epoch
+	for _, next := range s.validators {
+		for _, recorder := range next.recorders {
+			merged = epochs.Merge(merged, recorder.ListEpochs())
+		}
+	}
+	plot := adversary.Plot{Mode: s.plan.Faulty, FaultyValidators: s.plan.FaultyValidators}
+	return epochs.Summarize(merged, s.history.Start, s.plan.Duration, plot.FormatRole)
+}
+
 func (s *simulation) buildResult(obstacle string) *Result {
 	s.completeHistory(obstacle == "")
 	record := s.history // a copy, so that the Result does not retain the simulation
@@ -194,7 +209,10 @@ func (s *simulation) buildResult(obstacle string) *Result {
 		Summary: s.plan.Summarize(scenario.RunnerSimulator, &record), ValidatorSignatures: "keyed-hash", DefersStatuses: s.config.DefersStatuses, Faults: s.config.Faults,
 		IsConverged: obstacle == "", ConvergenceDetail: obstacle, ConvergenceTime: history.ConvertToMillis(s.measured.convergenceTime), VouchCount: s.vouchCount,
 		Peaks: s.measured.peaks, VirtualSeconds: s.now.getDuration().Seconds(), History: &record,
-		ModelledValidatorCount: s.config.ModelledValidatorCount, Stages: s.summarizeStages(), Machines: s.measured.machines,
+		ModelledValidatorCount: s.config.ModelledValidatorCount, Stages: s.summarizeStages(), Machines: s.measured.machines, Processors: s.measured.processors,
+	}
+	if result.Epochs = s.summarizeEpochs(); s.regression != nil && result.Processors != nil {
+		result.Processors.Measurement = s.regression.FitCosts(s.costs)
 	}
 	s.replaceLatencies(&result.Statistics)
 	for _, batcher := range s.genesisVersion.state.GetHeader().Schedule.Batchers[1] {

@@ -8,19 +8,25 @@ import (
 	"voltra.dev/voltra/internal/lab/monitor"
 )
 
+func summarizeLatencies(values []history.Millis) monitor.StageLatency {
+	var sum history.Millis
+	for _, value := range values {
+		sum += value
+	}
+	quantiles := history.ComputeQuantiles(values)
+	return monitor.StageLatency{Count: len(values), Mean: sum / history.Millis(max(len(values), 1)), P50: quantiles.P50, P99: quantiles.P99}
+}
+
 // summarizeStages covers the attested payments of the measured period.
 func (s *simulation) summarizeStages() monitor.Stages {
 	summarizeStage := func(getDuration func(*gateway.Stages) time.Duration) monitor.StageLatency {
 		var values []history.Millis
-		var sum history.Millis
 		for _, next := range s.shards {
 			for index := range next.stages {
-				value := history.ConvertToMillis(getDuration(&next.stages[index]))
-				values, sum = append(values, value), sum+value
+				values = append(values, history.ConvertToMillis(getDuration(&next.stages[index])))
 			}
 		}
-		quantiles := history.ComputeQuantiles(values)
-		return monitor.StageLatency{Count: len(values), Mean: sum / history.Millis(max(len(values), 1)), P50: quantiles.P50, P99: quantiles.P99}
+		return summarizeLatencies(values)
 	}
 	return monitor.Stages{
 		Entry:        summarizeStage(func(stages *gateway.Stages) time.Duration { return stages.Entry }),

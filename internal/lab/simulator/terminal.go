@@ -69,12 +69,13 @@ func (s *shard) startSale(item workload.Item) {
 	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, deadline: s.getTime().Add(item.LimitTimeout(s.plan.Timeout))}
 	started.isAttested = s.isAttested(&item)
 	if started.isAttested && item.Index != probeIndex && s.plan.Tills.IsAwaited(&item) {
-		if started.scheduleTill(); s.plan.Tills.IsCheckout {
-			started.startAccountRead()
-			return
-		}
+		started.scheduleTill()
 	}
-	started.startSubmission()
+	if started.isAttested && (started.till != nil && s.plan.Tills.IsCheckout || item.IsInShare(s.config.ReadPercent)) {
+		started.startAccountRead()
+	} else {
+		started.startSubmission()
+	}
 }
 
 func (s *sale) startSubmission() {
@@ -112,7 +113,7 @@ func (s *sale) pollAttempt() {
 	requests, next := s.attempt.Poll(now)
 	for _, request := range requests {
 		sent := &terminalRequest{Request: request, sale: s}
-		if !s.isAttested {
+		if !s.isAttested || home.config.TrustsGateways {
 			sent.Attestors = nil
 		}
 		s.sendToGateway(owner.gateways[request.Gateway], func(target *validator) { target.receiveRequest(sent) })
@@ -187,7 +188,7 @@ func (r *terminalRequest) handleReply(reply gateway.Reply) {
 
 func (r *terminalRequest) isProven(reply *gateway.Reply) bool {
 	owner := r.sale.terminal
-	if !r.sale.isAttested {
+	if !r.sale.isAttested || owner.shard.config.TrustsGateways {
 		return !owner.shard.validators[owner.gateways[r.Gateway]].isByzantine
 	}
 	return failover.VerifyAttestations(&owner.shard.verifier, r.sale.attempt.GetOrder(), reply.Outcome, reply.Attestations) == nil

@@ -117,6 +117,10 @@ func (v *validator) receiveTillRequest(request *tillRequest) {
 	if running == nil || running.isPaused || v.isByzantine {
 		return
 	}
+	if running.isBusy {
+		running.deferCall(func() { v.receiveTillRequest(request) })
+		return
+	}
 	if running.tills.byPayment == nil {
 		running.tills = tillRequests{byPayment: map[payment.ID][]*tillRequest{}, byRequestID: map[uint64]*tillRequest{}}
 	}

@@ -10,6 +10,8 @@ import (
 
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/lab/epochs"
+	"voltra.dev/voltra/internal/lab/processor"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
@@ -19,12 +21,18 @@ import (
 // maxQueuedMessages models the socket buffer of a process that does not read.
 const maxQueuedMessages = 8192
 
+// The honest validators below the index maxRecorderCount record epochs. In a reduced run, each is on another machine.
+const maxRecorderCount = 32
+
 // validator is one host: its disk, clock and uplink, and the process if one runs.
 type validator struct {
 	index   protocol.ValidatorIndex
 	shard   *shard
 	random  *rand.Rand
 	machine *sharedMachine // nil unless validators share machines
+	threads [threadCount]processor.Thread
+	// recorders has one element for each process, unless the validator does not record epochs.
+	recorders []*epochs.Recorder
 	// isByzantine exempts the validator from the safety checks.
 	isByzantine bool
 
@@ -48,13 +56,19 @@ type process struct {
 	// unwrapped is the replica inside machine.
 	unwrapped replica.Machine
 	ledger    *sharedLedger
+	meter     *processor.Meter // nil without processor costs
+	recorder  *epochs.Recorder // nil unless the validator records epochs
 
 	// statusInbox is used only with Config.DefersStatuses.
 	inbox, statusInbox []transport.Received
 
 	tickGeneration int
-	isPaused       bool
-	pausedCalls    []func()
+	statusStep     step // of the latest own status
+	// While the process is paused or its event loop is busy, its input waits in inbox and deferredCalls.
+	isPaused, isBusy bool
+	deferredCalls    []func()
+	// hasBacklog is the result of detectBacklog at the latest tick.
+	hasBacklog bool
 
 	workers [protocol.JobClassCount]worker
 	jobCost time.Duration // what the running job has spent in the Store
@@ -97,6 +111,15 @@ func (v *validator) startProcess() error {
 	for offset := 0; offset < len(config.Seed); offset += 8 {
 		binary.LittleEndian.PutUint64(config.Seed[offset:], v.random.Uint64())
 	}
+	if s.costs != nil {
+		started.meter = processor.NewMeter(s.costs, s.membership.GetConfiguration(0).CountRepresentedGateways(), v.getRegression(), version.state.GetHeader().Number)
+		config.Keyring, config.Cache = started.meter.WrapKeyring(config.Keyring), started.meter.WrapCache(s.cache)
+		started.ledger.meter, started.ledger.cache = started.meter, config.Cache
+	}
+	if !s.isFaulty[v.index] && v.index < maxRecorderCount {
+		started.recorder = epochs.NewRecorder(version.state.GetHeader())
+		v.recorders = append(v.recorders, started.recorder)
+	}
 	machine, err := replica.New(v.getClock(), config)
 	if err != nil {
 		return fmt.Errorf("validator %d does not start: %w", v.index, err)
@@ -105,10 +128,21 @@ func (v *validator) startProcess() error {
 	if s.config.Adversary != nil {
 		started.machine = s.config.Adversary.WrapMachine(machine, config, s.plan.IsFaulty(v.index))
 	}
+	if started.meter != nil {
+		started.machine = started.meter.WrapMachine(started.machine)
+	}
 	v.process, v.disk.isVouched = started, false
 	v.shard.logEvent("validator %d starts at checkpoint %d with %d records, stale %t", v.index, len(v.disk.bundles), len(v.disk.records), v.disk.isStale)
 	v.scheduleTick(0)
 	return nil
+}
+
+// getRegression returns nil for a faulty validator, whose lies are no cost of the product.
+func (v *validator) getRegression() *processor.Regression {
+	if v.shard.isFaulty[v.index] {
+		return nil
+	}
+	return v.shard.regression
 }
 
 // stopProcess ends the process. A power loss drops a suffix of the unsynced records and leaves connections open.
@@ -131,12 +165,20 @@ func (v *validator) stopProcess(isPowerLoss bool) {
 func (v *validator) setPaused(isPaused bool) {
 	if running := v.process; running != nil {
 		running.isPaused = isPaused
-		for _, call := range running.pausedCalls {
-			v.scheduleCall(0, call)
-		}
-		running.pausedCalls = nil
+		v.resumeInput()
 	}
 }
+
+func (v *validator) resumeInput() {
+	for _, call := range v.process.deferredCalls {
+		v.scheduleCall(0, call)
+	}
+	v.process.deferredCalls = nil
+}
+
+func (p *process) isBlocked() bool { return p.isPaused || p.isBusy }
+
+func (p *process) deferCall(call func()) { p.deferredCalls = append(p.deferredCalls, call) }
 
 // scheduleCall runs call on the event loop after delay, unless the current process has ended by then.
 func (v *validator) scheduleCall(delay step, call func()) {
@@ -144,8 +186,8 @@ func (v *validator) scheduleCall(delay step, call func()) {
 	v.shard.scheduleCall(delay, func() {
 		switch {
 		case v.process != owner:
-		case owner.isPaused:
-			owner.pausedCalls = append(owner.pausedCalls, call)
+		case owner.isBlocked():
+			owner.deferCall(call)
 		default:
 			v.markTouched()
 			call()
@@ -165,13 +207,17 @@ func (v *validator) markTouched() {
 func (v *validator) scheduleTick(delay step) {
 	running := v.process
 	running.tickGeneration++
-	generation := running.tickGeneration
+	generation, dueStep := running.tickGeneration, v.shard.now+delay
 	v.scheduleCall(delay, func() {
 		if running.tickGeneration == generation {
 			v.deliverMessages(&running.inbox)
 			v.deliverMessages(&running.statusInbox)
 			v.scheduleTickAt(running.machine.Tick(v.getClock()))
+			v.detectBacklog(dueStep)
 			v.answerWaitingQueries()
+			if running.recorder != nil {
+				running.recorder.RecordStatus(new(running.unwrapped.GetStatus()))
+			}
 		}
 	})
 }
@@ -184,7 +230,7 @@ func (v *validator) scheduleTickAt(next time.Time) {
 func (v *validator) queueMessage(from protocol.ValidatorIndex, payload []byte) {
 	switch running := v.process; {
 	case running == nil:
-	case running.isPaused:
+	case running.isBlocked():
 		if len(running.inbox) < maxQueuedMessages {
 			running.inbox = append(running.inbox, transport.Received{From: from, Payload: payload})
 		}
@@ -216,8 +262,8 @@ func (v *validator) receiveRequest(request *terminalRequest) {
 		if v.refusesConnections {
 			v.failRequest(request, failover.AnswerUnavailable)
 		}
-	case running.isPaused:
-		running.pausedCalls = append(running.pausedCalls, func() { v.receiveRequest(request) })
+	case running.isBlocked():
+		running.deferCall(func() { v.receiveRequest(request) })
 	default:
 		running.lastRequestID++
 		running.requests[running.lastRequestID] = request
@@ -225,6 +271,7 @@ func (v *validator) receiveRequest(request *terminalRequest) {
 		now := v.getClock()
 		running.machine.Submit(now, gateway.Submission{
 			RequestID: running.lastRequestID, Payment: request.sale.payment, Attestors: request.Attestors, Deadline: now.Add(request.Wait),
+			HasBacklog: running.hasBacklog,
 		})
 	}
 }
@@ -250,7 +297,7 @@ func (v *validator) sendReply(reply gateway.Reply) {
 	if !v.isByzantine {
 		v.shard.observeOutcome(v.index, request.sale.payment, reply.Outcome.Status, reply.Outcome.Epoch)
 	}
-	if reply.Stages != nil && len(reply.Attestations) > 0 && !v.isByzantine && request.sale.record.Offset >= 0 {
+	if reply.Stages != nil && request.sale.isAttested && !v.isByzantine && request.sale.record.Offset >= 0 {
 		v.shard.stages = append(v.shard.stages, *reply.Stages)
 	}
 	v.sendToTerminal(request.sale, len(reply.Attestations), func() { request.handleReply(reply) })

@@ -37,7 +37,10 @@ func (t Tills) Validate() error {
 	return nil
 }
 
-// IsAwaited selects Percent of the valid payments, evenly spaced by their index.
-func (t Tills) IsAwaited(item *Item) bool {
-	return item.Class == ClassValid && math.Floor((float64(item.Index)+1)*t.GetPercent()/100) > math.Floor(float64(item.Index)*t.GetPercent()/100)
+// IsAwaited reports whether a till waits for the payment of item.
+func (t Tills) IsAwaited(item *Item) bool { return item.IsInShare(t.GetPercent()) }
+
+// IsInShare selects percent of the valid payments, evenly spaced by their index.
+func (i Item) IsInShare(percent float64) bool {
+	return i.Class == ClassValid && math.Floor((float64(i.Index)+1)*percent/100) > math.Floor(float64(i.Index)*percent/100)
 }
