@@ -115,7 +115,7 @@ func buildAmountVectors(t *testing.T) object {
 
 func buildInvalidRequestVectors(t *testing.T) []string {
 	valid := payment.Request{Payee: shop, Amount: 350, ExpiresAt: 1893456000}.FormatURI()
-	uris := []string{"", "http" + valid[6:], valid + "&amount=1", valid + "&memo=x", strings.Replace(valid, "amount=3.50&", "", 1), strings.Replace(valid, "3.50", "0", 1)}
+	uris := []string{"", "http" + valid[6:], valid + "&amount=1", valid + "&req-memo=x", strings.Replace(valid, "amount=3.50&", "", 1), strings.Replace(valid, "3.50", "0", 1)}
 	for _, uri := range uris {
 		if _, err := payment.ParseRequest(uri); err == nil {
 			t.Errorf("URI %q is accepted", uri)

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strconv"
 	"time"
 )
@@ -13,14 +14,19 @@ import (
 // Only Attestations and the receipt of Rival are evidence; the other fields are claims of the gateway.
 type Response struct {
 	PaymentID    ID     `json:"payment_id" doc:"SHA-256 of the signed bytes, in hex"`
-	Status       Status `json:"status" doc:"pending, final or refused; final and refused are irrevocable"`
-	Reason       Reason `json:"reason,omitempty" doc:"conflict or expired, if the status is refused"`
+	Status       Status `json:"status" doc:"pending, final, refused, or duplicate if another payment of the payer has paid the request; all but pending are irrevocable"`
+	Reason       Reason `json:"reason,omitempty" doc:"conflict, expired or cancelled, if the status is refused"`
 	Epoch        uint64 `json:"epoch,omitempty" doc:"Number of a checkpoint whose snapshot reflects the outcome"`
 	IsContested  bool   `json:"contested,omitempty" doc:"The pending payment has a known rival"`
 	IsBehindGap  bool   `json:"behind_gap,omitempty" doc:"The pending payment waits for an earlier sequence number of the payer"`
 	IsForgotten  bool   `json:"forgotten,omitempty" doc:"The coin is spent, and this validator does not know by which payment"`
 	Attestations []byte `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
 	Rival        *Rival `json:"rival,omitempty" doc:"From an archive, for a refusal without attestations. The receipt of this rival is the proof"`
+
+	Sequence       *uint64   `json:"sequence,omitempty,string" doc:"The sequence number that has paid the request of a payment of version 2"`
+	FirstPaymentID *ID       `json:"first_payment_id,omitempty" doc:"The payment that has paid the request, if the status is duplicate"`
+	FinalAt        time.Time `json:"final_at,omitzero" required:"false" doc:"When the request was paid, if that was before this call"`
+	AgeMillis      uint64    `json:"age_ms,omitempty" doc:"The time since the request was paid, by the gateway's clock"`
 }
 
 // Rival is the final payment or void that has spent the coin of a refused payment. The client adds its own payer
@@ -31,24 +37,43 @@ type Rival struct {
 	ExpiresAt string    `json:"expires_at" format:"date-time"`
 	Reference Reference `json:"reference"`
 	PaymentID ID        `json:"payment_id"`
+	RangedFields
 }
 
 // NewRival returns the Rival of a payment or a void entry.
 func NewRival(network NetworkID, spend *Payment) *Rival {
-	return &Rival{Payee: spend.Payee, Amount: spend.Amount, ExpiresAt: FormatTime(spend.ExpiresAt), Reference: spend.Reference, PaymentID: spend.ComputeID(network)}
+	return &Rival{
+		Payee: spend.Payee, Amount: spend.Amount, ExpiresAt: FormatTime(spend.ExpiresAt), Reference: spend.Reference,
+		PaymentID: spend.ComputeID(network), RangedFields: spend.GetRangedFields(),
+	}
 }
 
-// ComputeID returns the ID whose receipt proves that refused can never be final. It does not read r.PaymentID.
+// ComputeID returns the ID whose receipt proves that refused can never be final, if it passes CheckReceipt. It does not read r.PaymentID.
 func (r *Rival) ComputeID(network NetworkID, refused *Payment) (ID, error) {
 	expiresAt, err := ParseTime(r.ExpiresAt)
 	if err != nil {
 		return ID{}, &FieldError{"expires_at", err}
 	}
 	spend := Payment{Payer: refused.Payer, Sequence: refused.Sequence, Payee: r.Payee, Amount: r.Amount, ExpiresAt: expiresAt, Reference: r.Reference}
+	if err := spend.SetRangedFields(r.RangedFields); err != nil {
+		return ID{}, err
+	}
+	if refused.IsRanged() {
+		return ID{}, errors.New("a rival refuses no ranged payment, which can spend a later coin")
+	}
 	if spend == *refused {
 		return ID{}, errors.New("the rival is the payment itself")
 	}
 	return spend.ComputeID(network), nil
+}
+
+// CheckReceipt returns an error unless the verified receipt of the rival shows that it has spent the coin of refused.
+// The ID of a ranged rival does not cover the coin.
+func (r *Rival) CheckReceipt(refused *Payment, receipt *Receipt) error {
+	if r.Kind != "" && (receipt.Sequence == nil || *receipt.Sequence != refused.Sequence) {
+		return fmt.Errorf("the receipt of the rival is not for sequence number %d", refused.Sequence)
+	}
+	return nil
 }
 
 // AppendJSON appends what encoding/json makes of r, without reflection.
@@ -77,6 +102,18 @@ func (r *Response) AppendJSON(buffer []byte) []byte {
 		encoded, _ := json.Marshal(r.Rival) // No field of it can fail to encode.
 		buffer = append(append(buffer, `,"rival":`...), encoded...)
 	}
+	if r.Sequence != nil {
+		buffer = append(strconv.AppendUint(append(buffer, `,"sequence":"`...), *r.Sequence, 10), '"')
+	}
+	if r.FirstPaymentID != nil {
+		buffer = append(hex.AppendEncode(append(buffer, `,"first_payment_id":"`...), r.FirstPaymentID[:]), '"')
+	}
+	if !r.FinalAt.IsZero() {
+		buffer = append(r.FinalAt.AppendFormat(append(buffer, `,"final_at":"`...), time.RFC3339Nano), '"')
+	}
+	if r.AgeMillis != 0 {
+		buffer = strconv.AppendUint(append(buffer, `,"age_ms":`...), r.AgeMillis, 10)
+	}
 	return append(buffer, '}')
 }
 
@@ -102,12 +139,13 @@ const MaxSalePayments = 16
 // Receipt is the body of GET /v1/payments/{payment_id}/receipt: a lasting proof that snapshot Epoch
 // applied the payment.
 type Receipt struct {
-	PaymentID   ID     `json:"payment_id"`
-	Epoch       uint64 `json:"epoch" doc:"Number of the checkpoint that applied the payment"`
-	Header      []byte `json:"header" doc:"Encoded header of snapshot epoch"`
-	Certificate []byte `json:"certificate" doc:"Encoded certificate epoch+1, which certifies the header"`
-	LeafIndex   uint32 `json:"leaf_index" doc:"Index of the payment among those that the checkpoint applied"`
-	Path        []Hash `json:"path" doc:"Merkle path from the payment to the payments root, leaf level first"`
+	PaymentID   ID      `json:"payment_id"`
+	Epoch       uint64  `json:"epoch" doc:"Number of the checkpoint that applied the payment"`
+	Header      []byte  `json:"header" doc:"Encoded header of snapshot epoch"`
+	Certificate []byte  `json:"certificate" doc:"Encoded certificate epoch+1, which certifies the header"`
+	LeafIndex   uint32  `json:"leaf_index" doc:"Index of the payment among those that the checkpoint applied"`
+	Path        []Hash  `json:"path" doc:"Merkle path from the payment to the payments root, leaf level first"`
+	Sequence    *uint64 `json:"sequence,omitempty,string" doc:"The sequence number that a payment of version 2 has spent, which is part of its leaf"`
 }
 
 // Account is the body of GET /v1/accounts/{address}. It counts final payments only.

@@ -16,8 +16,8 @@ import (
 // MaxExpiresAt is 9999-12-31T23:59:59Z, the last time that RFC 3339 can express.
 const MaxExpiresAt = 253402300799
 
-// maxJSONSize bounds the output of Signed.AppendJSON.
-const maxJSONSize = 448
+// maxJSONSize bounds the output of Signed.AppendJSON for a payment that replaces no request.
+const maxJSONSize = 512
 
 // FieldError names the field of a payment that is invalid, and the cause.
 type FieldError struct {
@@ -31,7 +31,7 @@ func (e *FieldError) Error() string { return fmt.Sprintf("field %.64q: %v", e.Fi
 // Unwrap returns the cause.
 func (e *FieldError) Unwrap() error { return e.Err }
 
-// Validate checks the ranges of Amount and ExpiresAt.
+// Validate checks the ranges of all fields.
 func (p *Payment) Validate() error {
 	if p.Amount == 0 {
 		return &FieldError{"amount", errors.New("is 0, expected at least 1")}
@@ -39,14 +39,18 @@ func (p *Payment) Validate() error {
 	if p.ExpiresAt > MaxExpiresAt {
 		return &FieldError{"expires_at", fmt.Errorf("is %d Unix seconds, expected at most %d", p.ExpiresAt, MaxExpiresAt)}
 	}
-	return nil
+	return p.ValidateKind()
 }
 
 // AppendJSON appends the JSON form of a payment for which Validate returns nil.
 func (s *Signed) AppendJSON(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, maxJSONSize)
 	buffer = s.Payer.appendBech32m(append(buffer, `{"payer":"`...))
-	buffer = strconv.AppendUint(append(buffer, `","sequence":"`...), s.Sequence, 10)
+	if s.IsRanged() {
+		buffer = s.appendRangedJSON(buffer)
+	} else {
+		buffer = strconv.AppendUint(append(buffer, `","sequence":"`...), s.Sequence, 10)
+	}
 	buffer = s.Payee.appendBech32m(append(buffer, `","payee":"`...))
 	buffer = strconv.AppendUint(append(buffer, `","amount":"`...), s.Amount, 10)
 	buffer = time.Unix(int64(s.ExpiresAt), 0).UTC().AppendFormat(append(buffer, `","expires_at":"`...), time.RFC3339)
@@ -63,10 +67,30 @@ func (s Signed) MarshalJSON() ([]byte, error) {
 	return s.AppendJSON(nil), nil
 }
 
-// fieldNames lists the JSON fields. The first requiredFieldCount are required.
-var fieldNames = [...]string{"payer", "sequence", "payee", "amount", "expires_at", "reference", "signature", "payment_id"}
+// fieldNames lists the JSON fields.
+var fieldNames = [...]string{
+	"payer", "sequence", "payee", "amount", "expires_at", "reference", "signature", "payment_id", "kind", "min_sequence", "last_epoch", "nonce", "replaces",
+}
 
-const requiredFieldCount = 7
+// These are indexes in fieldNames. Only version 2 has the fields from kindField on.
+const sequenceField, paymentIDField, kindField, replacesField = 1, 7, 8, 12
+
+// checkPresence returns an error unless the present fields are those of one version.
+func checkPresence(isPresent *[len(fieldNames)]bool, isRanged bool) error {
+	switch {
+	case isRanged && isPresent[sequenceField]:
+		return &FieldError{"sequence", errors.New(`is not allowed with the field "kind", which takes min_sequence`)}
+	case !isRanged && slices.Contains(isPresent[kindField:], true):
+		return &FieldError{"kind", errors.New("is missing")}
+	}
+	for index, name := range fieldNames[:replacesField] {
+		isOfOtherVersion := isRanged && index == sequenceField || !isRanged && index >= kindField
+		if !isPresent[index] && index != paymentIDField && !isOfOtherVersion {
+			return &FieldError{name, errors.New("is missing")}
+		}
+	}
+	return nil
+}
 
 // UnmarshalJSON decodes one JSON object. It rejects missing, unknown and duplicate fields with a
 // *FieldError. An optional payment_id must be well-formed and is otherwise ignored, because the ID
@@ -105,9 +129,10 @@ func (s *Signed) UnmarshalJSON(data []byte) error {
 	if scanner.skipSpace(); scanner.offset < len(data) {
 		return scanner.newSyntaxError("the end of the input")
 	}
-	if index := slices.Index(isPresent[:requiredFieldCount], false); index >= 0 {
-		return &FieldError{fieldNames[index], errors.New("is missing")}
+	if err := checkPresence(&isPresent, decoded.IsRanged()); err != nil {
+		return err
 	}
+	decoded.Sequence = max(decoded.Sequence, decoded.MinSequence)
 	if err := decoded.Validate(); err != nil {
 		return err
 	}
@@ -131,8 +156,10 @@ func (s *Signed) setField(name string, value []byte) (err error) {
 		err = s.Reference.UnmarshalText(value)
 	case "signature":
 		err = s.Signature.UnmarshalText(value)
-	default:
+	case "payment_id":
 		err = new(ID).UnmarshalText(value)
+	default:
+		err = s.setRangedField(name, value)
 	}
 	return err
 }

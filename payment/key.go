@@ -23,9 +23,9 @@ func (k *Key) GetSeed() [32]byte { return [32]byte(k.privateKey.Seed()) }
 // GetAddress returns the address of the key.
 func (k *Key) GetAddress() Address { return Address(k.privateKey[ed25519.SeedSize:]) }
 
-// Sign sets fields.Payer to the address of the key and signs the payment.
+// Sign sets fields.Payer to the address of the key and signs the payment. It raises Sequence to MinSequence.
 func (k *Key) Sign(network NetworkID, fields Payment) (Signed, ID) {
-	fields.Payer = k.GetAddress()
+	fields.Payer, fields.Sequence = k.GetAddress(), max(fields.Sequence, fields.MinSequence)
 	id := fields.ComputeID(network)
 	return Signed{Payment: fields, Signature: Signature(ed25519.Sign(k.privateKey, id[:]))}, id
 }

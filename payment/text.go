@@ -75,8 +75,8 @@ func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }
 
 var (
-	statusNames = []string{StatusPending: "pending", StatusFinal: "final", StatusRefused: "refused"}
-	reasonNames = []string{ReasonNone: "", ReasonConflict: "conflict", ReasonExpired: "expired"}
+	statusNames = []string{StatusPending: "pending", StatusFinal: "final", StatusRefused: "refused", StatusDuplicate: "duplicate"}
+	reasonNames = []string{ReasonNone: "", ReasonConflict: "conflict", ReasonExpired: "expired", ReasonCancelled: "cancelled"}
 )
 
 func formatEnum(names []string, value uint8) string {

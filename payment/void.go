@@ -71,6 +71,7 @@ func (a Authority) GetProofSize() int {
 func ComputeVoidDigest(id ID) Hash { return sha256.Sum256(append([]byte(VoidDomain), id[:]...)) }
 
 // Void is a rival of Target that moves no money. Once it is final, Target is refused and its coin is spent.
+// The void of a ranged payment spends the coin of Target.Sequence, which validators choose, and cancels the request.
 type Void struct {
 	// Target has a zero signature with AuthorityPayer or a SignatureProof, so that the void cannot be turned into the payment.
 	Target    Signed
@@ -222,9 +223,13 @@ func (v *Void) Verify(network NetworkID) error {
 }
 
 // GetVoidEntry returns what the ledger applies for any void of p: an amount of 0 from the payer to itself.
-// It expires with p, so it cannot spend a coin that the expiry of p has freed.
+// It expires with p, so it cannot spend a coin that the expiry of p has freed. For a ranged payment, its
+// Reference is the request that it cancels.
 func (p *Payment) GetVoidEntry() Payment {
-	return Payment{Payer: p.Payer, Sequence: p.Sequence, Payee: p.Payer, ExpiresAt: p.ExpiresAt}
+	return Payment{
+		Payer: p.Payer, Sequence: p.Sequence, Payee: p.Payer, Reference: Reference(p.ComputeRequestID()),
+		Kind: p.Kind, MinSequence: p.MinSequence, LastEpoch: p.LastEpoch, ExpiresAt: p.ExpiresAt,
+	}
 }
 
 // IsVoid reports whether p is a result of GetVoidEntry.

@@ -155,7 +155,7 @@ func (e *exporter) addEntry(entry *Entry, header *ledger.Header) error {
 		problem = "it does not change the account"
 	case entry.Checkpoint <= summary.Opening.Checkpoint || entry.Checkpoint > summary.Closing.Checkpoint:
 		problem = "it is outside the period"
-	case entry.Proof == nil || !receipt.IsPathValid(header, entry.PaymentID, entry.Proof.LeafIndex, entry.Proof.Path):
+	case entry.Proof == nil || !receipt.IsPathValid(header, payment.HashPaymentLeaf(entry.PaymentID, nil), entry.Proof.LeafIndex, entry.Proof.Path):
 		problem = "it has no valid Merkle path to the payments root of that checkpoint"
 	case !entry.Time.Equal(convertMillis(header.TimeMillis)):
 		problem = "its time is not that of the checkpoint"
