@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/receipt"
@@ -96,7 +97,7 @@ func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, att
 }
 
 // buildSpendProof returns nil unless a rival has spent the coin of submitted, and the rate allows recipientCount copies of its proof.
-func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *gateway.SpendProof {
+func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *attestation.SpendProof {
 	release, isAcquired := s.spendProofs.clients.acquirePermit(ctx)
 	if !isAcquired {
 		return nil
@@ -115,7 +116,7 @@ func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, r
 	if !isCertified || !hasPath {
 		return nil
 	}
-	proof := &gateway.SpendProof{Spender: spender, Receipt: receipt.Build(id, header, certificate, index, path)}
+	proof := &attestation.SpendProof{Spender: spender, Receipt: receipt.Build(id, header, certificate, index, path)}
 	costKiB := recipientCount * len(proof.Encode(&submitted.Payment)) >> 10
 	if s.spendProofs.limiter.WaitN(ctx, min(max(costKiB, minSpendProofCostKiB), maxSpendProofCostKiB)-minSpendProofCostKiB) != nil {
 		return nil

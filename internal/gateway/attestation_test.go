@@ -1,14 +1,13 @@
 package gateway
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/lane"
-	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/validatortest"
@@ -24,7 +23,7 @@ var (
 
 func (f *fixture) sendAttestation(from, signer protocol.ValidatorIndex, outcome payment.Outcome) {
 	unrelated := payment.Outcome{ID: payment.ID{1}, Status: payment.StatusFinal}
-	f.HandleAttestations(f.Now, from, EncodeAttestations(f.config.Members.NetworkID, f.Keyrings[signer], []payment.Outcome{unrelated, outcome}))
+	f.HandleAttestations(f.Now, from, attestation.EncodeSigned(f.config.Members.NetworkID, f.Keyrings[signer], []payment.Outcome{unrelated, outcome}))
 }
 
 // expectRequestsAtFirstEntry adds the payment's first entry, and requires that firstAttestors are asked only after that.
@@ -70,7 +69,7 @@ func TestCollectionIgnoresForgers(t *testing.T) {
 }
 
 func TestRetryAsksTheRestOfTheOrderAndWaitsOnASlowNetwork(t *testing.T) {
-	for answerCount, expectedDelay := range map[int]time.Duration{0: slowRetryInterval, 3: missingRetryInterval} {
+	for answerCount, expectedDelay := range map[int]time.Duration{0: attestation.SlowRetryInterval, 3: attestation.MissingRetryInterval} {
 		f := newFixture(t)
 		spend := f.CreatePayment(1)
 		f.submitPayment(spend, testAttestors...)
@@ -114,72 +113,6 @@ func TestCollectionClaimsTheLatestHonestEpoch(t *testing.T) {
 	}
 }
 
-func TestAttestorSignsOnlyOutcomesAndWaitsForTheLog(t *testing.T) {
-	f := newFixture(t)
-	attestor, forgotten := NewAttestor(f.config), f.CreatePayment(2)
-	spend, rival := f.CreatePayment(1), f.CreatePayment(1, validatortest.SetAmount(2))
-	f.ApplyCheckpoint(forgotten)
-	for _, request := range [][]byte{encodeAttestationRequest(spend), encodeAttestationRequest(rival), encodeAttestationRequest(spend), encodeAttestationRequest(forgotten)} {
-		attestor.HandleRequest(f.Now, 5, request)
-	}
-	f.RunJobs()
-	attestor.Tick(f.Now)
-	f.DecidePayment(0, spend)
-	attestor.Tick(f.Now)
-	if len(f.Actions.Messages) > 0 || len(f.Actions.SyncedMessages) != 1 {
-		t.Fatalf("%d immediate and %d synced messages, expected 0 and 1 (R4)", len(f.Actions.Messages), len(f.Actions.SyncedMessages))
-	}
-	decoded, err := DecodeAttestations(f.Actions.SyncedMessages[0].Payload)
-	expected := []payment.Outcome{{ID: rival.ID, Status: payment.StatusRefused, Epoch: 3}, {ID: spend.ID, Status: payment.StatusFinal, Epoch: 3}}
-	if err != nil || !slices.Equal(decoded.Outcomes, expected) {
-		t.Fatalf("the outcomes are %+v with error %v, expected %+v", decoded.Outcomes, err, expected)
-	}
-}
-
-func TestAttestorWatchesAreBoundedAndExpire(t *testing.T) {
-	f := newFixture(t)
-	attestor, spend := NewAttestor(f.config), f.CreatePayment(1)
-	for range maxSharedWatches + 10 {
-		spend.Sequence++
-		attestor.HandleRequest(f.Now, 5, encodeAttestationRequest(spend))
-	}
-	attestor.HandleRequest(f.Now, 6, encodeAttestationRequest(spend))
-	if attestor.watches.GetTotalUsed() != maxSharedWatches+1 {
-		t.Fatalf("%d watches, expected %d of the first gateway and one of the second", attestor.watches.GetTotalUsed(), maxSharedWatches)
-	}
-	if attestor.Tick(f.Now.Add(watchLifetime + validatortest.TickInterval)); attestor.watches.GetTotalUsed()+len(attestor.queue) > 0 {
-		t.Fatalf("%d watches outlive watchLifetime", attestor.watches.GetTotalUsed())
-	}
-}
-
-func TestEveryOutcomeUnderASharedSignatureVerifies(t *testing.T) {
-	f := newFixture(t)
-	network := f.config.Members.NetworkID
-	verifier := failover.Verifier{NetworkID: network, Keyring: f.Keyrings[0], Thresholds: []params.AttestationThreshold{{PrefixLength: 1, RequiredCount: 1}}}
-	order := failover.NewOrder([]protocol.ValidatorIndex{0})
-	var groups [][]payment.Outcome
-	for groupIndex, length := range [maxMessagesPerRoot]int{1, 32, 3, 2, 21, 7, 1, 12} {
-		group := make([]payment.Outcome, length)
-		for index := range group {
-			group[index] = payment.Outcome{ID: payment.ID{byte(groupIndex), byte(index)}, Status: payment.StatusFinal, Epoch: math.MaxUint64}
-		}
-		groups = append(groups, group)
-		for _, message := range signAttestations(network, f.Keyrings[0], groups) {
-			encoded := message.Encode()
-			decoded, err := DecodeAttestations(encoded)
-			if err != nil || len(encoded) > maxAttestationsOverhead+len(message.Outcomes)*maxOutcomeSize {
-				t.Fatalf("a message of %d outcomes has %d bytes and decodes with error %v", len(message.Outcomes), len(encoded), err)
-			}
-			for index, outcome := range message.Outcomes {
-				attestation := decoded.buildAttestation(nil, 0, buildOutcomeTree(decoded.Outcomes), index)
-				if err := failover.VerifyAttestations(&verifier, order, outcome, []payment.Attestation{attestation}); err != nil {
-					t.Fatalf("outcome %d of %d, in one of %d messages: %v", index, len(message.Outcomes), len(groups), err)
-				}
-			}
-		}
-	}
-}
-
 func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 	f := newFixture(t)
 	spends := []*lane.Payment{f.CreatePayment(1), f.CreatePayment(2)}
@@ -193,7 +126,7 @@ func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 	f.runFor(validatortest.TickInterval)
 	sendGroup := func(groupIndex int, signatureMask byte) {
 		for _, attestor := range testAttestors[:3] {
-			message := signAttestations(f.config.Members.NetworkID, f.Keyrings[attestor], groups)[groupIndex]
+			message := attestation.SignMessages(f.config.Members.NetworkID, f.Keyrings[attestor], groups)[groupIndex]
 			message.Signature[0] ^= signatureMask
 			f.HandleAttestations(f.Now, attestor, message.Encode())
 		}
@@ -203,44 +136,8 @@ func TestVerifiedRootDoesNotAdmitAnotherSignature(t *testing.T) {
 		t.Fatalf("the reply is %+v, expected 3 attestations", reply)
 	}
 	sendGroup(1, 1)
-	if f.expectNoReply(); !f.hasForged[testAttestors[0]] {
-		t.Fatal("the second message was not verified")
-	}
-}
-
-func TestArrivingAnswersDeferTheFirstRetry(t *testing.T) {
-	start := time.Unix(1000, 0)
-	order := make([]protocol.ValidatorIndex, 30)
-	for position := range order {
-		order[position] = protocol.ValidatorIndex(position)
-	}
-	for lastAnswerTime, expectedDelay := range map[time.Duration]time.Duration{
-		300 * time.Millisecond: 300*time.Millisecond + missingRetryInterval, 580 * time.Millisecond: slowRetryInterval,
-	} {
-		attested := collection{order: order, requestedAt: start}
-		attested.setChoice(chooseAll(order))
-		for index := range lastAnswerTime / (20 * time.Millisecond) {
-			attested.addAnswer(start.Add((index+1)*20*time.Millisecond), receivedOutcome{source: &signedOutcomes{}, attestor: order[index]})
-		}
-		if due := start.Add(expectedDelay); attested.isRetryDue(due.Add(-1)) || !attested.isRetryDue(due) {
-			t.Errorf("with answers until %v, the retry is not first due after %v", lastAnswerTime, expectedDelay)
-		}
-	}
-}
-
-func TestLargeNetworkHasShorterSharedPaths(t *testing.T) {
-	for faultyCount, expectedLength := range map[int]int{2: maxSharedPathLength, 25: 2, 400: 1} {
-		f := newFixture(t)
-		f.config.Members.Parameters.FaultyCount = faultyCount
-		attestor, spend := NewAttestor(f.config), f.CreatePayment(1)
-		f.DecidePayment(0, spend)
-		for gateway := range protocol.ValidatorIndex(maxMessagesPerRoot) {
-			attestor.HandleRequest(f.Now, gateway, encodeAttestationRequest(spend))
-		}
-		attestor.SendOutcomes()
-		decoded, err := DecodeAttestations(f.Actions.SyncedMessages[0].Payload)
-		if err != nil || len(decoded.SharedPath) != expectedLength {
-			t.Errorf("faultyCount %d: the shared path has %d nodes with error %v, expected %d", faultyCount, len(decoded.SharedPath), err, expectedLength)
-		}
+	valid := attestation.EncodeSigned(f.Members.NetworkID, f.Keyrings[testAttestors[0]], groups[1])
+	if f.expectNoReply(); f.collector.ReceiveMessage(f.Now, testAttestors[0], valid) != nil {
+		t.Fatal("the second message was not verified, because its attestor is not marked as a forger")
 	}
 }

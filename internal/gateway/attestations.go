@@ -1,162 +1,130 @@
 package gateway
 
 import (
-	"encoding/binary"
+	"runtime"
 	"slices"
-	"sync"
+	"time"
 
-	"voltra.dev/voltra/internal/merkle"
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/sha256batch"
-	"voltra.dev/voltra/internal/wire"
-	"voltra.dev/voltra/payment"
+	"voltra.dev/voltra/internal/snow"
 )
 
-const (
-	maxOutcomesPerMessage = 32
-	// Each further level halves the signatures of an attestor, and adds 32 bytes to every attestation that a terminal gets.
-	maxSharedPathLength = 3
-	maxMessagesPerRoot  = 1 << maxSharedPathLength
+// First requests for attestations wait until one of them is due, and then share one datagram to each attestor.
+// Up to maxEarlyCount payments that still wait for an entry join those datagrams, and so need none later. A gateway
+// with more of them has a due request in most ticks anyway.
+const maxEarlyCount = 8
 
-	maxOutcomeSize          = len(payment.ID{}) + 1 + binary.MaxVarintLen64
-	maxAttestationsOverhead = 4 + 32*maxSharedPathLength + len(payment.Signature{})
-)
-
-// Attestations is one message of an attestor. The Merkle tree of its outcomes is a subtree of the
-// signed tree, which also covers other messages. The gateway rebuilds the subtree.
-type Attestations struct {
-	Outcomes []payment.Outcome
-	// SharedPath leads from the subtree to the signed root, and SharedSides is its merkle.GetSides.
-	SharedPath  [][32]byte
-	SharedSides int
-	Signature   payment.Signature
+type unaskedCollection struct {
+	tracked  *trackedPayment
+	attested *attestation.Collection
 }
 
-// outcomeLeafSize is the size of the input of payment.HashOutcome: a zero byte, the ID, the status and the epoch.
-const outcomeLeafSize = 1 + len(payment.ID{}) + 1 + 8
-
-var (
-	leafHasherPool = sync.Pool{New: func() any { return sha256batch.New(outcomeLeafSize) }}
-	// A tree of maxOutcomesPerMessage leaves, which is a power of 2, has under twice as many nodes.
-	signerNodesPool = sync.Pool{New: func() any { return new([2 * maxOutcomesPerMessage * maxMessagesPerRoot][32]byte) }}
-)
-
-// appendOutcomeTrees appends the tree of each group. The trees lie in nodes, or in new memory if that is nil.
-func appendOutcomeTrees(trees []merkle.Tree, nodes [][32]byte, groups ...[]payment.Outcome) []merkle.Tree {
-	if nodes == nil {
-		nodeCount := 0
-		for _, group := range groups {
-			nodeCount += merkle.CountNodes(len(group))
-		}
-		nodes = make([][32]byte, nodeCount)
+// requestAttestations asks the attestors ahead of the outcome, and the unresponsive ones again after it.
+// A first request ahead of the outcome only joins unasked or early.
+func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
+	// A payment without an entry makes no request due, so that an overload does not multiply the attestors' traffic.
+	if !tracked.hasOutcome && !tracked.route.hasSeenEntry() {
+		g.addEarlyRequests(tracked)
+		return
 	}
-	hasher := leafHasherPool.Get().(*sha256batch.Hasher)
-	defer leafHasherPool.Put(hasher)
-	for _, group := range groups {
-		var tree merkle.Tree
-		tree, nodes = merkle.NewTree(nodes, len(group))
-		trees = append(trees, tree)
-		for index := range group {
-			outcome, input := &group[index], (*[outcomeLeafSize]byte)(hasher.QueueMessage(&tree.GetLeaves()[index]))
-			*(*payment.ID)(input[1:]), input[1+len(outcome.ID)] = outcome.ID, byte(outcome.Status)
-			binary.BigEndian.PutUint64(input[2+len(outcome.ID):], outcome.Epoch)
+	for _, waiting := range tracked.requests {
+		switch attested := waiting.attested; {
+		case attested == nil:
+		case tracked.hasOutcome:
+			g.collector.RequestAfterOutcome(now, attested, tracked.getSubject())
+		case !attested.IsRequested():
+			g.unasked = append(g.unasked, unaskedCollection{tracked, attested})
+			// A request can wait for later ones and share their datagrams, until two rounds remain.
+			dueRound := g.config.Members.Parameters.Beta - 2
+			g.areRequestsDue = g.areRequestsDue || max(g.tickCount-tracked.route.seenTick, int(tracked.route.confidence)) >= dueRound
+		case attested.IsRenewalDue(now) || g.isNamedEntryBehind(tracked, attested.GetNamedEntry()):
+			g.collector.RenewRequest(now, attested, tracked.watch.Payment)
 		}
 	}
-	hasher.FlushQueue()
-	merkle.HashLevels(trees[len(trees)-len(groups):]...)
-	return trees
 }
 
-func buildOutcomeTree(outcomes []payment.Outcome) merkle.Tree {
-	return appendOutcomeTrees(nil, nil, outcomes)[0]
+func (t *trackedPayment) getSubject() attestation.Subject {
+	return attestation.Subject{Payment: t.watch.Payment, Location: t.route.location, IsContested: t.isContested, Outcome: &t.outcome}
 }
 
-// chooseMessagesPerRoot limits the shared paths of all attestations in one reply to maxRequiredCount nodes.
-// That keeps the reply of a large network within the initial congestion window of TCP.
-func chooseMessagesPerRoot(faultyCount int) int {
-	return 1 << min(maxRequiredCount/min(faultyCount+1, maxRequiredCount), maxSharedPathLength)
-}
-
-// signAttestations returns a message for each of 1 to maxMessagesPerRoot groups, all with one signature.
-func signAttestations(network payment.NetworkID, keyring protocol.Keyring, groups [][]payment.Outcome) []Attestations {
-	nodes := signerNodesPool.Get().(*[2 * maxOutcomesPerMessage * maxMessagesPerRoot][32]byte)
-	defer signerNodesPool.Put(nodes)
-	var subtrees [maxMessagesPerRoot]merkle.Tree
-	var subtreeRoots [maxMessagesPerRoot][32]byte
-	for index, subtree := range appendOutcomeTrees(subtrees[:0], nodes[:], groups...) {
-		subtreeRoots[index] = subtree.GetRoot()
+// addEarlyRequests does nothing if the sample is the whole network, because every request then shares the datagram of a status.
+func (g *Gateway) addEarlyRequests(tracked *trackedPayment) {
+	parameters, forwarded := &g.config.Members.Parameters, &tracked.route
+	if parameters.IsSampleComplete() || len(g.early) > maxEarlyCount || !forwarded.isQueued() || forwarded.isBehindGap {
+		return
 	}
-	tree := merkle.Build(subtreeRoots[:len(groups)])
-	signature := keyring.Sign(payment.ComputeAttestationDigest(network, tree.GetRoot()))
-	messages := make([]Attestations, len(groups))
-	for index, group := range groups {
-		messages[index] = Attestations{Outcomes: group, SharedPath: tree.GetPath(index), SharedSides: tree.GetSides(index), Signature: signature}
+	for _, waiting := range tracked.requests {
+		if attested := waiting.attested; attested != nil && !attested.IsRequested() {
+			g.early = append(g.early, unaskedCollection{tracked, attested})
+		}
 	}
-	return messages
 }
 
-// EncodeAttestations returns a message that attests 1 to 32 outcomes, with a signature of its own.
-func EncodeAttestations(network payment.NetworkID, keyring protocol.Keyring, outcomes []payment.Outcome) []byte {
-	return signAttestations(network, keyring, [][]payment.Outcome{outcomes})[0].Encode()
-}
-
-// Encode returns the message.
-func (a *Attestations) Encode() []byte {
-	message := make([]byte, 0, maxAttestationsOverhead+len(a.Outcomes)*maxOutcomeSize)
-	message = append(message, byte(wire.KindAttestations), byte(len(a.Outcomes)))
-	for _, outcome := range a.Outcomes {
-		message = wire.AppendUvarint(append(append(message, outcome.ID[:]...), byte(outcome.Status)), outcome.Epoch)
+// isNamedEntryBehind reports whether another entry has overtaken the named one before a round confirmed a vote
+// for that. The attestors may never have received it.
+func (g *Gateway) isNamedEntryBehind(tracked *trackedPayment, named attestation.EntryLocation) bool {
+	if named == (attestation.EntryLocation{}) || named == tracked.route.location {
+		return false
 	}
-	message = append(message, byte(len(a.SharedPath)), byte(a.SharedSides))
-	for _, node := range a.SharedPath {
-		message = append(message, node[:]...)
+	return !slices.ContainsFunc(g.listEntries(tracked.watch.Payment), func(entry snow.Entry) bool {
+		return attestation.GetEntryLocation(&entry) == named && (entry.Confidence > snow.Voted || entry.Confidence >= tracked.route.confidence)
+	})
+}
+
+// sendFirstRequests ends a tick. It asks for all of unasked, and for early, once one of unasked is due.
+func (g *Gateway) sendFirstRequests(now time.Time) {
+	if g.areRequestsDue {
+		if len(g.early) <= maxEarlyCount {
+			g.unasked = append(g.unasked, g.early...)
+		}
+		for _, unasked := range g.unasked {
+			g.collector.RequestAhead(now, unasked.attested, unasked.tracked.getSubject())
+		}
+		g.collector.FlushRequests()
 	}
-	return append(message, a.Signature[:]...)
+	clear(g.unasked)
+	clear(g.early)
+	g.unasked, g.early, g.areRequestsDue = g.unasked[:0], g.early[:0], false
 }
 
-// DecodeAttestations is the inverse of Attestations.Encode. It does not verify the signature.
-func DecodeAttestations(message []byte) (decoded Attestations, err error) {
-	err = decoded.decodeMessage(message)
-	return decoded, err
-}
-
-// decodeMessage reuses the slices of a.
-func (a *Attestations) decodeMessage(message []byte) error {
-	reader := wire.NewReader(message[1:])
-	a.Outcomes = append(a.Outcomes[:0], make([]payment.Outcome, reader.ReadInt(maxOutcomesPerMessage))...)
-	for index := range a.Outcomes {
-		outcome := &a.Outcomes[index]
-		reader.ReadInto(outcome.ID[:])
-		outcome.Status, outcome.Epoch = payment.Status(reader.ReadUint8()), reader.ReadUvarint()
+// HandleAttestations stores an attestor's outcomes, and answers the requests that they complete.
+func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	answers := g.collector.ReceiveMessage(now, from, message)
+	if answers == nil {
+		return
 	}
-	a.SharedPath = append(a.SharedPath[:0], make([][32]byte, reader.ReadInt(maxSharedPathLength))...)
-	a.SharedSides = reader.ReadInt(1<<len(a.SharedPath) - 1)
-	for index := range a.SharedPath {
-		reader.ReadInto(a.SharedPath[index][:])
+	// The lookups have a loop of their own, so that the cache misses of their results overlap.
+	var storage [attestation.MaxOutcomesPerMessage]*trackedPayment
+	found := storage[:len(answers.Outcomes)]
+	for index := range found {
+		found[index] = g.byID[answers.Outcomes[index].ID]
 	}
-	reader.ReadInto(a.Signature[:])
-	return reader.Finish()
-}
-
-// ComputeDigest returns what Signature must sign.
-func (a *Attestations) ComputeDigest(network payment.NetworkID) protocol.Hash {
-	return a.computeDigest(network, buildOutcomeTree(a.Outcomes))
-}
-
-func (a *Attestations) computeDigest(network payment.NetworkID, subtree merkle.Tree) protocol.Hash {
-	// DecodeAttestations has checked the range of SharedSides.
-	root, _ := merkle.ComputeRoot(subtree.GetRoot(), a.SharedSides, 1<<len(a.SharedPath), a.SharedPath)
-	return payment.ComputeAttestationDigest(network, root)
-}
-
-// buildAttestation joins the two paths of an outcome. A path of any tree is also a path of the
-// complete tree of the same height, at the index whose bits are its sides. The path uses the start of nodes, if that has room.
-func (a *Attestations) buildAttestation(nodes [][32]byte, signer protocol.ValidatorIndex, subtree merkle.Tree, leafIndex int) payment.Attestation {
-	path := subtree.AppendPath(nodes[:0], leafIndex)
-	sides := subtree.GetSides(leafIndex) | a.SharedSides<<len(path)
-	path = append(path, a.SharedPath...)
-	return payment.Attestation{
-		Validator: signer, Epoch: a.Outcomes[leafIndex].Epoch,
-		LeafIndex: uint16(sides), LeafCount: 1 << len(path), Path: slices.Clip(path), Signature: a.Signature,
+	prefetchCollections(found)
+	for index, tracked := range found {
+		if tracked == nil {
+			continue
+		}
+		if tracked.shared != nil {
+			tracked.shared.answers.AddAnswer(answers, index)
+		}
+		for _, waiting := range tracked.requests {
+			if waiting.attested != nil {
+				waiting.attested.AddAnswer(now, answers, index)
+			}
+		}
+		if tracked.hasOutcome {
+			g.answerRequests(now, tracked)
+		}
 	}
+}
+
+func prefetchCollections(payments []*trackedPayment) {
+	var loaded int
+	for _, tracked := range payments {
+		if tracked != nil {
+			loaded |= len(tracked.requests) | int(tracked.outcome.Status) | tracked.firstRequest.storage.PrefetchAnswers()
+		}
+	}
+	runtime.KeepAlive(loaded)
 }

@@ -29,7 +29,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{Fixture: validatortest.New(t), t: t}
 	config := Config{
 		Members: f.Members, Keyring: f.Keyrings[0], Actions: &f.Actions, Ledger: f.Ledger,
-		Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: &payerchain.Activity{}, MaxMessageBytes: 1400,
+		Voter: f.Voter, Tracker: f.Tracker, Watcher: f.Watcher, Activity: &payerchain.Activity{},
 	}
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
 	config.MeasureLateShare = func(time.Time) float64 { return f.lateShare }

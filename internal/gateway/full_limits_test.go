@@ -8,7 +8,6 @@ import (
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/payerchain"
-	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/payment"
 )
@@ -93,21 +92,4 @@ func TestFewRichAccountsCannotFillTheExemptions(t *testing.T) {
 	f.submitCancellation(next)
 	require.NotNil(t, f.byID[next.ID])
 	require.LessOrEqual(t, len(f.exemptions), computeBlockedCapacity(f.byID[next.ID].rank))
-}
-
-func TestAttestorWithoutRoomForWatchesAnswersKnownOutcomes(t *testing.T) {
-	f := newFixture(t)
-	attestor, unspent := NewAttestor(f.config), f.CreatePayment(1)
-	for _, gateway := range []protocol.ValidatorIndex{5, 6} {
-		for attestor.watches.GetAvailable(gateway) > 0 {
-			unspent.Sequence++
-			attestor.HandleRequest(f.Now, gateway, encodeAttestationRequest(unspent))
-		}
-	}
-	final := f.CreatePayment(2)
-	f.DecidePayment(0, final)
-	for range 2 * guaranteedWatches {
-		attestor.HandleRequest(f.Now, 6, encodeAttestationRequest(final))
-	}
-	require.Len(t, attestor.due, 2*guaranteedWatches)
 }

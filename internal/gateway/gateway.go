@@ -1,6 +1,5 @@
 // Package gateway serves terminals: it admits payments, routes them to lanes, retries them, and
-// collects attestations. It also holds the Attestor.
-// It does no I/O and reads no clock.
+// collects attestations. It does no I/O and reads no clock.
 package gateway
 
 import (
@@ -8,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -31,18 +31,17 @@ const (
 	maxPrefetchedPayments = 512
 )
 
-// Config holds the dependencies that a Gateway and an Attestor share.
+// Config holds the dependencies of a Gateway.
 type Config struct {
-	Members         *membership.Configuration
-	Self            protocol.ValidatorIndex
-	Keyring         protocol.Keyring
-	Actions         *protocol.Actions
-	Ledger          ledger.Ledger
-	Voter           *snow.Voter
-	Tracker         *finality.Tracker
-	Watcher         *finality.Watcher
-	Activity        *payerchain.Activity
-	MaxMessageBytes int
+	Members  *membership.Configuration
+	Self     protocol.ValidatorIndex
+	Keyring  protocol.Keyring
+	Actions  *protocol.Actions
+	Ledger   ledger.Ledger
+	Voter    *snow.Voter
+	Tracker  *finality.Tracker
+	Watcher  *finality.Watcher
+	Activity *payerchain.Activity
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
 	// MeasureLateShare returns the share of the sample whose statuses pass a standing queue.
@@ -71,19 +70,13 @@ type Gateway struct {
 	controller   admissionController
 	congestion   congestion
 	lateness     latenessMeter
-	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
-	hasForged     []bool
-	verifiedRoots rootCache
-	selector      attestorSelector
+	collector    *attestation.Collector
 	// The following fields are empty between ticks.
 	unasked, early []unaskedCollection
 	areRequestsDue bool
-	entryRequests  entryRequests
 	// The following fields are scratch space.
 	entries    []snow.Entry
 	prefetched []*lane.Payment
-	decoded    Attestations
-	signatures []protocol.SignedDigest
 }
 
 type trackedPayment struct {
@@ -119,7 +112,7 @@ type trackedPayment struct {
 	times           stageTimes
 
 	hasOutcome bool
-	outcome    payment.Outcome
+	outcome    attestation.LocalOutcome
 
 	// Most payments have one request. It lies here, which saves its allocations and cache misses.
 	firstRequest   request
@@ -128,13 +121,13 @@ type trackedPayment struct {
 
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
 func New(config Config, onReply func(Reply)) *Gateway {
-	validatorCount := len(config.Members.Validators)
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
 		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
-		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
-		selector: newAttestorSelector(config.Self, validatorCount, config.Members.AttestationThresholds),
+		collector: attestation.NewCollector(attestation.CollectorConfig{
+			Members: config.Members, Self: config.Self, Keyring: config.Keyring, Actions: config.Actions, GetHeader: config.Ledger.GetHeader,
+		}),
 	}
 }
 
@@ -185,7 +178,7 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 
 // HandleOutcome implements finality.Listener.
 func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
-	t.hasOutcome, t.outcome, t.admitBy = true, outcome, time.Time{}
+	t.hasOutcome, t.outcome.Outcome, t.admitBy = true, outcome, time.Time{}
 	t.gateway.releasePayment(t)
 }
 
@@ -242,7 +235,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		return tracked.isDropped
 	})
 	g.sendFirstRequests(now)
-	g.selector.finishMeasurements(now)
+	g.collector.FinishMeasurements(now)
 	hasLaneDelay := g.congestion.recordTick(now, elapsed, &g.config, pendingCount, overdueCount)
 	g.controller.adjustLimit(elapsed, queuedCount, hasLaneDelay)
 	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Members))
@@ -252,7 +245,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 func (g *Gateway) prefetchPending() {
 	var loaded int
 	for _, tracked := range g.tracked[:min(len(g.tracked), maxPrefetchedPayments)] {
-		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.answerCount
+		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.CountAnswers()
 		if !tracked.hasOutcome {
 			g.prefetched = append(g.prefetched, tracked.watch.Payment)
 		}

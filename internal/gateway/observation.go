@@ -3,8 +3,10 @@ package gateway
 import (
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
 )
 
 // maxObservationsPerPayment leaves the other requests of a payment to its submissions. Further ones are sharedRequests.
@@ -39,7 +41,7 @@ func (g *Gateway) followObserved(tracked *trackedPayment) {
 			if !current.hasSeenEntry() {
 				current.seenTick = g.tickCount
 			}
-			current.location, current.epoch, current.confidence = getEntryLocation(&entry), entry.Epoch, entry.Confidence
+			current.location, current.epoch, current.confidence = attestation.GetEntryLocation(&entry), entry.Epoch, entry.Confidence
 		}
 	}
 }
@@ -52,4 +54,14 @@ func (g *Gateway) adoptObserved(now time.Time, tracked *trackedPayment, signed *
 	}
 	tracked.isObserved, tracked.watch.Payment = false, signed
 	tracked.admitBy, tracked.times.startedAt, tracked.route = now.Add(AdmissionTimeout), now, route{}
+}
+
+// sendSpendProof refuses an observed rival of the proof's spender, and hands the proof to its attestors.
+func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission) {
+	rival, proof := submission.Payment, submission.SpendProof
+	if tracked.outcome.Status == payment.StatusPending {
+		g.config.Watcher.Cancel(&tracked.watch)
+		tracked.HandleOutcome(&tracked.watch, payment.Outcome{ID: rival.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: proof.Receipt.Epoch})
+	}
+	g.config.Actions.Send(proof.Encode(&rival.Payment), submission.Attestors...)
 }

@@ -5,17 +5,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/payment"
 )
 
 type request struct {
 	id       uint64
 	deadline time.Time
-	attested *collection // nil if the terminal requests no attestations, else &storage
+	attested *attestation.Collection // nil if the terminal requests no attestations, else &storage
 	// knowsRival and knowsGap mean that it has had that interim reply.
 	knowsRival, knowsGap      bool
 	isObservation, isFollowUp bool
-	storage                   collection
+	storage                   attestation.Collection
 	isCancelled               *atomic.Bool
 }
 
@@ -34,7 +35,7 @@ func (g *Gateway) addRequest(now time.Time, tracked *trackedPayment, submission 
 	waiting.id, waiting.deadline, waiting.isFollowUp = submission.RequestID, submission.Deadline, submission.IsFollowUp
 	waiting.isCancelled = submission.IsCancelled
 	if len(submission.Attestors) > 0 {
-		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
+		waiting.storage, waiting.attested = attestation.NewCollection(submission.Attestors), &waiting.storage
 	}
 	limit := maxRequestsPerPayment
 	if submission.IsObservation {
@@ -69,18 +70,18 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 	isComplete := tracked.hasOutcome
 	reply.IsBehindGap = waiting.knowsGap && !isComplete && !waiting.isDue(now) || g.isBehindGap(now, tracked)
 	if tracked.hasOutcome {
-		reply.Outcome, reply.IsContested = tracked.outcome, false
+		reply.Outcome, reply.IsContested = tracked.outcome.Outcome, false
 		reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
 		if waiting.attested != nil && !reply.IsForgotten {
-			reply.Attestations, reply.Outcome.Epoch = g.completeCollection(waiting.attested, tracked.outcome)
+			reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
 			isComplete = reply.Attestations != nil
 		}
 	} else if waiting.isFollowUp {
 		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.config.Tracker.IsSpent(tracked.watch.Payment)
 	}
 	if isComplete {
-		if attested := waiting.attested; attested != nil && attested.isAskedAhead {
-			g.selector.recordCompletion(&attested.choice, attested.retryCount > 0)
+		if waiting.attested != nil {
+			g.collector.RecordCompletion(waiting.attested)
 		}
 		tracked.recordOutcomeTime(now)
 		reply.Stages = tracked.takeStages(now)

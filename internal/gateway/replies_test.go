@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/internal/wire"
@@ -124,4 +125,16 @@ func TestFollowUpNeitherProlongsNorResubmitsAPayment(t *testing.T) {
 	f.Submit(f.Now, followUp)
 	f.runFor(validatortest.TickInterval)
 	require.Equal(t, payment.StatusRefused, f.takeOnlyReply().Outcome.Status)
+}
+
+func TestLateRivalIsRefusedWithoutAnArchive(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB12", "IsForgotten:true") {
+		return
+	}
+	f := newFixture(t)
+	f.ApplyCheckpoint(f.CreatePayment(1))
+	f.submitPayment(f.CreatePayment(1, validatortest.SetAmount(2)))
+	f.runFor(10 * time.Second)
+	reply := f.takeOnlyReply()
+	require.Equal(t, payment.StatusRefused, reply.Outcome.Status, "%+v", reply)
 }

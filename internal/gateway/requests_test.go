@@ -6,32 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/validatortest"
 	"voltra.dev/voltra/internal/wire"
-	"voltra.dev/voltra/payment"
 )
-
-func encodeEntryRequest(locations ...entryLocation) []byte {
-	message := wire.NewMessage(wire.KindEntryAttestationRequest)
-	for _, location := range locations {
-		message = location.appendEncoding(message)
-	}
-	return message
-}
-
-func (f *fixture) takeAttestedOutcomes(attestor *Attestor) (outcomes []payment.Outcome) {
-	attestor.Tick(f.Now)
-	for _, message := range f.Actions.SyncedMessages {
-		decoded, err := DecodeAttestations(message.Payload)
-		require.NoError(f.t, err)
-		outcomes = append(outcomes, decoded.Outcomes...)
-	}
-	f.Actions.SyncedMessages = nil
-	return outcomes
-}
 
 func TestGatewayNamesEntriesUnlessTheyAreContested(t *testing.T) {
 	f := newFixture(t)
@@ -44,11 +25,12 @@ func TestGatewayNamesEntriesUnlessTheyAreContested(t *testing.T) {
 	f.AddEntry(2, f.CreatePayment(3, validatortest.SetAmount(2)), snow.Preferred)
 	f.Actions.Messages = nil
 	f.runFor(2 * validatortest.TickInterval)
-	firstLocation, secondLocation := entryLocation{epoch: validatortest.OpenEpoch, lane: 1}, entryLocation{epoch: validatortest.OpenEpoch, lane: 1, height: 1}
+	// A location is an epoch, a lane, a height and an index.
+	firstLocation, secondLocation := []uint64{validatortest.OpenEpoch, 1, 0, 0}, []uint64{validatortest.OpenEpoch, 1, 1, 0}
 	require.Equal(t, []protocol.Message{
-		{To: []protocol.ValidatorIndex{7}, Payload: encodeAttestationRequest(contested)},
-		{To: []protocol.ValidatorIndex{4, 5}, Payload: encodeEntryRequest(firstLocation, secondLocation)},
-		{To: []protocol.ValidatorIndex{6}, Payload: encodeEntryRequest(firstLocation)},
+		{To: []protocol.ValidatorIndex{7}, Payload: attestation.EncodeRequest(contested)},
+		{To: []protocol.ValidatorIndex{4, 5}, Payload: wire.NewMessage(wire.KindEntryAttestationRequest, slices.Concat(firstLocation, secondLocation)...)},
+		{To: []protocol.ValidatorIndex{6}, Payload: wire.NewMessage(wire.KindEntryAttestationRequest, firstLocation...)},
 	}, slices.Concat(f.Actions.Messages, f.Actions.SyncedMessages))
 }
 
@@ -65,119 +47,6 @@ func TestRequestWaitsUntilTwoRoundsRemain(t *testing.T) {
 		}
 		require.Equal(t, []protocol.ValidatorIndex{4}, f.TakeRecipients(wire.KindEntryAttestationRequest))
 	}
-}
-
-func TestLongEntryRequestsAreSplit(t *testing.T) {
-	requests, actions := entryRequests{indexes: make([]uint16, 2)}, &protocol.Actions{}
-	for index := range 1000 {
-		requests.AddEntry(actions, &entryLocation{index: index}, []protocol.ValidatorIndex{1})
-	}
-	requests.sendRequests(actions)
-	count := 0
-	for _, message := range actions.SyncedMessages {
-		require.LessOrEqual(t, len(message.Payload), maxEntryRequestBytes)
-		for reader := wire.NewReader(message.Payload[1:]); reader.CountRemaining() > 0; count++ {
-			require.Equal(t, entryLocation{index: count}, readEntryLocation(&reader))
-		}
-	}
-	require.Equal(t, 1000, count)
-}
-
-func TestAttestorAttestsItsOwnPaymentOfANamedEntry(t *testing.T) {
-	f := newFixture(t)
-	attestor, held, late := NewAttestor(f.config), f.CreatePayment(1), f.CreatePayment(2)
-	f.AddEntry(0, held, snow.Preferred)
-	attestor.HandleRequest(f.Now, 5, append(encodeEntryRequest(
-		entryLocation{epoch: validatortest.OpenEpoch}, entryLocation{epoch: validatortest.OpenEpoch, lane: 1},
-		entryLocation{epoch: validatortest.OpenEpoch, index: 1}, entryLocation{epoch: validatortest.OpenEpoch, lane: validatortest.LaneCount}, entryLocation{epoch: 1 << 63},
-	), 0xff))
-	require.Empty(t, f.takeAttestedOutcomes(attestor))
-
-	f.DecidePayment(1, late)
-	require.Equal(t, []payment.Outcome{{ID: late.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch}}, f.takeAttestedOutcomes(attestor))
-	f.ApplyCheckpoint(f.CreatePayment(1, validatortest.SetAmount(2)))
-	require.Equal(t, []payment.Outcome{{ID: held.ID, Status: payment.StatusRefused, Epoch: 1}}, f.takeAttestedOutcomes(attestor))
-	for range missingEntryTicks {
-		require.Empty(t, f.takeAttestedOutcomes(attestor))
-	}
-	require.Empty(t, attestor.missing)
-	require.Zero(t, attestor.missingEntries.GetTotalUsed())
-	require.Zero(t, attestor.watches.GetTotalUsed())
-}
-
-func TestNamedEntriesAreLimitedInEachPeriod(t *testing.T) {
-	f := newFixture(t)
-	attestor, request := NewAttestor(f.config), encodeEntryRequest(entryLocation{epoch: validatortest.OpenEpoch})
-	f.DecidePayment(0, f.CreatePayment(1))
-	for range 2 {
-		for _, gateway := range []protocol.ValidatorIndex{5, 6} {
-			for range 2 * maxEntriesPerPeriod {
-				attestor.HandleRequest(f.Now, gateway, request)
-			}
-		}
-		require.Equal(t, maxEntriesPerPeriod+maxEntriesPerPeriod/len(f.config.Members.Validators), len(f.takeAttestedOutcomes(attestor)))
-		f.Now = f.Now.Add(entryPeriod)
-	}
-}
-
-func TestEntriesThatNeverArriveDoNotDisplaceThoseOfAnotherGateway(t *testing.T) {
-	f := newFixture(t)
-	attestor, late := NewAttestor(f.config), f.CreatePayment(1)
-	for range 2 * maxSharedEntries {
-		attestor.HandleRequest(f.Now, 5, encodeEntryRequest(entryLocation{epoch: 1 << 40}))
-	}
-	attestor.HandleRequest(f.Now, 6, encodeEntryRequest(entryLocation{epoch: validatortest.OpenEpoch}))
-	f.DecidePayment(0, late)
-	require.Equal(t, []payment.Outcome{{ID: late.ID, Status: payment.StatusFinal, Epoch: validatortest.OpenEpoch}}, f.takeAttestedOutcomes(attestor))
-}
-
-func TestFloodOfNamedEntriesLeavesEachGatewayItsShare(t *testing.T) {
-	f := newFixture(t)
-	attestor, share := NewAttestor(f.config), maxEntriesPerPeriod/len(f.config.Members.Validators)
-	f.DecidePayment(0, f.CreatePayment(1))
-	for range 2 * maxEntriesPerPeriod {
-		attestor.HandleRequest(f.Now, 5, encodeEntryRequest(entryLocation{epoch: 1 << 40}))
-	}
-	for range share {
-		attestor.HandleRequest(f.Now, 6, encodeEntryRequest(entryLocation{epoch: validatortest.OpenEpoch}))
-	}
-	require.Equal(t, share, len(f.takeAttestedOutcomes(attestor)))
-}
-
-func TestFaultyFifthOfALargeNetworkGetsFewAnswers(t *testing.T) {
-	const validatorCount, faultyCount = 750, 150
-	f := newFixture(t)
-	config, members := f.config, *f.config.Members
-	members.Validators, config.Members = make([]membership.Validator, validatorCount), &members
-	attestor, request := NewAttestor(config), encodeEntryRequest(slices.Repeat([]entryLocation{{epoch: validatortest.OpenEpoch}}, 100)...)
-	f.DecidePayment(0, f.CreatePayment(1))
-	for gateway := range protocol.ValidatorIndex(faultyCount) {
-		for range 200 {
-			attestor.HandleRequest(f.Now, gateway, request)
-		}
-	}
-	faultyAnswerCount := len(attestor.due)
-	require.LessOrEqual(t, faultyAnswerCount, 2*maxEntriesPerPeriod*faultyCount/validatorCount)
-	attestor.HandleRequest(f.Now, faultyCount, request)
-	attestor.HandleRequest(f.Now, faultyCount, request)
-	require.Equal(t, maxEntriesPerPeriod/validatorCount, len(attestor.due)-faultyAnswerCount, "answers to an honest gateway")
-}
-
-func TestLargestNetworksRequestByPaymentAndAnswerNoNames(t *testing.T) {
-	f := newFixture(t)
-	attestor, spend := NewAttestor(f.config), f.CreatePayment(1)
-	f.submitPayment(spend, 4)
-	f.config.Members.Validators = make([]membership.Validator, maxNamingValidatorCount+1)
-	f.AddEntry(1, spend, snow.Voted)
-	f.runFor(validatortest.TickInterval)
-	require.Equal(t, []protocol.Message{{To: []protocol.ValidatorIndex{4}, Payload: encodeAttestationRequest(spend)}}, f.Actions.SyncedMessages)
-
-	f.Actions.SyncedMessages = nil
-	f.DecidePayment(0, f.CreatePayment(2))
-	attestor.HandleRequest(f.Now, 5, encodeEntryRequest(entryLocation{epoch: validatortest.OpenEpoch}))
-	require.Empty(t, f.takeAttestedOutcomes(attestor))
-	attestor.HandleRequest(f.Now, 5, encodeAttestationRequest(f.CreatePayment(2)))
-	require.Len(t, f.takeAttestedOutcomes(attestor), 1)
 }
 
 // A faulty batcher can show an entry to the gateway alone, so that no attestor knows its name.
@@ -225,4 +94,14 @@ func TestFewPaymentsWithoutAnEntryJoinADueRequest(t *testing.T) {
 		f.runFor(validatortest.TickInterval)
 		require.Equal(t, test.expectedCount > 0, len(f.TakeRecipients(wire.KindEntryAttestationRequest)) == 0, "%+v: a payment is asked for once", test)
 	}
+}
+
+func TestLargestNetworksRequestByPayment(t *testing.T) {
+	f := newFixture(t)
+	spend := f.CreatePayment(1)
+	f.submitPayment(spend, 4)
+	f.config.Members.Validators = make([]membership.Validator, attestation.MaxNamingValidatorCount+1)
+	f.AddEntry(1, spend, snow.Voted)
+	f.runFor(validatortest.TickInterval)
+	require.Equal(t, []protocol.Message{{To: []protocol.ValidatorIndex{4}, Payload: attestation.EncodeRequest(spend)}}, f.Actions.SyncedMessages)
 }

@@ -19,7 +19,7 @@ type Stages struct {
 
 // stageTimes holds the boundaries of Stages. A time is zero until its stage has ended.
 type stageTimes struct {
-	startedAt, seenAt, outcomeAt time.Time
+	startedAt, seenAt time.Time
 	// isMeasurable is false if another gateway's forward made the first entry, and after takeStages.
 	isMeasurable bool
 	// isLatenessOpen tells that a tick has seen the payment pending, and isLatenessDone that it is counted or exempt.
@@ -27,8 +27,8 @@ type stageTimes struct {
 }
 
 func (t *trackedPayment) recordOutcomeTime(now time.Time) {
-	if t.hasOutcome && t.times.outcomeAt.IsZero() {
-		t.times.outcomeAt = now
+	if t.hasOutcome && t.outcome.ReachedAt.IsZero() {
+		t.outcome.ReachedAt = now
 	}
 }
 
@@ -40,7 +40,7 @@ func (t *trackedPayment) takeStages(now time.Time) *Stages {
 	}
 	times.isMeasurable = false
 	if times.seenAt.IsZero() { // The entry arrived and was decided within one tick.
-		times.seenAt = times.outcomeAt
+		times.seenAt = t.outcome.ReachedAt
 	}
-	return &Stages{Entry: times.seenAt.Sub(times.startedAt), Outcome: times.outcomeAt.Sub(times.seenAt), Attestations: now.Sub(times.outcomeAt)}
+	return &Stages{Entry: times.seenAt.Sub(times.startedAt), Outcome: t.outcome.ReachedAt.Sub(times.seenAt), Attestations: now.Sub(t.outcome.ReachedAt)}
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -26,7 +27,7 @@ type Submission struct {
 	// IsObservation asks only for the attested outcome of Payment, which then needs no signature. It requires Attestors.
 	IsObservation bool
 	// SpendProof is nil, or for an observation shows what has spent the coin of Payment.
-	SpendProof *SpendProof
+	SpendProof *attestation.SpendProof
 	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
 	IsFollowUp bool
 	// HasBacklog tells that work waited too long for this validator's processors at the last tick.

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/checkpoint"
@@ -59,8 +60,8 @@ type Replica struct {
 	watcher     *finality.Watcher
 	gateway     *gateway.Gateway
 	batcher     *batcher.Batcher
-	attestor    *gateway.Attestor
-	spendProofs *gateway.SpendProofVerifier
+	attestor    *attestation.Attestor
+	spendProofs *attestation.SpendProofVerifier
 	broadcaster *broadcast.Broadcaster
 	sampleRoute *broadcast.SampleRoute // nil in a small network
 	coordinator *checkpoint.Coordinator
@@ -160,14 +161,17 @@ func (r *Replica) composePackages(now time.Time) {
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{},
 		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
-		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
+		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher = batcher.New(batcher.Config{
 		Members: r.members, Actions: actions, Ledger: config.Ledger, Accounts: r.tracker, Entries: r.voter, Activity: shared.Activity,
 	})
-	r.attestor = gateway.NewAttestor(shared)
-	r.spendProofs = gateway.NewSpendProofVerifier(r.attestor)
+	r.attestor = attestation.NewAttestor(attestation.Config{
+		Members: r.members, Keyring: config.Keyring, Actions: actions, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes,
+		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, FindPayment: r.voter.FindPayment,
+	})
+	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor)
 	r.voids.batcher = batcher.NewVoidBatcher(r.batcher, r.voids.guard)
 	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
 		r.sampleRoute = r.buildSampleRoute()

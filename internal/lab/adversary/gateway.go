@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -65,7 +66,7 @@ func (l *Liar) forgeAttestations(message protocol.Message) {
 		l.sendCorrupted(message)
 		return
 	}
-	decoded, err := gateway.DecodeAttestations(message.Payload)
+	decoded, err := attestation.DecodeMessage(message.Payload)
 	if err != nil || l.rank%4 == 0 {
 		return
 	}
@@ -73,5 +74,5 @@ func (l *Liar) forgeAttestations(message protocol.Message) {
 	for index := range outcomes {
 		outcomes[index].Status = payment.StatusFinal + payment.StatusRefused - outcomes[index].Status
 	}
-	l.pending.Send(gateway.EncodeAttestations(l.members.NetworkID, l.config.Keyring, outcomes), message.To...)
+	l.pending.Send(attestation.EncodeSigned(l.members.NetworkID, l.config.Keyring, outcomes), message.To...)
 }

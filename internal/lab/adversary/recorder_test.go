@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/checkpoint"
@@ -160,7 +161,7 @@ func (r *recorder) inspectMessage(message protocol.Message) {
 		r.isForwarded[signed.ComputeID(network.NetworkID)] = true
 		r.recordIf(forwardsUnfunded, signed.Payer == r.unfundedPayer)
 	case wire.KindAttestations:
-		if decoded, err := gateway.DecodeAttestations(payload); err == nil && len(decoded.Outcomes) > 0 {
+		if decoded, err := attestation.DecodeMessage(payload); err == nil && len(decoded.Outcomes) > 0 {
 			r.recordIf(attestsOpposite, decoded.Outcomes[0].Status == payment.StatusRefused)
 			r.recordIf(attestsWithoutSigning, decoded.Signature != r.config.Keyring.Sign(decoded.ComputeDigest(network.NetworkID)))
 		}

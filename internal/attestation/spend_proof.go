@@ -1,4 +1,4 @@
-package gateway
+package attestation
 
 import (
 	"maps"
@@ -57,16 +57,6 @@ func decodeSpendProof(members payment.NetworkID, message []byte) (proof SpendPro
 	return proof, rival, reader.Finish() == nil
 }
 
-// sendSpendProof refuses an observed rival of the proof's spender, and hands the proof to its attestors.
-func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission) {
-	rival, proof := submission.Payment, submission.SpendProof
-	if tracked.outcome.Status == payment.StatusPending {
-		g.config.Watcher.Cancel(&tracked.watch)
-		tracked.HandleOutcome(&tracked.watch, payment.Outcome{ID: rival.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: proof.Receipt.Epoch})
-	}
-	g.config.Actions.Send(proof.Encode(&rival.Payment), submission.Attestors...)
-}
-
 // SpendProofVerifier handles the messages of SpendProof.Encode for an Attestor.
 type SpendProofVerifier struct {
 	attestor *Attestor
@@ -115,7 +105,7 @@ func (v *SpendProofVerifier) HandleProof(now time.Time, from protocol.ValidatorI
 		return func(now time.Time) {
 			if err == nil { // R6
 				config.Watcher.RecordProvenSpend(finality.Finalized{Payment: &spender, Epoch: proof.Receipt.Epoch})
-				v.attestor.HandleRequest(now, from, encodeAttestationRequest(&lane.Payment{Signed: payment.Signed{Payment: rival}}))
+				v.attestor.HandleRequest(now, from, EncodeRequest(&lane.Payment{Signed: payment.Signed{Payment: rival}}))
 			}
 		}
 	})

@@ -1,4 +1,6 @@
-package gateway
+// Package attestation holds both sides of the exchange that proves an outcome to a terminal: the Attestor signs
+// outcomes, and a gateway's Collector requests and verifies them. It does no I/O and reads no clock.
+package attestation
 
 import (
 	"slices"
@@ -6,6 +8,8 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -36,23 +40,41 @@ const (
 	lateAnswerInterval = 10 * time.Millisecond
 )
 
+// Config holds the dependencies of an Attestor.
+type Config struct {
+	Members         *membership.Configuration
+	Keyring         protocol.Keyring
+	Actions         *protocol.Actions
+	Watcher         *finality.Watcher
+	MaxMessageBytes int
+	// GetHeader returns the header of the applied checkpoint.
+	GetHeader func() *ledger.Header
+	// GetPayer returns the payer's account after all final payments.
+	GetPayer func(candidate *lane.Payment) ledger.Account
+	// FindPayment returns the payment of a live entry, or nil.
+	FindPayment func(epoch uint64, laneIndex, height, index int) *lane.Payment
+}
+
 // Attestor signs the outcomes that gateways ask for.
 type Attestor struct {
 	config           Config
 	watches, entries *peerbudget.Budget
 	// settledWatches counts those beyond watches whose outcome needs at most a lookup, so that no pending payment can fill it.
 	settledWatches *peerbudget.Budget
-	missingEntries *peerbudget.Budget // counts missing
-	queue          []*attestorRequest // in order of arrival; it holds resolved requests until nextExpiry
-	nextExpiry     time.Time
-	lateAnswerAt   time.Time
-	missing        []missingEntry
-	found          []*lane.Payment // scratch space
+	// missingEntries counts the elements of missing.
+	missingEntries *peerbudget.Budget
+	// queue is in order of arrival. It holds resolved requests until nextExpiry.
+	queue        []*attestorRequest
+	nextExpiry   time.Time
+	lateAnswerAt time.Time
+	missing      []missingEntry
 	// due holds the unsent outcomes. dueGateways lists their gateways, and dueCounts counts them by gateway.
 	due         []dueOutcome
 	dueGateways []protocol.ValidatorIndex
 	dueCounts   []int32
-	grouped     []payment.Outcome // scratch space
+	// The following fields are scratch space.
+	found   []*lane.Payment
+	grouped []payment.Outcome
 }
 
 type dueOutcome struct {
@@ -72,7 +94,7 @@ type attestorRequest struct {
 
 // missingEntry is a named entry that this validator does not have yet.
 type missingEntry struct {
-	location  entryLocation
+	location  EntryLocation
 	gateway   protocol.ValidatorIndex
 	tickCount int
 }
@@ -119,7 +141,7 @@ func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, me
 }
 
 func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	if len(message) > maxEntryRequestBytes || !a.config.canNameEntries() {
+	if len(message) > maxEntryRequestBytes || !canNameEntries(len(a.config.Members.Validators)) {
 		return
 	}
 	a.entries.Renew(now)
@@ -129,8 +151,8 @@ func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorInde
 		if reader.HasFailed() {
 			break
 		}
-		if spend := a.findPayment(&location); spend != nil {
-			a.found = append(a.found, spend)
+		if candidate := a.findPayment(&location); candidate != nil {
+			a.found = append(a.found, candidate)
 		} else if a.missingEntries.Acquire(from, 1) {
 			a.missing = append(a.missing, missingEntry{location: location, gateway: from})
 		}
@@ -141,15 +163,15 @@ func (a *Attestor) handleEntryRequest(now time.Time, from protocol.ValidatorInde
 	a.found = a.found[:0]
 }
 
-func (a *Attestor) findPayment(location *entryLocation) *lane.Payment {
-	return a.config.Voter.FindPayment(location.epoch, location.lane, location.height, location.index)
+func (a *Attestor) findPayment(location *EntryLocation) *lane.Payment {
+	return a.config.FindPayment(location.epoch, location.lane, location.height, location.index)
 }
 
 func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, payments ...*lane.Payment) {
 	budget := a.watches
 	if budget.GetAvailable(gateway) == 0 {
-		budget, payments = a.settledWatches, slices.DeleteFunc(payments, func(spend *lane.Payment) bool {
-			return spend.Sequence >= a.config.Tracker.GetPayer(spend).NextSequence && !lane.IsExpired(spend.ExpiresAt, a.config.Ledger.GetHeader().PreviousTimeMillis)
+		budget, payments = a.settledWatches, slices.DeleteFunc(payments, func(candidate *lane.Payment) bool {
+			return candidate.Sequence >= a.config.GetPayer(candidate).NextSequence && !lane.IsExpired(candidate.ExpiresAt, a.config.GetHeader().PreviousTimeMillis)
 		})
 	}
 	if len(payments) == 0 || budget.GetAvailable(gateway) == 0 {
@@ -161,8 +183,8 @@ func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, 
 	a.queue = append(a.queue, created)
 	budget.Charge(gateway, len(payments))
 	a.config.Watcher.PrefetchStart(payments)
-	for index, spend := range payments {
-		created.watches[index] = finality.Watch{Payment: spend, Listener: created}
+	for index, candidate := range payments {
+		created.watches[index] = finality.Watch{Payment: candidate, Listener: created}
 		a.config.Watcher.Start(&created.watches[index])
 	}
 }
@@ -201,8 +223,8 @@ func (a *Attestor) Tick(now time.Time) {
 func (a *Attestor) watchMissingEntries(now time.Time) {
 	remaining := a.missing[:0]
 	for _, entry := range a.missing {
-		if spend := a.findPayment(&entry.location); spend != nil {
-			a.startWatches(now, entry.gateway, spend)
+		if candidate := a.findPayment(&entry.location); candidate != nil {
+			a.startWatches(now, entry.gateway, candidate)
 		} else if entry.tickCount++; entry.tickCount < missingEntryTicks {
 			remaining = append(remaining, entry)
 			continue
@@ -235,7 +257,7 @@ func (a *Attestor) TakeLateAnswer(now time.Time) bool {
 
 // SendOutcomes cuts each gateway's outcomes into messages, and signs several messages at a time.
 func (a *Attestor) SendOutcomes() {
-	limit := min(maxOutcomesPerMessage, (a.config.MaxMessageBytes-maxAttestationsOverhead)/maxOutcomeSize)
+	limit := min(MaxOutcomesPerMessage, (a.config.MaxMessageBytes-maxAttestationsOverhead)/maxOutcomeSize)
 	a.groupOutcomes()
 	groups, recipients := make([][]payment.Outcome, 0, 64), make([]protocol.ValidatorIndex, 0, len(a.dueGateways))
 	start := int32(0)
@@ -246,7 +268,7 @@ func (a *Attestor) SendOutcomes() {
 		start, a.dueCounts[gateway] = a.dueCounts[gateway], 0
 	}
 	for block := range slices.Chunk(groups, chooseMessagesPerRoot(a.config.Members.Parameters.FaultyCount)) {
-		signed := signAttestations(a.config.Members.NetworkID, a.config.Keyring, block)
+		signed := SignMessages(a.config.Members.NetworkID, a.config.Keyring, block)
 		for index := range signed {
 			a.config.Actions.SendAfterSync(signed[index].Encode(), recipients[:1:1]...)
 			recipients = recipients[1:]

@@ -1,4 +1,4 @@
-package gateway
+package attestation
 
 import (
 	"testing"
@@ -33,7 +33,7 @@ func (f *fixture) takeAttestedStatuses(attestor *Attestor) (statuses []payment.S
 	f.RunJobs()
 	attestor.Tick(f.Now)
 	for _, message := range f.Actions.SyncedMessages {
-		decoded, err := DecodeAttestations(message.Payload)
+		decoded, err := DecodeMessage(message.Payload)
 		require.NoError(f.t, err)
 		for _, outcome := range decoded.Outcomes {
 			statuses = append(statuses, outcome.Status)
@@ -52,7 +52,7 @@ func TestSpendProofRefusesTheRivalsAndNotTheSpender(t *testing.T) {
 	for asked, expected := range map[*lane.Payment][]payment.Status{rival: {payment.StatusRefused}, spender: {payment.StatusFinal}, ofOtherCoin: nil} {
 		verifier.HandleProof(f.Now, 5, proof.Encode(&asked.Payment))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
-		attestor.HandleRequest(f.Now, 6, encodeAttestationRequest(asked))
+		attestor.HandleRequest(f.Now, 6, EncodeRequest(asked))
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
 	}
 }
@@ -62,7 +62,7 @@ func TestSpendProofResolvesARequestDuringItsLookup(t *testing.T) {
 	attestor, rival := NewAttestor(f.config), f.CreatePayment(1, validatortest.SetAmount(2))
 	proof := f.applyWithProof(f.CreatePayment(1), f.config.Members.Parameters.Quorum)
 	NewSpendProofVerifier(attestor).HandleProof(f.Now, 5, proof.Encode(&rival.Payment))
-	attestor.HandleRequest(f.Now, 5, encodeAttestationRequest(rival))
+	attestor.HandleRequest(f.Now, 5, EncodeRequest(rival))
 	require.Contains(t, f.takeAttestedStatuses(attestor), payment.StatusRefused)
 }
 
@@ -97,15 +97,15 @@ func TestFloodOfSpendProofsLeavesOtherPeersTheirShare(t *testing.T) {
 	require.Len(t, f.Actions.Jobs, jobCount+1)
 }
 
-// countAdmittedProofs offers a proof for 2,000 validators from peer 0 each second for 10 minutes, behind those of liarCount peers.
-func countAdmittedProofs(t *testing.T, liarCount int) (honestCount int) {
+// countAdmittedProofs offers a proof for 2,000 validators from peer 0 each second for 10 minutes, behind those of byzantineCount peers.
+func countAdmittedProofs(t *testing.T, byzantineCount int) (honestCount int) {
 	t.Helper()
 	const proofBytes, durationSeconds = 78_000, 600
 	verifier := NewSpendProofVerifier(&Attestor{config: Config{Members: &membership.Configuration{Validators: make([]membership.Validator, 2000)}}})
 	totalCount := 0
 	for step := range int64(10 * durationSeconds) {
 		now := time.UnixMilli(100 * step)
-		for index := range 5 * liarCount {
+		for index := range 5 * byzantineCount {
 			if verifier.chargeProof(now, protocol.ValidatorIndex(1+index/5), proofBytes) {
 				totalCount++
 			}
@@ -115,7 +115,7 @@ func countAdmittedProofs(t *testing.T, liarCount int) (honestCount int) {
 			honestCount++
 		}
 	}
-	require.LessOrEqual(t, totalCount, (2*verifiedProofBytesPerSecond/proofBytes+2)*durationSeconds+2*liarCount, "proofs of all peers")
+	require.LessOrEqual(t, totalCount, (2*verifiedProofBytesPerSecond/proofBytes+2)*durationSeconds+2*byzantineCount, "proofs of all peers")
 	return honestCount
 }
 
@@ -129,16 +129,4 @@ func TestFaultyFifthDelaysALargeSpendProofUnderAMinute(t *testing.T) {
 		return
 	}
 	require.GreaterOrEqual(t, countAdmittedProofs(t, 400), 10, "honest proofs in 10 minutes")
-}
-
-func TestLateRivalIsRefusedWithoutAnArchive(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB12", "IsForgotten:true") {
-		return
-	}
-	f := newFixture(t)
-	f.ApplyCheckpoint(f.CreatePayment(1))
-	f.submitPayment(f.CreatePayment(1, validatortest.SetAmount(2)))
-	f.runFor(10 * time.Second)
-	reply := f.takeOnlyReply()
-	require.Equal(t, payment.StatusRefused, reply.Outcome.Status, "%+v", reply)
 }

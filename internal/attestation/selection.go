@@ -1,4 +1,4 @@
-package gateway
+package attestation
 
 import (
 	"slices"
@@ -11,7 +11,7 @@ import (
 
 // A gateway measures the lag of attestors: the time from its own outcome to their answer. It then asks only
 // the fastest that a threshold needs, and a margin. No choice affects safety, because the terminal checks
-// the thresholds against its own order. journal/attestations.md and journal/terminal-proof.md have the measurements.
+// the thresholds against its own order.
 const (
 	// The margin is at least minMargin, and 1/marginDivisor of the required count.
 	minMargin     = 3
@@ -57,12 +57,16 @@ type attestorSelector struct {
 	minRequiredCount int
 	// extraMargin can exceed what firstCount permits, so that a burst of delayed collections has a long effect.
 	extraMargin float64
-	missShare   float64 // of the attestors that count as reliable
+	// missShare is the share of missed answers among the attestors that count as reliable.
+	missShare float64
 
-	records      []attestorRecord // by validator
-	measurements []*measurement   // oldest first
+	// records is indexed by validator.
+	records []attestorRecord
+	// measurements is sorted by start time.
+	measurements []*measurement
 	measuredAt   time.Time
-	keys         []uint64 // scratch space
+	// keys is scratch space.
+	keys []uint64
 }
 
 type attestorRecord struct {
@@ -86,7 +90,8 @@ type choice struct {
 
 // measurement outlives its collection, which ends before the slowest attestors answer.
 type measurement struct {
-	tracked   *trackedPayment
+	id        payment.ID
+	outcome   *LocalOutcome
 	startedAt time.Time
 	attestors []protocol.ValidatorIndex
 	answers   []measuredAnswer
@@ -176,18 +181,20 @@ func (s *attestorSelector) isMeasurementDue(now time.Time) bool {
 	return now.Sub(s.measuredAt).Abs() >= measurementInterval // The clock can step back.
 }
 
-func (s *attestorSelector) startMeasurement(now time.Time, tracked *trackedPayment, attestors []protocol.ValidatorIndex) {
+func (s *attestorSelector) startMeasurement(now time.Time, subject Subject, attestors []protocol.ValidatorIndex) {
 	for _, attestor := range attestors {
 		s.records[attestor].probedAt = now.Unix()
 	}
 	s.measuredAt = now
-	s.measurements = append(s.measurements, &measurement{tracked: tracked, startedAt: now, attestors: attestors, answers: make([]measuredAnswer, len(attestors))})
+	s.measurements = append(s.measurements, &measurement{
+		id: subject.Payment.ID, outcome: subject.Outcome, startedAt: now, attestors: attestors, answers: make([]measuredAnswer, len(attestors)),
+	})
 }
 
 // recordAnswer takes an outcome whose signature is unchecked. A forger becomes unreliable once that check fails.
 func (s *attestorSelector) recordAnswer(now time.Time, from protocol.ValidatorIndex, outcome *payment.Outcome) {
 	for _, open := range s.measurements {
-		if id := &open.tracked.watch.Payment.ID; id[0] != outcome.ID[0] || *id != outcome.ID {
+		if id := &open.id; id[0] != outcome.ID[0] || *id != outcome.ID {
 			continue
 		}
 		if index := slices.Index(open.attestors, from); index >= 0 && open.answers[index].receivedAt.IsZero() {
@@ -203,7 +210,7 @@ func (s *attestorSelector) recordForgery(attestor protocol.ValidatorIndex) {
 // finishMeasurements updates the records from the measurements whose answers are due.
 func (s *attestorSelector) finishMeasurements(now time.Time) {
 	s.measurements = slices.DeleteFunc(s.measurements, func(open *measurement) bool {
-		outcome, outcomeAt := &open.tracked.outcome, open.tracked.times.outcomeAt
+		outcome, outcomeAt := open.outcome, open.outcome.ReachedAt
 		if outcomeAt.IsZero() || now.Sub(outcomeAt) < maxLag {
 			return now.Sub(open.startedAt).Abs() > maxMeasurementTime
 		}

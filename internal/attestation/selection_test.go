@@ -1,4 +1,4 @@
-package gateway
+package attestation
 
 import (
 	"math/rand/v2"
@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/failover"
-	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
@@ -40,15 +39,15 @@ func newSelectorFixture(validatorCount int) *selectorFixture {
 }
 
 func (f *selectorFixture) listChosen(isMeasured bool) []protocol.ValidatorIndex {
-	return (&collection{order: f.order}).setChoice(f.chooseFastest(f.now, f.order, isMeasured))
+	return (&Collection{order: f.order}).setChoice(f.chooseFastest(f.now, f.order, isMeasured))
 }
 
 func (f *selectorFixture) measurePayments(count int) {
 	for range count {
 		final := payment.Outcome{Status: payment.StatusFinal}
-		tracked := &trackedPayment{watch: finality.Watch{Payment: &lane.Payment{}}, outcome: final, times: stageTimes{outcomeAt: f.now}}
+		subject := Subject{Payment: &lane.Payment{}, Outcome: &LocalOutcome{Outcome: final, ReachedAt: f.now}}
 		attestors := f.listChosen(true)
-		f.startMeasurement(f.now, tracked, attestors)
+		f.startMeasurement(f.now, subject, attestors)
 		for _, attestor := range attestors {
 			if lag := f.getLag(attestor); lag >= 0 {
 				f.recordAnswer(f.now.Add(lag), attestor, &final)
@@ -123,22 +122,22 @@ func TestMarginCoversUnexposedFaultsAndLosses(t *testing.T) {
 }
 
 func TestFastAttestorsThatWithholdAnswersDelayFewPayments(t *testing.T) {
-	const liarCount, paymentCount = 12, 20_000
+	const byzantineCount, paymentCount = 12, 20_000
 	f := newSelectorFixture(64)
 	f.getLag = func(attestor protocol.ValidatorIndex) time.Duration {
-		return time.Duration(min(attestor/liarCount, 1)) * 20 * time.Millisecond
+		return time.Duration(min(attestor/byzantineCount, 1)) * 20 * time.Millisecond
 	}
 	f.measurePayments(2)
 	delayedCount := 0
 	for range paymentCount {
 		chosen := f.chooseFastest(f.now, f.order, false)
-		hasRetry := len(chosen.positions)-liarCount < f.threshold.RequiredCount
+		hasRetry := len(chosen.positions)-byzantineCount < f.threshold.RequiredCount
 		if hasRetry {
 			delayedCount++
 		}
 		f.recordCompletion(&chosen, hasRetry)
 	}
-	require.InDelta(t, marginDecay*paymentCount, delayedCount, liarCount)
+	require.InDelta(t, marginDecay*paymentCount, delayedCount, byzantineCount)
 }
 
 func TestSelectorAsksTheWholeOrderOnlyIfThatHelps(t *testing.T) {

@@ -1,0 +1,98 @@
+package attestation
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// A request for attestations has two forms. In neither can a gateway pair one payment's ID with another's coin.
+// KindEntryAttestationRequest names live entries, whose payments the attestor has already decoded and hashed.
+// KindAttestationRequest holds the signed fields of one payment, and serves every other case and all retries.
+const (
+	attestationRequestSize = 1 + payment.FieldsSize
+	// maxEntryRequestBytes is below the smallest datagram.
+	maxEntryRequestBytes = 440
+	// MaxNamingValidatorCount is the size of the largest network whose requests name entries.
+	MaxNamingValidatorCount = 8 * maxAskedCount
+)
+
+// canNameEntries is false where a request datagram rarely covers more than a few payments. Names would save no
+// datagram there, and would let a faulty gateway order answers of seven times the size of its requests.
+func canNameEntries(validatorCount int) bool { return validatorCount <= MaxNamingValidatorCount }
+
+// EntryLocation names an entry. After a fork, it can name different payments at different validators.
+type EntryLocation struct {
+	epoch               uint64
+	lane, height, index int
+}
+
+// GetEntryLocation returns the name of entry.
+func GetEntryLocation(entry *snow.Entry) EntryLocation {
+	return EntryLocation{epoch: entry.Epoch, lane: entry.Lane, height: entry.Height, index: entry.Index}
+}
+
+func (l *EntryLocation) appendEncoding(message []byte) []byte {
+	for _, value := range [...]uint64{l.epoch, uint64(l.lane), uint64(l.height), uint64(l.index)} {
+		message = wire.AppendUvarint(message, value)
+	}
+	return message
+}
+
+func readEntryLocation(reader *wire.Reader) EntryLocation {
+	return EntryLocation{
+		epoch: reader.ReadUvarint(), lane: reader.ReadInt(math.MaxInt32), height: reader.ReadInt(math.MaxInt32), index: reader.ReadInt(math.MaxInt32),
+	}
+}
+
+// EncodeRequest returns a request that holds the fields of candidate.
+func EncodeRequest(candidate *lane.Payment) []byte {
+	return candidate.AppendFields(append(make([]byte, 0, attestationRequestSize), byte(wire.KindAttestationRequest)))
+}
+
+// entryRequests collects the entries of one tick for each attestor. Its messages wait for the log only to share
+// a datagram with the status, if the attestor gets one.
+type entryRequests struct {
+	// messages holds the buffers of attestors, and indexes, by validator, 1 plus an index into both.
+	attestors []protocol.ValidatorIndex
+	messages  [][]byte
+	indexes   []uint16
+}
+
+func (r *entryRequests) addEntry(actions *protocol.Actions, location *EntryLocation, attestors []protocol.ValidatorIndex) {
+	var storage [32]byte
+	encoded := location.appendEncoding(storage[:0])
+	for _, attestor := range attestors {
+		if r.indexes[attestor] == 0 {
+			if r.attestors = append(r.attestors, attestor); len(r.messages) < len(r.attestors) {
+				r.messages = append(r.messages, []byte{byte(wire.KindEntryAttestationRequest)})
+			}
+			r.indexes[attestor] = uint16(len(r.attestors))
+		}
+		message := &r.messages[r.indexes[attestor]-1]
+		if len(*message)+len(encoded) > maxEntryRequestBytes {
+			actions.SendAfterSync(bytes.Clone(*message), attestor)
+			*message = (*message)[:1]
+		}
+		*message = append(*message, encoded...)
+	}
+}
+
+// sendRequests shares one payload between consecutive attestors with the same entries.
+func (r *entryRequests) sendRequests(actions *protocol.Actions) {
+	recipients, first := slices.Clone(r.attestors), 0
+	for index, attestor := range recipients {
+		if end := index + 1; end == len(recipients) || !bytes.Equal(r.messages[index], r.messages[end]) {
+			actions.SendAfterSync(bytes.Clone(r.messages[index]), recipients[first:end:end]...)
+			first = end
+		}
+		r.messages[index], r.indexes[attestor] = r.messages[index][:1], 0
+	}
+	r.attestors = r.attestors[:0]
+}
