@@ -97,9 +97,9 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		decline = DeclineOverloaded // With a live coin this is mostly a hedge, whose attestations would cost as much as a new payment.
 	case isLive:
 		decline = "" // the coin is being voted on, so the answer is an outcome
-	case decline != "" && now.Before(tracked.admitBy):
+	case decline != "" && now.Before(tracked.getAdmissionDeadline()):
 		g.setPriority(now, tracked, payerchain.PriorityBlocked)
-		if tracked.admitBy.Sub(now) <= maxConfirmationWait {
+		if tracked.getAdmissionDeadline().Sub(now) <= maxConfirmationWait {
 			g.awaitsConfirmation(now, tracked, decline) // The two waits end together.
 		}
 		return
@@ -110,7 +110,7 @@ func (g *Gateway) admitPayment(now time.Time, tracked *trackedPayment, isFirstAt
 		}
 		return
 	}
-	tracked.admitBy = time.Time{}
+	tracked.becomeAdmitted()
 	g.router.duplicateBudget.RecordPayment(now)
 	g.setPriority(now, tracked, priority)
 	if !isLive {
@@ -219,7 +219,7 @@ func (g *Gateway) releasePayment(tracked *trackedPayment) {
 	if tracked.isReserved {
 		g.editPayer(spend, func(payer *pendingPayer) {
 			payer.reserved.removePayment(spend)
-			if !tracked.hasOutcome || tracked.outcome.Reason == payment.ReasonExpired { // Its coin is a gap again.
+			if !tracked.hasOutcome() || tracked.outcome.Reason == payment.ReasonExpired { // Its coin is a gap again.
 				payer.nextSequence = min(payer.nextSequence, spend.Sequence)
 			}
 		})

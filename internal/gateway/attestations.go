@@ -24,14 +24,14 @@ type unaskedCollection struct {
 // A first request ahead of the outcome only joins unasked or early.
 func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 	// A payment without an entry makes no request due, so that an overload does not multiply the attestors' traffic.
-	if !tracked.hasOutcome && !tracked.route.hasSeenEntry() {
+	if !tracked.hasOutcome() && !tracked.route.hasSeenEntry() {
 		g.addEarlyRequests(tracked)
 		return
 	}
 	for _, waiting := range tracked.requests {
 		switch attested := waiting.attested; {
 		case attested == nil:
-		case tracked.hasOutcome:
+		case tracked.hasOutcome():
 			g.collector.RequestAfterOutcome(now, attested, tracked.getSubject())
 		case !attested.IsRequested():
 			g.unasked = append(g.unasked, unaskedCollection{tracked, attested})
@@ -113,7 +113,7 @@ func (g *Gateway) HandleAttestations(now time.Time, from protocol.ValidatorIndex
 				waiting.attested.AddAnswer(now, answers, index)
 			}
 		}
-		if tracked.hasOutcome {
+		if tracked.hasOutcome() {
 			g.answerRequests(now, tracked)
 		}
 	}

@@ -79,46 +79,6 @@ type Gateway struct {
 	prefetched []*lane.Payment
 }
 
-type trackedPayment struct {
-	watch       finality.Watch
-	gateway     *Gateway
-	requests    []*request
-	shared      *sharedRequests // nil unless requests had no room for one
-	submittedAt time.Time       // of the latest submission
-
-	// admitBy is the end of the admission check. It is zero once the payment is admitted.
-	admitBy time.Time
-	// confirmBy is the end of the wait of a decline for its accounts.
-	confirmBy time.Time
-	// isCounted tells that the payment is pending, with priority since prioritizedAt.
-	isCounted     bool
-	priority      payerchain.Priority
-	prioritizedAt time.Time
-	// rank is the priority that it had at prioritizedAt, or would have had without being blocked.
-	rank        payerchain.Priority
-	rankIndex   int  // in rankedPayments
-	hasEntry    bool // of its coin
-	isReserved  bool
-	usesReserve bool // it was admitted by admissionController.hasReserve
-	// usesVoidReserve means that Gateway.acquireReserve has admitted it as a void.
-	usesVoidReserve bool
-	isDropped       bool
-	isPaired        bool          // by acquireSuccessor
-	isObserved      bool          // it is not forwarded, and can lack a signature; see observePayment
-	exemptionKind   exemptionKind // of the exemption that it holds
-	isContested     bool
-	void            *trackedVoid // nil unless a terminal has asked for one
-	route           route
-	times           stageTimes
-
-	hasOutcome bool
-	outcome    attestation.LocalOutcome
-
-	// Most payments have one request. It lies here, which saves its allocations and cache misses.
-	firstRequest   request
-	requestStorage [1]*request
-}
-
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
 func New(config Config, onReply func(Reply)) *Gateway {
 	return &Gateway{
@@ -153,12 +113,11 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 	tracked := g.byID[spend.ID]
 	isNew := tracked == nil
 	if isNew {
-		tracked = &trackedPayment{gateway: g, admitBy: now.Add(AdmissionTimeout), times: stageTimes{startedAt: now}}
-		tracked.watch = finality.Watch{Payment: spend, Listener: tracked}
-		g.byID[spend.ID], g.tracked = tracked, append(g.tracked, tracked)
-		g.config.Watcher.Start(&tracked.watch)
+		tracked = &trackedPayment{times: stageTimes{startedAt: now}}
+		tracked.becomeUnadmitted()
+		g.startTracking(tracked, spend)
 	}
-	wasObserved := tracked.isObserved
+	wasObserved := tracked.state == stateObserved
 	if tracked.submittedAt = now; wasObserved {
 		g.adoptObserved(now, tracked, spend)
 	}
@@ -167,19 +126,13 @@ func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
 		g.addVoid(tracked, submission.Void)
 	}
 	switch {
-	case tracked.hasOutcome, tracked.isObserved:
+	case tracked.hasOutcome(), tracked.state == stateObserved:
 	case g.isVoiding(now, tracked):
 		g.admitVoid(now, tracked, isNew || wasObserved)
 	case isNew, wasObserved:
 		g.admitPayment(now, tracked, true)
 	}
 	g.answerRequests(now, tracked)
-}
-
-// HandleOutcome implements finality.Listener.
-func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
-	t.hasOutcome, t.outcome.Outcome, t.admitBy = true, outcome, time.Time{}
-	t.gateway.releasePayment(t)
 }
 
 // Tick retries, answers and drops payments. The caller invokes it after each round.
@@ -201,21 +154,22 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
-		case tracked.isDropped:
+		case tracked.state == stateDropped:
 			return true
-		case tracked.hasOutcome:
+		case tracked.hasOutcome():
 			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
-		case tracked.isObserved:
+		case tracked.state == stateObserved:
 			g.followObserved(tracked)
 		case g.isVoiding(now, tracked):
 			g.admitVoid(now, tracked, false)
-		case !tracked.admitBy.IsZero():
+		case tracked.state == stateUnadmitted:
 			g.admitPayment(now, tracked, false)
 		case tracked.priority == payerchain.PriorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
 			g.config.Activity.CanSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
 		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
 			g.releasePayment(tracked)
-			tracked.admitBy, tracked.route.isBehindGap = tracked.times.startedAt.Add(AdmissionTimeout), true
+			tracked.becomeUnadmitted()
+			tracked.route.isBehindGap = true
 		default:
 			g.followEntries(now, tracked, stalledLanes)
 			if tracked.priority != payerchain.PriorityBlocked {
@@ -230,9 +184,9 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		g.askSharedAttestors(now, tracked)
 		g.answerShared(now, tracked)
 		if !tracked.hasRequests() && g.isAbandoned(now, tracked) {
-			g.dropPayment(tracked)
+			tracked.becomeDropped()
 		}
-		return tracked.isDropped
+		return tracked.state == stateDropped
 	})
 	g.sendFirstRequests(now)
 	g.collector.FinishMeasurements(now)
@@ -246,7 +200,7 @@ func (g *Gateway) prefetchPending() {
 	var loaded int
 	for _, tracked := range g.tracked[:min(len(g.tracked), maxPrefetchedPayments)] {
 		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.CountAnswers()
-		if !tracked.hasOutcome {
+		if !tracked.hasOutcome() {
 			g.prefetched = append(g.prefetched, tracked.watch.Payment)
 		}
 	}
@@ -259,7 +213,7 @@ func (g *Gateway) prefetchPending() {
 // AnswerSettled replies, ahead of the next Tick, to the requests that an outcome has completed.
 func (g *Gateway) AnswerSettled(now time.Time) {
 	for _, tracked := range g.tracked {
-		if tracked.hasOutcome {
+		if tracked.hasOutcome() {
 			g.answerRequests(now, tracked)
 			g.answerShared(now, tracked)
 		}
@@ -281,17 +235,7 @@ func (g *Gateway) ExpireRequests(now time.Time) {
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	isBlocked := tracked.isCounted && tracked.priority == payerchain.PriorityBlocked
 	idleTime := now.Sub(tracked.submittedAt)
-	return tracked.hasOutcome || tracked.isObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
-}
-
-func (g *Gateway) dropPayment(tracked *trackedPayment) {
-	if tracked.isDropped {
-		return
-	}
-	tracked.isDropped = true
-	g.releasePayment(tracked)
-	g.config.Watcher.Cancel(&tracked.watch)
-	delete(g.byID, tracked.watch.Payment.ID)
+	return tracked.hasOutcome() || tracked.state == stateObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
 }
 
 func (g *Gateway) listEntries(spend *lane.Payment) []snow.Entry {

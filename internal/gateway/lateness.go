@@ -32,11 +32,11 @@ func (g *Gateway) measureLateness(now time.Time, tracked *trackedPayment) {
 	if tracked.isContested || tracked.void != nil || tracked.isCounted && tracked.priority == payerchain.PriorityBlocked {
 		times.isLatenessDone = true
 	}
-	if times.isLatenessDone || !tracked.hasOutcome && !tracked.isReserved {
+	if times.isLatenessDone || !tracked.hasOutcome() && !tracked.isReserved {
 		return
 	}
 	isLate := now.Sub(times.startedAt) > PromisedLatency
-	if !tracked.hasOutcome {
+	if !tracked.hasOutcome() {
 		if times.isLatenessOpen = true; isLate {
 			g.lateness.overdueCount++
 		}

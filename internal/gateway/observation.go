@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
-	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -17,16 +16,14 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	observed := submission.Payment
 	tracked := g.byID[observed.ID]
 	if tracked == nil {
-		tracked = &trackedPayment{gateway: g, isObserved: true, submittedAt: now}
-		tracked.watch = finality.Watch{Payment: observed, Listener: tracked}
-		g.byID[observed.ID], g.tracked = tracked, append(g.tracked, tracked)
-		g.config.Watcher.Start(&tracked.watch)
+		tracked = &trackedPayment{submittedAt: now}
+		g.startTracking(tracked, observed)
 	}
 	if submission.SpendProof != nil {
 		g.sendSpendProof(tracked, submission)
 	}
 	g.addRequest(now, tracked, submission)
-	if tracked.hasOutcome { // A late wait does not wait for a tick as well.
+	if tracked.hasOutcome() { // A late wait does not wait for a tick as well.
 		g.requestAttestations(now, tracked)
 	}
 }
@@ -49,11 +46,11 @@ func (g *Gateway) followObserved(tracked *trackedPayment) {
 // adoptObserved gives an observed payment the signature of a submission, and starts its admission check.
 func (g *Gateway) adoptObserved(now time.Time, tracked *trackedPayment, signed *lane.Payment) {
 	// A history job can be reading the watch of a spent coin, which is never forwarded and needs no signature.
-	if tracked.hasOutcome || g.config.Tracker.IsSpent(signed) {
+	if g.config.Tracker.IsSpent(signed) {
 		return
 	}
-	tracked.isObserved, tracked.watch.Payment = false, signed
-	tracked.admitBy, tracked.times.startedAt, tracked.route = now.Add(AdmissionTimeout), now, route{}
+	tracked.watch.Payment, tracked.times.startedAt, tracked.route = signed, now, route{}
+	tracked.becomeUnadmitted()
 }
 
 // sendSpendProof refuses an observed rival of the proof's spender, and hands the proof to its attestors.

@@ -63,13 +63,13 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 }
 
 func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting *request) (isEnded bool) {
-	if !tracked.admitBy.IsZero() {
+	if tracked.state == stateUnadmitted {
 		return false
 	}
 	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
-	isComplete := tracked.hasOutcome
+	isComplete := tracked.hasOutcome()
 	reply.IsBehindGap = waiting.knowsGap && !isComplete && !waiting.isDue(now) || g.isBehindGap(now, tracked)
-	if tracked.hasOutcome {
+	if tracked.hasOutcome() {
 		reply.Outcome, reply.IsContested = tracked.outcome.Outcome, false
 		reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
 		if waiting.attested != nil && !reply.IsForgotten {
@@ -104,8 +104,7 @@ func (g *Gateway) declinePayment(tracked *trackedPayment, decline Decline, overl
 		}
 		return !waiting.isObservation
 	})
-	g.releasePayment(tracked)
-	if tracked.isObserved, tracked.admitBy, tracked.route, tracked.void = true, (time.Time{}), (route{}), nil; !tracked.hasRequests() {
-		g.dropPayment(tracked)
+	if tracked.becomeObserved(); !tracked.hasRequests() {
+		tracked.becomeDropped()
 	}
 }

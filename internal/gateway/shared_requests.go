@@ -32,15 +32,15 @@ func (g *Gateway) addSharedRequest(now time.Time, tracked *trackedPayment, added
 	if added.attested != nil {
 		shared.answers.AddCollection(added.attested)
 	}
-	if !tracked.hasOutcome || !g.answerRequest(now, tracked, added) {
+	if !tracked.hasOutcome() || !g.answerRequest(now, tracked, added) {
 		tracked.shared, shared.requests = shared, append(shared.requests, added)
 	}
 }
 
 // askSharedAttestors asks the attestors of the shared requests once the payment has an entry or an outcome.
 func (g *Gateway) askSharedAttestors(now time.Time, tracked *trackedPayment) {
-	if tracked.shared != nil && (tracked.hasOutcome || tracked.route.hasSeenEntry()) {
-		g.collector.RequestShared(now, &tracked.shared.answers, tracked.watch.Payment, tracked.hasOutcome)
+	if tracked.shared != nil && (tracked.hasOutcome() || tracked.route.hasSeenEntry()) {
+		g.collector.RequestShared(now, &tracked.shared.answers, tracked.watch.Payment, tracked.hasOutcome())
 	}
 }
 
@@ -49,7 +49,7 @@ func (g *Gateway) answerShared(now time.Time, tracked *trackedPayment) {
 	if tracked.shared == nil {
 		return
 	}
-	if tracked.hasOutcome {
+	if tracked.hasOutcome() {
 		tracked.shared.answers.UpdateCollections(now, tracked.shared.iterateCollections)
 	}
 	tracked.removeSharedRequests(func(waiting *request) bool { return g.answerRequest(now, tracked, waiting) })

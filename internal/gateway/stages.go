@@ -27,7 +27,7 @@ type stageTimes struct {
 }
 
 func (t *trackedPayment) recordOutcomeTime(now time.Time) {
-	if t.hasOutcome && t.outcome.ReachedAt.IsZero() {
+	if t.hasOutcome() && t.outcome.ReachedAt.IsZero() {
 		t.outcome.ReachedAt = now
 	}
 }

@@ -77,7 +77,7 @@ func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {
 // admitVoid counts a void as blocked and follows it. Only the first attempt can decline it.
 func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttempt bool) {
 	spend := tracked.watch.Payment
-	if !tracked.admitBy.IsZero() && g.config.Tracker.IsSpent(spend) {
+	if tracked.state == stateUnadmitted && g.config.Tracker.IsSpent(spend) {
 		return // the history has the outcome
 	}
 	if isFirstAttempt {
@@ -87,7 +87,8 @@ func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttem
 		}
 	}
 	wasUnblocked := tracked.isCounted && tracked.priority != payerchain.PriorityBlocked
-	if tracked.admitBy, tracked.route.isBehindGap = (time.Time{}), true; tracked.isReserved {
+	tracked.becomeAdmitted()
+	if tracked.route.isBehindGap = true; tracked.isReserved {
 		g.releasePayment(tracked)
 	}
 	g.setPriority(now, tracked, payerchain.PriorityBlocked)
