@@ -49,7 +49,7 @@ type Output struct {
 	NextTick time.Time
 	// NeedsSnapshot asks the host to run state sync and then to build a new Replica.
 	NeedsSnapshot bool
-	// Veto describes a valid proposal or a checkpoint that R16 has rejected. It is never set within the fault bound.
+	// Veto is a *Veto for a valid proposal that R16 has rejected, or a *Conflict for a certified one.
 	Veto error
 	// Fatal means that the validator must stop without releasing anything more.
 	Fatal error

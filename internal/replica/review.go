@@ -67,7 +67,7 @@ func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sea
 		return nil
 	}
 	p.vetoedViewCount = p.replica.coordinator.CountProposedViews()
-	p.replica.output.Veto = fmt.Errorf("the proposal for checkpoint %d would reverse %d payments that are final here, such as %s", proposal.Epoch, len(reversals), reversals[0].Payment.ID)
+	p.replica.output.Veto = newVeto(proposal, p.batches, reversals)
 	return p.replica.output.Veto
 }
 

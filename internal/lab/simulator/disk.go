@@ -2,12 +2,14 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/payment"
 )
 
@@ -80,6 +82,14 @@ func (a *archive) addCheckpoint(bundle []byte, transition *ledger.Transition) []
 		}
 	}
 	return bundle
+}
+
+// permitsVeto reports whether err is a veto that can occur within the fault bound (R16).
+func (a *archive) permitsVeto(err error) bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	var veto *replica.Veto
+	return errors.As(err, &veto) && veto.IsWithinFaultBound(a.indexedCount >= veto.Checkpoint)
 }
 
 // memoryStore implements replica.Store on the disk of one validator.
