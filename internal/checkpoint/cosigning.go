@@ -8,7 +8,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// R13. A cosigner adds its signature to a checkpoint vote of quorum-1 others, and signs no report; see replica/cosigning.go.
+// R13. A cosigner adds its signature to a checkpoint vote of quorum-1 others, and signs no report; see recovery/cosigning.go.
 
 // PermitsCosigning reports whether any quorum-1 validators share an honest one with every quorum, and suffice for R8 and R15.
 func PermitsCosigning(p *params.Parameters) bool {

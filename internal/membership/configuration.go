@@ -36,6 +36,8 @@ type Configuration struct {
 	MaxEpochBatches int
 	// TermEpochs is the length of a batcher's term.
 	TermEpochs int
+	// UsesLongReservations selects the reservations of R13 that last for many checkpoints.
+	UsesLongReservations bool
 }
 
 // NewGenesisConfiguration returns configuration 0 of network.
@@ -48,6 +50,7 @@ func NewGenesisConfiguration(network *genesis.Genesis) *Configuration {
 		NetworkID: network.NetworkID, Validators: validators, Parameters: network.Parameters,
 		AttestationThresholds: slices.Clone(network.AttestationThresholds), LaneCount: network.LaneCount,
 		MaxBatchPayments: network.MaxBatchPayments, MaxEpochBatches: network.MaxEpochBatches, TermEpochs: network.TermEpochs,
+		UsesLongReservations: !network.Parameters.IsSampleComplete(),
 	}
 }
 

@@ -50,6 +50,11 @@ func (p Parameters) IsSampleComplete() bool { return p.SampleSize == p.Validator
 // CountHonest returns n - f.
 func (p Parameters) CountHonest() int { return p.ValidatorCount - p.FaultyCount }
 
+// CountCoveringReplies returns n-quorum+f+1, the fewest validators that include an honest signer of every certificate.
+func (p Parameters) CountCoveringReplies() int {
+	return p.ValidatorCount - p.Quorum + p.FaultyCount + 1
+}
+
 // validateRule checks the fields from which DeriveThresholds computes the others.
 func (p Parameters) validateRule() error {
 	return errors.Join(

@@ -11,6 +11,13 @@ import (
 // ValidatorIndex is a position in the validator list of one membership.Configuration.
 type ValidatorIndex = uint16
 
+const (
+	// LiveEpochCount epochs follow the applied checkpoint: the closing one and the open one.
+	LiveEpochCount = 2
+	// FirstBatchEpoch is the first epoch with batches: checkpoint e-2 fixes the rules of epoch e.
+	FirstBatchEpoch = 2
+)
+
 // Hash is a SHA-256 digest.
 type Hash = [32]byte
 

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/recovery"
 )
 
 func TestVoterOpensOnlyReservedEpochs(t *testing.T) {
 	s := newLaggingScript(t, 0)
-	s.sendReplies(1, 6, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(1, 6, scriptStartNumber, false, recovery.DiskNotStale)
 	s.expectState(StateVoting, false)
 	s.ackCount = 3
 	s.deliverCheckpoints(scriptStartNumber + 2)

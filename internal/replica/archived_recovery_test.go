@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/recovery"
 )
 
 // KB192: validator 0 has lost its votes, and its archive has checkpoints that no data directory has.
@@ -24,7 +25,7 @@ func TestRecoveryDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 			require.Equal(t, number, n.replicas[1].header.Number)
 
 			archivedNumber = number + 1 // The survivors' locks can form this one again.
-			n.waitForCheckpoint(1, number+bindingEpochs)
+			n.waitForCheckpoint(1, number+recovery.BindingEpochCount)
 		})
 	}
 }
@@ -41,7 +42,7 @@ func TestOnlyVouchedValidatorDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 		require.Equal(t, number, n.replicas[1].header.Number)
 
 		archivedNumber = 0
-		n.waitForCheckpoint(1, number+bindingEpochs)
+		n.waitForCheckpoint(1, number+recovery.BindingEpochCount)
 	})
 }
 

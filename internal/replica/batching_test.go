@@ -103,7 +103,7 @@ func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
 func TestExecutionDelayEndsOnceTheSampleHasApplied(t *testing.T) {
 	r := startTestNetwork(t, 5, 2).replicas[0]
 	next, state := r.header.Number+1, &r.catchUp
-	r.restart.isVoting = false // A voter would also wait for a reservation.
+	r.recovery.StopVoting() // A voter would also wait for a reservation.
 	bundle := &checkpoint.Bundle{Certificate: &agreement.Certificate{}, Proposal: &checkpoint.Proposal{PreviousRoot: r.header.ComputeRoot()}}
 	state.bundles[next], state.highestNumber, state.certifiedAt, state.applyDelay = bundle, next, r.now, maxApplyDelay
 	r.applyNextBundle()

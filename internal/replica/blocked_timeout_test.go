@@ -54,7 +54,7 @@ func TestRecoveryTimeDoesNotGrowWithOneVouchedValidator(t *testing.T) {
 				n.logConfidence(listRange(0, quorum), n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.Beta)
 				n.restartValidators(listRange(0, quorum))
 				n.vouchWithLostVotes([]int{quorum})
-				n.waitUntil("an answer of validator 0", func() bool { return n.replicas[quorum].restart.lostVotes.approvals[0].isRequired })
+				n.waitUntil("an answer of validator 0", func() bool { return n.replicas[quorum].recovery.GetApproval(0).IsRequired })
 				n.isLost = func(message delivery) bool { return (message.from == 0) != (message.to == 0) }
 				n.runFor(minutes * time.Minute)
 				require.Contains(t, n.replicas[quorum].GetStatus().BlockReason, "validators [0], which can hold final payments")

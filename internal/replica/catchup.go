@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -27,6 +28,8 @@ const (
 )
 
 type catchUpState struct {
+	// startNumber is the applied checkpoint at the start.
+	startNumber uint64
 	// highestNumber is that of the highest verified certificate. Only numbers up to it are backed (R13).
 	highestNumber  uint64
 	highestMessage []byte // a wire.KindCertificate message, encoded on demand from highest
@@ -54,7 +57,7 @@ type catchUpState struct {
 
 func (r *Replica) initializeCatchUp(now time.Time) {
 	r.catchUp = catchUpState{
-		highestNumber: r.header.Number, certifiedAt: now,
+		startNumber: r.header.Number, highestNumber: r.header.Number, certifiedAt: now,
 		certificateAskedAt: map[protocol.ValidatorIndex]time.Time{}, isAwaited: map[protocol.ValidatorIndex]bool{},
 		bundles: map[uint64]*checkpoint.Bundle{}, pulls: map[uint64]*bundlePull{},
 	}
@@ -71,8 +74,8 @@ func (r *Replica) recordCertificate(now time.Time, certificate *agreement.Certif
 	}
 	state.highestNumber, state.highest, state.highestMessage, state.certifiedAt = certificate.Epoch, certificate, nil, now
 	state.claimants = state.claimants[:0]
-	if r.restart.isVoting && certificate.Epoch > r.header.Number+1 { // A standby with this validator's key can have voted meanwhile.
-		r.restart.lastLostVoteEpoch = certificate.Epoch + bindingEpochs
+	if certificate.Epoch > r.header.Number+1 {
+		r.recovery.RecordLag(certificate.Epoch)
 	}
 	r.voter.MarkCertified(certificate.Epoch) // R7
 }
@@ -99,7 +102,7 @@ func (r *Replica) tickCatchUp(now time.Time) {
 	r.measureReplayRate(now)
 	state := &r.catchUp
 	lag := state.highestNumber - r.header.Number
-	if lag == 0 || !r.restart.canStore || state.isAwaitingImage || (lag == 1 && now.Sub(state.certifiedAt) < bundlePullDelay) {
+	if lag == 0 || !r.recovery.GetPermissions().CanStore || state.isAwaitingImage || (lag == 1 && now.Sub(state.certifiedAt) < bundlePullDelay) {
 		return
 	}
 	if r.needsSnapshot() {
@@ -109,9 +112,13 @@ func (r *Replica) tickCatchUp(now time.Time) {
 	r.downloadBundles(now)
 }
 
-// isCertificateOverdue reports whether no new certificate has arrived for stalledNetworkTimeout.
+// isCertificateOverdue reports whether no new certificate has arrived for recovery.StalledNetworkTimeout.
 func (r *Replica) isCertificateOverdue(now time.Time) bool {
-	return now.Sub(r.catchUp.certifiedAt) >= stalledNetworkTimeout
+	return r.getHighestCertificate().IsSuccessorOverdue(now)
+}
+
+func (r *Replica) getHighestCertificate() recovery.HighestCertificate {
+	return recovery.HighestCertificate{Number: r.catchUp.highestNumber, Certificate: r.catchUp.highest, ReceivedAt: r.catchUp.certifiedAt}
 }
 
 // pullCertificate asks one claimant, or two at once if over a third of a sample's size have claimed, because the open
@@ -190,7 +197,7 @@ func (r *Replica) needsSnapshot() bool {
 func (r *Replica) isPruned(pull *bundlePull) bool {
 	requiredCount := min(prunedAnswerCount, r.members.Parameters.FaultyCount+1)
 	hasNoHolder := len(pull.senders)+pull.verifyingCount == 0 && r.now.Sub(pull.startedAt) >= 2*requestLifetime
-	if hasNoHolder && !r.restart.isVoting && r.isCertificateOverdue(r.now) {
+	if hasNoHolder && !r.isVoting() && r.isCertificateOverdue(r.now) {
 		requiredCount = 1
 	}
 	return len(pull.prunedBy) >= requiredCount
@@ -200,12 +207,12 @@ func (r *Replica) isPruned(pull *bundlePull) bool {
 // checkpoints first applies those of its two live epochs, which show whether the network has kept its history (R16).
 // A voter stays with the log unless that is slow: after an image it would need a new stale test (R13), and lack the skipped payments.
 func (r *Replica) prefersImage() bool {
-	number := r.restart.startNumber
+	number := r.catchUp.startNumber
 	if number > 0 {
 		number += uint64(len(r.epochs))
 	}
 	// After a state sync, the log comes first: there was no image, or the next one would be as old once it has arrived.
-	isPermitted := !r.config.IsArchive && !r.config.FollowsStateSync && !r.restart.isVoting
+	isPermitted := !r.config.IsArchive && !r.config.FollowsStateSync && !r.isVoting()
 	return isPermitted && r.header.Number == number && r.catchUp.highestNumber > r.header.Number+uint64(r.config.Genesis.ImageInterval)+snapshotMarginCheckpoints
 }
 

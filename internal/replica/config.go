@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 )
 
@@ -56,15 +57,10 @@ func (t Timing) Validate() error {
 // It is safe for concurrent use, and an error is fatal.
 type Store interface {
 	finality.History
+	recovery.Store
 	// AppendCheckpoint stores the next checkpoint. It is durable on return.
 	AppendCheckpoint(bundle []byte, certificate []byte, transition *ledger.Transition) error
 	ReadCheckpoint(number uint64) (bundle []byte, isStored bool)
-	// SetStale stores the stale mark of R13, and Config.RecoveredNumber when it clears the mark. It is durable on return.
-	SetStale(isStale bool) error
-	// SaveReservations replaces Config.Reservations and clears Config.HasStoppedCleanly. It is durable on return.
-	SaveReservations(encoded []byte) error
-	// ClearLostVotes clears Config.HasLostVotes.
-	ClearLostVotes() error
 }
 
 // Config holds the dependencies of a Replica, and what its disk held at the start.

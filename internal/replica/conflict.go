@@ -61,7 +61,8 @@ func (r *Replica) detectConflict(bundle *checkpoint.Bundle) bool {
 		Checkpoint: bundle.Certificate.Epoch, Certificate: bundle.Certificate.Encode(), Payments: payments,
 		OwnRoot: hex.EncodeToString(ownRoot[:]), CertifiedRoot: hex.EncodeToString(certifiedRoot[:]),
 	}
-	r.output.Veto, r.restart.isVoting = r.conflict, false
+	r.output.Veto = r.conflict
+	r.recovery.StopVoting()
 	r.coordinator.Close()
 	return true
 }

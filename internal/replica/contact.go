@@ -15,7 +15,7 @@ import (
 // certificate m has applied m-1. So a voting validator *confirms* the local state if its applied checkpoint is less
 // than maxCertificateLag ahead. A false message withholds one confirmation, as silence does.
 //
-// Confirmations from countCoveringReplies validators prove it. Asking that many is costly, so alpha of the sample
+// Confirmations from Parameters.CountCoveringReplies validators prove it. Asking that many is costly, so alpha of the sample
 // suffice if each is confirmed itself. Liars and a cut-off minority fill alpha of few samples, and those
 // validators fill still fewer, so the confirmations end within three steps; docs/promises.md has the limits.
 //
@@ -100,7 +100,7 @@ func (r *Replica) tickContact(now time.Time) {
 		}
 		r.pollValidators(state.tickedAt - previousTick)
 	}
-	requiredCount := max(parameters.ValidatorCount/2+1, countCoveringReplies(parameters))
+	requiredCount := max(parameters.ValidatorCount/2+1, parameters.CountCoveringReplies())
 	state.advanceTime(&state.confirmedAt, requiredCount, len(state.peers), func(index int) time.Duration { return state.peers[index].latest })
 }
 
@@ -122,7 +122,7 @@ func (s *contactState) advanceTime(since *time.Duration, requiredCount, count in
 // pollValidators asks the share of all validators for their progress that is due after elapsed.
 // An isolated validator cannot get enough replies, and the statuses tell it when the others are back.
 func (r *Replica) pollValidators(elapsed time.Duration) {
-	if !r.restart.isVoting || r.isBehind() || r.isIsolated() {
+	if !r.isVoting() || r.isBehind() || r.isIsolated() {
 		return
 	}
 	targets := make([]protocol.ValidatorIndex, (time.Duration(len(r.peers))*min(elapsed, pollInterval)+pollInterval-1)/pollInterval)
@@ -130,7 +130,7 @@ func (r *Replica) pollValidators(elapsed time.Duration) {
 		r.contact.pollPosition++
 		targets[index] = protocol.ValidatorIndex((int(r.config.Self) + r.contact.pollPosition) % len(r.peers))
 	}
-	r.output.Send(wire.NewMessage(wire.KindProgressRequest, r.restart.nonce), targets...)
+	r.output.Send(wire.NewMessage(wire.KindProgressRequest, r.recovery.GetNonce()), targets...)
 }
 
 // getContactDuration returns how much longer the confirmations are valid. It is negative once they have expired.
@@ -143,7 +143,7 @@ func (r *Replica) hasContact() bool { return r.getContactDuration() > 0 }
 // isIsolated reports whether most of the sample has been silent for snow.ResponseTimeout, with no confirmation in that time.
 // The local state is still fresh enough to read, but a payment would wait here until the contact expires.
 func (r *Replica) isIsolated() bool {
-	if r.rounds.silence.isInMinority && r.restart.isVoting { // The others then need a checkpoint, so its terminals have less time.
+	if r.rounds.silence.isInMinority && r.isVoting() { // The others then need a checkpoint, so its terminals have less time.
 		return true
 	}
 	return r.getContactDuration() < contactTimeout-snow.ResponseTimeout && 2*r.leases.CountResponsive(r.now) < r.members.Parameters.SampleSize

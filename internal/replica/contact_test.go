@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -161,7 +162,7 @@ func TestOnlyAConfirmedSampleOrACoveringPollConfirms(t *testing.T) {
 	t.Parallel()
 	n := startTestNetwork(t, sampledValidatorCount, 2)
 	machine, parameters := n.replicas[0], &n.genesis.Parameters
-	number, alpha, coveringCount := machine.header.Number, parameters.Alpha, countCoveringReplies(parameters)
+	number, alpha, coveringCount := machine.header.Number, parameters.Alpha, parameters.CountCoveringReplies()
 	require.Less(t, alpha, coveringCount)
 	members := machine.leases.GetSample(machine.epochs[1].number).Members
 	require.GreaterOrEqual(t, len(members), coveringCount)
@@ -211,8 +212,8 @@ func TestOnlyAConfirmedSampleOrACoveringPollConfirms(t *testing.T) {
 
 // encodeProgress returns a reply to machine's progress request from a validator at checkpoint number.
 func encodeProgress(machine *Replica, number uint64, isVoting bool) []byte {
-	message := wire.AppendBool(wire.NewMessage(wire.KindProgress, machine.restart.nonce, number, number), isVoting)
-	return wire.AppendUvarint(wire.AppendUvarint(message, diskNotStale), uint64(0))
+	message := wire.AppendBool(wire.NewMessage(wire.KindProgress, machine.recovery.GetNonce(), number, number), isVoting)
+	return wire.AppendUvarint(wire.AppendUvarint(message, recovery.DiskNotStale), uint64(0))
 }
 
 func TestConfirmedSampleNeedsNoPoll(t *testing.T) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -36,8 +38,8 @@ func (n *testNetwork) startCosigner() {
 	}
 	n.restartValidators(listRange(1, quorum+1))
 	for _, machine := range n.replicas[1:quorum] {
-		n.waitUntil("the others to vote", func() bool { return machine.restart.isVoting })
-		machine.restart.lastLostVoteEpoch = 0
+		n.waitUntil("the others to vote", func() bool { return machine.isVoting() })
+		assumeAllLiveVotes(machine)
 	}
 	n.replicas[quorum], n.isLost = nil, nil
 	n.startValidator(0)
@@ -57,7 +59,7 @@ func TestCosignerCompletesNoQuorumOfRecentImages(t *testing.T) {
 				n.startValidator(holder)
 				n.runFor(15 * time.Second)
 				n.replicas[holder], n.isLost = nil, nil
-				require.True(t, n.replicas[1].restart.isVoting)
+				require.True(t, n.replicas[1].isVoting())
 			}
 			n.startValidator(0)
 			n.runFor(30 * time.Second)
@@ -76,7 +78,7 @@ func TestCosignerCompletesQuorumRightAfterAPeersRecovery(t *testing.T) {
 		clear(n.replicas[n.genesis.Parameters.Quorum:])
 		machine := n.startValidator(0)
 		n.requireResumption(len(n.disks))
-		require.True(t, machine.restart.isCosigning())
+		require.True(t, machine.recovery.GetPermissions().CanCosign)
 		n.waitUntil("validator 0 to vote", machine.isReady)
 	})
 }
@@ -90,9 +92,9 @@ func TestCosignerCompletesQuorumAndKeepsSingleLock(t *testing.T) {
 		startTime := n.now
 		n.waitUntil("validator 0 to vote", n.replicas[0].isReady)
 		require.Less(t, n.now.Sub(startTime), 30*time.Second)
-		require.GreaterOrEqual(t, n.replicas[0].header.Number, uint64(upgradeNumber+bindingEpochs))
+		require.GreaterOrEqual(t, n.replicas[0].header.Number, uint64(upgradeNumber+recovery.BindingEpochCount))
 		require.Zero(t, n.disks[0].staleMarkNumber)
-		n.requireSpender(listRange(0, p.Quorum), upgradeNumber+bindingEpochs+1, spend)
+		n.requireSpender(listRange(0, p.Quorum), upgradeNumber+recovery.BindingEpochCount+1, spend)
 	})
 }
 
@@ -135,8 +137,10 @@ func TestCosignerNeedsItsReservation(t *testing.T) {
 	}
 	n.runFor(30 * time.Second)
 	machine := n.replicas[0]
-	require.True(t, machine.restart.isCosigning())
-	require.True(t, machine.isFenced(&reservation{lastEpoch: machine.getFenceEpoch(upgradeNumber + 1)}))
+	require.True(t, machine.recovery.GetPermissions().CanCosign)
+	fenced := recovery.EpochReservation{LastEpoch: n.getFenceEpoch(upgradeNumber + 1)}
+	machine.HandleMessage(n.now, 4, fenced.EncodeRequest())
+	require.Zero(t, queryProgress(machine, 4).Logged)
 }
 
 // startCosigningWithoutCommits returns once validator 1 has a checkpoint lock, which needs the signature of validator 0.
@@ -161,13 +165,13 @@ func TestRestartOfCosignerNeitherConfirmsNorMarksItsDisk(t *testing.T) {
 		n.startCosigningWithoutCommits()
 		machine := n.startValidator(0)
 		n.runFor(30 * time.Second)
-		require.True(t, machine.restart.isTestOpen())
+		require.True(t, machine.recovery.GetPhase().IsTestOpen())
 		n.isLost = nil
 		n.waitForCheckpoint(1, upgradeNumber+1)
 		n.disks[0].bundles = n.disks[0].bundles[:upgradeNumber] // The crash precedes that write.
 		n.disks[0].certificate = nil
 		n.waitUntil("validator 0 to vote", n.startValidator(0).isReady)
-		require.GreaterOrEqual(t, n.replicas[0].header.Number, uint64(upgradeNumber+bindingEpochs))
+		require.GreaterOrEqual(t, n.replicas[0].header.Number, uint64(upgradeNumber+recovery.BindingEpochCount))
 		require.Zero(t, n.disks[0].staleMarkNumber)
 	})
 }
@@ -179,13 +183,19 @@ func TestCosignersStillPassWithFurtherReplies(t *testing.T) {
 		clear(n.replicas[:2])
 		n.waitForCheckpoint(2, 8)
 		clear(n.replicas[8:])
-		for _, liar := range n.replicas[2:4] {
-			liar.restart.reservations.saved.lostEpoch = 1000
+		n.isLost = func(message delivery) bool {
+			if isLiar := message.from == 2 || message.from == 3; isLiar && wire.Kind(message.payload[0]) == wire.KindProgress {
+				progress, err := recovery.DecodeProgress(message.payload)
+				require.NoError(t, err)
+				progress.Bound = recovery.ReservationRank{LastEpoch: 1000}
+				n.replicas[message.to].HandleMessage(n.now, message.from, progress.Encode())
+				return true
+			}
+			return isVoteMessage(message, agreement.PhasePrepare)
 		}
-		n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhasePrepare) }
 		n.startRange(0, 2)
 		n.runFor(20 * time.Second)
-		require.True(t, n.replicas[0].restart.isCosigning() && n.replicas[1].restart.isCosigning())
+		require.True(t, n.replicas[0].recovery.GetPermissions().CanCosign && n.replicas[1].recovery.GetPermissions().CanCosign)
 		clear(n.replicas[2:4])
 		n.isLost = nil
 		n.startRange(0, restartedCount)
@@ -194,31 +204,17 @@ func TestCosignersStillPassWithFurtherReplies(t *testing.T) {
 	}
 }
 
-func TestEarlierReplyHidesOnlyTheReservationsOfItsTest(t *testing.T) {
-	n := startSettledNetwork(t, 5)
-	n.startCosigningWithoutCommits()
-	getCountedEpoch := func(machine *Replica, lastEpoch uint64) uint64 {
-		reply := progressReply{reserved: reservationRank{lastEpoch: lastEpoch}}
-		machine.applyEarlierReply(1, &reply)
-		return reply.reserved.lastEpoch
-	}
-	const ownEpoch = upgradeNumber + reservedEpochCount
-	machine := n.startValidator(0)
-	require.EqualValues(t, upgradeNumber+lostEpochCount, getCountedEpoch(machine, ownEpoch))
-	require.EqualValues(t, ownEpoch+1, getCountedEpoch(machine, ownEpoch+1))
-	n.disks[0].reservations = encodeReservations(&savedState{openTest: &openTest{number: upgradeNumber}}, nil)
-	require.EqualValues(t, ownEpoch, getCountedEpoch(n.startValidator(0), ownEpoch))
-}
-
 func TestCosignerRejectsProvisionalVoidWithoutProof(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	batch := n.sealUnpayableVoid(n.signTransfer(1, 0, 0, testBalance+1))
+	n.startCosigningWithoutCommits()
 	machine := n.replicas[0]
 	for index, provisionalIndexes := range [][]int{nil, {0}} {
 		proposal := &checkpoint.Proposal{Hash: protocol.Hash{byte(index + 1)}}
 		proposal.Eligible = []checkpoint.EligibleBatch{{ChainHeader: checkpoint.ChainHeader{Header: batch.Header, Hash: batch.Hash}, ProvisionalIndexes: provisionalIndexes}}
 		for peer := range protocol.ValidatorIndex(3) {
-			machine.restart.cosigning.signedVotes[peer+1] = checkpoint.SignedVotes{PreparedHash: proposal.Hash}
+			header := wire.NewMessage(checkpoint.KindSignedVotes, upgradeNumber+1, machine.recovery.GetNonce(), 0)
+			machine.HandleMessage(n.now, peer+1, slices.Concat(header, proposal.Hash[:], make([]byte, len(proposal.Hash))))
 		}
 		require.Equal(t, provisionalIndexes == nil, machine.reviewer.CanCosign(agreement.PhasePrepare, 0, proposal, []*lane.Sealed{batch.Sealed}))
 	}
@@ -242,46 +238,30 @@ func TestCosignerSendsNoReservationBeforeAReply(t *testing.T) {
 	machine := n.replicas[0]
 	n.isLost = func(message delivery) bool {
 		isReservation := message.from == 0 && message.to == 4 && wire.Kind(message.payload[0]) == wire.KindReservation
-		require.False(t, isReservation && machine.restart.isTestOpen(), "validator 0 hides a reservation that validator 4 can hold")
+		require.False(t, isReservation && machine.recovery.GetPhase().IsTestOpen(), "validator 0 hides a reservation that validator 4 can hold")
 		return false
 	}
 	n.waitUntil("validator 0 to vote", machine.isReady)
 }
 
-func TestNormalPathOfCosignerNeedsCoveringReplies(t *testing.T) {
-	n := startSettledNetwork(t, 10)
-	n.upgradeWithLaggingDisks(1)
-	n.startCosigner()
-	n.replicas[1] = nil
-	state := &n.replicas[0].restart
-	n.runFor(15 * time.Second)
-	require.False(t, state.isCosigning())
-	state.cosigning.isStarted = true
-	n.runFor(15 * time.Second)
-	require.Equal(t, n.genesis.Parameters.Quorum-2, state.counts.votingCount)
-	require.Zero(t, state.resumeNumber)
-}
-
 func TestValidatorThatCanLackVotesStatesNone(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	machine := n.replicas[0]
-	require.True(t, machine.hasAllLiveVotes())
+	require.True(t, machine.recovery.GetPermissions().HasAllLiveVotes)
 	n.replicas[0] = nil // The process is paused.
 	n.waitForCheckpoint(1, 5)
 	n.replicas[0] = machine
-	n.waitForCheckpoint(0, 5+bindingEpochs-1)
-	require.False(t, machine.hasAllLiveVotes(), "after a pause")
-	n.waitForCheckpoint(0, 5+bindingEpochs)
-	require.True(t, machine.hasAllLiveVotes())
-	machine.restart.lostVotes.remainingCount = 1
-	require.False(t, machine.hasAllLiveVotes(), "with lost votes")
+	n.waitForCheckpoint(0, 5+recovery.BindingEpochCount-1)
+	require.False(t, machine.recovery.GetPermissions().HasAllLiveVotes, "after a pause")
+	n.waitForCheckpoint(0, 5+recovery.BindingEpochCount)
+	require.True(t, machine.recovery.GetPermissions().HasAllLiveVotes)
 }
 
 func TestStalledPathNeedsThreeCheckpointsForAllLiveVotes(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	n.restartValidators(listRange(0, 5))
-	for count := uint64(1); count <= bindingEpochs; count++ {
+	for count := uint64(1); count <= recovery.BindingEpochCount; count++ {
 		n.waitForCheckpoint(0, 3+count)
-		require.Equal(t, count == bindingEpochs, n.replicas[0].hasAllLiveVotes(), "after %d checkpoints", count)
+		require.Equal(t, count == recovery.BindingEpochCount, n.replicas[0].recovery.GetPermissions().HasAllLiveVotes, "after %d checkpoints", count)
 	}
 }

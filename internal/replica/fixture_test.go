@@ -156,7 +156,7 @@ func startTestNetwork(t testing.TB, validatorCount int, checkpointNumber uint64)
 }
 
 // restoreReplica returns a new replica on disk, without connecting it.
-func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
+func (n *testNetwork) restoreReplica(index int, disk *testDisk, edits ...func(*Config)) *Replica {
 	state := ledger.NewState(n.genesis, getTestAccounts())
 	for _, encoded := range disk.bundles {
 		bundle, err := checkpoint.DecodeBundle(n.getMembers(), nil, encoded)
@@ -166,23 +166,27 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 		state.Commit(transition)
 	}
 	n.startCount++
-	restored, err := New(n.getClock(index), Config{
+	config := Config{
 		Genesis: n.genesis, Membership: membership.NewHistory(n.genesis), Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
 		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly, HasLostVotes: disk.hasLostVotes,
-	})
-	require.NoError(n.t, err)
-	if n.hasLongReservations {
-		require.NoError(n.t, restored.initializeLongReservations())
 	}
+	if n.hasLongReservations {
+		config.Membership.GetConfiguration(0).UsesLongReservations = true
+	}
+	for _, editConfig := range edits {
+		editConfig(&config)
+	}
+	restored, err := New(n.getClock(index), config)
+	require.NoError(n.t, err)
 	return restored
 }
 
 // startValidator starts a validator, after a power loss if it has run before.
-func (n *testNetwork) startValidator(index int) *Replica {
+func (n *testNetwork) startValidator(index int, edits ...func(*Config)) *Replica {
 	n.disks[index] = n.disks[index].copyAfterPowerLoss()
-	n.replicas[index] = n.restoreReplica(index, n.disks[index])
+	n.replicas[index] = n.restoreReplica(index, n.disks[index], edits...)
 	return n.replicas[index]
 }
 
@@ -206,7 +210,7 @@ func (n *testNetwork) drainOutput(index int) {
 			disk.syncedCount = len(disk.records)
 		}
 		for position, message := range slices.Concat(output.Messages, output.SyncedMessages) {
-			isPermitted := machine.restart.isVoting || (machine.restart.isCosigning() && wire.Kind(message.Payload[0]) == checkpoint.KindVote)
+			isPermitted := machine.isVoting() || (machine.recovery.GetPermissions().CanCosign && wire.Kind(message.Payload[0]) == checkpoint.KindVote)
 			if isBinding(message.Payload) && (position < len(output.Messages) || !isPermitted) {
 				n.t.Fatalf("validator %d sends kind %d ahead of the log (R4) or while it follows (R13)", index, message.Payload[0])
 			}

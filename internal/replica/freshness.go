@@ -113,7 +113,7 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 	if hasOpenEntry || !r.members.Parameters.IsSampleComplete() && (state.coveredTime >= required-MaxReadAge || r.measureLateShare(r.now) < 0.5) {
 		r.advanceReadPoll(requestedAt, hasOpenEntry)
 	}
-	if isCovered && !hasOpenEntry && !r.hasLostVotes() { // Validators with lost votes would confirm each other (R16).
+	if isCovered && !hasOpenEntry && !r.recovery.GetPermissions().NeedsApprovals { // Validators with lost votes would confirm each other (R16).
 		return true
 	}
 	r.idle.recordRequest(requestedAt) // The caller asks again at the next tick.

@@ -18,11 +18,9 @@ const (
 )
 
 type laneState struct {
-	queue    checkQueue
-	unlogged []*lane.Batch
-	// firstOwnEpoch is the first epoch in which this start may seal batches.
-	firstOwnEpoch uint64
-	packedTick    int
+	queue      checkQueue
+	unlogged   []*lane.Batch
+	packedTick int
 	// wasBatchFull and paymentBytes, the encoded size per payment, describe the last own batch.
 	wasBatchFull bool
 	paymentBytes float64

@@ -1,14 +1,13 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func (n *testNetwork) requireHandover(expected handoverResult) {
 	for end := n.now.Add(28 * time.Second); n.now.Before(end) && n.replicas[1].header.Number <= stalledNumber+1; {
 		n.runTick()
 	}
-	require.Equal(n.t, expected == handoverStale, machine.restart.isStale, "%+v", machine.GetStatus())
+	require.Equal(n.t, expected == handoverStale, machine.recovery.GetPhase().IsStale(), "%+v", machine.GetStatus())
 	require.Equal(n.t, expected == handoverResumes, n.replicas[1].header.Number > stalledNumber+1, "checkpoints resume: %+v", machine.GetStatus())
 }
 
@@ -130,19 +129,19 @@ func TestImageFromBeforeAStartInAStalledNetworkIsStale(t *testing.T) {
 	n.disks[0] = image
 	machine := n.startValidator(0)
 	n.runFor(time.Second)
-	require.True(t, machine.restart.isStale)
+	require.True(t, machine.recovery.GetPhase().IsStale())
 }
 
 func TestEachStartNeedsAQuorumOfDurableLongReservations(t *testing.T) {
 	for ackCount := 3; ackCount <= 4; ackCount++ {
 		n := startLongTestNetwork(t, 3)
-		previousAck := n.replicas[0].restart.reservations.logged[0].encodeAck()
+		previousAck := new(queryProgress(n.replicas[0], 0).Logged).EncodeAck()
 		n.isLost = func(next delivery) bool {
 			switch wire.Kind(next.payload[0]) {
 			case wire.KindReservation:
-				require.Equal(t, n.replicas[next.from].restart.reservations.logged[next.from], n.readStoredReservation(next.from, next.from))
+				require.Equal(t, queryProgress(n.replicas[next.from], next.from).Logged, n.readStoredReservation(next.from, next.from))
 			case wire.KindReservationAck:
-				require.Equal(t, next.payload, new(n.readStoredReservation(next.from, next.to)).encodeAck())
+				require.Equal(t, next.payload, new(n.readStoredReservation(next.from, next.to)).EncodeAck())
 			}
 			return wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && int(next.to) > ackCount
 		}
@@ -150,24 +149,23 @@ func TestEachStartNeedsAQuorumOfDurableLongReservations(t *testing.T) {
 		n.runFor(time.Second)
 		machine.HandleMessage(n.now, 6, previousAck)
 		n.runFor(15 * time.Second)
-		require.Equal(t, ackCount == 4, machine.restart.isVoting, "%d acks", ackCount)
+		require.Equal(t, ackCount == 4, machine.isVoting(), "%d acks", ackCount)
 	}
 }
 
-func (n *testNetwork) readStoredReservation(holder, validator protocol.ValidatorIndex) reservation {
-	stored := make([]reservation, len(n.replicas))
-	_, err := decodeReservations(n.disks[holder].reservations, stored)
-	require.NoError(n.t, err)
-	return stored[validator]
+// readStoredReservation returns the reservation of validator that holder would have after a power loss.
+func (n *testNetwork) readStoredReservation(holder, validator protocol.ValidatorIndex) recovery.EpochReservation {
+	disconnected := *n
+	return queryProgress(disconnected.restoreReplica(int(holder), &testDisk{reservations: n.disks[holder].reservations}), validator).Logged
 }
 
 func TestLongReservationOfAPeerIsBounded(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
 	machine := n.replicas[0]
-	limit := machine.catchUp.highestNumber + machine.countLongEpochs() + 1
+	limit := machine.catchUp.highestNumber + longEpochCount + 1
 	for _, lastEpoch := range []uint64{limit, limit + 1, limit - 1} {
-		machine.HandleMessage(n.now, 6, (&reservation{lastEpoch: lastEpoch}).appendTo(wire.NewMessage(wire.KindReservation)))
-		require.Equal(t, limit, machine.restart.reservations.logged[6].lastEpoch)
+		machine.HandleMessage(n.now, 6, (&recovery.EpochReservation{LastEpoch: lastEpoch}).EncodeRequest())
+		require.Equal(t, limit, queryProgress(machine, 6).Logged.LastEpoch)
 	}
 }
 
@@ -176,21 +174,15 @@ func TestErasedValidatorReservesBeyondItsLostReservation(t *testing.T) {
 	n.disks[0] = &testDisk{isStale: true}
 	machine := n.startValidator(0)
 	n.isLost = func(next delivery) bool {
-		require.False(t, wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && machine.restart.isStale)
+		require.False(t, wire.Kind(next.payload[0]) == wire.KindReservation && next.from == 0 && machine.recovery.GetPhase().IsStale())
 		return false
 	}
 	n.waitUntil("validator 0 to vote", machine.isReady)
 }
 
-func TestRenewalsCostAtMostEightDatagramsASecond(t *testing.T) {
-	for _, validatorCount := range []int{129, 500, 2000} {
-		t.Run(fmt.Sprint(validatorCount), func(t *testing.T) {
-			period := time.Duration(getRenewalPeriod(&params.Parameters{ValidatorCount: validatorCount})) * testTiming.EpochInterval
-			require.LessOrEqual(t, float64(2*(validatorCount-1))/period.Seconds(), 8.0)
-		})
-	}
+func TestEachPeriodHasOneRenewal(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
-	messageCount, period := 0, getRenewalPeriod(&n.genesis.Parameters)
+	messageCount, period := 0, uint64(renewalPeriod)
 	n.isLost = func(next delivery) bool {
 		if kind := wire.Kind(next.payload[0]); next.from == 0 && (kind == wire.KindReservation || kind == wire.KindReservationAck) {
 			messageCount++
@@ -253,9 +245,9 @@ func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
 			for range 2 { // The claim outlasts a clean stop.
 				machine := n.startValidator(1)
 				n.runFor(time.Second)
-				require.True(t, machine.restart.canStore && !machine.restart.isStale, "%+v", machine.GetStatus())
+				require.True(t, machine.recovery.GetPermissions().CanStore && !machine.recovery.GetPhase().IsStale(), "%+v", machine.GetStatus())
 				require.True(t, ackedEpoch == 0 || ackedEpoch >= machine.catchUp.highestNumber, "the reservation is live")
-				require.Greater(t, machine.getReservationBound(0).lastEpoch, ackedEpoch)
+				require.Greater(t, queryProgress(machine, 0).Bound.LastEpoch, ackedEpoch)
 				n.waitUntil("validator 1 to vote", machine.isReady)
 				n.stopValidator(1)
 			}
@@ -267,42 +259,42 @@ func TestCrashClaimIsDurableAndOmittedOnlyForAnEarlierNonce(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
 	machine := n.startValidator(1)
 	n.stopValidator(0)
-	earlyBound := machine.selectReplyBound(0, 7)
+	earlyBound := machine.recovery.BuildProgress(0, 7).Bound
 	n.runFor(time.Second)
-	claim := machine.getReservationBound(0)
-	require.Greater(t, claim.lastEpoch, machine.header.Number+machine.countLongEpochs())
-	require.Equal(t, earlyBound, machine.selectReplyBound(0, 7))
-	require.Equal(t, claim, machine.selectReplyBound(0, 8))
+	claim := queryProgress(machine, 0).Bound
+	require.Greater(t, claim.LastEpoch, machine.header.Number+longEpochCount)
+	require.Equal(t, earlyBound, machine.recovery.BuildProgress(0, 7).Bound)
+	require.Equal(t, claim, machine.recovery.BuildProgress(0, 8).Bound)
 	n.stopValidator(1)
-	require.Equal(t, claim, n.startValidator(1).selectReplyBound(0, 7))
+	require.Equal(t, claim, n.startValidator(1).recovery.BuildProgress(0, 7).Bound)
 }
 
 func TestCrashClaimDiscardsTheTablesOfAnEarlierRecovery(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
 	n.stopValidator(0)
 	n.eraseAndRecover(1)
-	earlierBound := n.replicas[1].getReservationBound(0)
+	earlierBound := queryProgress(n.replicas[1], 0).Bound
 	machine := n.startValidator(1)
 	n.runFor(time.Second)
-	claim := machine.getReservationBound(0)
-	require.Greater(t, claim.lastEpoch, earlierBound.lastEpoch)
+	claim := queryProgress(machine, 0).Bound
+	require.Greater(t, claim.LastEpoch, earlierBound.LastEpoch)
 	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
 	n.waitUntil("validator 1 to vote", machine.isReady)
-	require.Equal(t, claim, machine.getReservationBound(0))
+	require.Equal(t, claim, queryProgress(machine, 0).Bound)
 	n.isLost = nil
 	n.runFor(5 * time.Second)
-	require.Equal(t, earlierBound, machine.getReservationBound(0), "new tables lower the claim")
+	require.Equal(t, earlierBound, queryProgress(machine, 0).Bound, "new tables lower the claim")
 }
 
 func TestStalledPathKeepsTheCrashClaimOfAnEarlierStart(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
 	machine := n.startValidator(1)
 	n.runCheckpointCount(1, 1)
-	claim := machine.getReservationBound(0)
+	claim := queryProgress(machine, 0).Bound
 	clear(n.replicas[n.genesis.Parameters.Quorum:])
 	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
 	machine = n.startValidator(1)
 	n.waitUntil("validator 1 to vote", machine.isReady)
-	require.Greater(t, machine.restart.reservations.saved.uncertainEpoch, claim.lastEpoch)
-	require.Equal(t, claim, machine.getReservationBound(0))
+	require.Greater(t, queryProgress(machine, 0).UncertainEpoch, claim.LastEpoch)
+	require.Equal(t, claim, queryProgress(machine, 0).Bound)
 }

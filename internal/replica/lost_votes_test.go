@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -139,7 +140,7 @@ func TestRecoveryWaitsForFinalPaymentOfStaleDisk(t *testing.T) {
 		require.Contains(t, n.replicas[1].GetStatus().BlockReason, "validators [0], which can hold final payments")
 		require.True(t, n.replicas[1].GetStatus().HasLostVotes)
 		n.replicas[0], n.disks[0].hasLostVotes = nil, true
-		n.runFor(2 * stalledNetworkTimeout)
+		n.runFor(2 * recovery.StalledNetworkTimeout)
 		n.restartAsVouched(0)
 		n.requireSpender(listRange(0, len(n.replicas)), 6, spend)
 	})
@@ -155,7 +156,7 @@ func TestRestartOfStaleHolderDoesNotWithdrawItsVeto(t *testing.T) {
 		n.runFor(300 * time.Millisecond)
 		require.Zero(t, n.replicas[0].reviewer.vetoedViewCount)
 		n.replicas[0], n.disks[0].hasLostVotes = nil, true
-		n.runFor(6 * stalledNetworkTimeout)
+		n.runFor(6 * recovery.StalledNetworkTimeout)
 		n.restartAsVouched(0)
 		n.requireSpender(listRange(0, len(n.replicas)), 6, spend)
 	})
@@ -247,7 +248,7 @@ func TestApprovalCountsForOneProposal(t *testing.T) {
 	machine := n.replicas[1]
 	var approved checkpoint.Proposal
 	n.waitUntil("an approval", func() bool {
-		approved.Hash = machine.restart.lostVotes.approvals[0].proposalHash
+		approved.Hash = machine.recovery.GetApproval(0).ProposalHash
 		return approved.Hash != protocol.Hash{}
 	})
 	require.NoError(t, machine.reviewer.CheckApprovals(&approved))
@@ -291,11 +292,11 @@ func TestAnswerOfStaleValidatorExpiresAfterItsVetoAndApproval(t *testing.T) {
 		n.vouchWithLostVotes(listRange(2, len(n.replicas)))
 		n.startValidator(0)
 		n.dropFromSurvivor(time.Hour, isReportKind)
-		state := &n.replicas[2].restart.lostVotes
-		n.waitUntil("a veto of validator 1", func() bool { return state.approvals[1].isRequired && !state.approvals[1].canExpire })
+		getApproval := n.replicas[2].recovery.GetApproval
+		n.waitUntil("a veto of validator 1", func() bool { return getApproval(1).IsRequired && !getApproval(1).CanExpire })
 		n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhasePrepare) }
 		for _, machine := range n.replicas[2:] {
-			n.waitUntil("an approval of validator 1", func() bool { return machine.restart.lostVotes.approvals[1].proposalHash != protocol.Hash{} })
+			n.waitUntil("an approval of validator 1", func() bool { return machine.recovery.GetApproval(1).ProposalHash != protocol.Hash{} })
 		}
 		require.Positive(t, n.replicas[1].reviewer.vetoedViewCount)
 		n.replicas[1], n.isLost = nil, nil

@@ -26,8 +26,8 @@ type lockedVoid struct {
 }
 
 func (r *Replica) recordOutageVoids(now time.Time) {
-	state, p := &r.restart.outageVoids, &r.members.Parameters
-	if r.restart.isVoting && r.leases.CountResponsive(now)*p.ValidatorCount >= p.Quorum*p.SampleSize {
+	state, p := &r.outageVoids, &r.members.Parameters
+	if r.isVoting() && r.leases.CountResponsive(now)*p.ValidatorCount >= p.Quorum*p.SampleSize {
 		state.voids = slices.DeleteFunc(state.voids, func(void lockedVoid) bool { return void.epoch <= r.header.Number })
 		return
 	}
@@ -48,7 +48,7 @@ func (r *Replica) recordOutageVoids(now time.Time) {
 
 // hasFundableOutageVoid reports whether locks on all live credits could make a validator reject one of the recorded voids.
 func (r *Replica) hasFundableOutageVoid() bool {
-	state, p := &r.restart.outageVoids, &r.members.Parameters
+	state, p := &r.outageVoids, &r.members.Parameters
 	// That many reports leave no entry undetermined (R8).
 	if len(state.voids) == 0 || r.leases.CountResponsive(r.now)*p.ValidatorCount >= (p.EligibleLocks+p.ExcludeReports-1)*p.SampleSize {
 		return false

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -28,11 +29,11 @@ func measureReturnAmongPacingLiars(t *testing.T, validatorCount int) time.Durati
 }
 
 func TestPacingLiarsDelayReturnByAtMostThreeCheckpoints(t *testing.T) {
-	require.Less(t, measureReturnAmongPacingLiars(t, 11), bindingEpochs*stalledNetworkTimeout)
+	require.Less(t, measureReturnAmongPacingLiars(t, 11), recovery.BindingEpochCount*recovery.StalledNetworkTimeout)
 }
 
 func TestPacingLiarsDoNotDelayReturn(t *testing.T) {
-	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 10), stalledNetworkTimeout+time.Second, "time until the first vote")
+	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 10), recovery.StalledNetworkTimeout+time.Second, "time until the first vote")
 }
 
 // journal/bugs/kb213-paced-checkpoints.md shows that validator 0 has the inputs of a run in which it must wait.
@@ -40,7 +41,7 @@ func TestPacingLiarsDoNotDelayReturnWithoutCosigning(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB213", "time until the first vote") {
 		return
 	}
-	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 11), stalledNetworkTimeout+time.Second, "time until the first vote")
+	require.LessOrEqual(t, measureReturnAmongPacingLiars(t, 11), recovery.StalledNetworkTimeout+time.Second, "time until the first vote")
 }
 
 // restartInBareQuorum restarts validator 0 after the others have waited 4 s for it.
@@ -61,8 +62,8 @@ func TestPassedDiskCosignsUntilItsNormalPathEnds(t *testing.T) {
 		machine := n.restartInBareQuorum()
 		startTime := n.now
 		n.waitUntil("validator 0 to vote", machine.isReady)
-		require.Less(t, n.now.Sub(startTime), stalledNetworkTimeout)
-		require.True(t, machine.hasAllLiveVotes(), "validator 0 has taken the stalled path")
+		require.Less(t, n.now.Sub(startTime), recovery.StalledNetworkTimeout)
+		require.True(t, machine.recovery.GetPermissions().HasAllLiveVotes, "validator 0 has taken the stalled path")
 		require.Zero(t, n.disks[0].staleMarkNumber)
 	})
 }
@@ -70,40 +71,15 @@ func TestPassedDiskCosignsUntilItsNormalPathEnds(t *testing.T) {
 func TestPassedCosignerKeepsTheProofOfARollback(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	machine := n.restartInBareQuorum()
-	n.waitForCheckpoint(0, machine.restart.startNumber+1)
+	n.waitForCheckpoint(0, machine.catchUp.startNumber+1)
 	n.isLost = func(message delivery) bool {
 		return isVoteMessage(message, agreement.PhasePrepare) && (message.from == 0 || message.from == 4)
 	}
 	n.waitUntil("a prepare vote of validator 0", func() bool { return machine.coordinator.GetSignedVotes().PreparedHash != protocol.Hash{} })
-	require.True(t, machine.restart.isCosigning())
-	require.True(t, machine.hasLostSignature(machine.header.Number+1, []protocol.ValidatorIndex{0}))
-}
-
-func TestPassedCosignerNeedsFewerRepliesOnlyFromItsFirstCommitVote(t *testing.T) {
-	n := startSettledNetwork(t, 10)
-	machine, quorum := n.restartInBareQuorum(), n.genesis.Parameters.Quorum
-	n.waitUntil("validator 0 to cosign", machine.restart.isCosigning)
-	startNumber := machine.header.Number
-	require.Equal(t, quorum, machine.countNormalPathReplies())
-	n.waitForCheckpoint(0, startNumber+1)
-	require.Equal(t, quorum-1, machine.countNormalPathReplies())
-}
-
-func TestConditionsOfCosigningWithAPassedDisk(t *testing.T) {
-	for name, change := range map[string]func(*Replica){
-		"":                  func(*Replica) {},
-		"stale disk":        func(r *Replica) { r.restart.isStale = true },
-		"vouched disk":      func(r *Replica) { r.config.IsVouched = true },
-		"lost votes":        func(r *Replica) { r.restart.lostVotes.remainingCount = 1 },
-		"open test on disk": func(r *Replica) { r.restart.reservations.saved.hasOpenTestOnDisk = true },
-		"recent checkpoint": func(r *Replica) { r.catchUp.certifiedAt, r.header.TimeMillis = r.now, uint64(r.now.UnixMilli()) },
-	} {
-		n := startSettledNetwork(t, 5)
-		machine := n.restartInBareQuorum()
-		n.waitUntil("validator 0 to cosign", machine.restart.isCosigning)
-		change(machine)
-		require.Equal(t, name == "", machine.canStartCosigning(n.now), name)
-	}
+	require.True(t, machine.recovery.GetPermissions().CanCosign)
+	certificate := &agreement.Certificate{Signers: []protocol.ValidatorIndex{0}}
+	certificate.Epoch = machine.header.Number + 1
+	require.True(t, machine.recovery.DetectLostSignature(&checkpoint.Bundle{Certificate: certificate, Proposal: &checkpoint.Proposal{}}))
 }
 
 // The honest quorum needs validators 0 and 1. If either cosigned, validator 5 could complete a checkpoint every 8 s, and so postpone their stalled path.
@@ -116,12 +92,12 @@ func TestCosigningDelaysNoReturnOfTwoValidators(t *testing.T) {
 		}
 		first, startTime := n.startValidator(0), n.now
 		if isFirstCosigning {
-			n.waitUntil("validator 0 to cosign", first.restart.isCosigning)
+			n.waitUntil("validator 0 to cosign", func() bool { return first.recovery.GetPermissions().CanCosign })
 		}
 		n.startValidator(1)
 		n.runFor(maxQueryInterval + testTiming.Tick)
-		require.False(t, first.restart.isCosigning(), "isFirstCosigning is %t", isFirstCosigning)
+		require.False(t, first.recovery.GetPermissions().CanCosign, "isFirstCosigning is %t", isFirstCosigning)
 		n.waitUntil("validator 0 to vote", first.isReady)
-		require.LessOrEqual(t, n.now.Sub(startTime), stalledNetworkTimeout+time.Second, "isFirstCosigning is %t", isFirstCosigning)
+		require.LessOrEqual(t, n.now.Sub(startTime), recovery.StalledNetworkTimeout+time.Second, "isFirstCosigning is %t", isFirstCosigning)
 	}
 }

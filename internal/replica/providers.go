@@ -102,5 +102,5 @@ func (r *Replica) probeProviders(now time.Time) {
 	for rank := range targets {
 		targets[rank] = state.providers[rank].index
 	}
-	r.output.Send(wire.NewMessage(wire.KindProgressRequest, r.restart.nonce), targets...)
+	r.output.Send(wire.NewMessage(wire.KindProgressRequest, r.recovery.GetNonce()), targets...)
 }

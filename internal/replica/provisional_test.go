@@ -168,7 +168,7 @@ func TestRivalOfProvisionalEntryIsNeverLocked(t *testing.T) {
 			}
 			n.runFor(15 * time.Second)
 			for _, index := range others {
-				require.True(t, n.replicas[index].restart.isVoting)
+				require.True(t, n.replicas[index].isVoting())
 				maxConfidence := snow.Confidence(n.genesis.Parameters.LockConfidence)
 				if isSigner[index] {
 					maxConfidence = snow.Voted
@@ -254,8 +254,8 @@ func TestBareQuorumSettlesUndeterminedVoidWithLaterCredit(t *testing.T) {
 				}
 				n.runFor(12 * time.Second)
 				for index, machine := range n.replicas[:p.Quorum] {
-					require.True(t, machine.restart.isVoting)
-					machine.restart.outageVoids = outageVoidState{}
+					require.True(t, machine.isVoting())
+					machine.outageVoids = outageVoidState{}
 					n.deliverBatch(index, creditBatch)
 				}
 				n.isLost = nil

@@ -61,7 +61,7 @@ func (r *Replica) listRecentSnapshots(elapsed time.Duration) []lockSnapshot {
 func (r *Replica) handlePollRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader, elapsed := wire.NewReader(message[1:]), now.Sub(r.contact.origin)
 	nonce, peer := reader.ReadUvarint(), &r.peers[from]
-	if reader.Finish() != nil || !r.restart.isVoting || elapsed-peer.polledAt < minPollReplyInterval {
+	if reader.Finish() != nil || !r.isVoting() || elapsed-peer.polledAt < minPollReplyInterval {
 		return
 	}
 	peer.polledAt = elapsed

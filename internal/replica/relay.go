@@ -65,7 +65,7 @@ func (r *Replica) relayBatches(now time.Time) {
 		return
 	}
 	r.sampleRoute.SendShards()
-	if r.restart.isVoting {
+	if r.isVoting() {
 		r.sealBatch(now)
 	}
 }

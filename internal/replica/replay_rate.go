@@ -3,7 +3,7 @@ package replica
 import "time"
 
 const (
-	// replayPeriod exceeds stalledNetworkTimeout, so a period ends only if the others certify checkpoints without this validator.
+	// replayPeriod exceeds recovery.StalledNetworkTimeout, so a period ends only if the others certify checkpoints without this validator.
 	replayPeriod = 15 * time.Second
 	// A replay is slow if it needs over maxReplayPeriodCount further periods.
 	maxReplayPeriodCount = 3
@@ -26,9 +26,9 @@ func (r *Replica) measureReplayRate(now time.Time) {
 	rate, number, network := &r.catchUp.replayRate, r.header.Number, r.config.Genesis
 	lag, maxImageAge := r.catchUp.highestNumber-number, uint64(network.ImageInterval)+snapshotMarginCheckpoints
 	switch {
-	case lag <= maxImageAge || !r.restart.isVoting || r.config.IsArchive || r.isCertificateOverdue(now):
+	case lag <= maxImageAge || !r.isVoting() || r.config.IsArchive || r.isCertificateOverdue(now):
 		*rate = replayRate{}
-	case countCoveringReplies(&r.members.Parameters) >= r.members.Parameters.Quorum: // A bare quorum could not answer the stale test after an image.
+	case r.members.Parameters.CountCoveringReplies() >= r.members.Parameters.Quorum: // A bare quorum could not answer the stale test after an image.
 	case rate.periodStartedAt.IsZero():
 		*rate = replayRate{startNumber: number, periodStartedAt: now, periodStartNumber: number}
 	case now.Sub(rate.periodStartedAt) >= replayPeriod:

@@ -29,6 +29,7 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -54,6 +55,7 @@ type Replica struct {
 
 	header      *ledger.Header // of the applied checkpoint
 	epochs      [2]*liveEpoch  // the closing epoch, then the open one
+	recovery    *recovery.Machine
 	leases      *snow.Leases
 	voter       *snow.Voter
 	tracker     *finality.Tracker
@@ -75,13 +77,13 @@ type Replica struct {
 	catchUp   catchUpState
 	providers providerState
 	serving   servingQueues
-	restart   restartState
 	contact   contactState
 	freshness freshnessState
 	idle      idleState
 
 	reportClock reportClock
 	readPolls   readPollState
+	outageVoids outageVoidState
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
@@ -119,10 +121,12 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.initializeContact(now)
 	r.reportClock = newReportClock(now, r.header.TimeMillis)
 	r.freshness.members = make([]memberClock, len(r.peers))
-	r.startCheckpoint(now, nil)
-	if err := r.initializeRestart(now, len(records) > 0); err != nil {
+	var err error
+	if r.recovery, err = r.newRecovery(now, len(records) > 0); err != nil {
 		return nil, err
 	}
+	r.config.Reservations = nil
+	r.startCheckpoint(now, nil)
 	if err := r.restoreRecords(records); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
 	}
@@ -151,7 +155,7 @@ func (r *Replica) composePackages(now time.Time) {
 			r.watcher.PrefetchFinal(payments)
 		},
 		ListOpposed: func(batch *lane.Batch) []int {
-			opposed := append(r.voids.guard.AddBatch(batch, r.restart.isVoting), r.listExpiredEntries(batch)...)
+			opposed := append(r.voids.guard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
 			slices.Sort(opposed)
 			return opposed
 		},
@@ -230,11 +234,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.batcher.HandleForward(now, from, message)
 		}
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
-		if r.restart.isVoting && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
+		if r.isVoting() && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
 		}
 	case wire.KindSpendProof:
-		if !r.isBehind() && r.restart.isVoting {
+		if !r.isBehind() && r.isVoting() {
 			r.spendProofs.HandleProof(now, from, message)
 		}
 	case wire.KindAttestations:
@@ -243,14 +247,6 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handleProgressRequest(from, message)
 	case wire.KindProgress:
 		r.handleProgress(now, from, message)
-	case wire.KindReservation:
-		r.handleReservation(from, message)
-	case wire.KindReservationAck:
-		r.handleReservationAck(from, message)
-	case wire.KindReservationTableRequest:
-		r.handleTableRequest(now, from, message)
-	case wire.KindReservationTable:
-		r.handleTable(from, message)
 	case wire.KindCertificateRequest:
 		r.handleCertificateRequest(now, from, message)
 	case wire.KindCertificate:
@@ -262,9 +258,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindBundle:
 		r.handlePulledBundle(from, message)
 	default:
-		reader := wire.NewReader(message[1:])
-		if kind.IsCheckpoint() {
-			r.handleCheckpointMessage(now, from, reader.ReadUvarint(), message)
+		if reader := wire.NewReader(message[1:]); kind.IsCheckpoint() && reader.ReadUvarint() == r.epochs[0].number {
+			r.idle.formingEpoch = r.epochs[0].number
+		}
+		if !r.recovery.HandleMessage(now, from, message) && kind.IsCheckpoint() {
+			r.coordinator.HandleMessage(now, from, message)
 		}
 	}
 }
@@ -277,7 +275,8 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		return now.Add(refreshInterval)
 	}
 	r.tickCount += 1 + r.countSkippedTicks(now)
-	r.tickRestart(now)
+	r.recordOutageVoids(now)
+	r.recovery.TickRestart(now)
 	r.tickContact(now)
 	r.reportClock.recordCheckpoint(now, r.header.TimeMillis)
 	r.tickReadPolls(now)
@@ -285,7 +284,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	if r.isIsolated() {
 		r.gateway.ExpireRequests(now)
 	}
-	if r.restart.isVoting {
+	if r.isVoting() {
 		r.tickRound(now)
 		r.tickBatcher(now)
 		r.followSampleView(now)
@@ -330,7 +329,7 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
-	if r.restart.isVoting && r.attestor.TakeLateAnswer(r.now) {
+	if r.isVoting() && r.attestor.TakeLateAnswer(r.now) {
 		r.logVotes()
 		r.attestor.SendOutcomes()
 	}
@@ -349,22 +348,30 @@ func (r *Replica) ListContestedEntries(entries []snow.Entry) []snow.Entry {
 	return r.voter.ListContestedEntries(entries)
 }
 
+func (r *Replica) getTime() time.Time { return r.now }
+
+func (r *Replica) getHeader() *ledger.Header { return r.header }
+
+func (r *Replica) isFaulty(peer protocol.ValidatorIndex) bool { return r.peers[peer].isFaulty }
+
+func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.peers[peer].isFaulty = true }
+
 func (r *Replica) isBehind() bool { return r.catchUp.highestNumber > r.header.Number+maxCertificateLag }
 
-func (r *Replica) isReady() bool { return r.restart.isVoting && !r.isBehind() && r.hasContact() }
+func (r *Replica) isReady() bool { return r.isVoting() && !r.isBehind() && r.hasContact() }
 
 // GetStatus implements Machine.
 func (r *Replica) GetStatus() Status {
 	progress := r.voter.GetProgress()
 	status := Status{
-		State: StateVoting, IsReady: r.isReady(), IsStale: r.restart.isStale, Detail: r.describeRestart(),
+		State: StateVoting, IsReady: r.isReady(), IsStale: r.recovery.GetPhase().IsStale(), Detail: r.recovery.DescribeWait(),
 		Checkpoint: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(),
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
 		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
-		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.hasLostVotes(), Conflict: r.conflict,
+		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 	}
 	switch {
 	case r.conflict != nil:
@@ -372,9 +379,9 @@ func (r *Replica) GetStatus() Status {
 	case r.isBehind():
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.catchUp.highestNumber)
-	case !r.restart.canStore:
+	case !r.recovery.GetPermissions().CanStore:
 		status.State = StateSyncing
-	case !r.restart.isVoting:
+	case !r.isVoting():
 		status.State = StateFollowing
 	case !r.hasContact():
 		status.Detail = "too few validators have confirmed the applied checkpoint, so the local state may be old"

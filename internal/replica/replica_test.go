@@ -277,13 +277,12 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		for _, isVoting := range []bool{false, true} {
 			alone := &testNetwork{t: t, genesis: n.genesis, now: n.now, replicas: make([]*Replica, 5), disks: []*testDisk{disk}}
-			machine := alone.startValidator(0)
+			// The seed gives it the nonce of the recorded replies.
+			machine := alone.startValidator(0, func(config *Config) { config.Seed = n.replicas[4].config.Seed })
 			if isVoting {
-				machine.restart.canStore = true
-				machine.startVoting(alone.now)
+				alone.takeStalledPath(0)
 				alone.submitPayment(0, alone.createPayment(1, 1))
 			}
-			machine.restart.nonce = n.replicas[4].restart.nonce
 			machine.catchUp.pulls[2] = &bundlePull{sources: []protocol.ValidatorIndex{1, 2, 3, 4}, askedAt: map[protocol.ValidatorIndex]time.Time{}}
 			for peer := protocol.ValidatorIndex(1); peer < 5; peer++ {
 				machine.catchUp.isAwaited[peer], machine.lanes.expectedBatches[peer] = true, 1

@@ -7,63 +7,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
 func TestRecoveredValidatorNeverUnderstatesALostReservation(t *testing.T) {
 	runWithBothReservations(t, []int{7, 10}, func(t *testing.T, n *testNetwork) {
 		n.runFor(time.Second)
-		lost := n.replicas[1].getReservationBound(0)
+		lost := queryProgress(n.replicas[1], 0).Bound
 		n.stopValidator(0)
 		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
 		n.eraseAndRecover(1)
 		machine := n.replicas[1]
-		require.Greater(t, machine.getReservationBound(0).lastEpoch, machine.getFenceEpoch(n.disks[1].recoveredNumber))
+		require.Greater(t, queryProgress(machine, 0).Bound.LastEpoch, n.getFenceEpoch(n.disks[1].recoveredNumber))
 		n.isLost = nil
 		n.runFor(2 * time.Second)
-		require.Equal(t, lost, machine.getReservationBound(0))
-		require.Equal(t, lost, n.startValidator(1).getReservationBound(0), "the bound is durable")
+		require.Equal(t, lost, queryProgress(machine, 0).Bound)
+		require.Equal(t, lost, queryProgress(n.startValidator(1), 0).Bound, "the bound is durable")
 		n.restartAsVouched(1)
-		require.Equal(t, lost, n.replicas[1].getReservationBound(0), "a vouch keeps the bound")
-		require.Greater(t, n.replicas[1].restart.reservations.saved.uncertainEpoch, machine.getFenceEpoch(n.disks[1].recoveredNumber))
+		require.Equal(t, lost, queryProgress(n.replicas[1], 0).Bound, "a vouch keeps the bound")
+		require.Greater(t, queryProgress(n.replicas[1], 0).UncertainEpoch, n.getFenceEpoch(n.disks[1].recoveredNumber))
 
 		n.disks[1].isStale = true
 		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
 		n.waitUntil("validator 1 to vote", n.startValidator(1).isReady)
-		require.Positive(t, compareRanks(n.startValidator(1).getReservationBound(0), lost), "the bound does not outlast another recovery")
+		require.Greater(t, queryProgress(n.startValidator(1), 0).Bound.LastEpoch, lost.LastEpoch, "the bound does not outlast another recovery")
 	})
 }
 
-// Of 7 validators, 4 tables include an honest holder of every reservation.
-func TestBoundNeedsCoveringTablesAndOutvotesALiar(t *testing.T) {
-	s := newRestartScript(t, 7)
-	s.isLost, s.disks[0].recoveredNumber = nil, 50
-	s.machine = s.startValidator(0)
-	s.runTick()
-	sendTable := func(from protocol.ValidatorIndex, nonce, lastEpoch uint64) uint64 {
-		table := wire.NewMessage(wire.KindReservationTable, nonce, 50, 0)
-		for range s.replicas {
-			table = reservationRank{lastEpoch: lastEpoch}.appendTo(table)
-		}
-		s.machine.HandleMessage(s.now, from, table)
-		return s.machine.getLostBound(6).lastEpoch
-	}
-	nonce := s.machine.restart.nonce
-	for _, step := range []struct {
-		from                       protocol.ValidatorIndex
-		nonce, lastEpoch, expected uint64
-	}{{1, nonce, 51, 52}, {2, nonce, 0, 52}, {3, nonce, 20, 52}, {3, nonce, 20, 52}, {0, nonce, 0, 52}, {4, nonce + 1, 0, 52}, {4, nonce, 0, 51}, {5, nonce, 10, 20}} {
-		require.Equal(t, step.expected, sendTable(step.from, step.nonce, step.lastEpoch), "%+v", step)
-	}
-}
-
 // requestTable returns the entries of validator 0's answer, or nil without one.
-func (n *testNetwork) requestTable(recoveredNumber uint64) (entries []reservationRank) {
+func (n *testNetwork) requestTable(recoveredNumber uint64) (entries []recovery.ReservationRank) {
 	n.replicas[0].HandleMessage(n.now, 1, wire.NewMessage(wire.KindReservationTableRequest, 0, recoveredNumber, 0))
 	for _, message := range n.replicas[0].TakeOutput().Messages {
 		for reader := wire.NewReader(message.Payload[4:]); reader.CountRemaining() > 0; {
-			entries = append(entries, readRank(&reader))
+			entries = append(entries, recovery.ReservationRank{LastEpoch: reader.ReadUvarint(), StartMillis: reader.ReadUvarint()})
 		}
 	}
 	return entries
@@ -83,12 +60,12 @@ func TestTableFencesTheReservationsThatItsRequesterCanHaveLost(t *testing.T) {
 			}
 			machine, reservedCount := n.replicas[0], uint64(reservedEpochCount)
 			if n.hasLongReservations {
-				reservedCount = machine.countLongEpochs()
+				reservedCount = longEpochCount
 			}
 			for _, highestNumber := range []uint64{number - 2, number - 1} {
-				late := reservation{lastEpoch: highestNumber + reservedCount}
-				machine.HandleMessage(n.now, 6, late.appendTo(wire.NewMessage(wire.KindReservation)))
-				require.Equal(t, highestNumber == number-1, machine.restart.reservations.logged[6] == late)
+				late := recovery.EpochReservation{LastEpoch: highestNumber + reservedCount}
+				machine.HandleMessage(n.now, 6, late.EncodeRequest())
+				require.Equal(t, highestNumber == number-1, queryProgress(machine, 6).Logged == late)
 			}
 		})
 	}
@@ -102,18 +79,18 @@ func TestTableStatesOnlyWhatItsSenderKnows(t *testing.T) {
 	require.Empty(t, n.requestTable(number), "the sender's own stale test is open")
 	n.runFor(200 * time.Millisecond)
 	entries := n.requestTable(number)
-	require.Equal(t, number-1, entries[6].lastEpoch, "the log drops older reservations")
+	require.Equal(t, number-1, entries[6].LastEpoch, "the log drops older reservations")
 	answerCount := 1
-	for len(n.requestTable(number)) > 0 && answerCount <= tableLimits.PerPeer {
+	for len(n.requestTable(number)) > 0 && answerCount <= maxTablePagesPerPeer {
 		answerCount++
 	}
-	require.Equal(t, tableLimits.PerPeer, answerCount)
+	require.Equal(t, maxTablePagesPerPeer, answerCount)
 
 	n.disks[0].isStale = true
 	machine := n.startValidator(0)
 	require.Empty(t, n.requestTable(number))
 	n.isLost = func(next delivery) bool {
-		require.False(t, next.from == 0 && wire.Kind(next.payload[0]) == wire.KindReservationAck && machine.restart.isStale)
+		require.False(t, next.from == 0 && wire.Kind(next.payload[0]) == wire.KindReservationAck && machine.recovery.GetPhase().IsStale())
 		return false
 	}
 	n.waitUntil("validator 0 to vote", machine.isReady)
@@ -122,11 +99,11 @@ func TestTableStatesOnlyWhatItsSenderKnows(t *testing.T) {
 func TestAcksOfDifferentReservationsFormNoQuorum(t *testing.T) {
 	s := newLaggingScript(t, 0)
 	s.ackCount = 3
-	s.sendReplies(1, 6, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(1, 6, scriptStartNumber, false, recovery.DiskNotStale)
 	s.ackCount = 0
 	s.deliverCheckpoints(scriptStartNumber + 1)
 	s.machine.HandleMessage(s.now, 4, wire.NewMessage(wire.KindReservationAck, scriptReservedEpoch+1, 0))
-	require.Zero(t, s.machine.restart.reservations.confirmedEpoch)
+	require.False(t, s.machine.recovery.IsReserved(0))
 }
 
 func TestFencedLongReservationIsReplaced(t *testing.T) {
@@ -150,26 +127,26 @@ func TestOnlyADiskThatHasPassedAcksALongReservation(t *testing.T) {
 			require.False(t, next.from == 0 && wire.Kind(next.payload[0]) == wire.KindReservationAck)
 			return false
 		}
-		sent := reservation{lastEpoch: machine.header.Number + machine.countLongEpochs()}
+		sent := recovery.EpochReservation{LastEpoch: machine.header.Number + longEpochCount}
 		for range 2 { // before and after the open test is saved
-			machine.HandleMessage(n.now, 6, sent.appendTo(wire.NewMessage(wire.KindReservation)))
+			machine.HandleMessage(n.now, 6, sent.EncodeRequest())
 			n.runFor(time.Second)
 		}
-		require.Equal(t, !isStale, machine.restart.reservations.logged[6] == sent, "a stale disk has no fence, so it logs nothing")
+		require.Equal(t, !isStale, queryProgress(machine, 6).Logged == sent, "a stale disk has no fence, so it logs nothing")
 	}
 }
 
 func TestNormalPathEndsAnOpenTestAsARecovery(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
-	n.replicas[0] = nil
+	n.replicas[0], n.replicas[6] = nil, nil // A renewal of validator 6 would hide the bound of the recovery.
 	n.runCheckpointCount(1, 4)
 	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindReservationTable }
 	machine := n.startValidator(0)
-	n.waitUntil("validator 0 to pass", func() bool { return machine.restart.hasPassed })
-	expected := reservationRank{lastEpoch: machine.header.Number + machine.countLongEpochs()}
+	n.waitUntil("validator 0 to pass", func() bool { return machine.recovery.GetPhase().HasPassed() })
+	expected := recovery.ReservationRank{LastEpoch: machine.header.Number + longEpochCount}
 	n.waitUntil("validator 0 to vote", machine.isReady)
-	require.Equal(t, expected, machine.getLostBound(6))
-	require.Equal(t, expected, n.startValidator(0).getLostBound(6))
+	require.Equal(t, expected, queryProgress(machine, 6).Bound)
+	require.Equal(t, expected, queryProgress(n.startValidator(0), 6).Bound)
 }
 
 // KB144: validator 0 sends a table, and returns to an image from before it. A reservation that the table has fenced then arrives.
@@ -185,15 +162,15 @@ func TestImageAcksNoReservationThatItHadFenced(t *testing.T) {
 		n.runCheckpointCount(0, 1)
 		number := n.replicas[0].header.Number
 		require.NotEmpty(t, n.requestTable(number))
-		fenced := reservation{lastEpoch: n.replicas[0].getFenceEpoch(number)}
+		fenced := recovery.EpochReservation{LastEpoch: n.getFenceEpoch(number)}
 		n.disks[0], n.isLost = image, func(next delivery) bool {
-			require.False(t, next.from == 0 && bytes.Equal(next.payload, fenced.encodeAck()), "validator 0 acks the fenced reservation")
+			require.False(t, next.from == 0 && bytes.Equal(next.payload, fenced.EncodeAck()), "validator 0 acks the fenced reservation")
 			return false
 		}
 		for range 2 {
 			machine := n.startValidator(0)
 			n.waitUntil("validator 0 to vote", func() bool {
-				machine.HandleMessage(n.now, 6, fenced.appendTo(wire.NewMessage(wire.KindReservation)))
+				machine.HandleMessage(n.now, 6, fenced.EncodeRequest())
 				return machine.isReady()
 			})
 			n.runFor(time.Second)
@@ -209,8 +186,11 @@ func TestReservationBehindLostFencesIsReplaced(t *testing.T) {
 	machine := n.startValidator(0)
 	n.runCheckpointCount(1, 1)
 	clear(n.replicas[n.genesis.Parameters.Quorum:])
-	n.replicas[1].restart.reservations.recoveredNumber = n.replicas[1].header.Number + 3
-	require.True(t, n.replicas[1].isBehindLostFence(&machine.restart.reservations.logged[0]))
-	n.isLost = nil
+	// Validator 1 acks nothing that a fence of a recovery three checkpoints later can have covered.
+	lastUnackedEpoch := n.getFenceEpoch(n.replicas[1].header.Number+3) - 2
+	require.LessOrEqual(t, queryProgress(machine, 0).Logged.LastEpoch, lastUnackedEpoch)
+	n.isLost = func(next delivery) bool {
+		return next.from == 1 && wire.Kind(next.payload[0]) == wire.KindReservationAck && new(wire.NewReader(next.payload[1:])).ReadUvarint() <= lastUnackedEpoch
+	}
 	n.requireResumption(len(n.disks))
 }

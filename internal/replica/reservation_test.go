@@ -7,7 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // scriptReservedEpoch is the last epoch that the disk of a restartScript has reserved.
@@ -16,8 +19,9 @@ const scriptReservedEpoch = scriptStartNumber + reservedEpochCount
 // newLaggingScript returns a script of 7 validators whose network has stalled lag checkpoints after the start.
 func newLaggingScript(t *testing.T, lag uint64) *restartScript {
 	s := newRestartScript(t, 7)
-	s.machine.logReservation(0, s.machine.signReservation(reservation{lastEpoch: scriptReservedEpoch}))
-	s.drainOutput(0)
+	// The record names validator 0. No peer of the script shows its signature, which is zero.
+	record := protocol.Record{Epoch: scriptReservedEpoch + 1, Kind: wire.RecordReservation, Payload: make([]byte, 1+len(payment.Signature{}))}
+	s.disks[0].records = append(s.disks[0].records, record)
 	s.disks[0].syncedCount = len(s.disks[0].records)
 	s.machine = s.startValidator(0)
 	s.deliverCheckpoints(scriptStartNumber + lag)
@@ -35,10 +39,10 @@ func TestLaggingDiskWaitsOnlyWithALaterLiveReservation(t *testing.T) {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			s := newLaggingScript(t, testCase.lag)
 			s.reservedEpoch = testCase.reservedEpoch
-			s.sendReplies(1, 4, scriptStartNumber+testCase.lag, true, diskNotStale)
+			s.sendReplies(1, 4, scriptStartNumber+testCase.lag, true, recovery.DiskNotStale)
 			s.expectOpenStaleTest(true)
-			s.sendReplies(5, 5, scriptStartNumber+testCase.lag, true, diskNotStale)
-			s.runFor(stalledNetworkTimeout)
+			s.sendReplies(5, 5, scriptStartNumber+testCase.lag, true, recovery.DiskNotStale)
+			s.runFor(recovery.StalledNetworkTimeout)
 			s.expectState(map[bool]State{false: StateVoting, true: StateFollowing}[testCase.isWaiting], false)
 		})
 	}
@@ -47,34 +51,18 @@ func TestLaggingDiskWaitsOnlyWithALaterLiveReservation(t *testing.T) {
 func TestUnsignedClaimsKeepTheTestOpenWithoutAMark(t *testing.T) {
 	for claimCount := 1; claimCount <= 5; claimCount++ {
 		s := newLaggingScript(t, 2)
-		s.sendReplies(1, claimCount, scriptStartNumber+2, true, diskNotStale)
+		s.sendReplies(1, claimCount, scriptStartNumber+2, true, recovery.DiskNotStale)
 		s.reservedEpoch = scriptReservedEpoch
-		s.sendReplies(claimCount+1, 4, scriptStartNumber+2, true, diskNotStale)
-		s.sendReplies(6, 6, scriptStartNumber+2, false, diskStale)
-		s.runFor(stalledNetworkTimeout - time.Second)
-		require.EqualValues(t, scriptReservedEpoch, s.machine.getOwnReservedEpoch(), "an open test makes no reservation before it cosigns")
-		s.runFor(stalledNetworkTimeout + time.Second)
+		s.sendReplies(claimCount+1, 4, scriptStartNumber+2, true, recovery.DiskNotStale)
+		s.sendReplies(6, 6, scriptStartNumber+2, false, recovery.DiskStale)
+		s.runFor(recovery.StalledNetworkTimeout - time.Second)
+		require.EqualValues(t, scriptReservedEpoch, queryProgress(s.machine, 0).Logged.LastEpoch, "an open test makes no reservation before it cosigns")
+		s.runFor(recovery.StalledNetworkTimeout + time.Second)
 		s.expectState(StateFollowing, false)
 
-		s.sendReplies(1, 4, scriptStartNumber+2, true, diskNotStale)
+		s.sendReplies(1, 4, scriptStartNumber+2, true, recovery.DiskNotStale)
 		s.runFor(2 * startSaveInterval)
 		s.expectState(StateVoting, false)
-	}
-}
-
-func TestOneSignedLaterReservationMakesADiskStale(t *testing.T) {
-	for _, testCase := range []struct {
-		lastEpoch         uint64
-		isForged, isStale bool
-	}{{scriptReservedEpoch, false, false}, {scriptReservedEpoch + 1, true, false}, {scriptReservedEpoch + 1, false, true}} {
-		s := newLaggingScript(t, 0)
-		shown := s.machine.signReservation(reservation{lastEpoch: testCase.lastEpoch})
-		if testCase.isForged {
-			shown.signature[0] ^= 1
-		}
-		s.machine.HandleMessage(s.now, 6, shown.appendTo(wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, 0, 0, 0, 0, 0, 0, 0)))
-		s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
-		s.expectState(StateFollowing, testCase.isStale)
 	}
 }
 
@@ -89,7 +77,7 @@ func TestRollbackByOneCheckpointIsDetected(t *testing.T) {
 	for index := range n.replicas {
 		n.startValidator(index)
 	}
-	n.runFor(2 * stalledNetworkTimeout)
+	n.runFor(2 * recovery.StalledNetworkTimeout)
 	for index, disk := range n.disks {
 		require.Equal(t, index < len(images), disk.isStale, "validator %d", index)
 	}
@@ -97,16 +85,16 @@ func TestRollbackByOneCheckpointIsDetected(t *testing.T) {
 
 func TestStalledPathFirstAppliesTheHighestCertificate(t *testing.T) {
 	s := newLaggingScript(t, 0)
-	s.sendReplies(1, 6, scriptStartNumber, true, diskNotStale)
+	s.sendReplies(1, 6, scriptStartNumber, true, recovery.DiskNotStale)
 	s.machine.catchUp.highestNumber++
-	s.runFor(stalledNetworkTimeout)
+	s.runFor(recovery.StalledNetworkTimeout)
 	s.expectState(StateFollowing, false)
 }
 
 func TestVotingNeedsTheAcksOfAQuorum(t *testing.T) {
 	s := newLaggingScript(t, 0)
 	s.ackCount = 3
-	s.sendReplies(1, 6, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(1, 6, scriptStartNumber, false, recovery.DiskNotStale)
 	s.expectState(StateFollowing, false)
 	s.ackCount = 4
 	s.runFor(2 * reservationRetryInterval)
@@ -116,19 +104,19 @@ func TestVotingNeedsTheAcksOfAQuorum(t *testing.T) {
 func TestReservationOfAPeerIsBoundedAndSurvivesAPowerLoss(t *testing.T) {
 	s := newLaggingScript(t, 0)
 	sendReservation := func(lastEpoch uint64) uint64 {
-		s.machine.HandleMessage(s.now, 6, (&reservation{lastEpoch: lastEpoch}).appendTo(wire.NewMessage(wire.KindReservation)))
+		s.machine.HandleMessage(s.now, 6, (&recovery.EpochReservation{LastEpoch: lastEpoch}).EncodeRequest())
 		s.drainOutput(0)
-		return s.machine.getReservationBound(6).lastEpoch
+		return queryProgress(s.machine, 6).Bound.LastEpoch
 	}
 	require.LessOrEqual(t, sendReservation(scriptReservedEpoch+1), uint64(scriptReservedEpoch), "the stale test is open")
-	s.sendReplies(1, 5, scriptStartNumber, true, diskNotStale)
+	s.sendReplies(1, 5, scriptStartNumber, true, recovery.DiskNotStale)
 	for _, lastEpoch := range []uint64{scriptReservedEpoch + 1, scriptReservedEpoch + 2, scriptReservedEpoch} {
 		require.EqualValues(t, scriptReservedEpoch+1, sendReservation(lastEpoch))
 	}
-	require.EqualValues(t, scriptReservedEpoch+1, s.startValidator(0).getReservationBound(6).lastEpoch)
+	require.EqualValues(t, scriptReservedEpoch+1, queryProgress(s.startValidator(0), 6).Bound.LastEpoch)
 
 	s.disks[0].recoveredNumber = 50
-	require.EqualValues(t, 52, s.startValidator(0).getReservationBound(6).lastEpoch)
+	require.EqualValues(t, 52, queryProgress(s.startValidator(0), 6).Bound.LastEpoch)
 }
 
 // Validator 0 returns with a disk that is downtime old, and the validators from quorum on stop 2 s later.
@@ -149,7 +137,7 @@ func TestOldDiskCompletesAQuorumOnlyIfItIsIntact(t *testing.T) {
 				stalledNumber := n.replicas[1].header.Number
 				n.runFor(20 * time.Second)
 				description := fmt.Sprintf("%d validators, downtime %s, rolled back %t: %+v", validatorCount, downtime, isRolledBack, machine.GetStatus())
-				require.Equal(t, isRolledBack, machine.restart.isStale, description)
+				require.Equal(t, isRolledBack, machine.recovery.GetPhase().IsStale(), description)
 				require.Equal(t, !isRolledBack, n.replicas[1].header.Number > stalledNumber+1, description)
 			}
 		}

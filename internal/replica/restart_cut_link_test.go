@@ -27,6 +27,6 @@ func TestTwoRestartsOfFiveResumeWithoutTimeout(t *testing.T) {
 		n.runFor(delay)
 		n.startValidator(1)
 		n.runFor(time.Second)
-		require.True(t, n.replicas[0].restart.isVoting && n.replicas[1].restart.isVoting, "delay %v", delay)
+		require.True(t, n.replicas[0].isVoting() && n.replicas[1].isVoting(), "delay %v", delay)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -61,17 +62,11 @@ func (n *testNetwork) eraseAndRecover(index int) {
 	n.waitUntil("the erased validator to vote", n.startValidator(index).isReady)
 }
 
+func markVouched(config *Config) { config.IsVouched = true }
+
 func (n *testNetwork) restartAsVouched(index int) {
 	n.disks[index].isStale = false
-	machine := n.startValidator(index)
-	machine.config.IsVouched, machine.config.Reservations = true, n.disks[index].reservations
-	require.NoError(n.t, machine.initializeRestart(n.now, true))
-	require.NoError(n.t, machine.restoreRecords(slices.DeleteFunc(slices.Clone(n.disks[index].records), func(record protocol.Record) bool {
-		return record.Kind != wire.RecordReservation
-	})))
-	if n.hasLongReservations {
-		require.NoError(n.t, machine.initializeLongReservations())
-	}
+	n.startValidator(index, markVouched)
 }
 
 func TestLaggingDiskResumesAfterAVouch(t *testing.T) {
@@ -156,7 +151,7 @@ func TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor(t *testing.T) 
 		n.startRange(0, 4)
 		n.runFor(time.Minute)
 		for _, machine := range n.replicas[:4] {
-			require.False(t, machine.restart.isVoting || machine.restart.isStale)
+			require.False(t, machine.isVoting() || machine.recovery.GetPhase().IsStale())
 			require.Contains(t, machine.GetStatus().Detail, "3 of 4 replies that confirm the data directory; silent or stale validators include [4 5]")
 		}
 		n.startValidator(4)
@@ -165,7 +160,7 @@ func TestTwoOldImagesAndTwoLaggingValidatorsOfSixWaitForASurvivor(t *testing.T) 
 		n.isLost = nil
 		n.runFor(10 * time.Second)
 		for index, machine := range n.replicas[:4] {
-			require.Equal(t, index < len(images), machine.restart.isStale, "validator %d", index)
+			require.Equal(t, index < len(images), machine.recovery.GetPhase().IsStale(), "validator %d", index)
 			require.Equal(t, n.replicas[4].header.Number, machine.header.Number, "validator %d catches up", index)
 		}
 
@@ -197,7 +192,7 @@ func TestTwoLaggingDisksWaitAfterAnUpgrade(t *testing.T) {
 			n.stopAndRemoveReservations()
 			n.startRange(0, n.genesis.Parameters.Quorum)
 			n.runFor(30 * time.Second)
-			require.True(t, n.replicas[0].restart.isTestOpen())
+			require.True(t, n.replicas[0].recovery.GetPhase().IsTestOpen())
 			require.Regexp(t, "after an upgrade.*--disk-is-current", n.replicas[0].GetStatus().Detail)
 			if isVouched {
 				n.restartAsVouched(0)
@@ -226,7 +221,7 @@ func returnAfterCrashedPeer(t *testing.T, peerLead time.Duration) *testNetwork {
 func TestReplyOfACrashedPeerCountsOnlyWithTables(t *testing.T) {
 	n := returnAfterCrashedPeer(t, 2*time.Second)
 	n.runFor(time.Minute)
-	require.True(t, n.replicas[0].restart.isTestOpen())
+	require.True(t, n.replicas[0].recovery.GetPhase().IsTestOpen())
 	n = returnAfterCrashedPeer(t, 20*time.Second)
 	n.requireResumption(len(n.disks))
 }
@@ -271,9 +266,9 @@ func TestOwnSignatureInALaterCheckpointMakesADiskStale(t *testing.T) {
 func TestUncertainRepliesCountOnlyAfterTheTimeout(t *testing.T) {
 	s := newLaggingScript(t, 2)
 	for peer := range protocol.ValidatorIndex(6) {
-		s.machine.HandleMessage(s.now, peer+1, wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, scriptStartNumber+2, 0, 0, 0, 0, 0, 1000))
+		s.machine.HandleMessage(s.now, peer+1, wire.NewMessage(wire.KindProgress, s.machine.recovery.GetNonce(), scriptStartNumber+2, 0, 0, 0, 0, 0, 1000))
 	}
-	s.runFor(stalledNetworkTimeout - time.Second)
+	s.runFor(recovery.StalledNetworkTimeout - time.Second)
 	s.expectOpenStaleTest(true)
 	s.runFor(time.Second)
 	s.expectOpenStaleTest(false)
@@ -281,13 +276,13 @@ func TestUncertainRepliesCountOnlyAfterTheTimeout(t *testing.T) {
 
 func TestFirstVoteWaitsUntilTheClosedTestIsDurable(t *testing.T) {
 	s := newLaggingScript(t, 2)
-	s.sendReplies(1, 6, scriptStartNumber+2, false, diskNotStale)
+	s.sendReplies(1, 6, scriptStartNumber+2, false, recovery.DiskNotStale)
 	s.reservedEpoch = 0
-	s.sendReplies(1, 6, scriptStartNumber+2, false, diskNotStale)
-	s.waitUntil("validator 0 to vote", func() bool { return s.machine.restart.isVoting })
-	stored, err := decodeReservations(s.disks[0].reservations, make([]reservation, len(s.disks)))
-	require.NoError(t, err)
-	require.Nil(t, stored.openTest)
+	s.sendReplies(1, 6, scriptStartNumber+2, false, recovery.DiskNotStale)
+	s.waitUntil("validator 0 to vote", func() bool { return s.machine.isVoting() })
+	s.machine = s.startValidator(0)
+	s.runTick()
+	require.Equal(t, recovery.PhaseTesting, s.machine.recovery.GetPhase(), "an open test on the disk gives PhaseDeferred")
 }
 
 func TestOpenTestOutlastsACleanStopUntilTheOperatorVouches(t *testing.T) {
@@ -341,7 +336,7 @@ func TestOldImagesDoNotConfirmEachOther(t *testing.T) {
 	copy(n.disks, images)
 	n.startRange(0, n.genesis.Parameters.Quorum)
 	n.runFor(30 * time.Second)
-	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
+	require.False(t, n.replicas[0].isVoting(), "an old image votes")
 }
 
 // These validators have the inputs of TestCosignerCompletesNoQuorumOfRecentImages, in which they must wait.
@@ -373,12 +368,12 @@ func TestOldImageWithoutReservationsOrSignaturesDoesNotVote(t *testing.T) {
 	n, _ := restoreImageWithoutSignatures(t)
 	n.startRange(0, n.genesis.Parameters.Quorum)
 	n.runFor(30 * time.Second)
-	require.False(t, n.replicas[0].restart.isVoting, "an old image votes")
+	require.False(t, n.replicas[0].isVoting(), "an old image votes")
 }
 
 func TestOldImageThatCosignsVotesAfterItsLostEpochs(t *testing.T) {
 	n, lastVotedEpoch := restoreImageWithoutSignatures(t)
 	n.startCosigner()
-	n.waitUntil("validator 0 to vote", func() bool { return n.replicas[0].restart.isVoting })
+	n.waitUntil("validator 0 to vote", func() bool { return n.replicas[0].isVoting() })
 	require.Greater(t, n.replicas[0].header.Number, lastVotedEpoch, "an old image votes in an epoch of its lost votes")
 }

@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -61,8 +62,8 @@ func (s *restartScript) deliverCheckpoints(number uint64) {
 }
 
 // sendReplies answers the progress request as the validators first to last.
-func (s *restartScript) sendReplies(first, last int, number uint64, isVoting bool, disk diskState) {
-	message := wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, s.machine.restart.nonce, number, number), isVoting), disk)
+func (s *restartScript) sendReplies(first, last int, number uint64, isVoting bool, disk recovery.DiskState) {
+	message := wire.AppendUvarint(wire.AppendBool(wire.NewMessage(wire.KindProgress, s.machine.recovery.GetNonce(), number, number), isVoting), disk)
 	message = wire.AppendUvarint(message, s.reservedEpoch)
 	for peer := first; peer <= last; peer++ {
 		s.machine.HandleMessage(s.now, protocol.ValidatorIndex(peer), message)
@@ -90,7 +91,7 @@ func (s *restartScript) expectState(state State, isStale bool) {
 
 func (s *restartScript) expectOpenStaleTest(isOpen bool) {
 	s.t.Helper()
-	if s.machine.restart.isTestOpen() != isOpen {
+	if s.machine.recovery.GetPhase().IsTestOpen() != isOpen {
 		s.t.Fatalf("status is %+v, expected an open stale test: %t", s.machine.GetStatus(), isOpen)
 	}
 }
@@ -101,12 +102,12 @@ func TestStaleTestReplyCount(t *testing.T) {
 			t.Run(fmt.Sprint(testCase.validatorCount, isLater), func(t *testing.T) {
 				s, count := newRestartScript(t, testCase.validatorCount), testCase.firstCount
 				if isLater {
-					s.runFor(stalledNetworkTimeout)
+					s.runFor(recovery.StalledNetworkTimeout)
 					count = testCase.laterCount
 				}
-				s.sendReplies(1, count-1, scriptStartNumber, true, diskNotStale)
+				s.sendReplies(1, count-1, scriptStartNumber, true, recovery.DiskNotStale)
 				s.expectOpenStaleTest(true)
-				s.sendReplies(count, count, scriptStartNumber, true, diskNotStale)
+				s.sendReplies(count, count, scriptStartNumber, true, recovery.DiskNotStale)
 				s.expectOpenStaleTest(false)
 			})
 		}
@@ -115,12 +116,12 @@ func TestStaleTestReplyCount(t *testing.T) {
 
 func TestStaleTestIgnoresInvalidReplies(t *testing.T) {
 	s := newRestartScript(t, 5)
-	s.sendReplies(0, 2, scriptStartNumber, true, diskNotStale) // includes the validator itself
-	s.sendReplies(3, 3, scriptStartNumber, false, diskStale)
-	s.sendReplies(4, 4, scriptStartNumber+1, true, diskNotStale) // no certificate backs the number
+	s.sendReplies(0, 2, scriptStartNumber, true, recovery.DiskNotStale) // includes the validator itself
+	s.sendReplies(3, 3, scriptStartNumber, false, recovery.DiskStale)
+	s.sendReplies(4, 4, scriptStartNumber+1, true, recovery.DiskNotStale) // no certificate backs the number
 	s.expectOpenStaleTest(true)
-	s.machine.HandleMessage(s.now, 3, wire.NewMessage(wire.KindProgress, s.machine.restart.nonce+1, scriptStartNumber, scriptStartNumber, 1, 0, 0))
-	s.runFor(2 * stalledNetworkTimeout)
+	s.machine.HandleMessage(s.now, 3, wire.NewMessage(wire.KindProgress, s.machine.recovery.GetNonce()+1, scriptStartNumber, scriptStartNumber, 1, 0, 0))
+	s.runFor(2 * recovery.StalledNetworkTimeout)
 	s.expectState(StateSyncing, false)
 }
 
@@ -131,15 +132,15 @@ func TestLagAlonePassesUpToOneCertificate(t *testing.T) {
 		if storedCount := len(s.disks[0].bundles); storedCount != scriptStartNumber {
 			t.Fatalf("%d checkpoints are stored before the stale test, expected %d", storedCount, scriptStartNumber)
 		}
-		s.sendReplies(1, 4, scriptStartNumber, true, diskNotStale)
-		s.sendReplies(5, 5, scriptStartNumber+lag, true, diskNotStale)
+		s.sendReplies(1, 4, scriptStartNumber, true, recovery.DiskNotStale)
+		s.sendReplies(5, 5, scriptStartNumber+lag, true, recovery.DiskNotStale)
 		s.expectState(StateFollowing, false)
 		s.expectOpenStaleTest(lag == 2)
 
 		// The stored checkpoints do not let the next start pass.
 		require.Len(t, s.disks[0].bundles, int(scriptStartNumber+lag))
 		s.machine = s.startValidator(0)
-		s.sendReplies(1, 6, scriptStartNumber+lag, true, diskNotStale)
+		s.sendReplies(1, 6, scriptStartNumber+lag, true, recovery.DiskNotStale)
 		s.expectOpenStaleTest(lag == 2)
 	}
 }
@@ -148,8 +149,8 @@ func TestNormalPathResumesThreeCheckpointsLater(t *testing.T) {
 	for _, lag := range []uint64{0, 2} {
 		s, number := newRestartScript(t, 7), scriptStartNumber+lag
 		s.deliverCheckpoints(number)
-		s.sendReplies(1, 4, scriptStartNumber, true, diskNotStale)
-		s.sendReplies(5, 5, number, true, diskNotStale)
+		s.sendReplies(1, 4, scriptStartNumber, true, recovery.DiskNotStale)
+		s.sendReplies(5, 5, number, true, recovery.DiskNotStale)
 		s.deliverCheckpoints(number + 2)
 		s.runFor(2 * startSaveInterval)
 		s.expectState(StateFollowing, false)
@@ -167,12 +168,12 @@ func TestNormalPathReplyCount(t *testing.T) {
 		s := newRestartScript(t, testCase.validatorCount)
 		s.disks[0].isStale = testCase.isStale
 		s.machine = s.startValidator(0)
-		s.sendReplies(1, testCase.count-1, scriptStartNumber, true, diskNotStale)
-		s.sendReplies(testCase.count, testCase.count, scriptStartNumber, false, diskNotStale)
+		s.sendReplies(1, testCase.count-1, scriptStartNumber, true, recovery.DiskNotStale)
+		s.sendReplies(testCase.count, testCase.count, scriptStartNumber, false, recovery.DiskNotStale)
 		s.deliverCheckpoints(scriptStartNumber + 3)
 		s.runFor(2 * startSaveInterval)
 		s.expectState(StateFollowing, testCase.isStale)
-		s.sendReplies(testCase.count, testCase.count, scriptStartNumber, true, diskNotStale)
+		s.sendReplies(testCase.count, testCase.count, scriptStartNumber, true, recovery.DiskNotStale)
 		s.runFor(2 * startSaveInterval)
 		s.expectState(StateVoting, false)
 	}
@@ -183,7 +184,7 @@ func TestStalledPathAfterTimeout(t *testing.T) {
 		s := newRestartScript(t, 7)
 		s.runFor(3 * time.Second)
 		s.deliverCheckpoints(scriptStartNumber + lag)
-		s.sendReplies(1, 6, scriptStartNumber+lag, true, diskNotStale)
+		s.sendReplies(1, 6, scriptStartNumber+lag, true, recovery.DiskNotStale)
 		s.runFor(9 * time.Second)
 		s.expectState(StateFollowing, false)
 		s.runFor(time.Second)
@@ -193,28 +194,28 @@ func TestStalledPathAfterTimeout(t *testing.T) {
 
 func TestStalledPathWhenFollowersPreventQuorum(t *testing.T) {
 	s := newRestartScript(t, 7)
-	s.sendReplies(1, 4, scriptStartNumber, true, diskNotStale)
-	s.sendReplies(5, 5, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(1, 4, scriptStartNumber, true, recovery.DiskNotStale)
+	s.sendReplies(5, 5, scriptStartNumber, false, recovery.DiskNotStale)
 	s.expectState(StateFollowing, false)
-	s.sendReplies(6, 6, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(6, 6, scriptStartNumber, false, recovery.DiskNotStale)
 	s.expectState(StateVoting, false)
 }
 
 func TestInformedValidatorsCompleteOnlyABareQuorum(t *testing.T) {
 	s := newRestartScript(t, 6)
-	s.sendReplies(1, 3, scriptStartNumber, false, diskNotStale)
-	s.sendReplies(4, 5, scriptStartNumber, false, diskInformed)
+	s.sendReplies(1, 3, scriptStartNumber, false, recovery.DiskNotStale)
+	s.sendReplies(4, 5, scriptStartNumber, false, recovery.DiskStaleWithReplies)
 	s.expectOpenStaleTest(true)
-	s.sendReplies(3, 3, scriptStartNumber, false, diskInformed)
-	s.runFor(stalledNetworkTimeout)
+	s.sendReplies(3, 3, scriptStartNumber, false, recovery.DiskStaleWithReplies)
+	s.runFor(recovery.StalledNetworkTimeout)
 	s.expectOpenStaleTest(true)
-	s.sendReplies(4, 5, scriptStartNumber, false, diskStale)
-	s.sendReplies(3, 3, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(4, 5, scriptStartNumber, false, recovery.DiskStale)
+	s.sendReplies(3, 3, scriptStartNumber, false, recovery.DiskNotStale)
 	s.expectOpenStaleTest(true)
 	s.deliverCheckpoints(scriptStartNumber + 2)
-	s.sendReplies(4, 4, scriptStartNumber+2, false, diskInformed)
+	s.sendReplies(4, 4, scriptStartNumber+2, false, recovery.DiskStaleWithReplies)
 	s.expectOpenStaleTest(true)
-	s.sendReplies(4, 4, scriptStartNumber+1, false, diskInformed)
+	s.sendReplies(4, 4, scriptStartNumber+1, false, recovery.DiskStaleWithReplies)
 	s.expectOpenStaleTest(false)
 }
 
@@ -222,12 +223,12 @@ func TestStaleValidatorIsInformedByAStaleTestOnly(t *testing.T) {
 	s := newRestartScript(t, 6)
 	s.disks[0].isStale = true
 	s.machine = s.startValidator(0)
-	s.sendReplies(1, 3, scriptStartNumber, false, diskNotStale)
-	s.sendReplies(4, 5, scriptStartNumber, false, diskInformed)
-	before := s.machine.restart.getDiskState()
-	s.sendReplies(4, 4, scriptStartNumber, false, diskNotStale)
-	if after := s.machine.restart.getDiskState(); before != diskStale || after != diskInformed {
-		t.Fatalf("disk states are %d with 3 replies and %d with 4, expected %d and %d", before, after, diskStale, diskInformed)
+	s.sendReplies(1, 3, scriptStartNumber, false, recovery.DiskNotStale)
+	s.sendReplies(4, 5, scriptStartNumber, false, recovery.DiskStaleWithReplies)
+	before := queryProgress(s.machine, 1).Disk
+	s.sendReplies(4, 4, scriptStartNumber, false, recovery.DiskNotStale)
+	if after := queryProgress(s.machine, 1).Disk; before != recovery.DiskStale || after != recovery.DiskStaleWithReplies {
+		t.Fatalf("disk states are %d with 3 replies and %d with 4, expected %d and %d", before, after, recovery.DiskStale, recovery.DiskStaleWithReplies)
 	}
 }
 
@@ -256,7 +257,7 @@ func TestValidatorThatIsBehindDeclinesTerminals(t *testing.T) {
 		}
 	}
 	expectDecline(true)
-	s.sendReplies(1, 4, scriptStartNumber, false, diskNotStale)
+	s.sendReplies(1, 4, scriptStartNumber, false, recovery.DiskNotStale)
 	s.machine.catchUp.highestNumber = scriptStartNumber + 2
 	expectDecline(false)
 	s.machine.catchUp.highestNumber++

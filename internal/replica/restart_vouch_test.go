@@ -24,11 +24,10 @@ func TestVouchAfterAStateSyncYieldsToAProofOfARollback(t *testing.T) {
 				}
 				clear(n.replicas[n.genesis.Parameters.Quorum:])
 				n.disks[0].hasLostVotes = test.hasLostVotes
-				n.restartAsVouched(0)
-				n.replicas[0].config.FollowsStateSync = true
+				n.startValidator(0, markVouched, func(config *Config) { config.FollowsStateSync = true })
 				n.runFor(15 * time.Second)
 				require.Equal(t, test.isStale, n.disks[0].isStale)
-				require.Equal(t, !test.isStale, n.replicas[0].restart.isVoting)
+				require.Equal(t, !test.isStale, n.replicas[0].isVoting())
 			})
 		})
 	}

@@ -32,14 +32,12 @@ func (r *Replica) restoreRecords(records []protocol.Record) error {
 		switch {
 		case record.Kind == wire.RecordBatch && r.findEpoch(record.Epoch) != nil:
 			err = r.restoreBatch(record, claims)
-		case record.Kind == wire.RecordReservation:
-			err = r.restoreReservation(record)
-		case record.Kind == wire.RecordEarlierReply:
-			err = r.restoreEarlierReply(record)
 		case record.Kind == wire.RecordFreeze && isClosing:
 			isFrozen = true
 		case wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && isClosing:
 			err = r.coordinator.Restore(record)
+		default:
+			err = r.recovery.RestoreRecord(record)
 		}
 		if err != nil {
 			return fmt.Errorf("record of kind %d in epoch %d: %w", record.Kind, record.Epoch, err)

@@ -73,7 +73,7 @@ func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sea
 
 // replaceReportAfterVeto shows the next leaders the entries that this validator has adopted since its report.
 func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
-	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.restart.isVoting && r.coordinator.HasReport() {
+	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.isVoting() && r.coordinator.HasReport() {
 		p.replacedViewCount = p.vetoedViewCount
 		r.logVotes()
 		r.coordinator.ReplaceReport(r.BuildReport(r.chooseReportTime(now)))
@@ -157,13 +157,13 @@ func (p *proposalReviewer) GetDecidedEntries() map[checkpoint.EntryKey]bool {
 // IsRecovering is false at the genesis, before which nothing is final.
 func (p *proposalReviewer) IsRecovering() bool {
 	r := p.replica
-	isNormalPathDone := r.restart.resumeNumber != 0 && r.header.Number >= r.restart.resumeNumber
-	return r.epochs[0].number > firstBatchEpoch && !isNormalPathDone && !r.epochs[0].openedAt.After(r.rounds.votingSince)
+	isNormalPathDone := r.recovery.IsNormalPathDone()
+	return r.epochs[0].number > protocol.FirstBatchEpoch && !isNormalPathDone && !r.epochs[0].openedAt.After(r.rounds.votingSince)
 }
 
 // omitsClaims stops the rounds of a quorum that needs a vouched validator, until the two checkpoints of its recovery are applied.
 // A new lock on a credit would make its holder reject a void that a survivor holds as final (R15), and R16 would then block the checkpoint.
 // Validators with lost votes could also decide a rival of a survivor's final payment.
 func (r *Replica) omitsClaims() bool {
-	return r.hasLostVotes() || (r.config.IsVouched && r.reviewer.IsRecovering()) || r.hasFundableOutageVoid()
+	return r.recovery.GetPermissions().NeedsApprovals || (r.config.IsVouched && r.reviewer.IsRecovering()) || r.hasFundableOutageVoid()
 }

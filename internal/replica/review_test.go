@@ -227,8 +227,8 @@ func TestVouchingKeepsFinalVoidDespiteLaterCredit(t *testing.T) {
 			credit := n.signTransfer(2, 0, 1, 100)
 			n.logConfidence(listRange(0, p.Quorum), n.sealBatch(n.replicas[0], 5, 1, *credit), int(snow.Preferred))
 			n.restartValidators(listRange(0, p.Quorum))
-			for _, machine := range n.replicas[1+laggingCount : p.Quorum] {
-				machine.config.IsVouched = true
+			for _, index := range listRange(1+laggingCount, p.Quorum) {
+				n.restartAsVouched(index)
 			}
 			n.requireSpender(listRange(0, p.Quorum), 6, credit)
 			require.EqualValues(t, 1, n.replicas[1].config.Ledger.GetAccount(n.findAccountIndex(1)).NextSequence)

@@ -38,7 +38,7 @@ func (p *proposalReviewer) areRivalsExcluded() bool {
 func (p *proposalReviewer) requestPrepareVotes(now time.Time) {
 	r, state := p.replica, &p.rivalLocks
 	if state.signers == nil || p.areRivalsExcluded() || r.coordinator.GetView() < minRivalLockView || r.coordinator.GetLockRank() > 0 ||
-		now.Sub(state.requestedAt) < r.getApprovalInterval() {
+		now.Sub(state.requestedAt) < r.recovery.GetApprovalInterval() {
 		return
 	}
 	var targets []protocol.ValidatorIndex
@@ -48,7 +48,7 @@ func (p *proposalReviewer) requestPrepareVotes(now time.Time) {
 		}
 	}
 	state.requestedAt = now
-	r.output.Send(wire.NewMessage(checkpoint.KindSignedVotesRequest, r.epochs[0].number, r.restart.nonce), targets...)
+	r.output.Send(wire.NewMessage(checkpoint.KindSignedVotesRequest, r.epochs[0].number, r.recovery.GetNonce()), targets...)
 }
 
 func (p *proposalReviewer) recordPrepareVote(signer protocol.ValidatorIndex, proposalHash protocol.Hash) {

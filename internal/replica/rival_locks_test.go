@@ -21,8 +21,8 @@ func (n *testNetwork) startWithRivalLocks(rivalLockCount int) *lane.Payment {
 	n.logConfidence(listRange(p.ExcludeReports-1, p.Quorum), n.sealBatch(n.replicas[0], 4, 0, *spend), p.LockConfidence)
 	n.restartValidators(listRange(0, p.Quorum))
 	for _, machine := range n.replicas[:p.Quorum] {
-		n.waitUntil("all to vote", func() bool { return machine.restart.isVoting })
-		machine.restart.lastLostVoteEpoch = 0
+		n.waitUntil("all to vote", func() bool { return machine.isVoting() })
+		assumeAllLiveVotes(machine)
 	}
 	return spend
 }
@@ -46,7 +46,7 @@ func TestTooFewPrepareVotesExcludeNoRival(t *testing.T) {
 		state := &machine.reviewer.rivalLocks
 		n.waitUntil("the votes of all others", func() bool { return len(state.signers) >= p.ExcludeReports-1 })
 		otherHash := protocol.Hash{1}
-		machine.HandleMessage(n.now, 1, append(append(wire.NewMessage(checkpoint.KindSignedVotes, 4, machine.restart.nonce, 0), otherHash[:]...), otherHash[:]...))
+		machine.HandleMessage(n.now, 1, append(append(wire.NewMessage(checkpoint.KindSignedVotes, 4, machine.recovery.GetNonce(), 0), otherHash[:]...), otherHash[:]...))
 		n.runFor(500 * time.Millisecond)
 		require.EqualValues(t, 3, machine.header.Number)
 		require.Zero(t, machine.coordinator.GetSignedVotes().PreparedHash)

@@ -163,7 +163,7 @@ func (r *Replica) sendStatus(now time.Time) {
 	default:
 		firstEpoch, lastEpoch = status.Lanes[0].Epoch, status.Lanes[len(status.Lanes)-1].Epoch
 	}
-	if r.omitsStatuses(now) {
+	if r.recovery.OmitsStatuses(now, r.epochs[1].openedAt) {
 		return
 	}
 	message := status.Encode()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -128,5 +129,5 @@ func TestPrunedLogIsDetectedSoonInAStalledNetwork(t *testing.T) {
 	machine, startTime := n.startValidator(0), n.now
 	n.waitUntil("a request for an image", func() bool { return machine.catchUp.isAwaitingImage })
 	require.Len(t, machine.catchUp.pulls[machine.header.Number+1].prunedBy, prunedAnswerCount)
-	require.Less(t, n.now.Sub(startTime), stalledNetworkTimeout+3*time.Second)
+	require.Less(t, n.now.Sub(startTime), recovery.StalledNetworkTimeout+3*time.Second)
 }

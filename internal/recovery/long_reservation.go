@@ -1,11 +1,10 @@
-package replica
+package recovery
 
 import (
 	"time"
 
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/wire"
 )
 
 // R13. In a sampled network a reservation for each checkpoint would cost too much, so one lasts for n/8 checkpoints,
@@ -31,7 +30,7 @@ type longReservationState struct {
 	// startMillis is that of this start's reservations, or 0 before the first.
 	startMillis uint64
 	// saved is this validator's newest durable reservation of this start, and ackCount counts the true elements of hasAcked.
-	saved    reservation
+	saved    EpochReservation
 	hasAcked []bool
 	ackCount int
 	// passPosition counts the validators asked since passStart, from this one on.
@@ -48,20 +47,20 @@ func getRenewalPeriod(parameters *params.Parameters) uint64 {
 }
 
 // countLongEpochs returns the number of epochs above the highest certificate that a new reservation covers.
-func (r *Replica) countLongEpochs() uint64 {
-	return getRenewalPeriod(&r.members.Parameters) + renewalMarginCount
+func (m *Machine) countLongEpochs() uint64 {
+	return getRenewalPeriod(m.parameters) + renewalMarginCount
 }
 
 // initializeLongReservations sets startEpoch to the lowest last epoch of any later reservation if the disk has all its votes,
 // and otherwise leaves it 0, so that only the end of all reservations lets the disk pass.
-func (r *Replica) initializeLongReservations() error {
-	state := &r.restart.reservations
-	state.long = longReservationState{isEnabled: true, hasAcked: make([]bool, len(r.peers)), isUnacked: make([]bool, len(r.peers))}
-	if err := r.restoreSavedState(); err != nil {
+func (m *Machine) initializeLongReservations() error {
+	state := &m.reservations
+	state.long = longReservationState{isEnabled: true, hasAcked: make([]bool, m.validatorCount), isUnacked: make([]bool, m.validatorCount)}
+	if err := m.restoreSavedState(); err != nil {
 		return err
 	}
-	if r.config.Reservations = nil; r.config.HasStoppedCleanly {
-		state.startEpoch = max(r.getOwnReservedEpoch(), r.header.Number+r.countLongEpochs())
+	if m.config.Reservations = nil; m.config.HasStoppedCleanly {
+		state.startEpoch = max(m.getOwnReservedEpoch(), m.getAppliedNumber()+m.countLongEpochs())
 	}
 	if test := state.saved.openTest; test != nil {
 		state.startEpoch = test.startEpoch
@@ -71,58 +70,58 @@ func (r *Replica) initializeLongReservations() error {
 
 // claimLostAcks runs when a disk passes the stale test. After a crash it can be an image that lacks the last acks of that start.
 // Their highest certificate was within that start's reservation, and at most one above the present one.
-func (r *Replica) claimLostAcks() {
-	if state, ownEpoch := &r.restart.reservations, r.getOwnReservedEpoch(); state.long.isEnabled && state.startEpoch == 0 && ownEpoch > 0 {
-		state.saved.lostEpoch = max(state.saved.lostEpoch, min(ownEpoch, r.catchUp.highestNumber+1)+r.countLongEpochs()+2)
+func (m *Machine) claimLostAcks() {
+	if state, ownEpoch := &m.reservations, m.getOwnReservedEpoch(); state.long.isEnabled && state.startEpoch == 0 && ownEpoch > 0 {
+		state.saved.lostEpoch = max(state.saved.lostEpoch, min(ownEpoch, m.getHighestNumber()+1)+m.countLongEpochs()+2)
 	}
 }
 
 // resolveLostAcks runs before the first vote. An image that passes by lag and takes the stalled path counts toward f,
 // so the claim of such a start becomes uncertain. Any other claim becomes that of a recovery, which only tables can lower.
-func (r *Replica) resolveLostAcks(isImageFaulty bool) {
-	state, saved := &r.restart.reservations, &r.restart.reservations.saved
+func (m *Machine) resolveLostAcks(isImageFaulty bool) {
+	state, saved := &m.reservations, &m.reservations.saved
 	if isImageFaulty && saved.lostEpoch > state.startLostEpoch {
 		saved.raiseUncertainEpoch(saved.lostEpoch)
 		saved.lostEpoch = state.startLostEpoch
 	}
-	if saved.lostEpoch > max(r.header.Number, r.countLongEpochs()) {
-		state.recoveredNumber, state.tables = max(state.recoveredNumber, saved.lostEpoch-r.countLongEpochs()), nil
+	if saved.lostEpoch > max(m.getAppliedNumber(), m.countLongEpochs()) {
+		state.recoveredNumber, state.tables = max(state.recoveredNumber, saved.lostEpoch-m.countLongEpochs()), nil
 		saved.recoveredNumber, saved.bounds, saved.lostEpoch = state.recoveredNumber, nil, 0
 		saved.requestUrgentWrite()
 	}
 }
 
 // tickLongReservation makes no reservation for a stale disk: only after the normal path is a new one later than all that it has lost.
-func (r *Replica) tickLongReservation(now time.Time) {
-	state := &r.restart.reservations.long
-	canBeFenced := state.failedPassCount >= maxFailedPassCount && r.getOwnReservedEpoch() <= r.getFenceEpoch(r.catchUp.highestNumber+1)
-	if !r.restart.isStale && (state.startMillis == 0 || r.isRenewalDue() || canBeFenced) {
-		own := &r.restart.reservations.logged[r.config.Self]
+func (m *Machine) tickLongReservation(now time.Time) {
+	state := &m.reservations.long
+	canBeFenced := state.failedPassCount >= maxFailedPassCount && m.getOwnReservedEpoch() <= m.getFenceEpoch(m.getHighestNumber()+1)
+	if !m.isStale() && (state.startMillis == 0 || m.isRenewalDue() || canBeFenced) {
+		own := &m.reservations.logged[m.config.Self]
 		if state.startMillis == 0 { // The clock only helps a disk that was vouched for although it lacks a reservation.
-			state.startMillis = max(own.startMillis+1, uint64(max(now.UnixMilli(), 0)))
+			state.startMillis = max(own.StartMillis+1, uint64(max(now.UnixMilli(), 0)))
 		}
-		*own = r.signReservation(reservation{lastEpoch: max(own.lastEpoch, r.catchUp.highestNumber+r.countLongEpochs()), startMillis: state.startMillis})
-		r.restart.reservations.saved.requestUrgentWrite()
+		*own = m.signReservation(EpochReservation{LastEpoch: max(own.LastEpoch, m.getHighestNumber()+m.countLongEpochs()), StartMillis: state.startMillis})
+		m.reservations.saved.requestUrgentWrite()
 	}
-	r.requestAcks(now)
+	m.requestAcks(now)
 }
 
 // isRenewalDue holds once in each period, at a checkpoint that depends on the index, so that few validators renew at once.
-func (r *Replica) isRenewalDue() bool {
-	period, self := getRenewalPeriod(&r.members.Parameters), uint64(r.config.Self)
-	return (r.catchUp.highestNumber+self)/period > (r.getOwnReservedEpoch()-r.countLongEpochs()+self)/period
+func (m *Machine) isRenewalDue() bool {
+	period, self := getRenewalPeriod(m.parameters), uint64(m.config.Self)
+	return (m.getHighestNumber()+self)/period > (m.getOwnReservedEpoch()-m.countLongEpochs()+self)/period
 }
 
 // takeLongAcks returns the acks that wait for the next save.
-func (r *Replica) takeLongAcks() []protocol.Message {
-	if !r.canAck() {
+func (m *Machine) takeLongAcks() []protocol.Message {
+	if !m.canAck() {
 		return nil
 	}
-	state := &r.restart.reservations.long
+	state := &m.reservations.long
 	acks := make([]protocol.Message, 0, len(state.unacked))
 	for index, peer := range state.unacked {
-		if acked := &r.restart.reservations.logged[peer]; !r.isBehindLostFence(acked) {
-			acks = append(acks, protocol.Message{To: state.unacked[index : index+1], Payload: acked.encodeAck()})
+		if acked := &m.reservations.logged[peer]; !m.isBehindLostFence(acked) {
+			acks = append(acks, protocol.Message{To: state.unacked[index : index+1], Payload: acked.EncodeAck()})
 		}
 		state.isUnacked[peer] = false
 	}
@@ -131,69 +130,69 @@ func (r *Replica) takeLongAcks() []protocol.Message {
 }
 
 // recordSavedReservation starts the requests for own if it is a new reservation of this start.
-func (r *Replica) recordSavedReservation(now time.Time, own reservation) {
-	if state := &r.restart.reservations.long; own != state.saved && state.startMillis != 0 && own.startMillis == state.startMillis {
+func (m *Machine) recordSavedReservation(now time.Time, own EpochReservation) {
+	if state := &m.reservations.long; own != state.saved && state.startMillis != 0 && own.StartMillis == state.startMillis {
 		clear(state.hasAcked)
 		state.saved, state.ackCount, state.passStart, state.passPosition, state.failedPassCount = own, 0, now, 0, 0
-		r.recordLongAck(r.config.Self, own)
+		m.recordLongAck(m.config.Self, own)
 	}
 }
 
 // requestAcks sends the saved reservation to the validators that are due in this pass, until a quorum has acked it.
-func (r *Replica) requestAcks(now time.Time) {
-	reservations, state := &r.restart.reservations, &r.restart.reservations.long
-	if reservations.confirmedEpoch >= state.saved.lastEpoch {
+func (m *Machine) requestAcks(now time.Time) {
+	reservations, state := &m.reservations, &m.reservations.long
+	if reservations.confirmedEpoch >= state.saved.LastEpoch {
 		return
 	}
 	saveInterval := renewalSaveInterval
 	if reservations.confirmedEpoch == 0 {
 		saveInterval = startSaveInterval
 	}
-	if now.Sub(state.passStart) >= requestPassDuration+saveInterval+requestPassPause && state.passPosition == len(r.peers) {
+	if now.Sub(state.passStart) >= requestPassDuration+saveInterval+requestPassPause && state.passPosition == m.validatorCount {
 		state.passStart, state.passPosition = now, 0
 		state.failedPassCount++
 	}
 	var targets []protocol.ValidatorIndex
-	dueCount := int(time.Duration(len(r.peers)) * min(now.Sub(state.passStart), requestPassDuration) / requestPassDuration)
+	dueCount := int(time.Duration(m.validatorCount) * min(now.Sub(state.passStart), requestPassDuration) / requestPassDuration)
 	for ; state.passPosition < dueCount; state.passPosition++ {
-		if peer := (int(r.config.Self) + state.passPosition) % len(r.peers); !state.hasAcked[peer] {
+		if peer := (int(m.config.Self) + state.passPosition) % m.validatorCount; !state.hasAcked[peer] {
 			targets = append(targets, protocol.ValidatorIndex(peer))
 		}
 	}
 	if len(targets) > 0 {
-		r.output.SendAfterSync(state.saved.appendTo(wire.NewMessage(wire.KindReservation)), targets...)
+		m.config.Actions.SendAfterSync(state.saved.EncodeRequest(), targets...)
 	}
 }
 
 // handleLongReservation accepts at most one epoch beyond a new one of its own. That bounds what a lost disk can have acked.
 // A stale disk acks nothing: it makes no reservation, so no peer could show this start to an image that replaces the disk.
-func (r *Replica) handleLongReservation(from protocol.ValidatorIndex, received reservation) {
-	state, logged := &r.restart.reservations.long, &r.restart.reservations.logged[from]
-	if r.restart.isStale || received.lastEpoch > r.catchUp.highestNumber+r.countLongEpochs()+1 {
+func (m *Machine) handleLongReservation(from protocol.ValidatorIndex, received EpochReservation) {
+	state, logged := &m.reservations.long, &m.reservations.logged[from]
+	if m.isStale() || received.LastEpoch > m.getHighestNumber()+m.countLongEpochs()+1 {
 		return
 	}
-	file := &r.restart.reservations.saved
-	if received.isLaterThan(logged) && !r.isFenced(&received) {
-		file.isUrgent = file.isUrgent || received.startMillis != logged.startMillis
+	file := &m.reservations.saved
+	if received.isLaterThan(logged) && !m.isFenced(&received) {
+		file.isUrgent = file.isUrgent || received.StartMillis != logged.StartMillis
 		*logged, file.isDirty = received, true
 	}
 	switch {
-	case r.isBehindLostFence(logged):
-	case !file.isWritePending() && r.canAck():
-		r.output.SendAfterSync(logged.encodeAck(), from)
+	case m.isBehindLostFence(logged):
+	case !file.isWritePending() && m.canAck():
+		m.config.Actions.SendAfterSync(logged.EncodeAck(), from)
 	case !state.isUnacked[from]:
 		state.unacked, state.isUnacked[from], file.isDirty = append(state.unacked, from), true, true
 	}
 }
 
-func (r *Replica) recordLongAck(from protocol.ValidatorIndex, acked reservation) {
-	state := &r.restart.reservations.long
-	if state.saved.lastEpoch == 0 || state.saved.isLaterThan(&acked) || state.hasAcked[from] {
+func (m *Machine) recordLongAck(from protocol.ValidatorIndex, acked EpochReservation) {
+	state := &m.reservations.long
+	if state.saved.LastEpoch == 0 || state.saved.isLaterThan(&acked) || state.hasAcked[from] {
 		return
 	}
 	state.hasAcked[from] = true
-	if state.ackCount++; state.ackCount == r.members.Parameters.Quorum {
-		r.restart.reservations.confirmedEpoch = state.saved.lastEpoch
-		r.applyNextBundle()
+	if state.ackCount++; state.ackCount == m.parameters.Quorum {
+		m.reservations.confirmedEpoch = state.saved.LastEpoch
+		m.env.ApplyNextBundle()
 	}
 }

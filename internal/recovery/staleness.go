@@ -1,11 +1,10 @@
-package replica
+package recovery
 
 import (
 	"fmt"
 	"slices"
 
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -18,8 +17,8 @@ const maxNamedValidators = 10
 
 // replyCounts summarizes the replies whose number a verified certificate backs.
 type replyCounts struct {
-	currentCount, informedCount, votingCount, followingCount int
-	highestCurrent, highestInformed, highestVoting           uint64
+	currentCount, staleWithRepliesCount, votingCount, followingCount int
+	highestCurrent, highestStaleWithReplies, highestVoting           uint64
 	// currentFollowerCount of the currentCount validators do not vote.
 	currentFollowerCount int
 	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
@@ -32,80 +31,77 @@ type replyCounts struct {
 // openTest is the state of a disk before it has stored any checkpoint without a result of the stale test.
 type openTest struct{ number, startEpoch uint64 }
 
-func (s *restartState) isTestOpen() bool { return !s.hasPassed && !s.isStale }
-
 // getTestedNumber returns the last checkpoint that the validator can have applied as a voter, if its disk is intact.
-func (s *restartState) getTestedNumber() uint64 {
-	if test := s.reservations.saved.openTest; test != nil {
+func (m *Machine) getTestedNumber() uint64 {
+	if test := m.reservations.saved.openTest; test != nil {
 		return test.number
 	}
-	return s.startNumber
+	return m.startNumber
 }
 
-func (r *Replica) hasTestTimedOut() bool {
-	return r.now.Sub(r.restart.startedAt) >= stalledNetworkTimeout
+func (m *Machine) hasTestTimedOut() bool {
+	return m.env.GetTime().Sub(m.startedAt) >= StalledNetworkTimeout
 }
 
 // tickStaleTest passes a disk that is at most maxCurrentLag behind, or whose validator has reserved nothing since.
-func (r *Replica) tickStaleTest() {
-	state, saved := &r.restart, &r.restart.reservations.saved
-	highestNumber, hasReplies := r.findHighestReply()
-	switch highest := r.catchUp.highest; {
-	case highest != nil && r.hasLostSignature(highest.Epoch, highest.Signers):
-		r.writeStaleMark(true)
-	case hasReplies && highestNumber <= state.getTestedNumber()+maxCurrentLag:
-		state.hasPassedByLag = true
-		r.passStaleTest()
-	case r.countPassingReplies() >= r.countStaleTestReplies():
-		r.passStaleTest()
+func (m *Machine) tickStaleTest() {
+	saved := &m.reservations.saved
+	highestNumber, hasReplies := m.findHighestReply()
+	switch highest := m.env.GetHighestCertificate().Certificate; {
+	case highest != nil && m.hasLostSignature(highest.Epoch, highest.Signers):
+		m.becomeMarkingStale()
+	case hasReplies && highestNumber <= m.getTestedNumber()+maxCurrentLag:
+		m.hasPassedByLag = true
+		m.passStaleTest()
+	case m.countPassingReplies() >= m.countStaleTestReplies():
+		m.passStaleTest()
 	case saved.hasOpenTestOnDisk:
-		state.canStore = true
-	case saved.openTest == nil && r.catchUp.highestNumber > r.header.Number && (hasReplies || r.hasTestTimedOut()):
-		saved.openTest = &openTest{number: state.startNumber, startEpoch: state.reservations.startEpoch}
+		m.becomeDeferred()
+	case saved.openTest == nil && m.getHighestNumber() > m.getAppliedNumber() && (hasReplies || m.hasTestTimedOut()):
+		saved.openTest = &openTest{number: m.startNumber, startEpoch: m.reservations.startEpoch}
 		saved.requestUrgentWrite()
 	}
 }
 
-func (r *Replica) passStaleTest() {
-	r.claimLostAcks()
-	r.restart.hasPassed, r.restart.canStore = true, true
-	r.restart.reservations.saved.closeTest()
-	r.applyNextBundle()
+func (m *Machine) passStaleTest() {
+	m.claimLostAcks()
+	m.becomePassed()
+	m.reservations.saved.closeTest()
+	m.env.ApplyNextBundle()
 }
 
 // countPassingReplies omits the uncertain replies at first, so that a validator with a proof has time to answer.
-func (r *Replica) countPassingReplies() int {
-	if r.hasTestTimedOut() {
-		return r.restart.counts.unreservedCount
+func (m *Machine) countPassingReplies() int {
+	if m.hasTestTimedOut() {
+		return m.counts.unreservedCount
 	}
-	return r.restart.counts.unreservedCount - r.restart.counts.uncertainCount
+	return m.counts.unreservedCount - m.counts.uncertainCount
 }
 
 // ignoresRollbackProofs is true after a vouch. One that has outlasted a state sync yields to a proof, unless it has accepted lost votes.
-func (r *Replica) ignoresRollbackProofs() bool {
-	return r.config.IsVouched && (!r.config.FollowsStateSync || r.config.HasLostVotes)
+func (m *Machine) ignoresRollbackProofs() bool {
+	return m.config.IsVouched && (!m.config.FollowsStateSync || m.config.HasLostVotes)
 }
 
 // hasLostSignature reports whether the sorted signers of a certified epoch prove a rollback.
 // A validator signs a report or a checkpoint vote of an epoch only after it has stored the previous checkpoint.
-func (r *Replica) hasLostSignature(epoch uint64, signers []protocol.ValidatorIndex) bool {
-	state := &r.restart
-	if state.isStale || r.ignoresRollbackProofs() || epoch <= state.getTestedNumber()+1 || epoch <= state.cosigning.lastEpoch {
+func (m *Machine) hasLostSignature(epoch uint64, signers []protocol.ValidatorIndex) bool {
+	if m.isStale() || m.ignoresRollbackProofs() || epoch <= m.getTestedNumber()+1 || epoch <= m.cosigning.lastEpoch {
 		return false
 	}
-	_, isSigner := slices.BinarySearch(signers, r.config.Self)
+	_, isSigner := slices.BinarySearch(signers, m.config.Self)
 	return isSigner
 }
 
-// detectLostSignature starts to write the stale mark if the next checkpoint proves a rollback, and reports whether it does.
-func (r *Replica) detectLostSignature(bundle *checkpoint.Bundle) bool {
-	if r.restart.isVoting {
+// DetectLostSignature starts to write the stale mark if the next checkpoint proves a rollback, and reports whether it does.
+func (m *Machine) DetectLostSignature(bundle *checkpoint.Bundle) bool {
+	if m.isVoting() {
 		return false
 	}
 	epoch := bundle.Certificate.Epoch
-	isProof := r.hasLostSignature(epoch, bundle.Certificate.Signers) || r.hasLostSignature(epoch, bundle.Proposal.Reporters)
+	isProof := m.hasLostSignature(epoch, bundle.Certificate.Signers) || m.hasLostSignature(epoch, bundle.Proposal.Reporters)
 	if isProof {
-		r.writeStaleMark(true)
+		m.becomeMarkingStale()
 	}
 	return isProof
 }
@@ -113,15 +109,15 @@ func (r *Replica) detectLostSignature(bundle *checkpoint.Bundle) bool {
 // findHighestReply returns the highest number among the replies of the stale test, once there are enough.
 //
 // Where n+f is odd, a bare quorum of current disks gives each of them one reply too few. So after
-// stalledNetworkTimeout, informed validators fill the gap. They never inform one another.
-func (r *Replica) findHighestReply() (highestNumber uint64, isComplete bool) {
-	counts, requiredCount := &r.restart.counts, r.countStaleTestReplies()
+// StalledNetworkTimeout, validators with DiskStaleWithReplies fill the gap. Their replies never give one another that state.
+func (m *Machine) findHighestReply() (highestNumber uint64, isComplete bool) {
+	counts, requiredCount := &m.counts, m.countStaleTestReplies()
 	if counts.currentCount >= requiredCount {
 		return counts.highestCurrent, true
 	}
-	isComplete = r.hasTestTimedOut() &&
-		counts.currentCount+1 >= r.members.Parameters.Quorum && counts.currentCount+counts.informedCount >= requiredCount
-	return max(counts.highestCurrent, counts.highestInformed), isComplete
+	isComplete = m.hasTestTimedOut() &&
+		counts.currentCount+1 >= m.parameters.Quorum && counts.currentCount+counts.staleWithRepliesCount >= requiredCount
+	return max(counts.highestCurrent, counts.highestStaleWithReplies), isComplete
 }
 
 // countStaleTestReplies returns how many replies from validators that are not stale the stale test needs.
@@ -129,52 +125,47 @@ func (r *Replica) findHighestReply() (highestNumber uint64, isComplete bool) {
 // A certificate has at least quorum-f-1 honest signers besides this validator, and any n-quorum+f+1
 // others include one of them. The test asks for more at first, in case several disks were lost at once.
 // It then settles for that least number, so that a bare quorum of current disks can resume.
-func (r *Replica) countStaleTestReplies() int {
-	parameters := &r.members.Parameters
+func (m *Machine) countStaleTestReplies() int {
+	parameters := m.parameters
 	count := min(parameters.Quorum, parameters.CountHonest()-1)
-	if r.hasTestTimedOut() {
-		count = min(count, countCoveringReplies(parameters))
+	if m.hasTestTimedOut() {
+		count = min(count, parameters.CountCoveringReplies())
 	}
 	return count
 }
 
-// countCoveringReplies returns n-quorum+f+1, the fewest validators that include an honest signer of every certificate.
-func countCoveringReplies(parameters *params.Parameters) int {
-	return parameters.ValidatorCount - parameters.Quorum + parameters.FaultyCount + 1
-}
-
 // countReplies ignores a later reservation that is below the highest certificate, because the stalled path first applies that checkpoint.
-func (r *Replica) countReplies() replyCounts {
+func (m *Machine) countReplies() replyCounts {
 	var counts replyCounts
-	state, backedNumber := &r.restart.reservations, r.catchUp.highestNumber
-	own := reservationRank{lastEpoch: state.startEpoch, startMillis: state.logged[r.config.Self].startMillis}
-	canHoldLostVotes := func(rank reservationRank) bool { return compareRanks(rank, own) > 0 && rank.lastEpoch >= backedNumber }
+	state, backedNumber := &m.reservations, m.getHighestNumber()
+	own := ReservationRank{LastEpoch: state.startEpoch, StartMillis: state.logged[m.config.Self].StartMillis}
+	canHoldLostVotes := func(rank ReservationRank) bool { return compareRanks(rank, own) > 0 && rank.LastEpoch >= backedNumber }
 	appendNamed := func(named []protocol.ValidatorIndex, index int) []protocol.ValidatorIndex {
-		if len(named) == maxNamedValidators || index == int(r.config.Self) {
+		if len(named) == maxNamedValidators || index == int(m.config.Self) {
 			return named
 		}
 		return append(named, protocol.ValidatorIndex(index))
 	}
-	for index, reply := range r.restart.replies {
+	for index, reply := range m.replies {
 		if !reply.hasReply || reply.number > backedNumber {
 			counts.missing = appendNamed(counts.missing, index)
 			continue
 		}
-		if reply.disk == diskNotStale {
+		if reply.disk == DiskNotStale {
 			counts.currentCount, counts.highestCurrent = counts.currentCount+1, max(counts.highestCurrent, reply.number)
 			if !reply.isVoting {
 				counts.currentFollowerCount++
 			}
 			if canHoldLostVotes(reply.reserved) {
 				counts.reserved = appendNamed(counts.reserved, index)
-			} else if counts.unreservedCount++; canHoldLostVotes(reservationRank{lastEpoch: reply.uncertainEpoch}) {
+			} else if counts.unreservedCount++; canHoldLostVotes(ReservationRank{LastEpoch: reply.uncertainEpoch}) {
 				counts.uncertainCount++
 			}
 		} else {
 			counts.missing = appendNamed(counts.missing, index)
 		}
-		if reply.disk == diskInformed {
-			counts.informedCount, counts.highestInformed = counts.informedCount+1, max(counts.highestInformed, reply.number)
+		if reply.disk == DiskStaleWithReplies {
+			counts.staleWithRepliesCount, counts.highestStaleWithReplies = counts.staleWithRepliesCount+1, max(counts.highestStaleWithReplies, reply.number)
 		}
 		if reply.isVoting {
 			counts.votingCount, counts.highestVoting = counts.votingCount+1, max(counts.highestVoting, reply.number)
@@ -185,21 +176,21 @@ func (r *Replica) countReplies() replyCounts {
 	return counts
 }
 
-func (r *Replica) describeStaleTest() string {
-	counts := &r.restart.counts
-	isLagging := r.catchUp.highestNumber > r.restart.getTestedNumber()+maxCurrentLag
+func (m *Machine) describeStaleTest() string {
+	counts := &m.counts
+	isLagging := m.getHighestNumber() > m.getTestedNumber()+maxCurrentLag
 	count := counts.currentCount
 	if isLagging {
-		count = r.countPassingReplies()
+		count = m.countPassingReplies()
 	}
-	description := fmt.Sprintf("the stale test has %d of %d replies that confirm the data directory", count, r.countStaleTestReplies())
+	description := fmt.Sprintf("the stale test has %d of %d replies that confirm the data directory", count, m.countStaleTestReplies())
 	if len(counts.missing) > 0 {
 		description += fmt.Sprintf("; silent or stale validators include %v", counts.missing)
 	}
 	if isLagging && len(counts.reserved) > 0 {
 		description += fmt.Sprintf("; validators that cannot exclude later votes of this one, as after an upgrade, a crash or a recovery, include %v", counts.reserved)
 	}
-	if r.isCertificateOverdue(r.now) {
+	if m.isCertificateOverdue(m.env.GetTime()) {
 		description += "; start the silent validators; if that does not help and this disk was never rolled back, stop this one and run 'voltra node vouch --disk-is-current'"
 	}
 	return description

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"errors"
@@ -23,7 +23,7 @@ type savedState struct {
 	// recoveredNumber is that of the last recovery without a stale mark: after an open test or a crash.
 	recoveredNumber uint64
 	// bounds holds, by validator, a rank that no used reservation exceeds which this validator has lost before its recovery. It can be nil.
-	bounds []reservationRank
+	bounds []ReservationRank
 	// lostEpoch is above every reservation that this validator can have acked before a rollback that the stale test missed.
 	lostEpoch uint64
 	// uncertainEpoch is the same for a loss with which this validator counts toward f.
@@ -52,8 +52,8 @@ func (s *savedState) closeTest() {
 }
 
 // resetSavedState precedes the end of a stale mark, for which the bounds of an earlier recovery do not hold.
-func (r *Replica) resetSavedState() {
-	state := &r.restart.reservations.saved
+func (m *Machine) resetSavedState() {
+	state := &m.reservations.saved
 	if state.closeTest(); state.bounds != nil {
 		state.bounds = nil
 		state.requestUrgentWrite()
@@ -65,23 +65,23 @@ func (s *savedState) raiseUncertainEpoch(epoch uint64) {
 	s.requestUrgentWrite()
 }
 
-func (r *Replica) restoreSavedState() error {
-	state := &r.restart.reservations
+func (m *Machine) restoreSavedState() error {
+	state := &m.reservations
 	var err error
-	if state.saved, err = decodeReservations(r.config.Reservations, state.logged); err != nil {
+	if state.saved, err = decodeReservations(m.config.Reservations, state.logged); err != nil {
 		return fmt.Errorf("restore the reservations: %w", err)
 	}
-	state.fenceNumber = r.header.Number
+	state.fenceNumber = m.getAppliedNumber()
 	state.startLostEpoch = state.saved.lostEpoch
 	state.recoveredNumber = max(state.recoveredNumber, state.saved.recoveredNumber)
-	if r.config.IsVouched { // If it has lost reservations, it counts toward f.
+	if m.config.IsVouched { // If it has lost reservations, it counts toward f.
 		state.saved.closeTest()
-		state.saved.raiseUncertainEpoch(r.header.Number + r.countLostEpochs())
+		state.saved.raiseUncertainEpoch(m.getAppliedNumber() + m.countLostEpochs())
 	}
 	return nil
 }
 
-func encodeReservations(state *savedState, reservations []reservation) []byte {
+func encodeReservations(state *savedState, reservations []EpochReservation) []byte {
 	testAndBounds := wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(nil, state.recoveredNumber), state.uncertainEpoch), state.openTest != nil)
 	if test := state.openTest; test != nil {
 		testAndBounds = wire.AppendUvarint(wire.AppendUvarint(testAndBounds, test.number), test.startEpoch)
@@ -91,14 +91,14 @@ func encodeReservations(state *savedState, reservations []reservation) []byte {
 	}
 	encoded := wire.AppendUvarint(wire.AppendBytes(nil, testAndBounds), state.lostEpoch)
 	for index := range reservations {
-		if reservations[index].lastEpoch > 0 {
+		if reservations[index].LastEpoch > 0 {
 			encoded = reservations[index].appendTo(wire.AppendUvarint(encoded, index))
 		}
 	}
 	return encoded
 }
 
-func decodeReservations(encoded []byte, reservations []reservation) (state savedState, _ error) {
+func decodeReservations(encoded []byte, reservations []EpochReservation) (state savedState, _ error) {
 	if len(encoded) == 0 {
 		return state, nil
 	}
@@ -126,36 +126,36 @@ func decodeReservations(encoded []byte, reservations []reservation) (state saved
 }
 
 // saveReservations precedes the request for each own long reservation, and each ack of one.
-func (r *Replica) saveReservations(now time.Time) {
-	reservations, state, interval := &r.restart.reservations, &r.restart.reservations.saved, renewalSaveInterval
+func (m *Machine) saveReservations(now time.Time) {
+	reservations, state, interval := &m.reservations, &m.reservations.saved, renewalSaveInterval
 	if state.isUrgent {
 		interval = startSaveInterval
 	}
 	// A save lets the stop count as clean. That would hide a crash from the next stale test, unless the file holds the openTest.
-	isUntested := !r.restart.canStore && state.openTest == nil
+	isUntested := !m.canStore() && state.openTest == nil
 	if state.isSaving || !state.isDirty || now.Sub(state.savedAt) < interval || isUntested {
 		return
 	}
-	var longReservations []reservation
+	var longReservations []EpochReservation
 	if reservations.long.isEnabled {
 		longReservations = reservations.logged
 	}
-	own, acks := reservations.logged[r.config.Self], r.takeLongAcks()
+	own, acks := reservations.logged[m.config.Self], m.takeLongAcks()
 	state.isDirty, state.isUrgent, state.isSaving, state.isSavingOpenTest = false, false, true, state.openTest != nil
-	store, encoded := r.config.Store, encodeReservations(state, longReservations)
-	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+	store, encoded := m.config.Store, encodeReservations(state, longReservations)
+	m.config.Actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		err := store.SaveReservations(encoded)
 		return func(now time.Time) {
 			if err != nil {
-				r.output.Fatal = fmt.Errorf("save the reservations: %w", err)
+				m.env.ReportFatalError(fmt.Errorf("save the reservations: %w", err))
 				return
 			}
 			state.isSaving, state.savedAt = false, now
 			state.hasOpenTestOnDisk, state.isSavingOpenTest = state.isSavingOpenTest, false
 			for _, ack := range acks {
-				r.output.SendAfterSync(ack.Payload, ack.To...)
+				m.config.Actions.SendAfterSync(ack.Payload, ack.To...)
 			}
-			r.recordSavedReservation(now, own)
+			m.recordSavedReservation(now, own)
 		}
 	})
 }

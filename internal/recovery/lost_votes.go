@@ -1,0 +1,208 @@
+package recovery
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// R16. Validators with lost votes can be a quorum without a survivor, whose veto would then have no effect.
+// So each signs a prepare vote only with the *approval* of every running validator that holds a lock or a final payment.
+//
+//	approval request: epoch
+//	approval:         epoch, is required, can expire, the hash of the approved proposal or zero
+const (
+	// The interval between requests to a validator whose approval is missing grows with the validator count.
+	baseApprovalInterval, approvalIntervalPerValidator = 100 * time.Millisecond, 400 * time.Microsecond
+	// statusOmissionDelay is the time without a checkpoint after which OmitsStatuses can hold. The view timeout is still short then.
+	statusOmissionDelay = 20 * time.Second
+)
+
+type lostVoteState struct {
+	// remainingCount is the number of checkpoints that must form before lost votes no longer bind this validator.
+	remainingCount int
+	approvals      map[protocol.ValidatorIndex]Approval
+	// quorumTime is when a quorum had answered, or zero.
+	quorumTime                  time.Time
+	requestedAt, requestedAllAt time.Time
+
+	// requestedEpochs holds the requests of other validators since the last tick.
+	requestedEpochs map[protocol.ValidatorIndex]uint64
+}
+
+// Approval is the latest answer of one validator.
+type Approval struct {
+	IsRequired, CanExpire bool
+	receivedAt            time.Time
+	ProposalHash          protocol.Hash
+}
+
+// Review is this validator's judgment of the latest proposal, for the validators that need approvals.
+type Review struct {
+	// IsSurvivor means that this validator holds a final payment or a lock, so its approval is required.
+	IsSurvivor bool
+	// HasVetoed means that this validator has vetoed a proposal for the closing epoch.
+	HasVetoed bool
+	// ApprovedHash is the hash of the latest proposal if this validator approves it, and otherwise zero.
+	ApprovedHash protocol.Hash
+}
+
+// GetApproval returns the latest answer of peer, or the zero value if it has not answered.
+func (m *Machine) GetApproval(peer protocol.ValidatorIndex) Approval {
+	return m.lostVotes.approvals[peer]
+}
+
+func (m *Machine) initializeLostVotes() {
+	m.lostVotes = lostVoteState{approvals: map[protocol.ValidatorIndex]Approval{m.config.Self: {}}, requestedEpochs: map[protocol.ValidatorIndex]uint64{}}
+	if m.config.HasLostVotes {
+		m.lostVotes.remainingCount, m.firstOwnEpoch = BindingEpochCount, m.getOpenEpoch()+1
+	}
+}
+
+func (m *Machine) hasLostVotes() bool { return m.lostVotes.remainingCount > 0 }
+
+// RecordAppliedCheckpoint runs for each applied checkpoint, while Env.GetLockRank still describes it. One that was only downloaded can precede the loss.
+func (m *Machine) RecordAppliedCheckpoint() {
+	state := &m.lostVotes
+	switch {
+	case !m.hasLostVotes():
+	case m.env.GetLockRank() > 0:
+		if state.remainingCount--; state.remainingCount == 0 {
+			m.clearLostVotes()
+		}
+	case state.remainingCount == BindingEpochCount: // The lost disk can have sealed batches in the epochs that are now live.
+		m.firstOwnEpoch = m.getOpenEpoch() + 1
+	}
+}
+
+func (m *Machine) clearLostVotes() {
+	store := m.config.Store
+	m.config.Actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+		err := store.ClearLostVotes()
+		return func(time.Time) {
+			if err != nil {
+				m.env.ReportFatalError(fmt.Errorf("clear the mark of lost votes: %w", err))
+			}
+		}
+	})
+}
+
+func (m *Machine) GetApprovalInterval() time.Duration {
+	return baseApprovalInterval + time.Duration(m.validatorCount)*approvalIntervalPerValidator
+}
+
+// requestApprovals also repeats the request to the validators that need give none, because they can restart on another disk.
+func (m *Machine) requestApprovals(now time.Time) {
+	state := &m.lostVotes
+	if !m.hasLostVotes() || now.Sub(state.requestedAt) < m.GetApprovalInterval() {
+		return
+	}
+	if state.requestedAt = now; now.Sub(state.requestedAllAt) >= maxQueryInterval {
+		state.requestedAllAt = now
+	}
+	var targets []protocol.ValidatorIndex
+	for peer := range protocol.ValidatorIndex(m.validatorCount) {
+		if answer, hasAnswered := state.approvals[peer]; peer != m.config.Self && (!hasAnswered || answer.IsRequired || state.requestedAllAt.Equal(now)) {
+			targets = append(targets, peer)
+		}
+	}
+	if len(targets) > 0 {
+		m.config.Actions.Send(wire.NewMessage(checkpoint.KindApprovalRequest, m.getClosingEpoch()), targets...)
+	}
+}
+
+func (m *Machine) handleApprovalRequest(from protocol.ValidatorIndex, message []byte) {
+	reader := wire.NewReader(message[1:])
+	if epoch := reader.ReadUvarint(); reader.Finish() == nil {
+		m.lostVotes.requestedEpochs[from] = epoch
+	}
+}
+
+// answerApprovalRequests runs once a tick, so that no peer can multiply its cost.
+func (m *Machine) answerApprovalRequests(now time.Time) {
+	requestedEpochs := m.lostVotes.requestedEpochs
+	if len(requestedEpochs) == 0 {
+		return
+	}
+	review := m.env.ReviewProposal(now)
+	isSurvivor, proposalHash := review.IsSurvivor, review.ApprovedHash
+	// The recovery needs a stale disk only after its veto. Its operator then stops it in order to vouch.
+	canExpire := m.isStale() && (!review.HasVetoed || proposalHash != protocol.Hash{})
+	if m.precedesArchiveEnd(m.getClosingEpoch()) {
+		proposalHash, canExpire = protocol.Hash{}, false
+	}
+	for _, peer := range slices.Sorted(maps.Keys(requestedEpochs)) {
+		epoch := requestedEpochs[peer]
+		// A second certificate of an epoch would fork the chain.
+		isRequired := epoch <= m.getHighestNumber() || m.precedesArchiveEnd(epoch) || (isSurvivor && epoch <= m.getOpenEpoch())
+		answer := wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), canExpire)
+		m.config.Actions.Send(append(answer, proposalHash[:]...), peer)
+	}
+	clear(requestedEpochs)
+}
+
+// precedesArchiveEnd reports whether this validator's archive, which can outlast its data directory, has the checkpoint after epoch.
+// Its last checkpoint does not count: no other validator need have seen that certificate, and their locks form it again.
+func (m *Machine) precedesArchiveEnd(epoch uint64) bool {
+	return epoch < m.env.GetArchivedNumber()
+}
+
+func (m *Machine) handleApproval(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	state, reader := &m.lostVotes, wire.NewReader(message[1:])
+	epoch, answer := reader.ReadUvarint(), Approval{IsRequired: reader.ReadBool(), CanExpire: reader.ReadBool(), receivedAt: now}
+	reader.ReadInto(answer.ProposalHash[:])
+	if reader.Finish() != nil || !m.hasLostVotes() || epoch != m.getClosingEpoch() {
+		return
+	}
+	if previous := state.approvals[from]; previous.IsRequired && !previous.CanExpire && answer.ProposalHash == (protocol.Hash{}) {
+		answer.CanExpire = false // A restart makes a stale validator forget its veto.
+	}
+	if state.approvals[from] = answer; state.quorumTime.IsZero() && len(state.approvals) >= m.parameters.Quorum {
+		state.quorumTime = now
+	}
+}
+
+// OmitsStatuses reports whether the checkpoint has long waited for the approval of a silent validator. If a quorum needs this one,
+// the others then see none. So they reset their view timeouts when that validator answers, as after any outage.
+// appliedAt is the time at which this validator applied the last checkpoint.
+func (m *Machine) OmitsStatuses(now, appliedAt time.Time) bool {
+	if !m.hasLostVotes() || now.Sub(appliedAt) < statusOmissionDelay || m.env.GetLockRank() > 0 {
+		return false
+	}
+	for _, answer := range m.lostVotes.approvals {
+		if answer.IsRequired && !answer.CanExpire && now.Sub(answer.receivedAt) >= StalledNetworkTimeout {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckApprovals returns an error if a prepare vote for proposal lacks an approval.
+// It takes a surviving disk for offline only if it has never answered this start. One that falls silent can be paused or restarting.
+func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
+	state := &m.lostVotes
+	if !m.hasLostVotes() {
+		return nil
+	}
+	if m.precedesArchiveEnd(proposal.Epoch) {
+		return fmt.Errorf("it has lost votes, and its archive can hold another checkpoint %d; see \"Stale disks\" in docs/operations.md", proposal.Epoch)
+	}
+	hasTimedOut := !state.quorumTime.IsZero() && m.env.GetTime().Sub(state.quorumTime) >= StalledNetworkTimeout
+	var missing []protocol.ValidatorIndex
+	for peer := protocol.ValidatorIndex(0); int(peer) < m.validatorCount && len(missing) < maxNamedValidators; peer++ {
+		answer, hasAnswered := state.approvals[peer]
+		hasExpired := answer.CanExpire && m.env.GetTime().Sub(answer.receivedAt) >= StalledNetworkTimeout
+		if (!hasAnswered && !hasTimedOut) || (answer.IsRequired && !hasExpired && answer.ProposalHash != proposal.Hash) {
+			missing = append(missing, peer)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("it has lost votes, and validators %v, which can hold final payments, have not approved the proposal; see \"Stale disks\" in docs/operations.md", missing)
+}
