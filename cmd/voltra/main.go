@@ -24,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newParamsCommand())
 	root.AddCommand(newGenesisCommand())
 	root.AddCommand(newKeyCommand(), newAccountCommand(), newPaymentCommand(), newReceiptCommand(), newWalletCommand())
-	root.AddCommand(newCheckpointCommand(), newStatementCommand())
+	root.AddCommand(newCheckpointCommand(), newStatementCommand(), newArchiveCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -4,6 +4,7 @@
 // shares no lock, queue or memory with voting. Each checkpoint is one atomic, synced batch. After a
 // restart the archive rebuilds that state from its own rows and continues with the next checkpoint.
 // If the log lacks checkpoints, it continues from a later image, and fills the gap from peers on a second state.
+// It also keeps the newest bundles, so that it can restore a data directory to its last checkpoint.
 package archive
 
 import (
@@ -62,6 +63,8 @@ type span struct{ first, last uint64 }
 // view is what queries can read. It is immutable, and replaced after each commit.
 type view struct {
 	spans []span // ascending
+	// certifiedEnds holds the keys of tableEndCertificates: snapshots whose next certificate is archived without its checkpoint.
+	certifiedEnds []uint64
 	// keys is the archive's state, or nil while it loads. Queries use only its lock-free methods.
 	keys *ledger.State
 }
@@ -136,7 +139,7 @@ func (a *Archive) openDirectory() error {
 	if err := a.openDatabase(a.isReadOnly.Load()); err != nil {
 		return err
 	}
-	spans, err := a.readSpans()
+	opened, err := a.readView()
 	if err == nil && !a.isReadOnly.Load() {
 		err = a.writeIdentity()
 	}
@@ -150,7 +153,7 @@ func (a *Archive) openDirectory() error {
 		defer a.files.startWatchdog("open", a.options.Directory)()
 		a.options.OnOpen()
 	}
-	a.view.Store(&view{spans: spans})
+	a.view.Store(opened)
 	a.isOpen.Store(true)
 	return nil
 }
@@ -174,8 +177,8 @@ func (a *Archive) readVersion() (byte, error) {
 		return 0, nil
 	case err != nil:
 		return 0, err
-	case len(found) == 0 || found[0] != 1 && found[0] != formatVersion:
-		return 0, fmt.Errorf("its format version is %.1x, expected 01 or %02x", found, formatVersion)
+	case len(found) == 0 || found[0] == 0 || found[0] > formatVersion:
+		return 0, fmt.Errorf("its format version is %.1x, expected 01 to %02x", found, formatVersion)
 	case !bytes.Equal(found[1:], network[:]):
 		return 0, fmt.Errorf("it belongs to network %x, expected %s", found[1:], network)
 	}
@@ -207,6 +210,19 @@ func (a *Archive) readSpans() (spans []span, err error) {
 	return spans, err
 }
 
+func (a *Archive) readView() (*view, error) {
+	spans, err := a.readSpans()
+	stored := &view{spans: spans}
+	return stored, errors.Join(err, a.scanRows([]byte{tableEndCertificates}, []byte{tableEndCertificates + 1}, func(key, _ []byte) (bool, error) {
+		stored.certifiedEnds = append(stored.certifiedEnds, binary.BigEndian.Uint64(key[1:]))
+		return true, nil
+	}))
+}
+
+func (a *Archive) readGuardedValue(key []byte) ([]byte, error) {
+	return runGuarded(a.lifetime, a, func() ([]byte, error) { return a.readValue(key) })
+}
+
 // readValue returns a copy of the value of key.
 func (a *Archive) readValue(key []byte) ([]byte, error) {
 	value, closer, err := a.database.Get(key)
@@ -232,32 +248,52 @@ func (a *Archive) scanRows(lower, upper []byte, visit func(key, value []byte) (b
 	return iterator.Close()
 }
 
-// getCoverage returns the covered ranges. The last snapshot of a span is not among them, because its certificate is missing.
+// getCoverage returns the checkpoints that the archive can prove, and their complement as the gaps.
+// Only the newest checkpoint is in neither, while it waits for the next certificate.
 func (v *view) getCoverage() statement.Coverage {
-	ranges := []statement.Range{}
-	for _, archived := range v.spans {
-		if archived.last >= archived.first+2 {
-			ranges = append(ranges, statement.Range{FirstCheckpoint: archived.first + 1, LastCheckpoint: archived.last - 1})
+	coverage, nextNumber := statement.Coverage{Ranges: []statement.Range{}, Gaps: []statement.Range{}}, uint64(1)
+	for position, archived := range v.spans {
+		endNumber := v.getCertifiedEnd(archived)
+		hasRange := endNumber > archived.first+1
+		if nextNumber <= archived.first && (hasRange || position == len(v.spans)-1) {
+			coverage.Gaps = append(coverage.Gaps, statement.Range{FirstCheckpoint: nextNumber, LastCheckpoint: archived.first})
+		}
+		if hasRange {
+			coverage.Ranges, nextNumber = append(coverage.Ranges, statement.Range{FirstCheckpoint: archived.first + 1, LastCheckpoint: endNumber - 1}), endNumber
 		}
 	}
-	return statement.Coverage{Ranges: ranges, Gaps: v.listGaps()}
+	return coverage
 }
 
-// listGaps returns the checkpoints before and between the spans.
-func (v *view) listGaps() []statement.Range {
-	gaps, last := []statement.Range{}, uint64(0)
-	for _, archived := range v.spans {
-		if archived.first > last {
-			gaps = append(gaps, statement.Range{FirstCheckpoint: last + 1, LastCheckpoint: archived.first})
-		}
-		last = archived.last
+// getCertifiedEnd returns the number after the last snapshot of archived whose next certificate is archived too.
+func (v *view) getCertifiedEnd(archived span) uint64 {
+	if slices.Contains(v.certifiedEnds, archived.last) {
+		return archived.last + 1
 	}
-	return gaps
+	return archived.last
+}
+
+// getNewestSpan returns the zero span if there is none.
+func (v *view) getNewestSpan() span {
+	if len(v.spans) == 0 {
+		return span{}
+	}
+	return v.spans[len(v.spans)-1]
+}
+
+func (v *view) findSpan(number uint64) (_ span, isFound bool) {
+	for _, archived := range v.spans {
+		if archived.first <= number && number <= archived.last {
+			return archived, true
+		}
+	}
+	return span{}, false
 }
 
 // hasSnapshot reports whether snapshot number is archived with the certificate that certifies it.
 func (v *view) hasSnapshot(number uint64) bool {
-	return slices.ContainsFunc(v.spans, func(archived span) bool { return archived.first <= number && number < archived.last })
+	archived, isFound := v.findSpan(number)
+	return isFound && number < v.getCertifiedEnd(archived)
 }
 
 // editView replaces the view with an edited copy, unless edit fails.
@@ -265,7 +301,7 @@ func (a *Archive) editView(edit func(*view) error) error {
 	a.writeMutex.Lock()
 	defer a.writeMutex.Unlock()
 	edited := *a.view.Load()
-	edited.spans = slices.Clone(edited.spans)
+	edited.spans, edited.certifiedEnds = slices.Clone(edited.spans), slices.Clone(edited.certifiedEnds)
 	if err := edit(&edited); err != nil {
 		return err
 	}

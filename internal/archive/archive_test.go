@@ -19,6 +19,7 @@ import (
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/payment"
 )
@@ -49,6 +50,12 @@ func (s *chainSource) GetCertifiedHeader(number uint64) (*ledger.Header, []byte,
 
 func (s *chainSource) ListImages() []uint64 { return slices.Sorted(maps.Keys(s.images)) }
 
+func (s *chainSource) ReadImageDescriptor(number uint64) (*imagefile.Descriptor, bool) {
+	return &imagefile.Descriptor{
+		Manifest: s.images[number].EncodeManifest(), Certificate: s.chain.Checkpoints[number].Certificate, NextCertificate: s.chain.Checkpoints[number+1].Certificate,
+	}, true
+}
+
 func (s *chainSource) RestoreSnapshot(number uint64) (*ledger.State, error) {
 	if number == 0 {
 		return ledger.NewState(s.chain.Genesis, s.chain.Accounts), nil
@@ -77,6 +84,15 @@ func openArchive(t testing.TB, chain *storagetest.Chain, files vfs.FS, directory
 func (a *testArchive) archiveThrough(t testing.TB, number uint64) {
 	t.Helper()
 	require.NoError(t, a.CatchUp(t.Context(), &chainSource{chain: a.chain, storedNumber: number}))
+}
+
+// applyInput archives a checkpoint without a certificate.
+func (a *testArchive) applyInput(t testing.TB, input ledger.Input) {
+	t.Helper()
+	require.NoError(t, a.applyCheckpoint(a.view.Load().keys, &verifiedCheckpoint{prepareTransition: func(state *ledger.State) (*ledger.Transition, error) {
+		input.Schedule = state.GetHeader().Schedule
+		return state.Prepare(input), nil
+	}}))
 }
 
 func (a *testArchive) ListPayments(_ context.Context, address payment.Address, period statement.Range, cursor string) (*statement.Page, error) {
@@ -136,8 +152,10 @@ func (a *testArchive) requireStatement(t testing.TB, address payment.Address, pe
 	return summary
 }
 
+const smallImageInterval = 4
+
 func newSmallChain(t testing.TB, checkpointCount int) *storagetest.Chain {
-	return storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20}, checkpointCount)
+	return storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20, ImageInterval: smallImageInterval}, checkpointCount)
 }
 
 func TestStatementsOfAllAccountsAcrossRestarts(t *testing.T) {

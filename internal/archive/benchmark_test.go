@@ -40,11 +40,18 @@ func BenchmarkPeakLoad(b *testing.B) {
 	addedBytes, cpuTime := getTableBytes()-startBytes, measureCPUTime(b)-startCPUTime
 	b.Run("restore", func(b *testing.B) {
 		for b.Loop() {
-			_, err := archive.restoreState(checkpointCount)
+			_, err := archive.restoreState(span{last: checkpointCount})
 			require.NoError(b, err)
 		}
 		b.ReportMetric(float64(cpuTime.Nanoseconds())/(checkpointCount*paymentCount), "write-cpu-ns/payment")
 		b.ReportMetric(float64(addedBytes)/(checkpointCount*paymentCount), "disk-bytes/payment")
+	})
+	b.Run("restore data directory", func(b *testing.B) {
+		for b.Loop() {
+			options := chain.GetOptions(vfs.Default)
+			options.Directory = b.TempDir()
+			require.NoError(b, archive.RestoreDirectory(b.Context(), options))
+		}
 	})
 	b.Run("prove balance", func(b *testing.B) {
 		for b.Loop() {

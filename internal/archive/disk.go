@@ -31,12 +31,9 @@ type Health struct {
 // GetHealth does no I/O, so it also answers while the disk hangs.
 func (a *Archive) GetHealth() Health {
 	current := a.view.Load()
-	health := Health{Gaps: current.listGaps(), IsDiskFull: a.wasDiskFull.Load(), NeedsRestart: a.isReadOnly.Load()}
+	health := Health{LastCheckpoint: current.getNewestSpan().last, Gaps: current.getCoverage().Gaps, IsDiskFull: a.wasDiskFull.Load(), NeedsRestart: a.isReadOnly.Load()}
 	if err := a.CheckAvailable(); errors.Is(err, ErrFailed) {
 		health.Failure = err
-	}
-	if count := len(current.spans); count > 0 {
-		health.LastCheckpoint = current.spans[count-1].last
 	}
 	return health
 }

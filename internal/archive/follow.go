@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
 const pollInterval = 200 * time.Millisecond
@@ -20,6 +20,7 @@ type Source interface {
 	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
 	ReadCheckpoint(number uint64) (bundle []byte, isStored bool)
 	ListImages() []uint64
+	ReadImageDescriptor(number uint64) (descriptor *imagefile.Descriptor, isStored bool)
 	RestoreSnapshot(number uint64) (*ledger.State, error)
 }
 
@@ -74,16 +75,17 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 	current := a.view.Load()
 	if (len(current.spans) == 0 || current.spans[0].first > 0) && a.canWrite() {
 		// Every archive starts at the genesis, so what precedes its first image is a gap like any other.
-		return true, a.writeFirstSnapshot(ledger.NewState(a.options.Genesis, a.options.Accounts))
+		return true, a.writeFirstSnapshot(ledger.NewState(a.options.Genesis, a.options.Accounts), &imagefile.Descriptor{})
 	} else if len(current.spans) == 0 {
 		return false, nil
 	}
 	if err := a.compareHistory(source, current.spans); err != nil {
 		return false, err
 	}
-	last := current.spans[len(current.spans)-1].last
+	newest := current.getNewestSpan()
+	last := newest.last
 	if current.keys == nil {
-		state, err := a.restoreState(last)
+		state, err := a.restoreState(newest)
 		if err != nil {
 			return false, fmt.Errorf("restore snapshot %d: %w", last, err)
 		}
@@ -93,14 +95,14 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		return false, nil
 	}
 	if encoded, isStored := source.ReadCheckpoint(last + 1); isStored {
-		bundle, err := checkpoint.DecodeBundle(a.membership.GetConfiguration(last+1), nil, encoded)
+		verified, err := a.verifyCheckpoint(last+1, encoded)
 		if err != nil {
-			return false, fmt.Errorf("decode checkpoint %d: %w", last+1, err)
+			return false, fmt.Errorf("verify checkpoint %d: %w", last+1, err)
 		}
-		if err := a.confirmRoot(current.spans[len(current.spans)-1], bundle.Certificate.PreviousRoot); err != nil {
+		if err := a.confirmRoot(newest, verified.previousRoot); err != nil {
 			return false, err
 		}
-		return true, a.applyBundle(current.keys, bundle)
+		return true, a.applyCheckpoint(current.keys, verified)
 	}
 	return a.startSpan(source, last+1)
 }
@@ -108,7 +110,8 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 // startSpan starts at the oldest snapshot, from minNumber on, whose next checkpoint source has or will have.
 func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, err error) {
 	for _, number := range source.ListImages() {
-		if number < minNumber {
+		descriptor, isStored := source.ReadImageDescriptor(number)
+		if number < minNumber || !isStored {
 			continue
 		}
 		if number < source.GetStoredNumber() {
@@ -121,7 +124,7 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 			a.options.Logger.Warn("the archive cannot start from an image", "checkpoint", number, "error", err)
 			continue
 		}
-		if err := a.writeFirstSnapshot(state); err != nil {
+		if err := a.writeFirstSnapshot(state, descriptor); err != nil {
 			return false, err
 		}
 		a.options.Logger.Warn("the validator's log lacks checkpoints, so the archive requests them from peers", "first", minNumber, "last", number)
@@ -130,22 +133,24 @@ func (a *Archive) startSpan(source Source, minNumber uint64) (isStarted bool, er
 	return false, nil
 }
 
-func (a *Archive) applyBundle(state *ledger.State, bundle *checkpoint.Bundle) error {
-	transition, err := checkpoint.Execute(a.membership.GetConfiguration(bundle.Certificate.Epoch), state, bundle, nil, nil)
-	if err != nil {
-		return fmt.Errorf("execute checkpoint %d: %w", bundle.Proposal.Epoch, err)
+// applyCheckpoint applies verified to the state that precedes it, and archives it.
+func (a *Archive) applyCheckpoint(state *ledger.State, verified *verifiedCheckpoint) error {
+	if a.isImageNumber(state.GetHeader().Number) {
+		if err := a.writeExtraChunks(state); err != nil {
+			return err
+		}
 	}
-	return a.commitTransition(state, transition, bundle.Certificate.Encode())
-}
-
-func (a *Archive) commitTransition(state *ledger.State, transition *ledger.Transition, certificate []byte) error {
+	transition, err := verified.prepareTransition(state)
+	if err != nil {
+		return fmt.Errorf("execute checkpoint %d: %w", state.GetHeader().Number+1, err)
+	}
 	if header := transition.Header; slices.ContainsFunc(a.view.Load().spans, func(next span) bool { return next.first == header.Number }) {
 		if err := a.compareRoot(header.Number, header.ComputeRoot()); err != nil { // Peers can have filled the gap with another history.
 			return err
 		}
 	}
 	state.Commit(transition)
-	if err := a.writeCheckpoint(state, transition, certificate); err != nil {
+	if err := a.writeCheckpoint(state, transition, verified); err != nil {
 		return fmt.Errorf("write checkpoint %d: %w", transition.Header.Number, err)
 	}
 	return nil

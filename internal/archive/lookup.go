@@ -95,11 +95,11 @@ func (a *Archive) GetCertifiedHeader(number uint64) (header *ledger.Header, cert
 	if !a.view.Load().hasSnapshot(number) || !a.confirmations.isConfirmed(number) {
 		return nil, nil, false
 	}
-	manifest, _, certificate, err := a.readCertifiedManifest(number)
+	manifest, descriptor, err := a.readCertifiedManifest(number)
 	if a.reportReadError(err) {
 		return nil, nil, false
 	}
-	return manifest.GetHeader(), certificate, true
+	return manifest.GetHeader(), descriptor.NextCertificate, true
 }
 
 // GetPaymentPath returns the leaf index and the Merkle path of the payment under the PaymentsRoot of header epoch.

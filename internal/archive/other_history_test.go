@@ -91,7 +91,9 @@ func TestGapIsNotJoinedWithAnotherHistory(t *testing.T) {
 // silentPeers is a network that the archive cannot reach.
 type silentPeers struct{}
 
-func (silentPeers) FetchCheckpoint(context.Context, uint64, func([]byte) bool) bool { return false }
+func (silentPeers) FetchCheckpoint(context.Context, uint64, int, func([]byte) bool) bool {
+	return false
+}
 
 func (silentPeers) CountReplies() int { return 0 }
 

@@ -43,7 +43,7 @@ func (p *pageProver) proveLastEntry(leafIndex uint32) error {
 }
 
 func (p *pageProver) addCheckpoint(number uint64) error {
-	manifest, _, certificate, err := p.archive.readCertifiedManifest(number)
+	manifest, descriptor, err := p.archive.readCertifiedManifest(number)
 	if err != nil {
 		return err
 	}
@@ -51,10 +51,10 @@ func (p *pageProver) addCheckpoint(number uint64) error {
 	if !isComplete {
 		return fmt.Errorf("%w, or cannot read the payments of checkpoint %d", ErrLoading, number)
 	}
-	certified := statement.CertifiedHeader{Header: manifest.GetHeader().Encode(), Certificate: certificate}
+	certified := statement.CertifiedHeader{Header: manifest.GetHeader().Encode(), Certificate: descriptor.NextCertificate}
 	p.page.Checkpoints = append(p.page.Checkpoints, certified)
 	p.number, p.tree = number, p.archive.buildPaymentsTree(applied)
 	p.leafCount += len(applied)
-	p.certificateBytes += len(certified.Header) + len(certificate)
+	p.certificateBytes += len(certified.Header) + len(certified.Certificate)
 	return nil
 }

@@ -2,17 +2,13 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
-	"time"
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
-	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
@@ -98,11 +94,7 @@ func (a *Archive) appendEntry(page *statement.Page, keys *ledger.State, account 
 	if err != nil {
 		return fmt.Errorf("a payment row of checkpoint %d: %w", number, err)
 	}
-	entry := statement.Entry{
-		Checkpoint: number, Payer: fields.Payer, Sequence: fields.Sequence, Payee: fields.Payee,
-		Amount: fields.Amount, ExpiresAtSeconds: fields.ExpiresAt, Reference: fields.Reference,
-	}
-	entry.PaymentID = entry.ComputeID(a.options.Genesis.NetworkID)
+	entry := statement.NewEntry(a.options.Genesis.NetworkID, number, &fields)
 	if count := len(page.Payments); count > 0 && page.Payments[count-1].Checkpoint == number {
 		entry.Time = page.Payments[count-1].Time
 	} else if entry.Time, err = a.readTime(number); err != nil {
@@ -110,36 +102,4 @@ func (a *Archive) appendEntry(page *statement.Page, keys *ledger.State, account 
 	}
 	page.Payments = append(page.Payments, entry)
 	return nil
-}
-
-func (a *Archive) readTime(number uint64) (time.Time, error) {
-	value, err := a.readValue(newNumberKey(tableTimes, number))
-	if err == nil && len(value) != 8 {
-		err = wire.ErrMalformed
-	}
-	if err != nil {
-		return time.Time{}, fmt.Errorf("read the time of checkpoint %d: %w", number, err)
-	}
-	return time.UnixMilli(int64(binary.BigEndian.Uint64(value))).UTC(), nil
-}
-
-// FindCheckpoint returns the first covered checkpoint whose time is not before instant. Checkpoint times never fall (R11).
-func (a *Archive) FindCheckpoint(instant time.Time) (number uint64, err error) {
-	return runGuarded(a.lifetime, a, func() (uint64, error) { return a.searchTimes(instant) })
-}
-
-func (a *Archive) searchTimes(instant time.Time) (number uint64, err error) {
-	current := a.view.Load()
-	for _, covered := range current.getCoverage().Ranges {
-		count := int(covered.LastCheckpoint - covered.FirstCheckpoint + 1)
-		offset := sort.Search(count, func(offset int) bool {
-			checkpointTime, readErr := a.readTime(covered.FirstCheckpoint + uint64(offset))
-			err = cmp.Or(err, readErr)
-			return !checkpointTime.Before(instant)
-		})
-		if err != nil || offset < count {
-			return covered.FirstCheckpoint + uint64(offset), err
-		}
-	}
-	return 0, fmt.Errorf("%w: none is at or after %s; %s", statement.ErrNotCovered, instant.Format(time.RFC3339), current.getCoverage())
 }

@@ -22,9 +22,9 @@ import (
 // peerFunc is a peer that answers after others have sent altered copies of its answer, and its previous checkpoint.
 type peerFunc func(number uint64) ([]byte, bool)
 
-func (read peerFunc) FetchCheckpoint(_ context.Context, number uint64, isValid func([]byte) bool) bool {
+func (read peerFunc) FetchCheckpoint(_ context.Context, number uint64, part int, isValid func([]byte) bool) bool {
 	encoded, isStored := read(number)
-	if !isStored {
+	if !isStored || part != PartContent {
 		return false
 	}
 	previous, _ := read(number - 1)
@@ -85,8 +85,8 @@ func TestGapsAreFilledFromLogsAndFromArchives(t *testing.T) {
 		peerLog      chainSource
 		expectedGaps []statement.Range
 	}{
-		{chainSource{firstNumber: 6, storedNumber: 12}, []statement.Range{newRange(5, 8)}},
-		{chainSource{firstNumber: 1, storedNumber: 6}, []statement.Range{newRange(7, 8)}},
+		{chainSource{firstNumber: 6, storedNumber: 12}, []statement.Range{newRange(4, 8)}},
+		{chainSource{firstNumber: 1, storedNumber: 6}, []statement.Range{newRange(6, 8)}},
 		{chainSource{firstNumber: 6, storedNumber: 12}, []statement.Range{}},
 	} {
 		test.peerLog.chain = source.chain
@@ -129,20 +129,24 @@ func TestCrashAtEveryWriteOfRepairResumes(t *testing.T) {
 	}
 }
 
-// writeVersion1 archives 5 checkpoints. Version 1 is version 2 without tableIDs and tableLeaves.
-func writeVersion1(t *testing.T, chain *storagetest.Chain, files vfs.FS) {
+// writeEarlierVersion archives 5 checkpoints, and removes the tables that the given format version lacks.
+func writeEarlierVersion(t *testing.T, chain *storagetest.Chain, files vfs.FS, version byte) {
+	missingTables := []byte{tableReplay, tableExtraChunks}
+	if version == 1 {
+		missingTables = append(missingTables, tableIDs, tableLeaves)
+	}
 	archive := openArchive(t, chain, files, "/archive")
 	archive.archiveThrough(t, 5)
-	for _, table := range []byte{tableIDs, tableLeaves} {
+	for _, table := range missingTables {
 		require.NoError(t, archive.database.DeleteRange([]byte{table}, []byte{table + 1}, pebble.Sync))
 	}
-	require.NoError(t, archive.database.Set([]byte{tableIdentity}, append([]byte{1}, chain.Genesis.NetworkID[:]...), pebble.Sync))
+	require.NoError(t, archive.database.Set([]byte{tableIdentity}, append([]byte{version}, chain.Genesis.NetworkID[:]...), pebble.Sync))
 	archive.close()
 }
 
 func TestVersion1OnAFullDiskServesStatements(t *testing.T) {
 	chain, files := newSmallChain(t, 5), vfs.NewMem()
-	writeVersion1(t, chain, files)
+	writeEarlierVersion(t, chain, files, 1)
 	archive := openArchive(t, chain, &smallDisk{FS: files}, "/archive")
 	archive.archiveThrough(t, 5)
 	require.True(t, archive.GetHealth().NeedsRestart)
@@ -153,7 +157,7 @@ func TestVersion1OnAFullDiskServesStatements(t *testing.T) {
 
 func TestVersion1IsMigrated(t *testing.T) {
 	chain, files := newSmallChain(t, 7), vfs.NewMem()
-	writeVersion1(t, chain, files)
+	writeEarlierVersion(t, chain, files, 1)
 	openArchive(t, chain, files, "/archive").close() // a restart before the migration
 	archive := openArchive(t, chain, files, "/archive")
 	archive.archiveThrough(t, 7)
@@ -203,8 +207,7 @@ func TestVoidsAreListedOnlyOnRequest(t *testing.T) {
 	chain := newSmallChain(t, 3)
 	archive := openArchive(t, chain, vfs.NewMem(), "/archive")
 	archive.archiveThrough(t, 3)
-	state, err := archive.restoreState(3)
-	require.NoError(t, err)
+	state := archive.view.Load().keys
 	payer := state.GetKey(1)
 	for _, isVoid := range []bool{true, false} {
 		fields := payment.Payment{Payer: payer, Sequence: state.GetAccount(1).NextSequence, Payee: state.GetKey(2), Amount: 5, ExpiresAt: 1}
@@ -212,10 +215,8 @@ func TestVoidsAreListedOnlyOnRequest(t *testing.T) {
 			fields = fields.GetVoidEntry()
 		}
 		entry := lane.NewPayment(chain.Genesis.NetworkID, &payment.Signed{Payment: fields})
-		header := state.GetHeader()
-		transition := state.Prepare(ledger.Input{TimeMillis: header.TimeMillis, Schedule: header.Schedule, Eligible: []*lane.Payment{&entry}})
-		require.Len(t, transition.Applied, 1)
-		require.NoError(t, archive.commitTransition(state, transition, nil))
+		archive.applyInput(t, ledger.Input{TimeMillis: state.GetHeader().TimeMillis, Eligible: []*lane.Payment{&entry}})
+		require.EqualValues(t, 1, state.GetHeader().PaymentCount)
 	}
 	for hasVoids, expectedCount := range map[bool]int{true: 1, false: 0} {
 		page, err := archive.Archive.ListPayments(Query{Address: payer, Period: newRange(4, 4), HasVoids: hasVoids, Limit: 9})

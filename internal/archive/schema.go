@@ -9,22 +9,26 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const formatVersion = 2
+const formatVersion = 3
 
 // The first byte of a key selects its table. docs/formats/storage.md lists the keys and values.
 // Integers in keys are big-endian, so keys sort by them.
 const (
-	tableIdentity    = 'i'
-	tableRanges      = 'g'
-	tableSnapshots   = 's'
-	tableTimes       = 't'
-	tableChunks      = 'c'
-	tableCreatedKeys = 'k'
-	tablePayments    = 'p'
-	tableReferences  = 'r'
-	tableLeaves      = 'l'
-	tableIDs         = 'd'
-	tableMigration   = 'm'
+	tableIdentity        = 'i'
+	tableRanges          = 'g'
+	tableSnapshots       = 's'
+	tableTimes           = 't'
+	tableChunks          = 'c'
+	tableCreatedKeys     = 'k'
+	tablePayments        = 'p'
+	tableReferences      = 'r'
+	tableLeaves          = 'l'
+	tableIDs             = 'd'
+	tableMigration       = 'm'
+	tableReplay          = 'b'
+	tableExtraChunks     = 'x'
+	tableEndCertificates = 'e'
+	tableTimeDecreases   = 'f'
 )
 
 // idPrefixSize is the part of a payment ID that a key of tableIDs has. A lookup compares the whole ID.

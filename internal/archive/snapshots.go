@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/payment"
 )
 
@@ -16,7 +18,7 @@ import (
 const keysPerChunk = ledger.AccountsPerChunk / 2
 
 func (a *Archive) readSnapshotRow(number uint64) (snapshotRow, error) {
-	value, err := runGuarded(a.lifetime, a, func() ([]byte, error) { return a.readValue(newNumberKey(tableSnapshots, number)) })
+	value, err := a.readGuardedValue(newNumberKey(tableSnapshots, number))
 	if err != nil {
 		return snapshotRow{}, fmt.Errorf("read snapshot %d: %w", number, err)
 	}
@@ -64,8 +66,8 @@ func (a *Archive) readChunk(header *ledger.Header, chunk int) ([]ledger.Account,
 	return accounts, nil
 }
 
-// restoreState rebuilds snapshot number from the rows, as an image whose every chunk is verified against its root.
-func (a *Archive) restoreState(number uint64) (*ledger.State, error) {
+// restoreImage rebuilds a snapshot, and verifies every chunk against its root.
+func (a *Archive) restoreImage(number uint64) (*ledger.State, error) {
 	row, err := a.readSnapshotRow(number)
 	if err != nil {
 		return nil, err
@@ -74,14 +76,8 @@ func (a *Archive) restoreState(number uint64) (*ledger.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := restorer.GetHeader()
-	var encoded []byte
 	for chunk := range restorer.CountChunks() {
-		if keyChunk := chunk - countChunks(header); keyChunk >= 0 {
-			encoded, err = a.appendKeyChunk(encoded[:0], header, keyChunk)
-		} else {
-			encoded, err = a.appendAccountChunk(encoded[:0], header, chunk)
-		}
+		encoded, err := a.readImageChunk(restorer.GetHeader(), chunk)
 		if err == nil {
 			err = restorer.AddChunk(chunk, encoded)
 		}
@@ -92,15 +88,29 @@ func (a *Archive) restoreState(number uint64) (*ledger.State, error) {
 	return restorer.Finish()
 }
 
-func (a *Archive) appendAccountChunk(buffer []byte, header *ledger.Header, chunk int) ([]byte, error) {
+// readImageChunk returns a chunk of the snapshot of header, which must start a span or be its replay base.
+func (a *Archive) readImageChunk(header *ledger.Header, chunk int) ([]byte, error) {
+	return runGuarded(a.lifetime, a, func() ([]byte, error) {
+		switch {
+		case chunk < countChunks(header):
+			return a.encodeAccountChunk(header, chunk)
+		case chunk < a.countRowChunks(header):
+			return a.encodeKeyChunk(header, chunk-countChunks(header))
+		}
+		return a.readValue(newExtraChunkKey(header.Number, chunk))
+	})
+}
+
+func (a *Archive) encodeAccountChunk(header *ledger.Header, chunk int) ([]byte, error) {
 	accounts, err := a.readChunk(header, chunk)
+	buffer := make([]byte, 0, 5*len(accounts))
 	for _, account := range accounts {
 		buffer = appendAccount(buffer, account)
 	}
 	return buffer, err
 }
 
-func (a *Archive) appendKeyChunk(buffer []byte, header *ledger.Header, keyChunk int) ([]byte, error) {
+func (a *Archive) encodeKeyChunk(header *ledger.Header, keyChunk int) (buffer []byte, _ error) {
 	first := a.options.Accounts.CountAccounts() + uint32(keyChunk*keysPerChunk)
 	end := min(first+keysPerChunk, header.AccountCount)
 	err := a.scanRows(appendIndexPrefix(nil, tableCreatedKeys, first), appendIndexPrefix(nil, tableCreatedKeys, end), func(_, value []byte) (bool, error) {
@@ -110,15 +120,18 @@ func (a *Archive) appendKeyChunk(buffer []byte, header *ledger.Header, keyChunk 
 	return buffer, err
 }
 
-// readCertifiedManifest returns the manifest of snapshot number, certificate number, and certificate number+1, which certifies it.
-func (a *Archive) readCertifiedManifest(number uint64) (manifest *ledger.Manifest, certificate, nextCertificate []byte, err error) {
+// readCertifiedManifest returns the manifest and the certificates of snapshot number, for which hasSnapshot must hold.
+func (a *Archive) readCertifiedManifest(number uint64) (*ledger.Manifest, *imagefile.Descriptor, error) {
 	row, rowErr := a.readSnapshotRow(number)
 	nextRow, nextErr := a.readSnapshotRow(number + 1)
-	if err := errors.Join(rowErr, nextErr); err != nil {
-		return nil, nil, nil, err
+	if len(nextRow.certificate) == 0 && slices.Contains(a.view.Load().certifiedEnds, number) {
+		nextRow.certificate, nextErr = a.readGuardedValue(newNumberKey(tableEndCertificates, number))
 	}
-	manifest, err = ledger.DecodeManifest(a.options.Genesis, a.options.Accounts, row.manifest)
-	return manifest, row.certificate, nextRow.certificate, err
+	if err := errors.Join(rowErr, nextErr); err != nil {
+		return nil, nil, err
+	}
+	manifest, err := ledger.DecodeManifest(a.options.Genesis, a.options.Accounts, row.manifest)
+	return manifest, &imagefile.Descriptor{Manifest: row.manifest, Certificate: row.certificate, NextCertificate: nextRow.certificate}, err
 }
 
 // ProveBalance returns the account in snapshot number, with the evidence that a client verifies against the genesis.
@@ -134,12 +147,12 @@ func (a *Archive) buildBalanceProof(address payment.Address, number uint64) (*st
 	if current.keys == nil {
 		return nil, ErrLoading
 	}
-	manifest, _, certificate, err := a.readCertifiedManifest(number)
+	manifest, descriptor, err := a.readCertifiedManifest(number)
 	if err != nil {
 		return nil, err
 	}
 	header := manifest.GetHeader()
-	result := &statement.BalanceProof{CertifiedHeader: statement.CertifiedHeader{Header: header.Encode(), Certificate: certificate}}
+	result := &statement.BalanceProof{CertifiedHeader: statement.CertifiedHeader{Header: header.Encode(), Certificate: descriptor.NextCertificate}}
 	index, exists := current.keys.FindIndex(&address)
 	if !exists || index >= header.AccountCount {
 		return result, nil

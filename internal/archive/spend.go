@@ -58,7 +58,7 @@ func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch u
 
 // readNextSequence returns 0 if snapshot number does not have the account yet.
 func (a *Archive) readNextSequence(account uint32, number uint64) (uint64, error) {
-	manifest, _, _, err := a.readCertifiedManifest(number)
+	manifest, _, err := a.readCertifiedManifest(number)
 	if err != nil || account >= manifest.GetHeader().AccountCount {
 		return 0, err
 	}

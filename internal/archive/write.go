@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -24,11 +25,24 @@ type rowWriter struct {
 	state      *ledger.State
 	key, value []byte // scratch space
 	err        error
+	// isDeleting makes each setter delete the rows that it otherwise sets.
+	isDeleting bool
 }
 
 func (w *rowWriter) setRow(key, value []byte) {
-	if w.err == nil {
+	switch {
+	case w.err != nil:
+	case w.isDeleting:
+		w.err = w.batch.Delete(key, nil)
+	default:
 		w.err = w.batch.Set(key, value, nil)
+	}
+}
+
+// deleteNumbers deletes the rows of table from checkpoint firstNumber up to, but excluding, endNumber.
+func (w *rowWriter) deleteNumbers(table byte, firstNumber, endNumber uint64) {
+	if w.err == nil && firstNumber < endNumber {
+		w.err = w.batch.DeleteRange(newNumberKey(table, firstNumber), newNumberKey(table, endNumber), nil)
 	}
 }
 
@@ -46,7 +60,10 @@ func countChunks(header *ledger.Header) int {
 }
 
 // writeFirstSnapshot starts a span. The rows that precede the span's own row are true without it, so a crash between them is harmless.
-func (a *Archive) writeFirstSnapshot(state *ledger.State) error {
+func (a *Archive) writeFirstSnapshot(state *ledger.State, descriptor *imagefile.Descriptor) error {
+	if err := a.writeExtraChunks(state); err != nil {
+		return err
+	}
 	header := state.GetHeader()
 	for chunk := range countChunks(header) {
 		if err := a.writeBatch(state, func(writer *rowWriter) {
@@ -63,12 +80,17 @@ func (a *Archive) writeFirstSnapshot(state *ledger.State) error {
 		if edited.spans = slices.Insert(edited.spans, position, started); position == len(edited.spans)-1 {
 			edited.keys = state
 		}
-		return a.writeBatch(state, func(writer *rowWriter) { writer.setSnapshot(started, nil) })
+		return a.writeBatch(state, func(writer *rowWriter) {
+			if writer.setSnapshot(started, descriptor.Certificate); len(descriptor.NextCertificate) > 0 {
+				edited.certifiedEnds = append(edited.certifiedEnds, header.Number)
+				writer.setRow(newNumberKey(tableEndCertificates, header.Number), descriptor.NextCertificate)
+			}
+		})
 	})
 }
 
 // writeCheckpoint extends the span that ends before the checkpoint, and joins it with a span that starts there.
-func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transition, certificate []byte) error {
+func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transition, verified *verifiedCheckpoint) error {
 	header := transition.Header
 	var dueChunks []int
 	for chunk := int(header.Number % baseInterval); chunk < countChunks(header); chunk += baseInterval {
@@ -84,20 +106,28 @@ func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transi
 		position := slices.IndexFunc(edited.spans, func(archived span) bool { return archived.last+1 == header.Number })
 		edited.spans[position].last++
 		isJoined := position+1 < len(edited.spans) && edited.spans[position+1].first == header.Number
+		var joinedBase uint64
 		if isJoined {
+			var err error
+			if joinedBase, err = a.findReplayBase(edited.spans[position+1]); err != nil {
+				return err
+			}
 			edited.spans[position].last = edited.spans[position+1].last
 			edited.spans = slices.Delete(edited.spans, position+1, position+2)
 		}
 		err := a.writeBatch(state, func(writer *rowWriter) {
 			if isJoined {
 				writer.err = writer.batch.Delete(newNumberKey(tableRanges, header.Number), nil)
+				writer.moveReplayBase(edited.spans[position], joinedBase)
+			} else if writer.setRow(newNumberKey(tableReplay, header.Number), verified.encoded); a.isImageNumber(header.Number - 1) {
+				writer.moveReplayBase(edited.spans[position], header.Number-1)
 			}
 			writer.setChunkDeltas(writer.setPayments(transition.Applied))
 			for _, chunk := range dueChunks {
 				writer.setChunkBase(chunk) // replaces the delta of this checkpoint
 			}
 			writer.setCreatedKeys(header.PreviousAccountCount, header.AccountCount)
-			writer.setSnapshot(edited.spans[position], certificate)
+			writer.setSnapshot(edited.spans[position], verified.certificate)
 		})
 		if err != nil {
 			return err
@@ -110,7 +140,14 @@ func (w *rowWriter) setSnapshot(extended span, certificate []byte) {
 	header := w.state.GetHeader()
 	w.setRow(newNumberKey(tableSnapshots, header.Number), snapshotRow{manifest: w.state.EncodeManifest(), certificate: certificate}.encode())
 	w.setRow(newNumberKey(tableTimes, header.Number), binary.BigEndian.AppendUint64(nil, header.TimeMillis))
-	w.setRow(newNumberKey(tableRanges, extended.first), binary.BigEndian.AppendUint64(nil, extended.last))
+	if header.TimeMillis < header.PreviousTimeMillis {
+		w.setRow(newNumberKey(tableTimeDecreases, header.Number), nil)
+	}
+	w.setSpan(extended)
+}
+
+func (w *rowWriter) setSpan(archived span) {
+	w.setRow(newNumberKey(tableRanges, archived.first), binary.BigEndian.AppendUint64(nil, archived.last))
 }
 
 func (w *rowWriter) setCreatedKeys(firstIndex, endIndex uint32) {

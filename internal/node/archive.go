@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"path/filepath"
 	"sync"
 
@@ -18,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/statesync"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/disk"
+	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
 // maxArchiveLag is the number of checkpoints, about a minute, by which a healthy archive can trail its validator.
@@ -42,19 +42,6 @@ func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func(
 	n.server.SetArchive(opened, "")
 	go func() { _ = opened.Open() }() // The archive logs its error, and keeps it for the diagnosis.
 	return opened.Close, nil
-}
-
-// getArchivedNumber implements replica.Config.GetArchivedNumber.
-func (n *node) getArchivedNumber() uint64 {
-	if n.archive == nil {
-		return 0
-	}
-	if err := n.archive.CheckAvailable(); errors.Is(err, archive.ErrFailed) {
-		return 0
-	} else if err != nil {
-		return math.MaxUint64
-	}
-	return n.archive.GetHealth().LastCheckpoint
 }
 
 // loadOperatorToken creates a random token if path does not exist.
@@ -131,6 +118,11 @@ func (s archiveSource) ListImages() (numbers []uint64) {
 	return numbers
 }
 
+func (s archiveSource) ReadImageDescriptor(number uint64) (descriptor *imagefile.Descriptor, isStored bool) {
+	s.readIfOpen(func() { descriptor, isStored = s.store.ReadImageDescriptor(number) })
+	return descriptor, isStored
+}
+
 func (s archiveSource) RestoreSnapshot(number uint64) (state *ledger.State, err error) {
 	err = fs.ErrClosed
 	s.readIfOpen(func() { state, err = s.store.RestoreSnapshot(number) })
@@ -143,12 +135,18 @@ type syncSource struct {
 	archive *archive.Archive // can be nil
 }
 
-// ReadCheckpoint implements statesync.ImageSource.
-func (s syncSource) ReadCheckpoint(number uint64) (encoded []byte, isStored bool) {
-	if encoded, isStored = s.Store.ReadCheckpoint(number); !isStored && s.archive != nil {
-		return s.archive.ReadExtract(number)
+// ReadCheckpointPart implements statesync.ImageSource.
+func (s syncSource) ReadCheckpointPart(number uint64, part int) (encoded []byte) {
+	switch part {
+	case archive.PartContent:
+		encoded, _ = s.ReadCheckpoint(number)
+	case archive.PartCertificate:
+		_, encoded, _ = s.GetCertifiedHeader(number - 1)
 	}
-	return encoded, isStored
+	if encoded == nil && s.archive != nil {
+		return s.archive.ReadPart(number, part)
+	}
+	return encoded
 }
 
 func countMissingCheckpoints(health *archive.Health) (count uint64) {
@@ -177,17 +175,6 @@ func diagnoseArchive(health archive.Health, checkpoint uint64) (diagnosis api.Di
 		return report("archive_behind", "its archive is at checkpoint %d of %d", health.LastCheckpoint, checkpoint)
 	}
 	return api.Diagnosis{}, false
-}
-
-// diagnoseLostCheckpoints replaces the diagnosis of a stalled network if only the archive has its newest checkpoints.
-func diagnoseLostCheckpoints(status *api.Status, health archive.Health) api.Diagnosis {
-	isStalled := status.Diagnosis.Fault == api.FaultNetwork && status.CheckpointAgeMillis > maxCheckpointAge.Milliseconds()
-	if !isStalled || health.Failure != nil || health.LastCheckpoint <= status.HighestCertificate+1 {
-		return status.Diagnosis
-	}
-	return api.Diagnosis{Fault: api.FaultNetwork, Code: "archive_ahead", Message: fmt.Sprintf(
-		"this validator's archive has checkpoint %d, but no validator that it hears has one after %d; a recovery from there would reverse final payments, so this validator blocks it; "+
-			"start a validator with a newer data directory, or see \"Stale disks\" in docs/operations.md", health.LastCheckpoint, status.HighestCertificate)}
 }
 
 func (o metricOutput) addArchive(health archive.Health, checkpoint uint64) {

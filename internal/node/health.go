@@ -38,10 +38,12 @@ type health struct {
 
 	certificates atomic.Pointer[certificateStore] // nil until the API listens
 
-	status   atomic.Pointer[replica.Status]
-	archive  atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
-	writes   pendingWrites
-	lastSync atomic.Int64 // a time.Duration
+	status  atomic.Pointer[replica.Status]
+	archive atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
+	// restoreFailure is the error of a restore from the archive, which is not repeated until the next start.
+	restoreFailure atomic.Pointer[error]
+	writes         pendingWrites
+	lastSync       atomic.Int64 // a time.Duration
 	// The following are offsets from startTime, as time.Duration. replicaOffset is 0 while the
 	// store is being opened, and a peer that was never heard has 0.
 	replicaOffset    atomic.Int64
@@ -189,7 +191,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 		if diagnosis, hasFault := diagnoseArchive(archiveHealth, current.Checkpoint); hasFault && status.Diagnosis.Fault == api.FaultNone {
 			status.Diagnosis = diagnosis
 		}
-		status.Diagnosis = diagnoseLostCheckpoints(&status, archiveHealth)
+		status.Diagnosis = diagnoseLostCheckpoints(&status, archiveHealth, h.restoreFailure.Load())
 	}
 	switch {
 	case isStarting:

@@ -34,7 +34,7 @@ type session struct {
 	hasStoredConflict bool
 }
 
-// runSessions runs one session, and another after each state sync.
+// runSessions runs one session, and another after each state sync or restore from the archive.
 func (n *node) runSessions(ctx context.Context) (err error) {
 	configuration := n.options.Config
 	accounts, err := accountfile.Open(n.Genesis, configuration.GenesisPath, configuration.Storage.CacheDirectory, n.getProgressOutput())
@@ -48,18 +48,7 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, closeArchive()) }()
-	for ctx.Err() == nil {
-		if err := n.runSession(ctx, accounts); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// runSession returns nil when ctx ends or the store must be reopened.
-func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts) (err error) {
-	n.health.recordLoading()
-	store, recovery, err := storage.Open(storage.Options{
+	options := storage.Options{
 		Directory:      n.options.Config.Storage.DataDirectory,
 		Genesis:        n.Genesis,
 		Accounts:       accounts,
@@ -68,7 +57,23 @@ func (n *node) runSession(ctx context.Context, accounts *ledger.GenesisAccounts)
 		ObserveWrite:   n.health.writes.observeWrite,
 		OnWriteTimeout: n.reportResult,
 		Logger:         n.logger,
-	})
+	}
+	for {
+		sessionContext, cancel := n.watchArchive(ctx)
+		for err == nil && sessionContext.Err() == nil {
+			err = n.runSession(sessionContext, options)
+		}
+		if cancel(); err != nil || ctx.Err() != nil {
+			return err
+		}
+		n.restoreFromArchive(ctx, options)
+	}
+}
+
+// runSession returns nil when ctx ends or the store must be reopened.
+func (n *node) runSession(ctx context.Context, options storage.Options) (err error) {
+	n.health.recordLoading()
+	store, recovery, err := storage.Open(options)
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,14 @@ type CertifiedHeader struct {
 	Certificate []byte `json:"certificate" doc:"Encoded certificate of the next checkpoint, which certifies the header"`
 }
 
+// NewEntry returns the entry of a payment that checkpoint number applied, without its time and its proof.
+func NewEntry(network payment.NetworkID, number uint64, fields *payment.Payment) Entry {
+	return Entry{
+		Checkpoint: number, PaymentID: fields.ComputeID(network), Payer: fields.Payer, Sequence: fields.Sequence, Payee: fields.Payee,
+		Amount: fields.Amount, ExpiresAtSeconds: fields.ExpiresAt, Reference: fields.Reference,
+	}
+}
+
 // ComputeID returns the payment ID that the signed fields of the entry imply.
 func (e *Entry) ComputeID(network payment.NetworkID) payment.ID {
 	fields := payment.Payment{

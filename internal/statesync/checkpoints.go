@@ -36,7 +36,7 @@ type CheckpointFetcher struct {
 }
 
 type checkpointRequest struct {
-	number      uint64
+	key         requestKey
 	firstSentAt time.Time
 }
 
@@ -65,7 +65,7 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if request, isAwaited := f.awaited[from]; isAwaited && request.number == reply.number {
+	if request, isAwaited := f.awaited[from]; isAwaited && request.key == reply.getKey() {
 		delete(f.awaited, from)
 		select {
 		case f.replies <- checkpointReply{message: reply, from: from, transferTime: time.Since(request.firstSentAt)}:
@@ -74,12 +74,14 @@ func (f *CheckpointFetcher) HandleMessage(from protocol.ValidatorIndex, encoded 
 	}
 }
 
-// FetchCheckpoint asks each peer at most once, until isValid accepts a reply. It must not run concurrently with itself.
-func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, isValid func(encoded []byte) bool) (isFound bool) {
+// FetchCheckpoint asks each peer at most once for a part of a checkpoint, until isValid accepts a reply. Package archive defines the parts.
+// It must not run concurrently with itself.
+func (f *CheckpointFetcher) FetchCheckpoint(ctx context.Context, number uint64, part int, isValid func(encoded []byte) bool) (isFound bool) {
+	request := message{kind: kindCheckpointRequest, number: number, chunkIndex: part}
 	timeout := min(max(checkpointTimeout, transferTimeFactor*f.transferTime), maxTransferTimeout)
 	for start, size := 0, 1; start < len(f.peers) && ctx.Err() == nil; start, size = start+size, checkpointGroupSize {
 		askedAt := time.Now()
-		if f.askGroup(ctx, slices.Clone(f.peers[start:min(start+size, len(f.peers))]), number, timeout, isValid) {
+		if f.askGroup(ctx, slices.Clone(f.peers[start:min(start+size, len(f.peers))]), request, timeout, isValid) {
 			if start > 0 { // Only the fastest of several peers raises the estimate, so the preferred one cannot extend its own timeout.
 				f.transferTime = max(f.transferTime, time.Since(askedAt))
 			}
@@ -100,19 +102,19 @@ func (f *CheckpointFetcher) CountReplies() int {
 	return len(f.peers) - len(f.awaited)
 }
 
-func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, number uint64, duration time.Duration, isValid func([]byte) bool) (isFound bool) {
+func (f *CheckpointFetcher) askGroup(ctx context.Context, group []protocol.ValidatorIndex, request message, duration time.Duration, isValid func([]byte) bool) (isFound bool) {
 	f.mutex.Lock()
 	for _, peer := range group {
-		if request, isAwaited := f.awaited[peer]; !isAwaited || request.number != number {
-			f.awaited[peer] = checkpointRequest{number: number, firstSentAt: time.Now()}
+		if previous, isAwaited := f.awaited[peer]; !isAwaited || previous.key != request.getKey() {
+			f.awaited[peer] = checkpointRequest{key: request.getKey(), firstSentAt: time.Now()}
 		}
 	}
 	f.mutex.Unlock()
-	f.send([]protocol.Message{{To: slices.Clone(group), Payload: message{kind: kindCheckpointRequest, number: number}.encode()}})
+	f.send([]protocol.Message{{To: slices.Clone(group), Payload: request.encode()}})
 	for timeout := time.After(duration); len(group) > 0; {
 		select {
 		case reply := <-f.replies:
-			if reply.number != number {
+			if reply.getKey() != request.getKey() {
 				continue
 			}
 			if len(reply.payload) > 0 && isValid(reply.payload) {

@@ -32,7 +32,7 @@ func TestFetcherFindsTheOnlyHolderAmongSilentAndLyingPeers(t *testing.T) {
 			}
 		})
 		for number := uint64(1); number <= lastNumber+1; number++ {
-			isFound := fetcher.FetchCheckpoint(t.Context(), number, func(encoded []byte) bool { return string(encoded) == "valid" })
+			isFound := fetcher.FetchCheckpoint(t.Context(), number, 0, func(encoded []byte) bool { return string(encoded) == "valid" })
 			require.Equal(t, number <= lastNumber, isFound, "checkpoint %d", number)
 		}
 		require.Equal(t, 1, requestCounts[lastNumber], "a known holder is asked alone")
@@ -41,5 +41,5 @@ func TestFetcherFindsTheOnlyHolderAmongSilentAndLyingPeers(t *testing.T) {
 	})
 }
 
-// ReadCheckpoint completes ImageSource for the tests of image transfers.
-func (*image) ReadCheckpoint(uint64) ([]byte, bool) { return nil, false }
+// ReadCheckpointPart completes ImageSource for the tests of image transfers.
+func (*image) ReadCheckpointPart(uint64, int) []byte { return nil }

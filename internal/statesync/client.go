@@ -89,7 +89,13 @@ func (c *Client) Run(ctx context.Context) error {
 		}
 		selected := c.selectTarget(offers)
 		if selected == nil {
-			emptyRoundCount++
+			// A restore from an archive of format version 2 gives an image between the intervals. A faulty peer
+			// can offer one too, so it gets a single attempt, and only if there is no other image.
+			if emptyRoundCount++; emptyRoundCount == maxEmptyRounds {
+				selected = c.selectOffer(offers)
+			}
+		}
+		if selected == nil {
 			continue
 		}
 		clear(c.owesOffer) // Otherwise faulty peers could save up a majority of the offers.
@@ -149,9 +155,13 @@ func (c *Client) collectOffers(ctx context.Context, timeout time.Duration) (offe
 }
 
 // selectTarget returns a verified image, or nil. Any checkpoint has a valid image, but honest validators write only those
-// at multiples of the image interval. Among those, it starts a third of the way down from the newest offer.
+// at multiples of the image interval.
 func (c *Client) selectTarget(offers []received) *target {
-	offers = slices.DeleteFunc(offers, func(offer received) bool { return offer.number%uint64(c.config.Genesis.ImageInterval) != 0 })
+	return c.selectOffer(slices.DeleteFunc(slices.Clone(offers), func(offer received) bool { return offer.number%uint64(c.config.Genesis.ImageInterval) != 0 }))
+}
+
+// selectOffer returns the first valid offer from a third of the way down from the newest one, or nil.
+func (c *Client) selectOffer(offers []received) *target {
 	slices.SortFunc(offers, func(a, b received) int { return cmp.Compare(b.number, a.number) })
 	newest := slices.Clone(offers[:len(offers)/3])
 	slices.Reverse(newest)

@@ -21,7 +21,7 @@ const (
 	// kindChunk carries a chunk, or no payload if the peer does not have it.
 	kindChunk
 	kindCheckpointRequest
-	// kindCheckpoint carries a past checkpoint for an archive, or no payload if the peer does not have it.
+	// kindCheckpoint carries the part of a past checkpoint that the chunk index selects, for an archive, or no payload if the peer does not have it.
 	kindCheckpoint
 )
 

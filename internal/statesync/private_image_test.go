@@ -38,3 +38,18 @@ func TestImageBetweenTheIntervalsIsNotSelected(t *testing.T) {
 	network.ImageInterval = oldImage - 1
 	require.True(t, client.selectTarget([]received{offer}) == nil)
 }
+
+// A restore from an archive of format version 2 leaves such an image.
+func TestImageBetweenTheIntervalsIsTheLastResort(t *testing.T) {
+	f := newFixture(t)
+	f.Genesis.ImageInterval = newImage - 1
+	synctest.Test(t, func(t *testing.T) {
+		files := storagetest.NewFormattedFiles(t)
+		store, _ := storagetest.OpenStore(t, f.GetOptions(files))
+		_, err := f.runClient(t.Context(), store, []peer{{f.images[newImage], func(reply *message) bool { return reply.kind == kindOffer }}})
+		require.ErrorIs(t, err, ErrNoImage, "a peer that withholds the chunks")
+		_, err = f.runClient(t.Context(), store, []peer{{source: f.images[newImage]}})
+		require.NoError(t, err)
+		f.requireSynced(t, store, files)
+	})
+}

@@ -32,7 +32,7 @@ func TestPeerCannotDrawAnImageWithoutEnd(t *testing.T) {
 // floodSource has many chunks and checkpoints of one size.
 type floodSource struct{ image }
 
-func (s *floodSource) ReadCheckpoint(uint64) ([]byte, bool) { return s.chunks[0], true }
+func (s *floodSource) ReadCheckpointPart(uint64, int) []byte { return s.chunks[0] }
 
 // floodedServer gets requests for new chunks or checkpoints from validators 1 to liarCount.
 type floodedServer struct {

@@ -26,7 +26,8 @@ type ImageSource interface {
 	ListImages() []uint64
 	ReadImageDescriptor(number uint64) (descriptor *imagefile.Descriptor, isStored bool)
 	ReadImageChunk(number uint64, index int) (chunk []byte, isStored bool)
-	ReadCheckpoint(number uint64) (encoded []byte, isStored bool)
+	// ReadCheckpointPart returns nil if the part is not stored.
+	ReadCheckpointPart(number uint64, part int) []byte
 }
 
 // Server answers state sync requests, one at a time. The peer that has used the least of its quota goes first,
@@ -131,8 +132,8 @@ func (s *Server) waitFor(duration time.Duration, wakeUp <-chan struct{}) {
 
 func (s *Server) buildReply(request message) message {
 	if request.kind == kindCheckpointRequest {
-		encoded, _ := s.source.ReadCheckpoint(request.number)
-		return message{kind: kindCheckpoint, number: request.number, payload: encoded}
+		encoded := s.source.ReadCheckpointPart(request.number, request.chunkIndex)
+		return message{kind: kindCheckpoint, number: request.number, chunkIndex: request.chunkIndex, payload: encoded}
 	}
 	if request.kind == kindChunkRequest {
 		chunk, _ := s.source.ReadImageChunk(request.number, request.chunkIndex)

@@ -89,7 +89,7 @@ func TestSilentGroupsSlowTheSearchForACheckpoint(t *testing.T) {
 		fetcher := NewCheckpointFetcher(500, 0, func(requests []protocol.Message) { requestCount += len(requests[0].To) })
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		fetcher.FetchCheckpoint(ctx, 1, nil)
+		fetcher.FetchCheckpoint(ctx, 1, 0, nil)
 		require.Equal(t, 1+4*checkpointGroupSize, requestCount)
 	})
 }

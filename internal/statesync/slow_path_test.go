@@ -25,11 +25,11 @@ func TestSlowTransfersDoNotInterruptFetching(t *testing.T) {
 			}
 		})
 		isValid := func([]byte) bool { return true }
-		require.False(t, fetcher.FetchCheckpoint(t.Context(), 1, isValid))
+		require.False(t, fetcher.FetchCheckpoint(t.Context(), 1, 0, isValid))
 		time.Sleep(transferTime)
 		requestCount = 0
 		for number := uint64(1); number <= 10; number++ {
-			require.True(t, fetcher.FetchCheckpoint(t.Context(), number, isValid), "checkpoint %d", number)
+			require.True(t, fetcher.FetchCheckpoint(t.Context(), number, 0, isValid), "checkpoint %d", number)
 		}
 		require.Equal(t, 10, requestCount, "requests that would share the slow path")
 	})

@@ -1,0 +1,81 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// A peer sends a past checkpoint as the bundle from its log or, if it is an archive, as an extract: extractTag; the header,
+// certificate n and certificate n+1, with length prefixes; and the fields of the applied payments, without signatures.
+// No bundle has the version extractTag.
+const extractTag = 0xff
+
+func isExtract(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == extractTag }
+
+// ReadExtract returns checkpoint number in the form that another archive fills a gap with.
+func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
+	current := a.view.Load()
+	if archived, _ := current.findSpan(number); number == archived.first || !current.hasSnapshot(number) || !a.confirmations.isConfirmed(number) {
+		return nil, false
+	}
+	manifest, descriptor, err := a.readCertifiedManifest(number)
+	if a.reportReadError(err) {
+		return nil, false
+	}
+	applied, isComplete := a.readApplied(manifest.GetHeader())
+	if !isComplete {
+		return nil, false
+	}
+	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte{extractTag}, manifest.GetHeader().Encode()), descriptor.Certificate), descriptor.NextCertificate)
+	for index := range applied {
+		encoded = applied[index].AppendFields(encoded)
+	}
+	return encoded, true
+}
+
+// verifyExtract relies on R10: executing only the payments that a checkpoint applied gives the same snapshot.
+func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpoint, error) {
+	network, reader := a.options.Genesis, wire.NewReader(encoded[1:])
+	header, err := ledger.DecodeHeader(reader.ReadBytes())
+	certificate, nextCertificate, fields := reader.ReadBytes(), reader.ReadBytes(), reader.ReadRemaining()
+	if err != nil || reader.HasFailed() || header.Number != number || len(fields) != int(header.PaymentCount)*payment.FieldsSize {
+		return nil, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
+	}
+	if err := errors.Join(
+		receipt.VerifyHeader(network.NetworkID, network.Parameters.Quorum, a.verifier, header, nextCertificate),
+		agreement.VerifyRoot(network.NetworkID, network.Parameters.Quorum, a.verifier, certificate, number, header.PreviousRoot),
+	); err != nil {
+		return nil, err
+	}
+	applied := make([]payment.Payment, header.PaymentCount)
+	for index := range applied {
+		applied[index] = payment.DecodeFields((*[payment.FieldsSize]byte)(fields[index*payment.FieldsSize:]))
+	}
+	if a.buildPaymentsTree(applied).GetRoot() != header.PaymentsRoot {
+		return nil, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
+	}
+	return &verifiedCheckpoint{encoded, certificate, header.PreviousRoot, func(state *ledger.State) (*ledger.Transition, error) {
+		root := header.ComputeRoot()
+		transition := state.Prepare(ledger.Input{TimeMillis: header.TimeMillis, Schedule: header.Schedule, Eligible: a.convertPayments(applied)})
+		if computed := transition.Header.ComputeRoot(); computed != root {
+			return nil, fmt.Errorf("its payments give root %x, expected %x", computed, root)
+		}
+		return transition, nil
+	}}, nil
+}
+
+// convertPayments returns applied as entries without signatures.
+func (a *Archive) convertPayments(applied []payment.Payment) []*lane.Payment {
+	entries := make([]*lane.Payment, len(applied))
+	for index := range applied {
+		entries[index] = new(lane.NewPayment(a.options.Genesis.NetworkID, &payment.Signed{Payment: applied[index]}))
+	}
+	return entries
+}
