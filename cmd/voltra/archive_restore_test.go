@@ -68,7 +68,8 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 		stoppedEarly, erased, vouched []int
 		waitsForRestore               bool
 	}{
-		"all disks are lost": {erased: all, vouched: all[1:], waitsForRestore: true},
+		"all disks are lost":                              {erased: all, vouched: all[1:], waitsForRestore: true},
+		"an old disk survives, and operators vouch early": {stoppedEarly: all[4:], erased: all[:4], vouched: all[:4]},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -133,23 +133,23 @@ func (m *Machine) answerApprovalRequests(now time.Time) {
 	isSurvivor, proposalHash := review.IsSurvivor, review.ApprovedHash
 	// The recovery needs a stale disk only after its veto. Its operator then stops it in order to vouch.
 	canExpire := m.isStale() && (!review.HasVetoed || proposalHash != protocol.Hash{})
-	if m.precedesArchiveEnd(m.getClosingEpoch()) {
+	if m.isArchived(m.getClosingEpoch()) {
 		proposalHash, canExpire = protocol.Hash{}, false
 	}
 	for _, peer := range slices.Sorted(maps.Keys(requestedEpochs)) {
 		epoch := requestedEpochs[peer]
 		// A second certificate of an epoch would fork the chain.
-		isRequired := epoch <= m.getHighestNumber() || m.precedesArchiveEnd(epoch) || (isSurvivor && epoch <= m.getOpenEpoch())
+		isRequired := epoch <= m.getHighestNumber() || m.isArchived(epoch) || (isSurvivor && epoch <= m.getOpenEpoch())
 		answer := wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), canExpire)
 		m.config.Actions.Send(append(answer, proposalHash[:]...), peer)
 	}
 	clear(requestedEpochs)
 }
 
-// precedesArchiveEnd reports whether this validator's archive, which can outlast its data directory, has the checkpoint after epoch.
-// Its last checkpoint does not count: no other validator need have seen that certificate, and their locks form it again.
-func (m *Machine) precedesArchiveEnd(epoch uint64) bool {
-	return epoch < m.env.GetArchivedNumber()
+// isArchived reports whether this validator's archive, which can outlast its data directory, can have the checkpoint of epoch.
+// The host restores such a checkpoint, so no recovery may form another one.
+func (m *Machine) isArchived(epoch uint64) bool {
+	return epoch <= m.env.GetArchivedNumber()
 }
 
 func (m *Machine) handleApproval(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -189,8 +189,8 @@ func (m *Machine) CheckApprovals(proposal *checkpoint.Proposal) error {
 	if !m.hasLostVotes() {
 		return nil
 	}
-	if m.precedesArchiveEnd(proposal.Epoch) {
-		return fmt.Errorf("it has lost votes, and its archive can hold another checkpoint %d; see \"Stale disks\" in docs/operations.md", proposal.Epoch)
+	if m.isArchived(proposal.Epoch) {
+		return fmt.Errorf("it has lost votes, and its archive can hold another checkpoint %d; see \"Restore from an archive\" in docs/operations.md", proposal.Epoch)
 	}
 	hasTimedOut := !state.quorumTime.IsZero() && m.env.GetTime().Sub(state.quorumTime) >= StalledNetworkTimeout
 	var missing []protocol.ValidatorIndex

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/recovery"
 )
 
@@ -24,7 +23,7 @@ func TestRecoveryDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 			n.runFor(30 * time.Second)
 			require.Equal(t, number, n.replicas[1].header.Number)
 
-			archivedNumber = number + 1 // The survivors' locks can form this one again.
+			archivedNumber = number
 			n.waitForCheckpoint(1, number+recovery.BindingEpochCount)
 		})
 	}
@@ -46,15 +45,34 @@ func TestOnlyVouchedValidatorDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 	})
 }
 
-// No validator has a lock on the archived checkpoint, so the recovery forms another one.
+// No validator has a lock on the archived checkpoint, so the recovery would form another one.
 func TestRecoveryDoesNotReplaceOneArchivedCheckpoint(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB192", "the archived checkpoint is replaced") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	n.vouchWithLostVotes(listRange(0, 5))
 	number := n.replicas[1].header.Number
 	n.replicas[0].config.GetArchivedNumber = func() uint64 { return number + 1 }
 	n.runFor(40 * time.Second)
 	require.Equal(t, number, n.replicas[1].header.Number, "the archived checkpoint is replaced")
+}
+
+// Validator 0 has restored an image, and has no earlier bundle. Validator 1 already votes, because its operator has vouched early.
+func TestVouchedValidatorRequestsTheImageOfARestoredPeer(t *testing.T) {
+	for name, imageInterval := range map[string]int{"image at the interval": 4, "image between the intervals": 128} {
+		runWithSizes(t, name, []int{5}, func(t *testing.T, n *testNetwork) {
+			n.genesis.ImageInterval = imageInterval
+			var backups []*testDisk
+			for _, disk := range n.disks[1:] {
+				backups = append(backups, disk.copyAfterPowerLoss())
+			}
+			n.waitForCheckpoint(0, 10)
+			clear(n.replicas)
+			copy(n.disks[1:], backups)
+			n.vouchWithLostVotes(listRange(1, 5))
+			n.replicas[2].config.GetArchivedNumber = func() uint64 { return 10 }
+			n.waitUntil("validator 1 votes", n.replicas[1].isVoting)
+			n.startValidator(0).config.Store = prunedStore{n.disks[0]}
+			n.runFor(30 * time.Second)
+			require.True(t, n.replicas[1].catchUp.isAwaitingImage)
+		})
+	}
 }

@@ -185,11 +185,20 @@ func (r *Replica) needsSnapshot() bool {
 	network, state := r.config.Genesis, &r.catchUp
 	interval := uint64(network.ImageInterval)
 	nextImage := (r.header.Number/interval + 1) * interval
-	if state.isApplying || state.highestNumber <= nextImage {
-		return false
-	}
 	pull := state.pulls[r.header.Number+1]
-	return (pull != nil && r.isPruned(pull)) || r.prefersImage() || state.replayRate.isImageShorter
+	isPruned := pull != nil && r.isPruned(pull)
+	switch {
+	case state.isApplying:
+		return false
+	case state.highestNumber <= nextImage: // Only a restore from an archive gives an image between the intervals.
+		return isPruned && r.isRecoveringWithoutQuorum()
+	}
+	return isPruned || r.prefersImage() || state.replayRate.isImageShorter
+}
+
+// isRecoveringWithoutQuorum reports whether no certificate forms, and this validator does not vote or has lost its votes.
+func (r *Replica) isRecoveringWithoutQuorum() bool {
+	return (!r.isVoting() || r.recovery.GetPermissions().NeedsApprovals) && r.isCertificateOverdue(r.now)
 }
 
 // isPruned reports whether the peers have pruned a bundle. A network without a quorum can have a single surviving log,
@@ -197,7 +206,7 @@ func (r *Replica) needsSnapshot() bool {
 func (r *Replica) isPruned(pull *bundlePull) bool {
 	requiredCount := min(prunedAnswerCount, r.members.Parameters.FaultyCount+1)
 	hasNoHolder := len(pull.senders)+pull.verifyingCount == 0 && r.now.Sub(pull.startedAt) >= 2*requestLifetime
-	if hasNoHolder && !r.isVoting() && r.isCertificateOverdue(r.now) {
+	if hasNoHolder && r.isRecoveringWithoutQuorum() {
 		requiredCount = 1
 	}
 	return len(pull.prunedBy) >= requiredCount
