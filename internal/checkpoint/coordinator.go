@@ -144,18 +144,25 @@ func (c *Coordinator) Restore(record protocol.Record) error {
 }
 
 func (c *Coordinator) restorePayload(kind wire.RecordKind, payload []byte) error {
-	if (kind == recordReport || kind == recordEnvelope) && (len(payload) == 0 || payload[0] != recordVersion) {
-		return fmt.Errorf("record version is not %d", recordVersion)
-	}
+	reader := wire.NewReader(payload)
 	switch kind {
 	case recordReport:
-		reader := wire.NewReader(payload[1:])
-		c.report = readSignedReport(c.config.Members, &reader, c.config.Self)
+		switch version := reader.ReadUint8(); version {
+		case 1:
+			c.report = readVersion1Report(c.config.Members, &reader, c.config.Self)
+		case reportRecordVersion:
+			c.report = readSignedReport(c.config.Members, &reader, c.config.Self)
+		default:
+			return fmt.Errorf("record version is %d, expected 1 to %d", version, reportRecordVersion)
+		}
 		return reader.Finish()
 	case recordVoter:
 		return c.voter.Restore(payload)
 	case recordEnvelope:
-		return c.restoreEnvelope(payload[1:])
+		if version := reader.ReadUint8(); version != envelopeRecordVersion {
+			return fmt.Errorf("record version is %d, expected %d", version, envelopeRecordVersion)
+		}
+		return c.restoreEnvelope(reader.ReadRemaining())
 	case recordProposal:
 		_, err := c.restoreProposal(payload)
 		return err
@@ -188,7 +195,7 @@ func (c *Coordinator) SubmitReport(now time.Time, report Report) {
 // ReplaceReport signs the report for the leaders of the next views. Only a veto permits a second one (R16).
 func (c *Coordinator) ReplaceReport(report Report) {
 	c.report = SignReport(c.config.Members, c.config.Keyring, c.config.Self, c.epoch, report)
-	c.config.Actions.AppendRecord(c.epoch, recordReport, c.report.appendTo([]byte{recordVersion}))
+	c.config.Actions.AppendRecord(c.epoch, recordReport, c.report.appendTo([]byte{reportRecordVersion}))
 }
 
 // GetView returns the view that this validator's timer has reached.

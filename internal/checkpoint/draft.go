@@ -19,9 +19,10 @@ const (
 	// The version of a proposal is baseVersion, plus accusingFlag if it ends with an
 	// invalid batch, plus aggregatedFlag if its reports' signatures are half-aggregated, plus balancingFlag for BalancesLanes.
 	// It has provisionalFlag if its table ends with provisional entries, lockFlag for RequiresLocks, and closingFlag for ClosesLanes.
-	baseVersion, accusingFlag, aggregatedFlag, balancingFlag, provisionalFlag, lockFlag, closingFlag = 1, 1, 2, 4, 8, 16, 32
+	// It has upgradeFlag for UpgradesHeader.
+	baseVersion, accusingFlag, aggregatedFlag, balancingFlag, provisionalFlag, lockFlag, closingFlag, upgradeFlag = 1, 1, 2, 4, 8, 16, 32, 64
 
-	maxVersion = baseVersion + accusingFlag + aggregatedFlag + balancingFlag + provisionalFlag + lockFlag + closingFlag
+	maxVersion = baseVersion + accusingFlag + aggregatedFlag + balancingFlag + provisionalFlag + lockFlag + closingFlag + upgradeFlag
 
 	maxHeaderCount   = 1 << 20
 	maxHeaderSize    = 1 + 3 + 32 + 3 // lane, parent distance, body hash, payment count
@@ -45,6 +46,8 @@ type Draft struct {
 	BalancesLanes bool
 	// ClosesLanes makes the checkpoint also ban a batcher that no validator can replace. Its lane then stays empty (R12).
 	ClosesLanes bool
+	// UpgradesHeader gives the snapshot a header of version 2, with a time floor. Only such a proposal holds the reports' steady clocks (R11).
+	UpgradesHeader bool
 	// RequiresLocks excludes the entries on which no report has a lock, whatever their votes (R8).
 	RequiresLocks bool
 	provisional   map[int]entryBitmap // by index in Headers (R15)
@@ -124,6 +127,9 @@ func (d *Draft) encodeTable() []byte {
 	}
 	for _, report := range d.Reports {
 		table = wire.AppendUvarint(table, report.ClockMillis)
+		if d.UpgradesHeader {
+			table = wire.AppendUvarint(table, report.SteadyClockMillis)
+		}
 	}
 	// A section reference is 0 followed by the section at its first use, then 1 + its index in the lane.
 	sections, indexes := deduplicateSections(d.Reports)
@@ -155,6 +161,9 @@ func (d *Draft) encodeWithTable(table []byte) []byte {
 	if d.ClosesLanes {
 		encoded[0] += closingFlag
 	}
+	if d.UpgradesHeader {
+		encoded[0] += upgradeFlag
+	}
 	if d.RequiresLocks {
 		encoded[0] += lockFlag
 	}
@@ -181,7 +190,8 @@ func DecodeDraft(members *membership.Configuration, encoded []byte) (*Draft, err
 		return nil, fmt.Errorf("proposal has version %d and %d bytes, expected version %d to %d and at most %d bytes",
 			version, len(encoded), baseVersion, maxVersion, maxSize)
 	}
-	draft := &Draft{Epoch: reader.ReadUvarint()}
+	flags := version - baseVersion
+	draft := &Draft{Epoch: reader.ReadUvarint(), UpgradesHeader: flags&upgradeFlag != 0}
 	reader.ReadInto(draft.PreviousRoot[:])
 	tableSize := reader.ReadInt(maxSize)
 	table, err := getDecompressor().DecodeAll(reader.ReadBytes(), make([]byte, 0, tableSize))
@@ -190,9 +200,8 @@ func DecodeDraft(members *membership.Configuration, encoded []byte) (*Draft, err
 	}
 	tableReader := wire.NewReader(table)
 	draft.Headers = readHeaders(members, &tableReader, draft.Epoch)
-	draft.Reports = readReports(members, &tableReader)
+	draft.Reports = readReports(members, &tableReader, draft.UpgradesHeader)
 	draft.ForkProofs = readForkProofs(&reader, getMaxForkProofCount(members))
-	flags := version - baseVersion
 	draft.BalancesLanes, draft.RequiresLocks, draft.ClosesLanes = flags&balancingFlag != 0, flags&lockFlag != 0, flags&closingFlag != 0
 	if flags&provisionalFlag != 0 {
 		draft.provisional = readProvisional(members, &tableReader, draft.Headers)
@@ -245,7 +254,7 @@ func readChainLink(members *membership.Configuration, reader *wire.Reader, epoch
 }
 
 // readReports reads reports without their signatures. The encoding makes the signers distinct (R8).
-func readReports(members *membership.Configuration, reader *wire.Reader) []*SignedReport {
+func readReports(members *membership.Configuration, reader *wire.Reader, hasSteadyClocks bool) []*SignedReport {
 	reportCount := reader.ReadInt(len(members.Validators))
 	storage, sections := make([]SignedReport, reportCount), make([]*Section, reportCount*members.LaneCount)
 	reports := make([]*SignedReport, reportCount)
@@ -257,6 +266,9 @@ func readReports(members *membership.Configuration, reader *wire.Reader) []*Sign
 	}
 	for _, report := range reports {
 		report.ClockMillis = reader.ReadUvarint()
+		if hasSteadyClocks {
+			report.SteadyClockMillis = reader.ReadUvarint()
+		}
 	}
 	for laneIndex := range members.LaneCount {
 		var distinct []*Section

@@ -237,7 +237,7 @@ func (c *Coordinator) awaitHigherLock(now time.Time, lead *leadership) bool {
 // publishProposal logs and publishes the only envelope of the view.
 func (c *Coordinator) publishProposal(now time.Time, lead *leadership, proposal *Proposal, lock *agreement.Certificate) {
 	envelope := Envelope{View: lead.view, ViewChange: lead.viewChange, Lock: lock, Proposal: proposal.Encoded}
-	record := append([]byte{recordVersion}, envelope.Encode()...)
+	record := append([]byte{envelopeRecordVersion}, envelope.Encode()...)
 	c.config.Actions.AppendRecord(c.epoch, recordEnvelope, record)
 	c.holdings.isLogged[proposal.Hash] = true
 	lead.proposal, lead.envelope = proposal, record[1:]

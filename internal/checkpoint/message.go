@@ -65,8 +65,8 @@ const (
 	recordBatch                    // an eligible batch outside this validator's chains
 )
 
-// recordVersion is the first byte of recordReport and recordEnvelope. A proposal has its own version.
-const recordVersion = 1
+// These are the first bytes of recordReport and recordEnvelope. A proposal has its own version.
+const reportRecordVersion, envelopeRecordVersion = 2, 1
 
 // Envelope is a leader's proposal for one view, with the certificates that justify it.
 // The broadcast or the transport authenticates the leader.

@@ -23,10 +23,13 @@ type Proposal struct {
 	PreviousRoot      protocol.Hash
 	Reporters         []protocol.ValidatorIndex // ascending
 	MedianClockMillis uint64
-	ForkProofs        []ForkProof
-	InvalidBatch      *lane.Sealed
-	BalancesLanes     bool
-	ClosesLanes       bool
+	// MedianSteadyClockMillis is 0 without UpgradesHeader.
+	MedianSteadyClockMillis uint64
+	UpgradesHeader          bool
+	ForkProofs              []ForkProof
+	InvalidBatch            *lane.Sealed
+	BalancesLanes           bool
+	ClosesLanes             bool
 	Tally
 }
 
@@ -101,14 +104,19 @@ func recountDraft(members *membership.Configuration, draft *Draft) (*Proposal, e
 	}
 	proposal := &Proposal{
 		Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch,
-		BalancesLanes: draft.BalancesLanes, ClosesLanes: draft.ClosesLanes, Tally: tally,
+		BalancesLanes: draft.BalancesLanes, ClosesLanes: draft.ClosesLanes, UpgradesHeader: draft.UpgradesHeader, Tally: tally,
 	}
-	clocks := make([]uint64, len(draft.Reports))
-	for index, report := range draft.Reports {
-		proposal.Reporters, clocks[index] = append(proposal.Reporters, report.Signer), report.ClockMillis
+	var clocks, steadyClocks []uint64
+	for _, report := range draft.Reports {
+		proposal.Reporters = append(proposal.Reporters, report.Signer)
+		clocks, steadyClocks = append(clocks, report.ClockMillis), append(steadyClocks, report.SteadyClockMillis)
 	}
-	// R11: fewer than half of a quorum are faulty, so the median lies between two honest clocks.
-	slices.Sort(clocks)
-	proposal.MedianClockMillis = clocks[(len(clocks)-1)/2]
+	proposal.MedianClockMillis, proposal.MedianSteadyClockMillis = computeMedian(clocks), computeMedian(steadyClocks)
 	return proposal, nil
+}
+
+// computeMedian sorts clocks. Fewer than half of a proposal's reports are faulty, so the result lies between two honest clocks (R11).
+func computeMedian(clocks []uint64) uint64 {
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2]
 }

@@ -48,21 +48,24 @@ type LaneReport struct {
 
 // Report holds a validator's frozen votes and locks of one epoch, by lane (R7).
 type Report struct {
-	ClockMillis uint64
-	Lanes       []LaneReport
+	// ClockMillis counts for the checkpoint's time, and SteadyClockMillis for its time floor (R11).
+	ClockMillis, SteadyClockMillis uint64
+	Lanes                          []LaneReport
 }
 
 // SignedReport is an immutable report in its encoded form, with one section per lane.
 type SignedReport struct {
 	Signer      protocol.ValidatorIndex
 	ClockMillis uint64
-	Sections    []*Section
-	Signature   payment.Signature
+	// SteadyClockMillis is 0 in a report from a log record of version 1, whose signature omits the field.
+	SteadyClockMillis uint64
+	Sections          []*Section
+	Signature         payment.Signature
 }
 
 // SignReport encodes and signs report as validator signer. Lanes that report omits are empty.
 func SignReport(members *membership.Configuration, keyring protocol.Keyring, signer protocol.ValidatorIndex, epoch uint64, report Report) *SignedReport {
-	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, Sections: make([]*Section, members.LaneCount)}
+	signed := &SignedReport{Signer: signer, ClockMillis: report.ClockMillis, SteadyClockMillis: report.SteadyClockMillis, Sections: make([]*Section, members.LaneCount)}
 	for laneIndex := range signed.Sections {
 		var laneReport LaneReport
 		if laneIndex < len(report.Lanes) {
@@ -75,8 +78,11 @@ func SignReport(members *membership.Configuration, keyring protocol.Keyring, sig
 }
 
 func (r *SignedReport) getSignedDigest(network payment.NetworkID, epoch uint64) protocol.SignedDigest {
-	var storage [16 + 8*sha256.Size]byte
+	var storage [24 + 8*sha256.Size]byte
 	fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(storage[:0], epoch), r.ClockMillis)
+	if r.SteadyClockMillis != 0 {
+		fields = binary.BigEndian.AppendUint64(fields, r.SteadyClockMillis)
+	}
 	for _, section := range r.Sections {
 		fields = append(fields, section.hash[:]...)
 	}
@@ -86,6 +92,7 @@ func (r *SignedReport) getSignedDigest(network payment.NetworkID, epoch uint64) 
 
 // appendTo appends every field except Signer, which is the sender of the message or the owner of the log.
 func (r *SignedReport) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, r.SteadyClockMillis)
 	buffer = append(wire.AppendUvarint(buffer, r.ClockMillis), r.Signature[:]...)
 	for _, section := range r.Sections {
 		buffer = wire.AppendBytes(buffer, section.encoded)
@@ -94,6 +101,14 @@ func (r *SignedReport) appendTo(buffer []byte) []byte {
 }
 
 func readSignedReport(members *membership.Configuration, reader *wire.Reader, signer protocol.ValidatorIndex) *SignedReport {
+	steadyClockMillis := reader.ReadUvarint()
+	report := readVersion1Report(members, reader, signer)
+	report.SteadyClockMillis = steadyClockMillis
+	return report
+}
+
+// readVersion1Report reads the fields that follow SteadyClockMillis.
+func readVersion1Report(members *membership.Configuration, reader *wire.Reader, signer protocol.ValidatorIndex) *SignedReport {
 	report := &SignedReport{Signer: signer, ClockMillis: reader.ReadUvarint(), Sections: make([]*Section, members.LaneCount)}
 	reader.ReadInto(report.Signature[:])
 	for laneIndex := range report.Sections {
