@@ -72,7 +72,7 @@ func TestVouchedValidatorRequestsTheImageOfARestoredPeer(t *testing.T) {
 			n.waitUntil("validator 1 votes", n.replicas[1].isVoting)
 			n.startValidator(0).config.Store = prunedStore{n.disks[0]}
 			n.runFor(30 * time.Second)
-			require.True(t, n.replicas[1].catchUp.isAwaitingImage)
+			require.True(t, n.replicas[1].downloader.IsAwaitingImage())
 		})
 	}
 }

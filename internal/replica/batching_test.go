@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -36,7 +37,7 @@ func TestBatcherStaysInTheClosingEpochWhileItsSampleIsBehind(t *testing.T) {
 	const validatorCount = 10
 	setApplied := func(r *Replica, number uint64) {
 		for index := range r.peers {
-			r.peers[index].applied = number
+			r.downloader.RecordApplied(protocol.ValidatorIndex(index), number)
 		}
 	}
 	for name, test := range map[string]struct {
@@ -77,7 +78,7 @@ func TestLargeNetworkHandsOverALaneOnceTheSampleHasOpenedTheEpoch(t *testing.T) 
 	r.sampleRoute, closing.batchers, open.isBatching = r.buildSampleRoute(), nil, false
 	for _, applied := range []uint64{r.header.Number - 1, r.header.Number} {
 		for index := range r.peers {
-			r.peers[index].applied = applied
+			r.downloader.RecordApplied(protocol.ValidatorIndex(index), applied)
 		}
 		require.Equal(t, applied+2, r.selectBatchEpoch(open.openedAt.Add(switchDelay)).number)
 	}
@@ -102,18 +103,21 @@ func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
 
 func TestExecutionDelayEndsOnceTheSampleHasApplied(t *testing.T) {
 	r := startTestNetwork(t, 5, 2).replicas[0]
-	next, state := r.header.Number+1, &r.catchUp
+	next := r.header.Number + 1
 	r.recovery.StopVoting() // A voter would also wait for a reservation.
 	bundle := &checkpoint.Bundle{Certificate: &agreement.Certificate{}, Proposal: &checkpoint.Proposal{PreviousRoot: r.header.ComputeRoot()}}
-	state.bundles[next], state.highestNumber, state.certifiedAt, state.applyDelay = bundle, next, r.now, maxApplyDelay
+	bundle.Certificate.Epoch = next
+	r.isApplying = true // The bundle is only queued.
+	r.downloader.AddBundle(r.now, bundle)
+	r.isApplying, r.applyDelay = false, maxApplyDelay
 	r.applyNextBundle()
-	require.False(t, state.isApplying)
+	require.False(t, r.isApplying)
 	for index := range r.peers {
-		r.peers[index].applied = next
+		r.downloader.RecordApplied(protocol.ValidatorIndex(index), next)
 	}
 	r.applyNextBundle()
-	require.True(t, state.isApplying)
-	require.Zero(t, state.applyDelay)
+	require.True(t, r.isApplying)
+	require.Zero(t, r.applyDelay)
 }
 
 // In an idle network, a batch that only one validator holds looks like stalled rounds to it.

@@ -47,12 +47,12 @@ func (r *Replica) HandleSuspend() {
 // A right clock differs too if the validator began to vote during the epoch, if an outage separates the reports,
 // or once after a catch-up. So the offset is the smaller of two measurements.
 func (r *Replica) measureClockOffset() {
-	state, reportedAt, openedAt := &r.catchUp, r.rounds.reportedAt, r.epochs[0].openedAt
+	reportedAt, openedAt := r.rounds.reportedAt, r.epochs[0].openedAt
 	if reportedAt.IsZero() || r.rounds.votingSince.After(openedAt) || r.now.Sub(openedAt) > maxMeasuredEpochDuration {
 		return
 	}
-	state.clockOffset, r.rounds.lastReportOffset = r.rounds.lastReportOffset, reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis)))
-	if r.rounds.lastReportOffset.Abs() < state.clockOffset.Abs() {
-		state.clockOffset = r.rounds.lastReportOffset
+	r.clockOffset, r.rounds.lastReportOffset = r.rounds.lastReportOffset, reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis)))
+	if r.rounds.lastReportOffset.Abs() < r.clockOffset.Abs() {
+		r.clockOffset = r.rounds.lastReportOffset
 	}
 }

@@ -84,7 +84,7 @@ func TestValidatorAppliesItsLiveEpochsBeforeAnImage(t *testing.T) {
 			machine := n.startValidator(0)
 			n.runFor(15 * time.Second)
 			require.Equal(t, hasLostPayment, machine.GetStatus().Conflict != nil, "conflict")
-			require.Equal(t, !hasLostPayment, machine.catchUp.isAwaitingImage, "request for an image")
+			require.Equal(t, !hasLostPayment, machine.downloader.IsAwaitingImage(), "request for an image")
 			require.LessOrEqual(t, machine.header.Number, uint64(5))
 		})
 	}

@@ -5,7 +5,9 @@ import "time"
 // A status is late if it may be older than maxStatusAge on arrival. The bound of its age (memberClock.getEarliestTime) is
 // one round trip, with the time in all queues. See journal/admission.md.
 const (
-	maxStatusAge = 250 * time.Millisecond
+	// congestedLateShare of the sample is more than the faulty validators can make late.
+	congestedLateShare = 1.0 / 3
+	maxStatusAge       = 250 * time.Millisecond
 	// maxDistantStatusAge replaces it while the sample is distant.
 	maxDistantStatusAge = 550 * time.Millisecond
 	// A queue stands once all statuses of a member have been late for standingQueueTime. A burst drains sooner.

@@ -55,7 +55,7 @@ func TestOldCertificatesFromOnePeerAreNotContact(t *testing.T) {
 		if encoded, isStored := n.disks[0].ReadCheckpoint(cutOff.header.Number + 1); isStored && n.now.Sub(deliveredAt) > 3*time.Second {
 			bundle, err := checkpoint.DecodeBundle(n.getMembers(), nil, encoded)
 			require.NoError(t, err)
-			cutOff.queueBundle(n.now, bundle)
+			cutOff.downloader.AddBundle(n.now, bundle)
 			deliveredAt = n.now
 		}
 	})
@@ -72,7 +72,7 @@ func TestFalseStatusesOfAFifthDoNotStopAnswers(t *testing.T) {
 		n.runTick()
 		require.True(t, n.replicas[0].isReady())
 	}
-	require.EqualValues(t, 1000, n.replicas[0].peers[9].applied, "the false statuses were not accepted")
+	require.EqualValues(t, 1000, n.replicas[0].downloader.GetPeerApplied(9), "the false statuses were not accepted")
 }
 
 func TestCutOffValidatorStopsAnsweringUntilItIsCurrent(t *testing.T) {
@@ -124,7 +124,7 @@ func TestBufferedMessagesAreNotContact(t *testing.T) {
 			t.Fatalf("ready at checkpoint %d, while the others are at %d", paused.header.Number, n.replicas[0].header.Number)
 		}
 	}
-	if paused.catchUp.highestNumber == pausedNumber {
+	if paused.downloader.GetHighestNumber() == pausedNumber {
 		t.Error("the buffered messages hold no certificate")
 	}
 }
@@ -190,7 +190,7 @@ func TestOnlyAConfirmedSampleOrACoveringPollConfirms(t *testing.T) {
 			case wire.KindStatus:
 				sentStatus = next.payload
 			case wire.KindProgressRequest:
-				if machine.findOwnProvider(next.to) == nil { // The catch-up probes the providers too.
+				if !slices.Contains(machine.downloader.ListProviders(), next.to) { // The catch-up probes the providers too.
 					requestCounts[next.to]++
 				}
 			default:

@@ -13,6 +13,14 @@ import (
 
 const laggingIndex = 1
 
+// The tests of whole networks expect these values of package catchup.
+const (
+	bundleWindow              = 8
+	bundleHedgeDelay          = 700 * time.Millisecond
+	prunedAnswerCount         = 12
+	snapshotMarginCheckpoints = 32
+)
+
 // startLaggingNetwork returns a network in which validator laggingIndex is about to return from a cut of lag checkpoints.
 func startLaggingNetwork(t *testing.T, validatorCount int, lag uint64) (n *testNetwork, lagging *Replica) {
 	n = startTestNetwork(t, validatorCount, 2)
@@ -111,8 +119,8 @@ func TestLateAnswerIsAcceptedAfterManyOtherRequests(t *testing.T) {
 
 func TestProvidersThatAreDownGetNoBundleRequest(t *testing.T) {
 	n, lagging := startLaggingNetwork(t, 40, 10)
-	for _, stopped := range lagging.providers.providers[:8] {
-		n.replicas[stopped.index] = nil
+	for _, stopped := range lagging.downloader.ListProviders()[:8] {
+		n.replicas[stopped] = nil
 	}
 	n.isLost = func(next delivery) bool {
 		require.False(t, wire.Kind(next.payload[0]) == wire.KindBundleRequest && n.replicas[next.to] == nil, "validator %d is down", next.to)
@@ -132,7 +140,7 @@ func TestValidatorCatchesUpFromBackupsIfAllProvidersWithholdBundles(t *testing.T
 			if kind.IsCheckpoint() {
 				return isStalled || next.to == laggingIndex
 			}
-			return kind == wire.KindBundleRequest && lagging.findOwnProvider(next.to) != nil
+			return kind == wire.KindBundleRequest && slices.Contains(lagging.downloader.ListProviders(), next.to)
 		}
 		startedAt := n.now
 		n.waitForCheckpoint(laggingIndex, target)
@@ -142,7 +150,7 @@ func TestValidatorCatchesUpFromBackupsIfAllProvidersWithholdBundles(t *testing.T
 
 func TestProviderThatSendsOnlyNoticesDelaysOneWindow(t *testing.T) {
 	n, lagging := startLaggingNetwork(t, 5, 5*bundleWindow)
-	target, liar := lagging.header.Number+5*bundleWindow, lagging.providers.providers[0].index
+	target, liar := lagging.header.Number+5*bundleWindow, lagging.downloader.ListProviders()[0]
 	withheldCount := 0
 	n.isLost = func(next delivery) bool {
 		isWithheld := next.from == liar && wire.Kind(next.payload[0]) == wire.KindBundle
@@ -154,21 +162,4 @@ func TestProviderThatSendsOnlyNoticesDelaysOneWindow(t *testing.T) {
 	n.waitForCheckpoint(laggingIndex, target)
 	require.Positive(t, withheldCount)
 	require.LessOrEqual(t, withheldCount, bundleWindow/2)
-}
-
-func TestTransferTimeoutFollowsTheMeasuredRate(t *testing.T) {
-	s := newRestartScript(t, 5)
-	pull := &bundlePull{senders: []protocol.ValidatorIndex{2}, waitingSince: s.now, noticedBytes: 3 << 20}
-	require.False(t, s.machine.isOverdue(s.now.Add(3*time.Second), pull))
-
-	const number = scriptStartNumber + 1
-	s.machine.catchUp.pulls[number] = &bundlePull{sources: []protocol.ValidatorIndex{1}, askedAt: map[protocol.ValidatorIndex]time.Time{1: s.now.Add(-time.Millisecond)}}
-	s.machine.HandleMessage(s.now, 1, append(wire.NewMessage(wire.KindBundle, number, number), s.source.bundles[number-1]...))
-	s.drainOutput(0)
-	require.InDelta(t, 1000*len(s.source.bundles[number-1]), s.machine.catchUp.downloadBytesPerSecond, 1)
-
-	s.machine.catchUp.downloadBytesPerSecond = 30 << 20
-	require.True(t, s.machine.isOverdue(s.now.Add(time.Second), pull))
-	pull.senders = append(pull.senders, 3)
-	require.False(t, s.machine.isOverdue(s.now.Add(time.Second), pull))
 }

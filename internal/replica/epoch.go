@@ -88,7 +88,7 @@ func (r *Replica) tickEpoch(now time.Time) {
 		r.gateway.RecordImpairment(now, laneIndex)
 	}
 	closing := r.epochs[0]
-	if r.coordinator.HasReport() || r.catchUp.highestNumber >= closing.number {
+	if r.coordinator.HasReport() || r.downloader.GetHighestNumber() >= closing.number {
 		return
 	}
 	if !r.voter.IsFrozen(closing.number) {

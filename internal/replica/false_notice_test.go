@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func requireShortDelayByFalseNotices(t *testing.T, validatorCount int) {
 		reader, kind := wire.NewReader(next.payload[1:]), wire.Kind(next.payload[0])
 		if kind == wire.KindBundleRequest && reader.ReadUvarint() == number && (len(liars) < liarCount || liars[next.to]) {
 			liars[next.to] = true
-			lagging.HandleMessage(n.now, next.to, wire.NewMessage(wire.KindBundleNotice, number, maxServedBytes))
+			lagging.HandleMessage(n.now, next.to, wire.NewMessage(wire.KindBundleNotice, number, transport.MaxPayloadBytes))
 			return true
 		}
 		return next.to == laggingIndex && kind.IsCheckpoint()

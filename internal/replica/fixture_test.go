@@ -145,11 +145,11 @@ func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 }
 
 // startTestNetwork returns a network in which all validators vote and have just applied checkpointNumber.
-func startTestNetwork(t testing.TB, validatorCount int, checkpointNumber uint64) *testNetwork {
+func startTestNetwork(t testing.TB, validatorCount int, checkpointNumber uint64, edits ...func(*Config)) *testNetwork {
 	t.Helper()
 	n := newTestNetwork(t, validatorCount)
 	for index := range validatorCount {
-		n.startValidator(index)
+		n.startValidator(index, edits...)
 	}
 	n.waitForCheckpoint(0, checkpointNumber)
 	return n

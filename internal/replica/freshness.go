@@ -60,7 +60,7 @@ func (r *Replica) recordLeaseAck(now time.Time, from protocol.ValidatorIndex, ac
 	if earliest := member.getEarliestTime(ack.ClockMillis); earliest < requestedAt || earliest > now.Sub(r.contact.origin) {
 		member.anchorTime, member.anchorMillis = requestedAt, ack.ClockMillis
 	}
-	r.recordCertificateClaim(now, from, ack.CertificateNumber)
+	r.downloader.RecordClaim(now, from, ack.CertificateNumber)
 }
 
 func (r *Replica) recordStatusTime(now time.Time, from protocol.ValidatorIndex, header *snow.StatusHeader) {

@@ -215,7 +215,7 @@ func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T
 		n.deliverBatch((leader+offset)%5, batch)
 	}
 	n.isLost = func(next delivery) bool {
-		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].catchUp.highestNumber >= closing.number
+		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].downloader.GetHighestNumber() >= closing.number
 		return kind == wire.KindBatch || kind == checkpoint.KindEligible && next.to == reader.config.Self ||
 			isCertified && int(next.from) == leader && next.to != next.from
 	}

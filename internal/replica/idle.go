@@ -85,10 +85,11 @@ func (r *Replica) isIdle() bool {
 	}
 	closing := r.epochs[0].number
 	isForming := r.idle.formingEpoch == closing || r.voter.IsFrozen(closing) || r.rounds.hasHighView
-	isCatchingUp := r.catchUp.highestNumber >= closing || len(r.catchUp.claimants) > 0
+	isCatchingUp := r.downloader.GetHighestNumber() >= closing || r.downloader.HasClaims()
+	isServing := r.server.HasRequests() || r.checkpointParts.CountWaiting() > 0 || r.pulls.withinShare.CountWaiting()+r.pulls.beyondShare.CountWaiting() > 0
 	// Only a tick counts confirmations, so it must not be late once refreshes are missing.
 	isLosingContact := r.getContactDuration() < contactTimeout-3*refreshInterval
-	return !isForming && !isCatchingUp && !isLosingContact && !r.serving.hasRequests() && !r.needsEmptyBatch() && r.voter.IsIdle()
+	return !isForming && !isCatchingUp && !isLosingContact && !isServing && !r.needsEmptyBatch() && r.voter.IsIdle()
 }
 
 // needsEmptyBatch reports whether this validator has yet to show that it runs its lane of the open epoch.

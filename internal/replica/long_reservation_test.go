@@ -162,7 +162,7 @@ func (n *testNetwork) readStoredReservation(holder, validator protocol.Validator
 func TestLongReservationOfAPeerIsBounded(t *testing.T) {
 	n := startLongTestNetwork(t, 3)
 	machine := n.replicas[0]
-	limit := machine.catchUp.highestNumber + longEpochCount + 1
+	limit := machine.downloader.GetHighestNumber() + longEpochCount + 1
 	for _, lastEpoch := range []uint64{limit, limit + 1, limit - 1} {
 		machine.HandleMessage(n.now, 6, (&recovery.EpochReservation{LastEpoch: lastEpoch}).EncodeRequest())
 		require.Equal(t, limit, queryProgress(machine, 6).Logged.LastEpoch)
@@ -246,7 +246,7 @@ func TestImageThatPassesClaimsTheReservationsThatItHasAcked(t *testing.T) {
 				machine := n.startValidator(1)
 				n.runFor(time.Second)
 				require.True(t, machine.recovery.GetPermissions().CanStore && !machine.recovery.GetPhase().IsStale(), "%+v", machine.GetStatus())
-				require.True(t, ackedEpoch == 0 || ackedEpoch >= machine.catchUp.highestNumber, "the reservation is live")
+				require.True(t, ackedEpoch == 0 || ackedEpoch >= machine.downloader.GetHighestNumber(), "the reservation is live")
 				require.Greater(t, queryProgress(machine, 0).Bound.LastEpoch, ackedEpoch)
 				n.waitUntil("validator 1 to vote", machine.isReady)
 				n.stopValidator(1)

@@ -17,7 +17,7 @@ func loseAllBundleHolders(t *testing.T) *testNetwork {
 		kind := wire.Kind(message.payload[0])
 		return message.to == 0 && (kind == wire.KindBundle || kind == wire.KindShard || kind.IsCheckpoint())
 	}
-	n.waitUntil("certificate 7", func() bool { return n.replicas[0].catchUp.highestNumber >= 7 })
+	n.waitUntil("certificate 7", func() bool { return n.replicas[0].downloader.GetHighestNumber() >= 7 })
 	n.isLost = nil
 	for index := 1; index < len(n.disks); index++ {
 		n.disks[index] = &testDisk{isStale: true}

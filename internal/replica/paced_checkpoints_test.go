@@ -22,7 +22,7 @@ func measureReturnAmongPacingLiars(t *testing.T, validatorCount int) time.Durati
 	clear(n.replicas[n.genesis.Parameters.Quorum:honestCount])
 	machine, startTime := n.startValidator(0), n.now
 	n.isLost = func(message delivery) bool {
-		return int(message.from) >= honestCount && wire.Kind(message.payload[0]) == checkpoint.KindVote && n.now.Sub(n.replicas[2].catchUp.certifiedAt) < 5*time.Second
+		return int(message.from) >= honestCount && wire.Kind(message.payload[0]) == checkpoint.KindVote && n.now.Sub(n.replicas[2].downloader.GetHighestCertificate().ReceivedAt) < 5*time.Second
 	}
 	n.waitUntil("validator 0 to vote", machine.isReady)
 	return n.now.Sub(startTime)
@@ -71,7 +71,7 @@ func TestPassedDiskCosignsUntilItsNormalPathEnds(t *testing.T) {
 func TestPassedCosignerKeepsTheProofOfARollback(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	machine := n.restartInBareQuorum()
-	n.waitForCheckpoint(0, machine.catchUp.startNumber+1)
+	n.waitForCheckpoint(0, machine.header.Number+1)
 	n.isLost = func(message delivery) bool {
 		return isVoteMessage(message, agreement.PhasePrepare) && (message.from == 0 || message.from == 4)
 	}
@@ -88,7 +88,7 @@ func TestCosigningDelaysNoReturnOfTwoValidators(t *testing.T) {
 		n := startSettledNetwork(t, 7)
 		n.replicas[6] = nil
 		n.isLost = func(message delivery) bool {
-			return message.from == 5 && wire.Kind(message.payload[0]).IsCheckpoint() && n.now.Sub(n.replicas[2].catchUp.certifiedAt) < 8*time.Second
+			return message.from == 5 && wire.Kind(message.payload[0]).IsCheckpoint() && n.now.Sub(n.replicas[2].downloader.GetHighestCertificate().ReceivedAt) < 8*time.Second
 		}
 		first, startTime := n.startValidator(0), n.now
 		if isFirstCosigning {

@@ -87,7 +87,7 @@ func (r *Replica) sendDuePollRequests(requestedAt time.Time, hasOpenEntry bool) 
 	case poll == nil || elapsed-poll.startedAt >= max(readPollInterval, time.Duration(poll.requestCount)*time.Second/maxPollRequestsPerSecond):
 		r.startReadPoll(elapsed)
 		r.idle.recordRequest(requestedAt) // Only a tick counts the replies.
-	case elapsed-poll.sentAt < timeout, r.catchUp.highestNumber > r.header.Number: // The replies wait for that checkpoint.
+	case elapsed-poll.sentAt < timeout, r.downloader.GetHighestNumber() > r.header.Number: // The replies wait for that checkpoint.
 	case poll.sufficientIndex < 0:
 		r.sendPollRequests(poll, elapsed, poll.thresholdIndex+pollRetryThresholdCount)
 	case hasOpenEntry: // Faulty validators can claim a lock on it.

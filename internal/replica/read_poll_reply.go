@@ -65,7 +65,7 @@ func (r *Replica) handlePollRequest(now time.Time, from protocol.ValidatorIndex,
 		return
 	}
 	peer.polledAt = elapsed
-	reply := wire.NewMessage(wire.KindReadPollReply, nonce, r.header.Number, r.catchUp.highestNumber, uint64(r.coordinator.GetLockRank()))
+	reply := wire.NewMessage(wire.KindReadPollReply, nonce, r.header.Number, r.downloader.GetHighestNumber(), uint64(r.coordinator.GetLockRank()))
 	for _, epoch := range r.epochs {
 		lengths := r.voter.ListLockedLengths(epoch.number)
 		earlierLengths := lengths

@@ -145,7 +145,7 @@ func TestEligibleBatchWithoutALockHoldsItsAccounts(t *testing.T) {
 			return machine.header.Number < closing.number && !machine.voter.IsFrozen(closing.number)
 		})
 		return wire.Kind(next.payload[0]) == wire.KindStatus && !isFrozen ||
-			n.replicas[leader].catchUp.highestNumber >= closing.number && int(next.from) == leader && next.to != next.from
+			n.replicas[leader].downloader.GetHighestNumber() >= closing.number && int(next.from) == leader && next.to != next.from
 	}
 	n.deliverToAll(closing.number, 0, *spend)
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[leader], spend.Payer) })

@@ -17,6 +17,8 @@ const (
 	maxPulledBatches = 8
 	// minPulledBytes is the charge for a pull, and the least charge for its answer.
 	minPulledBytes = 512
+	// networkPulledBytesPerSecond is the rate of all validators together beyond the shares, with a complete sample.
+	networkPulledBytesPerSecond = 32 << 20
 	// pullPeriod is the period of a lessee's share, and the time for which a pull stays queued.
 	pullPeriod = 500 * time.Millisecond
 	// With a partial sample the answers compete with the statuses. They then get these parts of one lane's byte rate.
@@ -32,14 +34,14 @@ type pullQueues struct {
 
 func (r *Replica) newPullQueues() pullQueues {
 	rules, sampleSize := r.epochs[0].rules, r.members.Parameters.SampleSize
-	withinRate, beyondRate := maxServedBytesPerSecond, r.getUploadShare(networkPulledBytesPerSecond)
+	withinRate, beyondRate := peerbudget.MaxUploadBytesPerSecond, peerbudget.GetUploadShare(networkPulledBytesPerSecond, len(r.peers))
 	if laneRate := rules.GetBudgetBytes() * int(time.Second/lane.BudgetInterval); sampleSize < len(r.peers) {
 		withinRate, beyondRate = laneRate*withinSharePercent/100, laneRate*beyondSharePercent/100
 	}
 	getPeriodBytes := func(bytesPerSecond int) int { return bytesPerSecond / int(time.Second/pullPeriod) }
 	newQueue := func(bytesPerSecond int) *peerbudget.Queue[*lane.Batch] {
 		return peerbudget.NewQueue[*lane.Batch](peerbudget.QueueLimits{
-			BytesPerSecond: bytesPerSecond, BurstBytes: min(getPeriodBytes(bytesPerSecond), servedBurstBytes),
+			BytesPerSecond: bytesPerSecond, BurstBytes: min(getPeriodBytes(bytesPerSecond), peerbudget.MaxBurstBytes),
 			RequestBytes: minPulledBytes, MaxPeerRequests: maxPulledBatches * r.members.LaneCount, Lifetime: pullPeriod,
 		})
 	}
@@ -83,10 +85,10 @@ func (r *Replica) handleBatchRequest(from protocol.ValidatorIndex, message []byt
 	if _, isLessee := slices.BinarySearch(r.leases.GetLessees(epoch.number, epoch.number), from); !isLessee {
 		return
 	}
-	batches, pulls := epoch.lanes[laneIndex].chain.GetBatches(), &r.serving.pulls
+	batches, pulls := epoch.lanes[laneIndex].chain.GetBatches(), &r.pulls
 	pulls.shares.Renew(r.now)
 	for _, batch := range batches[min(height, len(batches)):min(height+count, len(batches))] {
-		if !r.serving.laneRateQuota.acquireBatch(r.now, from, batch) {
+		if !r.server.AcquireBatch(r.now, from, batch) {
 			return
 		}
 		queue := pulls.beyondShare

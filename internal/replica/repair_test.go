@@ -39,7 +39,9 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 				server.HandleMessage(n.now, liar, wire.NewMessage(wire.KindBatchRequest, epochNumber, 0, 0, 1))
 			}
 			n.now = n.now.Add(tick)
-			server.tickServing(n.now)
+			server.servePulls(n.now, server.pulls.withinShare)
+			server.servePulls(n.now, server.pulls.beyondShare)
+			server.server.Tick(n.now)
 			n.drainOutput(0)
 			for _, sent := range slices.DeleteFunc(n.queue, func(sent delivery) bool { return !isKind(wire.KindBatch)(sent) }) {
 				servedBytes[sent.to] += len(sent.payload)

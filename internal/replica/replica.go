@@ -21,6 +21,7 @@ import (
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
@@ -56,6 +57,8 @@ type Replica struct {
 	header      *ledger.Header // of the applied checkpoint
 	epochs      [2]*liveEpoch  // the closing epoch, then the open one
 	recovery    *recovery.Machine
+	downloader  *catchup.Downloader
+	server      *catchup.Server
 	leases      *snow.Leases
 	voter       *snow.Voter
 	tracker     *finality.Tracker
@@ -74,9 +77,7 @@ type Replica struct {
 	rounds    roundState
 	lanes     laneState
 	voids     voidState
-	catchUp   catchUpState
-	providers providerState
-	serving   servingQueues
+	pulls     pullQueues
 	contact   contactState
 	freshness freshnessState
 	idle      idleState
@@ -84,13 +85,19 @@ type Replica struct {
 	reportClock reportClock
 	readPolls   readPollState
 	outageVoids outageVoidState
+
+	// checkpointParts outlives the coordinators that serve it.
+	checkpointParts *checkpoint.RequestQueue
+	isApplying      bool
+	// applyDelay is the time from the highest certificate to the execution of the next checkpoint.
+	applyDelay  time.Duration
+	clockOffset time.Duration
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
 type peerState struct {
-	applied uint64
-	view    uint32
-	nonce   uint64 // of its latest start
+	view  uint32
+	nonce uint64 // of its latest start
 	// polledAt is the time of the last reply to its read poll, on the clock of contactState.
 	polledAt time.Duration
 	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
@@ -115,9 +122,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	}
 	r.composePackages(now)
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
-	r.initializeCatchUp(now)
-	r.initializeProviders()
-	r.initializeServing()
+	r.checkpointParts, r.pulls = checkpoint.NewRequestQueue(len(r.peers)), r.newPullQueues()
 	r.initializeContact(now)
 	r.reportClock = newReportClock(now, r.header.TimeMillis)
 	r.freshness.members = make([]memberClock, len(r.peers))
@@ -126,6 +131,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		return nil, err
 	}
 	r.config.Reservations = nil
+	r.downloader = r.newDownloader(now)
+	r.server = r.newServer()
 	r.startCheckpoint(now, nil)
 	if err := r.restoreRecords(records); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
@@ -207,7 +214,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindStatus:
 		r.handleStatus(now, from, message)
 	case wire.KindLease:
-		r.leases.HandleRequest(now, from, message, r.catchUp.highestNumber, r.getClockMillis(now))
+		r.leases.HandleRequest(now, from, message, r.downloader.GetHighestNumber(), r.getClockMillis(now))
 	case wire.KindLeaseAck:
 		if ack, isValid := r.leases.HandleAck(now, from, message); isValid {
 			r.recordLeaseAck(now, from, ack)
@@ -248,15 +255,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindProgress:
 		r.handleProgress(now, from, message)
 	case wire.KindCertificateRequest:
-		r.handleCertificateRequest(now, from, message)
-	case wire.KindCertificate:
-		r.handlePulledCertificate(from, message)
+		r.server.HandleCertificateRequest(now, from, message)
 	case wire.KindBundleRequest:
-		r.handleBundleRequest(now, from, message)
-	case wire.KindBundleNotice:
-		r.handleBundleNotice(now, from, message)
-	case wire.KindBundle:
-		r.handlePulledBundle(from, message)
+		r.server.HandleBundleRequest(now, from, message)
+	case wire.KindCertificate, wire.KindBundleNotice, wire.KindBundle:
+		r.downloader.HandleMessage(now, from, message)
 	default:
 		if reader := wire.NewReader(message[1:]); kind.IsCheckpoint() && reader.ReadUvarint() == r.epochs[0].number {
 			r.idle.formingEpoch = r.epochs[0].number
@@ -296,8 +299,10 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.leases.Tick(now)
 	r.pullMissingBatches()
 	r.tickCheckpoint(now)
-	r.tickCatchUp(now)
-	r.tickServing(now)
+	r.downloader.Tick(now, r.isReady())
+	r.servePulls(now, r.pulls.withinShare)
+	r.servePulls(now, r.pulls.beyondShare)
+	r.server.Tick(now)
 
 	// When all validators tick together, their rounds need not wait for each other.
 	tick := r.config.Timing.Tick
@@ -356,7 +361,9 @@ func (r *Replica) isFaulty(peer protocol.ValidatorIndex) bool { return r.peers[p
 
 func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.peers[peer].isFaulty = true }
 
-func (r *Replica) isBehind() bool { return r.catchUp.highestNumber > r.header.Number+maxCertificateLag }
+func (r *Replica) isBehind() bool {
+	return r.downloader.GetHighestNumber() > r.header.Number+maxCertificateLag
+}
 
 func (r *Replica) isReady() bool { return r.isVoting() && !r.isBehind() && r.hasContact() }
 
@@ -365,12 +372,12 @@ func (r *Replica) GetStatus() Status {
 	progress := r.voter.GetProgress()
 	status := Status{
 		State: StateVoting, IsReady: r.isReady(), IsStale: r.recovery.GetPhase().IsStale(), Detail: r.recovery.DescribeWait(),
-		Checkpoint: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(),
+		Checkpoint: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(),
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
-		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
+		ClockOffset:        r.clockOffset, ContactDuration: r.getContactDuration(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 	}
 	switch {
@@ -378,7 +385,7 @@ func (r *Replica) GetStatus() Status {
 		status.State, status.Detail = StateFollowing, r.conflict.Error()
 	case r.isBehind():
 		status.State = StateSyncing
-		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.catchUp.highestNumber)
+		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.downloader.GetHighestNumber())
 	case !r.recovery.GetPermissions().CanStore:
 		status.State = StateSyncing
 	case !r.isVoting():

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
@@ -164,20 +162,6 @@ func TestBatchNeedsItsBatchersSignature(t *testing.T) {
 	}
 }
 
-func TestPulledCertificateAndBundleNeedAQuorum(t *testing.T) {
-	s := newRestartScript(t, 5)
-	bundle, err := checkpoint.DecodeBundle(s.getMembers(), nil, s.source.bundles[scriptStartNumber])
-	require.NoError(t, err)
-	bundle.Certificate.Signers, bundle.Certificate.Signatures = bundle.Certificate.Signers[1:], bundle.Certificate.Signatures[1:]
-	s.source.bundles[scriptStartNumber] = bundle.Encode()
-	s.machine.catchUp.isAwaited[2] = true
-	s.machine.HandleMessage(s.now, 2, append(wire.NewMessage(wire.KindCertificate), bundle.Certificate.Encode()...))
-	s.deliverCheckpoints(scriptStartNumber + 1)
-	if number := s.machine.GetStatus().HighestCertificate; number != scriptStartNumber {
-		t.Fatalf("the highest certificate is %d, expected %d", number, scriptStartNumber)
-	}
-}
-
 // A long epoch at peak load gives a bundle that the transport drops. Its requester must learn to use an image.
 func TestOversizedBundleIsAnsweredAsPruned(t *testing.T) {
 	n := startTestNetwork(t, 5, 1)
@@ -283,9 +267,8 @@ func FuzzHandleMessage(f *testing.F) {
 				alone.takeStalledPath(0)
 				alone.submitPayment(0, alone.createPayment(1, 1))
 			}
-			machine.catchUp.pulls[2] = &bundlePull{sources: []protocol.ValidatorIndex{1, 2, 3, 4}, askedAt: map[protocol.ValidatorIndex]time.Time{}}
 			for peer := protocol.ValidatorIndex(1); peer < 5; peer++ {
-				machine.catchUp.isAwaited[peer], machine.lanes.expectedBatches[peer] = true, 1
+				machine.lanes.expectedBatches[peer] = 1
 				machine.HandleMessage(alone.now, peer, message)
 				alone.runTick()
 			}

@@ -86,7 +86,7 @@ func TestRollbackByOneCheckpointIsDetected(t *testing.T) {
 func TestStalledPathFirstAppliesTheHighestCertificate(t *testing.T) {
 	s := newLaggingScript(t, 0)
 	s.sendReplies(1, 6, scriptStartNumber, true, recovery.DiskNotStale)
-	s.machine.catchUp.highestNumber++
+	s.deliverCertificate(scriptStartNumber + 1)
 	s.runFor(recovery.StalledNetworkTimeout)
 	s.expectState(StateFollowing, false)
 }

@@ -24,7 +24,7 @@ func (r *Replica) newRecovery(now time.Time, hasRecords bool) (*recovery.Machine
 	}, recovery.Env{
 		GetTime:               r.getTime,
 		GetHeader:             r.getHeader,
-		GetHighestCertificate: r.getHighestCertificate,
+		GetHighestCertificate: func() recovery.HighestCertificate { return r.downloader.GetHighestCertificate() },
 		GetEpochInterval:      func() time.Duration { return config.Timing.EpochInterval },
 		GetArchivedNumber:     r.getArchivedNumber,
 		IsFaulty:              r.isFaulty,
@@ -77,14 +77,9 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 	if progress.IsVoting {
 		r.recordConfirmation(now, from, progress.AppliedNumber, false)
 	}
-	if from == r.config.Self {
-		return
+	if from != r.config.Self {
+		r.downloader.RecordProgress(now, from, progress)
 	}
-	if sender := r.findOwnProvider(from); sender != nil {
-		sender.heardAt = now
-	}
-	r.peers[from].applied = progress.AppliedNumber
-	r.recordCertificateClaim(now, from, progress.HighestNumber)
 }
 
 func (r *Replica) discloseSignedVotes() checkpoint.SignedVotes {
@@ -110,7 +105,7 @@ const maxLockRetentionViews = 12
 func (r *Replica) findApprovedProposal(now time.Time) protocol.Hash {
 	r.followSampleView(now)
 	proposal, batches := r.coordinator.FetchViewProposal(now)
-	if proposal == nil || r.catchUp.highestNumber >= proposal.Epoch || r.reviewer.CheckFinalPayments(proposal, batches) != nil {
+	if proposal == nil || r.downloader.GetHighestNumber() >= proposal.Epoch || r.reviewer.CheckFinalPayments(proposal, batches) != nil {
 		return protocol.Hash{}
 	}
 	if !r.recovery.GetPhase().IsStale() && r.coordinator.CountProposedViews() <= maxLockRetentionViews && !r.reviewer.keepsLocks(proposal, batches) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
@@ -51,14 +52,22 @@ func newRestartScript(t *testing.T, validatorCount int) *restartScript {
 	return s
 }
 
-// deliverCheckpoints hands over the certified checkpoints up to number, as answers to pulls.
+// deliverCheckpoints hands over the certified checkpoints up to number, as completed downloads.
 func (s *restartScript) deliverCheckpoints(number uint64) {
 	for next := s.machine.header.Number + 1; next <= number; next++ {
-		s.machine.catchUp.pulls[next] = &bundlePull{sources: []protocol.ValidatorIndex{1}, askedAt: map[protocol.ValidatorIndex]time.Time{}}
-		s.machine.HandleMessage(s.now, 1, append(wire.NewMessage(wire.KindBundle, next, next), s.source.bundles[next-1]...))
+		bundle, err := checkpoint.DecodeBundle(s.getMembers(), nil, s.source.bundles[next-1])
+		require.NoError(s.t, err)
+		s.machine.downloader.AddBundle(s.now, bundle)
 		s.drainOutput(0)
 	}
 	s.runFor(100 * time.Millisecond)
+}
+
+// deliverCertificate hands over the certificate of checkpoint number without its bundle.
+func (s *restartScript) deliverCertificate(number uint64) {
+	bundle, err := checkpoint.DecodeBundle(s.getMembers(), nil, s.source.bundles[number-1])
+	require.NoError(s.t, err)
+	s.machine.downloader.RecordCertificate(s.now, bundle.Certificate)
 }
 
 // sendReplies answers the progress request as the validators first to last.
@@ -258,9 +267,9 @@ func TestValidatorThatIsBehindDeclinesTerminals(t *testing.T) {
 	}
 	expectDecline(true)
 	s.sendReplies(1, 4, scriptStartNumber, false, recovery.DiskNotStale)
-	s.machine.catchUp.highestNumber = scriptStartNumber + 2
+	s.deliverCertificate(scriptStartNumber + 2)
 	expectDecline(false)
-	s.machine.catchUp.highestNumber++
+	s.deliverCertificate(scriptStartNumber + 3)
 	expectDecline(true)
 }
 

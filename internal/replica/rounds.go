@@ -59,12 +59,12 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 	r.rounds.silence.statusTimes[from] = now
 	r.recordConfirmation(now, from, header.Applied, header.IsConfirmed)
 	r.recordStatusTime(now, from, &header)
-	peer := &r.peers[from]
-	peer.applied, peer.view = header.Applied, header.View
+	r.downloader.RecordApplied(from, header.Applied)
+	r.peers[from].view = header.View
 	if header.View > 0 && header.Applied == r.header.Number {
 		r.rounds.hasHighView = true
 	}
-	r.recordCertificateClaim(now, from, header.HighestCertificate)
+	r.downloader.RecordClaim(now, from, header.HighestCertificate)
 	switch rounds := &r.rounds; {
 	case rounds.isPermitted && r.isRoundReady(now):
 		r.runRound(now)
@@ -150,7 +150,7 @@ func (r *Replica) runRound(now time.Time) {
 func (r *Replica) sendStatus(now time.Time) {
 	isRefresh := r.isRefreshDue(now)
 	status := r.voter.BuildStatus(snow.StatusHeader{
-		Applied: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
+		Applied: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
 		LockRank: r.coordinator.GetLockRank(), IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
 		RepeatMillis: r.rounds.advanceRepeatWindow(now),
 	}, min(statusTargetBytes, r.countBytesBesideShard()))
@@ -195,7 +195,7 @@ func (r *Replica) followSampleView(now time.Time) {
 	r.rounds.hasHighView = false
 	var views []uint32
 	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
-		if peer := r.peers[member]; peer.applied == r.header.Number && peer.view > r.coordinator.GetView() {
+		if peer := r.peers[member]; r.downloader.GetPeerApplied(member) == r.header.Number && peer.view > r.coordinator.GetView() {
 			views = append(views, peer.view)
 		}
 	}

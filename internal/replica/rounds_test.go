@@ -72,12 +72,12 @@ func TestLateReportAfterARestartIsNoClockOffset(t *testing.T) {
 	const delay = 20 * time.Second
 	for _, hasRestarted := range []bool{false, true} {
 		r := startTestNetwork(t, 5, 2).replicas[0]
-		r.catchUp.clockOffset, r.rounds.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
+		r.clockOffset, r.rounds.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
 		r.rounds.lastReportOffset = delay
 		if hasRestarted {
 			r.rounds.votingSince = r.rounds.reportedAt
 		}
-		r.finishCatchUpStep()
+		r.measureClockOffset()
 		require.Equal(t, hasRestarted, r.GetStatus().ClockOffset != delay)
 	}
 }

@@ -1,19 +1,21 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
 // cutOffBeyondAnImage returns a network whose validator 0 has just been reconnected, far behind.
-func cutOffBeyondAnImage(t *testing.T, validatorCount int) *testNetwork {
-	n := startTestNetwork(t, validatorCount, 3)
+func cutOffBeyondAnImage(t *testing.T, validatorCount int, edits ...func(*Config)) *testNetwork {
+	n := startTestNetwork(t, validatorCount, 3, edits...)
 	n.genesis.ImageInterval = 4
 	n.isLost = func(next delivery) bool { return (next.from == 0) != (next.to == 0) }
 	n.runFor(150 * time.Second)
@@ -40,15 +42,15 @@ func TestValidatorThatWasCutOffAsksForAnImageIfThatIsShorter(t *testing.T) {
 		"slow replay":             {func(*testNetwork) {}, true},
 		"fast replay":             {func(n *testNetwork) { n.limitBundleRate(300 * time.Millisecond) }, false},
 		"live epochs not applied": {func(n *testNetwork) { n.limitBundleRate(time.Minute) }, false},
-		"archive":                 {func(n *testNetwork) { n.replicas[0].config.IsArchive = true }, false},
+		"archive":                 {func(*testNetwork) {}, false},
 		"quorum needs it":         {func(n *testNetwork) { n.replicas[4] = nil }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := cutOffBeyondAnImage(t, 5)
+			n := cutOffBeyondAnImage(t, 5, func(config *Config) { config.IsArchive = name == "archive" })
 			n.limitBundleRate(time.Second)
 			test.editNetwork(n)
 			n.runFor(25 * time.Second)
-			require.Equal(t, test.expectsImage, n.replicas[0].catchUp.isAwaitingImage)
+			require.Equal(t, test.expectsImage, n.replicas[0].downloader.IsAwaitingImage())
 		})
 	}
 }
@@ -58,7 +60,7 @@ func TestVoterTakesNoImageIfABareQuorumCannotConfirmIt(t *testing.T) {
 	n := cutOffBeyondAnImage(t, 6)
 	n.limitBundleRate(time.Second)
 	n.runFor(25 * time.Second)
-	require.False(t, n.replicas[0].catchUp.isAwaitingImage)
+	require.False(t, n.replicas[0].downloader.IsAwaitingImage())
 }
 
 func TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute(t *testing.T) {
@@ -69,16 +71,15 @@ func TestValidatorThatTheQuorumNeedsCatchesUpWithinAMinute(t *testing.T) {
 	n.limitBundleRate(2 * time.Second)
 	n.replicas[4] = nil
 	n.runFor(time.Minute)
-	require.True(t, n.replicas[0].isReady() || n.replicas[0].catchUp.isAwaitingImage, "the validator is not ready, and asks for no image")
+	require.True(t, n.replicas[0].isReady() || n.replicas[0].downloader.IsAwaitingImage(), "the validator is not ready, and asks for no image")
 }
 
 // KB176: a long download ends more than an image interval behind.
 func TestStateSyncIsFollowedByTheLog(t *testing.T) {
 	for _, followsStateSync := range []bool{false, true} {
 		n := cutOffBeyondAnImage(t, 5)
-		r := n.startValidator(0)
-		r.config.FollowsStateSync = followsStateSync
-		n.waitUntil("the end of the catch-up", func() bool { return r.catchUp.isAwaitingImage || r.isReady() })
+		r := n.startValidator(0, func(config *Config) { config.FollowsStateSync = followsStateSync })
+		n.waitUntil("the end of the catch-up", func() bool { return r.downloader.IsAwaitingImage() || r.isReady() })
 		require.Equal(t, followsStateSync, r.isReady())
 	}
 }
@@ -109,7 +110,7 @@ func TestOnePrunedAnswerSufficesOnlyWithoutAHolder(t *testing.T) {
 			n.replicas[0].config.Store, n.disks[2], backup.isStale = prunedStore{n.disks[0]}, backup, true
 			machine := n.startValidator(2)
 			n.runFor(30 * time.Second)
-			require.Equal(t, !hasHolder, machine.catchUp.isAwaitingImage, "request for an image")
+			require.Equal(t, !hasHolder, machine.downloader.IsAwaitingImage(), "request for an image")
 		})
 	}
 }
@@ -126,8 +127,14 @@ func TestPrunedLogIsDetectedSoonInAStalledNetwork(t *testing.T) {
 	for index := 1; index < runningCount; index++ {
 		n.replicas[index].config.Store = prunedStore{n.disks[index]}
 	}
-	machine, startTime := n.startValidator(0), n.now
-	n.waitUntil("a request for an image", func() bool { return machine.catchUp.isAwaitingImage })
-	require.Len(t, machine.catchUp.pulls[machine.header.Number+1].prunedBy, prunedAnswerCount)
+	machine, startTime, prunedBy := n.startValidator(0), n.now, map[protocol.ValidatorIndex]bool{}
+	n.isLost = func(next delivery) bool {
+		if bytes.HasPrefix(next.payload, wire.NewMessage(wire.KindBundle, machine.header.Number+1)) {
+			prunedBy[next.from] = true
+		}
+		return false
+	}
+	n.waitUntil("a request for an image", func() bool { return machine.downloader.IsAwaitingImage() })
+	require.Len(t, prunedBy, prunedAnswerCount)
 	require.Less(t, n.now.Sub(startTime), recovery.StalledNetworkTimeout+3*time.Second)
 }

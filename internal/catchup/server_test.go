@@ -1,4 +1,4 @@
-package replica
+package catchup
 
 import (
 	"math/rand/v2"
@@ -8,33 +8,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
 // One validator of 2,000 can upload a bundle of the peak load every 24 s. The other validators are only senders here.
-func TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp(t *testing.T) {
-	const validatorCount, liarCount, bundleBytes = 2000, 400, 3 << 20
+func TestFloodOfBundleRequestsLeavesCapacityForAValidatorThatCatchesUp(t *testing.T) {
+	const liarCount = 400
 	for name, requestsPerTick := range map[string]int{"repeated requests": 1, "one request each": 0} {
 		t.Run(name, func(t *testing.T) {
-			n, random := newTestNetwork(t, validatorCount), rand.New(rand.NewPCG(1, 1))
-			server := n.startValidator(0)
-			n.disks[0].bundles = [][]byte{make([]byte, bundleBytes)}
-			isServed, servedBytes := map[protocol.ValidatorIndex]bool{}, 0
-			n.isLost = func(next delivery) bool {
-				if wire.Kind(next.payload[0]) == wire.KindBundle {
-					isServed[next.to], servedBytes = true, servedBytes+len(next.payload)
-				}
-				return true
-			}
-			requestBundle := func(peer int) {
-				server.HandleMessage(n.now, protocol.ValidatorIndex(peer), wire.NewMessage(wire.KindBundleRequest, 1))
-			}
+			s, random, servedBytes := newServerScript(t), rand.New(rand.NewPCG(1, 1)), 0
+			s.header.Number, s.downloader.highest.Number = 0, 0 // No certificates form, so every peer is served as by a backup.
+			startTime := s.now
+			requestBundle := func(peer int) { s.sendRequests(wire.KindBundleRequest, 1, protocol.ValidatorIndex(peer)) }
 			runFlood := func(duration time.Duration) {
-				for end := n.now.Add(duration); n.now.Before(end); n.runTick() {
+				for end := s.now.Add(duration); s.now.Before(end); servedBytes += s.tickServer() {
 					for range requestsPerTick {
 						requestBundle(1 + random.IntN(liarCount))
 					}
+					s.now = s.now.Add(50 * time.Millisecond)
 				}
 			}
 			for liar := range liarCount {
@@ -43,11 +37,11 @@ func TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp(t *testing.T)
 			for honest := liarCount + 1; honest <= liarCount+3; honest++ {
 				runFlood(time.Minute)
 				requestBundle(honest)
-				if runFlood(bundleHedgeDelay); !isServed[protocol.ValidatorIndex(honest)] {
-					t.Fatalf("validator %d has no bundle %v after its request, and %d others have one", honest, bundleHedgeDelay, len(isServed))
+				if runFlood(bundleHedgeDelay); s.servedBytes[protocol.ValidatorIndex(honest)] < peakBundleBytes {
+					t.Fatalf("validator %d has no bundle %v after its request, and %d others have one", honest, bundleHedgeDelay, len(s.servedBytes))
 				}
 			}
-			if limit := int(n.now.Sub(testStartTime).Seconds())*server.getUploadShare(networkServedBytesPerSecond) + servedBurstBytes + 2*bundleBytes; servedBytes > limit {
+			if limit := int(s.now.Sub(startTime).Seconds())*peerbudget.GetUploadShare(networkServedBytesPerSecond, len(s.members.Validators)) + peerbudget.MaxBurstBytes + 2*peakBundleBytes; servedBytes > limit {
 				t.Fatalf("%d bytes were served, expected at most %d", servedBytes, limit)
 			}
 		})
@@ -56,21 +50,28 @@ func TestFloodOfBundleRequestsLeavesRoomForAValidatorThatCatchesUp(t *testing.T)
 
 // serverScript is validator 0 of 2,000 in a network that forms a checkpoint of the peak load every 2 s. The test plays the others.
 type serverScript struct {
-	*testNetwork
-	server      *Replica
+	*fixture
 	servedBytes map[protocol.ValidatorIndex]int
 }
 
 const peakBundleBytes, peakCertificateBytes = 3 << 20, 77 << 10
 
 func newServerScript(t *testing.T) *serverScript {
-	s := &serverScript{testNetwork: newTestNetwork(t, 2000), servedBytes: map[protocol.ValidatorIndex]int{}}
-	s.server = s.startValidator(0)
-	s.disks[0].bundles = [][]byte{make([]byte, peakBundleBytes)}
-	applied := *s.server.header
-	applied.Number = 1
-	s.server.header, s.server.catchUp.highestNumber, s.server.catchUp.highestMessage = &applied, 1, make([]byte, peakCertificateBytes)
+	network := &genesis.Genesis{Validators: make([]genesis.Validator, 2000), LaneCount: 2, MaxBatchPayments: 512}
+	s := &serverScript{fixture: newFixture(t, network, nil), servedBytes: map[protocol.ValidatorIndex]int{}}
+	s.storedBundle = make([]byte, peakBundleBytes)
+	s.header.Number, s.downloader.highest.Number, s.downloader.highestMessage = 1, 1, make([]byte, peakCertificateBytes)
 	return s
+}
+
+// tickServer returns the bytes that one tick sends.
+func (s *serverScript) tickServer() (totalBytes int) {
+	s.server.Tick(s.now)
+	for _, message := range s.takeMessages() {
+		s.servedBytes[message.To[0]] += len(message.Payload)
+		totalBytes += len(message.Payload)
+	}
+	return totalBytes
 }
 
 // serveFor runs only the serving of validator 0, calls beforeCheckpoint every 2 s, and returns the bytes sent.
@@ -78,22 +79,17 @@ func (s *serverScript) serveFor(duration time.Duration, beforeCheckpoint func())
 	for tick := range int(duration / (50 * time.Millisecond)) {
 		if s.now = s.now.Add(50 * time.Millisecond); tick%40 == 0 {
 			beforeCheckpoint()
-			s.server.catchUp.highestNumber, s.server.catchUp.certifiedAt = s.server.catchUp.highestNumber+1, s.now
-			s.server.providers.refillQuotas(peakBundleBytes)
+			s.downloader.highest.Number, s.downloader.highest.ReceivedAt = s.downloader.highest.Number+1, s.now
+			s.server.RefillQuotas(peakBundleBytes)
 		}
-		s.server.tickServing(s.now)
-		s.drainOutput(0)
-		for _, sent := range s.queue {
-			s.servedBytes[sent.to], totalBytes = s.servedBytes[sent.to]+len(sent.payload), totalBytes+len(sent.payload)
-		}
-		s.queue = nil
+		totalBytes += s.tickServer()
 	}
 	return totalBytes
 }
 
 // splitPeers returns the peers that validator 0 is a provider of, and the others.
 func (s *serverScript) splitPeers() (provided, others []protocol.ValidatorIndex) {
-	for peer := protocol.ValidatorIndex(1); int(peer) < len(s.replicas); peer++ {
+	for peer := protocol.ValidatorIndex(1); int(peer) < len(s.members.Validators); peer++ {
 		if s.server.isProviderOf(peer) {
 			provided = append(provided, peer)
 		} else {
@@ -106,7 +102,11 @@ func (s *serverScript) splitPeers() (provided, others []protocol.ValidatorIndex)
 
 func (s *serverScript) sendRequests(kind wire.Kind, number uint64, peers ...protocol.ValidatorIndex) {
 	for _, peer := range peers {
-		s.server.HandleMessage(s.now, peer, wire.NewMessage(kind, number))
+		if kind == wire.KindBundleRequest {
+			s.server.HandleBundleRequest(s.now, peer, wire.NewMessage(kind, number))
+		} else {
+			s.server.HandleCertificateRequest(s.now, peer, wire.NewMessage(kind, number))
+		}
 	}
 }
 
@@ -130,7 +130,7 @@ func TestLiarsThatUseTheirQuotasDrawLittleAndDelayNoOtherPeer(t *testing.T) {
 func TestPeerThatIsErasedTwiceIsServedAtFullSpeedTwice(t *testing.T) {
 	s := newServerScript(t)
 	provided, _ := s.splitPeers()
-	s.server.header.Number = 128
+	s.header.Number = 128
 	for range 2 {
 		// The log from an image has 128 bundles, and 8 of the providers answer.
 		for range 128 / 8 {
@@ -145,13 +145,13 @@ func TestOnlyProvidersAndBackupsServeBundlesWhileCertificatesForm(t *testing.T) 
 	_, others := s.splitPeers()
 	var backedPeer protocol.ValidatorIndex
 	for _, peer := range others {
-		if backups := s.server.listBackups(peer); slices.Contains(backups[:], 0) {
+		if backups := s.server.assignment.listBackups(peer, 1); slices.Contains(backups[:], 0) {
 			backedPeer = peer
 		} else {
 			s.sendRequests(wire.KindBundleRequest, 1, peer)
 		}
 	}
-	require.Zero(t, s.server.serving.backupBundles.CountWaiting())
+	require.Zero(t, s.server.backupBundles.CountWaiting())
 	s.sendRequests(wire.KindBundleRequest, 1, backedPeer)
 	s.serveFor(bundleHedgeDelay, func() {})
 	require.Len(t, s.servedBytes, 1)
@@ -166,7 +166,7 @@ func TestCertificatesGoSlowlyToPeersWithoutALease(t *testing.T) {
 	s.serveFor(100*time.Millisecond, func() {
 		flood()
 		s.sendRequests(wire.KindCertificateRequest, 0, provided[0])
-		s.sendRequests(wire.KindCertificateRequest, s.server.catchUp.highestNumber, provided[1])
+		s.sendRequests(wire.KindCertificateRequest, s.downloader.highest.Number, provided[1])
 	})
 	require.Equal(t, peakCertificateBytes, s.servedBytes[provided[0]])
 	require.Zero(t, s.servedBytes[provided[1]], "the peer has the highest certificate")
@@ -175,12 +175,10 @@ func TestCertificatesGoSlowlyToPeersWithoutALease(t *testing.T) {
 func TestCertificateRequestWithinTheLimitNeedsNoTick(t *testing.T) {
 	s := newServerScript(t)
 	provided, _ := s.splitPeers()
-	s.drainOutput(0)
-	s.queue = nil
 	for range 100 {
 		s.sendRequests(wire.KindCertificateRequest, 0, provided[0])
 	}
-	s.drainOutput(0)
-	require.Len(t, s.queue, 1+servedBurstBytes/peakCertificateBytes)
-	require.Len(t, s.queue[0].payload, peakCertificateBytes)
+	messages := s.takeMessages()
+	require.Len(t, messages, 1+peerbudget.MaxBurstBytes/peakCertificateBytes)
+	require.Len(t, messages[0].Payload, peakCertificateBytes)
 }

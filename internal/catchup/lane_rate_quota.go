@@ -1,9 +1,10 @@
-package replica
+package catchup
 
 import (
 	"time"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -13,8 +14,6 @@ import (
 // the newest bundles, and batches that the peer has pulled before. While the links are congested, it covers every bundle and batch.
 // See journal/bugs/kb23-congested-large-network.md.
 const (
-	// congestedLateShare of the sample is more than the faulty validators can make late.
-	congestedLateShare = 1.0 / 3
 	// congestionHoldDuration follows the last congested tick, because the congestion would return without the quota.
 	congestionHoldDuration = time.Minute
 	laneRateQuotaPeriod    = time.Second
@@ -38,18 +37,18 @@ type pulledTip struct {
 }
 
 // newLaneRateQuota gives a peer the byte rate of all lanes from its providers together. That is twice the peak load, so it still catches up.
-func (r *Replica) newLaneRateQuota() laneRateQuota {
-	laneBytes := r.epochs[0].rules.GetBudgetBytes() * int(laneRateQuotaPeriod/lane.BudgetInterval)
-	periodBytes := laneBytes * r.members.LaneCount / max(1, min(maxProviderCount, len(r.peers)-1))
+func newLaneRateQuota(members *membership.Configuration) laneRateQuota {
+	laneBytes := lane.Rules{MaxBatchPayments: members.MaxBatchPayments}.GetBudgetBytes() * int(laneRateQuotaPeriod/lane.BudgetInterval)
+	periodBytes := laneBytes * members.LaneCount / max(1, min(maxProviderCount, len(members.Validators)-1))
 	return laneRateQuota{
 		usedBytes:  peerbudget.New(peerbudget.Limits{Reserved: periodBytes, Period: laneRateQuotaPeriod}),
 		pulledTips: map[pulledChain]pulledTip{},
 	}
 }
 
-func (r *Replica) tickLaneRateQuota(now time.Time) {
-	quota := &r.serving.laneRateQuota
-	if quota.usedBytes.Renew(now); r.measureLateShare(now) > congestedLateShare {
+func (s *Server) tickLaneRateQuota(now time.Time) {
+	quota := &s.laneRateQuota
+	if quota.usedBytes.Renew(now); s.env.AreLinksCongested(now) {
 		quota.congestedAt = now
 	}
 }
@@ -59,27 +58,27 @@ func (q *laneRateQuota) isCongested(now time.Time) bool {
 }
 
 // isBundleMetered reports whether the bundle of checkpoint number counts against the laneRateQuota.
-func (r *Replica) isBundleMetered(now time.Time, number uint64) bool {
-	return number+bundleWindow > r.header.Number || r.serving.laneRateQuota.isCongested(now)
+func (s *Server) isBundleMetered(now time.Time, number uint64) bool {
+	return number+bundleWindow > s.env.GetHeader().Number || s.laneRateQuota.isCongested(now)
 }
 
-func (r *Replica) isBundleOverQuota(now time.Time, peer protocol.ValidatorIndex, number uint64) bool {
-	return r.isBundleMetered(now, number) && r.serving.laneRateQuota.usedBytes.GetAvailable(peer) == 0
+func (s *Server) isBundleOverQuota(now time.Time, peer protocol.ValidatorIndex, number uint64) bool {
+	return s.isBundleMetered(now, number) && s.laneRateQuota.usedBytes.GetAvailable(peer) == 0
 }
 
-// acquireBatch reports whether peer may pull batch, and if so charges it.
-func (q *laneRateQuota) acquireBatch(now time.Time, peer protocol.ValidatorIndex, batch *lane.Batch) bool {
-	chain := pulledChain{peer: peer, epochParity: int(batch.Epoch % 2), laneIndex: batch.Lane}
-	tip := q.pulledTips[chain]
+// AcquireBatch reports whether peer may pull batch, and if so charges it.
+func (s *Server) AcquireBatch(now time.Time, peer protocol.ValidatorIndex, batch *lane.Batch) bool {
+	quota, chain := &s.laneRateQuota, pulledChain{peer: peer, epochParity: int(batch.Epoch % 2), laneIndex: batch.Lane}
+	tip := quota.pulledTips[chain]
 	isRepeated := tip.epoch == batch.Epoch && batch.Height <= tip.height
-	if isRepeated || q.isCongested(now) {
-		if q.usedBytes.GetAvailable(peer) == 0 {
+	if isRepeated || quota.isCongested(now) {
+		if quota.usedBytes.GetAvailable(peer) == 0 {
 			return false
 		}
-		q.usedBytes.Charge(peer, len(batch.Encoded))
+		quota.usedBytes.Charge(peer, len(batch.Encoded))
 	}
 	if !isRepeated {
-		q.pulledTips[chain] = pulledTip{epoch: batch.Epoch, height: batch.Height}
+		quota.pulledTips[chain] = pulledTip{epoch: batch.Epoch, height: batch.Height}
 	}
 	return true
 }

@@ -1,4 +1,4 @@
-package replica
+package catchup
 
 import (
 	"cmp"
@@ -52,20 +52,20 @@ type bundlePull struct {
 
 // downloadBundles requests the missing bundles of the window. Only the lowest one is requested again after
 // a timeout: the others share its link, so they are late whenever that link is slow.
-func (r *Replica) downloadBundles(now time.Time) {
-	state, isLowest := &r.catchUp, true
-	for number := r.header.Number + 1; number <= min(state.highestNumber, r.header.Number+bundleWindow); number++ {
-		if state.bundles[number] != nil {
+func (d *Downloader) downloadBundles(now time.Time) {
+	isLowest := true
+	for number := d.env.GetHeader().Number + 1; number <= min(d.highest.Number, d.env.GetHeader().Number+bundleWindow); number++ {
+		if d.bundles[number] != nil {
 			continue
 		}
-		r.probeProviders(now)
-		pull := state.pulls[number]
+		d.probeProviders(now)
+		pull := d.pulls[number]
 		if pull == nil {
 			pull = &bundlePull{askedAt: map[protocol.ValidatorIndex]time.Time{}, startedAt: now}
-			state.pulls[number] = pull
+			d.pulls[number] = pull
 		}
-		if pull.verifyingCount == 0 && (!pull.isWaiting || (isLowest && (r.isOverdue(now, pull) || r.isSearchingForHolder(now, pull)))) {
-			r.requestBundle(now, pull, number)
+		if pull.verifyingCount == 0 && (!pull.isWaiting || (isLowest && (d.isOverdue(now, pull) || d.isSearchingForHolder(now, pull)))) {
+			d.requestBundle(now, pull, number)
 		}
 		isLowest = false
 	}
@@ -73,29 +73,29 @@ func (r *Replica) downloadBundles(now time.Time) {
 
 // isSearchingForHolder reports whether the next backup is asked in each tick. That applies in a stalled network, where many
 // are down, from the first answer that the bundle is pruned until any notice. The timeouts would delay isPruned by over 10 s.
-func (r *Replica) isSearchingForHolder(now time.Time, pull *bundlePull) bool {
-	return len(pull.prunedBy) > 0 && pull.latestNoticedBytes == 0 && r.findOwnProvider(pull.lastSource) == nil && r.isCertificateOverdue(now)
+func (d *Downloader) isSearchingForHolder(now time.Time, pull *bundlePull) bool {
+	return len(pull.prunedBy) > 0 && pull.latestNoticedBytes == 0 && d.findOwnProvider(pull.lastSource) == nil && d.highest.IsSuccessorOverdue(now)
 }
 
 // isOverdue restarts the timeout of a transfer whenever another bundle arrives, which shows that the link was busy.
-func (r *Replica) isOverdue(now time.Time, pull *bundlePull) bool {
+func (d *Downloader) isOverdue(now time.Time, pull *bundlePull) bool {
 	timeout := bundleHedgeDelay
 	if pull.noticedBytes > 0 {
-		bytesPerSecond := max(minBytesPerSecond, r.catchUp.downloadBytesPerSecond/2)
-		timeout = min(timeout+time.Duration(r.limitNoticedBytes(pull.noticedBytes))*time.Second/time.Duration(bytesPerSecond), maxFirstTimeout)
+		bytesPerSecond := max(minBytesPerSecond, d.downloadBytesPerSecond/2)
+		timeout = min(timeout+time.Duration(d.limitNoticedBytes(pull.noticedBytes))*time.Second/time.Duration(bytesPerSecond), maxFirstTimeout)
 		for range len(pull.senders) - 1 {
 			timeout = min(2*timeout, maxTransferTimeout)
 		}
 	}
-	return now.Sub(pull.waitingSince) >= timeout && (len(pull.senders) == 0 || now.Sub(r.catchUp.downloadedAt) >= timeout)
+	return now.Sub(pull.waitingSince) >= timeout && (len(pull.senders) == 0 || now.Sub(d.downloadedAt) >= timeout)
 }
 
 // limitNoticedBytes keeps a false notice from extending its sender's timeout. The limit follows from
 // the median notice of the window, and from the batches that this validator holds of a live epoch.
-func (r *Replica) limitNoticedBytes(noticedBytes int) int {
+func (d *Downloader) limitNoticedBytes(noticedBytes int) int {
 	const maxSizeFactor = 8
 	var sizes []int
-	for _, pull := range r.catchUp.pulls {
+	for _, pull := range d.pulls {
 		if pull.latestNoticedBytes > 0 {
 			sizes = append(sizes, pull.latestNoticedBytes)
 		}
@@ -104,24 +104,15 @@ func (r *Replica) limitNoticedBytes(noticedBytes int) int {
 		return noticedBytes
 	}
 	slices.Sort(sizes)
-	expectedBytes := sizes[len(sizes)/2]
-	for _, epoch := range r.epochs {
-		heldBytes := 0
-		for index := range epoch.lanes {
-			for _, batch := range epoch.lanes[index].chain.GetBatches() {
-				heldBytes += len(batch.Encoded)
-			}
-		}
-		expectedBytes = max(expectedBytes, heldBytes)
-	}
+	expectedBytes := max(sizes[len(sizes)/2], d.env.CountEpochBytes())
 	return min(noticedBytes, maxSizeFactor*expectedBytes)
 }
 
-func (r *Replica) requestBundle(now time.Time, pull *bundlePull, number uint64) {
-	if last := r.findOwnProvider(pull.lastSource); last != nil && pull.isWaiting {
+func (d *Downloader) requestBundle(now time.Time, pull *bundlePull, number uint64) {
+	if last := d.findOwnProvider(pull.lastSource); last != nil && pull.isWaiting {
 		last.overdueAt = now
 	}
-	source, isFound := r.chooseSource(now, pull, number)
+	source, isFound := d.chooseSource(now, pull, number)
 	if !isFound {
 		return
 	}
@@ -130,15 +121,15 @@ func (r *Replica) requestBundle(now time.Time, pull *bundlePull, number uint64) 
 	}
 	pull.askedAt[source], pull.lastSource = now, source
 	pull.isWaiting, pull.waitingSince, pull.noticedBytes = true, now, 0
-	r.output.Send(wire.NewMessage(wire.KindBundleRequest, number), source)
+	d.config.Actions.Send(wire.NewMessage(wire.KindBundleRequest, number), source)
 }
 
 // chooseSource turns to the backups if no provider can be asked, and half of the time if all have had a timeout.
-func (r *Replica) chooseSource(now time.Time, pull *bundlePull, number uint64) (source protocol.ValidatorIndex, isFound bool) {
-	best := r.chooseProvider(now, pull, number)
+func (d *Downloader) chooseSource(now time.Time, pull *bundlePull, number uint64) (source protocol.ValidatorIndex, isFound bool) {
+	best := d.chooseProvider(now, pull, number)
 	isProbed := now.Sub(pull.startedAt) >= bundleHedgeDelay // Until then, replies to the first probe can be missing.
-	if isProbed && (best == nil || (best.getPenalty(now) > 0 && r.random.IntN(2) == 0)) {
-		if backup, isUsable := r.chooseBackup(now, pull); isUsable {
+	if isProbed && (best == nil || (best.getPenalty(now) > 0 && d.config.Random.IntN(2) == 0)) {
+		if backup, isUsable := d.chooseBackup(now, pull); isUsable {
 			return backup, true
 		}
 	}
@@ -149,12 +140,12 @@ func (r *Replica) chooseSource(now time.Time, pull *bundlePull, number uint64) (
 }
 
 // canAsk allows a repeated request to a peer, since the request or the answer can be lost.
-func (r *Replica) canAsk(now time.Time, pull *bundlePull, peer protocol.ValidatorIndex) bool {
+func (d *Downloader) canAsk(now time.Time, pull *bundlePull, peer protocol.ValidatorIndex) bool {
 	interval := repeatInterval
 	if slices.Contains(pull.senders, peer) {
 		interval = requestLifetime
 	}
-	return peer != r.config.Self && !r.peers[peer].isFaulty && now.Sub(pull.askedAt[peer]) >= interval
+	return peer != d.config.Self && !d.env.IsFaulty(peer) && now.Sub(pull.askedAt[peer]) >= interval
 }
 
 func (p *provider) getPenalty(now time.Time) time.Duration {
@@ -163,15 +154,15 @@ func (p *provider) getPenalty(now time.Time) time.Duration {
 
 // chooseProvider selects among the providers that run and have applied the checkpoint. It prefers
 // those without a recent timeout, and then those with the fewest open requests.
-func (r *Replica) chooseProvider(now time.Time, pull *bundlePull, number uint64) (best *provider) {
+func (d *Downloader) chooseProvider(now time.Time, pull *bundlePull, number uint64) (best *provider) {
 	var bestCount int
-	providers := r.providers.providers
+	providers := d.providers
 	for position := range providers {
 		candidate := &providers[(uint64(position)+number)%uint64(len(providers))] // spreads the use of the quotas
-		if !r.canAsk(now, pull, candidate.index) || now.Sub(candidate.heardAt) > providerSilenceTimeout || r.peers[candidate.index].applied < number {
+		if !d.canAsk(now, pull, candidate.index) || now.Sub(candidate.heardAt) > providerSilenceTimeout || d.appliedNumbers[candidate.index] < number {
 			continue
 		}
-		openCount := r.countOpenRequests(candidate.index)
+		openCount := d.countOpenRequests(candidate.index)
 		if best == nil || cmp.Or(cmp.Compare(candidate.getPenalty(now), best.getPenalty(now)), cmp.Compare(openCount, bestCount)) < 0 {
 			best, bestCount = candidate, openCount
 		}
@@ -179,8 +170,8 @@ func (r *Replica) chooseProvider(now time.Time, pull *bundlePull, number uint64)
 	return best
 }
 
-func (r *Replica) countOpenRequests(source protocol.ValidatorIndex) (count int) {
-	for _, pull := range r.catchUp.pulls {
+func (d *Downloader) countOpenRequests(source protocol.ValidatorIndex) (count int) {
+	for _, pull := range d.pulls {
 		if slices.Contains(pull.sources, source) {
 			count++
 		}
@@ -190,26 +181,26 @@ func (r *Replica) countOpenRequests(source protocol.ValidatorIndex) (count int) 
 
 // chooseBackup tries one random backup, which is any validator while no certificates form.
 // It leaves providers to chooseProvider, which knows whether they run.
-func (r *Replica) chooseBackup(now time.Time, pull *bundlePull) (source protocol.ValidatorIndex, isFound bool) {
-	source = r.listBackups(r.config.Self)[r.random.IntN(backupCount)]
-	if r.isCertificateOverdue(now) {
-		source = protocol.ValidatorIndex(r.random.IntN(len(r.peers)))
+func (d *Downloader) chooseBackup(now time.Time, pull *bundlePull) (source protocol.ValidatorIndex, isFound bool) {
+	source = d.assignment.listBackups(d.config.Self, d.highest.Number)[d.config.Random.IntN(backupCount)]
+	if d.highest.IsSuccessorOverdue(now) {
+		source = protocol.ValidatorIndex(d.config.Random.IntN(len(d.config.Members.Validators)))
 	}
-	return source, r.findOwnProvider(source) == nil && r.canAsk(now, pull, source)
+	return source, d.findOwnProvider(source) == nil && d.canAsk(now, pull, source)
 }
 
 // findOpenPull returns the download of checkpoint number if it awaits an answer from peer.
-func (r *Replica) findOpenPull(peer protocol.ValidatorIndex, number uint64) *bundlePull {
-	if pull := r.catchUp.pulls[number]; pull != nil && r.catchUp.bundles[number] == nil && slices.Contains(pull.sources, peer) && !r.peers[peer].isFaulty {
+func (d *Downloader) findOpenPull(peer protocol.ValidatorIndex, number uint64) *bundlePull {
+	if pull := d.pulls[number]; pull != nil && d.bundles[number] == nil && slices.Contains(pull.sources, peer) && !d.env.IsFaulty(peer) {
 		return pull
 	}
 	return nil
 }
 
-func (r *Replica) handleBundleNotice(now time.Time, from protocol.ValidatorIndex, message []byte) {
+func (d *Downloader) handleBundleNotice(now time.Time, from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	number, size := reader.ReadUvarint(), reader.ReadInt(maxServedBytes)
-	pull := r.findOpenPull(from, number)
+	pull := d.findOpenPull(from, number)
 	if reader.Finish() != nil || pull == nil || slices.Contains(pull.senders, from) {
 		return
 	}
@@ -217,10 +208,10 @@ func (r *Replica) handleBundleNotice(now time.Time, from protocol.ValidatorIndex
 	pull.senders, pull.latestNoticedBytes = append(pull.senders, from), size
 }
 
-func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byte) {
+func (d *Downloader) handlePulledBundle(from protocol.ValidatorIndex, message []byte) {
 	reader := wire.NewReader(message[1:])
 	number, peerApplied, encoded := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadRemaining()
-	pull := r.findOpenPull(from, number)
+	pull := d.findOpenPull(from, number)
 	if reader.HasFailed() || pull == nil {
 		return
 	}
@@ -236,20 +227,21 @@ func (r *Replica) handlePulledBundle(from protocol.ValidatorIndex, message []byt
 		return
 	}
 	pull.verifyingCount++
-	config, members := &r.config, r.config.Membership.GetConfiguration(number)
-	r.output.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+	config, members := &d.config, d.config.Membership.GetConfiguration(number)
+	d.config.Actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
 		bundle, err := checkpoint.DecodeBundle(members, config.Cache, encoded)
-		isValid := err == nil && bundle.Certificate.Epoch == number && r.verifyCertificate(bundle.Certificate)
+		isValid := err == nil && bundle.Certificate.Epoch == number && d.verifyCertificate(bundle.Certificate)
 		return func(now time.Time) {
 			pull.verifyingCount--
 			if isValid {
 				duration := max(now.Sub(pull.askedAt[from]), time.Millisecond)
-				r.catchUp.downloadedAt, r.catchUp.downloadBytesPerSecond = now, int(float64(len(encoded))/duration.Seconds())
-				r.catchUp.replayRate.bundleCount++
-				r.catchUp.replayRate.bundleBytes += uint64(len(encoded))
-				r.queueBundle(now, bundle)
+				d.downloadedAt, d.downloadBytesPerSecond = now, int(float64(len(encoded))/duration.Seconds())
+				d.replayRate.bundleCount++
+				d.replayRate.bundleBytes += uint64(len(encoded))
+				d.AddBundle(now, bundle)
 			} else {
-				r.peers[from].isFaulty, pull.isWaiting = true, false
+				d.env.MarkFaulty(from)
+				pull.isWaiting = false
 			}
 		}
 	})
