@@ -70,6 +70,8 @@ time. A number or a date is included in the period. A time ends the period befor
 				summary.PaymentCount, checkpoints, summary.Opening.Balance, summary.Credits, summary.Debits, summary.Closing.Balance)
 			if summary.IsOpen {
 				text += fmt.Sprintf("\nThe period has not ended; the next statement needs --from %d", summary.Closing.Checkpoint+1)
+			} else {
+				text += fmt.Sprintf("\nThe next statement starts at --from %d", summary.Closing.Checkpoint+1)
 			}
 			if options.outputPath == "" {
 				command.PrintErrln(text)

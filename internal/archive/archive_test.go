@@ -111,6 +111,12 @@ func (a *testArchive) ProveBalance(_ context.Context, address payment.Address, n
 	return proof, err
 }
 
+func (a *testArchive) recomputeID(t testing.TB, entry *statement.Entry) {
+	fields, err := entry.GetFields()
+	require.NoError(t, err)
+	entry.PaymentID = fields.ComputeID(a.chain.Genesis.NetworkID)
+}
+
 func newRange(first, last uint64) statement.Range {
 	return statement.Range{FirstCheckpoint: first, LastCheckpoint: last}
 }
@@ -300,12 +306,12 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 		"endless pages":      func(page *statement.Page) { page.Payments = nil },
 		"changed amount": func(page *statement.Page) {
 			page.Payments[6].Amount++
-			page.Payments[6].PaymentID = page.Payments[6].ComputeID(chain.Genesis.NetworkID)
+			archive.recomputeID(t, &page.Payments[6])
 		},
 		"invented payment to self": func(page *statement.Page) {
 			invented := page.Payments[6]
 			invented.Payer, invented.Payee = address, address
-			invented.PaymentID = invented.ComputeID(chain.Genesis.NetworkID)
+			archive.recomputeID(t, &invented)
 			page.Payments = append(page.Payments, invented)
 		},
 	} {
@@ -333,7 +339,8 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 }
 
 func FuzzDecodeRows(f *testing.F) {
-	f.Add((&paymentRow{roles: rolePayer, counterparty: 7, amount: 350}).appendValue(nil))
+	f.Add((&paymentRow{roles: rolePayer, counterparty: 7, fields: payment.Payment{Amount: 350}}).appendValue(nil))
+	f.Add((&paymentRow{roles: rolePayee, fields: payment.Payment{Amount: 350, Kind: payment.KindTransfer, LastEpoch: 9}}).appendValue(nil))
 	f.Add(appendAccount([]byte{chunkDelta, 3}, ledger.Account{Balance: 9}))
 	f.Add(snapshotRow{manifest: []byte{1}, certificate: []byte{2}}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {

@@ -35,7 +35,7 @@ func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
 	}
 	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte{extractTag}, manifest.GetHeader().Encode()), descriptor.Certificate), descriptor.NextCertificate)
 	for index := range applied {
-		encoded = applied[index].AppendFields(encoded)
+		encoded = applied[index].AppendEncoded(encoded)
 	}
 	return encoded, true
 }
@@ -45,7 +45,7 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpo
 	network, reader := a.options.Genesis, wire.NewReader(encoded[1:])
 	header, err := ledger.DecodeHeader(reader.ReadBytes())
 	certificate, nextCertificate, fields := reader.ReadBytes(), reader.ReadBytes(), reader.ReadRemaining()
-	if err != nil || reader.HasFailed() || header.Number != number || len(fields) != int(header.PaymentCount)*payment.FieldsSize {
+	if err != nil || reader.HasFailed() || header.Number != number {
 		return nil, fmt.Errorf("extract of checkpoint %d: %w", number, wire.ErrMalformed)
 	}
 	if err := errors.Join(
@@ -56,9 +56,11 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpo
 	}
 	applied := make([]payment.Payment, header.PaymentCount)
 	for index := range applied {
-		applied[index] = payment.DecodeFields((*[payment.FieldsSize]byte)(fields[index*payment.FieldsSize:]))
+		if applied[index], fields, err = payment.DecodePayment(fields); err != nil {
+			return nil, fmt.Errorf("payment %d of the extract of checkpoint %d: %w", index, number, err)
+		}
 	}
-	if a.buildPaymentsTree(applied).GetRoot() != header.PaymentsRoot {
+	if len(fields) > 0 || a.buildPaymentsTree(applied).GetRoot() != header.PaymentsRoot {
 		return nil, fmt.Errorf("the payments of the extract do not match the payments root of checkpoint %d", number)
 	}
 	return &verifiedCheckpoint{encoded, certificate, header.PreviousRoot, func(state *ledger.State) (*ledger.Transition, error) {

@@ -146,8 +146,7 @@ func (a *Archive) readApplied(header *ledger.Header) (applied []payment.Payment,
 func (a *Archive) buildPaymentsTree(applied []payment.Payment) merkle.Tree {
 	leaves := make([][32]byte, len(applied))
 	for index := range applied {
-		id := applied[index].ComputeID(a.options.Genesis.NetworkID)
-		leaves[index] = merkle.HashLeaf(id[:])
+		leaves[index] = applied[index].HashLeaf(applied[index].ComputeID(a.options.Genesis.NetworkID))
 	}
 	return merkle.Build(leaves)
 }

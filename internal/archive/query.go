@@ -75,7 +75,7 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 			}
 		}
 		row, err := decodePaymentRow(value)
-		if err != nil || row.amount == 0 && !query.HasVoids {
+		if err != nil || row.fields.Amount == 0 && !query.HasVoids {
 			return true, err
 		}
 		if err := a.appendEntry(page, current.keys, account, number, &row); err != nil || !query.HasProofs {

@@ -67,27 +67,36 @@ func appendPosition(buffer []byte, number uint64, leafIndex uint32) []byte {
 
 // paymentRow is a payment as one of its accounts sees it. The payment ID follows from these fields.
 type paymentRow struct {
-	roles                       uint8
-	counterparty                uint32 // account index
-	sequence, amount, expiresAt uint64
-	reference                   payment.Reference
+	roles        uint8
+	counterparty uint32 // account index
+	// The addresses of fields are not stored.
+	fields payment.Payment
 }
 
+// appendValue omits the extension of a payment of version 1, whose row thus has the same bytes in every format version.
 func (r *paymentRow) appendValue(buffer []byte) []byte {
 	buffer = append(buffer, r.roles)
-	for _, field := range [...]uint64{uint64(r.counterparty), r.sequence, r.amount, r.expiresAt} {
+	for _, field := range [...]uint64{uint64(r.counterparty), r.fields.Sequence, r.fields.Amount, r.fields.ExpiresAt} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return append(buffer, r.reference[:]...)
+	if buffer = append(buffer, r.fields.Reference[:]...); r.fields.IsRanged() {
+		buffer = r.fields.AppendExtension(buffer)
+	}
+	return buffer
 }
 
-func decodePaymentRow(value []byte) (paymentRow, error) {
+func decodePaymentRow(value []byte) (row paymentRow, err error) {
 	reader := wire.NewReader(value)
-	row := paymentRow{
+	row = paymentRow{
 		roles: reader.ReadUint8(), counterparty: uint32(reader.ReadInt(math.MaxUint32)),
-		sequence: reader.ReadUvarint(), amount: reader.ReadUvarint(), expiresAt: reader.ReadUvarint(),
+		fields: payment.Payment{Sequence: reader.ReadUvarint(), Amount: reader.ReadUvarint(), ExpiresAt: reader.ReadUvarint()},
 	}
-	reader.ReadInto(row.reference[:])
+	reader.ReadInto(row.fields.Reference[:])
+	if rest := reader.ReadRemaining(); len(rest) > 0 {
+		if rest, err = row.fields.DecodeExtension(rest); err != nil || len(rest) > 0 {
+			reader.Fail()
+		}
+	}
 	return row, reader.Finish()
 }
 
@@ -96,9 +105,8 @@ func (r *paymentRow) getFields(keys *ledger.State, owner uint32) (payment.Paymen
 	if max(owner, r.counterparty) >= keys.GetHeader().AccountCount {
 		return payment.Payment{}, wire.ErrMalformed
 	}
-	fields := payment.Payment{
-		Payer: keys.GetKey(owner), Sequence: r.sequence, Payee: keys.GetKey(r.counterparty), Amount: r.amount, ExpiresAt: r.expiresAt, Reference: r.reference,
-	}
+	fields := r.fields
+	fields.Payer, fields.Payee = keys.GetKey(owner), keys.GetKey(r.counterparty)
 	if r.roles == rolePayee {
 		fields.Payer, fields.Payee = fields.Payee, fields.Payer
 	}

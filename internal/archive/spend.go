@@ -48,7 +48,7 @@ func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch u
 	prefix := appendIndexPrefix(nil, tablePayments, account)
 	err = a.scanRows(appendPosition(slices.Clone(prefix), epoch, 0), appendPosition(prefix, epoch+1, 0), func(_, value []byte) (bool, error) {
 		row, err := decodePaymentRow(value)
-		if isKnown = err == nil && row.roles&rolePayer != 0 && row.sequence == coin.Sequence; isKnown {
+		if isKnown = err == nil && row.roles&rolePayer != 0 && row.fields.Sequence == coin.Sequence; isKnown {
 			spend, err = row.getFields(current.keys, account)
 		}
 		return !isKnown, err

@@ -171,7 +171,8 @@ func TestExportRejectsFalseRowsThatBalance(t *testing.T) {
 				}
 			}
 			edit(credit, debit)
-			credit.PaymentID, debit.PaymentID = credit.ComputeID(chain.Genesis.NetworkID), debit.ComputeID(chain.Genesis.NetworkID)
+			archive.recomputeID(t, credit)
+			archive.recomputeID(t, debit)
 		}
 		_, err := statement.Export(t.Context(), chain.Genesis, archive, address, period, io.Discard)
 		assert.ErrorIs(t, err, statement.ErrVerification, name)

@@ -194,10 +194,7 @@ func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
 	for leafIndex, spend := range applied {
 		payer, payee := w.resolveIndex(spend.PayerIndex, &spend.Payer), w.resolveIndex(spend.PayeeIndex, &spend.Payee)
 		changed = append(changed, payer, payee)
-		row := paymentRow{
-			roles: rolePayer | rolePayee, counterparty: payer,
-			sequence: spend.Sequence, amount: spend.Amount, expiresAt: spend.ExpiresAt, reference: spend.Reference,
-		}
+		row := paymentRow{roles: rolePayer | rolePayee, counterparty: payer, fields: spend.Payment}
 		if payer != payee {
 			row.roles = rolePayee
 			w.setPayment(payee, uint32(leafIndex), &row)
@@ -214,8 +211,8 @@ func (w *rowWriter) setPayment(account, leafIndex uint32, row *paymentRow) {
 	w.key = appendPosition(appendIndexPrefix(w.key[:0], tablePayments, account), number, leafIndex)
 	w.value = row.appendValue(w.value[:0])
 	w.setRow(w.key, w.value)
-	if row.amount > 0 { // A void has no reference.
-		w.key = appendPosition(append(appendIndexPrefix(w.key[:0], tableReferences, account), row.reference[:]...), number, leafIndex)
+	if row.fields.Amount > 0 { // A void has no reference of a shop.
+		w.key = appendPosition(append(appendIndexPrefix(w.key[:0], tableReferences, account), row.fields.Reference[:]...), number, leafIndex)
 		w.setRow(w.key, nil)
 	}
 }

@@ -35,7 +35,7 @@ type Source interface {
 type PeriodSource interface {
 	Source
 	GetCoverage(ctx context.Context) (*Coverage, error)
-	// FindCheckpoint returns the first covered checkpoint whose time is not before instant.
+	// FindCheckpoint returns the covered checkpoint at which the checkpoint time reaches instant.
 	FindCheckpoint(ctx context.Context, instant time.Time) (uint64, error)
 }
 

@@ -147,15 +147,16 @@ func (e *exporter) addPage(page *Page, output *table) (err error) {
 func (e *exporter) addEntry(entry *Entry, header *ledger.Header) error {
 	summary := &e.summary
 	isDebit, isCredit := entry.Payer == summary.Address, entry.Payee == summary.Address
+	fields, err := entry.GetFields()
 	var problem string
 	switch {
-	case entry.PaymentID != entry.ComputeID(header.NetworkID):
+	case err != nil || entry.PaymentID != fields.ComputeID(header.NetworkID):
 		problem = "its fields do not match its ID"
 	case !isDebit && !isCredit || entry.Amount == 0 && isDebit != isCredit:
 		problem = "it does not change the account"
 	case entry.Checkpoint <= summary.Opening.Checkpoint || entry.Checkpoint > summary.Closing.Checkpoint:
 		problem = "it is outside the period"
-	case entry.Proof == nil || !receipt.IsPathValid(header, payment.HashPaymentLeaf(entry.PaymentID, nil), entry.Proof.LeafIndex, entry.Proof.Path):
+	case entry.Proof == nil || !receipt.IsPathValid(header, fields.HashLeaf(entry.PaymentID), entry.Proof.LeafIndex, entry.Proof.Path):
 		problem = "it has no valid Merkle path to the payments root of that checkpoint"
 	case !entry.Time.Equal(convertMillis(header.TimeMillis)):
 		problem = "its time is not that of the checkpoint"

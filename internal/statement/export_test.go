@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,9 @@ func TestVoidAccountsForItsSequenceNumberOnly(t *testing.T) {
 		}}
 		var leaves [][32]byte
 		for index := range entries {
-			entries[index].PaymentID = entries[index].ComputeID(payment.NetworkID{})
+			fields, err := entries[index].GetFields()
+			require.NoError(t, err)
+			entries[index].PaymentID = fields.ComputeID(payment.NetworkID{})
 			leaves = append(leaves, merkle.HashLeaf(entries[index].PaymentID[:]))
 		}
 		tree := merkle.Build(leaves)
@@ -42,4 +45,24 @@ func TestVoidAccountsForItsSequenceNumberOnly(t *testing.T) {
 	require.ErrorIs(t, err, ErrVerification, "an omitted void")
 	_, err = verify(Entry{Payer: account, Payee: shop}, debit)
 	require.ErrorIs(t, err, ErrVerification, "amount 0 to another account")
+}
+
+// The ID of a ranged payment omits its sequence number, so only the leaf proves that.
+func TestEveryFieldOfARangedPaymentIsProven(t *testing.T) {
+	fields := payment.Payment{Payer: payment.Address{1}, Payee: payment.Address{2}, Sequence: 7, Amount: 5, Kind: payment.KindTransfer, LastEpoch: 9, Nonce: 3}
+	entry := NewEntry(payment.NetworkID{}, 1, &fields)
+	entry.Time, entry.Proof = convertMillis(0), &EntryProof{}
+	header := &ledger.Header{Number: 1, PaymentCount: 1, PaymentsRoot: fields.HashLeaf(entry.PaymentID)}
+	encoded, err := json.Marshal(entry)
+	require.NoError(t, err)
+	verifyEntry := func(editEntry func(*Entry)) error {
+		var decoded Entry
+		require.NoError(t, json.Unmarshal(encoded, &decoded))
+		editEntry(&decoded)
+		return (&exporter{summary: Summary{Address: fields.Payee, Closing: Balance{Checkpoint: 1}}}).addEntry(&decoded, header)
+	}
+	require.NoError(t, verifyEntry(func(*Entry) {}))
+	require.ErrorContains(t, verifyEntry(func(entry *Entry) { entry.Sequence++ }), "Merkle path")
+	require.ErrorContains(t, verifyEntry(func(entry *Entry) { entry.LastEpoch = "10" }), "do not match its ID")
+	require.ErrorContains(t, verifyEntry(func(entry *Entry) { entry.Kind = "other" }), "do not match its ID")
 }

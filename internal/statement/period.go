@@ -104,7 +104,8 @@ func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodS
 	return period, nil
 }
 
-// findFirstCheckpoint returns the first checkpoint at or after instant. Its header also has the time of the previous one.
+// findFirstCheckpoint returns a checkpoint at or after instant whose predecessor is before instant; its header has both times.
+// There are several only if wrong clocks have moved the checkpoint time back across instant (R11).
 func (r *periodResolver) findFirstCheckpoint(ctx context.Context, instant time.Time) (uint64, error) {
 	number, err := r.source.FindCheckpoint(ctx, instant)
 	if err != nil {

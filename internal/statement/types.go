@@ -24,7 +24,7 @@ type Range struct {
 // Coverage is the body of GET /v1/archive.
 type Coverage struct {
 	Ranges []Range `json:"ranges" doc:"Ascending"`
-	Gaps   []Range `json:"gaps" doc:"Past checkpoints that the archive lacks, and keeps requesting from its peers"`
+	Gaps   []Range `json:"gaps" doc:"All past checkpoints that are in no range. The archive keeps requesting them from its peers"`
 }
 
 // Entry is one applied payment, or a void, whose Amount is 0.
@@ -38,7 +38,8 @@ type Entry struct {
 	Amount           uint64            `json:"amount,string" doc:"Minor units; 0 for a void"`
 	ExpiresAtSeconds uint64            `json:"expires_at_seconds,string" doc:"Unix seconds"`
 	Reference        payment.Reference `json:"reference"`
-	Proof            *EntryProof       `json:"proof,omitempty" doc:"Only with proofs=true"`
+	payment.RangedFields
+	Proof *EntryProof `json:"proof,omitempty" doc:"Only with proofs=true"`
 }
 
 // EntryProof leads from a payment ID to the payments root of its checkpoint's header, as a receipt does.
@@ -57,16 +58,16 @@ type CertifiedHeader struct {
 func NewEntry(network payment.NetworkID, number uint64, fields *payment.Payment) Entry {
 	return Entry{
 		Checkpoint: number, PaymentID: fields.ComputeID(network), Payer: fields.Payer, Sequence: fields.Sequence, Payee: fields.Payee,
-		Amount: fields.Amount, ExpiresAtSeconds: fields.ExpiresAt, Reference: fields.Reference,
+		Amount: fields.Amount, ExpiresAtSeconds: fields.ExpiresAt, Reference: fields.Reference, RangedFields: fields.GetRangedFields(),
 	}
 }
 
-// ComputeID returns the payment ID that the signed fields of the entry imply.
-func (e *Entry) ComputeID(network payment.NetworkID) payment.ID {
-	fields := payment.Payment{
+// GetFields returns the payment of the entry.
+func (e *Entry) GetFields() (*payment.Payment, error) {
+	fields := &payment.Payment{
 		Payer: e.Payer, Sequence: e.Sequence, Payee: e.Payee, Amount: e.Amount, ExpiresAt: e.ExpiresAtSeconds, Reference: e.Reference,
 	}
-	return fields.ComputeID(network)
+	return fields, fields.SetRangedFields(e.RangedFields)
 }
 
 // Page is the body of GET /v1/archive/accounts/{address}/payments.
@@ -86,5 +87,5 @@ type BalanceProof struct {
 
 // CheckpointNumber is the body of GET /v1/archive/checkpoints.
 type CheckpointNumber struct {
-	Number uint64 `json:"number" doc:"The first covered checkpoint whose time is not before the given time"`
+	Number uint64 `json:"number" doc:"The covered checkpoint at which the checkpoint time reaches the given time"`
 }
