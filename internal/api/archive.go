@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -25,15 +26,15 @@ type archiveHandle struct {
 	operatorToken string
 	proofs        proofQueue
 	// proofClients precedes proofs, because accounts cost a client nothing.
-	proofClients, pages *clientQueue
+	proofClients, pages *httplimit.ClientQueue
 }
 
 func (h *archiveHandle) acquireProofPermit(ctx context.Context, account payment.Address) (release func(), isAcquired bool) {
-	releaseClient, isAcquired := h.proofClients.acquirePermit(ctx)
+	releaseClient, isAcquired := h.proofClients.AcquirePermit(ctx)
 	if !isAcquired {
 		return nil, false
 	}
-	releaseAccount, isAcquired := h.proofs.acquirePermit(ctx, account)
+	releaseAccount, isAcquired := h.proofs.AcquirePermit(ctx, account)
 	if !isAcquired {
 		releaseClient()
 		return nil, false
@@ -190,7 +191,7 @@ func (s *Server) listArchivedPayments(ctx context.Context, input *archivePayment
 	if input.To != 0 && input.From > input.To {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "from is %d, expected at most to, which is %d", input.From, input.To)
 	}
-	release, isAcquired := s.archive.pages.acquirePermit(ctx)
+	release, isAcquired := s.archive.pages.AcquirePermit(ctx)
 	if !isAcquired {
 		return nil, errTooManyWaiting
 	}

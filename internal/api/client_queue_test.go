@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
@@ -34,9 +36,9 @@ func (b slowPathBackend) GetPaymentPath(id payment.ID) (uint64, int, [][32]byte,
 	return b.fixture.GetPaymentPath(id)
 }
 
-func (f *fixture) sendQuery(ctx context.Context, client clientIndex, target string) *httptest.ResponseRecorder {
+func (f *fixture) sendQuery(ctx context.Context, client httplimit.ClientIndex, target string) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
-	f.ServeHTTP(recorder, httptest.NewRequestWithContext(context.WithValue(ctx, clientIndexKey{}, client), "GET", target, nil))
+	f.ServeHTTP(recorder, httptest.NewRequestWithContext(httplimit.AttachClient(ctx, client), "GET", target, nil))
 	return recorder
 }
 
@@ -58,7 +60,7 @@ func TestReceiptFloodIsBoundedAndEndsWithItsClient(t *testing.T) {
 			go func() { f.sendQuery(ctx, 1, target); openCount.Add(-1) }()
 		}
 		synctest.Wait()
-		require.LessOrEqual(t, openCount.Load(), int64(maxQueuedPerClient+1))
+		require.LessOrEqual(t, openCount.Load(), int64(httplimit.MaxQueuedPerClient+1))
 		require.Equal(t, "request_limit", getDiagnosis())
 
 		start := time.Now()
@@ -70,5 +72,31 @@ func TestReceiptFloodIsBoundedAndEndsWithItsClient(t *testing.T) {
 		require.Zero(t, openCount.Load())
 		time.Sleep(limitDiagnosisWindow)
 		require.Equal(t, "healthy", getDiagnosis())
+	})
+}
+
+// stalledAccountBackend answers no account query, and has the event loop's room for them.
+type stalledAccountBackend struct {
+	*fixture
+	queryCount atomic.Int64
+}
+
+func (b *stalledAccountBackend) QueryAccount(AccountQuery) bool {
+	return b.queryCount.Add(1) <= maxWaitingAccounts
+}
+
+func TestAccountQueriesOfOneClientLeaveRoomForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(func(limits *config.API) { limits.QueriesPerSecond = 100_000 })
+		backend := &stalledAccountBackend{fixture: f}
+		f.config.Backend = backend
+		target := "/v1/accounts/" + payment.NewKey([32]byte{1}).GetAddress().String()
+		for range maxWaitingAccounts {
+			go f.sendQuery(t.Context(), 1, target)
+			synctest.Wait()
+		}
+		go f.sendQuery(t.Context(), 2, target)
+		synctest.Wait()
+		require.EqualValues(t, maxWaitingAccounts/2+1, backend.queryCount.Load())
 	})
 }

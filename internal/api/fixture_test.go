@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -81,14 +80,6 @@ func (f *fixture) GetLatestCertifiedNumber() (uint64, bool) {
 func (f *fixture) sendRequest(method, target string, body []byte) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	f.ServeHTTP(recorder, httptest.NewRequest(method, target, bytes.NewReader(body)))
-	return recorder
-}
-
-func (f *fixture) submitOver(connection *bufferedConnection, protocolMajor int, body []byte) *httptest.ResponseRecorder {
-	ctx := context.WithValue(context.Background(), connectionKey{}, connection)
-	request, recorder := httptest.NewRequestWithContext(ctx, "POST", submitPath, bytes.NewReader(body)), httptest.NewRecorder()
-	request.ProtoMajor = protocolMajor
-	f.ServeHTTP(recorder, request)
 	return recorder
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
@@ -99,17 +100,17 @@ func (s *Server) runQuery(ctx context.Context, query AccountQuery) (*Account, *p
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	slot := acquireWaitingSlot(ctx, s.accountSlots)
+	slot := httplimit.AcquireWaitingSlot(ctx, s.accountSlots)
 	if slot == nil {
 		return nil, errTooManyWaiting
 	}
 	query.RequestedAt, query.Result = time.Now(), make(chan *Account, 1)
-	defer getOpenRequest(ctx).retainSlot(ctx, slot)
+	defer httplimit.RetainSlot(ctx, slot)
 	if !s.config.Backend.QueryAccount(query) {
 		return nil, errOverloaded
 	}
-	account, _ := receiveValue(ctx, query.Result, queryTimeout)
-	if account == nil && isWaitPreempted(ctx) {
+	account, _ := httplimit.ReceiveValue(ctx, query.Result, queryTimeout)
+	if account == nil && httplimit.IsWaitPreempted(ctx) {
 		return nil, errTooManyWaiting
 	} else if account == nil {
 		return nil, errNotReady
@@ -164,7 +165,7 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (*bodyOutp
 	if !isCertified {
 		return nil, errReceiptNotFound
 	}
-	release, isAcquired := s.receipts.acquirePermit(ctx)
+	release, isAcquired := s.receipts.AcquirePermit(ctx)
 	if !isAcquired {
 		return nil, errTooManyWaiting
 	}

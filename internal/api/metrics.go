@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/payment"
 )
 
@@ -25,16 +26,16 @@ type serverMetrics struct {
 	lastRejection   atomic.Pointer[limitRejection]
 }
 
-func newServerMetrics(registry prometheus.Registerer, paymentQuota, queryQuota *quota, observed *saturation) *serverMetrics {
+func newServerMetrics(registry prometheus.Registerer, limiter *httplimit.Limiter) *serverMetrics {
 	factory := promauto.With(registry)
-	for class, limit := range map[string]*quota{"payment": paymentQuota, "query": queryQuota} {
+	for class, limit := range map[string]*httplimit.Quota{"payment": limiter.PaymentQuota, "query": limiter.QueryQuota} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "voltra_api_waiting_requests", Help: "Requests that wait for an outcome.", ConstLabels: prometheus.Labels{"class": class},
-		}, func() float64 { return float64(limit.waiting.getTotal()) })
+		}, func() float64 { return float64(limit.Waiting.GetTotal()) })
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "voltra_api_submission_limit", Help: "Submissions per second that the validator admits while its processors are saturated, or 0 without a limit.",
-	}, func() float64 { return float64(observed.admittedRate.Load()) })
+	}, func() float64 { return float64(limiter.GetAdmittedRate()) })
 	return &serverMetrics{
 		finalitySeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "voltra_finality_seconds",

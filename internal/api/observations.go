@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -16,7 +17,7 @@ const observationBit = 1 << 63
 // observation is a request for the attestations of a payment that was submitted elsewhere. It counts as a query of its client.
 type observation struct {
 	id      payment.ID
-	slot    *reservation
+	slot    *httplimit.ClientReservation
 	replies chan<- gateway.Reply // has room for the reply
 }
 
@@ -54,9 +55,9 @@ func (t *observationTable) listRequestIDs() []uint64 {
 
 // startObservation causes exactly one reply on replies, which has no attestations if a limit is reached.
 func (s *Server) startObservation(observed *lane.Payment, query *saleQuery) {
-	var slot *reservation
-	if s.queryQuota.admitRequest(query.client) {
-		slot = s.queryQuota.waiting.acquireSlot(query.client, query.cancel)
+	var slot *httplimit.ClientReservation
+	if s.QueryQuota.AdmitRequest(query.client) {
+		slot = s.QueryQuota.Waiting.AcquireSlot(query.client, query.cancel)
 	}
 	if slot == nil {
 		query.replies <- gateway.Reply{Outcome: payment.Outcome{ID: observed.ID}}
@@ -73,7 +74,7 @@ func (s *Server) startObservation(observed *lane.Payment, query *saleQuery) {
 
 func (s *Server) completeObservation(reply *gateway.Reply) {
 	if taken, isOpen := s.observations.takeObservation(reply.RequestID); isOpen {
-		taken.slot.releaseAmount()
+		taken.slot.ReleaseAmount()
 		reply.Outcome.ID = taken.id
 		taken.replies <- *reply
 	}

@@ -8,6 +8,7 @@ import (
 
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
@@ -26,12 +27,12 @@ const (
 
 // spendProofQueue lets the clients take turns within the rate of spend proofs.
 type spendProofQueue struct {
-	clients *clientQueue
+	clients *httplimit.ClientQueue
 	limiter *rate.Limiter
 }
 
 func newSpendProofQueue() spendProofQueue {
-	return spendProofQueue{clients: newClientQueue(1), limiter: rate.NewLimiter(spendProofKiBPerSecond, maxSpendProofCostKiB)}
+	return spendProofQueue{clients: httplimit.NewClientQueue(1), limiter: rate.NewLimiter(spendProofKiBPerSecond, maxSpendProofCostKiB)}
 }
 
 // resolveOldCoin completes a reply about a spent coin that this validator or the attestors have forgotten.
@@ -86,7 +87,7 @@ func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, att
 	if proof == nil {
 		return
 	}
-	slot := acquireWaitingSlot(ctx, s.paymentQuota.waiting)
+	slot := httplimit.AcquireWaitingSlot(ctx, s.PaymentQuota.Waiting)
 	if slot == nil {
 		return
 	}
@@ -98,7 +99,7 @@ func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, att
 
 // buildSpendProof returns nil unless a rival has spent the coin of submitted, and the rate allows recipientCount copies of its proof.
 func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *attestation.SpendProof {
-	release, isAcquired := s.spendProofs.clients.acquirePermit(ctx)
+	release, isAcquired := s.spendProofs.clients.AcquirePermit(ctx)
 	if !isAcquired {
 		return nil
 	}

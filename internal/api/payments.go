@@ -7,6 +7,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/payment"
 )
 
@@ -49,15 +50,15 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 	}
 	response, isKnown := s.findPayment(id)
 	if wait > 0 && response.Status == payment.StatusPending {
-		slot := acquireWaitingSlot(ctx, s.queryQuota.waiting)
+		slot := httplimit.AcquireWaitingSlot(ctx, s.QueryQuota.Waiting)
 		if slot == nil {
 			return nil, errTooManyWaiting
 		}
-		defer getOpenRequest(ctx).retainSlot(ctx, slot)
-		if _, isResolved := receiveValue(ctx, waiters.resolved, wait); isResolved {
+		defer httplimit.RetainSlot(ctx, slot)
+		if _, isResolved := httplimit.ReceiveValue(ctx, waiters.resolved, wait); isResolved {
 			return newPaymentOutput(newResponse(waiters.outcome)), nil
 		}
-		if isWaitPreempted(ctx) {
+		if httplimit.IsWaitPreempted(ctx) {
 			return nil, errTooManyWaiting
 		}
 		response, isKnown = s.findPayment(id)
@@ -109,21 +110,4 @@ func newPaymentOutput(response payment.Response) *paymentOutput {
 		return &paymentOutput{Status: http.StatusAccepted, Body: response}
 	}
 	return &paymentOutput{Status: http.StatusOK, Body: response}
-}
-
-// receiveValue waits until channel delivers or is closed, ctx ends, or timeout has passed.
-// A limit on the count of such waits must cover the request of ctx.
-func receiveValue[T any](ctx context.Context, channel <-chan T, timeout time.Duration) (value T, isReceived bool) {
-	request := getOpenRequest(ctx)
-	request.beginWait()
-	defer request.endWait()
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case value = <-channel:
-		return value, true
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return value, false
 }

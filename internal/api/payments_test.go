@@ -35,7 +35,7 @@ func TestSubmitReturnsOutcomeWithAttestations(t *testing.T) {
 			!bytes.Equal(response.Attestations, payment.EncodeAttestations(reply.Attestations)) {
 			t.Errorf("response is %+v", response)
 		}
-		if len(f.Server.submissions.payments)+len(f.Server.submissions.submissions) != 0 || f.paymentQuota.waiting.getTotal() != 0 {
+		if len(f.Server.submissions.payments)+len(f.Server.submissions.submissions) != 0 || f.PaymentQuota.Waiting.GetTotal() != 0 {
 			t.Error("the submission is still registered after its reply")
 		}
 	})
@@ -193,7 +193,7 @@ func TestWaitingLimitsAreSeparate(t *testing.T) {
 			f.Submit(gateway.Submission{})
 		}
 		expectProblem(t, f.sendRequest("POST", "/v1/payments", body), 429, "overloaded")
-		if count := f.paymentQuota.waiting.getTotal() + f.queryQuota.waiting.getTotal(); count != 0 {
+		if count := f.PaymentQuota.Waiting.GetTotal() + f.QueryQuota.Waiting.GetTotal(); count != 0 {
 			t.Errorf("%d requests count as waiting, expected 0", count)
 		}
 	})

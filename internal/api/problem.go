@@ -31,7 +31,8 @@ type problem struct {
 var (
 	errRateLimited    = newProblem(http.StatusTooManyRequests, "rate_limited", "the request rate is over this validator's limit")
 	errTooManyWaiting = newProblem(http.StatusTooManyRequests, "too_many_waiting", "the count of waiting requests is at this validator's limit")
-	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no room for more work")
+	errMemoryLimit    = newProblem(http.StatusTooManyRequests, errTooManyWaiting.Code, "the memory of open requests is at this validator's limit")
+	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no capacity for more work")
 	errSaturated      = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator's processors are saturated").setRetryAfter(saturatedRetryAfterSeconds)
 	errNotReady       = newProblem(http.StatusServiceUnavailable, string(gateway.DeclineNotReady), "this validator is starting, catching up, or cannot confirm that its state is current; retry, or ask another validator")
 )

@@ -24,8 +24,8 @@ type proofQueue struct {
 	totalCount int
 }
 
-// acquirePermit waits for a permit, unless the queue has no room for account or ctx ends.
-func (q *proofQueue) acquirePermit(ctx context.Context, account payment.Address) (release func(), isAcquired bool) {
+// AcquirePermit waits for a permit, unless the queue has no room for account or ctx ends.
+func (q *proofQueue) AcquirePermit(ctx context.Context, account payment.Address) (release func(), isAcquired bool) {
 	if q.addCount(account, 1) && q.permits.Acquire(ctx, 1) == nil {
 		return func() {
 			q.permits.Release(1)

@@ -18,7 +18,7 @@ func TestFloodOfOneAccountDelaysAnotherByFewProofs(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		for range 1000 {
 			go func() {
-				if release, isAcquired := queue.acquirePermit(ctx, payment.Address{1}); isAcquired {
+				if release, isAcquired := queue.AcquirePermit(ctx, payment.Address{1}); isAcquired {
 					time.Sleep(proofDuration)
 					release()
 				}
@@ -26,7 +26,7 @@ func TestFloodOfOneAccountDelaysAnotherByFewProofs(t *testing.T) {
 		}
 		synctest.Wait()
 		start := time.Now()
-		release, isAcquired := queue.acquirePermit(ctx, payment.Address{2})
+		release, isAcquired := queue.AcquirePermit(ctx, payment.Address{2})
 		require.True(t, isAcquired)
 		require.LessOrEqual(t, time.Since(start), maxProofsPerAccount/maxConcurrentProofs*proofDuration)
 		release()

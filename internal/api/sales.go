@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -30,7 +31,7 @@ type saleInput struct {
 // saleQuery is one request for the payments of a sale.
 type saleQuery struct {
 	server *Server
-	client clientIndex
+	client httplimit.ClientIndex
 	// cancel ends the request, and isEnded then ends its observations.
 	cancel    func()
 	isEnded   *atomic.Bool
@@ -91,12 +92,12 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	slot := acquireWaitingSlot(ctx, s.queryQuota.waiting)
+	slot := httplimit.AcquireWaitingSlot(ctx, s.QueryQuota.Waiting)
 	if slot == nil {
 		return nil, errTooManyWaiting
 	}
-	defer getOpenRequest(ctx).retainSlot(ctx, slot)
-	query.client, query.cancel, query.isEnded = getClient(ctx), slot.preempt, new(atomic.Bool)
+	defer httplimit.RetainSlot(ctx, slot)
+	query.client, query.cancel, query.isEnded = httplimit.GetClient(ctx), slot.PreemptHolder, new(atomic.Bool)
 	defer query.isEnded.Store(true)
 	wait := s.sales.addWait(query.sale)
 	defer s.sales.removeWait(query.sale, wait)
@@ -107,7 +108,7 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 			response.Payments = append(response.Payments, candidate.SalePayment)
 		}
 	}
-	if len(response.Payments) == 0 && isWaitPreempted(ctx) {
+	if len(response.Payments) == 0 && httplimit.IsWaitPreempted(ctx) {
 		return nil, errTooManyWaiting
 	}
 	return &bodyOutput[payment.SaleResponse]{response}, nil
@@ -115,9 +116,8 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 
 // awaitPayments returns once a payment is final and no final one still awaits its attestations, or at the deadline.
 func (q *saleQuery) awaitPayments(ctx context.Context, wait *saleWait) {
-	request := getOpenRequest(ctx)
-	request.beginWait()
-	defer request.endWait()
+	httplimit.BeginWait(ctx)
+	defer httplimit.EndWait(ctx)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

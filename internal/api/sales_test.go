@@ -80,7 +80,7 @@ func TestWaitObservesALivePaymentAndReturnsItsAttestations(t *testing.T) {
 			Payer: paid.Payer, Sequence: 300, ExpiresAt: payment.FormatTime(paid.ExpiresAt), PaymentID: paid.ID, Epoch: 4, Attestations: payment.EncodeAttestations(attestations),
 		}}, decodeBody[payment.SaleResponse](t, <-result, 200).Payments)
 		require.False(t, f.HasSaleWaits())
-		require.Zero(t, f.queryQuota.waiting.getTotal())
+		require.Zero(t, f.QueryQuota.Waiting.GetTotal())
 	})
 }
 
@@ -99,7 +99,7 @@ func TestPaymentsThatNeverBecomeFinalDoNotHideOne(t *testing.T) {
 		synctest.Wait()
 		f.AbandonSubmissions()
 		require.Equal(t, paid.ID, decodeBody[payment.SaleResponse](t, <-result, 200).Payments[0].PaymentID)
-		require.Zero(t, f.queryQuota.waiting.getTotal())
+		require.Zero(t, f.QueryQuota.Waiting.GetTotal())
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,7 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
@@ -67,7 +69,7 @@ func TestInvalidRequestsGetProblems(t *testing.T) {
 		t.Run(test.method+test.target, func(t *testing.T) {
 			f := newFixture(nil)
 			expectProblem(t, f.sendRequest(test.method, test.target, []byte(test.body)), test.status, test.code)
-			if len(f.submissions) != 0 || f.paymentQuota.waiting.getTotal() != 0 {
+			if len(f.submissions) != 0 || f.PaymentQuota.Waiting.GetTotal() != 0 {
 				t.Error("an invalid request was submitted or counts as waiting")
 			}
 		})
@@ -116,7 +118,7 @@ func TestQueryFloodLeavesRoomForPaymentsAndOtherClients(t *testing.T) {
 		for range 100 {
 			expectProblem(t, f.sendRequest("GET", "/v1/status", nil), 429, "rate_limited")
 		}
-		if !f.queryQuota.admitRequest(clientIndex(1)) {
+		if !f.QueryQuota.AdmitRequest(httplimit.ClientIndex(1)) {
 			t.Error("one client has used up the total query rate")
 		}
 		body, _ := signPayment(0)
@@ -148,16 +150,10 @@ func TestFloodOfRejectedQueriesIsPaced(t *testing.T) {
 				t.Errorf("%s: the first rejections and that of a payment took %v, expected no delay", target, elapsed)
 			}
 			expectProblem(t, f.sendRequest("GET", target, nil), 429, "rate_limited")
-			if elapsed, waitingCount := time.Since(start), f.rejectionQuota.waiting.getTotal(); elapsed != rejectionDelay || waitingCount != 0 {
+			if elapsed, waitingCount := time.Since(start), f.rejectionQuota.Waiting.GetTotal(); elapsed != rejectionDelay || waitingCount != 0 {
 				t.Errorf("%s: a further rejection took %v and left %d slots taken, expected %v and 0", target, elapsed, waitingCount, rejectionDelay)
 			}
 		})
-	}
-}
-
-func TestIPv6PrefixIsOneClient(t *testing.T) {
-	if hashClient(&net.TCPAddr{IP: net.ParseIP("2001:db8::1")}) != hashClient(&net.TCPAddr{IP: net.ParseIP("2001:db8::ffff:2")}) {
-		t.Error("two addresses of one /64 have different indexes")
 	}
 }
 
@@ -212,4 +208,16 @@ func FuzzServeHTTP(f *testing.F) {
 			t.Errorf("response is 500 %s", recorder.Body)
 		}
 	})
+}
+
+func TestOpenScrapesOfOneClientLeaveRoomForAnother(t *testing.T) {
+	f := newFixture(nil)
+	for range maxOpenScrapes {
+		f.scrapeQuota.Waiting.AcquireSlot(1, func() {})
+	}
+	require.Equal(t, http.StatusOK, f.sendRequest("GET", "/metrics", nil).Code)
+	for range maxOpenScrapes {
+		f.scrapeQuota.Waiting.AcquireSlot(0, func() {})
+	}
+	expectProblem(t, f.sendRequest("GET", "/metrics", nil), 429, "too_many_waiting")
 }

@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
@@ -39,8 +40,8 @@ func (p *openPayment) recordObstacles(reply *gateway.Reply) {
 // openSubmission is a submission that awaits its reply.
 type openSubmission struct {
 	payment *openPayment
-	reply   chan gateway.Reply // capacity 1; nil for a follow-up
-	slot    *reservation       // nil for a follow-up
+	reply   chan gateway.Reply           // capacity 1; nil for a follow-up
+	slot    *httplimit.ClientReservation // nil for a follow-up
 }
 
 // submissionTable holds the submissions that await a reply. The quota limits those of requests,
@@ -60,7 +61,7 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, slot *reservation) (requestID uint64, reply <-chan gateway.Reply) {
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, slot *httplimit.ClientReservation) (requestID uint64, reply <-chan gateway.Reply) {
 	submission := openSubmission{reply: make(chan gateway.Reply, 1), slot: slot}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -222,7 +223,7 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
 	}
 	if closed.reply != nil {
-		closed.slot.releaseAmount()
+		closed.slot.ReleaseAmount()
 		closed.reply <- *reply
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -42,15 +43,13 @@ type submitInput struct {
 // serveSubmission is the only handler that huma does not call. Its deep call stack would double the
 // stack of every waiting submission. See journal/api-cost.md.
 func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Request) {
-	connection := getConnection(request)
-	if s.recordSubmission(); connection != nil && !connection.isFiltered.Load() && connection.rejectSubmission(&s.saturation) {
+	s.RecordSubmission(s.config.Backend.IsReady())
+	passed, isPassed := s.StartSubmission(request)
+	if !isPassed {
 		s.writeProblem(writer, s.chooseRejection())
 		return
 	}
-	if connection != nil {
-		connection.submissionCount.Add(1)
-		defer connection.submissionCount.Add(-1)
-	}
+	defer passed.FinishResponse()
 	var input submitInput
 	if request.URL.Path == voidPath {
 		input.void = new(payment.Void)
@@ -60,10 +59,12 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 	if failure == nil {
 		output, failure = s.submitPayment(request.Context(), &input)
 	}
-	if s.recordResult(connection, failure); failure != nil {
+	if failure != nil {
+		passed.RecordFailure(failure == errSaturated)
 		s.writeProblem(writer, failure)
 		return
 	}
+	passed.RecordAdmission()
 	body := responsePool.Get().(*[]byte)
 	defer responsePool.Put(body)
 	*body = append(output.Body.AppendJSON((*body)[:0]), '\n')
@@ -117,7 +118,7 @@ func readPayment(body io.Reader, input *submitInput) *problem {
 
 // awaitReply queues submission, and returns the zero Reply, which is pending, if none arrives.
 // completeSubmission releases slot, also if the client disconnects first.
-func (s *Server) awaitReply(ctx context.Context, submission gateway.Submission, slot *reservation, wait time.Duration) (reply gateway.Reply, isQueued bool) {
+func (s *Server) awaitReply(ctx context.Context, submission gateway.Submission, slot *httplimit.ClientReservation, wait time.Duration) (reply gateway.Reply, isQueued bool) {
 	now := time.Now()
 	requestID, replies := s.submissions.addRequest(now, submission.Payment, slot)
 	submission.RequestID, submission.Deadline, submission.IsCancelled = requestID, now.Add(wait), new(atomic.Bool)
@@ -126,8 +127,8 @@ func (s *Server) awaitReply(ctx context.Context, submission gateway.Submission, 
 		s.completeSubmission(now, &gateway.Reply{RequestID: requestID}, false)
 		return reply, false
 	}
-	reply, isReceived := receiveValue(ctx, replies, wait+replyTimeout)
-	if !isReceived && isWaitPreempted(ctx) {
+	reply, isReceived := httplimit.ReceiveValue(ctx, replies, wait+replyTimeout)
+	if !isReceived && httplimit.IsWaitPreempted(ctx) {
 		s.metrics.recordRejection(errTooManyWaiting) // The answer is pending, because the payment is admitted.
 	}
 	return reply, true
@@ -137,13 +138,13 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	if !s.config.Backend.IsReady() {
 		return nil, errNotReady
 	}
-	slot := acquireWaitingSlot(ctx, s.paymentQuota.waiting)
+	slot := httplimit.AcquireWaitingSlot(ctx, s.PaymentQuota.Waiting)
 	if slot == nil {
 		return nil, errTooManyWaiting
 	}
 	submitted := lane.NewPayment(s.config.NetworkID, &input.signed)
 	if failure := s.verifySubmission(&submitted, input.void); failure != nil {
-		slot.releaseAmount()
+		slot.ReleaseAmount()
 		return nil, failure
 	}
 	reply, isQueued := s.awaitReply(ctx, gateway.Submission{Payment: &submitted, Void: input.void, Attestors: input.attestors}, slot, s.limitWait(input.waitMillis))

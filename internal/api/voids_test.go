@@ -64,7 +64,7 @@ func TestVoidNeedsEachOfItsSignatures(t *testing.T) {
 	}
 	expectProblem(t, f.sendRequest("POST", voidPath, byPayee.Target.AppendJSON(nil)), http.StatusBadRequest, "malformed_payment")
 	require.Empty(t, f.submissions)
-	require.Zero(t, f.paymentQuota.waiting.getTotal())
+	require.Zero(t, f.PaymentQuota.Waiting.GetTotal())
 }
 
 func TestGatewayConcealsTheCredentialsThatAClientSends(t *testing.T) {

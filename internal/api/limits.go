@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
+	"voltra.dev/voltra/internal/httplimit/h2filter"
+)
+
+func (s *Server) newLimiter() *httplimit.Limiter {
+	return httplimit.New(httplimit.Config{
+		Limits: s.config.Limits, Logger: s.config.Logger, ReplyTimeout: replyTimeout, SubmissionPath: submitPath, SharedBodyPath: genesisPath,
+		ServeAdmitted: s.routeRequest, RejectRequest: s.rejectForMemory, RejectSubmission: s.chooseFilterResponse,
+		OnAbort: func() { s.metrics.countProblem(errMemoryLimit) },
+	})
+}
+
+// filterResponses holds the rejections of a submission in the form that the filter writes.
+var filterResponses = map[*problem]*h2filter.Response{
+	errSaturated: newFilterResponse(errSaturated), errNotReady: newFilterResponse(errNotReady), errRateLimited: newFilterResponse(errRateLimited),
+}
+
+// headerProblems holds the answers by h2filter.GetRejectionStatus.
+var headerProblems = map[int]*problem{
+	http.StatusBadRequest:                  newProblem(http.StatusBadRequest, codeMalformed, "the request has a connection-specific header, which HTTP/2 forbids"),
+	http.StatusRequestHeaderFieldsTooLarge: newProblem(http.StatusRequestHeaderFieldsTooLarge, codeMalformed, "the request headers are over %d bytes", httplimit.MaxHeaderBytes),
+}
+
+func newFilterResponse(failure *problem) *h2filter.Response {
+	header := failure.header.Clone()
+	describeBody(header, problemContentType, failure.body)
+	return httplimit.NewFilterResponse(failure.Status, header, failure.body)
+}
+
+// queueSubmission is Backend.Submit with the backlog of the last tick.
+func (s *Server) queueSubmission(submission gateway.Submission) bool {
+	submission.HasBacklog = s.HasBacklog()
+	return s.config.Backend.Submit(submission)
+}
+
+// chooseDecline returns the answer to a reply with a decline.
+func (s *Server) chooseDecline(reply *gateway.Reply) *problem {
+	if reply.Overload == gateway.OverloadProcessors {
+		return s.chooseRejection()
+	}
+	return newDeclineProblem(reply.Decline)
+}
+
+// chooseRejection returns the answer to a submission for which the processors have no time.
+// errSaturated makes SDKs avoid all gateways, so the backlog of an outage gets another one.
+func (s *Server) chooseRejection() *problem {
+	if s.RecordRejection() {
+		return errSaturated
+	}
+	return errNotReady
+}
+
+// chooseFilterResponse is httplimit.Config.RejectSubmission. As in routeRequest, the rate limit comes first.
+func (s *Server) chooseFilterResponse(client httplimit.ClientIndex) *h2filter.Response {
+	rejection := errRateLimited
+	if s.PaymentQuota.AdmitRequest(client) {
+		s.RecordSubmission(s.config.Backend.IsReady())
+		rejection = s.chooseRejection()
+	}
+	s.metrics.countProblem(rejection)
+	return filterResponses[rejection]
+}
+
+// rejectForMemory is httplimit.Config.RejectRequest.
+func (s *Server) rejectForMemory(writer http.ResponseWriter, request *http.Request, allowsBody bool) {
+	s.applyCORS(writer, request)
+	clear(request.Header) // The rejection can wait for the client, and needs none of them.
+	if allowsBody {
+		s.writeProblem(writer, errMemoryLimit)
+		return
+	}
+	s.metrics.countProblem(errMemoryLimit)
+	writer.Header()["Retry-After"] = errMemoryLimit.header["Retry-After"]
+	writer.WriteHeader(errMemoryLimit.Status)
+}
+
+// limitScrapes bounds the open scrapes of each client, because one that does not read its answer holds it.
+func (s *Server) limitScrapes(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		slot := httplimit.AcquireAbortingSlot(request.Context(), s.scrapeQuota.Waiting)
+		if slot == nil {
+			s.writeProblem(writer, errTooManyWaiting)
+			return
+		}
+		defer slot.ReleaseAmount()
+		handler.ServeHTTP(writer, request)
+	}
+}
+
+// findQuota returns the quota of a request, or nil if it has none.
+func (s *Server) findQuota(request *http.Request) *httplimit.Quota {
+	switch path := request.URL.Path; {
+	case path == "/metrics":
+		return s.scrapeQuota
+	case !strings.HasPrefix(path, "/v1/"):
+		return nil
+	case request.Method == http.MethodPost:
+		return s.PaymentQuota
+	default:
+		return s.QueryQuota
+	}
+}
+
+// paceRejection delays a rejected query once rejections are a flood. A rejection costs most of what an
+// answer does, and a client that ignores Retry-After repeats it as fast as it returns. See journal/api-cost.md.
+func (s *Server) paceRejection(ctx context.Context) {
+	if s.rejectionQuota.AdmitRequest(httplimit.GetClient(ctx)) {
+		return
+	}
+	if slot := httplimit.AcquireWaitingSlot(ctx, s.rejectionQuota.Waiting); slot != nil {
+		defer slot.ReleaseAmount()
+		httplimit.ReceiveValue[struct{}](ctx, nil, rejectionDelay)
+	}
+}

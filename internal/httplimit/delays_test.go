@@ -1,0 +1,138 @@
+package httplimit
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+func TestProbeReportsItsAgeWhileItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		probe := runQueueProbe{startedAt: time.Now(), result: make(chan time.Duration, 1)}
+		time.Sleep(time.Second)
+		probe.startProbe()
+		require.Equal(t, time.Second, probe.takeDelay())
+		probe.result <- 2 * time.Second
+		require.Equal(t, 2*time.Second, probe.takeDelay())
+		require.Zero(t, probe.takeDelay(), "the result was taken")
+	})
+}
+
+func TestQueuedResponseKeepsItsContentLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response, err := newFixture(nil).startPipeServer(t, true).Post("http://validator"+submitPath, jsonContentType, bytes.NewReader([]byte("{")))
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), "malformed_payment")
+		require.EqualValues(t, len(body), response.ContentLength)
+	})
+}
+
+// slowWriter calls flush instead of sending the headers.
+type slowWriter struct {
+	http.ResponseWriter
+	flush func()
+}
+
+func (w slowWriter) Flush() { w.flush() }
+
+func writeSlowly(connection *bufferedConnection, flush func()) {
+	writer := queuedWriter{ResponseWriter: slowWriter{httptest.NewRecorder(), flush}, connection: connection}
+	writer.WriteHeader(http.StatusOK)
+}
+
+func TestQueuedResponsesStopTheInputOfTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, remote := newCoalescingPipe()
+		for index := range time.Duration(maxQueuedResponses + 3) {
+			go writeSlowly(connection, func() { time.Sleep((index + 1) * time.Second) })
+		}
+		go func() { _, _ = remote.Write([]byte{1}) }()
+		synctest.Wait()
+		start := time.Now()
+		_, err := connection.Read(make([]byte, 1))
+		require.NoError(t, err)
+		require.Equal(t, 3*time.Second, time.Since(start))
+		time.Sleep(maxQueuedResponses * time.Second)
+	})
+}
+
+func TestClientThatDoesNotReadItsResponsesIsDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket, err := newFixture(nil).startPipeServer(t, true).Transport.(*http.Transport).Dial("", "") //nolint:staticcheck // A pipe needs no context.
+		require.NoError(t, err)
+		var block bytes.Buffer
+		encoder, framer := hpack.NewEncoder(&block), http2.NewFramer(socket, nil)
+		_, err = io.WriteString(socket, http2.ClientPreface)
+		require.NoError(t, errors.Join(err, framer.WriteSettings()))
+		start, requestCount := time.Now(), uint32(0)
+		for ; err == nil; requestCount++ {
+			block.Reset()
+			for name, value := range map[string]string{":method": "POST", ":scheme": "http", ":path": submitPath} {
+				require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
+			}
+			err = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*requestCount + 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true})
+			synctest.Wait()
+		}
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+		require.LessOrEqual(t, time.Since(start), readTimeout)
+		require.Less(t, requestCount, uint32(maxConcurrentStreams/4))
+	})
+}
+
+func TestInputBacklogRejectsOnlyItsHTTP2ConnectionUntilItDrains(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(nil)
+		connection, remote := newCoalescingPipe()
+		go func() { _, _ = remote.Write(make([]byte, 3*connection.reader.Size()+1)) }()
+		readBuffer := func(byteCount int) {
+			_, err := io.ReadFull(connection, make([]byte, byteCount))
+			require.NoError(t, err)
+		}
+
+		readBuffer(connection.reader.Size())
+		time.Sleep(maxInputBacklogTime)
+		readBuffer(connection.reader.Size())
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
+		time.Sleep(time.Nanosecond)
+		readBuffer(connection.reader.Size())
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusTooManyRequests, "overloaded")
+		connection.isHTTP2.Store(false)
+		expectProblem(t, f.submitOver(connection, 1, []byte("{")), http.StatusBadRequest, "malformed_payment")
+		other, _ := newCoalescingPipe()
+		expectProblem(t, f.submitOver(other, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
+		readBuffer(1)
+		expectProblem(t, f.submitOver(connection, 2, []byte("{")), http.StatusBadRequest, "malformed_payment")
+	})
+}
+
+func TestSlowInputThatFillsEachReadIsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 1000
+		local, remote := net.Pipe()
+		go func() {
+			for range readCount {
+				time.Sleep(3 * time.Millisecond)
+				_, _ = remote.Write(make([]byte, 16))
+			}
+		}()
+		reader := backlogReader{socket: local}
+		for range readCount {
+			_, err := reader.Read(make([]byte, 16))
+			require.NoError(t, err)
+			require.Zero(t, reader.getBacklogTime())
+			time.Sleep(time.Millisecond)
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package httplimit
+
+import (
+	"errors"
+	"sync"
+)
+
+const (
+	// maxHeaderMemoryBytes applies to the headers that no handler has yet.
+	maxHeaderMemoryBytes = 64 << 20
+	// A connection needs no reservation for unreservedInputBytes between two HTTP/1 requests.
+	unreservedInputBytes = 4 << 10
+	// headerExpansionFactor is the memory per byte of the shortest HTTP/1 header lines.
+	headerExpansionFactor = 24
+	// headerBlockBytes covers the fields and the buffers of an HTTP/2 header block that is large or has several frames.
+	headerBlockBytes = 4 * MaxHeaderBytes
+)
+
+var errHeaderMemory = errors.New("incomplete headers exceed the client's share of their memory")
+
+// headerMemory is the reservation of a connection for its incomplete headers. Its preemption closes the connection.
+type headerMemory struct {
+	memory ClientReservation
+	// readAhead covers the undecoded HTTP/2 frames behind a backlog of queries.
+	readAhead ClientReservation
+
+	mutex                 sync.Mutex
+	inputBytes            int
+	isStopped, isDisabled bool
+}
+
+func (m *headerMemory) reserveBytes(byteCount int) error {
+	if m.memory.increaseAmount(byteCount) {
+		return nil
+	}
+	m.memory.preempt()
+	return errHeaderMemory
+}
+
+// recordInput counts byteCount bytes of an HTTP/1 connection as headers, until resetInput.
+func (m *headerMemory) recordInput(byteCount int) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	countedBytes := max(m.inputBytes, unreservedInputBytes)
+	if m.isStopped {
+		return nil
+	}
+	if m.inputBytes = min(m.inputBytes+byteCount, MaxHeaderBytes); m.inputBytes <= countedBytes {
+		return nil
+	}
+	return m.reserveBytes((m.inputBytes - countedBytes) * headerExpansionFactor)
+}
+
+func (m *headerMemory) resetInput() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.inputBytes > unreservedInputBytes {
+		m.memory.ReleaseAmount()
+	}
+	m.inputBytes = 0
+}
+
+// reserveHeaderBlock is h2filter.Config.ReserveHeaderBlock.
+func (m *headerMemory) reserveHeaderBlock() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isDisabled {
+		return nil
+	}
+	return m.reserveBytes(headerBlockBytes)
+}
+
+// reserveReadAhead is h2filter.Config.ReserveReadAhead.
+func (m *headerMemory) reserveReadAhead(capacityBytes int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.isDisabled && m.readAhead.increaseAmount(max(capacityBytes-m.readAhead.getAmount(), 0))
+}
+
+// disableReservations releases the memory of a closed connection, and reserves none later.
+func (m *headerMemory) disableReservations() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isStopped, m.isDisabled = true, true
+	m.readAhead.ReleaseAmount()
+	m.memory.ReleaseAmount()
+}
+
+// stopCounting is resetInput for a connection that speaks HTTP/2. Later input needs no reservation.
+func (m *headerMemory) stopCounting() {
+	m.mutex.Lock()
+	m.isStopped = true
+	m.mutex.Unlock()
+	m.resetInput()
+}
