@@ -1,152 +1,125 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"sync/atomic"
-	"time"
+	"fmt"
 
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
 
-// maxAccountQueryCount bounds the queries of a GetAccount whose two gateways disagree, as they do while the account changes.
-const maxAccountQueryCount = 5
+// maxPendingDistance bounds how far the open epoch is ahead of the newest certified checkpoint that a validator has stored.
+const maxPendingDistance = 4
 
-// majorityTimeout limits the wait for a majority once no single gateway can choose the answer. A validator answers within 600 ms.
-const majorityTimeout = time.Second
-
-type accountQuery struct {
-	address        payment.Address
-	ignoresBalance bool // two answers agree if their sequence numbers do, unless only one is empty
-	// expectedSequence, unless it is 0, is a next sequence number that waits only queryHedgeDelay for confirmation.
-	expectedSequence uint64
-	// liarCount is the number of faulty gateways that the others outvote if they answer in time. 0 selects 1.
-	liarCount int
-}
-
-type accountClaim struct {
+// Account is the result of an account read.
+type Account struct {
 	payment.Account
-	gateway string
+	// IsVerified means that the values are proven to be those of Checkpoint. Otherwise they are a gateway's claim.
+	// The zero values of an address without an account are never verified, because absence has no proof.
+	IsVerified bool               `json:"verified"`
+	Checkpoint payment.Checkpoint `json:"checkpoint,omitzero"`
+	// IsOutdated means that the gateway claims later payments, or that the checkpoint is over 13 s old by the device's clock.
+	IsOutdated bool `json:"outdated"`
+	// PendingCheckpoint, unless it is 0, will hold those later payments. It is the gateway's claim.
+	PendingCheckpoint uint64 `json:"pending_checkpoint,omitempty"`
+	Gateway           string `json:"gateway"`
 }
 
-type accountAnswer struct {
-	payment.Account
-	// isConfirmed is false if one of several untrusted gateways can have chosen the answer.
-	isConfirmed   bool
-	isOnlyGateway bool           // all other gateways serve another network
-	claims        []accountClaim // of an unconfirmed answer
-}
-
-// GetAccount returns the balance and the next sequence number of an account. The answer has no proof, but one of
-// several gateways cannot forge it: each value equals another gateway's, or is between two such answers.
-// Otherwise the error is an *UnconfirmedAccountError. Gateways of another network are ignored.
-// With five or more gateways, the answer is the median of those that arrive within a further second.
-func (c *Client) GetAccount(ctx context.Context, address payment.Address) (payment.Account, error) {
+// GetAccount returns the proven balance and next sequence number of an account. One gateway suffices. If that claims
+// payments that no certified checkpoint holds yet, GetAccount waits for their checkpoint, which takes up to about 6 s.
+// With Config.TrustGateways it is GetUnverifiedAccount.
+func (c *Client) GetAccount(ctx context.Context, address payment.Address) (Account, error) {
+	if c.config.TrustGateways {
+		return c.GetUnverifiedAccount(ctx, address)
+	}
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	var claims []accountClaim
-	var failure error
-	liarCount := min(c.config.Network.validatorCount/5, (min(len(c.config.Gateways), maxQueryGatewayCount)-1)/2)
-	for range maxAccountQueryCount {
-		answer, err := c.queryAccount(ctx, accountQuery{address: address, liarCount: liarCount})
-		if err != nil {
-			return payment.Account{}, cmp.Or(failure, err)
-		} else if answer.isConfirmed || answer.isOnlyGateway {
-			return answer.Account, nil
-		}
-		claims, failure = append(claims, answer.claims...), &UnconfirmedAccountError{answer.Account}
-		if index := slices.IndexFunc(claims, func(claim accountClaim) bool { return claim.isBoundedBy(claims) }); index >= 0 {
-			return claims[index].Account, nil
-		} else if len(answer.claims) == 1 {
-			break
-		}
+	account, err := c.GetCertifiedAccount(ctx, address, 0)
+	if err != nil || account.PendingCheckpoint == 0 {
+		return account, err
 	}
-	return payment.Account{}, failure
+	if later, err := c.queryAccountProof(ctx, address, 0, account); err == nil && (later.IsVerified || !account.IsVerified) {
+		account = later
+	}
+	return account, nil
 }
 
-// isBoundedBy reports whether both values of c are within the range of other gateways' claims.
-func (c accountClaim) isBoundedBy(claims []accountClaim) bool {
-	var balances, sequences []uint64
-	for _, other := range claims {
-		if other.gateway != c.gateway {
-			balances, sequences = append(balances, other.Balance), append(sequences, other.NextSequence)
-		}
-	}
-	isInRange := func(value uint64, values []uint64) bool {
-		return len(values) > 0 && slices.Min(values) <= value && value <= slices.Max(values)
-	}
-	return isInRange(c.Balance, balances) && isInRange(c.NextSequence, sequences)
+// GetCertifiedAccount returns an account in the newest certified checkpoint, which is about 4 to 6 s old. It waits until that is
+// at least minCheckpoint. So with the Epoch of a Result, no gateway can return a verified account that lacks that payment.
+func (c *Client) GetCertifiedAccount(ctx context.Context, address payment.Address, minCheckpoint uint64) (Account, error) {
+	return c.queryAccountProof(ctx, address, minCheckpoint, Account{})
 }
 
-func (c *Client) queryAccount(ctx context.Context, query accountQuery) (accountAnswer, error) {
-	ctx, cancel := c.limitContext(ctx)
-	defer cancel()
-	var ignoredCount atomic.Int32
-	fanout := max(2*query.liarCount+1, queryFanout)
-	answers := queryWithFanout(ctx, c, fanout, func(gateway string) (accountClaim, error) {
-		account, err := c.fetchAccount(ctx, gateway, query.address)
-		if errors.Is(err, ErrWrongNetwork) {
-			ignoredCount.Add(1)
-		}
-		return accountClaim{account, gateway}, err
+// GetUnverifiedAccount returns the first gateway's claim of the current account. An honest one counts every payment that was final 1 s earlier.
+func (c *Client) GetUnverifiedAccount(ctx context.Context, address payment.Address) (Account, error) {
+	return queryPreferred(ctx, c, func(ctx context.Context, gateway string) (Account, uint64, error) {
+		claim, err := c.fetchAccount(ctx, gateway, address)
+		return Account{Account: claim, Gateway: gateway}, conclusiveRank, err
 	})
-	first, err := awaitFirstValue(answers)
-	if err != nil || c.config.TrustGateways || len(c.config.Gateways) == 1 {
-		return accountAnswer{Account: first.Account, isConfirmed: err == nil}, err
-	}
-	deadline, _ := ctx.Deadline()
-	timeout := time.Until(deadline) / 2 // The caller needs the rest.
-	if query.expectedSequence != 0 && first.NextSequence == query.expectedSequence {
-		timeout = min(timeout, queryHedgeDelay)
-	}
-	timer, endTime := time.AfterFunc(timeout, cancel), time.Now().Add(timeout)
-	defer timer.Stop()
-	accounts := []accountClaim{first}
-	isConfirmed := false
-	for answer := range answers {
-		if answer.err != nil {
-			continue
-		}
-		accounts = append(accounts, answer.value)
-		agreeingCount := query.countAgreeing(accounts, answer.value.Account)
-		if agreeingCount > fanout/2 {
-			return accountAnswer{Account: answer.value.Account, isConfirmed: true}, nil
-		}
-		if !isConfirmed && (agreeingCount > 1 || len(accounts) == queryFanout) {
-			isConfirmed = true
-			timer.Reset(min(majorityTimeout, time.Until(endTime)))
-		}
-		if len(accounts) == fanout {
-			break
-		}
-	}
-	isOnlyGateway := int(ignoredCount.Load()) == len(c.config.Gateways)-1
-	return accountAnswer{computeMedianAccount(accounts), isConfirmed, isOnlyGateway, accounts}, nil
 }
 
-func (q accountQuery) countAgreeing(claims []accountClaim, account payment.Account) (count int) {
-	for _, other := range claims {
-		isEitherEmpty := other.Account == payment.Account{} || account == payment.Account{}
-		if other.Account == account || q.ignoresBalance && !isEitherEmpty && other.NextSequence == account.NextSequence {
-			count++
+// queryAccountProof also waits for earlier.PendingCheckpoint, unless the gateway that has claimed it withdraws the claim.
+func (c *Client) queryAccountProof(ctx context.Context, address payment.Address, minCheckpoint uint64, earlier Account) (Account, error) {
+	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.certified.getHighestNumber()), earlier.PendingCheckpoint
+	return queryPreferred(ctx, c, func(ctx context.Context, gateway string) (Account, uint64, error) {
+		number := minCheckpoint
+		if gateway != earlier.Gateway {
+			number = max(number, awaitedCheckpoint)
 		}
-	}
-	return count
-}
-
-// computeMedianAccount takes the median balance separately, because a liar can choose the median sequence number.
-func computeMedianAccount(accounts []accountClaim) payment.Account {
-	slices.SortFunc(accounts, func(left, right accountClaim) int {
-		return cmp.Or(cmp.Compare(left.NextSequence, right.NextSequence), cmp.Compare(left.Balance, right.Balance))
+		for ; ; sleepFor(ctx, pollInterval) {
+			response, err := awaitCertified[payment.AccountProof](ctx, c, fmt.Sprintf("%s/v1/accounts/%s/proof?min_checkpoint=%d", gateway, address, number))
+			if err != nil {
+				return Account{}, 0, err
+			}
+			if response.PendingCheckpoint != 0 && response.Checkpoint < awaitedCheckpoint {
+				number = max(number, response.Checkpoint+1)
+				continue
+			}
+			if awaitedCheckpoint != 0 { // Further payments have followed the start of the call.
+				response.PendingCheckpoint = 0
+			}
+			return c.verifyAccountProof(ctx, gateway, address, number, &response)
+		}
 	})
-	if len(accounts) < queryFanout {
-		return accounts[0].Account
+}
+
+// verifyAccountProof also returns the rank of the account for queryPreferred.
+func (c *Client) verifyAccountProof(ctx context.Context, gateway string, address payment.Address, minCheckpoint uint64, response *payment.AccountProof) (Account, uint64, error) {
+	header, err := c.decodeHeader(response.Header)
+	if err != nil {
+		return Account{}, 0, err
 	}
-	sequence := accounts[(len(accounts)-1)/2].NextSequence
-	slices.SortFunc(accounts, func(left, right accountClaim) int { return cmp.Compare(left.Balance, right.Balance) })
-	median := accounts[(len(accounts)-1)/2].Account
-	median.NextSequence = sequence
-	return median
+	if header.Number != response.Checkpoint || header.Number < minCheckpoint {
+		return Account{}, 0, fmt.Errorf("%w: header has number %d, expected %d", ErrUnproven, header.Number, max(response.Checkpoint, minCheckpoint))
+	}
+	rank, isPending := rankHeader(header), response.PendingCheckpoint != 0
+	account := Account{
+		IsOutdated: isPending || rank != conclusiveRank, PendingCheckpoint: min(response.PendingCheckpoint, header.Number+maxPendingDistance), Gateway: gateway,
+	}
+	if len(response.Proof) == 0 && isPending {
+		return account, pendingAccountRank, nil
+	} else if len(response.Proof) == 0 {
+		return account, missingAccountRank, nil
+	}
+	proven, _, err := ledger.VerifyAccountProof(header, &address, response.Proof)
+	if err != nil {
+		return Account{}, 0, fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	account.Account, account.IsVerified, account.Checkpoint = payment.Account(proven), true, receipt.DescribeCheckpoint(header)
+	return account, rank, c.certifyHeader(ctx, gateway, header)
+}
+
+// awaitCertified polls target while its checkpoint is not certified yet.
+func awaitCertified[T any](ctx context.Context, c *Client, target string) (T, error) {
+	for {
+		value, err := fetchJSON[T](ctx, c, target)
+		if failure, hasStatus := errors.AsType[*statusError](err); !hasStatus || failure.Code != "checkpoint_not_found" {
+			return value, err
+		}
+		if sleepFor(ctx, pollInterval); ctx.Err() != nil {
+			return value, err
+		}
+	}
 }

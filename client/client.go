@@ -68,6 +68,7 @@ type Client struct {
 	lifetime         context.Context // bounds requests that outlive the call that started them
 	cancelRequests   context.CancelFunc
 	checks           gatewayChecks
+	certified        certifiedRoots
 	contestedLimiter *rate.Limiter
 	// collectingGateway has been the first to prove a payment in the latest wait, or is nil.
 	collectingGateway atomic.Pointer[int]
@@ -124,7 +125,7 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// normalizeGateways drops duplicates, which would let one gateway confirm its own answer to an account query.
+// normalizeGateways drops duplicates, so that a hedge reaches another gateway.
 func normalizeGateways(gateways []string) ([]string, error) {
 	if len(gateways) == 0 {
 		return nil, errors.New("at least one gateway URL is required")

@@ -39,6 +39,8 @@ type fakeNetwork struct {
 	balance uint64
 	applied []payment.Signed // by sequence number
 	bodies  map[string]int   // how often each payment arrived
+
+	snapshots fakeSnapshots
 }
 
 func newFakeNetwork(t testing.TB, validatorCount int) *fakeNetwork {
@@ -89,12 +91,16 @@ func (f *fakeNetwork) attestOutcome(id payment.ID, status payment.Status, epoch 
 func (f *fakeNetwork) buildReceipt(id payment.ID, signerCount int) payment.Receipt {
 	tree := merkle.Build([][32]byte{{1}, merkle.HashLeaf(id[:]), {3}})
 	header := &ledger.Header{NetworkID: f.GetID(), Number: fakeEpoch, PaymentCount: 3, PaymentsRoot: tree.GetRoot()}
-	certificate := agreement.Certificate{Epoch: fakeEpoch + 1, PreviousRoot: header.ComputeRoot()}
+	return receipt.Build(id, header, f.buildCertificate(header, signerCount), 1, tree.GetPath(1))
+}
+
+func (f *fakeNetwork) buildCertificate(header *ledger.Header, signerCount int) []byte {
+	certificate := agreement.Certificate{Epoch: header.Number + 1, PreviousRoot: header.ComputeRoot()}
 	for signer := range signerCount {
 		certificate.Signers = append(certificate.Signers, uint16(signer))
 		certificate.Signatures = append(certificate.Signatures, f.keyrings[signer].Sign(certificate.ComputeDigest(f.GetID(), agreement.PhaseCommit)))
 	}
-	return receipt.Build(id, header, certificate.Encode(), 1, tree.GetPath(1))
+	return certificate.Encode()
 }
 
 // applyVoid spends the coin of the target if the void is authorized and next in sequence. It reports whether
@@ -228,6 +234,10 @@ func (f *fakeNetwork) serveQuery(writer http.ResponseWriter, request *http.Reque
 	}
 	if segments[2] == "sales" {
 		f.serveAppliedSale(writer, request)
+		return
+	}
+	if strings.HasSuffix(request.URL.Path, "/proof") {
+		f.serveProof(writer, request)
 		return
 	}
 	if segments[2] == "accounts" {

@@ -98,11 +98,18 @@ func (c *Client) checkNetwork(ctx context.Context, gateway string) error {
 	if err != nil {
 		return err
 	}
-	if expected := c.config.Network.GetID(); status.NetworkID != expected {
-		return fmt.Errorf("%w: its network_id is %s, and the genesis file has %s", ErrWrongNetwork, status.NetworkID, expected)
+	if err := c.checkNetworkID(status.NetworkID); err != nil {
+		return err
 	}
 	c.checks.mutex.Lock()
 	defer c.checks.mutex.Unlock()
 	c.checks.networkCheckTimes[gateway] = time.Now()
+	return nil
+}
+
+func (c *Client) checkNetworkID(claimed payment.NetworkID) error {
+	if expected := c.config.Network.GetID(); claimed != expected {
+		return fmt.Errorf("%w: its network_id is %s, and the genesis file has %s", ErrWrongNetwork, claimed, expected)
+	}
 	return nil
 }

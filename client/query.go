@@ -80,11 +80,17 @@ func awaitFirstValue[T any](answers <-chan queryAnswer[T]) (value T, err error) 
 		if answer.err == nil {
 			return answer.value, nil
 		}
-		if err == nil || rankCause(answer.err) > rankCause(err) {
-			err = answer.err
-		}
+		err = chooseCause(err, answer.err)
 	}
 	return value, err
+}
+
+// chooseCause returns the more telling error. previous can be nil.
+func chooseCause(previous, next error) error {
+	if previous == nil || rankCause(next) > rankCause(previous) {
+		return next
+	}
+	return previous
 }
 
 func (c *Client) fetchAccount(ctx context.Context, gateway string, address payment.Address) (payment.Account, error) {

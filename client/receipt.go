@@ -25,10 +25,7 @@ func (n *Network) verifyReceipt(id payment.ID, proof *payment.Receipt) (payment.
 	if err != nil {
 		return payment.Checkpoint{}, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
-	return payment.Checkpoint{
-		Number: header.Number, Cutoff: time.UnixMilli(int64(header.PreviousTimeMillis)).UTC(),
-		SnapshotRoot: header.ComputeRoot(), TotalSupply: header.TotalSupply,
-	}, nil
+	return receipt.DescribeCheckpoint(header), nil
 }
 
 // FetchReceipt returns the verified receipt of a final payment. It waits until one exists, which is

@@ -247,7 +247,7 @@ func TestGatewaysOfAnotherNetworkAreIgnored(t *testing.T) {
 		if !errors.Is(accountError, ErrWrongNetwork) || !errors.Is(submitError, ErrWrongNetwork) {
 			t.Errorf("errors are %v and %v", accountError, submitError)
 		}
-		if account, err := f.newClient(t, other.serveHonestly, other.serveHonestly, f.serveHonestly).GetAccount(t.Context(), shop); account != f.getAccount() {
+		if account, err := f.newClient(t, other.serveHonestly, other.serveHonestly, f.serveHonestly).GetAccount(t.Context(), shop); account.Account != f.getAccount() {
 			t.Errorf("account is %+v with error %v", account, err)
 		}
 	})

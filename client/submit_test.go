@@ -220,7 +220,7 @@ func TestQueriesTolerateOneFaultyGateway(t *testing.T) {
 			writeJSON(writer, http.StatusOK, payment.Account{Balance: 1e9, NextSequence: 99})
 		}
 		for _, faulty := range []http.HandlerFunc{inflateAccount, serveNothing} {
-			if account, err := f.newClient(t, faulty, f.serveHonestly, f.serveHonestly).GetAccount(t.Context(), signed.Payer); account != f.getAccount() {
+			if account, err := f.newClient(t, faulty, f.serveHonestly, f.serveHonestly).GetAccount(t.Context(), signed.Payer); account.Account != f.getAccount() {
 				t.Errorf("account is %+v with error %v", account, err)
 			}
 		}

@@ -44,6 +44,7 @@ func TestVectors(t *testing.T) {
 	encoded := append(requireValue(json.MarshalIndent(object{
 		"version": 1, "genesis": f.genesis, "payments": buildPaymentVectors(t, f), "invalid_payments": buildInvalidPaymentVectors(t, signed),
 		"amounts": buildAmountVectors(t), "invalid_requests": buildInvalidRequestVectors(t), "attestations": buildAttestationVectors(t, f, signed),
+		"accounts":        buildAccountVectors(f),
 		"attestor_counts": attestorCounts, "attestors": object{"validators": attestors, "parameter": payment.EncodeAttestors(attestors)},
 		"receipt": object{"payment": signed, "receipt": f.buildReceipt(signed.ComputeID(f.GetID()), f.quorum), "rivals": buildRivalVectors(f, signed)}, "voids": buildVoidVectors(t, f.GetID()),
 	}, "", "  ")), '\n')

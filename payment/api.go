@@ -117,25 +117,6 @@ func (r *Response) AppendJSON(buffer []byte) []byte {
 	return append(buffer, '}')
 }
 
-// SalePayment is one final payment of a sale. The client adds the payee, the amount and the reference
-// that it asked for, and computes the payment ID that Attestations must prove.
-type SalePayment struct {
-	Payer        Address `json:"payer"`
-	Sequence     uint64  `json:"sequence,string"`
-	ExpiresAt    string  `json:"expires_at" format:"date-time"`
-	PaymentID    ID      `json:"payment_id"`
-	Epoch        uint64  `json:"epoch" doc:"Number of a checkpoint whose snapshot holds the payment"`
-	Attestations []byte  `json:"attestations,omitempty" doc:"Signed outcomes of the requested attestors"`
-}
-
-// SaleResponse is the body of GET /v1/sales/{payee}/{reference}.
-type SaleResponse struct {
-	Payments []SalePayment `json:"payments" nullable:"false" doc:"Final payments that the request does not list as known"`
-}
-
-// MaxSalePayments is the most payments in a SaleResponse, and the most that its request can list as known.
-const MaxSalePayments = 16
-
 // Receipt is the body of GET /v1/payments/{payment_id}/receipt: a lasting proof that snapshot Epoch
 // applied the payment.
 type Receipt struct {
@@ -146,20 +127,6 @@ type Receipt struct {
 	LeafIndex   uint32  `json:"leaf_index" doc:"Index of the payment among those that the checkpoint applied"`
 	Path        []Hash  `json:"path" doc:"Merkle path from the payment to the payments root, leaf level first"`
 	Sequence    *uint64 `json:"sequence,omitempty,string" doc:"The sequence number that a payment of version 2 has spent, which is part of its leaf"`
-}
-
-// Account is the body of GET /v1/accounts/{address}. It counts final payments only.
-type Account struct {
-	Balance      uint64 `json:"balance,string" doc:"Minor units"`
-	NextSequence uint64 `json:"next_sequence,string"`
-}
-
-// Checkpoint is the body of GET /v1/checkpoints/{number}.
-type Checkpoint struct {
-	Number       uint64    `json:"number"`
-	Cutoff       time.Time `json:"cutoff"`
-	SnapshotRoot Hash      `json:"snapshot_root"`
-	TotalSupply  uint64    `json:"total_supply,string" doc:"Minor units"`
 }
 
 // ValidatorStatus is the body of GET /v1/status. A server can add fields.

@@ -69,7 +69,7 @@ func (f *payerFixture) requireShopBalance(expected uint64) {
 	startTime := time.Now()
 	waitUntil(f.T, fmt.Sprintf("the shop's balance is %d", expected), func() bool {
 		result := runVoltra(f.T, f.addNetworkFlags([]string{"account", "balance", f.shop})...)
-		isBusy := strings.Contains(result.stderr, "HTTP 503") || strings.Contains(result.stderr, "no second gateway confirms it")
+		isBusy := strings.Contains(result.stderr, "HTTP 503")
 		if result.exitCode != cli.ExitSuccess && (result.exitCode != cli.ExitFailure || !isBusy || time.Since(startTime) > maxRejectionTime) {
 			f.Fatalf("account balance: result is %+v, expected exit code 0", result)
 		}

@@ -26,6 +26,7 @@ type fixture struct {
 	submissions chan gateway.Submission
 	storedEpoch map[payment.ID]uint64
 	headers     map[uint64]*ledger.Header
+	state       *ledger.State
 }
 
 func newFixture(editLimits func(*config.API)) *fixture {

@@ -4,46 +4,23 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"voltra.dev/voltra/internal/httplimit"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
 
-const (
-	genesisPath = "/v1/genesis"
-	// maxWaitingAccounts is what the event loop holds of account queries, beyond which it would fail those of every client.
-	maxWaitingAccounts = 8192
-	// queryTimeout gives a read its 503 within 1 s, also if the event loop or the sync of the log is stalled.
-	queryTimeout = 900 * time.Millisecond
-)
-
-// Account is the body of GET /v1/accounts/{address}.
-type Account struct {
-	payment.Account
-	Exists bool `json:"exists" doc:"False until the account's first credit is final"`
-}
-
-// AccountQuery asks the event loop for an account.
-type AccountQuery struct {
-	Address     payment.Address
-	RequestedAt time.Time
-	// IsForCheckpoint asks only whether the latest checkpoint is current. Result then receives an empty account, or nil.
-	IsForCheckpoint bool
-	// Result has capacity 1. It receives the account once the state behind it is durable (R4),
-	// or nil if the replica is not ready or cannot tell that the account is current.
-	Result chan *Account
-}
-
-type accountInput struct {
-	Address string `path:"address" doc:"bech32m with the prefix vlt"`
-}
+const genesisPath = "/v1/genesis"
 
 type checkpointInput struct {
 	Number string `path:"number" doc:"A checkpoint number, or latest"`
+}
+
+type checkpointProofInput struct {
+	Number       string `path:"number" doc:"A checkpoint number, or latest"`
+	IsHeaderOnly bool   `query:"header_only" doc:"Leave out the certificate"`
 }
 
 type receiptInput struct {
@@ -70,6 +47,14 @@ func (s *Server) registerLedgerRoutes() {
 		Summary: "Get an account, from final payments only",
 	}, s.getAccount)
 	registerRoute(s, huma.Operation{
+		OperationID: "get-account-proof", Method: http.MethodGet, Path: "/v1/accounts/{address}/proof",
+		Summary: "Get the proof of an account in the newest certified checkpoint",
+	}, s.getAccountProof)
+	registerRoute(s, huma.Operation{
+		OperationID: "get-checkpoint-proof", Method: http.MethodGet, Path: "/v1/checkpoints/{number}/proof",
+		Summary: "Get the header of a checkpoint and its certificate",
+	}, s.getCheckpointProof)
+	registerRoute(s, huma.Operation{
 		OperationID: "get-checkpoint", Method: http.MethodGet, Path: "/v1/checkpoints/{number}",
 		Summary: "Get a certified checkpoint",
 	}, s.getCheckpoint)
@@ -83,69 +68,50 @@ func (s *Server) registerLedgerRoutes() {
 	}, s.getGenesis)
 }
 
-func (s *Server) getAccount(ctx context.Context, input *accountInput) (*bodyOutput[*Account], *problem) {
-	address, err := payment.ParseAddress(input.Address)
-	if err != nil {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "%v", err)
-	}
-	account, failure := s.runQuery(ctx, AccountQuery{Address: address})
-	if failure != nil {
-		return nil, failure
-	}
-	return &bodyOutput[*Account]{account}, nil
-}
-
-// runQuery sets the time and the result channel of query, and waits for the event loop.
-func (s *Server) runQuery(ctx context.Context, query AccountQuery) (*Account, *problem) {
-	if !s.config.Backend.IsReady() {
-		return nil, errNotReady
-	}
-	slot := httplimit.AcquireWaitingSlot(ctx, s.accountSlots)
-	if slot == nil {
-		return nil, errTooManyWaiting
-	}
-	query.RequestedAt, query.Result = time.Now(), make(chan *Account, 1)
-	defer httplimit.RetainSlot(ctx, slot)
-	if !s.config.Backend.QueryAccount(query) {
-		return nil, errOverloaded
-	}
-	account, _ := httplimit.ReceiveValue(ctx, query.Result, queryTimeout)
-	if account == nil && httplimit.IsWaitPreempted(ctx) {
-		return nil, errTooManyWaiting
-	} else if account == nil {
-		return nil, errNotReady
-	}
-	return account, nil
-}
-
 func (s *Server) getCheckpoint(ctx context.Context, input *checkpointInput) (*bodyOutput[payment.Checkpoint], *problem) {
-	number, err := strconv.ParseUint(input.Number, 10, 64)
-	if err != nil && input.Number != "latest" {
-		return nil, newProblem(http.StatusBadRequest, codeMalformed, "number is %.32q, expected an unsigned integer or latest", input.Number)
-	}
-	if !s.config.Backend.IsReady() {
-		return nil, errNotReady
-	}
-	if err != nil {
+	if input.Number == "latest" {
 		if _, failure := s.runQuery(ctx, AccountQuery{IsForCheckpoint: true}); failure != nil {
 			return nil, failure
 		}
+	}
+	header, _, failure := s.findCertifiedHeader(input.Number)
+	if failure != nil {
+		return nil, failure
+	}
+	return &bodyOutput[payment.Checkpoint]{receipt.DescribeCheckpoint(header)}, nil
+}
+
+func (s *Server) getCheckpointProof(_ context.Context, input *checkpointProofInput) (*bodyOutput[payment.CheckpointProof], *problem) {
+	header, certificate, failure := s.findCertifiedHeader(input.Number)
+	if failure != nil {
+		return nil, failure
+	}
+	if input.IsHeaderOnly {
+		certificate = nil
+	}
+	return &bodyOutput[payment.CheckpointProof]{payment.CheckpointProof{Number: header.Number, Header: header.Encode(), Certificate: certificate}}, nil
+}
+
+// findCertifiedHeader takes a checkpoint number or "latest" as name.
+func (s *Server) findCertifiedHeader(name string) (header *ledger.Header, certificate []byte, failure *problem) {
+	number, err := strconv.ParseUint(name, 10, 64)
+	if err != nil && name != "latest" {
+		return nil, nil, newProblem(http.StatusBadRequest, codeMalformed, "number is %.32q, expected an unsigned integer or latest", name)
+	}
+	if !s.config.Backend.IsReady() {
+		return nil, nil, errNotReady
+	}
+	if err != nil {
 		var isCertified bool
 		if number, isCertified = s.config.Backend.GetLatestCertifiedNumber(); !isCertified {
-			return nil, errCheckpointNotFound
+			return nil, nil, errCheckpointNotFound
 		}
 	}
-	header, _, isKnown := s.config.Backend.GetCertifiedHeader(number)
+	header, certificate, isKnown := s.config.Backend.GetCertifiedHeader(number)
 	if !isKnown {
-		return nil, errCheckpointNotFound
+		return nil, nil, errCheckpointNotFound
 	}
-	return &bodyOutput[payment.Checkpoint]{payment.Checkpoint{
-		Number: header.Number,
-		// R11: the cutoff is the forming of the previous certificate, shown as that checkpoint's time.
-		Cutoff:       time.UnixMilli(int64(header.PreviousTimeMillis)).UTC(),
-		SnapshotRoot: header.ComputeRoot(),
-		TotalSupply:  header.TotalSupply,
-	}}, nil
+	return header, certificate, nil
 }
 
 func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (*bodyOutput[payment.Receipt], *problem) {

@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -35,7 +34,8 @@ func TestResponsesMatchTheOpenAPIDocument(t *testing.T) {
 		require.Empty(t, validateBody(t, document, schema, recorder.Body.Bytes()), "%s returned %s", operation.OperationID, recorder.Body)
 	}
 	body, id := signPayment(0)
-	f.headers[1], f.storedEpoch[id] = &ledger.Header{Number: 1, TotalSupply: 700}, 1
+	f.certifyAccount(t, payment.NewKey([32]byte{1}).GetAddress())
+	f.storedEpoch[id] = 1
 	result := f.startRequest("POST", submitPath, body)
 	f.answerSubmission(finalReply)
 	expectMatch(document.Paths[submitPath].Post, <-result)

@@ -56,6 +56,8 @@ type Backend interface {
 	GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool)
 	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
 	GetLatestCertifiedNumber() (uint64, bool)
+	// ProveAccount returns the result of ledger.State.ProveAccount, and the number of the applied checkpoint.
+	ProveAccount(address payment.Address, number uint64) (header *ledger.Header, proof []byte, appliedNumber uint64)
 }
 
 // Config holds the dependencies of a Server.

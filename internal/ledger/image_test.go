@@ -195,15 +195,14 @@ func TestAccountProofsVerify(t *testing.T) {
 			t.Errorf("account %d: proof shows %+v at index %d, error %v", index, account, provenIndex, err)
 		}
 	}
-	for _, isCommitted := range []bool{false, true} {
-		if isCommitted {
-			state.Commit(transition)
-		}
-		for _, index := range indexes {
-			key := expected.GetKey(index)
-			header, proof, _ := state.proveAccount(&key)
-			checkProof(header, proof, expected, index)
-		}
+	for _, index := range indexes[:len(indexes)-1] {
+		header, proof := state.ProveAccount(new(expected.GetKey(index)), manifest.GetHeader().Number)
+		checkProof(header, proof, f.state, index)
+	}
+	state.Commit(transition)
+	for _, index := range indexes {
+		header, proof := state.ProveAccount(new(expected.GetKey(index)), transition.Header.Number)
+		checkProof(header, proof, expected, index)
 	}
 	for _, index := range indexes[:len(indexes)-1] {
 		var chunk []Account
@@ -218,7 +217,7 @@ func TestAccountProofsVerify(t *testing.T) {
 			t.Errorf("account %d was proven from a wrong chunk", index)
 		}
 	}
-	if _, _, exists := state.proveAccount(&payment.Address{}); exists {
+	if _, proof := state.ProveAccount(&payment.Address{}, transition.Header.Number); proof != nil {
 		t.Error("a missing account was proven")
 	}
 }
@@ -226,7 +225,7 @@ func TestAccountProofsVerify(t *testing.T) {
 func TestAccountProofRejectsEveryMutation(t *testing.T) {
 	state := newSmallFixture().state
 	for _, key := range []payment.Address{deriveKey(1), deriveKey(9)} {
-		header, proof, _ := state.proveAccount(&key)
+		header, proof := state.ProveAccount(&key, state.GetHeader().Number)
 		for number, mutated := range listMutations(proof) {
 			if _, _, err := VerifyAccountProof(header, &key, mutated); err == nil {
 				t.Fatalf("mutation %d of a proof was accepted", number)
@@ -242,7 +241,7 @@ func TestAccountProofRejectsEveryMutation(t *testing.T) {
 
 func FuzzVerifyAccountProof(f *testing.F) {
 	state, key := newSmallFixture().state, deriveKey(1)
-	header, proof, _ := state.proveAccount(&key)
+	header, proof := state.ProveAccount(&key, state.GetHeader().Number)
 	f.Add(proof)
 	f.Fuzz(func(t *testing.T, proof []byte) {
 		if account, index, err := VerifyAccountProof(header, &key, proof); err == nil && (index != 1 || account != state.GetAccount(1)) {

@@ -36,6 +36,7 @@ type GenesisAccounts struct {
 	indexMask uint32
 	// releaseBalances, if not nil, is called after each pass over balances.
 	releaseBalances func()
+	keyTree         openingKeyTree
 }
 
 // TaskRunner calls run once for each task below taskCount, in any order and possibly concurrently,
@@ -205,8 +206,4 @@ func (a *GenesisAccounts) iterateBalances() iter.Seq2[uint32, uint64] {
 			}
 		}
 	}
-}
-
-func (a *GenesisAccounts) getKeyPath(index int) treePath {
-	return computePath(getKeyChunk(a.keys, index/keysPerChunk), a.chunkHashes, index)
 }

@@ -51,6 +51,12 @@ func encodeProof(index, openingCount uint32, otherKeysRoot protocol.Hash, accoun
 	return slices.Concat(prefix, otherKeysRoot[:], castSlice[byte](accountPath[:]), castSlice[byte](keyPath[:]))
 }
 
+// GetProvenAccount returns the account in a proof that this process has built, without verifying it.
+func GetProvenAccount(proof []byte) Account {
+	const accountPathOffset = 1 + 4 + 4 + 32
+	return (*page)(proof[accountPathOffset:]).getAccount(binary.BigEndian.Uint32(proof[1:]))
+}
+
 // VerifyAccountProof returns the account and the index that proof shows for key in the snapshot of header.
 // Indexes are permanent, so the account did not exist in any snapshot whose AccountCount is at most that index.
 func VerifyAccountProof(header *Header, key *payment.Address, proof []byte) (Account, uint32, error) {

@@ -1,44 +1,64 @@
 package ledger
 
-import "voltra.dev/voltra/payment"
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
 
-// proveAccount builds a proof from the trees of the state, independently of Manifest.ProveAccount. It returns
-// the header of the last Prepare, committed or not, or false if the account does not exist.
-func (s *State) proveAccount(key *payment.Address) (header *Header, proof []byte, exists bool) {
-	index, exists := s.findPreparedIndex(key)
-	header, accountPath := s.getAccountPath(index, exists)
-	if !exists {
-		return header, nil, false
-	}
-	openingCount := s.opening.CountAccounts()
-	if index < openingCount {
-		return header, encodeProof(index, openingCount, s.created.tree.root, accountPath, s.opening.getKeyPath(int(index))), true
-	}
-	keyPath := s.created.tree.getPath(int(index-openingCount) / keysPerPage)
-	return header, encodeProof(index, openingCount, s.opening.keysRoot, accountPath, keyPath), true
-}
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
 
-// getAccountPath returns the header of the last Prepare and, if the account exists, its path in that snapshot.
-func (s *State) getAccountPath(index uint32, exists bool) (header *Header, path treePath) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if exists {
-		path = s.accounts.getPath(int(index / accountsPerPage))
-	}
-	if s.pending == nil {
-		return s.GetHeader(), path
-	}
-	for position, changed := range s.pending.after.indexes {
-		if changed/accountsPerPage == index/accountsPerPage {
-			path[0].setAccount(changed, s.pending.after.accounts[position])
+func assertProofs(t *testing.T, state, expected *State, keyCount int) {
+	t.Helper()
+	for number := range keyCount {
+		key := deriveKey(number)
+		header, proof := state.ProveAccount(&key, expected.GetHeader().Number)
+		assert.Same(t, expected.GetHeader(), header)
+		if index, exists := expected.FindIndex(&key); !exists {
+			assert.Nil(t, proof)
+		} else if account, _, err := VerifyAccountProof(header, &key, proof); assert.NoError(t, err) {
+			assert.Equal(t, expected.GetAccount(index), account)
 		}
 	}
-	return s.pending.transition.Header, path
 }
 
-func (t *pageTree) getPath(leaf int) (path treePath) {
-	for level, index := 0, leaf; level < levelCount; level, index = level+1, index/hashesPerPage {
-		path[level] = *t.levels[level].getPage(index)
+func TestCertifiedSnapshotIsProvableDuringTheNextCheckpoint(t *testing.T) {
+	const keyCount = 400
+	state, random := newBenchmarkFixture(150).state, rand.New(rand.NewPCG(5, 5))
+	certified := state.Clone()
+	for _, paymentCount := range []int{3, 40, 0, 100, 1, 100, 100} {
+		committed := state.Clone()
+		var reader sync.WaitGroup
+		reader.Go(func() { assertProofs(t, state, certified, keyCount) })
+		transition := state.Prepare(Input{Eligible: drawPayments(random, state, paymentCount, keyCount)})
+		assertProofs(t, state, certified, keyCount)
+		state.Commit(transition)
+		reader.Wait()
+		certified = committed
+		assertProofs(t, state, certified, keyCount)
 	}
-	return path
+	for _, number := range []uint64{state.GetHeader().Number - undoCount - 1, state.GetHeader().Number + 1} {
+		header, _ := state.ProveAccount(new(deriveKey(1)), number)
+		require.Nil(t, header, "header of snapshot %d", number)
+	}
+}
+
+// BenchmarkProveAccount proves uniformly random accounts behind two checkpoints of 30,000 payments.
+func BenchmarkProveAccount(b *testing.B) {
+	for _, accountCount := range []int{1e6, 40e6} {
+		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
+			state, random := newBenchmarkFixture(accountCount).state, rand.New(rand.NewPCG(1, 1))
+			for range undoCount {
+				applyPayments(state, drawPayments(random, state, 30000, accountCount)...)
+			}
+			for index := 0; index < accountCount; index += keysPerChunk {
+				state.opening.getKeyPath(index)
+			}
+			for b.Loop() {
+				state.ProveAccount(new(deriveKey(random.IntN(accountCount))), 0)
+			}
+		})
+	}
 }

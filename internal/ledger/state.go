@@ -34,6 +34,7 @@ type State struct {
 	accounts pageTree
 	pending  *pendingCommit
 	images   []*Image
+	history  treeHistory
 }
 
 var _ Ledger = (*State)(nil)
@@ -145,9 +146,7 @@ func (s *State) Prepare(input Input) *Transition {
 	for _, list := range header.Schedule.getLists() {
 		*list = append([]protocol.ValidatorIndex(nil), *list...)
 	}
-	s.created.appendKeys(result.createdKeys)
-	s.accounts.grow(divideRoundingUp(int(header.AccountCount), accountsPerPage))
-	s.hashChangedAccounts(result.after)
+	s.updateTrees(previous, &result)
 	header.AccountsRoot = s.computeAccountsRoot()
 
 	transition := &Transition{Header: header, Applied: result.applied}

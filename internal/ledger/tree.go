@@ -24,6 +24,8 @@ const (
 type pageTree struct {
 	levels [levelCount]pageArray
 	root   protocol.Hash
+	// undo, unless it is nil, receives the hashes that updateHashes replaces.
+	undo *treeUndo
 }
 
 // treePath holds the page of each level from a leaf to the top.
@@ -84,6 +86,11 @@ func (t *pageTree) hashPages(hasher *sha256batch.Hasher, level int, indexes []ui
 		}
 		for _, index := range indexes[:min(len(indexes), sha256batch.LaneCount)] {
 			sha256batch.PrefetchMessage(t.levels[level].getPage(int(index))[:])
+		}
+		if t.undo != nil {
+			for _, index := range group {
+				t.undo.levels[level+1] = append(t.undo.levels[level+1], replacedSlot{index, *t.getSlot(level+1, int(index))})
+			}
 		}
 		for lane, hash := range hasher.ComputeDigests(len(group)) {
 			*t.getSlot(level+1, int(group[lane])) = hash

@@ -78,6 +78,17 @@ func (n *node) GetLatestCertifiedNumber() (number uint64, isKnown bool) {
 	return number, isKnown
 }
 
+// ProveAccount implements api.Backend.
+func (n *node) ProveAccount(address payment.Address, number uint64) (header *ledger.Header, proof []byte, appliedNumber uint64) {
+	n.readStore(func(*storage.Store) {
+		if state := n.storeKeys; state != nil {
+			header, proof = state.ProveAccount(&address, number)
+			appliedNumber = state.GetHeader().Number
+		}
+	})
+	return header, proof, appliedNumber
+}
+
 // history is the record of applied checkpoints that the store keeps for its retention, and an archive for ever.
 type history interface {
 	FindPayment(id payment.ID) (epoch uint64, isKnown bool)

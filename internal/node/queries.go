@@ -34,17 +34,23 @@ func (l *eventLoop) answerWaitingQueries(now time.Time) {
 // answerQuery returns false if the account is not current yet and the query can wait.
 func (l *eventLoop) answerQuery(query api.AccountQuery, canWait bool) (isAnswered bool) {
 	switch {
+	case l.isReady && query.IsForProof:
+		query.Result <- l.readAccount(query)
 	case l.isReady && query.IsForCheckpoint && l.machine.IsCheckpointCurrent(query.RequestedAt): // R13
 		query.Result <- &api.Account{}
 	case l.isReady && !query.IsForCheckpoint && l.machine.IsAccountCurrent(query.RequestedAt, query.Address): // R13
-		state, exists := l.machine.GetAccount(query.Address)
-		account := &api.Account{Exists: exists}
-		account.Balance, account.NextSequence = state.Balance, state.NextSequence
-		l.accounts = append(l.accounts, accountAnswer{result: query.Result, account: account})
+		l.accounts = append(l.accounts, accountAnswer{result: query.Result, account: l.readAccount(query)})
 	case l.isReady && canWait:
 		return false
 	default:
 		query.Result <- nil
 	}
 	return true
+}
+
+func (l *eventLoop) readAccount(query api.AccountQuery) *api.Account {
+	state, exists := l.machine.GetAccount(query.Address)
+	account := &api.Account{Exists: exists}
+	account.Balance, account.NextSequence = state.Balance, state.NextSequence
+	return account
 }

@@ -5,6 +5,7 @@ package receipt
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/ledger"
@@ -63,4 +64,15 @@ func IsPathValid(header *ledger.Header, leaf [32]byte, leafIndex uint32, hashes 
 // VerifyHeader checks that encodedCertificate is certificate header.Number+1 and certifies header (R12).
 func VerifyHeader(network payment.NetworkID, quorum int, keyring protocol.Keyring, header *ledger.Header, encodedCertificate []byte) error {
 	return agreement.VerifyRoot(network, quorum, keyring, encodedCertificate, header.Number+1, header.ComputeRoot())
+}
+
+// DescribeCheckpoint returns the public summary of header.
+func DescribeCheckpoint(header *ledger.Header) payment.Checkpoint {
+	return payment.Checkpoint{
+		Number: header.Number,
+		// R11: the cutoff is the forming of the previous certificate, shown as that checkpoint's time.
+		Cutoff:       time.UnixMilli(int64(header.PreviousTimeMillis)).UTC(),
+		SnapshotRoot: header.ComputeRoot(),
+		TotalSupply:  header.TotalSupply,
+	}
 }

@@ -18,8 +18,9 @@ async function watchNetwork(devnet: Devnet, store: Store, watcher: Watcher, shop
   for (; ; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
     await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => {}); // The last measurement stays.
     const [timeMillis, startMillis] = [devnet.getTimeMillis(), performance.now()];
-    const account = await devnet.client.getAccount(shopAddress, BALANCE_TIMEOUT_MILLIS).catch(() => undefined);
+    const account = await devnet.client.getCertifiedAccount(shopAddress, { timeoutMillis: BALANCE_TIMEOUT_MILLIS }).catch(() => undefined);
     setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
+    setText(getElement("balance-proof"), account?.checkpoint ? `verified in checkpoint ${account.checkpoint.number}` : account ? "not verified" : "");
     getElement("outage-warning").hidden = account !== undefined;
     getElement("clock-warning").hidden = devnet.clockLagMillis === 0;
     const sales = await store.listSales().catch(() => undefined);
@@ -29,7 +30,11 @@ async function watchNetwork(devnet: Devnet, store: Store, watcher: Watcher, shop
     }
     const unverifiedAmount = computeUnverifiedAmount(account.balance, sales);
     const unmatchedAmount = computeUnmatchedAmount(unverifiedAmount, sales);
-    watcher.balanceCheck = { timeMillis, durationMillis: performance.now() - startMillis, unverifiedAmount, hasFailed: false };
+    const [previous, durationMillis] = [watcher.balanceCheck, performance.now() - startMillis];
+    // A balance that lacks recent payments can reveal an unverified payment, but cannot rule one out.
+    watcher.balanceCheck = account.pendingCheckpoint > 0
+      ? { timeMillis: previous.timeMillis, durationMillis, unverifiedAmount: unverifiedAmount > previous.unverifiedAmount ? unverifiedAmount : previous.unverifiedAmount, hasFailed: false }
+      : { timeMillis, durationMillis, unverifiedAmount, hasFailed: false };
     const isSearched = unverifiedAmount > 0n && watcher.searchSales(account.balance);
     getElement("unmatched-warning").hidden = unmatchedAmount <= 0n || !isSearched;
     if (unmatchedAmount > 0n) setText(getElement("unmatched-amount"), formatAmount(unmatchedAmount));

@@ -1,11 +1,14 @@
+import { type Account, queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { drawOrder } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
+import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
+import type { Checkpoint } from "./header.js";
 import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
 import { type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
-import { type Account, NetworkCheck, queryAccount, queryReceipt } from "./query.js";
+import { NetworkCheck, queryReceipt } from "./query.js";
 import { Ranking } from "./ranking.js";
 import type { Receipt } from "./receipt.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
@@ -27,6 +30,7 @@ const ORDER_LIFETIME_MILLIS = 3_600_000;
 /** Submits payments through gateways that may stall or lie. Keep one, because it learns which gateways are good. */
 export class Client {
   readonly #context: Omit<SubmissionContext, "order">;
+  readonly #roots: CertifiedRoots;
   readonly #waitHistory: WaitHistory = {};
   #order: number[] = [];
   #orderExpiry = -Infinity;
@@ -37,6 +41,7 @@ export class Client {
     }
     network.checkThresholds();
     const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
+    this.#roots = new CertifiedRoots(network);
     this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, trustGateways: trustGateways === true };
   }
 
@@ -87,14 +92,32 @@ export class Client {
   }
 
   /**
-   * The answer has no proof, but one of several gateways cannot forge it: each value equals another gateway's, or is
-   * between two such answers. Otherwise it throws an UnconfirmedAccountError, unless trustGateways is set.
+   * Returns the proven account. One gateway suffices. If that claims payments that no certified checkpoint holds yet, it waits
+   * for their checkpoint, which takes up to about 6 s. With trustGateways it is getUnverifiedAccount. It throws an AggregateError.
    */
   async getAccount(address: string, timeoutMillis = DEFAULT_TIMEOUT_MILLIS): Promise<Account> {
-    const { ranking, networkCheck, trustGateways, network: { validatorCount } } = this.#context;
-    const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
-    const query = { gateways: ranking.gateways, networkCheck, trustGateways, validatorCount, address: encodeAddress(decodeAddress(address)), confirmationMillis };
-    return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(query, signal));
+    if (this.#context.trustGateways) return this.getUnverifiedAccount(address, { timeoutMillis });
+    return queryAccount(this.#createReader({ timeoutMillis }), encodeAddress(decodeAddress(address)));
+  }
+
+  /** Returns the account in the newest certified checkpoint, which is about 4 to 6 s old. It waits until that is at least minCheckpoint, such as the epoch of a result. */
+  async getCertifiedAccount(address: string, { minCheckpoint = 0, ...options }: WaitOptions & { minCheckpoint?: number } = {}): Promise<Account> {
+    if (!Number.isSafeInteger(minCheckpoint) || minCheckpoint < 0) throw new RangeError("minCheckpoint must be an integer of at least 0");
+    return queryCertifiedAccount(this.#createReader(options), encodeAddress(decodeAddress(address)), minCheckpoint);
+  }
+
+  /** Returns the first gateway's claim of the current account. An honest one counts every payment that was final 1 s earlier. */
+  async getUnverifiedAccount(address: string, options: WaitOptions = {}): Promise<Account> {
+    return queryUnverifiedAccount(this.#createReader(options), this.#context.networkCheck, encodeAddress(decodeAddress(address)));
+  }
+
+  /** Returns the newest certified checkpoint, verified. */
+  async getLatestCheckpoint(options: WaitOptions = {}): Promise<Checkpoint> {
+    return this.#createReader(options).getLatestCheckpoint();
+  }
+
+  #createReader({ timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions): CheckpointReader {
+    return new CheckpointReader(this.#roots, this.#context.ranking.gateways, timeoutMillis, signal);
   }
 
   async #awaitReceipt(paymentId: string, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions) {

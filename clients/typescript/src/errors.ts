@@ -1,6 +1,3 @@
-import type { Account } from "./query.js";
-import { formatAmount } from "./values.js";
-
 /** The payment does not have the payee, amount or reference of the sale. It was not submitted. */
 export class SaleMismatchError extends Error {
   override readonly name = "SaleMismatchError";
@@ -48,14 +45,4 @@ export class NoPaymentError extends Error {
 /** A receipt does not prove its payment. */
 export class InvalidReceiptError extends Error {
   override readonly name = "InvalidReceiptError";
-}
-
-/** Gateways answered an account query, but none confirmed another's answer. One gateway can have forged account. */
-export class UnconfirmedAccountError extends Error {
-  override readonly name = "UnconfirmedAccountError";
-
-  constructor(readonly account: Account) {
-    super(`one gateway reports balance ${formatAmount(account.balance)} and next_sequence ${account.nextSequence}, and no second gateway confirms it; ` +
-      "repeat when another is reachable, or list only a gateway that you trust");
-  }
 }

@@ -1,11 +1,12 @@
+export type { Account } from "./account.js";
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
-export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, SaleMismatchError, UnconfirmedAccountError } from "./errors.js";
+export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
+export type { Checkpoint } from "./header.js";
 export { type Genesis, Network } from "./network.js";
 export {
   Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
 } from "./payment.js";
-export type { Account } from "./query.js";
 export { type Receipt, verifyReceipt } from "./receipt.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
 export type { Notice, Result, SubmitOptions } from "./submission.js";

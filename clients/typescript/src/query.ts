@@ -1,22 +1,10 @@
-// Reads from gateways: the network that they serve, accounts and receipts.
-import { UnconfirmedAccountError } from "./errors.js";
+// Reads from gateways: the choice among their answers, the network that they serve, and receipts.
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
-import { parseUint64 } from "./values.js";
-
-export interface Account {
-  balance: bigint;
-  nextSequence: bigint;
-}
 
 const QUERY_FANOUT = 3;
 const QUERY_HEDGE_DELAY_MILLIS = 300;
-const MAX_LIAR_COUNT = 7;
-/** Limits the wait for a majority once no single gateway can choose the answer. A validator answers within 600 ms. */
-const MAJORITY_TIMEOUT_MILLIS = 1000;
-/** Bounds the queries while two gateways disagree, as they do while the account changes. */
-const MAX_ACCOUNT_QUERY_COUNT = 5;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -54,107 +42,52 @@ export class NetworkCheck {
   }
 }
 
-async function fetchBody(url: string, signal: AbortSignal): Promise<Record<string, unknown>> {
+export async function fetchBody(url: string, signal: AbortSignal): Promise<Record<string, unknown>> {
   const { status, body } = await fetchJson(url, signal);
   if (status !== 200) throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
   return body;
 }
 
-function compareAccounts(left: Account, right: Account): number {
-  return Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
+/** An answer with the rank Infinity is conclusive. */
+export interface RankedValue<T> {
+  value: T;
+  rank: number;
 }
 
-/** Takes the median balance separately, because a liar can choose the median sequence number. */
-function computeMedianAccount(accounts: Account[]): Account {
-  accounts.sort(compareAccounts);
-  if (accounts.length < QUERY_FANOUT) return accounts[0]!;
-  const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
-  return { balance: balances[(accounts.length - 1) >> 1]!, nextSequence: accounts[(accounts.length - 1) >> 1]!.nextSequence };
-}
-
-interface AccountClaim {
-  account: Account;
-  gateway: string;
-}
-
-/** Reports whether both values of a claim are within the range of other gateways' claims. */
-function isBoundedBy({ account, gateway }: AccountClaim, claims: AccountClaim[]): boolean {
-  const others = claims.filter((other) => other.gateway !== gateway).map((other) => other.account);
-  return (["balance", "nextSequence"] as const).every((key) => others.some((other) => other[key] <= account[key]) && others.some((other) => other[key] >= account[key]));
-}
-
-export interface AccountQuery {
-  gateways: readonly string[];
-  networkCheck: NetworkCheck;
-  trustGateways: boolean;
-  address: string;
-  validatorCount: number;
-  /** The wait for further answers after the first. */
-  confirmationMillis: number;
-}
-
-/** Collects answers until the possible liars are outvoted. ignoredCount counts the gateways of another network. */
-async function collectClaims({ gateways, networkCheck, address, validatorCount, trustGateways, confirmationMillis }: AccountQuery, timeoutSignal: AbortSignal) {
-  const liarCount = trustGateways ? 1 : Math.max(Math.min(Math.floor(validatorCount / 5), (gateways.length - 1) >> 1, MAX_LIAR_COUNT), 1);
-  const fanout = 2 * liarCount + 1;
-  const untried = [...gateways];
-  const claims: AccountClaim[] = [];
-  const failures: Error[] = [];
-  let ignoredCount = 0;
-  const controller = new AbortController();
-  const { signal } = controller;
-  const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
-  timeoutSignal.addEventListener("abort", () => controller.abort());
-  let confirmationTimer: ReturnType<typeof setTimeout> | undefined;
-  let majorityTimer: ReturnType<typeof setTimeout> | undefined;
-  const queryNextGateway = async (): Promise<void> => {
-    const gateway = untried.shift();
-    if (!gateway || signal.aborted) return;
-    try {
-      const request = fetchBody(`${gateway}/v1/accounts/${address}`, signal);
-      const [body, mismatch] = await Promise.all([request, networkCheck.findMismatch(gateway, signal, request)]);
-      if (mismatch) {
-        ignoredCount++;
-        throw new Error(mismatch);
+/**
+ * Asks one gateway after another, and returns the first conclusive answer. After another answer, the remaining gateways get
+ * fallbackMillis, and the answer with the highest rank is the result. The caller aborts signal to end all requests.
+ */
+export function queryPreferred<T>(gateways: readonly string[], fallbackMillis: number, signal: AbortSignal, fetchValue: (gateway: string) => Promise<RankedValue<T>>): Promise<T> {
+  const [untried, failures] = [[...gateways], [] as Error[]];
+  let best: RankedValue<T> | undefined;
+  let openCount = 0;
+  return new Promise((resolve, reject) => {
+    const settleQuery = () => (best ? resolve(best.value) : reject(new AggregateError(failures, `no gateway gave a valid answer: ${failures[0]?.message}`)));
+    const queryNextGateway = async (): Promise<void> => {
+      const gateway = untried.shift();
+      if (!gateway) return openCount === 0 ? settleQuery() : undefined;
+      openCount++;
+      try {
+        const answer = await fetchValue(gateway);
+        if (answer.rank === Infinity) return resolve(answer.value);
+        if (!best) void waitMillis(fallbackMillis, signal).then(settleQuery);
+        if (!best || answer.rank > best.rank) best = answer;
+      } catch (error) {
+        failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
       }
-      const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
-      if (signal.aborted) return;
-      claims.push({ account, gateway });
-      const agreeingCount = claims.filter((other) => compareAccounts(account, other.account) === 0).length;
-      if (claims.length === fanout || agreeingCount > liarCount) controller.abort();
-      if (claims.length === QUERY_FANOUT || agreeingCount > 1) majorityTimer ??= setTimeout(() => controller.abort(), MAJORITY_TIMEOUT_MILLIS);
-      confirmationTimer ??= setTimeout(() => controller.abort(), confirmationMillis);
-    } catch (error) {
-      failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
-      queries.push(queryNextGateway());
-    }
-    if (claims.length + failures.length === gateways.length) controller.abort();
-  };
-  const queries = Array.from({ length: fanout }, queryNextGateway);
-  const hedgeTimer = setInterval(() => queries.push(queryNextGateway()), QUERY_HEDGE_DELAY_MILLIS);
-  await ended;
-  clearInterval(hedgeTimer);
-  clearTimeout(confirmationTimer);
-  clearTimeout(majorityTimer);
-  await Promise.all(queries);
-  return { claims, failures, ignoredCount };
-}
-
-/** Returns an account whose values each equal another gateway's, or are between two such answers. */
-export async function queryAccount(query: AccountQuery, timeoutSignal: AbortSignal): Promise<Account> {
-  const allClaims: AccountClaim[] = [];
-  let failure: Error | undefined;
-  for (let queryCount = 1; ; queryCount++) {
-    const { claims, failures, ignoredCount } = await collectClaims(query, timeoutSignal);
-    if (claims.length === 0) throw failure ?? new AggregateError(failures, `no gateway returned the account ${query.address}: ${failures[0]?.message}`);
-    const median = computeMedianAccount(claims.map(({ account }) => account));
-    if (claims.length >= QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1) return median;
-    allClaims.push(...claims);
-    const bounded = allClaims.find((claim) => isBoundedBy(claim, allClaims));
-    if (bounded) return bounded.account;
-    failure = new UnconfirmedAccountError(median);
-    if (claims.length === 1 || queryCount === MAX_ACCOUNT_QUERY_COUNT || timeoutSignal.aborted) throw failure;
-  }
+      openCount--;
+      if (signal.aborted) untried.length = 0;
+      return queryNextGateway();
+    };
+    const startHedges = async () => {
+      do {
+        void queryNextGateway();
+        await waitMillis(QUERY_HEDGE_DELAY_MILLIS, signal);
+      } while (!signal.aborted && untried.length > 0);
+    };
+    void startHedges();
+  });
 }
 
 export type ReceiptVerdict = { receipt: Receipt; gateway: string } | { failure: string };

@@ -1,8 +1,9 @@
 // The lasting proof of a final payment. Certificate e+1 signs the root of header e, and a Merkle path
 // leads from the payment ID to that header's payments root. docs/formats has the bytes.
 import { computeRoot } from "./attestation.js";
-import { type Bytes, computeHash, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
+import { computeHash, decodeHex, encodeHex } from "./bytes.js";
 import { InvalidReceiptError } from "./errors.js";
+import { checkCertificate, decodeHeader, requireThat } from "./header.js";
 import type { Network } from "./network.js";
 import { type Payment, type Sale, checkSale, computePaymentId } from "./payment.js";
 
@@ -16,65 +17,17 @@ export interface Receipt {
   path: string[] | null;
 }
 
-const SNAPSHOT_DOMAIN = encodeText("voltra/snapshot/1");
-const VOTE_DOMAIN = encodeText("voltra/checkpoint-vote/1");
-const FORMAT_VERSION = 1;
-const COMMIT_PHASE = 2;
-const SIGNATURE_SIZE = 64;
-const MAX_BITMAP_SIZE = 2 ** 16 / 8;
-const HEADER_OFFSETS = { networkId: 1, paymentsRoot: 65, number: 129, paymentCount: 169 };
-
-function requireThat(condition: boolean, failure: string): asserts condition {
-  if (!condition) throw new RangeError(failure);
-}
-
-function decodeCertificate(encoded: Bytes) {
-  let offset = 0;
-  const readBytes = (byteCount: number) => {
-    requireThat((offset += byteCount) <= encoded.length, "certificate is truncated");
-    return encoded.subarray(offset - byteCount, offset);
-  };
-  const readVarint = () => {
-    for (let value = 0n, shift = 0n; ; shift += 7n) {
-      const byte = readBytes(1)[0]!;
-      value |= BigInt(byte & 127) << shift;
-      requireThat(value < 2n ** 64n && shift < 64n, "certificate has an integer over 64 bits");
-      if (byte < 128) return value;
-    }
-  };
-  requireThat(readBytes(1)[0] === FORMAT_VERSION, `certificate version is not ${FORMAT_VERSION}`);
-  const [epoch, view, previousRoot, proposalHash, bitmap] = [readVarint(), readVarint(), readBytes(32), readBytes(32), readBytes(Number(readVarint()))];
-  requireThat(bitmap.length <= MAX_BITMAP_SIZE, `certificate bitmap exceeds ${MAX_BITMAP_SIZE} bytes`);
-  const signatures = new Map<number, Bytes>();
-  for (let signer = 0; signer < 8 * bitmap.length; signer++) {
-    if ((bitmap[signer >> 3]! >> (signer & 7)) & 1) signatures.set(signer, readBytes(SIGNATURE_SIZE));
-  }
-  requireThat(offset === encoded.length && view < 2n ** 31n, "certificate is malformed");
-  return { epoch, view, previousRoot, proposalHash, signatures };
-}
-
 async function checkInclusion(network: Network, paymentId: string, receipt: Receipt): Promise<void> {
   requireThat(receipt.payment_id === paymentId, "it names another payment");
-  const header = decodeBase64(receipt.header);
-  const fields = new DataView(header.buffer);
-  const getHash = (offset: number) => encodeHex(header.subarray(offset, offset + 32));
-  requireThat(header[0] === FORMAT_VERSION, `header version is not ${FORMAT_VERSION}`);
-  requireThat(getHash(HEADER_OFFSETS.networkId) === network.id, `header is of the network ${getHash(HEADER_OFFSETS.networkId)}, expected ${network.id}`);
-  const number = fields.getBigUint64(HEADER_OFFSETS.number);
-  requireThat(Number(number) === receipt.epoch, `header has the number ${number}, which is not the epoch of the receipt`);
+  const header = await decodeHeader(network, receipt.header);
+  requireThat(header.checkpoint.number === receipt.epoch, `header has the number ${header.checkpoint.number}, which is not the epoch of the receipt`);
 
   requireThat(Number.isInteger(receipt.leaf_index) && receipt.leaf_index >= 0, "leaf_index is not an index");
   const path = (receipt.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
   const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"));
-  const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: fields.getUint32(HEADER_OFFSETS.paymentCount), path });
-  requireThat(root !== undefined && encodeHex(root) === getHash(HEADER_OFFSETS.paymentsRoot), "path does not lead from the payment to the payments root");
-
-  const { epoch, view, previousRoot, proposalHash, signatures } = decodeCertificate(decodeBase64(receipt.certificate));
-  const isForHeader = epoch === number + 1n && encodeHex(previousRoot) === encodeHex(await computeHash(SNAPSHOT_DOMAIN, header));
-  requireThat(isForHeader, "certificate is not for the header");
-  const networkId = decodeHex(network.id, 32, "network_id");
-  const digest = await computeHash(VOTE_DOMAIN, networkId, [COMMIT_PHASE], encodeUint64(epoch), encodeUint64(view).subarray(4), previousRoot, proposalHash);
-  requireThat(await network.verifyQuorum(digest, signatures), "certificate lacks a quorum of valid signatures");
+  const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
+  requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
+  await checkCertificate(network, header.checkpoint, receipt.certificate);
 }
 
 /** Throws an InvalidReceiptError unless receipt proves that the payment is final. */

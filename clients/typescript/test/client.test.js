@@ -10,7 +10,6 @@ import { attestOutcome, network, payer, sale } from "./fixture.js";
 const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
 const paymentId = await computePaymentId(network.id, signed);
 
-let risingBalance = 0;
 const behaviors = {
   honest: (id, attestors) => attestOutcome(id, "final", attestors),
   refuse: (id, attestors) => attestOutcome(id, "refused", attestors),
@@ -24,17 +23,10 @@ const behaviors = {
   behindGap: (id, attestors, { method }) => (method === "GET" ? [202, { status: "pending", behind_gap: true }] : behaviors.stall()),
   expired: () => [422, { code: "expired" }, { date: new Date(Date.now() + 600_000).toUTCString() }],
   invalidSignature: () => [400, { code: "invalid_signature" }],
-  otherNetwork: (id) => (id ? behaviors.invalidSignature() : behaviors.account()),
+  otherNetwork: (id) => (id ? behaviors.invalidSignature() : [200, {}]),
   busy: () => [429, { code: "overloaded" }],
   proxyError: () => [503, {}],
   garbage: () => [200, null],
-  account: () => [200, { balance: "5", next_sequence: "2" }],
-  slowAccount: () => sleep(600).then(behaviors.account),
-  nearAccount: () => sleep(50).then(behaviors.account),
-  risingAccount: () => [200, { balance: String(++risingBalance), next_sequence: "2" }],
-  laterAccount: () => [200, { balance: "4", next_sequence: "3" }],
-  inflatedBalance: () => [200, { balance: "900", next_sequence: "2" }],
-  inflatedAccount: () => [200, { balance: "900", next_sequence: "90" }],
 };
 
 /** Starts one loopback server whose paths are the named gateways. */
@@ -174,34 +166,4 @@ describe("cancelPayment", { concurrency: true }, () => {
     await assert.rejects(client.cancelPayment(cancellable, { secret }), { name: "RefusedError" });
     assert.equal(voids[0].authority, "reference_key");
   });
-});
-
-test("getAccount ignores the gateways of another network", async (context) => {
-  const { client } = await startClient(context, "otherNetwork otherNetwork");
-  await assert.rejects(client.getAccount(payer.address), /serves the network 2222/);
-});
-
-test("getAccount returns no answer that one of several gateways has chosen", async (context) => {
-  for (const names of ["inflatedAccount stall garbage", "inflatedAccount account"]) {
-    const { client } = await startClient(context, names);
-    await assert.rejects(client.getAccount(payer.address, 2000), { name: "UnconfirmedAccountError" });
-  }
-});
-
-test("getAccount confirms a balance that changes between the answers of two gateways", async (context) => {
-  const { client } = await startClient(context, "risingAccount risingAccount");
-  const { balance } = await client.getAccount(payer.address);
-  assert.ok(balance > 1n && balance < BigInt(risingBalance), `balance is ${balance}`);
-});
-
-test("getAccount outvotes the two fastest of five gateways", async (context) => {
-  const { client } = await startClient(context, "inflatedAccount inflatedAccount nearAccount nearAccount nearAccount");
-  assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
-});
-
-test("getAccount tolerates a faulty gateway", async (context) => {
-  for (const names of ["inflatedAccount account account", "stall garbage busy account account", "inflatedAccount stall stall account account", "stall stall stall account account", "stall stall stall stall stall account account", "inflatedAccount slowAccount slowAccount", "account inflatedBalance laterAccount"]) {
-    const { client } = await startClient(context, names);
-    assert.deepEqual(await client.getAccount(payer.address), { balance: 5n, nextSequence: 2n });
-  }
 });

@@ -23,12 +23,12 @@ test("a body that is not gzip ends by the timeout", { timeout: 20_000 }, async (
     await sleep(50);
     response.end("not gzip");
   });
-  await assert.rejects(client.getAccount(payer.address, 500), AggregateError);
+  await assert.rejects(client.getUnverifiedAccount(payer.address, { timeoutMillis: 500 }), AggregateError);
 });
 
 test("a redirect is not followed", async (context) => {
   const client = await startClient(context, ["faulty"], (response) => response.writeHead(307, { location: "/honest" }).end(ACCOUNT_BODY));
-  await assert.rejects(client.getAccount(payer.address), AggregateError);
+  await assert.rejects(client.getUnverifiedAccount(payer.address), AggregateError);
 });
 
 test("the Retry-After of a proxy's error page applies", async (context) => {
@@ -41,7 +41,7 @@ test("the Retry-After of a proxy's error page applies", async (context) => {
 
 test("a timeout can be infinite, and must be a number", async (context) => {
   const client = await startClient(context, ["faulty"], (response) => sleep(50).then(() => response.end(ACCOUNT_BODY)));
-  assert.equal((await client.getAccount(payer.address, Infinity)).balance, 5n);
+  assert.equal((await client.getUnverifiedAccount(payer.address, { timeoutMillis: Infinity })).balance, 5n);
   const signed = await payer.signPayment(network.id, { ...sale, sequence: 0n, expiresAt: 4e9 });
   for (const timeoutMillis of [NaN, "100"]) {
     await assert.rejects(client.getAccount(payer.address, timeoutMillis), /timeoutMillis must be/);
@@ -64,7 +64,7 @@ test("a gateway that waits for another one to submit each payment loses the firs
 test("a response with many elements is not parsed", async (context) => {
   for (const padding of [`[${"{},".repeat(10_000)}0]`, "[".repeat(2000) + "]".repeat(2000)]) {
     const client = await startClient(context, ["faulty"], (response) => response.end(`{"padding":${padding},${ACCOUNT_BODY.slice(1)}`));
-    await assert.rejects(client.getAccount(payer.address), /JSON elements/);
+    await assert.rejects(client.getUnverifiedAccount(payer.address), /JSON elements/);
   }
 });
 
@@ -77,6 +77,6 @@ test("attestations that exceed those of all named attestors are not decoded", as
 test("large responses of one gateway are throttled", async (context) => {
   const client = await startClient(context, ["faulty"], (response) => response.end(ACCOUNT_BODY.padEnd(2 << 20)));
   const startMillis = performance.now();
-  await Promise.all(Array.from({ length: 4 }, () => client.getAccount(payer.address, 60_000)));
+  await Promise.all(Array.from({ length: 4 }, () => client.getUnverifiedAccount(payer.address, { timeoutMillis: 60_000 })));
   assert.ok(performance.now() - startMillis > 1500);
 });

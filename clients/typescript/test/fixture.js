@@ -1,11 +1,14 @@
 // A network whose validator keys the tests hold.
 import { createHash, generateKeyPairSync, sign } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { Key, Network } from "../dist/index.js";
 
 const keyPairs = Array.from({ length: 10 }, () => generateKeyPairSync("ed25519"));
 export const network = new Network({
   network_id: "11".repeat(32),
   attestation_thresholds: [{ prefix_length: 10, required_count: 3 }],
+  parameters: { quorum: 7 },
   validators: keyPairs.map(({ publicKey }) => ({ public_key: Buffer.from(publicKey.export({ format: "jwk" }).x, "base64url").toString("hex") })),
 });
 export const payer = await Key.deriveTestWallet(0);
@@ -20,4 +23,33 @@ export function attestOutcome(id, status, validators) {
   const digest = computeHash(Buffer.from("voltra/attestation/1"), Buffer.from(network.id, "hex"), leaf);
   const parts = validators.flatMap((index) => [Buffer.of(0, index), epoch, Buffer.of(0, 0, 0, 1, 0), sign(null, digest, keyPairs[index].privateKey)]);
   return [200, { payment_id: id, status, reason: status === "final" ? undefined : "conflict", epoch: 7, attestations: Buffer.concat(parts).toString("base64") }];
+}
+
+/** It is ahead, so that a header stays recent on a busy machine. */
+export const HEADER_TIME_MILLIS = Date.now() + 600_000;
+
+/** Returns a header with the roots and counts of template, and its certificate. number must be below 127. */
+export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64"), number = 7, timeMillis = HEADER_TIME_MILLIS, signerCount = 7 }) {
+  const [header, epoch, proposalHash] = [Buffer.from(template, "base64"), number + 1, Buffer.alloc(32)];
+  header.write(network.id, 1, "hex");
+  header.writeBigUInt64BE(BigInt(number), 129);
+  header.writeBigUInt64BE(BigInt(timeMillis), 137);
+  const root = computeHash(Buffer.from("voltra/snapshot/1"), header);
+  const digest = computeHash(Buffer.from("voltra/checkpoint-vote/1"), Buffer.from(network.id, "hex"), Buffer.of(2, 0, 0, 0, 0, 0, 0, 0, epoch, 0, 0, 0, 0), root, proposalHash);
+  const signatures = keyPairs.slice(0, signerCount).map(({ privateKey }) => sign(null, digest, privateKey));
+  const certificate = Buffer.concat([Buffer.of(1, epoch, 0), root, proposalHash, Buffer.of(1, 2 ** signerCount - 1), ...signatures]);
+  return { header: header.toString("base64"), certificate: certificate.toString("base64") };
+}
+
+/** Returns the base URL of a loopback gateway for each handler, which maps a URL to a body, or to a status and a body. */
+export async function startGateways(context, handlers) {
+  const server = createServer(async (request, response) => {
+    const url = new URL(request.url, "http://localhost");
+    const answer = await handlers[url.pathname.split("/")[1]](url, request);
+    const [status, body] = Array.isArray(answer) ? answer : [200, answer];
+    response.writeHead(status).end(JSON.stringify(body));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => (server.closeAllConnections(), server.close()));
+  return handlers.map((_, index) => `http://127.0.0.1:${server.address().port}/${index}`);
 }

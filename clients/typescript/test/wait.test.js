@@ -144,7 +144,7 @@ test("the network check of a silent gateway does not hold a second connection in
   const { client, statusRequests } = await startClient(context, ["stall"]);
   for (let repetition = 0; repetition < 2; repetition++) {
     await assert.rejects(client.waitForPayments(sale, { timeoutMillis: 300 }));
-    await assert.rejects(client.getAccount(sale.payee, 300));
+    await assert.rejects(client.getUnverifiedAccount(sale.payee, { timeoutMillis: 300 }));
   }
   assert.ok(statusRequests.length <= 1, `${statusRequests.length} requests for the status`);
 });
@@ -157,9 +157,9 @@ test("the network check recovers on a link that allows one round trip in each ca
   await once(server, "listening");
   context.after(() => (server.closeAllConnections(), server.close()));
   const client = new Client({ network, gateways: [`http://127.0.0.1:${server.address().port}`] });
-  await assert.rejects(client.getAccount(sale.payee, 300));
-  await client.getAccount(sale.payee, 1900).catch(() => {});
-  assert.equal((await client.getAccount(sale.payee, 1900)).balance, 350n);
+  await assert.rejects(client.getUnverifiedAccount(sale.payee, { timeoutMillis: 300 }));
+  await client.getUnverifiedAccount(sale.payee, { timeoutMillis: 1900 }).catch(() => {});
+  assert.equal((await client.getUnverifiedAccount(sale.payee, { timeoutMillis: 1900 })).balance, 350n);
 });
 
 test("the forged proofs of a gateway are paced across waits", async (context) => {

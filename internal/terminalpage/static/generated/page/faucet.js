@@ -29,7 +29,7 @@ export class Faucet {
         return customer;
     }
     async #fundCustomer(customer, amount) {
-        const { balance, nextSequence } = await this.devnet.client.getAccount(this.key.address, TIMEOUT_MILLIS);
+        const { balance, nextSequence } = await this.devnet.client.getUnverifiedAccount(this.key.address, { timeoutMillis: TIMEOUT_MILLIS });
         if (balance < amount)
             await this.#transferAmount(await this.#findUnusedWallet(), 0n, this.key, TEST_WALLET_BALANCE);
         const sequence = nextSequence > this.#minSequence ? nextSequence : this.#minSequence;
@@ -46,7 +46,7 @@ export class Faucet {
         const firstOffset = Math.floor(Math.random() * candidateCount);
         for (let step = 0; step < Math.min(candidateCount, MAX_INSPECTED_WALLET_COUNT); step++) {
             const wallet = await Key.deriveTestWallet(walletCount - 1 - ((firstOffset + step) % candidateCount));
-            const { balance, nextSequence } = await client.getAccount(wallet.address, TIMEOUT_MILLIS);
+            const { balance, nextSequence } = await client.getUnverifiedAccount(wallet.address, { timeoutMillis: TIMEOUT_MILLIS });
             if (nextSequence === 0n && balance === TEST_WALLET_BALANCE)
                 return wallet;
         }

@@ -1,10 +1,12 @@
+import { queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { drawOrder } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
+import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { runWithTimeout } from "./http.js";
 import { checkSale, computePaymentId } from "./payment.js";
-import { NetworkCheck, queryAccount, queryReceipt } from "./query.js";
+import { NetworkCheck, queryReceipt } from "./query.js";
 import { Ranking } from "./ranking.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { formatAuthorizedVoid } from "./void.js";
@@ -12,6 +14,7 @@ import { SaleWait } from "./wait.js";
 const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Client {
     #context;
+    #roots;
     #waitHistory = {};
     #order = [];
     #orderExpiry = -Infinity;
@@ -21,6 +24,7 @@ export class Client {
         }
         network.checkThresholds();
         const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
+        this.#roots = new CertifiedRoots(network);
         this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, trustGateways: trustGateways === true };
     }
     async submitPayment(signed, sale, options = {}) {
@@ -49,10 +53,23 @@ export class Client {
         return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true };
     }
     async getAccount(address, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
-        const { ranking, networkCheck, trustGateways, network: { validatorCount } } = this.#context;
-        const confirmationMillis = Math.min(timeoutMillis, DEFAULT_TIMEOUT_MILLIS) / 2;
-        const query = { gateways: ranking.gateways, networkCheck, trustGateways, validatorCount, address: encodeAddress(decodeAddress(address)), confirmationMillis };
-        return runWithTimeout(timeoutMillis, undefined, (signal) => queryAccount(query, signal));
+        if (this.#context.trustGateways)
+            return this.getUnverifiedAccount(address, { timeoutMillis });
+        return queryAccount(this.#createReader({ timeoutMillis }), encodeAddress(decodeAddress(address)));
+    }
+    async getCertifiedAccount(address, { minCheckpoint = 0, ...options } = {}) {
+        if (!Number.isSafeInteger(minCheckpoint) || minCheckpoint < 0)
+            throw new RangeError("minCheckpoint must be an integer of at least 0");
+        return queryCertifiedAccount(this.#createReader(options), encodeAddress(decodeAddress(address)), minCheckpoint);
+    }
+    async getUnverifiedAccount(address, options = {}) {
+        return queryUnverifiedAccount(this.#createReader(options), this.#context.networkCheck, encodeAddress(decodeAddress(address)));
+    }
+    async getLatestCheckpoint(options = {}) {
+        return this.#createReader(options).getLatestCheckpoint();
+    }
+    #createReader({ timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
+        return new CheckpointReader(this.#roots, this.#context.ranking.gateways, timeoutMillis, signal);
     }
     async #awaitReceipt(paymentId, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
         const { network, networkCheck, ranking } = this.#context;

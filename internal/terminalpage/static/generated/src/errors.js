@@ -1,4 +1,3 @@
-import { formatAmount } from "./values.js";
 export class SaleMismatchError extends Error {
     name = "SaleMismatchError";
 }
@@ -38,13 +37,4 @@ export class NoPaymentError extends Error {
 }
 export class InvalidReceiptError extends Error {
     name = "InvalidReceiptError";
-}
-export class UnconfirmedAccountError extends Error {
-    account;
-    name = "UnconfirmedAccountError";
-    constructor(account) {
-        super(`one gateway reports balance ${formatAmount(account.balance)} and next_sequence ${account.nextSequence}, and no second gateway confirms it; ` +
-            "repeat when another is reachable, or list only a gateway that you trust");
-        this.account = account;
-    }
 }

@@ -1,12 +1,7 @@
-import { UnconfirmedAccountError } from "./errors.js";
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
-import { parseUint64 } from "./values.js";
 const QUERY_FANOUT = 3;
 const QUERY_HEDGE_DELAY_MILLIS = 300;
-const MAX_LIAR_COUNT = 7;
-const MAJORITY_TIMEOUT_MILLIS = 1000;
-const MAX_ACCOUNT_QUERY_COUNT = 5;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -40,95 +35,48 @@ export class NetworkCheck {
         return undefined;
     }
 }
-async function fetchBody(url, signal) {
+export async function fetchBody(url, signal) {
     const { status, body } = await fetchJson(url, signal);
     if (status !== 200)
         throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
     return body;
 }
-function compareAccounts(left, right) {
-    return Number(left.nextSequence - right.nextSequence || left.balance - right.balance);
-}
-function computeMedianAccount(accounts) {
-    accounts.sort(compareAccounts);
-    if (accounts.length < QUERY_FANOUT)
-        return accounts[0];
-    const balances = accounts.map(({ balance }) => balance).sort((left, right) => Number(left - right));
-    return { balance: balances[(accounts.length - 1) >> 1], nextSequence: accounts[(accounts.length - 1) >> 1].nextSequence };
-}
-function isBoundedBy({ account, gateway }, claims) {
-    const others = claims.filter((other) => other.gateway !== gateway).map((other) => other.account);
-    return ["balance", "nextSequence"].every((key) => others.some((other) => other[key] <= account[key]) && others.some((other) => other[key] >= account[key]));
-}
-async function collectClaims({ gateways, networkCheck, address, validatorCount, trustGateways, confirmationMillis }, timeoutSignal) {
-    const liarCount = trustGateways ? 1 : Math.max(Math.min(Math.floor(validatorCount / 5), (gateways.length - 1) >> 1, MAX_LIAR_COUNT), 1);
-    const fanout = 2 * liarCount + 1;
-    const untried = [...gateways];
-    const claims = [];
-    const failures = [];
-    let ignoredCount = 0;
-    const controller = new AbortController();
-    const { signal } = controller;
-    const ended = new Promise((resolve) => signal.addEventListener("abort", resolve));
-    timeoutSignal.addEventListener("abort", () => controller.abort());
-    let confirmationTimer;
-    let majorityTimer;
-    const queryNextGateway = async () => {
-        const gateway = untried.shift();
-        if (!gateway || signal.aborted)
-            return;
-        try {
-            const request = fetchBody(`${gateway}/v1/accounts/${address}`, signal);
-            const [body, mismatch] = await Promise.all([request, networkCheck.findMismatch(gateway, signal, request)]);
-            if (mismatch) {
-                ignoredCount++;
-                throw new Error(mismatch);
+export function queryPreferred(gateways, fallbackMillis, signal, fetchValue) {
+    const [untried, failures] = [[...gateways], []];
+    let best;
+    let openCount = 0;
+    return new Promise((resolve, reject) => {
+        const settleQuery = () => (best ? resolve(best.value) : reject(new AggregateError(failures, `no gateway gave a valid answer: ${failures[0]?.message}`)));
+        const queryNextGateway = async () => {
+            const gateway = untried.shift();
+            if (!gateway)
+                return openCount === 0 ? settleQuery() : undefined;
+            openCount++;
+            try {
+                const answer = await fetchValue(gateway);
+                if (answer.rank === Infinity)
+                    return resolve(answer.value);
+                if (!best)
+                    void waitMillis(fallbackMillis, signal).then(settleQuery);
+                if (!best || answer.rank > best.rank)
+                    best = answer;
             }
-            const account = { balance: parseUint64(body.balance, "balance"), nextSequence: parseUint64(body.next_sequence, "next_sequence") };
+            catch (error) {
+                failures.push(new Error(`gateway ${gateway}: ${error.message}`, { cause: error }));
+            }
+            openCount--;
             if (signal.aborted)
-                return;
-            claims.push({ account, gateway });
-            const agreeingCount = claims.filter((other) => compareAccounts(account, other.account) === 0).length;
-            if (claims.length === fanout || agreeingCount > liarCount)
-                controller.abort();
-            if (claims.length === QUERY_FANOUT || agreeingCount > 1)
-                majorityTimer ??= setTimeout(() => controller.abort(), MAJORITY_TIMEOUT_MILLIS);
-            confirmationTimer ??= setTimeout(() => controller.abort(), confirmationMillis);
-        }
-        catch (error) {
-            failures.push(new Error(`gateway ${gateway}: ${error.message}`, { cause: error }));
-            queries.push(queryNextGateway());
-        }
-        if (claims.length + failures.length === gateways.length)
-            controller.abort();
-    };
-    const queries = Array.from({ length: fanout }, queryNextGateway);
-    const hedgeTimer = setInterval(() => queries.push(queryNextGateway()), QUERY_HEDGE_DELAY_MILLIS);
-    await ended;
-    clearInterval(hedgeTimer);
-    clearTimeout(confirmationTimer);
-    clearTimeout(majorityTimer);
-    await Promise.all(queries);
-    return { claims, failures, ignoredCount };
-}
-export async function queryAccount(query, timeoutSignal) {
-    const allClaims = [];
-    let failure;
-    for (let queryCount = 1;; queryCount++) {
-        const { claims, failures, ignoredCount } = await collectClaims(query, timeoutSignal);
-        if (claims.length === 0)
-            throw failure ?? new AggregateError(failures, `no gateway returned the account ${query.address}: ${failures[0]?.message}`);
-        const median = computeMedianAccount(claims.map(({ account }) => account));
-        if (claims.length >= QUERY_FANOUT || query.trustGateways || ignoredCount === query.gateways.length - 1)
-            return median;
-        allClaims.push(...claims);
-        const bounded = allClaims.find((claim) => isBoundedBy(claim, allClaims));
-        if (bounded)
-            return bounded.account;
-        failure = new UnconfirmedAccountError(median);
-        if (claims.length === 1 || queryCount === MAX_ACCOUNT_QUERY_COUNT || timeoutSignal.aborted)
-            throw failure;
-    }
+                untried.length = 0;
+            return queryNextGateway();
+        };
+        const startHedges = async () => {
+            do {
+                void queryNextGateway();
+                await waitMillis(QUERY_HEDGE_DELAY_MILLIS, signal);
+            } while (!signal.aborted && untried.length > 0);
+        };
+        void startHedges();
+    });
 }
 export async function queryReceipt(gateways, networkCheck, network, paymentId, signal) {
     const idle = [...gateways];

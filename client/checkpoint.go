@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/receipt"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	// maxCheckpointAge is the age by the device's clock up to which a certified checkpoint needs no answer of a further gateway.
+	maxCheckpointAge = DefaultTimeout + maxClockOffset
+	// maxCachedRootCount bounds the memory of certifiedRoots.
+	maxCachedRootCount = 1024
+)
+
+// These are the ranks of answers for queryPreferred. An old checkpoint has oldCheckpointRank plus its number.
+const (
+	missingAccountRank uint64 = iota
+	pendingAccountRank
+	oldCheckpointRank
+	conclusiveRank uint64 = math.MaxUint64
+)
+
+// certifiedRoots holds the snapshot roots whose certificates a client has verified or is fetching. The zero value is ready.
+type certifiedRoots struct {
+	mutex         sync.Mutex
+	roots         map[payment.Hash]*certifiedRoot
+	highestNumber uint64
+}
+
+type certifiedRoot struct {
+	fetchLock  chan struct{} // capacity 1
+	isVerified atomic.Bool
+}
+
+func (r *certifiedRoots) getRoot(hash payment.Hash) *certifiedRoot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.roots[hash] == nil {
+		if r.roots == nil || len(r.roots) == maxCachedRootCount {
+			r.roots = map[payment.Hash]*certifiedRoot{}
+		}
+		r.roots[hash] = &certifiedRoot{fetchLock: make(chan struct{}, 1)}
+	}
+	return r.roots[hash]
+}
+
+func (r *certifiedRoots) getHighestNumber() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.highestNumber
+}
+
+// GetLatestCheckpoint returns the newest certified checkpoint, verified. The open epoch is at least its number plus 3.
+// If it is over 13 s old by the device's clock, no gateway has proven a newer one within half of the timeout.
+func (c *Client) GetLatestCheckpoint(ctx context.Context) (payment.Checkpoint, error) {
+	return queryPreferred(ctx, c, func(ctx context.Context, gateway string) (payment.Checkpoint, uint64, error) {
+		response, err := awaitCertified[payment.CheckpointProof](ctx, c, gateway+"/v1/checkpoints/latest/proof?header_only=true")
+		if err != nil {
+			return payment.Checkpoint{}, 0, err
+		}
+		header, err := c.decodeHeader(response.Header)
+		if err != nil {
+			return payment.Checkpoint{}, 0, err
+		}
+		return receipt.DescribeCheckpoint(header), rankHeader(header), c.certifyHeader(ctx, gateway, header)
+	})
+}
+
+func rankHeader(header *ledger.Header) uint64 {
+	if time.Since(time.UnixMilli(int64(header.TimeMillis))) <= maxCheckpointAge {
+		return conclusiveRank
+	}
+	return oldCheckpointRank + header.Number
+}
+
+// decodeHeader returns a header of Config.Network, which is not verified yet.
+func (c *Client) decodeHeader(encoded []byte) (*ledger.Header, error) {
+	header, err := ledger.DecodeHeader(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: decode header: %w", ErrUnproven, err)
+	}
+	return header, c.checkNetworkID(header.NetworkID)
+}
+
+// certifyHeader verifies the certificate of header, which it fetches from gateway unless the client has verified it before.
+// A concurrent fetch of that certificate gets a third of the remaining time, because its gateway can stall. ctx must have a deadline.
+func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledger.Header) error {
+	root := c.certified.getRoot(header.ComputeRoot())
+	if root.isVerified.Load() {
+		return nil
+	}
+	deadline, _ := ctx.Deadline()
+	select {
+	case root.fetchLock <- struct{}{}:
+		defer func() { <-root.fetchLock }()
+	case <-time.After(time.Until(deadline) / 3):
+	case <-ctx.Done():
+	}
+	if root.isVerified.Load() {
+		return nil
+	}
+	proof, err := fetchJSON[payment.CheckpointProof](ctx, c, fmt.Sprintf("%s/v1/checkpoints/%d/proof", gateway, header.Number))
+	if err != nil {
+		return err
+	}
+	network := c.config.Network
+	if err := receipt.VerifyHeader(network.GetID(), network.quorum, network.verifier.Keyring, header, proof.Certificate); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnproven, err)
+	}
+	root.isVerified.Store(true)
+	c.certified.mutex.Lock()
+	defer c.certified.mutex.Unlock()
+	c.certified.highestNumber = max(c.certified.highestNumber, header.Number)
+	return nil
+}
+
+// queryPreferred asks one gateway after another, and returns the first answer with conclusiveRank. After an answer with a
+// lower rank, the other gateways get half of the remaining time, and the answer with the highest rank is the result.
+func queryPreferred[T any](ctx context.Context, c *Client, fetch func(ctx context.Context, gateway string) (value T, rank uint64, err error)) (T, error) {
+	type rankedValue struct {
+		value T
+		rank  uint64
+	}
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	var best *rankedValue
+	var failure error
+	for answer := range queryWithFanout(ctx, c, 1, func(gateway string) (*rankedValue, error) {
+		value, rank, err := fetch(ctx, gateway)
+		if err != nil {
+			return nil, err
+		} else if rank != conclusiveRank {
+			err = ErrUnproven // An error starts the next gateway at once.
+		}
+		return &rankedValue{value, rank}, err
+	}) {
+		switch {
+		case answer.err == nil:
+			return answer.value.value, nil
+		case answer.value == nil:
+			failure = chooseCause(failure, answer.err)
+		case best == nil:
+			deadline, _ := ctx.Deadline()
+			time.AfterFunc(min(time.Until(deadline), DefaultTimeout)/2, cancel)
+			best = answer.value
+		case answer.value.rank > best.rank:
+			best = answer.value
+		}
+	}
+	if best == nil {
+		var zero T
+		return zero, failure
+	}
+	return best.value, nil
+}

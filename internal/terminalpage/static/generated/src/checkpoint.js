@@ -1,0 +1,81 @@
+import { checkCertificate, decodeHeader } from "./header.js";
+import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { fetchBody, queryPreferred } from "./query.js";
+const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
+const MAX_FALLBACK_MILLIS = 5000;
+const MAX_CACHED_ROOT_COUNT = 1024;
+export const POLL_INTERVAL_MILLIS = 250;
+export class CertifiedRoots {
+    network;
+    highestNumber = 0;
+    #roots = new Map();
+    constructor(network) {
+        this.network = network;
+    }
+    async certifyCheckpoint(gateway, checkpoint, concurrentMillis, signal) {
+        const root = this.#roots.get(checkpoint.snapshotRoot) ?? { isVerified: false };
+        if (root.isVerified)
+            return;
+        if (this.#roots.size === MAX_CACHED_ROOT_COUNT)
+            this.#roots.clear();
+        this.#roots.set(checkpoint.snapshotRoot, root);
+        const fetchCertificate = async (previousFetch) => {
+            if (previousFetch)
+                await Promise.race([previousFetch, waitMillis(concurrentMillis, signal)]);
+            if (root.isVerified)
+                return;
+            const { certificate } = await fetchBody(`${gateway}/v1/checkpoints/${checkpoint.number}/proof`, signal);
+            await checkCertificate(this.network, checkpoint, `${certificate}`);
+            [root.isVerified, this.highestNumber] = [true, Math.max(this.highestNumber, checkpoint.number)];
+        };
+        const fetched = fetchCertificate(root.lastFetch);
+        root.lastFetch = fetched.catch(() => { });
+        return fetched;
+    }
+}
+export function rankHeader({ timeMillis, checkpoint }) {
+    return Date.now() - timeMillis <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+}
+export async function awaitCertified(url, signal) {
+    for (;;) {
+        const { status, body } = await fetchJson(url, signal);
+        if (status === 200)
+            return body;
+        if (body.code === "checkpoint_not_found")
+            await waitMillis(POLL_INTERVAL_MILLIS, signal);
+        if (body.code !== "checkpoint_not_found" || signal.aborted)
+            throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+    }
+}
+export class CheckpointReader {
+    roots;
+    gateways;
+    timeoutMillis;
+    signal;
+    #startMillis = performance.now();
+    constructor(roots, gateways, timeoutMillis, signal) {
+        this.roots = roots;
+        this.gateways = gateways;
+        this.timeoutMillis = timeoutMillis;
+        this.signal = signal;
+        checkTimeout(timeoutMillis);
+    }
+    queryGateways(fetchValue) {
+        const fallbackMillis = Math.min(this.#getRemainingMillis() / 2, MAX_FALLBACK_MILLIS);
+        return runWithTimeout(this.#getRemainingMillis(), this.signal, (signal) => queryPreferred(this.gateways, fallbackMillis, signal, (gateway) => fetchValue(gateway, signal)));
+    }
+    certifyHeader(gateway, header, signal) {
+        return this.roots.certifyCheckpoint(gateway, header.checkpoint, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
+    }
+    getLatestCheckpoint() {
+        return this.queryGateways(async (gateway, signal) => {
+            const body = await awaitCertified(`${gateway}/v1/checkpoints/latest/proof?header_only=true`, signal);
+            const header = await decodeHeader(this.roots.network, `${body.header}`);
+            await this.certifyHeader(gateway, header, signal);
+            return { value: header.checkpoint, rank: rankHeader(header) };
+        });
+    }
+    #getRemainingMillis() {
+        return this.timeoutMillis - (performance.now() - this.#startMillis);
+    }
+}
