@@ -59,6 +59,22 @@ func (f *networkFixture) readArchivedNumber() uint64 {
 	return opened.GetHealth().LastCheckpoint
 }
 
+// vouchAtCheckpoint waits until the given validators are stale and have checkpoint minNumber, and restarts them with lost votes.
+func (f *networkFixture) vouchAtCheckpoint(minNumber uint64, indexes []int) {
+	for _, index := range indexes {
+		waitUntil(f.t, fmt.Sprintf("validator %d is stale and has checkpoint %d", index, minNumber), func() bool {
+			status, err := api.FetchStatus(f.t.Context(), http.DefaultClient, f.urls[index])
+			return err == nil && status.IsStale && status.Checkpoint >= minNumber
+		})
+	}
+	f.KillValidators(indexes...)
+	for _, index := range indexes {
+		result := runVoltra(f.t, "node", "vouch", "--config", f.GetManifest().Validators[index].ConfigPath, "--accept-lost-votes")
+		require.Zero(f.t, result.exitCode, result.stderr)
+	}
+	require.NoError(f.t, f.StartValidators(indexes...))
+}
+
 // KB192: the steps are those of "Restore from an archive" in docs/operations.md.
 func TestNetworkRestoresFromAnArchive(t *testing.T) {
 	t.Parallel()
@@ -66,10 +82,10 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 	all := []int{0, 1, 2, 3, 4}
 	for name, test := range map[string]struct {
 		stoppedEarly, erased, vouched []int
-		waitsForRestore               bool
+		vouchesEarly                  bool
 	}{
-		"all disks are lost":                              {erased: all, vouched: all[1:], waitsForRestore: true},
-		"an old disk survives, and operators vouch early": {stoppedEarly: all[4:], erased: all[:4], vouched: all[:4]},
+		"all disks are lost":                              {erased: all, vouched: all[1:]},
+		"an old disk survives, and operators vouch early": {stoppedEarly: all[4:], erased: all[:4], vouched: all[:4], vouchesEarly: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,18 +101,11 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 			}
 
 			require.NoError(t, f.StartValidators(all...))
-			for _, index := range test.vouched {
-				waitUntil(t, fmt.Sprintf("validator %d is stale, at checkpoint %d", index, archivedNumber), func() bool {
-					status, err := api.FetchStatus(t.Context(), http.DefaultClient, f.urls[index])
-					return err == nil && status.IsStale && (status.Checkpoint == archivedNumber || !test.waitsForRestore)
-				})
+			if test.vouchesEarly { // The restored checkpoints make those disks stale again.
+				f.vouchAtCheckpoint(0, test.vouched)
 			}
-			f.KillValidators(test.vouched...)
-			for _, index := range test.vouched {
-				result := runVoltra(t, "node", "vouch", "--config", validators[index].ConfigPath, "--accept-lost-votes")
-				require.Zero(t, result.exitCode, result.stderr)
-			}
-			f.restartValidators(test.vouched...)
+			f.vouchAtCheckpoint(archivedNumber, test.vouched)
+			require.NoError(t, f.WaitUntilVoting(newTestContext(t)))
 
 			archived := slices.DeleteFunc(finals, func(final finalPayment) bool { return final.epoch > archivedNumber })
 			require.NotEmpty(t, archived)

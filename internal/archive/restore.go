@@ -67,11 +67,8 @@ func (a *Archive) advanceDirectory(options storage.Options, number uint64, advan
 		}
 	}
 	// R13: a directory that is behind its archive can lack votes, and no stale test could detect that afterwards.
-	// With lost votes, its operator has already accepted that.
-	if !recovery.HasLostVotes {
-		if err := store.SetStale(true); err != nil {
-			return err
-		}
+	if err := store.SetStale(true); err != nil {
+		return err
 	}
 	return advance(store, recovery.State)
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	// archiveRestoreDelay is the time for which the peers must have supplied no checkpoint. A running network thus
-	// decides the history first, and an archive of a discarded one fails instead of restoring it.
+	// normally decides the history first, and an archive of a discarded one fails instead of restoring it.
 	archiveRestoreDelay = heardWindow
 	// archivePollCount measures that delay in steps, because a pause of the process ends any single timer.
 	archivePollCount = 10
