@@ -26,12 +26,14 @@ var errPaymentNotFound = newProblem(http.StatusNotFound, "payment_not_found", "t
 func (s *Server) registerPaymentRoutes() {
 	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.serveSubmission)
 	s.mux.HandleFunc(http.MethodPost+" "+voidPath, s.serveSubmission)
+	s.mux.HandleFunc(http.MethodPost+" "+outcomePath, s.serveOutcome)
 	registerRoute(s, huma.Operation{
 		OperationID: "get-payment", Method: http.MethodGet, Path: "/v1/payments/{payment_id}",
 		Summary:     "Look up the outcome of a payment",
 		Description: "With wait_ms, it also waits for a payment that this validator does not know yet.",
 	}, s.getPayment)
 	s.describePaymentRoutes()
+	describeOutcomeRoute(s.routes.OpenAPI())
 }
 
 func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOutput, *problem) {
