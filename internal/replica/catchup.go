@@ -7,6 +7,7 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 )
 
 // This file connects package catchup.
@@ -46,7 +47,7 @@ func (r *Replica) newServer() *catchup.Server {
 			_, isSubscriber := slices.BinarySearch(r.leases.GetLessees(r.epochs[0].number, r.epochs[1].number), peer)
 			return isSubscriber
 		},
-		AreLinksCongested: func(now time.Time) bool { return r.measureLateShare(now) > congestedLateShare },
+		AreLinksCongested: func(now time.Time) bool { return r.reads.MeasureLateShare(now) > reads.CongestedLateShare },
 	})
 }
 

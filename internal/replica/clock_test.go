@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -42,7 +43,7 @@ func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 		n.runTick()
 		require.True(t, reader.IsAccountCurrent(start, spend.Payer))
 		require.False(t, hasSpent(reader, spend.Payer))
-		require.False(t, reader.IsAccountCurrent(finalAt.Add(MaxReadAge), spend.Payer))
+		require.False(t, reader.IsAccountCurrent(finalAt.Add(reads.MaxReadAge), spend.Payer))
 	}
 }
 
@@ -50,9 +51,9 @@ func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 func (n *testNetwork) requireNoLateDate(reader, member *Replica) {
 	n.t.Helper()
 	number := reader.header.Number
-	status := snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsRefresh: true, ClockMillis: member.getClockMillis(member.now)}}
+	status := snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsRefresh: true, ClockMillis: member.reads.GetClockMillis(member.now)}}
 	reader.HandleMessage(n.now.Add(5*time.Second), member.config.Self, status.Encode())
-	require.LessOrEqual(n.t, reader.freshness.members[member.config.Self].knownUntil, n.now.Sub(reader.contact.origin))
+	require.LessOrEqual(n.t, reader.reads.GetEvidence().KnownUntil[member.config.Self], n.now)
 }
 
 func TestLeaseAckOfAnEarlierStartDatesNoStatus(t *testing.T) {

@@ -11,16 +11,20 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
+// The tests of whole networks expect these intervals of package reads.
+const pollInterval, readPollInterval = 1500 * time.Millisecond, 700 * time.Millisecond
+
 // freshnessTimeout is the time that docs/promises.md gives a validator to notice that it is behind.
 const freshnessTimeout = 5 * time.Second
 
 // runAndCheckFreshness requires that validator index falls behind validator 0, and is never ready
-// while it is more than maxCertificateLag behind what validator 0 had freshnessTimeout earlier.
+// while it is more than reads.MaxCertificateLag behind what validator 0 had freshnessTimeout earlier.
 func (n *testNetwork) runAndCheckFreshness(index int, duration time.Duration, beforeTick func()) {
 	n.t.Helper()
 	var numbers []uint64
@@ -29,11 +33,11 @@ func (n *testNetwork) runAndCheckFreshness(index int, duration time.Duration, be
 		beforeTick()
 		n.runTick()
 		numbers = append(numbers, n.replicas[0].header.Number)
-		if earlier := numbers[max(0, len(numbers)-1-delayTicks)]; lagging.isReady() && earlier > lagging.header.Number+maxCertificateLag {
+		if earlier := numbers[max(0, len(numbers)-1-delayTicks)]; lagging.isReady() && earlier > lagging.header.Number+reads.MaxCertificateLag {
 			n.t.Fatalf("ready at checkpoint %d, while validator 0 had %d at least %v earlier", lagging.header.Number, earlier, freshnessTimeout)
 		}
 	}
-	require.Greater(n.t, numbers[len(numbers)-1-delayTicks], lagging.header.Number+maxCertificateLag, "validator %d did not fall behind", index)
+	require.Greater(n.t, numbers[len(numbers)-1-delayTicks], lagging.header.Number+reads.MaxCertificateLag, "validator %d did not fall behind", index)
 }
 
 func TestValidatorThatHearsStatusesButCannotPullStopsAnswering(t *testing.T) {
@@ -83,10 +87,10 @@ func TestCutOffValidatorStopsAnsweringUntilItIsCurrent(t *testing.T) {
 	if cutOff.isReady() || !majority.isReady() {
 		t.Fatalf("isReady is %t in the minority and %t in the majority", cutOff.isReady(), majority.isReady())
 	}
-	n.waitForCheckpoint(0, cutOff.header.Number+2*maxCertificateLag)
+	n.waitForCheckpoint(0, cutOff.header.Number+2*reads.MaxCertificateLag)
 	n.isLost = nil
 	n.waitUntil("the validator to be ready", cutOff.isReady)
-	if cutOff.header.Number+maxCertificateLag < majority.header.Number {
+	if cutOff.header.Number+reads.MaxCertificateLag < majority.header.Number {
 		t.Errorf("ready at checkpoint %d, while the majority is at %d", cutOff.header.Number, majority.header.Number)
 	}
 }
@@ -95,11 +99,11 @@ func TestPausedValidatorAnswersOnlyOnceItIsCurrent(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
 	paused := n.replicas[4]
 	n.replicas[4] = nil
-	n.waitForCheckpoint(0, paused.header.Number+3*maxCertificateLag)
+	n.waitForCheckpoint(0, paused.header.Number+3*reads.MaxCertificateLag)
 	n.replicas[4] = paused
 	n.runTick()
 	n.waitUntil("the validator to be ready", paused.isReady)
-	if paused.header.Number+maxCertificateLag < n.replicas[0].header.Number {
+	if paused.header.Number+reads.MaxCertificateLag < n.replicas[0].header.Number {
 		t.Errorf("ready at checkpoint %d, while the others are at %d", paused.header.Number, n.replicas[0].header.Number)
 	}
 }
@@ -114,7 +118,7 @@ func TestBufferedMessagesAreNotContact(t *testing.T) {
 		}
 		return false
 	}
-	n.waitForCheckpoint(0, paused.header.Number+4*maxCertificateLag)
+	n.waitForCheckpoint(0, paused.header.Number+4*reads.MaxCertificateLag)
 	pausedNumber := paused.header.Number
 	n.replicas[4], n.isLost, n.queue = paused, nil, buffered
 	n.deliverMessages()
@@ -258,7 +262,7 @@ func TestCertifiedReportConfirmsWithoutAPoll(t *testing.T) {
 		require.True(t, running[0].isReady())
 		require.False(t, running[unreported].isReady())
 	}
-	require.Less(t, running[0].getContactDuration(), contactTimeout-running[0].now.Sub(running[0].epochs[1].openedAt), "the confirmation dates from the report")
+	require.Less(t, running[0].reads.GetContactDuration(), reads.ContactTimeout-running[0].now.Sub(running[0].epochs[1].openedAt), "the confirmation dates from the report")
 	require.Zero(t, pollCounts[0])
 	require.Positive(t, pollCounts[unreported])
 }
@@ -269,7 +273,7 @@ func TestIsolatedValidatorDeclinesPaymentsBeforeItsContactExpires(t *testing.T) 
 	n.isLost = func(next delivery) bool { return (next.from == 4) != (next.to == 4) }
 	n.runFor(snow.ResponseTimeout + 2*testTiming.Tick)
 	require.True(t, cutOff.isReady())
-	require.False(t, n.replicas[0].isIsolated())
+	require.False(t, n.replicas[0].reads.IsIsolated())
 	cutOff.Submit(n.now, gateway.Submission{Payment: &lane.Payment{}})
 	replies := cutOff.TakeOutput().Replies
 	require.Len(t, replies, 1)

@@ -39,8 +39,6 @@ type liveEpoch struct {
 	ownBudget lane.Budget
 	// isBatching is true once this validator's batches have moved to this epoch.
 	isBatching bool
-	// heldLockRank is the highest rank of a checkpoint lock whose eligible batches are all in the chains.
-	heldLockRank uint32
 }
 
 type liveLane struct {
@@ -52,8 +50,6 @@ type liveLane struct {
 	invalidBatch *lane.Sealed
 	// pulledLength is the greatest snow.Gap.Length so far.
 	pulledLength int
-	// eligibleLength ends at the last eligible batch of the checkpoint locks up to liveEpoch.heldLockRank.
-	eligibleLength int
 }
 
 // newEpoch returns the closing epoch (offset 0) or the open one (offset 1) of the applied checkpoint.
@@ -99,7 +95,7 @@ func (r *Replica) tickEpoch(now time.Time) {
 	}
 	r.logVotes()
 	r.output.AppendRecord(closing.number, wire.RecordFreeze, nil)
-	r.rounds.reportedAt = now
+	r.reportedAt = now
 	r.coordinator.SubmitReport(now, r.BuildReport(r.chooseReportTime(now)))
 }
 

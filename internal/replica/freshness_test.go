@@ -10,13 +10,14 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
 // runAndCheckReads submits a payment to validator 0. It requires that validator 4 never calls the payer's
-// account current while that lacks the payment and the payment has been final for MaxReadAge.
+// account current while that lacks the payment and the payment has been final for reads.MaxReadAge.
 func (n *testNetwork) runAndCheckReads(duration time.Duration, beforeTick func()) *lane.Payment {
 	n.t.Helper()
 	spend := n.createPayment(1, 100)
@@ -24,7 +25,7 @@ func (n *testNetwork) runAndCheckReads(duration time.Duration, beforeTick func()
 	n.waitUntil("a final payment", func() bool { beforeTick(); return hasSpent(n.replicas[0], spend.Payer) })
 	for finalAt := n.now; n.now.Sub(finalAt) < duration; n.runTick() {
 		beforeTick()
-		if reader := n.replicas[4]; reader != nil && n.now.Sub(finalAt) >= MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
+		if reader := n.replicas[4]; reader != nil && n.now.Sub(finalAt) >= reads.MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
 			require.True(n.t, hasSpent(reader, spend.Payer), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
 		}
 	}
@@ -96,7 +97,7 @@ func TestOpenEntryHoldsOnlyItsOwnAccounts(t *testing.T) {
 	n.runFor(refreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
 	n.deliverBatch(4, n.sealBatch(reader, reader.epochs[1].number, 0, *spend))
-	n.runFor(MaxReadAge + refreshInterval)
+	n.runFor(reads.MaxReadAge + refreshInterval)
 	require.False(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	require.False(t, reader.IsAccountCurrent(n.now, spend.Payee))
 	require.True(t, reader.IsAccountCurrent(n.now, getTestAccounts().GetKey(2)))
@@ -112,14 +113,14 @@ func TestAccountsStayCurrentWithAFifthDown(t *testing.T) {
 	}
 }
 
-// expectNoOldAccount waits until isFinal holds at validator 0. From MaxReadAge later, validator 4 must agree or not call
+// expectNoOldAccount waits until isFinal holds at validator 0. From reads.MaxReadAge later, validator 4 must agree or not call
 // address current. It delays the checkpoint, which would remove the difference.
 func (n *testNetwork) expectNoOldAccount(address payment.Address, isFinal func(*Replica) bool) {
 	n.t.Helper()
 	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == checkpoint.KindReport }
 	n.waitUntil("a final payment", func() bool { return isFinal(n.replicas[0]) })
-	for finalAt := n.now; n.now.Sub(finalAt) < 2*MaxReadAge; n.runTick() {
-		if n.now.Sub(finalAt) >= MaxReadAge && n.replicas[4].IsAccountCurrent(n.now, address) {
+	for finalAt := n.now; n.now.Sub(finalAt) < 2*reads.MaxReadAge; n.runTick() {
+		if n.now.Sub(finalAt) >= reads.MaxReadAge && n.replicas[4].IsAccountCurrent(n.now, address) {
 			require.True(n.t, isFinal(n.replicas[4]), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
 		}
 	}
@@ -200,7 +201,7 @@ func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 	n.deliverToAll(open, 0, *spend)
 	n.runFor(refreshInterval)
 	n.deliverBatch(4, n.sealBatch(reader, open, 1, *spend))
-	n.runFor(MaxReadAge + refreshInterval)
+	n.runFor(reads.MaxReadAge + refreshInterval)
 	require.Less(t, reader.header.Number, open)
 	require.True(t, reader.IsAccountCurrent(n.now, spend.Payee))
 }
@@ -220,8 +221,8 @@ func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T
 			isCertified && int(next.from) == leader && next.to != next.from
 	}
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[leader], spend.Payer) })
-	for finalAt := n.now; n.now.Sub(finalAt) < 3*MaxReadAge; n.runTick() {
-		if n.now.Sub(finalAt) >= MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
+	for finalAt := n.now; n.now.Sub(finalAt) < 3*reads.MaxReadAge; n.runTick() {
+		if n.now.Sub(finalAt) >= reads.MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
 			require.True(t, hasSpent(reader, spend.Payer), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
 		}
 	}
@@ -238,7 +239,7 @@ func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
 		return wire.Kind(next.payload[0]) == checkpoint.KindVote && reader.coordinator.GetLockRank() > 0
 	}
 	n.waitUntil("a checkpoint lock", func() bool { return reader.coordinator.GetLockRank() > 0 })
-	for end := n.now.Add(3 * MaxReadAge); n.now.Before(end); n.runTick() {
+	for end := n.now.Add(3 * reads.MaxReadAge); n.now.Before(end); n.runTick() {
 		require.True(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	}
 	require.NotZero(t, reader.coordinator.GetLockRank())
@@ -261,8 +262,8 @@ func TestLocksWithoutAChainHashDoNotMakeAnAccountCurrent(t *testing.T) {
 			})
 	}
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[0], spend.Payer) })
-	n.runFor(MaxReadAge)
-	for end := n.now.Add(2 * MaxReadAge); n.now.Before(end); n.runTick() {
+	n.runFor(reads.MaxReadAge)
+	for end := n.now.Add(2 * reads.MaxReadAge); n.now.Before(end); n.runTick() {
 		require.False(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -84,11 +85,11 @@ func (r *Replica) isIdle() bool {
 		return false
 	}
 	closing := r.epochs[0].number
-	isForming := r.idle.formingEpoch == closing || r.voter.IsFrozen(closing) || r.rounds.hasHighView
+	isForming := r.idle.formingEpoch == closing || r.voter.IsFrozen(closing) || r.hasHighView
 	isCatchingUp := r.downloader.GetHighestNumber() >= closing || r.downloader.HasClaims()
 	isServing := r.server.HasRequests() || r.checkpointParts.CountWaiting() > 0 || r.pulls.withinShare.CountWaiting()+r.pulls.beyondShare.CountWaiting() > 0
 	// Only a tick counts confirmations, so it must not be late once refreshes are missing.
-	isLosingContact := r.getContactDuration() < contactTimeout-3*refreshInterval
+	isLosingContact := r.reads.GetContactDuration() < reads.ContactTimeout-3*refreshInterval
 	return !isForming && !isCatchingUp && !isLosingContact && !isServing && !r.needsEmptyBatch() && r.voter.IsIdle()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -31,7 +32,7 @@ func TestIdleNetworkSkipsMostTicksAndKeepsItsPace(t *testing.T) {
 		regular.runTick()
 		for index, machine := range skipping.replicas {
 			require.Equal(t, regular.replicas[index].header.Number, machine.header.Number)
-			require.Greater(t, machine.getContactDuration(), contactTimeout-3*refreshInterval)
+			require.Greater(t, machine.reads.GetContactDuration(), reads.ContactTimeout-3*refreshInterval)
 		}
 	}
 	require.Less(t, skipping.tickCount, regular.tickCount/2)

@@ -26,7 +26,7 @@ type Machine interface {
 	TakeOutput() *Output
 	// GetAccount returns an account after all final payments.
 	GetAccount(address payment.Address) (ledger.Account, bool)
-	// IsAccountCurrent reports whether GetAccount reflects every payment that was final MaxReadAge before requestedAt.
+	// IsAccountCurrent reports whether GetAccount reflects every payment that was final reads.MaxReadAge before requestedAt.
 	IsAccountCurrent(requestedAt time.Time, address payment.Address) bool
 	// IsCheckpointCurrent reports whether no certificate was more than two above the applied checkpoint 5 s before requestedAt.
 	// If it or IsAccountCurrent returns false, the output can hold a poll, whose result the next ticks have.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -63,7 +64,7 @@ func TestPollCountsNoReplyToAnEarlierPoll(t *testing.T) {
 	}
 	require.True(t, n.readAccount(reader, address))
 	n.isLost = isKind(wire.KindReadPoll)
-	n.runFor(2 * MaxReadAge)
+	n.runFor(2 * reads.MaxReadAge)
 	require.False(t, n.waitForRead(reader, func(requestedAt time.Time) bool {
 		n.queue = append(n.queue, replies...)
 		return reader.IsAccountCurrent(requestedAt, address)
@@ -104,7 +105,7 @@ func TestDelayedStatusesDoNotMakeACheckpointCurrent(t *testing.T) {
 			}
 			numbers = append(numbers, n.replicas[0].header.Number)
 			isCurrent := reader.IsCheckpointCurrent(n.now)
-			if earlier := numbers[max(0, len(numbers)-1-int(freshnessTimeout/testTiming.Tick))]; reader.isReady() && earlier > reader.header.Number+maxCertificateLag {
+			if earlier := numbers[max(0, len(numbers)-1-int(freshnessTimeout/testTiming.Tick))]; reader.isReady() && earlier > reader.header.Number+reads.MaxCertificateLag {
 				misledCount++
 				require.False(t, isCurrent, "checkpoint %d is current, while validator 0 had %d", reader.header.Number, earlier)
 			}
@@ -150,7 +151,7 @@ func TestEligibleBatchWithoutALockHoldsItsAccounts(t *testing.T) {
 	n.deliverToAll(closing.number, 0, *spend)
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[leader], spend.Payer) })
 	n.isLost = func(next delivery) bool { return int(next.from) == leader || wire.Kind(next.payload[0]).IsCheckpoint() }
-	n.runFor(MaxReadAge)
+	n.runFor(reads.MaxReadAge)
 	reader := n.replicas[(leader+1)%5]
 	require.True(t, n.readAccount(reader, getTestAccounts().GetKey(2)))
 	require.False(t, n.readAccount(reader, spend.Payer))
@@ -160,26 +161,26 @@ func TestPollCountsNoReplyWithAForkOrALaterCertificate(t *testing.T) {
 	n := startQuietNetwork(t)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
 	open := reader.epochs[1].number
-	runPoll := func() *readPoll {
-		reader.advanceReadPoll(n.now, false)
+	runPoll := func() reads.Evidence {
+		reader.reads.AdvanceReadPoll(n.now, false)
 		n.runFor(3 * testTiming.Tick)
-		require.NotContains(t, reader.readPolls.polls[0].replies, (*pollReply)(nil))
-		return reader.readPolls.polls[0]
+		require.Zero(t, reader.reads.GetEvidence().MissingReplyCount)
+		return reader.reads.GetEvidence()
 	}
-	require.Zero(t, runPoll().sufficientIndex)
+	require.True(t, runPoll().HasSufficientReplies)
 	n.deliverToMajority(n.sealBatch(reader, open, 0, *spend))
 	n.deliverBatch(4, n.sealBatch(reader, open, 0))
 	n.runFor(readPollInterval)
-	require.Negative(t, runPoll().sufficientIndex)
+	require.False(t, runPoll().HasSufficientReplies)
 
 	n.waitForCheckpoint(4, open)
 	n.isLost = func(next delivery) bool {
 		return next.to == 4 && !isKind(wire.KindReadPoll, wire.KindReadPollReply)(next)
 	}
-	n.waitForCheckpoint(0, open+maxCertificateLag)
+	n.waitForCheckpoint(0, open+reads.MaxCertificateLag)
 	poll := runPoll()
-	require.Negative(t, poll.sufficientIndex)
-	require.Less(t, reader.readPolls.confirmedAt, poll.startedAt)
+	require.False(t, poll.HasSufficientReplies)
+	require.Less(t, poll.PollConfirmedAt, poll.PollStartedAt)
 }
 
 func TestRetryOfAReadSucceedsIfThePollOutlastsItsWait(t *testing.T) {
@@ -211,7 +212,7 @@ func TestRetryOfAReadSucceedsIfThePollOutlastsItsWait(t *testing.T) {
 	}
 	require.True(t, n.waitForRead(reader, isCurrent), "the retry is served")
 	n.runFor(3 * time.Second)
-	lastPoll := reader.readPolls.polls[0]
+	lastPollTime := reader.reads.GetEvidence().PollStartedAt
 	n.runFor(2 * readPollInterval)
-	require.Same(t, lastPoll, reader.readPolls.polls[0], "the polls end without reads")
+	require.Equal(t, lastPollTime, reader.reads.GetEvidence().PollStartedAt, "the polls end without reads")
 }

@@ -30,18 +30,15 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
-const (
-	// maxCertificateLag is the most certificates that a validator can be behind and still answer terminals (R13).
-	maxCertificateLag = 2
-	// MaxShardBytes limits shards where datagrams can be larger. Fewer, larger shards need more parity.
-	MaxShardBytes = 4400
-)
+// MaxShardBytes limits shards where datagrams can be larger. Fewer, larger shards need more parity.
+const MaxShardBytes = 4400
 
 // Replica is one validator. It is not safe for concurrent use.
 type Replica struct {
@@ -59,6 +56,7 @@ type Replica struct {
 	recovery    *recovery.Machine
 	downloader  *catchup.Downloader
 	server      *catchup.Server
+	reads       *reads.Monitor
 	leases      *snow.Leases
 	voter       *snow.Voter
 	tracker     *finality.Tracker
@@ -73,33 +71,35 @@ type Replica struct {
 	reviewer    *proposalReviewer // of coordinator
 	conflict    *Conflict         // or nil
 
-	peers     []peerState
-	rounds    roundState
-	lanes     laneState
-	voids     voidState
-	pulls     pullQueues
-	contact   contactState
-	freshness freshnessState
-	idle      idleState
+	peers  []peerState
+	rounds roundState
+	lanes  laneState
+	voids  voidState
+	pulls  pullQueues
+	idle   idleState
 
 	reportClock reportClock
-	readPolls   readPollState
 	outageVoids outageVoidState
 
 	// checkpointParts outlives the coordinators that serve it.
 	checkpointParts *checkpoint.RequestQueue
 	isApplying      bool
 	// applyDelay is the time from the highest certificate to the execution of the next checkpoint.
-	applyDelay  time.Duration
-	clockOffset time.Duration
+	applyDelay time.Duration
+	// view is that of the forming checkpoint at the last tick.
+	view uint32
+	// hasHighView means that a status has named a view above 0 since the last followSampleView.
+	hasHighView bool
+	// reportedAt is zero until this start reports the closing epoch.
+	reportedAt time.Time
+	// lastReportOffset is the latest measurement of measureClockOffset, and clockOffset is its result.
+	lastReportOffset, clockOffset time.Duration
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
 type peerState struct {
 	view  uint32
 	nonce uint64 // of its latest start
-	// polledAt is the time of the last reply to its read poll, on the clock of contactState.
-	polledAt time.Duration
 	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
 	isFaulty bool
 }
@@ -123,9 +123,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.composePackages(now)
 	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
 	r.checkpointParts, r.pulls = checkpoint.NewRequestQueue(len(r.peers)), r.newPullQueues()
-	r.initializeContact(now)
+	r.rounds.silence = silenceState{statusTimes: make([]time.Time, len(r.peers))}
 	r.reportClock = newReportClock(now, r.header.TimeMillis)
-	r.freshness.members = make([]memberClock, len(r.peers))
 	var err error
 	if r.recovery, err = r.newRecovery(now, len(records) > 0); err != nil {
 		return nil, err
@@ -133,6 +132,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.config.Reservations = nil
 	r.downloader = r.newDownloader(now)
 	r.server = r.newServer()
+	r.reads = r.newReadMonitor(now)
 	r.startCheckpoint(now, nil)
 	if err := r.restoreRecords(records); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
@@ -172,7 +172,7 @@ func (r *Replica) composePackages(now time.Time) {
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{},
 		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
-		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
+		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.reads.MeasureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.batcher = batcher.New(batcher.Config{
@@ -214,16 +214,17 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindStatus:
 		r.handleStatus(now, from, message)
 	case wire.KindLease:
-		r.leases.HandleRequest(now, from, message, r.downloader.GetHighestNumber(), r.getClockMillis(now))
+		r.leases.HandleRequest(now, from, message, r.downloader.GetHighestNumber(), r.reads.GetClockMillis(now))
 	case wire.KindLeaseAck:
 		if ack, isValid := r.leases.HandleAck(now, from, message); isValid {
-			r.recordLeaseAck(now, from, ack)
+			r.reads.RecordLeaseAck(now, from, ack)
+			r.downloader.RecordClaim(now, from, ack.CertificateNumber)
 			r.reportClock.recordPeerClock(now, from, ack.UnixMillis)
 		}
 	case wire.KindReadPoll:
-		r.handlePollRequest(now, from, message)
+		r.reads.HandlePollRequest(now, from, message)
 	case wire.KindReadPollReply:
-		r.handlePollReply(from, message)
+		r.reads.HandlePollReply(from, message)
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindLaneShard, wire.KindSampleShard:
@@ -241,11 +242,11 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 			r.batcher.HandleForward(now, from, message)
 		}
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
-		if r.isVoting() && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
+		if r.isVoting() && !r.reads.IsBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
 		}
 	case wire.KindSpendProof:
-		if !r.isBehind() && r.isVoting() {
+		if !r.reads.IsBehind() && r.isVoting() {
 			r.spendProofs.HandleProof(now, from, message)
 		}
 	case wire.KindAttestations:
@@ -280,11 +281,9 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.recordOutageVoids(now)
 	r.recovery.TickRestart(now)
-	r.tickContact(now)
+	r.reads.Tick(now)
 	r.reportClock.recordCheckpoint(now, r.header.TimeMillis)
-	r.tickReadPolls(now)
-	r.updateFreshness()
-	if r.isIsolated() {
+	if r.reads.IsIsolated() {
 		r.gateway.ExpireRequests(now)
 	}
 	if r.isVoting() {
@@ -323,7 +322,7 @@ func getTimeToNextMultiple(now time.Time, interval time.Duration) time.Duration 
 func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 	r.now = now
 	r.idle.recordRequest(now)
-	if !r.isReady() || r.isIsolated() {
+	if !r.isReady() || r.reads.IsIsolated() {
 		r.output.Replies = append(r.output.Replies, gateway.Reply{
 			RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: gateway.DeclineNotReady,
 		})
@@ -361,12 +360,6 @@ func (r *Replica) isFaulty(peer protocol.ValidatorIndex) bool { return r.peers[p
 
 func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.peers[peer].isFaulty = true }
 
-func (r *Replica) isBehind() bool {
-	return r.downloader.GetHighestNumber() > r.header.Number+maxCertificateLag
-}
-
-func (r *Replica) isReady() bool { return r.isVoting() && !r.isBehind() && r.hasContact() }
-
 // GetStatus implements Machine.
 func (r *Replica) GetStatus() Status {
 	progress := r.voter.GetProgress()
@@ -377,20 +370,20 @@ func (r *Replica) GetStatus() Status {
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
-		ClockOffset:        r.clockOffset, ContactDuration: r.getContactDuration(),
+		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 	}
 	switch {
 	case r.conflict != nil:
 		status.State, status.Detail = StateFollowing, r.conflict.Error()
-	case r.isBehind():
+	case r.reads.IsBehind():
 		status.State = StateSyncing
 		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.downloader.GetHighestNumber())
 	case !r.recovery.GetPermissions().CanStore:
 		status.State = StateSyncing
 	case !r.isVoting():
 		status.State = StateFollowing
-	case !r.hasContact():
+	case !r.reads.HasContact():
 		status.Detail = "too few validators have confirmed the applied checkpoint, so the local state may be old"
 	}
 	return status

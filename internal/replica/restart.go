@@ -63,7 +63,8 @@ func (r *Replica) handleProgressRequest(from protocol.ValidatorIndex, message []
 	}
 	r.output.Send(r.recovery.BuildProgress(from, nonce).Encode(), from)
 	if peer := &r.peers[from]; peer.nonce != nonce {
-		peer.nonce, r.freshness.members[from].anchorTime = nonce, 0 // A clock can step at a restart.
+		peer.nonce = nonce
+		r.reads.RecordRestart(from)
 		r.coordinator.HandleValidatorReturn(r.now)
 		r.leases.Renew(r.now, from)
 	}
@@ -75,7 +76,7 @@ func (r *Replica) handleProgress(now time.Time, from protocol.ValidatorIndex, me
 		return
 	}
 	if progress.IsVoting {
-		r.recordConfirmation(now, from, progress.AppliedNumber, false)
+		r.reads.RecordConfirmation(now, from, progress.AppliedNumber, false)
 	}
 	if from != r.config.Self {
 		r.downloader.RecordProgress(now, from, progress)

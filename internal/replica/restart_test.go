@@ -87,7 +87,7 @@ func (s *restartScript) confirmCheckpoint() {
 	for peer := range protocol.ValidatorIndex(len(s.replicas)) {
 		s.machine.HandleMessage(s.now, peer, status.Encode())
 	}
-	s.machine.tickContact(s.now)
+	s.machine.reads.Tick(s.now)
 }
 
 func (s *restartScript) expectState(state State, isStale bool) {

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"voltra.dev/voltra/internal/reads"
+)
 
 // Rounds without their answers only add statuses to the queues that delay those answers, and stalled rounds run in every tick.
 // So a congestion would outlast its cause. While the statuses stay late, the least interval between rounds therefore grows,
@@ -37,7 +41,7 @@ func (r *Replica) isRoundPaced(now time.Time) bool {
 }
 
 func (r *Replica) areRoundsCongested(now time.Time) bool {
-	return len(r.peers) >= minPacedValidators && r.measureQueuedShare(now, minPacedQueueDelay) > congestedLateShare
+	return len(r.peers) >= minPacedValidators && r.reads.MeasureQueuedShare(now, minPacedQueueDelay) > reads.CongestedLateShare
 }
 
 func (r *Replica) isRefreshDue(now time.Time) bool {

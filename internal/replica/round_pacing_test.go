@@ -7,25 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 )
 
-func TestLongPathIsNoQueueThatPacesTheRounds(t *testing.T) {
-	const interval, pathDelay = 50 * time.Millisecond, 2 * maxDistantStatusAge
-	n := startTestNetwork(t, 5, 3)
-	reader, now := n.replicas[0], n.now
-	member := &reader.freshness.members[1]
-	member.late = lateStatuses{}
-	receiveStatuses := func(age, duration time.Duration) float64 {
-		for range duration / interval {
-			now = now.Add(interval)
-			arrival := now.Sub(reader.contact.origin)
-			reader.recordStatusAge(member, arrival-age, arrival)
-		}
-		return reader.measureQueuedShare(now, minPacedQueueDelay)
-	}
-	require.Zero(t, receiveStatuses(pathDelay, time.Second), "a long path")
-	require.InDelta(t, 0.2, receiveStatuses(pathDelay+2*minPacedQueueDelay, time.Second), 1e-9, "a queue on it")
-	require.Zero(t, receiveStatuses(pathDelay+2*minPacedQueueDelay, time.Minute), "a longer route")
+// recordStatusAge gives validator 0 a status that member has sent age before now.
+func (n *testNetwork) recordStatusAge(now time.Time, member protocol.ValidatorIndex, age time.Duration) {
+	n.replicas[0].reads.RecordStatus(now, member, &snow.StatusHeader{ClockMillis: n.replicas[member].reads.GetClockMillis(now.Add(-age))})
 }
 
 // measureCongestedTime gives memberCount members the statuses of getAge for 5 s, and returns for how long the rounds count as congested.
@@ -37,9 +25,8 @@ func measureCongestedTime(t *testing.T, memberCount int, getAge func(elapsed tim
 	require.Equal(t, 25, n.genesis.Parameters.Alpha)
 	for elapsed := interval; elapsed <= 5*time.Second; elapsed += interval {
 		now := n.now.Add(elapsed)
-		arrival := now.Sub(reader.contact.origin)
 		for index := range memberCount {
-			reader.recordStatusAge(&reader.freshness.members[index+1], arrival-getAge(elapsed), arrival)
+			n.recordStatusAge(now, protocol.ValidatorIndex(index+1), getAge(elapsed))
 		}
 		if reader.areRoundsCongested(now) {
 			congestedTime += interval

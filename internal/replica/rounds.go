@@ -17,8 +17,7 @@ const (
 	statusTargetBytes = 380
 	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause. With a partial sample
 	// a round without its answers would only add to the congestion, so there the timeout exceeds the delays of the geography.
-	roundTimeoutTicks                     = 2
-	nearRoundTimeout, distantRoundTimeout = 160 * time.Millisecond, 320 * time.Millisecond
+	roundTimeoutTicks = 2
 	// stragglerTimeout is how long a round waits for the other batches once half can rise. A faulty lane costs each round that much.
 	stragglerTimeout = 22 * time.Millisecond
 	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
@@ -35,19 +34,14 @@ type roundState struct {
 	refreshedAt   time.Time
 	statusTimes   [snow.RepeatTicks]time.Time // of the last rounds, oldest first
 	statusBytes   int
-	view          uint32 // of the checkpoint, at the last tick
-	hasHighView   bool   // a status has named a view above this validator's
 
 	decidedBatchCount int
 	// waitingSince is when a batch first waited after the latest decision, or zero.
 	waitingSince time.Time
 	isStalled    bool
-	reportedAt   time.Time // zero until this start reports the closing epoch
 	votingSince  time.Time
-	// lastReportOffset is the latest measurement of measureClockOffset.
-	lastReportOffset time.Duration
-	silence          silenceState
-	pacing           roundPacing
+	silence      silenceState
+	pacing       roundPacing
 }
 
 func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -57,12 +51,11 @@ func (r *Replica) handleStatus(now time.Time, from protocol.ValidatorIndex, mess
 	}
 	r.leases.RecordStatus(now, from)
 	r.rounds.silence.statusTimes[from] = now
-	r.recordConfirmation(now, from, header.Applied, header.IsConfirmed)
-	r.recordStatusTime(now, from, &header)
+	r.reads.RecordStatus(now, from, &header)
 	r.downloader.RecordApplied(from, header.Applied)
 	r.peers[from].view = header.View
 	if header.View > 0 && header.Applied == r.header.Number {
-		r.rounds.hasHighView = true
+		r.hasHighView = true
 	}
 	r.downloader.RecordClaim(now, from, header.HighestCertificate)
 	switch rounds := &r.rounds; {
@@ -123,9 +116,9 @@ func (r *Replica) getRoundTimeout() time.Duration {
 	case r.rounds.isStalled: // There are no answers to wait for, and the statuses still carry the batches.
 		return 0
 	case r.sampleRoute != nil && isNear:
-		return max(timeout, nearRoundTimeout)
+		return max(timeout, snow.NearRoundTimeout)
 	case r.sampleRoute != nil:
-		return max(timeout, distantRoundTimeout)
+		return max(timeout, snow.DistantRoundTimeout)
 	case isNear:
 		return timeout
 	default: // The answers take several ticks, and statuses are cheap. So the batches of different ticks take turns.
@@ -150,8 +143,8 @@ func (r *Replica) runRound(now time.Time) {
 func (r *Replica) sendStatus(now time.Time) {
 	isRefresh := r.isRefreshDue(now)
 	status := r.voter.BuildStatus(snow.StatusHeader{
-		Applied: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(), IsConfirmed: r.hasContact(),
-		LockRank: r.coordinator.GetLockRank(), IsRefresh: isRefresh, ClockMillis: r.getClockMillis(now), Salt: r.drawSalt(),
+		Applied: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(), IsConfirmed: r.reads.HasContact(),
+		LockRank: r.coordinator.GetLockRank(), IsRefresh: isRefresh, ClockMillis: r.reads.GetClockMillis(now), Salt: r.drawSalt(),
 		RepeatMillis: r.rounds.advanceRepeatWindow(now),
 	}, min(statusTargetBytes, r.countBytesBesideShard()))
 	firstEpoch, lastEpoch := r.epochs[0].number, r.epochs[1].number
@@ -189,10 +182,10 @@ func (r *Replica) drawSalt() (salt snow.Salt) {
 
 // followSampleView joins the highest view that more of the sample is in than liars can fill.
 func (r *Replica) followSampleView(now time.Time) {
-	if !r.rounds.hasHighView {
+	if !r.hasHighView {
 		return
 	}
-	r.rounds.hasHighView = false
+	r.hasHighView = false
 	var views []uint32
 	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
 		if peer := r.peers[member]; r.downloader.GetPeerApplied(member) == r.header.Number && peer.view > r.coordinator.GetView() {

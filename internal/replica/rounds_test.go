@@ -72,10 +72,10 @@ func TestLateReportAfterARestartIsNoClockOffset(t *testing.T) {
 	const delay = 20 * time.Second
 	for _, hasRestarted := range []bool{false, true} {
 		r := startTestNetwork(t, 5, 2).replicas[0]
-		r.clockOffset, r.rounds.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
-		r.rounds.lastReportOffset = delay
+		r.clockOffset, r.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
+		r.lastReportOffset = delay
 		if hasRestarted {
-			r.rounds.votingSince = r.rounds.reportedAt
+			r.rounds.votingSince = r.reportedAt
 		}
 		r.measureClockOffset()
 		require.Equal(t, hasRestarted, r.GetStatus().ClockOffset != delay)

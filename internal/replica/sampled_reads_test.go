@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -46,7 +47,7 @@ func (c *sampleCut) sendFalseStatuses(senders []protocol.ValidatorIndex) {
 	number := c.reader.header.Number
 	for _, sender := range senders {
 		c.reader.HandleMessage(c.now, sender, (&snow.Status{StatusHeader: snow.StatusHeader{
-			Applied: number, HighestCertificate: number, IsConfirmed: true, IsRefresh: true, ClockMillis: c.replicas[sender].getClockMillis(c.now),
+			Applied: number, HighestCertificate: number, IsConfirmed: true, IsRefresh: true, ClockMillis: c.replicas[sender].reads.GetClockMillis(c.now),
 		}}).Encode())
 	}
 }
@@ -66,12 +67,12 @@ func TestCutChosenFromASampleServesNoOldAccount(t *testing.T) {
 			}
 			c.waitUntil("a final payment", func() bool { c.sendFalseStatuses(c.liars); return hasSpent(c.replicas[0], spend.Payer) })
 			misledCount := 0
-			for finalAt := c.now; c.now.Sub(finalAt) < 3*MaxReadAge; c.runTick() {
+			for finalAt := c.now; c.now.Sub(finalAt) < 3*reads.MaxReadAge; c.runTick() {
 				c.sendFalseStatuses(c.liars)
 				isCurrent := reader.IsAccountCurrent(c.now, spend.Payer)
-				if c.now.Sub(finalAt) > MaxReadAge && reader.isReady() {
+				if c.now.Sub(finalAt) > reads.MaxReadAge && reader.isReady() {
 					require.False(t, isCurrent, "the reader serves the account without the payment")
-					if reader.freshness.coveredTime > finalAt.Sub(reader.contact.origin) {
+					if reader.reads.GetEvidence().CoveredUntil.After(finalAt) {
 						misledCount++
 					}
 				}
@@ -113,7 +114,7 @@ func TestLateBatchHoldsItsAccountsInSpiteOfTheStatuses(t *testing.T) {
 		}
 	}
 	c.waitUntil("a final payment", func() bool { return hasSpent(c.replicas[0], spend.Payer) })
-	for end := c.now.Add(MaxReadAge); c.now.Before(end); c.runTick() {
+	for end := c.now.Add(reads.MaxReadAge); c.now.Before(end); c.runTick() {
 		c.sendFalseStatuses(members)
 	}
 	c.deliverBatch(int(reader.config.Self), batch)

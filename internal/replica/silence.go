@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 )
 
 // Payments wait for checkpoints if too few members are left for the rounds, or if no batcher is left. The latency promise
@@ -93,7 +94,7 @@ func (r *Replica) isSampleDepleted() bool {
 func (r *Replica) getDecisionDuration() time.Duration {
 	roundDuration := max(r.config.Timing.Tick, r.rounds.pacing.interval)
 	if !r.leases.IsSampleNear() {
-		roundDuration = max(roundDuration, distantRoundTimeout)
+		roundDuration = max(roundDuration, snow.DistantRoundTimeout)
 	}
 	return time.Duration(r.members.Parameters.Beta) * roundDuration
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -11,9 +13,9 @@ func TestSuspendDiscardsTheReportTimeAndTheClocksOfMembers(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
 	r := n.replicas[0]
 	clear(n.replicas[1:])
-	n.waitUntil("a report", func() bool { return !r.rounds.reportedAt.IsZero() })
-	require.NotZero(t, r.freshness.members[1])
+	n.waitUntil("a report", func() bool { return !r.reportedAt.IsZero() })
+	require.Greater(t, r.reads.GetEvidence().KnownUntil[1], testStartTime)
 	r.HandleSuspend()
-	require.Zero(t, r.rounds.reportedAt)
-	require.Equal(t, make([]memberClock, len(n.replicas)), r.freshness.members)
+	require.Zero(t, r.reportedAt)
+	require.Less(t, slices.MaxFunc(r.reads.GetEvidence().KnownUntil, time.Time.Compare), testStartTime)
 }

@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -27,7 +28,7 @@ func TestOpposedUnfundedEntryFailsNoReadOfItsPayee(t *testing.T) {
 			n.deliverBatch(index, voids)
 		}
 		n.deliverToAll(open.number, 0, *unfunded, *n.signTransfer(2, 0, 3, 1))
-		n.runFor(2 * MaxReadAge)
+		n.runFor(2 * reads.MaxReadAge)
 		require.True(t, n.readAccount(reader, unfunded.Payee), "the payee's account is not current with %d validators", validatorCount)
 		require.False(t, n.readAccount(reader, unfunded.Payer), "the opposed void holds no account")
 	}
@@ -49,7 +50,7 @@ func TestDividedDoubleSpendFailsNoReadOfItsPayee(t *testing.T) {
 	n.deliverBatch(1, rivalBatch)
 	n.waitUntil("the reports", func() bool { return n.replicas[0].coordinator.HasReport() && n.replicas[1].coordinator.HasReport() })
 	n.deliverToAll(reader.epochs[1].number, 0, *spend, *n.signTransfer(2, 0, 3, 1))
-	n.runFor(2 * MaxReadAge)
+	n.runFor(2 * reads.MaxReadAge)
 	require.False(t, hasSpent(reader, spend.Payer), "a rival is final")
 	require.True(t, n.readAccount(reader, getTestAccounts().GetKey(3)), "another account is not current")
 	require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current")

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -64,15 +65,18 @@ func TestBatchThatOnlyTheReaderHoldsFailsNoRead(t *testing.T) {
 			if wire.Kind(next.payload[0]) != wire.KindReadPollReply || int(next.from) >= n.genesis.Parameters.FaultyCount {
 				return false
 			}
-			poll := reader.readPolls.polls[0]
+			// The reply ends with one section for each live epoch: two sets of two lengths of one byte, and a digest.
+			const sectionSize = 4 + len(protocol.Hash{})
+			epochsFromEnd := int(n.replicas[next.from].epochs[1].number-open) + 1
+			section := next.payload[len(next.payload)-epochsFromEnd*sectionSize:]
+			section[1], section[3] = byte(batch.Height+1), byte(batch.Height+1)
+			digest, _ := reader.voter.HashPrefixes(open, []int{int(section[0]), batch.Height + 1})
+			copy(section[4:], digest[:])
 			reader.HandleMessage(n.now, next.from, next.payload)
-			locks := poll.replies[slices.Index(poll.order, next.from)].findLocks(open)
-			locks.lengths[1], locks.earlierLengths[1] = batch.Height+1, batch.Height+1
-			locks.digest, _ = reader.voter.HashPrefixes(open, locks.lengths)
 			return true
 		}
 		n.deliverBatch(4, batch)
-		n.runFor(MaxReadAge + refreshInterval)
+		n.runFor(reads.MaxReadAge + refreshInterval)
 		require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current with %d validators", validatorCount)
 		require.Less(t, reader.header.Number, open)
 		require.False(t, hasSpent(reader, spend.Payer))

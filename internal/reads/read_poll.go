@@ -1,4 +1,4 @@
-package replica
+package reads
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -30,11 +31,14 @@ const (
 
 // readPollState holds times on the clock of contactState.
 type readPollState struct {
-	thresholds []params.AttestationThreshold // nil before the first poll
-	polls      [2]*readPoll                  // the latest, then the one before; or nil
-	// confirmedAt is the start of the latest poll that has shown no certificate more than maxCertificateLag ahead.
+	// thresholds is nil before the first poll.
+	thresholds []params.AttestationThreshold
+	// polls holds the latest poll and then the one before. Each can be nil.
+	polls [2]*readPoll
+	// confirmedAt is the start of the latest poll that has shown no certificate more than MaxCertificateLag ahead.
 	confirmedAt time.Duration
-	snapshots   []lockSnapshot // oldest first
+	// snapshots starts with the oldest.
+	snapshots []lockSnapshot
 	// readAt is the last time at which a read needed a poll, and slowAt the last at which the latest poll was slow.
 	readAt, slowAt time.Duration
 }
@@ -43,68 +47,70 @@ type readPoll struct {
 	nonce             uint64
 	startedAt, sentAt time.Duration
 	order             []protocol.ValidatorIndex
-	replies           []*pollReply // by position in order, for the prefix that was asked
+	// replies has one element for each position of order in the prefix that was asked.
+	replies []*pollReply
 	// thresholdIndex is that of the prefix. sufficientIndex is that of the shortest one whose replies were enough for accounts, or -1.
 	thresholdIndex, sufficientIndex int
 	// repeatedLength is the length of the prefix that has had its second request.
 	repeatedLength, requestCount int
 }
 
-// IsCheckpointCurrent implements Machine.
-func (r *Replica) IsCheckpointCurrent(requestedAt time.Time) bool {
-	if max(r.readPolls.confirmedAt, r.contact.certifiedAt, r.voter.GetProvenTime()) >= max(requestedAt.Sub(r.contact.origin)-maxCheckpointReadAge, 1) {
+// IsCheckpointCurrent reports whether no certificate was more than MaxCertificateLag above the applied checkpoint 5 s before requestedAt.
+// If it returns false, it can start a poll, whose result the next ticks have.
+func (m *Monitor) IsCheckpointCurrent(requestedAt time.Time) bool {
+	if max(m.readPolls.confirmedAt, m.contact.certifiedAt, m.config.Voter.GetProvenTime()) >= max(requestedAt.Sub(m.contact.origin)-maxCheckpointReadAge, 1) {
 		return true
 	}
-	r.advanceReadPoll(requestedAt, false)
-	r.idle.recordRequest(requestedAt)
+	m.AdvanceReadPoll(requestedAt, false)
+	m.env.RequestTicks(requestedAt)
 	return false
 }
 
-// advanceReadPoll starts a poll or retries the latest, if either is due. hasOpenEntry tells that a read waits for an entry.
-func (r *Replica) advanceReadPoll(requestedAt time.Time, hasOpenEntry bool) {
-	r.readPolls.readAt = max(r.now.Sub(r.contact.origin), requestedAt.Sub(r.contact.origin))
-	r.sendDuePollRequests(requestedAt, hasOpenEntry)
+// AdvanceReadPoll starts a poll or retries the latest, if either is due. hasOpenEntry tells that a read waits for an entry.
+func (m *Monitor) AdvanceReadPoll(requestedAt time.Time, hasOpenEntry bool) {
+	m.readPolls.readAt = max(m.env.GetTime().Sub(m.contact.origin), requestedAt.Sub(m.contact.origin))
+	m.sendDuePollRequests(requestedAt, hasOpenEntry)
 }
 
 // extendSlowPolls prepares the evidence for the retry of a read that has timed out.
-func (r *Replica) extendSlowPolls(now time.Time) {
-	state, elapsed := &r.readPolls, now.Sub(r.contact.origin)
+func (m *Monitor) extendSlowPolls(now time.Time) {
+	state, elapsed := &m.readPolls, now.Sub(m.contact.origin)
 	if poll := state.polls[0]; poll != nil && poll.sufficientIndex < 0 && elapsed-poll.startedAt >= slowPollAge {
 		state.slowAt = elapsed
 	}
 	if elapsed-min(state.readAt, state.slowAt) < slowPollExtension {
-		r.sendDuePollRequests(now, false)
+		m.sendDuePollRequests(now, false)
 	}
 }
 
-func (r *Replica) sendDuePollRequests(requestedAt time.Time, hasOpenEntry bool) {
-	state, elapsed := &r.readPolls, max(r.now.Sub(r.contact.origin), requestedAt.Sub(r.contact.origin))
-	poll, timeout := state.polls[0], distantRoundTimeout
-	if r.leases.IsSampleNear() {
-		timeout = nearRoundTimeout
+func (m *Monitor) sendDuePollRequests(requestedAt time.Time, hasOpenEntry bool) {
+	state, elapsed := &m.readPolls, max(m.env.GetTime().Sub(m.contact.origin), requestedAt.Sub(m.contact.origin))
+	poll, timeout := state.polls[0], snow.DistantRoundTimeout
+	if m.config.Leases.IsSampleNear() {
+		timeout = snow.NearRoundTimeout
 	}
 	switch {
 	case poll == nil || elapsed-poll.startedAt >= max(readPollInterval, time.Duration(poll.requestCount)*time.Second/maxPollRequestsPerSecond):
-		r.startReadPoll(elapsed)
-		r.idle.recordRequest(requestedAt) // Only a tick counts the replies.
-	case elapsed-poll.sentAt < timeout, r.downloader.GetHighestNumber() > r.header.Number: // The replies wait for that checkpoint.
+		m.startReadPoll(elapsed)
+		m.env.RequestTicks(requestedAt) // Only a tick counts the replies.
+	case elapsed-poll.sentAt < timeout, m.env.GetHighestNumber() > m.env.GetHeader().Number: // The replies wait for that checkpoint.
 	case poll.sufficientIndex < 0:
-		r.sendPollRequests(poll, elapsed, poll.thresholdIndex+pollRetryThresholdCount)
+		m.sendPollRequests(poll, elapsed, poll.thresholdIndex+pollRetryThresholdCount)
 	case hasOpenEntry: // Faulty validators can claim a lock on it.
-		r.sendPollRequests(poll, elapsed, state.findThreshold(r.members.Parameters.CountHonest(), len(r.peers)))
+		m.sendPollRequests(poll, elapsed, state.findThreshold(m.config.Members.Parameters.CountHonest(), len(m.config.Members.Validators)))
 	}
 }
 
-func (r *Replica) startReadPoll(elapsed time.Duration) {
-	state, parameters := &r.readPolls, &r.members.Parameters
+func (m *Monitor) startReadPoll(elapsed time.Duration) {
+	state, parameters := &m.readPolls, &m.config.Members.Parameters
 	if state.thresholds == nil {
 		state.thresholds = parameters.ComputePollThresholds()
 	}
-	poll := &readPoll{nonce: r.random.Uint64(), startedAt: elapsed, sufficientIndex: -1}
-	for _, index := range r.random.Perm(len(r.peers)) {
+	poll := &readPoll{nonce: m.config.Random.Uint64(), startedAt: elapsed, sufficientIndex: -1}
+	for _, index := range m.config.Random.Perm(len(m.config.Members.Validators)) {
 		poll.order = append(poll.order, protocol.ValidatorIndex(index))
 	}
-	thresholdIndex := state.findThreshold(r.leases.CountResponsive(r.now), parameters.SampleSize)
+	thresholdIndex := state.findThreshold(m.config.Leases.CountResponsive(m.env.GetTime()), parameters.SampleSize)
 	if previous := state.polls[0]; previous != nil && previous.sufficientIndex >= 0 {
 		// A recent poll is a better estimate than the sample. An old one still shows the validators that send statuses and ignore polls.
 		if elapsed-previous.startedAt < maxCheckpointReadAge || previous.sufficientIndex >= thresholdIndex {
@@ -112,7 +118,7 @@ func (r *Replica) startReadPoll(elapsed time.Duration) {
 		}
 	}
 	state.polls = [2]*readPoll{poll, state.polls[0]}
-	r.sendPollRequests(poll, elapsed, thresholdIndex)
+	m.sendPollRequests(poll, elapsed, thresholdIndex)
 }
 
 // findThreshold returns the index of the first threshold that replies from replyCount of every totalCount validators meet with a margin.
@@ -124,8 +130,8 @@ func (s *readPollState) findThreshold(replyCount, totalCount int) int {
 }
 
 // sendPollRequests extends the poll to the prefix of thresholdIndex, and repeats each unanswered request once.
-func (r *Replica) sendPollRequests(poll *readPoll, elapsed time.Duration, thresholdIndex int) {
-	thresholds, askedLength := r.readPolls.thresholds, len(poll.replies)
+func (m *Monitor) sendPollRequests(poll *readPoll, elapsed time.Duration, thresholdIndex int) {
+	thresholds, askedLength := m.readPolls.thresholds, len(poll.replies)
 	poll.thresholdIndex = min(max(thresholdIndex, poll.thresholdIndex), len(thresholds)-1)
 	poll.replies = append(poll.replies, make([]*pollReply, thresholds[poll.thresholdIndex].PrefixLength-askedLength)...)
 	var targets []protocol.ValidatorIndex
@@ -136,13 +142,14 @@ func (r *Replica) sendPollRequests(poll *readPoll, elapsed time.Duration, thresh
 	}
 	poll.sentAt, poll.repeatedLength, poll.requestCount = elapsed, askedLength, poll.requestCount+len(targets)
 	if len(targets) > 0 {
-		r.output.Send(wire.NewMessage(wire.KindReadPoll, poll.nonce), targets...)
+		m.config.Actions.Send(wire.NewMessage(wire.KindReadPoll, poll.nonce), targets...)
 	}
 }
 
-func (r *Replica) handlePollReply(from protocol.ValidatorIndex, message []byte) {
-	nonce, reply, err := decodePollReply(message, r.members.LaneCount)
-	for _, poll := range r.readPolls.polls {
+// HandlePollReply stores the first reply of an asked validator. The next tick counts it.
+func (m *Monitor) HandlePollReply(from protocol.ValidatorIndex, message []byte) {
+	nonce, reply, err := decodePollReply(message, m.config.Members.LaneCount)
+	for _, poll := range m.readPolls.polls {
 		if err == nil && poll != nil && poll.nonce == nonce {
 			if position := slices.Index(poll.order[:len(poll.replies)], from); position >= 0 && poll.replies[position] == nil {
 				poll.replies[position] = reply
@@ -152,33 +159,35 @@ func (r *Replica) handlePollReply(from protocol.ValidatorIndex, message []byte) 
 }
 
 // tickReadPolls counts the replies. One that shows a missing batch or checkpoint counts once that has arrived.
-func (r *Replica) tickReadPolls(now time.Time) {
-	state, elapsed := &r.readPolls, now.Sub(r.contact.origin)
-	if !r.members.Parameters.IsSampleComplete() {
-		r.recordLockSnapshot(elapsed)
+func (m *Monitor) tickReadPolls(now time.Time) {
+	state, elapsed := &m.readPolls, now.Sub(m.contact.origin)
+	if !m.config.Members.Parameters.IsSampleComplete() {
+		m.recordLockSnapshot(elapsed)
 	}
 	for _, poll := range state.polls {
 		if poll == nil || elapsed-poll.startedAt > maxCheckpointReadAge {
 			continue
 		}
-		if state.findMetThreshold(poll, func(reply *pollReply) bool { return reply.progress.Applied < r.header.Number+maxCertificateLag }) >= 0 {
+		if state.findMetThreshold(poll, func(reply *pollReply) bool {
+			return reply.progress.Applied < m.env.GetHeader().Number+MaxCertificateLag
+		}) >= 0 {
 			state.confirmedAt = max(state.confirmedAt, poll.startedAt)
 		}
-		hasNews := false
+		hasUpdates := false
 		for _, reply := range poll.replies {
-			if reply != nil && !reply.isHeld && r.holdsLocksOf(reply) {
-				reply.isHeld, hasNews = true, true
+			if reply != nil && !reply.isHeld && m.holdsLocksOf(reply) {
+				reply.isHeld, hasUpdates = true, true
 			}
 		}
-		if poll.sufficientIndex = state.findMetThreshold(poll, func(reply *pollReply) bool { return reply.isHeld }); hasNews && poll.sufficientIndex >= 0 {
-			r.voter.RecordPoll(poll.startedAt)
-			r.markUnlockedBatches(poll, poll.startedAt, func(locks *epochLocks) []int { return locks.lengths })
+		if poll.sufficientIndex = state.findMetThreshold(poll, func(reply *pollReply) bool { return reply.isHeld }); hasUpdates && poll.sufficientIndex >= 0 {
+			m.config.Voter.RecordPoll(poll.startedAt)
+			m.markUnlockedBatches(poll, poll.startedAt, func(locks *epochLocks) []int { return locks.lengths })
 			earlierTime := poll.startedAt - earlierLockAge - earlierLockAge/clockDriftDivisor
-			r.markUnlockedBatches(poll, earlierTime, func(locks *epochLocks) []int { return locks.earlierLengths })
+			m.markUnlockedBatches(poll, earlierTime, func(locks *epochLocks) []int { return locks.earlierLengths })
 		}
 	}
-	if !r.members.Parameters.IsSampleComplete() {
-		r.extendSlowPolls(now)
+	if !m.config.Members.Parameters.IsSampleComplete() {
+		m.extendSlowPolls(now)
 	}
 }
 
@@ -197,17 +206,20 @@ func (s *readPollState) findMetThreshold(poll *readPoll, isCounted func(*pollRep
 
 // markUnlockedBatches finds, for each chain, the batches that a threshold had not locked at limit.
 // A checkpoint can make an entry final without a lock, so the eligible batches of a checkpoint lock are not among them.
-func (r *Replica) markUnlockedBatches(poll *readPoll, limit time.Duration, getLengths func(*epochLocks) []int) {
-	for _, epoch := range r.epochs {
-		for laneIndex := range epoch.lanes {
-			live := &epoch.lanes[laneIndex]
-			firstHeight := sort.Search(len(live.chain.GetBatches()), func(height int) bool {
-				return r.readPolls.findMetThreshold(poll, func(reply *pollReply) bool {
-					locks := reply.findLocks(epoch.number)
+func (m *Monitor) markUnlockedBatches(poll *readPoll, limit time.Duration, getLengths func(*epochLocks) []int) {
+	for _, epoch := range m.listLiveEpochs() {
+		for laneIndex := range m.config.Members.LaneCount {
+			eligibleLength := 0
+			if epoch == m.listLiveEpochs()[0] {
+				eligibleLength = m.closing.eligibleLengths[laneIndex]
+			}
+			firstHeight := sort.Search(m.env.CountBatches(epoch, laneIndex), func(height int) bool {
+				return m.readPolls.findMetThreshold(poll, func(reply *pollReply) bool {
+					locks := reply.findLocks(epoch)
 					return reply.isHeld && (locks == nil || getLengths(locks)[laneIndex] <= height)
 				}) >= 0
 			})
-			r.voter.MarkUndecided(epoch.number, laneIndex, max(firstHeight, live.eligibleLength), limit)
+			m.config.Voter.MarkUndecided(epoch, laneIndex, max(firstHeight, eligibleLength), limit)
 		}
 	}
 }

@@ -1,12 +1,12 @@
-package replica
+package reads
 
 import "time"
 
 // A status is late if it may be older than maxStatusAge on arrival. The bound of its age (memberClock.getEarliestTime) is
 // one round trip, with the time in all queues. See journal/admission.md.
 const (
-	// congestedLateShare of the sample is more than the faulty validators can make late.
-	congestedLateShare = 1.0 / 3
+	// CongestedLateShare of the sample is more than the faulty validators can make late.
+	CongestedLateShare = 1.0 / 3
 	maxStatusAge       = 250 * time.Millisecond
 	// maxDistantStatusAge replaces it while the sample is distant.
 	maxDistantStatusAge = 550 * time.Millisecond
@@ -34,9 +34,9 @@ func (l *lateStatuses) updateQueueDelay(age, arrival time.Duration) {
 }
 
 // recordStatusAge takes the times of a status on the clock of contactState.
-func (r *Replica) recordStatusAge(member *memberClock, sentAt, arrival time.Duration) {
+func (m *Monitor) recordStatusAge(member *memberClock, sentAt, arrival time.Duration) {
 	maxAge := maxDistantStatusAge
-	if r.leases.IsSampleNear() {
+	if m.config.Leases.IsSampleNear() {
 		maxAge = maxStatusAge
 	}
 	if member.anchorTime != 0 {
@@ -52,15 +52,15 @@ func (r *Replica) recordStatusAge(member *memberClock, sentAt, arrival time.Dura
 	}
 }
 
-// measureLateShare returns the share of the sample whose statuses pass a standing queue.
-func (r *Replica) measureLateShare(now time.Time) float64 { return r.measureQueuedShare(now, 0) }
+// MeasureLateShare returns the share of the sample whose statuses pass a standing queue.
+func (m *Monitor) MeasureLateShare(now time.Time) float64 { return m.MeasureQueuedShare(now, 0) }
 
-// measureQueuedShare counts only the late members with minQueueDelay, which a long path alone does not cause.
-func (r *Replica) measureQueuedShare(now time.Time, minQueueDelay time.Duration) float64 {
-	members, lateCount := r.leases.GetSample(r.epochs[1].number).Members, 0
+// MeasureQueuedShare counts only the late members with minQueueDelay, which a long path alone does not cause.
+func (m *Monitor) MeasureQueuedShare(now time.Time, minQueueDelay time.Duration) float64 {
+	members, lateCount := m.config.Leases.GetSample(m.listLiveEpochs()[1]).Members, 0
 	for _, member := range members {
-		late := &r.freshness.members[member].late
-		if late.queueDelay >= minQueueDelay && late.last-late.first >= standingQueueTime && now.Sub(r.contact.origin)-late.last <= maxLateStatusGap {
+		late := &m.freshness.members[member].late
+		if late.queueDelay >= minQueueDelay && late.last-late.first >= standingQueueTime && now.Sub(m.contact.origin)-late.last <= maxLateStatusGap {
 			lateCount++
 		}
 	}

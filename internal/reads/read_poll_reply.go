@@ -1,4 +1,4 @@
-package replica
+package reads
 
 import (
 	"math"
@@ -20,7 +20,8 @@ const (
 
 // pollReply describes the certificates and locks of a voting validator.
 type pollReply struct {
-	progress snow.StatusHeader // with Applied, HighestCertificate and LockRank
+	// progress has only Applied, HighestCertificate and LockRank.
+	progress snow.StatusHeader
 	epochs   [2]epochLocks
 	// isHeld means that the receiver holds every batch and checkpoint that the reply shows.
 	isHeld bool
@@ -31,7 +32,8 @@ type epochLocks struct {
 	lengths []int
 	// earlierLengths cover at least the locks that are earlierLockAge old.
 	earlierLengths []int
-	digest         protocol.Hash // of the prefixes of lengths
+	// digest covers the chain prefixes that lengths describes.
+	digest protocol.Hash
 }
 
 // lockSnapshot holds the locked lengths at one tick, by epoch.
@@ -41,45 +43,45 @@ type lockSnapshot struct {
 }
 
 // recordLockSnapshot keeps the snapshots of the last earlierLockAge.
-func (r *Replica) recordLockSnapshot(elapsed time.Duration) {
+func (m *Monitor) recordLockSnapshot(elapsed time.Duration) {
 	snapshot := lockSnapshot{takenAt: elapsed, lengths: map[uint64][]int{}}
-	for _, epoch := range r.epochs {
-		snapshot.lengths[epoch.number] = r.voter.ListLockedLengths(epoch.number)
+	for _, epoch := range m.listLiveEpochs() {
+		snapshot.lengths[epoch] = m.config.Voter.ListLockedLengths(epoch)
 	}
-	r.readPolls.snapshots = append(r.listRecentSnapshots(elapsed), snapshot)
+	m.readPolls.snapshots = append(m.listRecentSnapshots(elapsed), snapshot)
 }
 
-func (r *Replica) listRecentSnapshots(elapsed time.Duration) []lockSnapshot {
-	snapshots := r.readPolls.snapshots
+func (m *Monitor) listRecentSnapshots(elapsed time.Duration) []lockSnapshot {
+	snapshots := m.readPolls.snapshots
 	for len(snapshots) > 0 && snapshots[0].takenAt < elapsed-earlierLockAge {
 		snapshots = snapshots[1:]
 	}
 	return snapshots
 }
 
-// handlePollRequest answers only while the validator votes, because its disk can lack locks until then (R13).
-func (r *Replica) handlePollRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
-	reader, elapsed := wire.NewReader(message[1:]), now.Sub(r.contact.origin)
-	nonce, peer := reader.ReadUvarint(), &r.peers[from]
-	if reader.Finish() != nil || !r.isVoting() || elapsed-peer.polledAt < minPollReplyInterval {
+// HandlePollRequest answers only while the validator votes, because its disk can lack locks until then (R13).
+func (m *Monitor) HandlePollRequest(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	reader, elapsed := wire.NewReader(message[1:]), now.Sub(m.contact.origin)
+	nonce := reader.ReadUvarint()
+	if reader.Finish() != nil || !m.env.GetPermissions().CanVote || elapsed-m.answerTimes[from] < minPollReplyInterval {
 		return
 	}
-	peer.polledAt = elapsed
-	reply := wire.NewMessage(wire.KindReadPollReply, nonce, r.header.Number, r.downloader.GetHighestNumber(), uint64(r.coordinator.GetLockRank()))
-	for _, epoch := range r.epochs {
-		lengths := r.voter.ListLockedLengths(epoch.number)
+	m.answerTimes[from] = elapsed
+	reply := wire.NewMessage(wire.KindReadPollReply, nonce, m.env.GetHeader().Number, m.env.GetHighestNumber(), uint64(m.env.GetCheckpointLock().GetLockRank()))
+	for _, epoch := range m.listLiveEpochs() {
+		lengths := m.config.Voter.ListLockedLengths(epoch)
 		earlierLengths := lengths
-		if snapshots := r.listRecentSnapshots(elapsed); len(snapshots) > 0 {
+		if snapshots := m.listRecentSnapshots(elapsed); len(snapshots) > 0 {
 			earlierLengths = make([]int, len(lengths))
-			copy(earlierLengths, snapshots[0].lengths[epoch.number])
+			copy(earlierLengths, snapshots[0].lengths[epoch])
 		}
 		for _, length := range slices.Concat(lengths, earlierLengths) {
 			reply = wire.AppendUvarint(reply, length)
 		}
-		digest, _ := r.voter.HashPrefixes(epoch.number, lengths)
+		digest, _ := m.config.Voter.HashPrefixes(epoch, lengths)
 		reply = append(reply, digest[:]...)
 	}
-	r.output.Send(reply, from)
+	m.config.Actions.Send(reply, from)
 }
 
 func decodePollReply(message []byte, laneCount int) (nonce uint64, reply *pollReply, err error) {
@@ -108,13 +110,13 @@ func (p *pollReply) findLocks(epoch uint64) *epochLocks {
 }
 
 // holdsLocksOf reports whether this validator holds every entry that the sender of reply has locked or certified.
-func (r *Replica) holdsLocksOf(reply *pollReply) bool {
-	for _, epoch := range r.epochs {
-		if locks := reply.findLocks(epoch.number); locks != nil {
-			if digest, isHeld := r.voter.HashPrefixes(epoch.number, locks.lengths); !isHeld || digest != locks.digest {
+func (m *Monitor) holdsLocksOf(reply *pollReply) bool {
+	for _, epoch := range m.listLiveEpochs() {
+		if locks := reply.findLocks(epoch); locks != nil {
+			if digest, isHeld := m.config.Voter.HashPrefixes(epoch, locks.lengths); !isHeld || digest != locks.digest {
 				return false
 			}
 		}
 	}
-	return r.holdsCheckpointsOf(&reply.progress)
+	return m.holdsCheckpointsOf(&reply.progress)
 }
