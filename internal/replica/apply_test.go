@@ -14,7 +14,7 @@ func TestVoterOpensOnlyReservedEpochs(t *testing.T) {
 	s.expectState(StateVoting, false)
 	s.ackCount = 3
 	s.deliverCheckpoints(scriptStartNumber + 2)
-	require.EqualValues(t, scriptReservedEpoch, s.machine.epochs[1].number)
+	require.EqualValues(t, scriptReservedEpoch, s.machine.getOpenEpoch().GetNumber())
 	s.ackCount = 4
 	s.runFor(2 * reservationRetryInterval)
 	require.EqualValues(t, scriptStartNumber+2, s.machine.header.Number)

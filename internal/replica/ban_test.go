@@ -19,7 +19,7 @@ func TestForkingBatcherWithoutReplacementLosesItsLane(t *testing.T) {
 		n.restartValidators(listRange(0, validatorCount))
 		n.waitForCheckpoint(0, 3)
 		n.runFor(500 * time.Millisecond)
-		batcher := n.replicas[0].epochs[1].batchers[0]
+		batcher := n.replicas[0].getOpenEpoch().GetBatchers()[0]
 		honest := (int(batcher) + 1) % validatorCount
 		first, second := n.sealBatch(n.replicas[honest], 5, 0), n.sealBatch(n.replicas[honest], 5, 0, *n.createPayment(1, 1))
 		for index := range validatorCount {
@@ -30,9 +30,9 @@ func TestForkingBatcherWithoutReplacementLosesItsLane(t *testing.T) {
 		require.Equal(t, []protocol.ValidatorIndex{batcher}, n.replicas[honest].header.Schedule.Banned)
 
 		for _, machine := range []*Replica{n.replicas[honest], n.restoreReplica(honest, n.disks[honest])} {
-			for _, epoch := range machine.epochs {
-				for laneIndex := range epoch.lanes {
-					require.Equal(t, epoch.batchers[laneIndex] != batcher, epoch.lanes[laneIndex].acceptsHeight(0), "epoch %d, lane %d", epoch.number, laneIndex)
+			for _, epoch := range machine.fastPath.GetEpochs() {
+				for laneIndex := range epoch.GetBatchers() {
+					require.Equal(t, epoch.GetBatchers()[laneIndex] != batcher, epoch.AcceptsHeight(laneIndex, 0), "epoch %d, lane %d", epoch.GetNumber(), laneIndex)
 				}
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/reads"
 )
 
 // This file connects package catchup.
@@ -44,10 +43,10 @@ func (r *Replica) newServer() *catchup.Server {
 		GetCertificateMessage: r.downloader.GetCertificateMessage,
 		ReadCheckpoint:        func(number uint64) ([]byte, bool) { return r.config.Store.ReadCheckpoint(number) },
 		IsSubscriber: func(peer protocol.ValidatorIndex) bool {
-			_, isSubscriber := slices.BinarySearch(r.leases.GetLessees(r.epochs[0].number, r.epochs[1].number), peer)
+			_, isSubscriber := slices.BinarySearch(r.leases.GetLessees(r.getClosingEpoch().GetNumber(), r.getOpenEpoch().GetNumber()), peer)
 			return isSubscriber
 		},
-		AreLinksCongested: func(now time.Time) bool { return r.reads.MeasureLateShare(now) > reads.CongestedLateShare },
+		AreLinksCongested: func(now time.Time) bool { return r.areLinksCongested(now, 0) },
 	})
 }
 
@@ -59,10 +58,10 @@ func (r *Replica) handleCertificate(number uint64) {
 }
 
 func (r *Replica) countEpochBytes() (maxBytes int) {
-	for _, epoch := range r.epochs {
+	for _, epoch := range r.fastPath.GetEpochs() {
 		heldBytes := 0
-		for index := range epoch.lanes {
-			for _, batch := range epoch.lanes[index].chain.GetBatches() {
+		for index := range epoch.GetBatchers() {
+			for _, batch := range epoch.GetBatches(index) {
 				heldBytes += len(batch.Encoded)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
@@ -211,10 +212,10 @@ func TestRestartedValidatorOpposesAnExpiredPaymentButNotItsVoid(t *testing.T) {
 	expired := n.signTransfer(1, 0, 0, 10)
 	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)
 	n.requireCheckpointLead(-time.Hour)
-	n.runFor(refreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
+	n.runFor(fastpath.RefreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
 	n.startValidator(4)
-	open := n.replicas[0].epochs[1]
-	n.deliverToAll(open.number, slices.IndexFunc(open.batchers, func(batcher protocol.ValidatorIndex) bool { return batcher != 4 }), *expired)
+	open := n.replicas[0].getOpenEpoch()
+	n.deliverToAll(open.GetNumber(), slices.IndexFunc(open.GetBatchers(), func(batcher protocol.ValidatorIndex) bool { return batcher != 4 }), *expired)
 	require.NotEmpty(t, listConfidences(n.replicas[0], expired))
 	require.Empty(t, listConfidences(n.replicas[4], expired), "entries that the restarted validator does not oppose")
 	void, err := testSecret.SignVoid(n.genesis.NetworkID, &expired.Signed)

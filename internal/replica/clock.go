@@ -18,8 +18,8 @@ func (r *Replica) HandleSuspend() {
 // A right clock differs too if the validator began to vote during the epoch, if an outage separates the reports,
 // or once after a catch-up. So the offset is the smaller of two measurements.
 func (r *Replica) measureClockOffset() {
-	reportedAt, openedAt := r.reportedAt, r.epochs[0].openedAt
-	if reportedAt.IsZero() || r.rounds.votingSince.After(openedAt) || r.now.Sub(openedAt) > maxMeasuredEpochDuration {
+	reportedAt, openedAt := r.reportedAt, r.getClosingEpoch().GetOpeningTime()
+	if reportedAt.IsZero() || r.votingSince.After(openedAt) || r.now.Sub(openedAt) > maxMeasuredEpochDuration {
 		return
 	}
 	r.clockOffset, r.lastReportOffset = r.lastReportOffset, reportedAt.Sub(time.UnixMilli(int64(r.header.TimeMillis)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
@@ -17,8 +18,8 @@ import (
 func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 	for _, validatorCount := range []int{5, 10} {
 		n := startTestNetwork(t, validatorCount, 3)
-		n.runFor(refreshInterval)
-		n.waitUntil("a refresh", func() bool { return n.now.Equal(n.now.Truncate(refreshInterval)) })
+		n.runFor(fastpath.RefreshInterval)
+		n.waitUntil("a refresh", func() bool { return n.now.Equal(n.now.Truncate(fastpath.RefreshInterval)) })
 		reader, spend, start := n.replicas[4], n.createPayment(1, 100), n.now
 		reader.SetTiming(testTiming.WithIntervals(time.Second, 0))
 		isCut := true
@@ -27,7 +28,7 @@ func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 			return wire.Kind(next.payload[0]).IsCheckpoint() || next.to == 4 && (isCut || err != nil || status.IsRefresh)
 		}
 		deliverToOthers := func(laneIndex int, wallet uint64) {
-			batch := n.sealBatch(n.replicas[0], reader.epochs[1].number, laneIndex, *n.createPayment(wallet, 100))
+			batch := n.sealBatch(n.replicas[0], reader.getOpenEpoch().GetNumber(), laneIndex, *n.createPayment(wallet, 100))
 			for index := range n.replicas {
 				if index != 4 {
 					n.deliverBatch(index, batch)
@@ -98,7 +99,7 @@ func TestSuspendEndsReadsUntilNewStatusesArrive(t *testing.T) {
 	for member := range protocol.ValidatorIndex(5) {
 		reader.leases.Renew(n.now, member)
 	}
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	require.True(t, reader.GetStatus().IsReady && reader.IsAccountCurrent(n.now, address))
 
 	reader.HandleSuspend()

@@ -168,7 +168,7 @@ func TestOnlyAConfirmedSampleOrACoveringPollConfirms(t *testing.T) {
 	machine, parameters := n.replicas[0], &n.genesis.Parameters
 	number, alpha, coveringCount := machine.header.Number, parameters.Alpha, parameters.CountCoveringReplies()
 	require.Less(t, alpha, coveringCount)
-	members := machine.leases.GetSample(machine.epochs[1].number).Members
+	members := machine.leases.GetSample(machine.getOpenEpoch().GetNumber()).Members
 	require.GreaterOrEqual(t, len(members), coveringCount)
 	encodeStatus := func(isConfirmed bool) []byte {
 		return (&snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsConfirmed: isConfirmed}}).Encode()
@@ -262,7 +262,7 @@ func TestCertifiedReportConfirmsWithoutAPoll(t *testing.T) {
 		require.True(t, running[0].isReady())
 		require.False(t, running[unreported].isReady())
 	}
-	require.Less(t, running[0].reads.GetContactDuration(), reads.ContactTimeout-running[0].now.Sub(running[0].epochs[1].openedAt), "the confirmation dates from the report")
+	require.Less(t, running[0].reads.GetContactDuration(), reads.ContactTimeout-running[0].now.Sub(running[0].getOpenEpoch().GetOpeningTime()), "the confirmation dates from the report")
 	require.Zero(t, pollCounts[0])
 	require.Positive(t, pollCounts[unreported])
 }

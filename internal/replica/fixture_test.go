@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
@@ -290,16 +291,15 @@ func (n *testNetwork) submitPayment(index int, spend *lane.Payment) {
 
 // sealBatch returns the next batch of a lane of machine's chain, signed by its batcher.
 func (n *testNetwork) sealBatch(machine *Replica, epochNumber uint64, laneIndex int, payments ...lane.Payment) *lane.Batch {
-	epoch := machine.findEpoch(epochNumber)
-	chain := &epoch.lanes[laneIndex].chain
-	header := lane.Header{Epoch: epochNumber, Lane: laneIndex, Height: len(chain.GetBatches()), PreviousHash: chain.GetHash()}
-	return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[laneIndex]), header, payments)
+	epoch := machine.fastPath.FindEpoch(epochNumber)
+	header := epoch.GetNextHeader(laneIndex)
+	return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[laneIndex]), header, payments)
 }
 
 // deliverBatch hands a batch to one validator, as the broadcast does.
 func (n *testNetwork) deliverBatch(index int, batch *lane.Batch) {
 	machine := n.replicas[index]
-	machine.deliverBroadcast(n.now, machine.findEpoch(batch.Epoch).batchers[batch.Lane], GetBatchTopic(&batch.Header), batch.Encoded)
+	machine.deliverBroadcast(n.now, machine.fastPath.FindEpoch(batch.Epoch).GetBatchers()[batch.Lane], fastpath.GetBatchTopic(&batch.Header), batch.Encoded)
 	n.drainOutput(index)
 }
 

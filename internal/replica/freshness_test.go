@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/reads"
@@ -94,10 +95,10 @@ func TestDelayedStatusesDoNotMakeAnAccountCurrent(t *testing.T) {
 
 func TestOpenEntryHoldsOnlyItsOwnAccounts(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
-	n.runFor(refreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
+	n.runFor(fastpath.RefreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	n.deliverBatch(4, n.sealBatch(reader, reader.epochs[1].number, 0, *spend))
-	n.runFor(reads.MaxReadAge + refreshInterval)
+	n.deliverBatch(4, n.sealBatch(reader, reader.getOpenEpoch().GetNumber(), 0, *spend))
+	n.runFor(reads.MaxReadAge + fastpath.RefreshInterval)
 	require.False(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	require.False(t, reader.IsAccountCurrent(n.now, spend.Payee))
 	require.True(t, reader.IsAccountCurrent(n.now, getTestAccounts().GetKey(2)))
@@ -150,10 +151,10 @@ func (n *testNetwork) deliverToMajority(batch *lane.Batch) {
 // R14: validator 4 gets a credit before the void and opposes it, while the others decide it.
 func TestOpposedVoidHoldsItsAccount(t *testing.T) {
 	n := startQuietNetwork(t)
-	unfunded, closing := n.signTransfer(1, 0, 0, 2*testBalance), n.replicas[0].epochs[0]
-	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(closing.batchers[0]), getNextHeader(closing, 0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
+	unfunded, closing := n.signTransfer(1, 0, 0, 2*testBalance), n.replicas[0].getClosingEpoch()
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(closing.GetBatchers()[0]), closing.GetNextHeader(0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
 	n.deliverToMajority(batch)
-	n.deliverToAll(closing.number, 1, *n.signTransfer(2, 0, 1, 1))
+	n.deliverToAll(closing.GetNumber(), 1, *n.signTransfer(2, 0, 1, 1))
 	n.deliverBatch(4, batch)
 	n.expectNoOldAccount(unfunded.Payer, func(machine *Replica) bool { return hasSpent(machine, unfunded.Payer) })
 }
@@ -172,8 +173,8 @@ func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startQuietNetwork(t)
-			n.waitUntil("the empty batch that starts a lane", func() bool { return len(n.replicas[0].epochs[1].lanes[1].chain.GetBatches()) > 0 })
-			first, second, spend := sealBatches(n, n.replicas[0].epochs[0].number)
+			n.waitUntil("the empty batch that starts a lane", func() bool { return len(n.replicas[0].getOpenEpoch().GetBatches(1)) > 0 })
+			first, second, spend := sealBatches(n, n.replicas[0].getClosingEpoch().GetNumber())
 			n.isLost = func(next delivery) bool {
 				kind := wire.Kind(next.payload[0])
 				return next.to == 4 && (kind == wire.KindShard || kind == wire.KindBatch)
@@ -183,7 +184,7 @@ func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
 			n.deliverToMajority(second)
 			n.deliverBatch(4, second)
 			n.runFor(5 * testTiming.Tick)
-			require.Less(t, len(n.replicas[4].epochs[0].lanes[0].chain.GetBatches()), first.Height+1)
+			require.Less(t, len(n.replicas[4].getClosingEpoch().GetBatches(0)), first.Height+1)
 			n.deliverBatch(4, first)
 			n.expectNoOldAccount(spend.Payer, func(machine *Replica) bool {
 				account, _ := machine.GetAccount(spend.Payer)
@@ -197,11 +198,11 @@ func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
 func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 	n := startQuietNetwork(t)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	open := reader.epochs[1].number
+	open := reader.getOpenEpoch().GetNumber()
 	n.deliverToAll(open, 0, *spend)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	n.deliverBatch(4, n.sealBatch(reader, open, 1, *spend))
-	n.runFor(reads.MaxReadAge + refreshInterval)
+	n.runFor(reads.MaxReadAge + fastpath.RefreshInterval)
 	require.Less(t, reader.header.Number, open)
 	require.True(t, reader.IsAccountCurrent(n.now, spend.Payee))
 }
@@ -209,14 +210,14 @@ func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 // Three votes make an entry eligible without any lock. The leader applies the checkpoint, and its certificate reaches nobody.
 func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T) {
 	n := startQuietNetwork(t)
-	closing, spend := n.replicas[0].epochs[0], n.createPayment(1, 100)
+	closing, spend := n.replicas[0].getClosingEpoch(), n.createPayment(1, 100)
 	leader := int(checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header).GetLeader(0))
-	reader, batch := n.replicas[(leader+4)%5], n.sealBatch(n.replicas[0], closing.number, 0, *spend)
+	reader, batch := n.replicas[(leader+4)%5], n.sealBatch(n.replicas[0], closing.GetNumber(), 0, *spend)
 	for offset := range 3 {
 		n.deliverBatch((leader+offset)%5, batch)
 	}
 	n.isLost = func(next delivery) bool {
-		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].downloader.GetHighestNumber() >= closing.number
+		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].downloader.GetHighestNumber() >= closing.GetNumber()
 		return kind == wire.KindBatch || kind == checkpoint.KindEligible && next.to == reader.config.Self ||
 			isCertified && int(next.from) == leader && next.to != next.from
 	}
@@ -234,7 +235,7 @@ func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T
 func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
 	n := startQuietNetwork(t)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	n.deliverToAll(reader.epochs[0].number, 0, *spend)
+	n.deliverToAll(reader.getClosingEpoch().GetNumber(), 0, *spend)
 	n.isLost = func(next delivery) bool {
 		return wire.Kind(next.payload[0]) == checkpoint.KindVote && reader.coordinator.GetLockRank() > 0
 	}
@@ -248,10 +249,10 @@ func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
 // The reader has an empty fork of the batch, and loses every status whose chain hash would show that.
 func TestLocksWithoutAChainHashDoNotMakeAnAccountCurrent(t *testing.T) {
 	n := startQuietNetwork(t)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	closing := reader.epochs[0].number
-	require.NotEqual(t, reader.config.Self, reader.epochs[0].batchers[0])
+	closing := reader.getClosingEpoch().GetNumber()
+	require.NotEqual(t, reader.config.Self, reader.getClosingEpoch().GetBatchers()[0])
 	n.deliverToMajority(n.sealBatch(reader, closing, 0, *spend))
 	n.deliverBatch(4, n.sealBatch(reader, closing, 0))
 	n.isLost = func(next delivery) bool {

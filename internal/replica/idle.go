@@ -1,15 +1,15 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 )
 
 // An idle replica skips the ticks in which it would do nothing, through Output.NextTick. It still ticks for each
-// refresh, so a timer that isIdle overlooks is late by at most refreshInterval. See journal/idle-cost.md.
+// refresh, so a timer that isIdle overlooks is late by at most fastpath.RefreshInterval. See journal/idle-cost.md.
 
 // requestActivityDuration is the time after a request from a terminal or a peer for which no tick is skipped.
 // It exceeds the time for which a batcher queues a payment.
@@ -75,27 +75,20 @@ func (r *Replica) countSkippedTicks(now time.Time) int {
 
 // findIdleEnd returns the time of the next refresh or of the report, whichever is first.
 func (r *Replica) findIdleEnd() time.Time {
-	untilRefresh := getTimeToNextMultiple(r.now, refreshInterval)
-	return r.now.Add(min(untilRefresh, r.epochs[1].openedAt.Add(r.getGracePeriod()).Sub(r.now)))
+	untilRefresh := getTimeToNextMultiple(r.now, fastpath.RefreshInterval)
+	return r.now.Add(min(untilRefresh, r.fastPath.GetGracePeriodEnd().Sub(r.now)))
 }
 
 // isIdle reports whether the ticks before findIdleEnd have no work.
 func (r *Replica) isIdle() bool {
-	if r.now.Before(r.idle.activeUntil) || len(r.lanes.unlogged) > 0 || r.gateway.CountTracked() > 0 || r.holdsShards() || !r.isReady() {
+	if r.now.Before(r.idle.activeUntil) || r.gateway.CountTracked() > 0 || !r.isReady() {
 		return false
 	}
-	closing := r.epochs[0].number
-	isForming := r.idle.formingEpoch == closing || r.voter.IsFrozen(closing) || r.hasHighView
+	closing := r.getClosingEpoch().GetNumber()
+	isForming := r.idle.formingEpoch == closing || r.hasHighView
 	isCatchingUp := r.downloader.GetHighestNumber() >= closing || r.downloader.HasClaims()
-	isServing := r.server.HasRequests() || r.checkpointParts.CountWaiting() > 0 || r.pulls.withinShare.CountWaiting()+r.pulls.beyondShare.CountWaiting() > 0
+	isServing := r.server.HasRequests() || r.checkpointParts.CountWaiting() > 0
 	// Only a tick counts confirmations, so it must not be late once refreshes are missing.
-	isLosingContact := r.reads.GetContactDuration() < reads.ContactTimeout-3*refreshInterval
-	return !isForming && !isCatchingUp && !isLosingContact && !isServing && !r.needsEmptyBatch() && r.voter.IsIdle()
-}
-
-// needsEmptyBatch reports whether this validator has yet to show that it runs its lane of the open epoch.
-func (r *Replica) needsEmptyBatch() bool {
-	epoch := r.epochs[1]
-	laneIndex := slices.Index(epoch.batchers, r.config.Self)
-	return laneIndex >= 0 && (len(epoch.lanes[laneIndex].chain.GetBatches()) == 0 || r.gateway.IsLaneIdle(laneIndex))
+	isLosingContact := r.reads.GetContactDuration() < reads.ContactTimeout-3*fastpath.RefreshInterval
+	return !isForming && !isCatchingUp && !isLosingContact && !isServing && r.fastPath.IsIdle()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -32,7 +33,7 @@ func TestIdleNetworkSkipsMostTicksAndKeepsItsPace(t *testing.T) {
 		regular.runTick()
 		for index, machine := range skipping.replicas {
 			require.Equal(t, regular.replicas[index].header.Number, machine.header.Number)
-			require.Greater(t, machine.reads.GetContactDuration(), reads.ContactTimeout-3*refreshInterval)
+			require.Greater(t, machine.reads.GetContactDuration(), reads.ContactTimeout-3*fastpath.RefreshInterval)
 		}
 	}
 	require.Less(t, skipping.tickCount, regular.tickCount/2)
@@ -59,14 +60,14 @@ func TestSkippedTicksDoNotDelayPayment(t *testing.T) {
 func TestSkippedTicksDoNotDelayRepair(t *testing.T) {
 	skipping, regular := startIdleNetworks(t)
 	for _, n := range []*testNetwork{skipping, regular} {
-		n.runFor(2 * refreshInterval)
+		n.runFor(2 * fastpath.RefreshInterval)
 		n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == wire.KindShard }
-		epoch := n.replicas[0].epochs[1]
-		batch := n.sealBatch(n.replicas[0], epoch.number, 0, *n.createPayment(1, 10))
+		epoch := n.replicas[0].getOpenEpoch()
+		batch := n.sealBatch(n.replicas[0], epoch.GetNumber(), 0, *n.createPayment(1, 10))
 		for index := 1; index < len(n.replicas); index++ {
 			n.deliverBatch(index, batch)
 		}
-		n.waitUntil("the pulled batch", func() bool { return epoch.lanes[0].chain.Find(batch.Height) != nil })
+		n.waitUntil("the pulled batch", func() bool { return len(epoch.GetBatches(0)) > batch.Height })
 	}
 	require.Equal(t, regular.now, skipping.now)
 }

@@ -27,7 +27,7 @@ func (p *proposalReviewer) canFetchedBatchesPay(account payment.Address) bool {
 		return true
 	}
 	if state.proposalHash != proposal.Hash {
-		chained := r.epochs[0].indexBatches()
+		chained := r.getClosingEpoch().IndexBatches()
 		fetched := slices.DeleteFunc(slices.Clone(sealed), func(batch *lane.Sealed) bool { return chained[batch.Hash] != nil })
 		batches, err := checkpoint.DecodeBatches(r.members, r.config.Ledger, fetched, nil)
 		*state = lockedCreditState{proposalHash: proposal.Hash, payees: map[payment.Address]bool{}, hasInvalidBatch: err != nil}
@@ -41,4 +41,11 @@ func (p *proposalReviewer) canFetchedBatchesPay(account payment.Address) bool {
 		}
 	}
 	return state.hasInvalidBatch || state.payees[account]
+}
+
+// canWitness implements the two conditions of R14 under which the signers of a checkpoint suffice to oppose a void.
+func (r *Replica) canWitness(account payment.Address) bool {
+	parameters := &r.members.Parameters
+	isSampleComplete := parameters.IsSampleComplete() && parameters.Alpha <= parameters.Quorum
+	return isSampleComplete && (r.coordinator.GetLockRank() == 0 || r.coordinator.HoldsLockedBatches() || !r.reviewer.canFetchedBatchesPay(account))
 }

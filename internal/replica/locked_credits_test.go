@@ -37,9 +37,9 @@ func TestLockOnPrivateBatchDelaysNoUnrelatedRefusal(t *testing.T) {
 	runWithSizes(t, "withheld certificate", []int{5, 10}, func(t *testing.T, n *testNetwork) {
 		others, unfunded := n.lockPrivateBatch(3), n.signTransfer(1, 0, 3, testBalance+1)
 		machine, void := n.replicas[others[0]], payment.NewUnpayableVoid(&unfunded.Signed)
-		require.False(t, n.replicas[others[len(others)-1]].voids.guard.AddWitness(&void), "witness without the locked batch")
-		require.True(t, machine.voids.guard.AddWitness(&void))
-		n.deliverVoids(machine.epochs[1], 0, void)
+		require.False(t, n.replicas[others[len(others)-1]].voidGuard.AddWitness(&void), "witness without the locked batch")
+		require.True(t, machine.voidGuard.AddWitness(&void))
+		n.deliverVoids(machine.getOpenEpoch(), 0, void)
 		n.runFor(time.Second)
 		account, _ := machine.GetAccount(unfunded.Payer)
 		require.EqualValues(t, 1, account.NextSequence)
@@ -55,7 +55,7 @@ func TestLockOnPrivateFirstDepositOpposesAWitnessedVoid(t *testing.T) {
 	n.restartValidators(listRange(0, 5))
 	n.waitForCheckpoint(0, 3)
 	n.runFor(500 * time.Millisecond)
-	guard := n.replicas[n.lockPrivateBatch(newWallet)[0]].voids.guard
+	guard := n.replicas[n.lockPrivateBatch(newWallet)[0]].voidGuard
 	for payee, expected := range map[uint64]bool{newWallet: false, newWallet + 1: true} {
 		void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, payee, 1).Signed)
 		require.Equal(t, expected, guard.AddWitness(&void), "payee %d", payee)
@@ -67,5 +67,5 @@ func TestWitnessIgnoresThePayeesOfAnEarlierLock(t *testing.T) {
 	machine := n.replicas[n.lockPrivateBatch(1)[0]]
 	machine.reviewer.lockedCredits = lockedCreditState{proposalHash: protocol.Hash{1}, payees: map[payment.Address]bool{}}
 	void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 3, testBalance+1).Signed)
-	require.False(t, machine.voids.guard.AddWitness(&void))
+	require.False(t, machine.voidGuard.AddWitness(&void))
 }

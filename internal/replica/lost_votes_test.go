@@ -193,7 +193,7 @@ func TestVouchingBeforeCatchUpForksNothing(t *testing.T) {
 // KB143: the batcher has sealed an empty batch in epoch 5, reaches that epoch again after its vouch, and cannot pull that batch.
 func TestVouchedBatcherDoesNotForkItsLane(t *testing.T) {
 	runWithSizes(t, "empty directory", []int{5, 10}, func(t *testing.T, n *testNetwork) {
-		batcher := int(n.replicas[0].findEpoch(5).batchers[0])
+		batcher := int(n.replicas[0].fastPath.FindEpoch(5).GetBatchers()[0])
 		other := (batcher + 1) % len(n.replicas)
 		n.disks[batcher] = &testDisk{}
 		n.vouchWithLostVotes([]int{batcher})

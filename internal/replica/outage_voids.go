@@ -33,12 +33,12 @@ func (r *Replica) recordOutageVoids(now time.Time) {
 	}
 	state.voids = nil
 	locks := r.voter.NewLockIndex()
-	for _, epoch := range r.epochs {
-		for laneIndex := range epoch.lanes {
-			for _, batch := range epoch.lanes[laneIndex].chain.GetBatches() {
+	for _, epoch := range r.fastPath.GetEpochs() {
+		for laneIndex := range epoch.GetBatchers() {
+			for _, batch := range epoch.GetBatches(laneIndex) {
 				for index := range batch.Voids {
 					if void := &batch.Voids[index]; void.Authority == payment.AuthorityUnpayable && locks.IsLocked(&batch.Payments[void.Index]) {
-						state.voids = append(state.voids, lockedVoid{void, epoch.number})
+						state.voids = append(state.voids, lockedVoid{void, epoch.GetNumber()})
 					}
 				}
 			}
@@ -54,7 +54,7 @@ func (r *Replica) hasFundableOutageVoid() bool {
 		return false
 	}
 	if !state.checkedAt.Equal(r.now) {
-		check := r.voids.guard.NewVoidCheck(p, nil, func(*lane.Payment) bool { return true })
+		check := r.voidGuard.NewVoidCheck(p, nil, func(*lane.Payment) bool { return true })
 		state.checkedAt, state.hasCredit = r.now, slices.ContainsFunc(state.voids, func(void lockedVoid) bool { return check.CanCreditsOppose(void.Void) })
 	}
 	return state.hasCredit

@@ -34,8 +34,8 @@ func (n *testNetwork) splitFirstLeader() (leader, others []int) {
 
 // sealUnpayableVoid returns the next batch of lane 0 of epoch 4.
 func (n *testNetwork) sealUnpayableVoid(target *lane.Payment) *lane.Batch {
-	epoch := n.replicas[0].findEpoch(4)
-	return lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[0]), getNextHeader(epoch, 0), []payment.Void{payment.NewUnpayableVoid(&target.Signed)})
+	epoch := n.replicas[0].fastPath.FindEpoch(4)
+	return lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[0]), epoch.GetNextHeader(0), []payment.Void{payment.NewUnpayableVoid(&target.Signed)})
 }
 
 // R15. The first leader has a lock that no honest validator could have, and lists its entry as provisional. No round runs.
@@ -53,8 +53,8 @@ func TestFalseLockOfLeaderGetsNoQuorum(t *testing.T) {
 			return n.sealBatch(n.replicas[0], 4, 0, lane.NewPayment(n.genesis.NetworkID, &signed))
 		},
 		"unsigned batch": func(n *testNetwork, _ []int) *lane.Batch {
-			epoch := n.replicas[0].findEpoch(4)
-			return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[1]), getNextHeader(epoch, 0), []lane.Payment{*n.createPayment(1, 10)})
+			epoch := n.replicas[0].fastPath.FindEpoch(4)
+			return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[1]), epoch.GetNextHeader(0), []lane.Payment{*n.createPayment(1, 10)})
 		},
 		"locked rival in the open epoch": func(n *testNetwork, others []int) *lane.Batch {
 			n.logConfidence(others, n.sealBatch(n.replicas[0], 5, 1, *n.createPayment(1, 20)), n.genesis.Parameters.LockConfidence)
@@ -110,9 +110,9 @@ func TestEarlierPaymentDoesNotJustifyVoid(t *testing.T) {
 func TestSlowBatchesOfLiarDoNotDelayRecovery(t *testing.T) {
 	runWithSizes(t, "one liar", []int{5, 10}, func(t *testing.T, n *testNetwork) {
 		liar, others := n.splitFirstLeader()
-		epoch := n.replicas[0].findEpoch(4)
-		for header := getNextHeader(epoch, 0); header.Height < n.genesis.MaxEpochBatches; header.Height++ {
-			batch := lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[0]), header, []lane.Payment{*n.signTransfer(1, uint64(header.Height), 0, 1)})
+		epoch := n.replicas[0].fastPath.FindEpoch(4)
+		for header := epoch.GetNextHeader(0); header.Height < n.genesis.MaxEpochBatches; header.Height++ {
+			batch := lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[0]), header, []lane.Payment{*n.signTransfer(1, uint64(header.Height), 0, 1)})
 			n.logConfidence(liar, batch, n.genesis.Parameters.LockConfidence)
 			header.PreviousHash = batch.Hash
 		}

@@ -139,16 +139,16 @@ func TestAccountsAreServedWhileTheRoundsStall(t *testing.T) {
 // Nobody locks the entry, and the leader withholds the certificate that applies it.
 func TestEligibleBatchWithoutALockHoldsItsAccounts(t *testing.T) {
 	n := startQuietNetwork(t)
-	closing, spend := n.replicas[0].epochs[0], n.createPayment(1, 100)
+	closing, spend := n.replicas[0].getClosingEpoch(), n.createPayment(1, 100)
 	leader := int(checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header).GetLeader(0))
 	n.isLost = func(next delivery) bool {
 		isFrozen := !slices.ContainsFunc(n.replicas, func(machine *Replica) bool {
-			return machine.header.Number < closing.number && !machine.voter.IsFrozen(closing.number)
+			return machine.header.Number < closing.GetNumber() && !machine.voter.IsFrozen(closing.GetNumber())
 		})
 		return wire.Kind(next.payload[0]) == wire.KindStatus && !isFrozen ||
-			n.replicas[leader].downloader.GetHighestNumber() >= closing.number && int(next.from) == leader && next.to != next.from
+			n.replicas[leader].downloader.GetHighestNumber() >= closing.GetNumber() && int(next.from) == leader && next.to != next.from
 	}
-	n.deliverToAll(closing.number, 0, *spend)
+	n.deliverToAll(closing.GetNumber(), 0, *spend)
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[leader], spend.Payer) })
 	n.isLost = func(next delivery) bool { return int(next.from) == leader || wire.Kind(next.payload[0]).IsCheckpoint() }
 	n.runFor(reads.MaxReadAge)
@@ -160,7 +160,7 @@ func TestEligibleBatchWithoutALockHoldsItsAccounts(t *testing.T) {
 func TestPollCountsNoReplyWithAForkOrALaterCertificate(t *testing.T) {
 	n := startQuietNetwork(t)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	open := reader.epochs[1].number
+	open := reader.getOpenEpoch().GetNumber()
 	runPoll := func() reads.Evidence {
 		reader.reads.AdvanceReadPoll(n.now, false)
 		n.runFor(3 * testTiming.Tick)

@@ -21,9 +21,9 @@ func (r *Replica) newReadMonitor(now time.Time) *reads.Monitor {
 		GetPermissions:    r.recovery.GetPermissions,
 		GetCheckpointLock: func() reads.CheckpointLock { return r.coordinator },
 		CountBatches: func(epoch uint64, laneIndex int) int {
-			return len(r.findEpoch(epoch).lanes[laneIndex].chain.GetBatches())
+			return len(r.fastPath.FindEpoch(epoch).GetBatches(laneIndex))
 		},
-		IsInMinority: func() bool { return r.rounds.silence.isInMinority },
+		IsInMinority: func() bool { return r.fastPath.GetHealth().IsInMinority },
 		RequestTicks: r.idle.recordRequest,
 	})
 }
@@ -38,4 +38,8 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 // IsCheckpointCurrent implements Machine.
 func (r *Replica) IsCheckpointCurrent(requestedAt time.Time) bool {
 	return r.reads.IsCheckpointCurrent(requestedAt)
+}
+
+func (r *Replica) areLinksCongested(now time.Time, minQueueDelay time.Duration) bool {
+	return r.reads.MeasureQueuedShare(now, minQueueDelay) > reads.CongestedLateShare
 }

@@ -21,7 +21,9 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 	n := newTestNetwork(t, validatorCount)
 	server := n.startValidator(0)
 	for laneIndex, size := range []int{largeBytes, usualBytes} {
-		server.findEpoch(epochNumber).lanes[laneIndex].chain.Add(&lane.Batch{Sealed: &lane.Sealed{Encoded: make([]byte, size)}})
+		sealed := &lane.Sealed{Encoded: make([]byte, size)}
+		sealed.Epoch, sealed.Lane = epochNumber, laneIndex
+		server.fastPath.AddVerifiedBatch(&lane.Batch{Sealed: sealed})
 	}
 	for peer := protocol.ValidatorIndex(1); peer < validatorCount; peer++ {
 		period := snow.GetPeriod(peer, epochNumber)
@@ -39,8 +41,7 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 				server.HandleMessage(n.now, liar, wire.NewMessage(wire.KindBatchRequest, epochNumber, 0, 0, 1))
 			}
 			n.now = n.now.Add(tick)
-			server.servePulls(n.now, server.pulls.withinShare)
-			server.servePulls(n.now, server.pulls.beyondShare)
+			server.fastPath.ServePulls(n.now)
 			server.server.Tick(n.now)
 			n.drainOutput(0)
 			for _, sent := range slices.DeleteFunc(n.queue, func(sent delivery) bool { return !isKind(wire.KindBatch)(sent) }) {
@@ -61,24 +62,24 @@ func TestLiarsThatPullALargeBatchDrawLittleAndDelayNoOtherLessee(t *testing.T) {
 
 // A pulled batch is exempt from its lane's budget, so a faulty holder must not be able to answer with batches that no honest validator has.
 func TestPullAcceptsOnlyTheHeightsThatAnHonestMemberClaims(t *testing.T) {
-	const victim, honest, liar, honestLength, chainLength = 0, 1, 2, 2, maxPulledBatches
+	const victim, honest, liar, honestLength, chainLength = 0, 1, 2, 2, 8
 	n := startTestNetwork(t, 5, 2)
 	machine := n.replicas[victim]
-	epoch := machine.epochs[1]
-	laneIndex := slices.IndexFunc(epoch.batchers, func(batcher protocol.ValidatorIndex) bool { return batcher != victim })
-	require.Empty(t, epoch.lanes[laneIndex].chain.GetBatches())
+	epoch := machine.getOpenEpoch()
+	laneIndex := slices.IndexFunc(epoch.GetBatchers(), func(batcher protocol.ValidatorIndex) bool { return batcher != victim })
+	require.Empty(t, epoch.GetBatches(laneIndex))
 	for member, length := range map[protocol.ValidatorIndex]int{honest: honestLength, liar: chainLength} {
 		status := snow.Status{StatusHeader: snow.StatusHeader{Applied: 2, HighestCertificate: 2}, Lanes: []snow.LaneStatus{{
-			Epoch: epoch.number, Lane: laneIndex, OmitsHash: true, Claims: slices.Repeat([]snow.Claim{{Confidence: snow.None}}, length),
+			Epoch: epoch.GetNumber(), Lane: laneIndex, OmitsHash: true, Claims: slices.Repeat([]snow.Claim{{Confidence: snow.None}}, length),
 		}}}
 		machine.HandleMessage(n.now, member, status.Encode())
 	}
 	for range 10 {
-		machine.pullMissingBatches()
+		machine.fastPath.TickRequests(n.now)
 	}
 	for range chainLength {
-		machine.HandleMessage(n.now, liar, append([]byte{byte(wire.KindBatch)}, n.sealBatch(machine, epoch.number, laneIndex).Encoded...))
+		machine.HandleMessage(n.now, liar, append([]byte{byte(wire.KindBatch)}, n.sealBatch(machine, epoch.GetNumber(), laneIndex).Encoded...))
 		n.drainOutput(victim)
 	}
-	require.Equal(t, honestLength, len(epoch.lanes[laneIndex].chain.GetBatches()))
+	require.Equal(t, honestLength, len(epoch.GetBatches(laneIndex)))
 }

@@ -1,14 +1,6 @@
-// Package replica is one validator's state machine. It composes the protocol packages, orders their
-// output behind the write-ahead log (R4), and decides when a restarted validator may vote (R13).
+// Package replica is one validator's state machine. It passes messages and ticks to the packages fastpath, recovery,
+// catchup, reads and gateway, reviews and applies the checkpoints, and orders all output behind the write-ahead log (R4).
 // It does no I/O and reads no clock, so a validator process and the simulator run the same code.
-//
-// Each tick seals a batch, pulls missing ones, drives the checkpoint, and permits one round, which has these stages:
-//
-//  1. Raise the confidences by the statuses received so far.
-//  2. Log the new batches and confidences. One fsync covers them.
-//  3. Send the status, attestations and replies, all of which wait for that fsync.
-//
-// Between two rounds, the same stages can run once more for the batches that become decided, without a status.
 package replica
 
 import (
@@ -19,10 +11,10 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
-	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -48,11 +40,11 @@ type Replica struct {
 	output, taken Output
 	random        *rand.Rand
 	// now is the time of the current event, for callbacks that do not carry it.
-	now       time.Time
-	tickCount int
+	now time.Time
 
-	header      *ledger.Header // of the applied checkpoint
-	epochs      [2]*liveEpoch  // the closing epoch, then the open one
+	// header is that of the applied checkpoint.
+	header      *ledger.Header
+	fastPath    *fastpath.Engine
 	recovery    *recovery.Machine
 	downloader  *catchup.Downloader
 	server      *catchup.Server
@@ -61,22 +53,19 @@ type Replica struct {
 	voter       *snow.Voter
 	tracker     *finality.Tracker
 	watcher     *finality.Watcher
+	voidGuard   *finality.VoidGuard
 	gateway     *gateway.Gateway
-	batcher     *batcher.Batcher
 	attestor    *attestation.Attestor
 	spendProofs *attestation.SpendProofVerifier
 	broadcaster *broadcast.Broadcaster
-	sampleRoute *broadcast.SampleRoute // nil in a small network
 	coordinator *checkpoint.Coordinator
-	reviewer    *proposalReviewer // of coordinator
-	conflict    *Conflict         // or nil
+	// reviewer belongs to coordinator.
+	reviewer *proposalReviewer
+	// conflict is nil unless the replica has stopped.
+	conflict *Conflict
 
-	peers  []peerState
-	rounds roundState
-	lanes  laneState
-	voids  voidState
-	pulls  pullQueues
-	idle   idleState
+	peers []peerState
+	idle  idleState
 
 	reportClock reportClock
 	outageVoids outageVoidState
@@ -90,6 +79,8 @@ type Replica struct {
 	view uint32
 	// hasHighView means that a status has named a view above 0 since the last followSampleView.
 	hasHighView bool
+	// votingSince is zero until this start votes.
+	votingSince time.Time
 	// reportedAt is zero until this start reports the closing epoch.
 	reportedAt time.Time
 	// lastReportOffset is the latest measurement of measureClockOffset, and clockOffset is its result.
@@ -98,8 +89,9 @@ type Replica struct {
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
 type peerState struct {
-	view  uint32
-	nonce uint64 // of its latest start
+	view uint32
+	// nonce identifies the latest start of the peer.
+	nonce uint64
 	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
 	isFaulty bool
 }
@@ -120,10 +112,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		config: config, members: members, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
 		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict,
 	}
-	r.composePackages(now)
-	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
-	r.checkpointParts, r.pulls = checkpoint.NewRequestQueue(len(r.peers)), r.newPullQueues()
-	r.rounds.silence = silenceState{statusTimes: make([]time.Time, len(r.peers))}
+	r.checkpointParts = checkpoint.NewRequestQueue(len(r.peers))
 	r.reportClock = newReportClock(now, r.header.TimeMillis)
 	var err error
 	if r.recovery, err = r.newRecovery(now, len(records) > 0); err != nil {
@@ -132,9 +121,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.config.Reservations = nil
 	r.downloader = r.newDownloader(now)
 	r.server = r.newServer()
-	r.reads = r.newReadMonitor(now)
+	r.composePackages(now)
 	r.startCheckpoint(now, nil)
-	if err := r.restoreRecords(records); err != nil {
+	if err := r.fastPath.RestoreRecords(records, r.restoreRecord); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
 	}
 	return r, nil
@@ -153,7 +142,7 @@ func (r *Replica) composePackages(now time.Time) {
 		NetworkID: members.NetworkID, Parameters: &members.Parameters, Self: config.Self,
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
-	r.voids.guard = finality.NewVoidGuard(r.tracker, r.canWitness)
+	r.voidGuard = finality.NewVoidGuard(r.tracker, r.canWitness)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &members.Parameters, LaneCount: members.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
@@ -162,37 +151,42 @@ func (r *Replica) composePackages(now time.Time) {
 			r.watcher.PrefetchFinal(payments)
 		},
 		ListOpposed: func(batch *lane.Batch) []int {
-			opposed := append(r.voids.guard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
+			opposed := append(r.voidGuard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
 			slices.Sort(opposed)
 			return opposed
 		},
 		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
 	}, r.header.Number)
+	r.reads = r.newReadMonitor(now)
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{},
 		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
 		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.reads.MeasureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
-	r.batcher = batcher.New(batcher.Config{
-		Members: r.members, Actions: actions, Ledger: config.Ledger, Accounts: r.tracker, Entries: r.voter, Activity: shared.Activity,
-	})
 	r.attestor = attestation.NewAttestor(attestation.Config{
 		Members: r.members, Keyring: config.Keyring, Actions: actions, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes,
 		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, FindPayment: r.voter.FindPayment,
 	})
 	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor)
-	r.voids.batcher = batcher.NewVoidBatcher(r.batcher, r.voids.guard)
-	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
-		r.sampleRoute = r.buildSampleRoute()
-	}
+	hasSampleRoute := broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount)
 	r.broadcaster = broadcast.New(broadcast.Config{
-		NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators), HasSampleRoute: r.sampleRoute != nil,
+		NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators), HasSampleRoute: hasSampleRoute,
 		MaxMessageBytes: config.MaxMessageBytes, Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 		Authorize: r.authorizeBroadcast, Deliver: r.deliverBroadcast,
 	})
 	r.broadcaster.DropThrough(r.header.Number)
+	r.fastPath = r.newFastPath(now, shared.Activity)
+}
+
+// restoreRecord rebuilds the report, view and lock of the closing epoch (R4), and the reservations.
+// Records of other epochs are obsolete, or belong to a stale disk, which never votes in those epochs.
+func (r *Replica) restoreRecord(record protocol.Record) error {
+	if wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && record.Epoch == r.header.Number+1 {
+		return r.coordinator.Restore(record)
+	}
+	return r.recovery.RestoreRecord(record)
 }
 
 // SetTiming replaces the timing from the next tick on. It ignores a timing that is not valid.
@@ -211,8 +205,8 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	kind := wire.Kind(message[0])
 	r.idle.recordActivity(now, kind)
 	switch kind {
-	case wire.KindStatus:
-		r.handleStatus(now, from, message)
+	case wire.KindStatus, wire.KindLaneShard, wire.KindSampleShard, wire.KindBatchRequest, wire.KindBatch, wire.KindForward:
+		r.fastPath.HandleMessage(now, from, message)
 	case wire.KindLease:
 		r.leases.HandleRequest(now, from, message, r.downloader.GetHighestNumber(), r.reads.GetClockMillis(now))
 	case wire.KindLeaseAck:
@@ -227,20 +221,6 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.reads.HandlePollReply(from, message)
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
-	case wire.KindLaneShard, wire.KindSampleShard:
-		if r.sampleRoute != nil {
-			r.sampleRoute.HandleShard(now, from, message)
-		}
-	case wire.KindBatchRequest:
-		r.handleBatchRequest(from, message)
-	case wire.KindBatch:
-		r.handlePulledBatch(from, message)
-	case wire.KindForward:
-		if batcher.IsVoidForward(message) {
-			r.voids.batcher.HandleForward(now, from, message)
-		} else {
-			r.batcher.HandleForward(now, from, message)
-		}
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
 		if r.isVoting() && !r.reads.IsBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
@@ -262,8 +242,8 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	case wire.KindCertificate, wire.KindBundleNotice, wire.KindBundle:
 		r.downloader.HandleMessage(now, from, message)
 	default:
-		if reader := wire.NewReader(message[1:]); kind.IsCheckpoint() && reader.ReadUvarint() == r.epochs[0].number {
-			r.idle.formingEpoch = r.epochs[0].number
+		if reader := wire.NewReader(message[1:]); kind.IsCheckpoint() && reader.ReadUvarint() == r.getClosingEpoch().GetNumber() {
+			r.idle.formingEpoch = r.getClosingEpoch().GetNumber()
 		}
 		if !r.recovery.HandleMessage(now, from, message) && kind.IsCheckpoint() {
 			r.coordinator.HandleMessage(now, from, message)
@@ -276,9 +256,8 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
 	if r.conflict != nil {
 		r.gateway.ExpireRequests(now)
-		return now.Add(refreshInterval)
+		return now.Add(fastpath.RefreshInterval)
 	}
-	r.tickCount += 1 + r.countSkippedTicks(now)
 	r.recordOutageVoids(now)
 	r.recovery.TickRestart(now)
 	r.reads.Tick(now)
@@ -286,21 +265,14 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	if r.reads.IsIsolated() {
 		r.gateway.ExpireRequests(now)
 	}
+	r.fastPath.TickRounds(now, r.countSkippedTicks(now))
 	if r.isVoting() {
-		r.tickRound(now)
-		r.tickBatcher(now)
 		r.followSampleView(now)
-	} else {
-		r.relayBatches(now)
 	}
-	r.batcher.DropExpired(now)
-	r.voids.batcher.DropExpired(now)
-	r.leases.Tick(now)
-	r.pullMissingBatches()
+	r.fastPath.TickRequests(now)
 	r.tickCheckpoint(now)
 	r.downloader.Tick(now, r.isReady())
-	r.servePulls(now, r.pulls.withinShare)
-	r.servePulls(now, r.pulls.beyondShare)
+	r.fastPath.ServePulls(now)
 	r.server.Tick(now)
 
 	// When all validators tick together, their rounds need not wait for each other.
@@ -334,7 +306,7 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
 	if r.isVoting() && r.attestor.TakeLateAnswer(r.now) {
-		r.logVotes()
+		r.fastPath.LogVotes()
 		r.attestor.SendOutcomes()
 	}
 	r.moveNextTick()
@@ -367,7 +339,7 @@ func (r *Replica) GetStatus() Status {
 		State: StateVoting, IsReady: r.isReady(), IsStale: r.recovery.GetPhase().IsStale(), Detail: r.recovery.DescribeWait(),
 		Checkpoint: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(),
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
-		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
+		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.fastPath.GetHealth().StatusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
 		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(),

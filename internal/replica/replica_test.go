@@ -65,7 +65,7 @@ func TestPowerLossKeepsEverythingThatWasSent(t *testing.T) {
 		if restored.header.Number != live.header.Number {
 			t.Fatalf("checkpoint %d is applied, but %d is stored", live.header.Number, restored.header.Number)
 		}
-		if sentReportEpoch == restored.epochs[0].number {
+		if sentReportEpoch == restored.getClosingEpoch().GetNumber() {
 			if checkedEpoch = sentReportEpoch; !restored.voter.IsFrozen(sentReportEpoch) || !restored.coordinator.HasReport() {
 				t.Fatalf("the report of epoch %d has left, but its freeze or the report is lost", sentReportEpoch)
 			}
@@ -123,7 +123,7 @@ func TestFrozenEpochTakesNoBatchAndNoRise(t *testing.T) {
 	n.waitUntil("a report", machine.coordinator.HasReport)
 	report := machine.BuildReport(testStartTime)
 	n.deliverToAll(3, 1, *late)
-	machine.addBatch(n.sealBatch(machine, 3, 1, *late)) // verified before the freeze
+	machine.fastPath.AddVerifiedBatch(n.sealBatch(machine, 3, 1, *late)) // verified before the freeze
 	n.isLost = isKind(checkpoint.KindReport)
 	n.runFor(time.Second)
 	if !reflect.DeepEqual(report, machine.BuildReport(testStartTime)) || !slices.Equal(listConfidences(machine, early), []snow.Confidence{snow.Voted}) {
@@ -146,7 +146,7 @@ func TestEpochUsesTheTimeOfTwoCheckpointsBefore(t *testing.T) {
 	n.waitForCheckpoint(0, 3)
 	times[1] = n.replicas[0].header.TimeMillis
 	for _, machine := range []*Replica{n.replicas[0], n.restoreReplica(0, n.disks[0])} {
-		if actual := [2]uint64{machine.epochs[0].rules.TimeMillis, machine.epochs[1].rules.TimeMillis}; actual != times || times[0] == times[1] {
+		if actual := [2]uint64{machine.getClosingEpoch().GetRules().TimeMillis, machine.getOpenEpoch().GetRules().TimeMillis}; actual != times || times[0] == times[1] {
 			t.Fatalf("epochs 4 and 5 have the times %v, expected %v", actual, times)
 		}
 	}
@@ -155,7 +155,7 @@ func TestEpochUsesTheTimeOfTwoCheckpointsBefore(t *testing.T) {
 func TestBatchNeedsItsBatchersSignature(t *testing.T) {
 	n := startTestNetwork(t, 5, 1)
 	spend, machine := n.createPayment(1, 1), n.replicas[0]
-	forger := keyringtest.PlainKeyring((machine.epochs[1].batchers[0] + 1) % 5)
+	forger := keyringtest.PlainKeyring((machine.getOpenEpoch().GetBatchers()[0] + 1) % 5)
 	n.deliverBatch(0, lane.Seal(n.genesis.NetworkID, forger, n.sealBatch(machine, 3, 0).Header, []lane.Payment{*spend}))
 	if confidences := listConfidences(machine, spend); len(confidences) > 0 {
 		t.Fatalf("a forged batch has the confidences %v, expected none", confidences)
@@ -183,7 +183,7 @@ func TestPrivateForkStaysOutOfTheReport(t *testing.T) {
 	n := newTestNetwork(t, 128)
 	machine, spend := n.startValidator(0), n.createPayment(1, 1)
 	for range n.genesis.MaxEpochBatches {
-		machine.addBatch(n.sealBatch(machine, 1, 0, *spend))
+		machine.fastPath.AddVerifiedBatch(n.sealBatch(machine, 1, 0, *spend))
 	}
 	expectedCount := checkpoint.ComputeBudget(n.getMembers()).UnsharedBatchCount
 	if count := len(machine.BuildReport(n.now).Lanes[0].Batches); count != expectedCount || count >= n.genesis.MaxEpochBatches {
@@ -204,7 +204,7 @@ func TestReportOfContestedLaneKeepsItsLocksWithinTheBudget(t *testing.T) {
 			}
 		}
 		batch := n.sealBatch(machine, 1, 0, payments...)
-		machine.addBatch(batch)
+		machine.fastPath.AddVerifiedBatch(batch)
 		section.ChainHash, section.Claims = snow.Salt{}.HashChain(batch.Hash), append(section.Claims, claim)
 	}
 	status := (&snow.Status{Lanes: []snow.LaneStatus{section}}).Encode()
@@ -268,7 +268,6 @@ func FuzzHandleMessage(f *testing.F) {
 				alone.submitPayment(0, alone.createPayment(1, 1))
 			}
 			for peer := protocol.ValidatorIndex(1); peer < 5; peer++ {
-				machine.lanes.expectedBatches[peer] = 1
 				machine.HandleMessage(alone.now, peer, message)
 				alone.runTick()
 			}
@@ -287,12 +286,12 @@ func TestTwoRivalsInOneChainEndItsLaneInAnyOrderOfArrival(t *testing.T) {
 			batches[height] = lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(0), header, []lane.Payment{spend})
 			header.Height, header.PreviousHash = height+1, batches[height].Hash
 		}
-		machine.addBatch(n.sealBatch(machine, 2, 1, batches[1].Payments...))
+		machine.fastPath.AddVerifiedBatch(n.sealBatch(machine, 2, 1, batches[1].Payments...))
 		for _, height := range order {
-			machine.addBatch(batches[height])
+			machine.fastPath.AddVerifiedBatch(batches[height])
 		}
-		lanes := machine.findEpoch(2).lanes
-		if length, claimCount := len(lanes[0].chain.GetBatches()), len(machine.voter.GetClaims(2, 0)); length != 2 || claimCount != 2 || !lanes[0].isEnded {
+		epoch := machine.fastPath.FindEpoch(2)
+		if length, claimCount := len(epoch.GetBatches(0)), len(machine.voter.GetClaims(2, 0)); length != 2 || claimCount != 2 || epoch.AcceptsHeight(0, 2) {
 			t.Errorf("order %v: the chain has %d batches and %d claims, expected it to end after 2", order, length, claimCount)
 		}
 		if machine.voter.HoldsRivals(2, 1) {

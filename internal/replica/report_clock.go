@@ -68,7 +68,7 @@ func (c *reportClock) recordCheckpoint(now time.Time, checkpointMillis uint64) {
 // It requests new readings from those members, whose clocks can have stepped too. The others stay, so that silence creates no majority against a jump.
 func (r *Replica) collectContradictions(now time.Time, minOrigin int64) (origins []int64, behindCount, readingCount int) {
 	clock := &r.reportClock
-	for _, member := range r.leases.GetSample(r.epochs[0].number).Members {
+	for _, member := range r.leases.GetSample(r.getClosingEpoch().GetNumber()).Members {
 		reading, isKnown := clock.readings[member]
 		if !isKnown || reading.hasExpired(now) {
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
@@ -69,10 +70,10 @@ func TestUnsignedClaimsKeepTheTestOpenWithoutAMark(t *testing.T) {
 // The lag alone does not show these rollbacks, because all validators stop at once.
 func TestRollbackByOneCheckpointIsDetected(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	images := []*testDisk{n.disks[0].copyAfterPowerLoss(), n.disks[1].copyAfterPowerLoss()}
 	n.waitForCheckpoint(0, 4)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	copy(n.disks, images)
 	for index := range n.replicas {
 		n.startValidator(index)

@@ -43,7 +43,7 @@ func (r *Replica) newRecovery(now time.Time, hasRecords bool) (*recovery.Machine
 func (r *Replica) isVoting() bool { return r.recovery.GetPhase() == recovery.PhaseVoting }
 
 func (r *Replica) enableVoting(now time.Time) {
-	r.rounds.votingSince = now
+	r.votingSince = now
 	r.coordinator.EnableVoting(now)
 }
 

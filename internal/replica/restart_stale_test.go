@@ -359,7 +359,7 @@ func restoreImageWithoutSignatures(t *testing.T) (n *testNetwork, lastVotedEpoch
 	n.isLost = func(next delivery) bool { return next.from == 0 && wire.Kind(next.payload[0]).IsCheckpoint() }
 	n.runCheckpointCount(1, 5)
 	n.disks[0], n.isLost = image, nil
-	lastVotedEpoch = n.replicas[0].epochs[1].number
+	lastVotedEpoch = n.replicas[0].getOpenEpoch().GetNumber()
 	n.stopAndRemoveReservations()
 	return n, lastVotedEpoch
 }

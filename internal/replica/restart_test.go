@@ -275,13 +275,13 @@ func TestValidatorThatIsBehindDeclinesTerminals(t *testing.T) {
 
 func TestRestartedBatcherSealsNothingInTheLiveEpochs(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
-	batcher := int(n.replicas[0].epochs[1].batchers[0])
+	batcher := int(n.replicas[0].getOpenEpoch().GetBatchers()[0])
 	for index := range n.replicas {
 		n.startValidator(index)
 	}
 	n.waitForCheckpoint(batcher, 3)
 	n.runFor(time.Second)
-	if epochs := n.replicas[batcher].epochs; len(epochs[0].lanes[0].chain.GetBatches()) > 0 || len(epochs[1].lanes[0].chain.GetBatches()) == 0 {
+	if epochs := n.replicas[batcher].fastPath.GetEpochs(); len(epochs[0].GetBatches(0)) > 0 || len(epochs[1].GetBatches(0)) == 0 {
 		t.Fatal("expected the first batch after a restart at checkpoint 2 in epoch 5")
 	}
 }

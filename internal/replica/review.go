@@ -30,21 +30,10 @@ type proposalReviewer struct {
 	lockedCredits                      lockedCreditState
 }
 
-// indexBatches returns the batches of the epoch's chains, by hash.
-func (e *liveEpoch) indexBatches() map[protocol.Hash]*lane.Batch {
-	batches := map[protocol.Hash]*lane.Batch{}
-	for index := range e.lanes {
-		for _, batch := range e.lanes[index].chain.GetBatches() {
-			batches[batch.Hash] = batch
-		}
-	}
-	return batches
-}
-
 func (p *proposalReviewer) getAudit(proposal *checkpoint.Proposal, sealed []*lane.Sealed) *finality.Audit {
 	if r := p.replica; p.audit == nil || p.hash != proposal.Hash {
 		// R15 rejects an invalid batch with a provisional entry, and checkpoint.Execute any other.
-		p.batches, _ = checkpoint.DecodeBatches(r.members, r.config.Ledger, sealed, r.epochs[0].indexBatches())
+		p.batches, _ = checkpoint.DecodeBatches(r.members, r.config.Ledger, sealed, r.getClosingEpoch().IndexBatches())
 		p.hash, p.audit = proposal.Hash, r.tracker.NewAudit(proposal.ListPayments(p.batches))
 		if slices.Contains(sealed, nil) {
 			p.hash = protocol.Hash{}
@@ -75,7 +64,7 @@ func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sea
 func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
 	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.isVoting() && r.coordinator.HasReport() {
 		p.replacedViewCount = p.vetoedViewCount
-		r.logVotes()
+		r.fastPath.LogVotes()
 		r.coordinator.ReplaceReport(r.BuildReport(r.chooseReportTime(now)))
 	}
 }
@@ -98,7 +87,7 @@ func (p *proposalReviewer) keepsLocks(proposal *checkpoint.Proposal, sealed []*l
 
 func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (rejected []checkpoint.EntryKey, err error) {
 	r, locks := p.replica, p.replica.voter.NewLockIndex()
-	voids := r.voids.guard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
+	voids := r.voidGuard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
 			if cause := p.findObjection(proposal.Hash, p.batches[position], index, locks, voids); cause != "" {
@@ -158,7 +147,7 @@ func (p *proposalReviewer) GetDecidedEntries() map[checkpoint.EntryKey]bool {
 func (p *proposalReviewer) IsRecovering() bool {
 	r := p.replica
 	isNormalPathDone := r.recovery.IsNormalPathDone()
-	return r.epochs[0].number > protocol.FirstBatchEpoch && !isNormalPathDone && !r.epochs[0].openedAt.After(r.rounds.votingSince)
+	return r.getClosingEpoch().GetNumber() > protocol.FirstBatchEpoch && !isNormalPathDone && !r.getClosingEpoch().GetOpeningTime().After(r.votingSince)
 }
 
 // omitsClaims stops the rounds of a quorum that needs a vouched validator, until the two checkpoints of its recovery are applied.

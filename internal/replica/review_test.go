@@ -221,9 +221,9 @@ func TestHundredOf160ValidatorsFormCheckpoint(t *testing.T) {
 func TestVouchingKeepsFinalVoidDespiteLaterCredit(t *testing.T) {
 	for name, laggingCount := range map[string]int{"all others vouched": 0, "one lagging": 1} {
 		runWithSizes(t, name, []int{5, 10}, func(t *testing.T, n *testNetwork) {
-			p, epoch := n.genesis.Parameters, n.replicas[0].findEpoch(5)
+			p, epoch := n.genesis.Parameters, n.replicas[0].fastPath.FindEpoch(5)
 			void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 0, testBalance+1).Signed)
-			n.logConfidence([]int{0}, lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[0]), getNextHeader(epoch, 0), []payment.Void{void}), p.Beta)
+			n.logConfidence([]int{0}, lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[0]), epoch.GetNextHeader(0), []payment.Void{void}), p.Beta)
 			credit := n.signTransfer(2, 0, 1, 100)
 			n.logConfidence(listRange(0, p.Quorum), n.sealBatch(n.replicas[0], 5, 1, *credit), int(snow.Preferred))
 			n.restartValidators(listRange(0, p.Quorum))

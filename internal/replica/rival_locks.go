@@ -48,7 +48,7 @@ func (p *proposalReviewer) requestPrepareVotes(now time.Time) {
 		}
 	}
 	state.requestedAt = now
-	r.output.Send(wire.NewMessage(checkpoint.KindSignedVotesRequest, r.epochs[0].number, r.recovery.GetNonce()), targets...)
+	r.output.Send(wire.NewMessage(checkpoint.KindSignedVotesRequest, r.getClosingEpoch().GetNumber(), r.recovery.GetNonce()), targets...)
 }
 
 func (p *proposalReviewer) recordPrepareVote(signer protocol.ValidatorIndex, proposalHash protocol.Hash) {

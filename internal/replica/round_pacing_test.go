@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
@@ -20,7 +21,7 @@ func (n *testNetwork) recordStatusAge(now time.Time, member protocol.ValidatorIn
 func measureCongestedTime(t *testing.T, memberCount int, getAge func(elapsed time.Duration) time.Duration) (congestedTime time.Duration) {
 	const interval = 50 * time.Millisecond
 	n := startTestNetwork(t, 40, 1)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	reader := n.replicas[0]
 	require.Equal(t, 25, n.genesis.Parameters.Alpha)
 	for elapsed := interval; elapsed <= 5*time.Second; elapsed += interval {
@@ -28,7 +29,7 @@ func measureCongestedTime(t *testing.T, memberCount int, getAge func(elapsed tim
 		for index := range memberCount {
 			n.recordStatusAge(now, protocol.ValidatorIndex(index+1), getAge(elapsed))
 		}
-		if reader.areRoundsCongested(now) {
+		if reader.fastPath.AreRoundsCongested(now) {
 			congestedTime += interval
 		}
 	}

@@ -75,7 +75,7 @@ func TestLateReportAfterARestartIsNoClockOffset(t *testing.T) {
 		r.clockOffset, r.reportedAt = 0, time.UnixMilli(int64(r.header.TimeMillis)).Add(delay)
 		r.lastReportOffset = delay
 		if hasRestarted {
-			r.rounds.votingSince = r.reportedAt
+			r.votingSince = r.reportedAt
 		}
 		r.measureClockOffset()
 		require.Equal(t, hasRestarted, r.GetStatus().ClockOffset != delay)

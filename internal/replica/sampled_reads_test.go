@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
@@ -23,10 +24,10 @@ type sampleCut struct {
 
 func startSampleCut(t *testing.T, validatorCount int) *sampleCut {
 	n := startTestNetwork(t, validatorCount, 2)
-	n.runFor(2 * refreshInterval) // The batchers seal their empty batches.
+	n.runFor(2 * fastpath.RefreshInterval) // The batchers seal their empty batches.
 	reader, parameters := n.replicas[8], n.genesis.Parameters
-	members := slices.DeleteFunc(slices.Clone(reader.leases.GetSample(reader.epochs[0].number).Members), func(member protocol.ValidatorIndex) bool {
-		return member == 0 || member == reader.config.Self || slices.Contains(reader.epochs[1].batchers, member)
+	members := slices.DeleteFunc(slices.Clone(reader.leases.GetSample(reader.getClosingEpoch().GetNumber()).Members), func(member protocol.ValidatorIndex) bool {
+		return member == 0 || member == reader.config.Self || slices.Contains(reader.getOpenEpoch().GetBatchers(), member)
 	})
 	c := &sampleCut{n, reader, members[:parameters.FaultyCount], map[protocol.ValidatorIndex]bool{reader.config.Self: true}}
 	for _, member := range members[len(c.liars):parameters.Alpha] {
@@ -59,7 +60,7 @@ func TestCutChosenFromASampleServesNoOldAccount(t *testing.T) {
 			t.Parallel()
 			c := startSampleCut(t, validatorCount)
 			reader, spend := c.reader, c.createPayment(1, 100)
-			batch := c.sealBatch(c.replicas[0], reader.epochs[0].number, 0, *spend)
+			batch := c.sealBatch(c.replicas[0], reader.getClosingEpoch().GetNumber(), 0, *spend)
 			for index := range c.replicas {
 				if !c.isCutOff[protocol.ValidatorIndex(index)] {
 					c.deliverBatch(index, batch)
@@ -102,12 +103,12 @@ func TestLateBatchHoldsItsAccountsInSpiteOfTheStatuses(t *testing.T) {
 	t.Parallel()
 	c := startSampleCut(t, sampledValidatorCount)
 	reader, spend := c.reader, c.createPayment(1, 100)
-	members := reader.leases.GetSample(reader.epochs[0].number).Members
+	members := reader.leases.GetSample(reader.getClosingEpoch().GetNumber()).Members
 	c.isLost = func(next delivery) bool {
 		kind := wire.Kind(next.payload[0])
 		return kind.IsCheckpoint() || next.to == reader.config.Self && kind != wire.KindReadPollReply
 	}
-	batch := c.sealBatch(c.replicas[0], reader.epochs[1].number, 0, *spend)
+	batch := c.sealBatch(c.replicas[0], reader.getOpenEpoch().GetNumber(), 0, *spend)
 	for index, machine := range c.replicas {
 		if machine != reader {
 			c.deliverBatch(index, batch)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
@@ -19,15 +20,15 @@ func TestOpposedUnfundedEntryFailsNoReadOfItsPayee(t *testing.T) {
 	t.Parallel()
 	for _, validatorCount := range []int{5, 130} {
 		n := startTestNetwork(t, validatorCount, 2)
-		n.runFor(2 * refreshInterval)
+		n.runFor(2 * fastpath.RefreshInterval)
 		n.isLost = isKind(checkpoint.KindReport)
 		reader, unfunded := n.replicas[4], n.signTransfer(1, 0, 0, 2*testBalance)
-		open := reader.epochs[1]
-		voids := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(open.batchers[0]), getNextHeader(open, 0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
+		open := reader.getOpenEpoch()
+		voids := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(open.GetBatchers()[0]), open.GetNextHeader(0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
 		for index := range n.replicas {
 			n.deliverBatch(index, voids)
 		}
-		n.deliverToAll(open.number, 0, *unfunded, *n.signTransfer(2, 0, 3, 1))
+		n.deliverToAll(open.GetNumber(), 0, *unfunded, *n.signTransfer(2, 0, 3, 1))
 		n.runFor(2 * reads.MaxReadAge)
 		require.True(t, n.readAccount(reader, unfunded.Payee), "the payee's account is not current with %d validators", validatorCount)
 		require.False(t, n.readAccount(reader, unfunded.Payer), "the opposed void holds no account")
@@ -45,11 +46,11 @@ func TestDividedDoubleSpendFailsNoReadOfItsPayee(t *testing.T) {
 		return kind == checkpoint.KindReport || kind == wire.KindBatch
 	}
 	reader, spend := n.replicas[4], n.signTransfer(1, 0, 0, 1)
-	rivalBatch := n.sealBatch(reader, reader.epochs[0].number, 1, *n.signTransfer(1, 0, 1, 1))
+	rivalBatch := n.sealBatch(reader, reader.getClosingEpoch().GetNumber(), 1, *n.signTransfer(1, 0, 1, 1))
 	n.deliverBatch(0, rivalBatch)
 	n.deliverBatch(1, rivalBatch)
 	n.waitUntil("the reports", func() bool { return n.replicas[0].coordinator.HasReport() && n.replicas[1].coordinator.HasReport() })
-	n.deliverToAll(reader.epochs[1].number, 0, *spend, *n.signTransfer(2, 0, 3, 1))
+	n.deliverToAll(reader.getOpenEpoch().GetNumber(), 0, *spend, *n.signTransfer(2, 0, 3, 1))
 	n.runFor(2 * reads.MaxReadAge)
 	require.False(t, hasSpent(reader, spend.Payer), "a rival is final")
 	require.True(t, n.readAccount(reader, getTestAccounts().GetKey(3)), "another account is not current")

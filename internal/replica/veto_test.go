@@ -54,9 +54,10 @@ func (n *testNetwork) requireVeto(index int, expected Veto) {
 // forgeLockReport returns a report message of epoch 4 and view 0 with a lock on every entry that the validator holds.
 func (n *testNetwork) forgeLockReport(index int) []byte {
 	report := checkpoint.Report{}
-	for _, live := range n.replicas[index].epochs[0].lanes {
-		batches := slices.Repeat([]checkpoint.BatchReport{{Level: checkpoint.LevelLock}}, len(live.chain.GetBatches()))
-		report.Lanes = append(report.Lanes, checkpoint.LaneReport{ChainHash: live.chain.GetHash(), Batches: batches})
+	closing := n.replicas[index].getClosingEpoch()
+	for laneIndex := range closing.GetBatchers() {
+		batches := slices.Repeat([]checkpoint.BatchReport{{Level: checkpoint.LevelLock}}, len(closing.GetBatches(laneIndex)))
+		report.Lanes = append(report.Lanes, checkpoint.LaneReport{ChainHash: closing.GetNextHeader(laneIndex).PreviousHash, Batches: batches})
 	}
 	signed := checkpoint.SignReport(n.replicas[index].members, keyringtest.PlainKeyring(index), protocol.ValidatorIndex(index), 4, report)
 	return (&checkpoint.ReportMessage{Epoch: 4, Report: signed}).Encode()
@@ -121,7 +122,7 @@ func TestVetoAfterReleasedVotesConcernsSupersededProposal(t *testing.T) {
 		spend, rival := n.createRivals()
 		n.deliverBatchTo(append([]int{observer}, others[:p.EligibleVotes-1]...), n.sealBatch(n.replicas[0], 4, 0, *rival))
 		n.waitUntil("the proposal of view 0", func() bool { return envelope != nil })
-		n.deliverToAll(5, slices.IndexFunc(n.replicas[0].epochs[1].batchers, func(batcher protocol.ValidatorIndex) bool { return batcher != leaders[0] }), *spend)
+		n.deliverToAll(5, slices.IndexFunc(n.replicas[0].getOpenEpoch().GetBatchers(), func(batcher protocol.ValidatorIndex) bool { return batcher != leaders[0] }), *spend)
 		n.isLost = isLostAfterFreeze
 		n.waitUntilFinal(observer, spend)
 		require.EqualValues(t, 4, n.replicas[others[1]].header.Number, "checkpoint of a voter for the rival when the payment is final")

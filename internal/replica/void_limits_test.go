@@ -18,7 +18,7 @@ func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
 	n.runFor(300 * time.Millisecond)
 	unfunded, funded := n.signTransfer(1, 0, 2, testBalance+1), n.signTransfer(1, 0, 3, 5)
 	n.submitPayment(0, funded)
-	n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&unfunded.Signed))
+	n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, payment.NewUnpayableVoid(&unfunded.Signed))
 	n.expectOutcome(funded, payment.StatusFinal, 5*time.Second)
 }
 
@@ -43,7 +43,7 @@ func checkUsedSecret(t *testing.T) {
 	// A faulty batcher copies the proof from the first void's batch, and has the signature of the later payment.
 	void, err = payment.Void{Target: later.Signed, Authority: void.Authority, Proof: void.Proof}.ConcealCredentials(n.genesis.NetworkID)
 	require.NoError(t, err)
-	n.deliverVoids(n.replicas[0].epochs[1], 0, void)
+	n.deliverVoids(n.replicas[0].getOpenEpoch(), 0, void)
 	n.expectOutcome(later, payment.StatusFinal, 5*time.Second)
 }
 

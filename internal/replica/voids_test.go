@@ -10,6 +10,7 @@ import (
 
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
@@ -69,8 +70,8 @@ func (n *testNetwork) expectOutcome(spend *lane.Payment, expected payment.Status
 }
 
 // deliverVoids hands every validator a batch of voids, as a faulty batcher can, and returns the confidences of validator 0 in the first.
-func (n *testNetwork) deliverVoids(epoch *liveEpoch, laneIndex int, voids ...payment.Void) []snow.Confidence {
-	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[laneIndex]), getNextHeader(epoch, laneIndex), voids)
+func (n *testNetwork) deliverVoids(epoch *fastpath.Epoch, laneIndex int, voids ...payment.Void) []snow.Confidence {
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[laneIndex]), epoch.GetNextHeader(laneIndex), voids)
 	for index := range n.replicas {
 		n.deliverBatch(index, batch)
 	}
@@ -95,7 +96,7 @@ func TestUnfundedPaymentIsRefusedDespiteALaterCredit(t *testing.T) {
 			n.expectOutcome(spend, payment.StatusFinal, time.Second)
 		}
 		n.submitPayment(2, unfunded)
-		n.deliverToAll(n.replicas[0].epochs[1].number, 0, *unfunded)
+		n.deliverToAll(n.replicas[0].getOpenEpoch().GetNumber(), 0, *unfunded)
 		n.waitForCheckpoint(0, n.replicas[0].header.Number+3)
 		state := n.restoreReplica(0, n.disks[0]).config.Ledger // It replays the stored bundles.
 		require.EqualValues(t, testBalance+testBalance/2-5, state.GetAccount(1).Balance)
@@ -139,7 +140,7 @@ func TestVoidCreatesNoAccount(t *testing.T) {
 	n.submitVoid(0, void)
 	require.Equal(t, gateway.DeclineUnknownPayer, n.waitForReply(unfunded).Decline)
 	n.runFor(300 * time.Millisecond)
-	n.deliverVoids(n.replicas[0].epochs[0], 0, void)
+	n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, void)
 	n.waitForCheckpoint(0, n.replicas[0].header.Number+2)
 	require.EqualValues(t, testWalletCount, n.replicas[0].header.AccountCount)
 }
@@ -150,8 +151,8 @@ func TestFaultyBatcherCannotVoidAFundedPayment(t *testing.T) {
 		n := startTestNetwork(t, 5, 2)
 		n.runFor(300 * time.Millisecond)
 		credit, funded := n.signTransfer(2, 0, 1, 1), n.signTransfer(1, 0, 0, amount)
-		n.deliverToAll(n.replicas[0].epochs[1].number, 0, *credit) // Other validators can have decided it.
-		require.Empty(t, n.deliverVoids(n.replicas[0].epochs[0], 1, payment.NewUnpayableVoid(&funded.Signed)))
+		n.deliverToAll(n.replicas[0].getOpenEpoch().GetNumber(), 0, *credit) // Other validators can have decided it.
+		require.Empty(t, n.deliverVoids(n.replicas[0].getClosingEpoch(), 1, payment.NewUnpayableVoid(&funded.Signed)))
 		n.submitPayment(0, funded)
 		n.expectOutcome(funded, payment.StatusFinal, time.Second)
 	}
@@ -164,7 +165,7 @@ func TestFaultyBatcherCannotKeepAnUnfundedPaymentAlive(t *testing.T) {
 	n.submitVoid(0, payment.NewUnpayableVoid(&unfunded.Signed))
 	for last := n.replicas[0].header.Number + 4; len(n.replies) == 0; {
 		require.Less(t, n.replicas[0].header.Number, last)
-		n.deliverToAll(n.replicas[0].epochs[1].number, 0, *unfunded)
+		n.deliverToAll(n.replicas[0].getOpenEpoch().GetNumber(), 0, *unfunded)
 		n.waitForCheckpoint(0, n.replicas[0].header.Number+1)
 	}
 	n.expectOutcome(unfunded, payment.StatusRefused, 0)
@@ -174,15 +175,15 @@ func TestVoidWithAForgedProofIsInvalid(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	n.runFor(300 * time.Millisecond)
 	forged := payment.Void{Target: n.signTransfer(1, 0, 2, 5).Signed, Authority: payment.AuthorityPayee}
-	for _, recipient := range n.replicas[0].epochs[0].batchers {
+	for _, recipient := range n.replicas[0].getClosingEpoch().GetBatchers() {
 		n.replicas[recipient].HandleMessage(n.now, 4, batcher.EncodeVoidForward(&forged))
 	}
 	n.runFor(300 * time.Millisecond)
-	for index := range n.replicas[0].epochs[0].lanes {
-		require.False(t, slices.ContainsFunc(n.replicas[n.replicas[0].epochs[0].batchers[index]].epochs[0].lanes[index].chain.GetBatches(),
+	for index := range n.replicas[0].getClosingEpoch().GetBatchers() {
+		require.False(t, slices.ContainsFunc(n.replicas[n.replicas[0].getClosingEpoch().GetBatchers()[index]].getClosingEpoch().GetBatches(index),
 			func(batch *lane.Batch) bool { return len(batch.Voids) > 0 }), "an honest batcher packed it")
 	}
-	require.Empty(t, n.deliverVoids(n.replicas[0].epochs[0], 0, forged))
+	require.Empty(t, n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, forged))
 }
 
 // R14: a restored validator keeps its vote for a void, and casts no new one, because the log does not order the credits before it.
@@ -190,10 +191,10 @@ func TestRestartCastsNoNewVoteForAVoid(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	n.runFor(300 * time.Millisecond)
 	voted, unvoted := n.signTransfer(1, 0, 0, testBalance+1), n.signTransfer(2, 0, 0, testBalance+1)
-	n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&voted.Signed))
+	n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, payment.NewUnpayableVoid(&voted.Signed))
 	n.runFor(300 * time.Millisecond)
-	require.Equal(t, []snow.Confidence{snow.Preferred}, n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&unvoted.Signed)))
-	n.replicas[0].logBatches()
+	require.Equal(t, []snow.Confidence{snow.Preferred}, n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, payment.NewUnpayableVoid(&unvoted.Signed)))
+	n.replicas[0].fastPath.LogVotes()
 	n.drainOutput(0)
 	restored := n.restoreReplica(0, n.disks[0])
 	require.Equal(t, []snow.Confidence{snow.Confidence(n.genesis.Parameters.Beta)}, listConfidences(restored, voted))
@@ -251,15 +252,15 @@ func TestRefusalNeedsNoCheckpoint(t *testing.T) {
 func TestVoidInAStalledLaneIsRetried(t *testing.T) {
 	n := startTestNetwork(t, 5, 2)
 	n.blockCheckpoints()
-	cancelled, open := n.signTransfer(1, 0, 2, 5), n.replicas[0].epochs[1]
+	cancelled, open := n.signTransfer(1, 0, 2, 5), n.replicas[0].getOpenEpoch()
 	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
 	require.NoError(t, err)
 	n.isLost = func(next delivery) bool {
 		kind := wire.Kind(next.payload[0])
-		return kind == checkpoint.KindReport || kind == wire.KindBatch || kind == wire.KindShard && next.from == open.batchers[0]
+		return kind == checkpoint.KindReport || kind == wire.KindBatch || kind == wire.KindShard && next.from == open.GetBatchers()[0]
 	}
-	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(open.batchers[0]), getNextHeader(open, 0), []payment.Void{void})
-	gatewayIndex := int(open.batchers[1])
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(open.GetBatchers()[0]), open.GetNextHeader(0), []payment.Void{void})
+	gatewayIndex := int(open.GetBatchers()[1])
 	n.deliverBatch(gatewayIndex, batch)
 	n.submitVoid(gatewayIndex, void)
 	n.expectOutcome(cancelled, payment.StatusRefused, 2*time.Second)
@@ -268,11 +269,11 @@ func TestVoidInAStalledLaneIsRetried(t *testing.T) {
 // R14: a validator that signs a checkpoint with a fetched batch has a credit that its witness would not cover.
 func TestLockOnAFetchedBatchOpposesAWitnessedVoid(t *testing.T) {
 	n := startQuietNetwork(t)
-	closing, credit := n.replicas[0].epochs[0], n.signTransfer(2, 0, 1, 1)
+	closing, credit := n.replicas[0].getClosingEpoch(), n.signTransfer(2, 0, 1, 1)
 	target, signer := n.signTransfer(1, 0, 0, testBalance+1), n.replicas[4]
 	void := payment.NewUnpayableVoid(&target.Signed)
-	require.True(t, signer.voids.guard.AddWitness(&void))
-	batch := n.sealBatch(signer, closing.number, 0, *credit)
+	require.True(t, signer.voidGuard.AddWitness(&void))
+	batch := n.sealBatch(signer, closing.GetNumber(), 0, *credit)
 	for index := range 3 {
 		n.deliverBatch(index, batch)
 	}
@@ -281,9 +282,9 @@ func TestLockOnAFetchedBatchOpposesAWitnessedVoid(t *testing.T) {
 		return kind == wire.KindBatch || kind == checkpoint.KindVote && n.replicas[next.from].coordinator.GetLockRank() > 0
 	}
 	n.waitUntil("a checkpoint lock", func() bool { return signer.coordinator.GetLockRank() > 0 })
-	require.Same(t, closing, n.replicas[0].epochs[0])
-	require.Len(t, signer.epochs[0].lanes[0].chain.GetBatches(), batch.Height)
-	n.deliverVoids(signer.epochs[1], 0, void)
+	require.Same(t, closing, n.replicas[0].getClosingEpoch())
+	require.Len(t, signer.getClosingEpoch().GetBatches(0), batch.Height)
+	n.deliverVoids(signer.getOpenEpoch(), 0, void)
 	require.Empty(t, listConfidences(signer, target))
 }
 
@@ -291,7 +292,7 @@ func TestPartialSampleTakesNoWitnessedVoid(t *testing.T) {
 	for validatorCount, expected := range map[int]bool{128: true, 129: false} {
 		n := newTestNetwork(t, validatorCount)
 		void := payment.NewUnpayableVoid(&n.signTransfer(1, 0, 0, testBalance+1).Signed)
-		require.Equal(t, expected, n.startValidator(0).voids.guard.AddWitness(&void), "%d validators", validatorCount)
+		require.Equal(t, expected, n.startValidator(0).voidGuard.AddWitness(&void), "%d validators", validatorCount)
 	}
 }
 
@@ -304,7 +305,7 @@ func TestFundedRivalOfAVoidedPaymentIsPaidOrRefused(t *testing.T) {
 		declined, rival, next := n.signTransfer(1, 0, 2, testBalance+1), n.signTransfer(1, 0, 3, 5), n.signTransfer(1, 1, 3, 7)
 		n.submitPayment(0, rival)
 		n.runFor(time.Duration(delayTicks) * testTiming.Tick)
-		n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&declined.Signed))
+		n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, payment.NewUnpayableVoid(&declined.Signed))
 		reply := n.waitForReply(rival)
 		require.NotEmpty(t, reply.Attestations)
 		statuses[reply.Outcome.Status] = true

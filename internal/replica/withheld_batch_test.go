@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
@@ -18,7 +19,7 @@ import (
 // In each epoch, the faulty batcher gives a batch with the payment only to its gateway and to the other batcher.
 func TestFaultyBatcherCannotKeepAPaymentUnpackedInAnOutage(t *testing.T) {
 	n := startTestNetwork(t, 20, 3)
-	batchers := n.replicas[0].epochs[1].batchers
+	batchers := n.replicas[0].getOpenEpoch().GetBatchers()
 	faulty, honest := batchers[0], int(batchers[1])
 	var others []int
 	for index := range n.replicas {
@@ -35,18 +36,18 @@ func TestFaultyBatcherCannotKeepAPaymentUnpackedInAnOutage(t *testing.T) {
 	var packedEpoch uint64
 	runWithheld := func(duration time.Duration) {
 		for end := n.now.Add(duration); n.now.Before(end) && !hasSpent(batcher, spend.Payer); n.runTick() {
-			if open := batcher.epochs[1]; open.number > packedEpoch && len(open.lanes[0].chain.GetBatches()) > 0 {
-				require.Equal(t, batchers, open.batchers)
-				batch := n.sealBatch(batcher, open.number, 0, *spend)
+			if open := batcher.getOpenEpoch(); open.GetNumber() > packedEpoch && len(open.GetBatches(0)) > 0 {
+				require.Equal(t, batchers, open.GetBatchers())
+				batch := n.sealBatch(batcher, open.GetNumber(), 0, *spend)
 				n.deliverBatch(honest, batch)
 				n.deliverBatch(gatewayIndex, batch)
 				n.deliverBatch(int(faulty), batch)
-				packedEpoch = open.number
+				packedEpoch = open.GetNumber()
 			}
 		}
 	}
 	runWithheld(2 * time.Second)
-	require.True(t, batcher.rounds.isStalled && batcher.coordinator.IsOutage())
+	require.True(t, batcher.fastPath.GetHealth().IsStalled && batcher.coordinator.IsOutage())
 	n.submitPayment(gatewayIndex, spend)
 	runWithheld(3 * time.Second)
 	require.True(t, hasSpent(batcher, spend.Payer))
@@ -57,9 +58,9 @@ func TestBatchThatOnlyTheReaderHoldsFailsNoRead(t *testing.T) {
 	t.Parallel()
 	for _, validatorCount := range []int{5, 20, 130} {
 		n := startTestNetwork(t, validatorCount, 2)
-		n.runFor(2 * refreshInterval)
+		n.runFor(2 * fastpath.RefreshInterval)
 		reader, spend := n.replicas[4], n.createPayment(1, 100)
-		open := reader.epochs[1].number
+		open := reader.getOpenEpoch().GetNumber()
 		batch := n.sealBatch(reader, open, 1, *spend)
 		n.isLost = func(next delivery) bool {
 			if wire.Kind(next.payload[0]) != wire.KindReadPollReply || int(next.from) >= n.genesis.Parameters.FaultyCount {
@@ -67,7 +68,7 @@ func TestBatchThatOnlyTheReaderHoldsFailsNoRead(t *testing.T) {
 			}
 			// The reply ends with one section for each live epoch: two sets of two lengths of one byte, and a digest.
 			const sectionSize = 4 + len(protocol.Hash{})
-			epochsFromEnd := int(n.replicas[next.from].epochs[1].number-open) + 1
+			epochsFromEnd := int(n.replicas[next.from].getOpenEpoch().GetNumber()-open) + 1
 			section := next.payload[len(next.payload)-epochsFromEnd*sectionSize:]
 			section[1], section[3] = byte(batch.Height+1), byte(batch.Height+1)
 			digest, _ := reader.voter.HashPrefixes(open, []int{int(section[0]), batch.Height + 1})
@@ -76,7 +77,7 @@ func TestBatchThatOnlyTheReaderHoldsFailsNoRead(t *testing.T) {
 			return true
 		}
 		n.deliverBatch(4, batch)
-		n.runFor(reads.MaxReadAge + refreshInterval)
+		n.runFor(reads.MaxReadAge + fastpath.RefreshInterval)
 		require.True(t, n.readAccount(reader, spend.Payee), "the payee's account is not current with %d validators", validatorCount)
 		require.Less(t, reader.header.Number, open)
 		require.False(t, hasSpent(reader, spend.Payer))
@@ -88,7 +89,7 @@ func TestWithheldEntryDelaysNoCancellation(t *testing.T) {
 	t.Parallel()
 	for _, validatorCount := range []int{20, 130} {
 		n := startTestNetwork(t, validatorCount, 3)
-		batchers, spend := n.replicas[0].epochs[1].batchers, n.signTransfer(1, 0, 0, 100)
+		batchers, spend := n.replicas[0].getOpenEpoch().GetBatchers(), n.signTransfer(1, 0, 0, 100)
 		gatewayIndex := slices.IndexFunc(n.replicas, func(machine *Replica) bool { return !slices.Contains(batchers, machine.config.Self) })
 		batcher, packedEpoch := n.replicas[batchers[1]], uint64(0)
 		n.isLost = func(next delivery) bool {
@@ -96,12 +97,12 @@ func TestWithheldEntryDelaysNoCancellation(t *testing.T) {
 		}
 		runWithheld := func(duration time.Duration) {
 			for end := n.now.Add(duration); n.now.Before(end) && !hasSpent(batcher, spend.Payer); n.runTick() {
-				if open := batcher.epochs[1]; open.number > packedEpoch && len(open.lanes[0].chain.GetBatches()) > 0 {
-					batch := n.sealBatch(batcher, open.number, 0, *spend)
+				if open := batcher.getOpenEpoch(); open.GetNumber() > packedEpoch && len(open.GetBatches(0)) > 0 {
+					batch := n.sealBatch(batcher, open.GetNumber(), 0, *spend)
 					for _, index := range []int{int(batchers[0]), int(batchers[1]), gatewayIndex} {
 						n.deliverBatch(index, batch)
 					}
-					packedEpoch = open.number
+					packedEpoch = open.GetNumber()
 				}
 			}
 		}
@@ -119,18 +120,18 @@ func TestWithheldEntryDelaysNoCancellation(t *testing.T) {
 func TestWithheldVoidDelaysNoRefusal(t *testing.T) {
 	t.Parallel()
 	n := startTestNetwork(t, 130, 3)
-	batchers, unfunded := n.replicas[0].epochs[1].batchers, n.signTransfer(1, 0, 0, 2*testBalance)
+	batchers, unfunded := n.replicas[0].getOpenEpoch().GetBatchers(), n.signTransfer(1, 0, 0, 2*testBalance)
 	batcher, void, packedEpoch := n.replicas[batchers[1]], payment.NewUnpayableVoid(&unfunded.Signed), uint64(0)
 	n.isLost = func(next delivery) bool {
 		return wire.Kind(next.payload[0]) == wire.KindForward && next.to == batchers[0]
 	}
 	n.submitVoid(slices.IndexFunc(n.replicas, func(machine *Replica) bool { return !slices.Contains(batchers, machine.config.Self) }), void)
 	for end := n.now.Add(5 * time.Second); n.now.Before(end) && !hasSpent(batcher, unfunded.Payer); n.runTick() {
-		if closing := batcher.epochs[0]; closing.number > packedEpoch {
-			batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(batchers[0]), getNextHeader(closing, 0), []payment.Void{void})
+		if closing := batcher.getClosingEpoch(); closing.GetNumber() > packedEpoch {
+			batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(batchers[0]), closing.GetNextHeader(0), []payment.Void{void})
 			n.deliverBatch(int(batchers[0]), batch)
 			n.deliverBatch(int(batchers[1]), batch)
-			packedEpoch = closing.number
+			packedEpoch = closing.GetNumber()
 		}
 	}
 	require.True(t, hasSpent(batcher, unfunded.Payer), "the coin is unspent")

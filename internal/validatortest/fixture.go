@@ -101,7 +101,9 @@ func SetSequence(sequence uint64) func(*payment.Payment) {
 // RunJobs runs all started jobs and their completions.
 func (f *Fixture) RunJobs() {
 	for ; len(f.Actions.Jobs) > 0; f.Actions.Jobs = f.Actions.Jobs[1:] {
-		f.Actions.Jobs[0].Run()(f.Now)
+		if complete := f.Actions.Jobs[0].Run(); complete != nil {
+			complete(f.Now)
+		}
 	}
 }
 

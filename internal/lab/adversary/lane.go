@@ -6,11 +6,11 @@ import (
 
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/payment"
 )
 
@@ -165,5 +165,5 @@ func (l *Liar) advanceTip(tip *lane.Header, batch *lane.Batch) *lane.Batch {
 
 // encodeSeparately returns a broadcast whose shards any validator accepts from the batcher itself.
 func (l *Liar) encodeSeparately(batch *lane.Batch) []protocol.Message {
-	return l.encoder.Encode(replica.GetBatchTopic(&batch.Header), batch.Encoded)
+	return l.encoder.Encode(fastpath.GetBatchTopic(&batch.Header), batch.Encoded)
 }

@@ -1,4 +1,4 @@
-package replica
+package fastpath
 
 import (
 	"testing"
@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 )
 
 func TestGracePeriodEndsEarlyOnlyIfACheckpointIsNeeded(t *testing.T) {
-	machine := startTestNetwork(t, 4, 2).replicas[0]
-	machine.SetTiming(GetDefaultTiming(4))
+	f := newFixture(t)
 	const gracePeriod = 1500 * time.Millisecond
 	split := snow.Progress{HasSplitVote: true, IsClosingDecided: true, ClosingIdleTicks: splitSettleTicks}
 	for name, test := range map[string]struct {
@@ -26,9 +27,26 @@ func TestGracePeriodEndsEarlyOnlyIfACheckpointIsNeeded(t *testing.T) {
 		"stalled":                       {snow.Progress{PendingEntryCount: 1}, true, stalledGracePeriod},
 		"stalled, no payment":           {snow.Progress{IsClosingSettled: true}, true, gracePeriod},
 	} {
-		machine.rounds.isStalled = test.isStalled
-		end := machine.epochs[1].openedAt.Add(test.expectedAge)
-		require.False(t, machine.isGracePeriodOver(end.Add(-time.Millisecond), test.progress), name)
-		require.True(t, machine.isGracePeriodOver(end, test.progress), name)
+		f.rounds.isStalled = test.isStalled
+		end := f.epochs[1].openedAt.Add(test.expectedAge)
+		require.False(t, f.isGracePeriodOver(end.Add(-time.Millisecond), test.progress), name)
+		require.True(t, f.isGracePeriodOver(end, test.progress), name)
 	}
+}
+
+func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
+	f := newFixture(t)
+	drawLongestDelay := func(paymentCount int) (longest time.Duration) {
+		bundle := &checkpoint.Bundle{Batches: []*lane.Sealed{{SignedHeader: lane.SignedHeader{Header: lane.Header{PaymentCount: paymentCount}}}}}
+		for range 100 {
+			longest = max(longest, f.DrawApplyDelay(bundle))
+		}
+		return longest
+	}
+	require.Zero(t, drawLongestDelay(30_000))
+	f.sampleRoute = f.buildSampleRoute()
+	require.Zero(t, drawLongestDelay(1000))
+	require.InDelta(t, maxApplyDelay, drawLongestDelay(100_000), float64(maxApplyDelay/10))
+	f.rounds.isStalled = true
+	require.Zero(t, drawLongestDelay(30_000))
 }

@@ -1,4 +1,4 @@
-package replica
+package fastpath
 
 import (
 	"fmt"
@@ -95,25 +95,6 @@ func TestGroupsAreBoundedAndSeparateSuspectBatches(t *testing.T) {
 	}
 }
 
-func TestInvalidBatchIsKeptAsEvidenceAndMakesItsSourceSuspect(t *testing.T) {
-	n := startTestNetwork(t, 5, 2)
-	machine, valid, forged := n.replicas[0], n.createPayment(1, 1), n.createPayment(2, 1)
-	forged.Signature[40] ^= 1
-	machine.verifyBatch(1, n.sealBatch(machine, 3, 0, *forged).Sealed)
-	machine.verifyBatch(2, n.sealBatch(machine, 3, 1, *valid).Sealed)
-	n.drainOutput(0)
-	lanes := machine.findEpoch(3).lanes
-	require.Equal(t, []bool{true, false}, []bool{lanes[0].invalidBatch != nil, lanes[1].invalidBatch != nil}, "evidence by lane")
-	require.True(t, lanes[0].acceptsHeight(0), "the lane has ended")
-	require.Empty(t, listConfidences(machine, forged))
-	require.Len(t, listConfidences(machine, valid), 1)
-
-	machine.verifyBatch(1, n.sealBatch(machine, 3, 1, *n.createPayment(3, 1)).Sealed)
-	machine.verifyBatch(2, n.sealBatch(machine, 3, 1, *n.createPayment(4, 1)).Sealed)
-	checks := machine.lanes.queue.checks
-	require.Equal(t, []bool{true, false}, []bool{checks[0].isSuspect, checks[1].isSuspect}, "isSuspect by source")
-}
-
 // BenchmarkComputeVerdicts checks the 8 batches of a tick at 15,000 and 60,000 payments/s, with a cold second-level cache.
 func BenchmarkComputeVerdicts(b *testing.B) {
 	for _, paymentCount := range []int{94, 150, 375} {
@@ -145,4 +126,23 @@ func BenchmarkComputeVerdicts(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestInvalidBatchIsKeptAsEvidenceAndMakesItsSourceSuspect(t *testing.T) {
+	f := newFixture(t)
+	valid, forged := f.CreatePayment(1), f.CreatePayment(2)
+	forged.Signature[40] ^= 1
+	f.verifyBatch(1, f.sealNextBatch(0, *forged).Sealed)
+	f.verifyBatch(2, f.sealNextBatch(1, *valid).Sealed)
+	f.RunJobs()
+	lanes := f.epochs[1].lanes
+	require.Equal(t, []bool{true, false}, []bool{lanes[0].invalidBatch != nil, lanes[1].invalidBatch != nil}, "evidence by lane")
+	require.True(t, lanes[0].acceptsHeight(0), "the lane has ended")
+	require.Empty(t, f.Voter.ListEntries(nil, forged))
+	require.Len(t, f.Voter.ListEntries(nil, valid), 1)
+
+	f.verifyBatch(1, f.sealNextBatch(1, *f.CreatePayment(3)).Sealed)
+	f.verifyBatch(2, f.sealNextBatch(1, *f.CreatePayment(4)).Sealed)
+	checks := f.lanes.queue.checks
+	require.Equal(t, []bool{true, false}, []bool{checks[0].isSuspect, checks[1].isSuspect}, "isSuspect by source")
 }

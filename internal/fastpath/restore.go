@@ -1,4 +1,4 @@
-package replica
+package fastpath
 
 import (
 	"fmt"
@@ -9,53 +9,50 @@ import (
 	"voltra.dev/voltra/internal/wire"
 )
 
-// restoreRecords rebuilds the chains, votes, freeze, report, view and lock of the live epochs (R4), and the reservations.
-// Other records are obsolete, or belong to a stale disk, which never votes in their epochs.
-func (r *Replica) restoreRecords(records []protocol.Record) error {
+// RestoreRecords rebuilds the chains, votes and freeze of the live epochs (R4). It passes the other records to restoreOther, in the order of the log.
+func (e *Engine) RestoreRecords(records []protocol.Record, restoreOther func(protocol.Record) error) error {
 	claims := map[snow.BatchKey]snow.Claim{}
 	for _, record := range records {
-		if record.Kind == wire.RecordConfidence && r.findEpoch(record.Epoch) != nil {
+		if record.Kind == wire.RecordConfidence && e.FindEpoch(record.Epoch) != nil {
 			if err := snow.ReadRecord(record, claims); err != nil {
 				return fmt.Errorf("confidence record of epoch %d: %w", record.Epoch, err)
 			}
 		}
-		if record.Kind == wire.RecordProvisional && r.findEpoch(record.Epoch) != nil {
-			if err := r.voter.RestoreProvisional(record); err != nil {
+		if record.Kind == wire.RecordProvisional && e.FindEpoch(record.Epoch) != nil {
+			if err := e.voter.RestoreProvisional(record); err != nil {
 				return fmt.Errorf("record of provisional entries of epoch %d: %w", record.Epoch, err)
 			}
 		}
 	}
 	isFrozen := false
 	for _, record := range records {
-		isClosing := record.Epoch == r.epochs[0].number
+		isClosing := record.Epoch == e.epochs[0].number
 		var err error
 		switch {
-		case record.Kind == wire.RecordBatch && r.findEpoch(record.Epoch) != nil:
-			err = r.restoreBatch(record, claims)
+		case record.Kind == wire.RecordBatch && e.FindEpoch(record.Epoch) != nil:
+			err = e.restoreBatch(record, claims)
 		case record.Kind == wire.RecordFreeze && isClosing:
 			isFrozen = true
-		case wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && isClosing:
-			err = r.coordinator.Restore(record)
 		default:
-			err = r.recovery.RestoreRecord(record)
+			err = restoreOther(record)
 		}
 		if err != nil {
 			return fmt.Errorf("record of kind %d in epoch %d: %w", record.Kind, record.Epoch, err)
 		}
 	}
 	if isFrozen {
-		r.voter.RestoreFreeze()
+		e.voter.RestoreFreeze()
 	}
 	return nil
 }
 
-func (r *Replica) restoreBatch(record protocol.Record, claims map[snow.BatchKey]snow.Claim) error {
-	epoch := r.findEpoch(record.Epoch)
+func (e *Engine) restoreBatch(record protocol.Record, claims map[snow.BatchKey]snow.Claim) error {
+	epoch := e.FindEpoch(record.Epoch)
 	sealed, err := lane.ParseSealed(epoch.rules.NetworkID, record.Payload)
 	if err != nil {
 		return err
 	}
-	batch, err := sealed.Decode(epoch.rules.NetworkID, r.config.Ledger, epoch.rules.AccountCount)
+	batch, err := sealed.Decode(epoch.rules.NetworkID, e.config.Ledger, epoch.rules.AccountCount)
 	if err != nil {
 		return err
 	}
@@ -68,7 +65,7 @@ func (r *Replica) restoreBatch(record protocol.Record, claims map[snow.BatchKey]
 		if count := len(claim.Exceptions); count > 0 && claim.Exceptions[count-1].Index >= len(linked.Payments) {
 			return fmt.Errorf("an exception has index %d in a batch of %d payments", claim.Exceptions[count-1].Index, len(linked.Payments))
 		}
-		r.voter.RestoreBatch(linked, claim)
+		e.voter.RestoreBatch(linked, claim)
 	}
 	return nil
 }

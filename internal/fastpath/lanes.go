@@ -1,10 +1,11 @@
-package replica
+package fastpath
 
 import (
 	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -13,14 +14,15 @@ import (
 const (
 	// maxHeightLead is how far beyond its chain a validator accepts batches.
 	maxHeightLead = 24
-	// deferredEpochs is how many epochs beyond the live ones have their shards held.
-	deferredEpochs = 2
+	// DeferredEpochCount is how many epochs beyond the live ones have their shards held.
+	DeferredEpochCount = 2
 )
 
 type laneState struct {
-	queue      checkQueue
-	unlogged   []*lane.Batch
-	packedTick int
+	queue         checkQueue
+	unlogged      []*lane.Batch
+	packedTick    int
+	voidsPackedAt time.Time
 	// wasBatchFull and paymentBytes, the encoded size per payment, describe the last own batch.
 	wasBatchFull bool
 	paymentBytes float64
@@ -33,24 +35,19 @@ func GetBatchTopic(header *lane.Header) broadcast.Topic {
 	return broadcast.Topic{Kind: broadcast.TopicBatch, Epoch: header.Epoch, Index: uint32(header.Lane<<16 | header.Height)}
 }
 
-func (r *Replica) authorizeBroadcast(origin protocol.ValidatorIndex, topic broadcast.Topic, payloadSize int) broadcast.Verdict {
-	lastEpoch := r.epochs[0].number
-	if topic.Kind == broadcast.TopicBatch {
-		lastEpoch++
-	}
-	switch {
-	case topic.Epoch < r.epochs[0].number || topic.Epoch > lastEpoch+deferredEpochs:
+// AuthorizeBatch tells a broadcast whether origin may send payloadSize bytes on the topic of a batch.
+func (e *Engine) AuthorizeBatch(origin protocol.ValidatorIndex, topic broadcast.Topic, payloadSize int) broadcast.Verdict {
+	switch lastEpoch := e.epochs[1].number; {
+	case topic.Epoch < e.epochs[0].number || topic.Epoch > lastEpoch+DeferredEpochCount:
 		return broadcast.Reject
 	case topic.Epoch > lastEpoch:
 		return broadcast.Defer
-	case topic.Kind != broadcast.TopicBatch:
-		return r.coordinator.Authorize(origin, topic, payloadSize)
 	}
-	epoch, laneIndex, height := r.findEpoch(topic.Epoch), topic.GetLane(), int(topic.Index&0xffff)
+	epoch, laneIndex, height := e.FindEpoch(topic.Epoch), topic.GetLane(), int(topic.Index&0xffff)
 	if laneIndex >= len(epoch.lanes) || epoch.batchers[laneIndex] != origin || payloadSize > epoch.rules.GetMaxBatchSize() {
 		return broadcast.Reject
 	}
-	if live := &epoch.lanes[laneIndex]; !live.acceptsHeight(height) || live.budget.IsOverdrawn(r.now) {
+	if live := &epoch.lanes[laneIndex]; !live.acceptsHeight(height) || live.budget.IsOverdrawn(e.env.GetTime()) {
 		return broadcast.Reject
 	}
 	return broadcast.Accept
@@ -60,96 +57,90 @@ func (l *liveLane) acceptsHeight(height int) bool {
 	return !l.isEnded && height < len(l.chain.GetBatches())+maxHeightLead
 }
 
-func (r *Replica) deliverBroadcast(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) {
-	if topic.Kind != broadcast.TopicBatch {
-		if topic.Epoch == r.epochs[0].number {
-			r.idle.formingEpoch = topic.Epoch
-			r.coordinator.HandleBroadcast(now, origin, topic, payload)
-		}
-		return
-	}
-	if sealed := r.parseBatch(topic, payload); sealed != nil {
-		r.admitBatch(now, origin, sealed)
+// DeliverBatch verifies a batch that AuthorizeBatch has accepted, and then adds it to its chain.
+func (e *Engine) DeliverBatch(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) {
+	if sealed := e.parseBatch(topic, payload); sealed != nil {
+		e.admitBatch(now, origin, sealed)
 	}
 }
 
 // parseBatch returns nil unless payload is a batch of topic in a live epoch. It verifies no signature.
-func (r *Replica) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed {
-	sealed, err := lane.ParseSealed(r.members.NetworkID, payload)
-	if err != nil || GetBatchTopic(&sealed.Header) != topic || r.findEpoch(topic.Epoch) == nil {
+func (e *Engine) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed {
+	sealed, err := lane.ParseSealed(e.config.Members.NetworkID, payload)
+	if err != nil || GetBatchTopic(&sealed.Header) != topic || e.FindEpoch(topic.Epoch) == nil {
 		return nil
 	}
 	return sealed
 }
 
 // admitBatch verifies a broadcast batch if the budget of its lane allows it.
-func (r *Replica) admitBatch(now time.Time, origin protocol.ValidatorIndex, sealed *lane.Sealed) {
-	if budget := &r.findEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
+func (e *Engine) admitBatch(now time.Time, origin protocol.ValidatorIndex, sealed *lane.Sealed) {
+	if budget := &e.FindEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
 		budget.Charge(sealed)
-		r.verifyBatch(origin, sealed)
+		e.verifyBatch(origin, sealed)
 	}
 }
 
 // computeCheckKey covers the signature, so that a copy with a bad one cannot displace the genuine batch.
-func (r *Replica) computeCheckKey(sealed *lane.Sealed) protocol.Hash {
-	return protocol.ComputeDigest("voltra/verification/1", r.members.NetworkID, sealed.Hash[:], sealed.Signature[:])
+func (e *Engine) computeCheckKey(sealed *lane.Sealed) protocol.Hash {
+	return protocol.ComputeDigest("voltra/verification/1", e.config.Members.NetworkID, sealed.Hash[:], sealed.Signature[:])
 }
 
 // verifyBatch checks a batch from source in a job, and then adds it to its chain.
-func (r *Replica) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed) {
-	epoch := r.findEpoch(sealed.Epoch)
-	if epoch == nil || sealed.Lane >= len(epoch.lanes) || r.voter.IsFrozen(epoch.number) {
+func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed) {
+	epoch := e.FindEpoch(sealed.Epoch)
+	if epoch == nil || sealed.Lane >= len(epoch.lanes) || e.voter.IsFrozen(epoch.number) {
 		return
 	}
 	live := &epoch.lanes[sealed.Lane]
-	key := r.computeCheckKey(sealed)
+	key := e.computeCheckKey(sealed)
 	held := live.chain.Find(sealed.Height)
 	if !live.acceptsHeight(sealed.Height) || slices.Contains(live.verifying, key) ||
 		(held != nil && (held.Hash == sealed.Hash || live.chain.GetForkProof() != nil)) {
 		return
 	}
 	live.verifying = append(live.verifying, key)
-	queue, config := &r.lanes.queue, &r.config
+	queue, config := &e.lanes.queue, &e.config
 	queue.addCheck(batchCheck{
-		key: key, rules: epoch.rules, sealed: sealed, isSuspect: r.peers[source].isFaulty,
+		key: key, rules: epoch.rules, sealed: sealed, isSuspect: e.env.IsFaulty(source),
 		signed: protocol.SignedDigest{Signer: epoch.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature},
 		handleVerdict: func(verdict batchVerdict) {
 			live.verifying = slices.DeleteFunc(live.verifying, func(other protocol.Hash) bool { return other == key })
 			if verdict.batch != nil {
-				r.addBatch(verdict.batch)
+				e.AddVerifiedBatch(verdict.batch)
 				return
 			}
 			// An honest validator neither signs nor serves an invalid batch.
-			r.peers[source].isFaulty = true
+			e.env.MarkFaulty(source)
 			// The lane goes on, because a batcher that could end it would end it at a minority only.
 			if verdict.isSigned {
 				live.invalidBatch = sealed
 			}
 		},
 	})
-	r.output.StartJob(protocol.JobVoting, func() protocol.Completion { return queue.verifyNextGroup(config) })
+	e.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion { return queue.verifyNextGroup(config) })
 }
 
-// addBatch adds a verified batch to its chain, and starts the rounds on every batch that this links.
-func (r *Replica) addBatch(batch *lane.Batch) {
-	epoch := r.findEpoch(batch.Epoch)
-	if epoch == nil || r.voter.IsFrozen(epoch.number) {
+// AddVerifiedBatch adds a verified batch to its chain, and starts the rounds on every batch that this links.
+func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
+	epoch := e.FindEpoch(batch.Epoch)
+	if epoch == nil || e.voter.IsFrozen(epoch.number) {
 		return
 	}
 	live := &epoch.lanes[batch.Lane]
-	if r.voter.HoldsRivals(epoch.number, batch.Lane) {
+	if e.voter.HoldsRivals(epoch.number, batch.Lane) {
 		live.isEnded = true
 		return
 	}
 	for _, linked := range live.chain.Add(batch) {
-		r.lanes.unlogged = append(r.lanes.unlogged, linked)
-		r.voter.AddBatch(linked)
-		r.output.Batches = append(r.output.Batches, linked)
-		r.rounds.silence.batchTime = r.now
-		r.gateway.RecordBatch(linked.Lane)
-		r.gateway.RecordEntries(r.now, linked.Payments)
+		e.lanes.unlogged = append(e.lanes.unlogged, linked)
+		e.voter.AddBatch(linked)
+		e.env.OnBatch(linked)
+		e.rounds.silence.batchTime = e.env.GetTime()
+		e.gateway.RecordBatch(linked.Lane)
+		e.gateway.RecordEntries(e.env.GetTime(), linked.Payments)
 		// Every holder of this chain ends it at the same batch, whatever the order of arrival.
-		if r.voter.HoldsRivals(epoch.number, batch.Lane) {
+		if e.voter.HoldsRivals(epoch.number, batch.Lane) {
 			live.isEnded = true
 			live.chain.Truncate(linked.Height + 1)
 			return
@@ -158,28 +149,34 @@ func (r *Replica) addBatch(batch *lane.Batch) {
 }
 
 // logBatches appends the batches that the write-ahead log lacks. It precedes every claim about them (R4).
-func (r *Replica) logBatches() {
-	for _, batch := range r.lanes.unlogged {
-		if r.findEpoch(batch.Epoch) != nil {
-			r.output.AppendRecord(batch.Epoch, wire.RecordBatch, batch.Encoded)
+func (e *Engine) logBatches() {
+	for _, batch := range e.lanes.unlogged {
+		if e.FindEpoch(batch.Epoch) != nil {
+			e.config.Actions.AppendRecord(batch.Epoch, wire.RecordBatch, batch.Encoded)
 		}
 	}
-	r.lanes.unlogged = resetSlice(r.lanes.unlogged)
+	clear(e.lanes.unlogged)
+	e.lanes.unlogged = e.lanes.unlogged[:0]
+}
+
+// GetClosingLanes returns the chains of the closing epoch for its checkpoint.
+func (e *Engine) GetClosingLanes() checkpoint.Lanes {
+	return closingLanes{engine: e, epoch: e.epochs[0]}
 }
 
 // closingLanes implements checkpoint.Lanes.
 type closingLanes struct {
-	replica *Replica
-	epoch   *liveEpoch
+	engine *Engine
+	epoch  *Epoch
 }
 
 func (c closingLanes) GetChain(laneIndex int) []*lane.Batch {
-	c.replica.logBatches()
+	c.engine.logBatches()
 	return c.epoch.lanes[laneIndex].chain.GetBatches()
 }
 
 func (c closingLanes) GetInvalidBatches() (batches []*lane.Sealed) {
-	for _, epoch := range c.replica.epochs {
+	for _, epoch := range c.engine.epochs {
 		for index := range epoch.lanes {
 			if sealed := epoch.lanes[index].invalidBatch; sealed != nil {
 				batches = append(batches, sealed)
@@ -191,7 +188,7 @@ func (c closingLanes) GetInvalidBatches() (batches []*lane.Sealed) {
 
 func (c closingLanes) GetForkProofs() [][2]lane.SignedHeader {
 	var proofs [][2]lane.SignedHeader
-	for _, epoch := range c.replica.epochs {
+	for _, epoch := range c.engine.epochs {
 		for index := range epoch.lanes {
 			if proof := epoch.lanes[index].chain.GetForkProof(); proof != nil {
 				proofs = append(proofs, *proof)

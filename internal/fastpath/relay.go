@@ -1,4 +1,4 @@
-package replica
+package fastpath
 
 import (
 	"cmp"
@@ -25,67 +25,67 @@ const (
 	maxFittedDatagrams = 3
 )
 
-func (r *Replica) buildSampleRoute() *broadcast.SampleRoute {
-	members := r.members
+func (e *Engine) buildSampleRoute() *broadcast.SampleRoute {
+	members := e.config.Members
 	return broadcast.NewSampleRoute(broadcast.SampleConfig{
-		NetworkID: members.NetworkID, Self: r.config.Self, Cache: r.config.Cache, Actions: &r.output.Actions,
+		NetworkID: members.NetworkID, Self: e.config.Self, Cache: e.config.Cache, Actions: e.config.Actions,
 		ValidatorCount: len(members.Validators), SampleSize: members.Parameters.SampleSize, LaneCount: members.LaneCount,
 		RelayLimits:     peerbudget.Limits{Reserved: relayedBatchCount * lane.Rules{MaxBatchPayments: members.MaxBatchPayments}.GetBudgetBytes(), Period: relayPeriod},
-		GetTime:         func() time.Time { return r.now },
-		ListSubscribers: func(epoch uint64) []protocol.ValidatorIndex { return r.leases.GetLessees(epoch, epoch) },
-		GetMembers:      r.leases.GetMembers, Authorize: r.authorizeRelayed, Deliver: r.deliverRelayed,
+		GetTime:         e.env.GetTime,
+		ListSubscribers: func(epoch uint64) []protocol.ValidatorIndex { return e.leases.GetLessees(epoch, epoch) },
+		GetMembers:      e.leases.GetMembers, Authorize: e.authorizeRelayed, Deliver: e.deliverRelayed,
 	})
 }
 
-func (r *Replica) authorizeRelayed(topic broadcast.Topic, payloadSize int) (origin protocol.ValidatorIndex, verdict broadcast.Verdict) {
-	if epoch := r.findEpoch(topic.Epoch); epoch != nil {
+func (e *Engine) authorizeRelayed(topic broadcast.Topic, payloadSize int) (origin protocol.ValidatorIndex, verdict broadcast.Verdict) {
+	if epoch := e.FindEpoch(topic.Epoch); epoch != nil {
 		origin = epoch.batchers[topic.GetLane()]
 	}
-	return origin, r.authorizeBroadcast(origin, topic, payloadSize)
+	return origin, e.AuthorizeBatch(origin, topic, payloadSize)
 }
 
 // deliverRelayed checks the batcher's signature first, because faulty relays can forge a small payload.
-func (r *Replica) deliverRelayed(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) (isGenuine bool) {
-	sealed := r.parseBatch(topic, payload)
+func (e *Engine) deliverRelayed(now time.Time, origin protocol.ValidatorIndex, topic broadcast.Topic, payload []byte) (isGenuine bool) {
+	sealed := e.parseBatch(topic, payload)
 	if sealed == nil {
 		return false
 	}
-	isSigned := protocol.Memoize(r.config.Cache, "batch signature", func() protocol.Hash { return r.computeCheckKey(sealed) }, func() bool {
-		return r.config.Keyring.Verify(protocol.SignedDigest{Signer: origin, Digest: sealed.Hash, Signature: sealed.Signature})
+	isSigned := protocol.Memoize(e.config.Cache, "batch signature", func() protocol.Hash { return e.computeCheckKey(sealed) }, func() bool {
+		return e.config.Keyring.Verify(protocol.SignedDigest{Signer: origin, Digest: sealed.Hash, Signature: sealed.Signature})
 	})
 	if isSigned {
-		r.admitBatch(now, origin, sealed)
+		e.admitBatch(now, origin, sealed)
 	}
 	return isSigned
 }
 
 // relayBatches follows a status. The relays' next one carries the batch that it seals.
-func (r *Replica) relayBatches(now time.Time) {
-	if r.sampleRoute == nil {
+func (e *Engine) relayBatches(now time.Time) {
+	if e.sampleRoute == nil {
 		return
 	}
-	r.sampleRoute.SendShards()
-	if r.isVoting() {
-		r.sealBatch(now)
+	e.sampleRoute.SendShards()
+	if e.env.GetPermissions().CanVote {
+		e.sealBatch(now)
 	}
 }
 
 // countBytesBesideShard returns the size of a status that still shares a datagram with any one queued shard.
-func (r *Replica) countBytesBesideShard() int {
-	if r.sampleRoute == nil {
-		return r.config.MaxMessageBytes
+func (e *Engine) countBytesBesideShard() int {
+	if e.sampleRoute == nil {
+		return e.config.MaxMessageBytes
 	}
-	return r.config.MaxMessageBytes - frameBytes - r.sampleRoute.GetLargestShardSize(r.config.MaxMessageBytes-statusTargetBytes/3)
+	return e.config.MaxMessageBytes - frameBytes - e.sampleRoute.GetLargestShardSize(e.config.MaxMessageBytes-statusTargetBytes/3)
 }
 
 // fitBatch returns how many of availableCount payments the next batch takes. A shard that is slightly too large costs each of its
 // receivers a second datagram. So a small excess waits, and the excess of several rounds shares one such datagram.
-func (r *Replica) fitBatch(availableCount int) int {
-	paymentBytes := cmp.Or(r.lanes.paymentBytes, float64(lane.MaxPaymentSize))
-	besideStatus := r.config.MaxMessageBytes - frameBytes - r.voter.GetRequiredStatusBytes() - statusMarginBytes
+func (e *Engine) fitBatch(availableCount int) int {
+	paymentBytes := cmp.Or(e.lanes.paymentBytes, float64(lane.MaxPaymentSize))
+	besideStatus := e.config.MaxMessageBytes - frameBytes - e.voter.GetRequiredStatusBytes() - statusMarginBytes
 	countFitting := func(datagramCount int) int {
-		messageBytes := besideStatus + (datagramCount-1)*(r.config.MaxMessageBytes-2*fragmentBytes)
-		return int(float64(r.sampleRoute.CountPayloadBytes(messageBytes)) / paymentBytes)
+		messageBytes := besideStatus + (datagramCount-1)*(e.config.MaxMessageBytes-2*fragmentBytes)
+		return int(float64(e.sampleRoute.CountPayloadBytes(messageBytes)) / paymentBytes)
 	}
 	for datagramCount := maxFittedDatagrams; datagramCount > 0; datagramCount-- {
 		if fittingCount := countFitting(datagramCount); fittingCount < availableCount && availableCount-fittingCount <= countFitting(1)/deferredDivisor {
@@ -95,4 +95,4 @@ func (r *Replica) fitBatch(availableCount int) int {
 	return availableCount
 }
 
-func (r *Replica) holdsShards() bool { return r.sampleRoute != nil && r.sampleRoute.HoldsShards() }
+func (e *Engine) holdsShards() bool { return e.sampleRoute != nil && e.sampleRoute.HoldsShards() }

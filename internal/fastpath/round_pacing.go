@@ -1,9 +1,7 @@
-package replica
+package fastpath
 
 import (
 	"time"
-
-	"voltra.dev/voltra/internal/reads"
 )
 
 // Rounds without their answers only add statuses to the queues that delay those answers, and stalled rounds run in every tick.
@@ -25,25 +23,26 @@ type roundPacing struct {
 }
 
 // isRoundPaced is called in each tick, and reports whether that tick permits no round.
-func (r *Replica) isRoundPaced(now time.Time) bool {
-	pacing, tick := &r.rounds.pacing, r.config.Timing.Tick
+func (e *Engine) isRoundPaced(now time.Time) bool {
+	pacing, tick := &e.rounds.pacing, e.env.GetTiming().Tick
 	elapsed := min(max(now.Sub(pacing.updatedAt), 0), 2*tick)
-	if pacing.updatedAt = now; r.areRoundsCongested(now) {
-		pacing.interval = min(max(pacing.interval, 2*tick)+elapsed/pacingIncreaseDivisor, refreshInterval)
+	if pacing.updatedAt = now; e.AreRoundsCongested(now) {
+		pacing.interval = min(max(pacing.interval, 2*tick)+elapsed/pacingIncreaseDivisor, RefreshInterval)
 	} else {
 		pacing.interval = max(pacing.interval-elapsed/pacingDecreaseDivisor, 0)
 	}
-	pacing.isTickSkipped = pacing.interval > tick && now.Sub(r.rounds.ranAt) < pacing.interval-tick/2 && !r.isRefreshDue(now)
+	pacing.isTickSkipped = pacing.interval > tick && now.Sub(e.rounds.ranAt) < pacing.interval-tick/2 && !e.isRefreshDue(now)
 	if pacing.isTickSkipped {
-		r.gateway.RecordPacedTick(now)
+		e.gateway.RecordPacedTick(now)
 	}
 	return pacing.isTickSkipped
 }
 
-func (r *Replica) areRoundsCongested(now time.Time) bool {
-	return len(r.peers) >= minPacedValidators && r.reads.MeasureQueuedShare(now, minPacedQueueDelay) > reads.CongestedLateShare
+// AreRoundsCongested reports whether the least interval between rounds grows.
+func (e *Engine) AreRoundsCongested(now time.Time) bool {
+	return len(e.config.Members.Validators) >= minPacedValidators && e.env.AreLinksCongested(now, minPacedQueueDelay)
 }
 
-func (r *Replica) isRefreshDue(now time.Time) bool {
-	return !now.Truncate(refreshInterval).Equal(r.rounds.refreshedAt.Truncate(refreshInterval))
+func (e *Engine) isRefreshDue(now time.Time) bool {
+	return !now.Truncate(RefreshInterval).Equal(e.rounds.refreshedAt.Truncate(RefreshInterval))
 }

@@ -1,0 +1,216 @@
+// Package fastpath makes payments final without a checkpoint. An [Engine] seals, relays, verifies and repairs the batches
+// of the two live epochs, runs the rounds on them, and decides when the closing epoch ends. It does no I/O and reads no clock.
+//
+// Each tick seals a batch, pulls missing ones, and permits one round, which has these stages:
+//
+//  1. Raise the confidences by the statuses received so far.
+//  2. Log the new batches and confidences. One fsync covers them.
+//  3. Send the status, attestations and replies, all of which wait for that fsync (R4).
+//
+// Between two rounds, the same stages can run once more for the batches that become decided, without a status.
+package fastpath
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"voltra.dev/voltra/internal/batcher"
+	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
+	"voltra.dev/voltra/internal/snow"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// Timing holds the intervals of an Engine. They affect speed and load, never safety.
+type Timing struct {
+	// Tick is the usual time between rounds, BatchInterval is the least time between a lane's batches,
+	// and EpochInterval is the usual time between checkpoints.
+	Tick, BatchInterval, EpochInterval time.Duration
+}
+
+// Gateway is the part of gateway.Gateway that follows the lanes and the rounds.
+type Gateway interface {
+	SetBatchers(batchers []protocol.ValidatorIndex)
+	AvoidBatchers(until time.Time, isUnresponsive func(protocol.ValidatorIndex) bool)
+	ResetLane(laneIndex int)
+	RecordBatch(laneIndex int)
+	RecordEntries(now time.Time, payments []lane.Payment)
+	RecordImpairment(now time.Time, laneIndex int)
+	RecordPacedTick(now time.Time)
+	RecordRoundTimeout()
+	IsLaneIdle(laneIndex int) bool
+	HasQueuedPayments() bool
+	Tick(now time.Time, isStalled bool)
+	AnswerSettled(now time.Time)
+}
+
+// Attestor is the part of attestation.Attestor that follows the rounds.
+type Attestor interface {
+	Tick(now time.Time)
+	SendOutcomes()
+}
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	Members *membership.Configuration
+	Self    protocol.ValidatorIndex
+	Keyring protocol.Keyring
+	Cache   protocol.Cache
+	Ledger  lane.KeySource
+	Actions *protocol.Actions
+	// Random has a secret seed.
+	Random *rand.Rand
+	// MaxMessageBytes is the size of the largest message that fits one datagram.
+	MaxMessageBytes int
+
+	// The Engine advances Voter and Leases at each checkpoint.
+	Voter       *snow.Voter
+	Leases      *snow.Leases
+	Batcher     *batcher.Batcher
+	VoidBatcher *batcher.VoidBatcher
+	Gateway     Gateway
+	Attestor    Attestor
+}
+
+// Env holds the functions that an Engine needs from the rest of the validator.
+type Env struct {
+	// GetTime returns the time of the current event.
+	GetTime            func() time.Time
+	GetNextTickTime    func() time.Time
+	GetVotingStartTime func() time.Time
+	GetTiming          func() Timing
+	// GetHeader returns the header of the applied checkpoint.
+	GetHeader      func() *ledger.Header
+	GetPermissions func() recovery.Permissions
+
+	IsFaulty   func(protocol.ValidatorIndex) bool
+	MarkFaulty func(protocol.ValidatorIndex)
+	// IsOutage reports whether the forming checkpoint counts about a quarter of the sample as unresponsive.
+	IsOutage func() bool
+	// CountMembersAt returns how many other members of the open epoch's sample have applied exactly checkpoint number.
+	CountMembersAt func(number uint64) int
+	// AreLinksCongested reports whether more statuses have waited for minQueueDelay than the faulty validators can cause.
+	AreLinksCongested func(now time.Time, minQueueDelay time.Duration) bool
+	// AcquireBatch reports whether the quota of peer permits a pull of batch, and if so charges it.
+	AcquireBatch func(now time.Time, peer protocol.ValidatorIndex, batch *lane.Batch) bool
+	// EncodeBroadcast returns the first hop of a batch that does not travel inside statuses.
+	EncodeBroadcast func(topic broadcast.Topic, payload []byte) []protocol.Message
+
+	// BuildStatusHeader returns the fields of a status that describe the checkpoints and the clock.
+	BuildStatusHeader func(now time.Time) snow.StatusHeader
+	// OmitsStatuses reports whether no status may leave. appliedAt is the time at which the open epoch was opened.
+	OmitsStatuses func(now, appliedAt time.Time) bool
+	// OnStatus receives the header of each valid status, before any round that the status completes.
+	OnStatus func(now time.Time, from protocol.ValidatorIndex, header snow.StatusHeader)
+	// OnBatch receives each batch whose rounds start.
+	OnBatch func(*lane.Batch)
+	// DriveCheckpoint runs in each round, between its stages 1 and 2. If isReportDue, it can call FreezeEpoch.
+	DriveCheckpoint func(now time.Time, isReportDue bool)
+}
+
+// Engine holds the live epochs of one validator. It is not safe for concurrent use.
+type Engine struct {
+	config  Config
+	env     Env
+	voter   *snow.Voter
+	leases  *snow.Leases
+	gateway Gateway
+	// sampleRoute is nil unless the batches travel inside statuses.
+	sampleRoute *broadcast.SampleRoute
+	// epochs holds the two epochs after the applied checkpoint.
+	epochs [protocol.LiveEpochCount]*Epoch
+	// tickCount includes the ticks that an idle validator has skipped.
+	tickCount int
+	rounds    roundState
+	lanes     laneState
+	pulls     pullQueues
+}
+
+// New returns an Engine with empty chains, and gives config.Gateway the batchers of the open epoch.
+func New(now time.Time, config Config, env Env) *Engine {
+	members := config.Members
+	e := &Engine{config: config, env: env, voter: config.Voter, leases: config.Leases, gateway: config.Gateway}
+	e.rounds.silence.statusTimes = make([]time.Time, len(members.Validators))
+	e.lanes.expectedBatches = map[protocol.ValidatorIndex]int{}
+	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
+		e.sampleRoute = e.buildSampleRoute()
+	}
+	e.epochs = [...]*Epoch{e.newEpoch(now, 0), e.newEpoch(now, 1)}
+	e.pulls = e.newPullQueues()
+	e.gateway.SetBatchers(e.epochs[1].batchers)
+	return e
+}
+
+// HandleMessage processes a status, a shard of the sample route, a forward, or a request for a batch or its answer.
+func (e *Engine) HandleMessage(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	switch wire.Kind(message[0]) {
+	case wire.KindStatus:
+		e.handleStatus(now, from, message)
+	case wire.KindLaneShard, wire.KindSampleShard:
+		if e.sampleRoute != nil {
+			e.sampleRoute.HandleShard(now, from, message)
+		}
+	case wire.KindBatchRequest:
+		e.handleBatchRequest(from, message)
+	case wire.KindBatch:
+		e.handlePulledBatch(from, message)
+	case wire.KindForward:
+		if batcher.IsVoidForward(message) {
+			e.config.VoidBatcher.HandleForward(now, from, message)
+		} else {
+			e.config.Batcher.HandleForward(now, from, message)
+		}
+	default:
+	}
+}
+
+// TickRounds permits one round and seals the due batches. A validator that does not vote only relays shards.
+// skippedTickCount is the number of ticks that were skipped since the last call.
+func (e *Engine) TickRounds(now time.Time, skippedTickCount int) {
+	e.tickCount += 1 + skippedTickCount
+	if e.env.GetPermissions().CanVote {
+		e.tickRound(now)
+		e.tickBatcher(now)
+	} else {
+		e.relayBatches(now)
+	}
+}
+
+// TickRequests follows TickRounds. It drops the expired forwards, renews the leases and pulls the missing batches.
+func (e *Engine) TickRequests(now time.Time) {
+	e.config.Batcher.DropExpired(now)
+	e.config.VoidBatcher.DropExpired(now)
+	e.leases.Tick(now)
+	e.pullMissingBatches()
+}
+
+// IsIdle reports whether the ticks before the next refresh and before GetGracePeriodEnd have no work.
+func (e *Engine) IsIdle() bool {
+	return len(e.lanes.unlogged) == 0 && !e.holdsShards() && !e.voter.IsFrozen(e.epochs[0].number) &&
+		e.pulls.withinShare.CountWaiting()+e.pulls.beyondShare.CountWaiting() == 0 && !e.needsEmptyBatch() && e.voter.IsIdle()
+}
+
+// Health describes the rounds as of the latest one.
+type Health struct {
+	// IsStalled means that too few validators take part for the rounds to decide anything.
+	IsStalled bool
+	// NeedsCheckpoint means that payments wait which only a checkpoint can make final.
+	NeedsCheckpoint bool
+	// IsInMinority means that most members of a partial sample are overdue, although the statuses of others arrive.
+	IsInMinority bool
+	// StatusBytes is the size of the latest status.
+	StatusBytes int
+}
+
+// GetHealth returns the present Health.
+func (e *Engine) GetHealth() Health {
+	rounds := &e.rounds
+	return Health{
+		IsStalled: rounds.isStalled, NeedsCheckpoint: rounds.isStalled || rounds.silence.areLanesDown || rounds.silence.isClosingStalled,
+		IsInMinority: rounds.silence.isInMinority, StatusBytes: rounds.statusBytes,
+	}
+}

@@ -1,0 +1,172 @@
+package fastpath
+
+import (
+	"math"
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/snow"
+)
+
+const (
+	// RefreshInterval is the time between statuses that cover every lane. An idle validator sends only those.
+	// They are aligned to the wall clock, so that it sends and receives them in one wake-up.
+	RefreshInterval = 400 * time.Millisecond
+	// statusTargetBytes is the size up to which a status takes copies. It is less if a shard needs the bytes.
+	statusTargetBytes = 380
+	// roundTimeoutTicks limits the time between rounds, and so the delay that faulty batchers can cause. With a partial sample
+	// a round without its answers would only add to the congestion, so there the timeout exceeds the delays of the geography.
+	roundTimeoutTicks = 2
+	// stragglerTimeout is how long a round waits for the other batches once half can rise. A faulty lane costs each round that much.
+	stragglerTimeout = 22 * time.Millisecond
+	// minDecisionLead is the least time before a tick for which deciding ahead of it is worth a second fsync.
+	minDecisionLead = 5 * time.Millisecond
+)
+
+type roundState struct {
+	// isPermitted means that a tick has passed since ranAt.
+	isPermitted bool
+	// mayDecide permits one call of decideBatches after each round.
+	mayDecide bool
+	ranAt     time.Time
+	// medianReadyAt is when half of the batches of the permitted round became ready, or zero.
+	medianReadyAt time.Time
+	refreshedAt   time.Time
+	// statusTimes holds the times of the last rounds, oldest first.
+	statusTimes [snow.RepeatTicks]time.Time
+	statusBytes int
+
+	decidedBatchCount int
+	// waitingSince is when a batch first waited after the latest decision, or zero.
+	waitingSince time.Time
+	isStalled    bool
+	silence      silenceState
+	pacing       roundPacing
+}
+
+func (e *Engine) handleStatus(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	header, isValid := e.voter.CountStatus(from, message)
+	if !isValid {
+		return
+	}
+	e.leases.RecordStatus(now, from)
+	e.rounds.silence.statusTimes[from] = now
+	e.env.OnStatus(now, from, header)
+	switch rounds := &e.rounds; {
+	case rounds.isPermitted && e.isRoundReady(now):
+		e.runRound(now)
+	case !rounds.isPermitted && rounds.mayDecide && e.env.GetNextTickTime().Sub(now) >= minDecisionLead && e.voter.IsDecisionReady():
+		e.decideBatches(now)
+	}
+}
+
+// decideBatches ends the last round of a batch when its answers arrive. Only statuses need to wait for a tick.
+func (e *Engine) decideBatches(now time.Time) {
+	e.rounds.mayDecide = false
+	e.voter.DecideBatches()
+	e.LogVotes()
+	e.config.Attestor.SendOutcomes()
+	e.gateway.AnswerSettled(now)
+}
+
+// LogVotes precedes every message and reply that depends on a confidence (R4).
+func (e *Engine) LogVotes() {
+	e.logBatches()
+	e.voter.LogChanges(e.config.Actions)
+}
+
+// tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
+// just before them would raise nothing, and the batches would lose a whole round. So on a slow or congested
+// network the rounds follow its delay, with fewer statuses; see journal/round-pacing.md. Only a tick ends the wait without
+// the answers, because a status can be the first of many in a queue.
+func (e *Engine) tickRound(now time.Time) {
+	if e.rounds.isPermitted = !e.isRoundPaced(now); !e.rounds.isPermitted {
+		return
+	}
+	if timeout := e.getRoundTimeout(); e.isRoundReady(now) || timeout == 0 {
+		e.runRound(now)
+	} else if now.Sub(e.rounds.ranAt) >= timeout {
+		if e.sampleRoute != nil {
+			e.gateway.RecordRoundTimeout()
+		}
+		e.runRound(now)
+	}
+}
+
+func (e *Engine) isRoundReady(now time.Time) bool {
+	if e.voter.IsStepReady() {
+		return true
+	}
+	rounds := &e.rounds
+	if rounds.medianReadyAt.IsZero() && e.voter.IsMedianReady() {
+		rounds.medianReadyAt = now
+	}
+	return !rounds.medianReadyAt.IsZero() && now.Sub(rounds.medianReadyAt) >= stragglerTimeout
+}
+
+func (e *Engine) getRoundTimeout() time.Duration {
+	tick := e.env.GetTiming().Tick
+	switch timeout, isNear := roundTimeoutTicks*tick-tick/4, e.leases.IsSampleNear(); {
+	case e.rounds.isStalled: // There are no answers to wait for, and the statuses still carry the batches.
+		return 0
+	case e.sampleRoute != nil && isNear:
+		return max(timeout, snow.NearRoundTimeout)
+	case e.sampleRoute != nil:
+		return max(timeout, snow.DistantRoundTimeout)
+	case isNear:
+		return timeout
+	default: // The answers take several ticks, and statuses are cheap. So the batches of different ticks take turns.
+		return 0
+	}
+}
+
+func (e *Engine) runRound(now time.Time) {
+	rounds := &e.rounds
+	rounds.isPermitted, rounds.mayDecide, rounds.ranAt, rounds.medianReadyAt = false, true, now, time.Time{}
+	e.voter.Step()
+	e.env.DriveCheckpoint(now, e.assessEpoch(now))
+	e.LogVotes()
+	e.sendStatus(now)
+	e.relayBatches(now)
+	e.config.Attestor.Tick(now)
+	e.gateway.Tick(now, rounds.isStalled)
+}
+
+// sendStatus answers every lease. The status waits for the confidences behind it to be durable (R4).
+func (e *Engine) sendStatus(now time.Time) {
+	isRefresh := e.isRefreshDue(now)
+	header := e.env.BuildStatusHeader(now)
+	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.advanceRepeatWindow(now)
+	status := e.voter.BuildStatus(header, min(statusTargetBytes, e.countBytesBesideShard()))
+	firstEpoch, lastEpoch := e.epochs[0].number, e.epochs[1].number
+	switch {
+	case isRefresh:
+		e.rounds.refreshedAt = now
+	case len(status.Lanes) == 0:
+		return
+	default:
+		firstEpoch, lastEpoch = status.Lanes[0].Epoch, status.Lanes[len(status.Lanes)-1].Epoch
+	}
+	if e.env.OmitsStatuses(now, e.epochs[1].openedAt) {
+		return
+	}
+	message := status.Encode()
+	e.rounds.statusBytes = len(message)
+	e.config.Actions.SendAfterSync(message, e.leases.GetLessees(firstEpoch, lastEpoch)...)
+}
+
+// advanceRepeatWindow records a round, and returns StatusHeader.RepeatMillis for its status.
+func (s *roundState) advanceRepeatWindow(now time.Time) uint8 {
+	window := now.Sub(s.statusTimes[0])
+	copy(s.statusTimes[:], s.statusTimes[1:])
+	s.statusTimes[len(s.statusTimes)-1] = now
+	return uint8(min(max(window.Milliseconds(), 0), math.MaxUint8))
+}
+
+// drawSalt relies on the secrecy of Config.Random: a batcher that knows the salt in advance can search for a collision (R3).
+func (e *Engine) drawSalt() (salt snow.Salt) {
+	for index := range salt {
+		salt[index] = byte(e.config.Random.Uint32())
+	}
+	return salt
+}
