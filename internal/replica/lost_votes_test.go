@@ -246,13 +246,13 @@ func TestApprovalCountsForOneProposal(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
 	machine := n.replicas[1]
-	var approved checkpoint.Proposal
+	approved := checkpoint.Proposal{Epoch: machine.GetStatus().Checkpoint + 1}
 	n.waitUntil("an approval", func() bool {
 		approved.Hash = machine.recovery.GetApproval(0).ProposalHash
 		return approved.Hash != protocol.Hash{}
 	})
 	require.NoError(t, machine.reviewer.CheckApprovals(&approved))
-	require.ErrorContains(t, machine.reviewer.CheckApprovals(&checkpoint.Proposal{Hash: protocol.Hash{1}}), "validators [0]")
+	require.ErrorContains(t, machine.reviewer.CheckApprovals(&checkpoint.Proposal{Epoch: approved.Epoch, Hash: protocol.Hash{1}}), "validators [0]")
 }
 
 // The statuses of the vouched validators alone would confirm an account that lacks the survivor's payment.
