@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -27,13 +28,13 @@ func (t *Tracker) FindUncertainAccounts(open iter.Seq[*lane.Payment]) map[paymen
 	for ; len(pending) > 0; pending = pending[1:] {
 		spend := pending[0]
 		debit, funding, deposit := accountChange{spend.Payer, false}, accountChange{spend.Payer, true}, accountChange{spend.Payee, true}
-		switch payer := t.GetPayer(spend); {
-		case spend.Sequence < payer.NextSequence: // No entry of a final coin changes an account.
-		case spend.Sequence > payer.NextSequence && !isPossible[debit]:
+		switch violations := t.CheckPayment(spend); {
+		case violations.HasAny(accounting.CoinSpent): // No entry of a final coin changes an account.
+		case violations.HasAny(accounting.SequenceGap) && !isPossible[debit]:
 			dependents[debit] = append(dependents[debit], spend)
-		case spend.Amount > payer.Balance && !isPossible[funding]:
+		case violations.HasAny(accounting.InsufficientFunds) && !isPossible[funding]:
 			dependents[funding] = append(dependents[funding], spend)
-		case !t.IsDepositAllowed(spend) && !isPossible[deposit]:
+		case violations.HasAny(accounting.DepositTooSmall) && !isPossible[deposit]:
 			dependents[deposit] = append(dependents[deposit], spend)
 		default:
 			for _, change := range [2]accountChange{debit, {spend.Payee, isCredit(spend)}} {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
@@ -89,7 +90,7 @@ func (g *VoidGuard) canMissCredit(void *lane.Void, target *lane.Payment, epoch, 
 // listCreditedAccounts returns the accounts whose credits can make target payable.
 func (g *VoidGuard) listCreditedAccounts(target *lane.Payment) []accountRef {
 	accounts := []accountRef{g.tracker.resolvePayer(target)}
-	if payee := g.tracker.resolvePayee(target); payee.index == lane.NoIndex && target.Amount < g.tracker.minFirstDeposit {
+	if payee := g.tracker.resolvePayee(target); payee.index == lane.NoIndex && !g.tracker.rules.CanCreateAccount(target.Amount) {
 		accounts = append(accounts, payee)
 	}
 	return accounts
@@ -161,6 +162,6 @@ func (c *creditSet) addPayee(entry *lane.Payment) {
 
 // IsUnpayable reports whether the payment's coin is unspent, and the final payments do not fund it or do not allow its deposit.
 func (t *Tracker) IsUnpayable(spend *lane.Payment) bool {
-	payer := t.GetPayer(spend)
-	return spend.Sequence >= payer.NextSequence && (spend.Amount > payer.Balance || !t.IsDepositAllowed(spend))
+	violations := t.CheckPayment(spend)
+	return !violations.HasAny(accounting.CoinSpent) && violations.HasAny(accounting.InsufficientFunds|accounting.DepositTooSmall)
 }

@@ -39,7 +39,7 @@ func (g *VoidGuard) NewVoidCheck(p *params.Parameters, audit *Audit, isLocked fu
 func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
 	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
 	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
-	if payee.index == lane.NoIndex && target.Amount < t.minFirstDeposit && !c.hasEarlierDeposit(target) && !c.canCreditsReach(payee, t.minFirstDeposit) {
+	if payee.index == lane.NoIndex && !t.rules.CanCreateAccount(target.Amount) && !c.hasEarlierDeposit(target) && !c.canCreditsReach(payee, t.rules.MinFirstDeposit) {
 		return true
 	}
 	position, _ := c.audit.getApplied().findPosition(entry)
@@ -52,8 +52,8 @@ func (c *VoidCheck) PermitsVoid(void *lane.Void, entry *lane.Payment) bool {
 func (c *VoidCheck) CanCreditsOppose(void *lane.Void) bool {
 	t, target := c.guard.tracker, lane.NewVoidTarget(&void.Void)
 	payer, payee := t.resolvePayer(target), t.resolvePayee(target)
-	if payee.index == lane.NoIndex && target.Amount < t.minFirstDeposit {
-		return c.canCreditsReach(payee, t.minFirstDeposit)
+	if payee.index == lane.NoIndex && !t.rules.CanCreateAccount(target.Amount) {
+		return c.canCreditsReach(payee, t.rules.MinFirstDeposit)
 	}
 	applied, _ := t.getApplied(payer)
 	return c.canCreditsReach(payer, max(target.Amount, applied.Balance+1)-applied.Balance)

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -21,10 +22,10 @@ type Finalized struct {
 
 // Tracker holds the effect of the final payments of the two live epochs, on top of the applied snapshot.
 type Tracker struct {
-	state           ledger.Ledger
-	minFirstDeposit uint64
-	onFinal         func(Finalized)
-	epochs          [2]*epochState // the closing epoch, then the open one
+	state   ledger.Ledger
+	rules   accounting.Rules
+	onFinal func(Finalized)
+	epochs  [2]*epochState // the closing epoch, then the open one
 	// blocked holds decided entries that wait for an earlier sequence number or for funds.
 	blocked map[payment.Coin][]Finalized
 	// blockedPayers covers the payers of blocked, so that most final payments need no lookup in it.
@@ -63,7 +64,7 @@ type epochState struct {
 func NewTracker(state ledger.Ledger, minFirstDeposit uint64, onFinal func(Finalized)) *Tracker {
 	applied := state.GetHeader().Number
 	return &Tracker{
-		state: state, minFirstDeposit: minFirstDeposit, onFinal: onFinal,
+		state: state, rules: accounting.Rules{MinFirstDeposit: minFirstDeposit}, onFinal: onFinal,
 		epochs:  [2]*epochState{{number: applied + 1, deltas: newDeltaTable()}, {number: applied + 2, deltas: newDeltaTable()}},
 		blocked: map[payment.Coin][]Finalized{},
 	}
@@ -130,11 +131,19 @@ func (t *Tracker) IsDepositAllowed(spend *lane.Payment) bool {
 }
 
 func (t *Tracker) isDepositAllowed(spend *lane.Payment, epoch uint64) bool {
-	if spend.Amount >= t.minFirstDeposit {
-		return true
-	}
-	_, exists, _ := t.getAccount(t.resolvePayee(spend), epoch)
-	return exists
+	return t.checkCredit(spend, epoch) == 0
+}
+
+func (t *Tracker) checkCredit(spend *lane.Payment, epoch uint64) accounting.Violations {
+	return t.rules.CheckCredit(spend.Amount, func() bool {
+		_, exists, _ := t.getAccount(t.resolvePayee(spend), epoch)
+		return exists
+	})
+}
+
+// CheckPayment returns what keeps the payment from applying after all final payments.
+func (t *Tracker) CheckPayment(spend *lane.Payment) accounting.Violations {
+	return t.GetPayer(spend).CheckDebit(spend.Sequence, spend.Amount) | t.checkCredit(spend, t.epochs[1].number)
 }
 
 // IsSpent reports whether an applied checkpoint has spent the payment's coin.
@@ -214,7 +223,7 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		// can have finalized that one in this epoch, so FindUncertainAccounts needs the entry of an unspent coin.
 		return spend.Sequence >= payer.NextSequence+laterSpendCount
 	}
-	if spend.Sequence > payer.NextSequence || spend.Amount > payer.Balance || !t.isDepositAllowed(spend, entry.Epoch) {
+	if payer.CheckDebit(spend.Sequence, spend.Amount) != 0 || !t.isDepositAllowed(spend, entry.Epoch) {
 		t.blockedPayers.addAddress(&spend.Payer)
 		return true
 	}

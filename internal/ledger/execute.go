@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -239,20 +240,20 @@ func (e *execution) applySpends(index int32) {
 	payer, account := &e.participants[index], &e.after[index]
 	for ; payer.nextSpend < payer.endSpend; payer.nextSpend++ {
 		next := &e.spends[payer.nextSpend]
-		if next.sequence < account.NextSequence {
+		violations := account.CheckDebit(next.sequence, next.amount)
+		if violations.HasAny(accounting.CoinSpent) {
 			continue // An earlier checkpoint spent the coin.
 		}
-		if next.sequence > account.NextSequence || next.amount > account.Balance {
+		if violations != 0 {
 			break
 		}
 		payeeIndex := e.payees[next.position]
 		payee := &e.participants[payeeIndex]
-		if !payee.exists && next.amount < e.state.minFirstDeposit {
+		if e.state.rules.CheckCredit(next.amount, func() bool { return payee.exists }) != 0 {
 			payer.isWaiting, payer.nextWaiter, payee.firstWaiter = true, payee.firstWaiter, index
 			break
 		}
-		account.Balance -= next.amount
-		account.NextSequence++
+		account.ApplyDebit(next.amount)
 		e.after[payeeIndex].Balance += next.amount
 		next.isApplied, payer.isChanged, payee.isChanged, payee.exists = true, true, true, true
 		for ; payee.firstWaiter != noParticipant; payee.firstWaiter = e.participants[payee.firstWaiter].nextWaiter {

@@ -41,9 +41,9 @@ func (n *naiveLedger) applyPayments(eligible []*lane.Payment) (applied []payment
 			if candidate.Sequence != payer.NextSequence || candidate.Amount > payer.Balance || !payeeExists && candidate.Amount < n.minFirstDeposit {
 				continue
 			}
-			n.accounts[candidate.Payer] = Account{payer.Balance - candidate.Amount, payer.NextSequence + 1}
+			n.accounts[candidate.Payer] = Account{Balance: payer.Balance - candidate.Amount, NextSequence: payer.NextSequence + 1}
 			payee := n.accounts[candidate.Payee]
-			n.accounts[candidate.Payee] = Account{payee.Balance + candidate.Amount, payee.NextSequence}
+			n.accounts[candidate.Payee] = Account{Balance: payee.Balance + candidate.Amount, NextSequence: payee.NextSequence}
 			delete(kept, coin)
 		}
 	}
@@ -184,7 +184,7 @@ func TestPrepareSkipsSpentCoin(t *testing.T) {
 func TestPrepareMovesLargestSupply(t *testing.T) {
 	state := newFixture([]uint64{genesis.MaxTotalSupply - 1, 1}, 1).state
 	applyPayments(state, newPayment(0, 0, 1, genesis.MaxTotalSupply-1), newPayment(1, 0, 1, genesis.MaxTotalSupply))
-	if account := state.GetAccount(1); account != (Account{genesis.MaxTotalSupply, 1}) {
+	if account := state.GetAccount(1); account != (Account{Balance: genesis.MaxTotalSupply, NextSequence: 1}) {
 		t.Fatalf("account is %+v, expected the whole supply and sequence 1", account)
 	}
 }

@@ -6,13 +6,14 @@
 package ledger
 
 import (
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
 
 // Account is the mutable part of an account.
-type Account struct{ Balance, NextSequence uint64 }
+type Account = accounting.Account
 
 // Input is what an agreed proposal contributes to the next snapshot.
 type Input struct {

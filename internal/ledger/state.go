@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/merkle"
@@ -23,11 +24,11 @@ const accountsDomain = "voltra/accounts/1"
 // Prepare writes the inner levels of both trees and appends the created keys, which the getters
 // hide until Commit publishes a header that counts them. Only Commit writes accounts.
 type State struct {
-	opening         *GenesisAccounts
-	minFirstDeposit uint64
-	header          atomic.Pointer[Header]
-	created         createdKeys
-	memory          executionMemory // only Prepare uses it
+	opening *GenesisAccounts
+	rules   accounting.Rules
+	header  atomic.Pointer[Header]
+	created createdKeys
+	memory  executionMemory // only Prepare uses it
 
 	// mutex orders Commit with images and proofs. The goroutines of Commit and Prepare read accounts without it.
 	mutex    sync.Mutex
@@ -75,7 +76,7 @@ func NewState(g *genesis.Genesis, opening *GenesisAccounts) *State {
 
 // newEmptyState returns a state with zeroed storage for accountCount accounts, and without a header.
 func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount uint32) *State {
-	s := &State{opening: opening, minFirstDeposit: g.MinFirstDeposit}
+	s := &State{opening: opening, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}}
 	s.accounts.grow(divideRoundingUp(int(accountCount), accountsPerPage))
 	s.created.tree.grow(divideRoundingUp(int(accountCount-opening.CountAccounts()), keysPerPage))
 	return s
@@ -83,7 +84,7 @@ func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount ui
 
 // Clone returns an independent copy. It must not be called between the start of Prepare and the end of Commit.
 func (s *State) Clone() *State {
-	clone := &State{opening: s.opening, minFirstDeposit: s.minFirstDeposit}
+	clone := &State{opening: s.opening, rules: s.rules}
 	clone.header.Store(s.GetHeader())
 	clone.accounts.copyFrom(&s.accounts)
 	clone.created.copyFrom(&s.created)
