@@ -17,6 +17,8 @@ const (
 	InsufficientFunds
 	// DepositTooSmall means that the payee has no account, and that the amount cannot create one.
 	DepositTooSmall
+	// RequestSettled means that an earlier payment of the payer has paid or cancelled the request of a ranged payment (R17). It is permanent.
+	RequestSettled
 )
 
 // HasAny reports whether v has one of the given violations.

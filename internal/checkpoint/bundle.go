@@ -96,10 +96,11 @@ func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bun
 	prepared := protocol.Memoize(cache, "checkpoint/input", func() protocol.Hash { return proposal.Hash }, func() result {
 		batches, err := DecodeBatches(members, state, bundle.Batches, decoded)
 		return result{ledger.Input{
-			Key:        proposal.Hash,
-			TimeMillis: max(proposal.MedianClockMillis, previous.TimeMillis), // R11
-			Schedule:   computeSchedule(members, previous, proposal),
-			Eligible:   proposal.ListPayments(batches),
+			Key:             proposal.Hash,
+			TimeMillis:      max(proposal.MedianClockMillis, previous.TimeMillis), // R11
+			TimeFloorMillis: proposal.MedianClockMillis,
+			Schedule:        computeSchedule(members, previous, proposal),
+			Eligible:        proposal.ListPayments(batches),
 		}, err}
 	})
 	if prepared.err != nil {

@@ -20,10 +20,14 @@ const invalidBatchSenderCount = 32
 // GetLaneRules returns the rules of the closing epoch (epochOffset 0) or the open one (1) of the applied snapshot.
 // R11: checkpoint e-2 gives the time for epoch e.
 func GetLaneRules(members *membership.Configuration, applied *ledger.Header, epochOffset int) lane.Rules {
+	settledCount := [2]uint32{applied.PreviousSettledCount, applied.SettledCount}[epochOffset]
 	return lane.Rules{
 		NetworkID: members.NetworkID, MaxBatchPayments: members.MaxBatchPayments, MaxEpochBatches: members.MaxEpochBatches,
 		AccountCount: [2]uint32{applied.PreviousAccountCount, applied.AccountCount}[epochOffset],
 		TimeMillis:   [2]uint64{applied.PreviousTimeMillis, applied.TimeMillis}[epochOffset],
+
+		TimeFloorMillis: applied.GetTimeFloorMillis(epochOffset),
+		MaxBatchRecords: max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
 	}
 }
 

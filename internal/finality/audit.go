@@ -23,14 +23,18 @@ type coinIndex struct {
 func newCoinIndex(payments []*lane.Payment) *coinIndex {
 	x := &coinIndex{payments: make([]*lane.Payment, 0, len(payments))}
 	for _, spend := range payments {
-		if position, isFound := x.findPosition(spend); !isFound {
-			x.index.Insert(spend.HashCoin(), len(x.payments))
-			x.payments = append(x.payments, spend)
-		} else if bytes.Compare(spend.ID[:], x.payments[position].ID[:]) < 0 {
-			x.payments[position] = spend
-		}
+		x.addPayment(spend)
 	}
 	return x
+}
+
+func (x *coinIndex) addPayment(spend *lane.Payment) {
+	if position, isFound := x.findPosition(spend); !isFound {
+		x.index.Insert(spend.HashCoin(), len(x.payments))
+		x.payments = append(x.payments, spend)
+	} else if bytes.Compare(spend.ID[:], x.payments[position].ID[:]) < 0 {
+		x.payments[position] = spend
+	}
 }
 
 func (x *coinIndex) findPosition(spend *lane.Payment) (int, bool) {
@@ -49,8 +53,8 @@ type Audit struct {
 	tracker  *Tracker
 	eligible []*lane.Payment
 	// kept and applied are nil until they are needed.
-	kept, applied *coinIndex
-	eligibleIDs   map[payment.ID]bool // nil until it is needed
+	kept, applied   *coinIndex
+	eligibleEntries map[entryKey]bool // nil until it is needed
 	// earlierDebits holds, by position in applied, the sum of the payer's earlier applied payments to other accounts.
 	earlierDebits []uint64
 	// reversals covers the first checkedCounts final payments of each live epoch.
@@ -74,15 +78,21 @@ func (a *Audit) getKept() *coinIndex {
 	return a.kept
 }
 
-// IsEligible reports whether an entry of the payment is eligible.
-func (a *Audit) IsEligible(id payment.ID) bool {
-	if a.eligibleIDs == nil {
-		a.eligibleIDs = make(map[payment.ID]bool, len(a.eligible))
+// entryKey names a payment at one coin. The ID of a ranged payment does not cover the coin.
+type entryKey struct {
+	id       payment.ID
+	sequence uint64
+}
+
+// IsEligible reports whether an entry of the payment with the given sequence number is eligible.
+func (a *Audit) IsEligible(id payment.ID, sequence uint64) bool {
+	if a.eligibleEntries == nil {
+		a.eligibleEntries = make(map[entryKey]bool, len(a.eligible))
 		for _, spend := range a.eligible {
-			a.eligibleIDs[spend.ID] = true
+			a.eligibleEntries[entryKey{spend.ID, spend.Sequence}] = true
 		}
 	}
-	return a.eligibleIDs[id]
+	return a.eligibleEntries[entryKey{id, sequence}]
 }
 
 // appliesRival reports whether the snapshot spends the coin of spend on another payment.

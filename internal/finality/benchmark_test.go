@@ -42,6 +42,10 @@ type paymentBenchmark struct {
 
 func (*paymentBenchmark) HandleOutcome(*Watch, payment.Outcome) {}
 
+func (*paymentBenchmark) FindSettlement(payment.RequestKey) (ledger.Settlement, bool) {
+	return ledger.Settlement{}, false
+}
+
 func (*paymentBenchmark) FindSpend(payment.Coin) (payment.ID, uint64, bool) {
 	return payment.ID{}, 0, false
 }

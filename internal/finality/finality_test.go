@@ -21,11 +21,12 @@ const (
 type fixture struct {
 	*Tracker
 	*Watcher
-	state    *ledger.State
-	actions  protocol.Actions
-	final    map[payment.ID]uint64
-	outcomes map[payment.ID]payment.Outcome
-	history  map[payment.Coin]Finalized
+	state         *ledger.State
+	actions       protocol.Actions
+	final         map[payment.ID]uint64
+	outcomes      map[payment.ID]payment.Outcome
+	history       map[payment.Coin]Finalized
+	hasHistoryGap bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -51,6 +52,15 @@ func (f *fixture) FindSpend(coin payment.Coin) (payment.ID, uint64, bool) {
 		return payment.ID{}, 0, false
 	}
 	return spend.Payment.ID, spend.Epoch, true
+}
+
+func (f *fixture) FindSettlement(key payment.RequestKey) (ledger.Settlement, bool) {
+	for _, applied := range f.history {
+		if applied.Payment.GetRequestKey() == key {
+			return ledger.NewSettlement(applied.Payment, applied.Epoch), true
+		}
+	}
+	return ledger.Settlement{}, !f.hasHistoryGap && key.LastEpoch <= f.state.GetHeader().Number
 }
 
 func (f *fixture) HandleOutcome(_ *Watch, outcome payment.Outcome) { f.outcomes[outcome.ID] = outcome }

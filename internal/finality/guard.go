@@ -160,8 +160,12 @@ func (c *creditSet) addPayee(entry *lane.Payment) {
 	c.indexes[word] |= 1 << (entry.PayeeIndex % 64)
 }
 
-// IsUnpayable reports whether the payment's coin is unspent, and the final payments do not fund it or do not allow its deposit.
+// IsUnpayable reports whether the payment's coin is unspent, or for a ranged one that its request is unsettled,
+// and the final payments do not fund it or do not allow its deposit.
 func (t *Tracker) IsUnpayable(spend *lane.Payment) bool {
 	violations := t.CheckPayment(spend)
-	return !violations.HasAny(accounting.CoinSpent) && violations.HasAny(accounting.InsufficientFunds|accounting.DepositTooSmall)
+	if spend.IsRanged() {
+		violations &^= accounting.CoinSpent
+	}
+	return !violations.HasAny(accounting.CoinSpent|accounting.RequestSettled) && violations.HasAny(accounting.InsufficientFunds|accounting.DepositTooSmall)
 }

@@ -57,6 +57,7 @@ type epochState struct {
 	deltas     deltaTable
 	spendIndex hashindex.Index
 	spends     []*lane.Payment
+	requests   requestIndex    // those that spends have settled
 	blocked    []*lane.Payment // in order of decision
 }
 
@@ -143,7 +144,11 @@ func (t *Tracker) checkCredit(spend *lane.Payment, epoch uint64) accounting.Viol
 
 // CheckPayment returns what keeps the payment from applying after all final payments.
 func (t *Tracker) CheckPayment(spend *lane.Payment) accounting.Violations {
-	return t.GetPayer(spend).CheckDebit(spend.Sequence, spend.Amount) | t.checkCredit(spend, t.epochs[1].number)
+	violations := t.GetPayer(spend).CheckDebit(spend.Sequence, spend.Amount) | t.checkCredit(spend, t.epochs[1].number)
+	if t.IsSettled(spend) {
+		violations |= accounting.RequestSettled
+	}
+	return violations
 }
 
 // IsSpent reports whether an applied checkpoint has spent the payment's coin.
@@ -223,6 +228,9 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 		// can have finalized that one in this epoch, so FindUncertainAccounts needs the entry of an unspent coin.
 		return spend.Sequence >= payer.NextSequence+laterSpendCount
 	}
+	if t.IsSettled(spend) { // R17: the entry can never apply.
+		return false
+	}
 	if payer.CheckDebit(spend.Sequence, spend.Amount) != 0 || !t.isDepositAllowed(spend, entry.Epoch) {
 		t.blockedPayers.addAddress(&spend.Payer)
 		return true
@@ -235,6 +243,9 @@ func (t *Tracker) finalizeEntry(entry Finalized) (isBlocked bool) {
 	live.deltas.addDelta(payeeRef, spend.Amount, 0)
 	live.spendIndex.Insert(spend.HashCoin(), len(live.spends))
 	live.spends = append(live.spends, spend)
+	if spend.IsRanged() {
+		t.settleRequests(live, payerRef, spend)
+	}
 	t.onFinal(entry)
 	if t.blockedPayers.mayHaveAddress(&spend.Payer) {
 		t.unblockCoin(payment.Coin{Payer: spend.Payer, Sequence: spend.Sequence + 1})
@@ -289,6 +300,7 @@ func (t *Tracker) Advance() {
 	t.getCertifiedAudit = nil
 	t.epochs = [2]*epochState{closing, {
 		number: closing.number + 1, deltas: reused.deltas.reuseTable(), spendIndex: reused.spendIndex, spends: reuseSlice(reused.spends),
+		requests: reused.requests.reuseIndex(),
 	}}
 	closing.deltas.indexCreated(t.state)
 	// A payment counts once (R5): the checkpoint can have applied it through another entry.

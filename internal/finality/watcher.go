@@ -23,10 +23,13 @@ const (
 // History finds the spenders of coins that applied checkpoints have spent. It is called inside jobs.
 type History interface {
 	FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, isKnown bool)
+	// FindSettlement returns the applied payment or void of a request. If there is none, isKnown reports
+	// whether the history has every checkpoint that can have applied one.
+	FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool)
 }
 
-// Listener receives the result of a Watch, once. The status is pending only if the coin is spent
-// and its spender is past retention: such a payment is never refused (R6).
+// Listener receives the result of a Watch, once. The status is pending only if the outcome
+// depends on a checkpoint that is past retention: such a payment is never refused (R6).
 type Listener interface {
 	HandleOutcome(watch *Watch, outcome payment.Outcome)
 }
@@ -35,9 +38,12 @@ type Listener interface {
 type Watch struct {
 	Payment  *lane.Payment
 	Listener Listener
+	// Settlement is set before a ranged payment gets the status final or duplicate.
+	Settlement ledger.Settlement
 	// position is the index in Watcher.watches plus 1, or 0 while the watch is not active.
 	position       int
-	coinHash       uint64
+	keyHash        uint64 // the result of hashWatched
+	awaitsLookup   bool
 	previous, next *Watch // in the same bucket, newest first
 }
 
@@ -63,12 +69,12 @@ func NewWatcher(tracker *Tracker, history History, actions *protocol.Actions) *W
 	return &Watcher{tracker: tracker, history: history, actions: actions, buckets: make([]*Watch, minBucketCount)}
 }
 
-func (w *Watcher) getBucket(coinHash uint64) **Watch {
-	return &w.buckets[coinHash&uint64(len(w.buckets)-1)]
+func (w *Watcher) getBucket(keyHash uint64) **Watch {
+	return &w.buckets[keyHash&uint64(len(w.buckets)-1)]
 }
 
 func (w *Watcher) linkWatch(watch *Watch) {
-	bucket := w.getBucket(watch.coinHash)
+	bucket := w.getBucket(watch.keyHash)
 	if watch.previous, watch.next = nil, *bucket; watch.next != nil {
 		watch.next.previous = watch
 	}
@@ -91,11 +97,12 @@ func (w *Watcher) resizeBuckets(count int) {
 	}
 }
 
-// FindWatch returns one of the newest maxSearchLength watches of the payment's coin that isMatch accepts, or nil.
+// FindWatch returns one of the newest maxSearchLength watches of the payment's coin, or of a ranged payment's request,
+// that isMatch accepts, or nil.
 func (w *Watcher) FindWatch(spend *lane.Payment, isMatch func(*Watch) bool) *Watch {
-	coinHash, searchedCount := spend.HashCoin(), 0
-	for watch := *w.getBucket(coinHash); watch != nil && searchedCount < maxSearchLength; watch = watch.next {
-		if watch.coinHash == coinHash {
+	keyHash, searchedCount := hashWatched(spend), 0
+	for watch := *w.getBucket(keyHash); watch != nil && searchedCount < maxSearchLength; watch = watch.next {
+		if watch.keyHash == keyHash {
 			if searchedCount++; isMatch(watch) {
 				return watch
 			}
@@ -108,8 +115,8 @@ func (w *Watcher) FindWatch(spend *lane.Payment, isMatch func(*Watch) bool) *Wat
 func (w *Watcher) PrefetchFinal(payments []lane.Payment) {
 	var loaded uint64
 	for index := range payments {
-		if watch := *w.getBucket(payments[index].HashCoin()); watch != nil {
-			loaded |= watch.coinHash
+		if watch := *w.getBucket(hashWatched(&payments[index])); watch != nil {
+			loaded |= watch.keyHash
 		}
 	}
 	runtime.KeepAlive(loaded)
@@ -121,7 +128,7 @@ func (w *Watcher) PrefetchStart(payments []*lane.Payment) {
 	for block := range lane.PrefetchBlocks(payments) {
 		for _, spend := range block {
 			coinHash := spend.HashCoin()
-			if loaded |= spend.ExpiresAt; *w.getBucket(coinHash) != nil {
+			if loaded |= spend.ExpiresAt; *w.getBucket(hashWatched(spend)) != nil {
 				loaded++
 			}
 			for _, live := range w.tracker.epochs {
@@ -137,27 +144,45 @@ func (w *Watcher) PrefetchStart(payments []*lane.Payment) {
 
 // Start activates watch. If the outcome is at hand, the listener gets it before Start returns.
 func (w *Watcher) Start(watch *Watch) {
-	if spender, isFinal := w.tracker.FindSpender(watch.Payment); isFinal {
-		watch.Listener.HandleOutcome(watch, deriveOutcome(watch.Payment, spender.Payment.ID, spender.Epoch))
-		return
-	}
-	if outcome, isProven := w.findProvenOutcome(watch.Payment); isProven {
-		watch.Listener.HandleOutcome(watch, outcome)
+	if w.resolveFromMemory(watch) {
 		return
 	}
 	if 2*len(w.watches) >= len(w.buckets) {
 		w.resizeBuckets(2 * len(w.buckets))
 	}
-	watch.coinHash = watch.Payment.HashCoin()
+	watch.keyHash, watch.awaitsLookup = hashWatched(watch.Payment), false
 	w.linkWatch(watch)
 	w.watches = append(w.watches, watch)
 	watch.position = len(w.watches)
-	if w.tracker.IsSpent(watch.Payment) {
-		w.lookups = append(w.lookups, watch)
-		w.startLookup()
-	} else {
+	switch {
+	case watch.Payment.IsRanged():
+		w.checkAppliedRequest(watch, w.tracker.state.GetHeader())
+	case w.tracker.IsSpent(watch.Payment):
+		w.queueLookup(watch)
+	default:
 		w.refuseIfExpired(watch, w.tracker.state.GetHeader())
 	}
+	w.startLookup()
+}
+
+// resolveFromMemory resolves an inactive watch by a payment that is final in a live epoch or proven by a receipt.
+func (w *Watcher) resolveFromMemory(watch *Watch) (isResolved bool) {
+	if watch.Payment.IsRanged() {
+		settler, isFinal := w.tracker.findLiveSettler(&watch.Payment.Payer, watch.Payment.GetRequestKey())
+		if isFinal {
+			w.resolveBySettler(watch, settler)
+		}
+		return isFinal
+	}
+	if spender, isFinal := w.tracker.FindSpender(watch.Payment); isFinal {
+		watch.Listener.HandleOutcome(watch, deriveOutcome(watch.Payment, spender.Payment.ID, spender.Epoch))
+		return true
+	}
+	outcome, isProven := w.findProvenOutcome(watch.Payment)
+	if isProven {
+		watch.Listener.HandleOutcome(watch, outcome)
+	}
+	return isProven
 }
 
 // Cancel deactivates watch without a result.
@@ -168,7 +193,7 @@ func (w *Watcher) Cancel(watch *Watch) {
 	if watch.previous != nil {
 		watch.previous.next = watch.next
 	} else {
-		*w.getBucket(watch.coinHash) = watch.next
+		*w.getBucket(watch.keyHash) = watch.next
 	}
 	if watch.next != nil {
 		watch.next.previous = watch.previous
@@ -193,12 +218,15 @@ func deriveOutcome(watched *lane.Payment, spender payment.ID, epoch uint64) paym
 	return payment.Outcome{ID: watched.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
 }
 
-// HandleFinal resolves the watches on the coin of a final payment. Listeners must not start or cancel other watches.
+// HandleFinal resolves the watches on the coin and the requests of a final payment. Listeners must not start or cancel other watches.
 func (w *Watcher) HandleFinal(final Finalized) {
+	if final.Payment.IsRanged() {
+		w.handleFinalRanged(final)
+	}
 	coinHash := final.Payment.HashCoin()
 	for watch := *w.getBucket(coinHash); watch != nil; {
 		next := watch.next
-		if watch.coinHash == coinHash && watch.Payment.HasSameCoin(final.Payment) {
+		if watch.keyHash == coinHash && !watch.Payment.IsRanged() && watch.Payment.HasSameCoin(final.Payment) {
 			w.resolveWatch(watch, deriveOutcome(watch.Payment, final.Payment.ID, final.Epoch))
 		}
 		watch = next
@@ -213,9 +241,15 @@ func (w *Watcher) HandleCheckpoint(transition *ledger.Transition) {
 	for _, position := range w.findWatchedPositions(transition.Applied) {
 		w.HandleFinal(Finalized{Payment: transition.Applied[position], Epoch: transition.Header.Number})
 	}
+	w.handleAppliedRequests(transition)
 	for position := len(w.watches) - 1; position >= 0; position-- {
-		w.refuseIfExpired(w.watches[position], transition.Header)
+		if watch := w.watches[position]; watch.Payment.IsRanged() {
+			w.checkAppliedRequest(watch, transition.Header)
+		} else {
+			w.refuseIfExpired(watch, transition.Header)
+		}
 	}
+	w.startLookup()
 }
 
 // findWatchedPositions returns the ascending positions of the applied payments whose coin has a watch.
@@ -237,11 +271,21 @@ func (w *Watcher) findWatchedPositions(applied []*lane.Payment) (positions []int
 	return slices.Compact(positions)
 }
 
-// refuseIfExpired applies R6: checkpoint a leaves the coin unspent, and by the time of checkpoint a-1
+// refuseIfExpired applies R6: checkpoint a leaves the coin unspent, and by the time floor of checkpoint a-1
 // no batch of a later epoch can hold the payment.
 func (w *Watcher) refuseIfExpired(watch *Watch, applied *ledger.Header) {
-	if lane.IsExpired(watch.Payment.ExpiresAt, applied.PreviousTimeMillis) && !w.tracker.IsSpent(watch.Payment) {
-		w.resolveWatch(watch, payment.Outcome{ID: watch.Payment.ID, Status: payment.StatusRefused, Reason: payment.ReasonExpired, Epoch: applied.Number})
+	if applied.HasExpired(watch.Payment) && !w.tracker.IsSpent(watch.Payment) {
+		w.resolveWatch(watch, newExpiredOutcome(watch.Payment, applied.Number))
+	}
+}
+
+func newExpiredOutcome(watched *lane.Payment, epoch uint64) payment.Outcome {
+	return payment.Outcome{ID: watched.ID, Status: payment.StatusRefused, Reason: payment.ReasonExpired, Epoch: epoch}
+}
+
+func (w *Watcher) queueLookup(watch *Watch) {
+	if !watch.awaitsLookup {
+		watch.awaitsLookup, w.lookups = true, append(w.lookups, watch)
 	}
 }
 
@@ -257,16 +301,19 @@ func (w *Watcher) startLookup() {
 	watches := slices.Clone(w.lookups[:count])
 	w.lookups, w.isLookingUp = slices.Delete(w.lookups, 0, count), true
 	w.actions.StartJob(protocol.JobService, func() protocol.Completion {
-		outcomes := make([]payment.Outcome, count)
+		outcomes, settlements := make([]payment.Outcome, count), make([]ledger.Settlement, count)
 		for index, watch := range watches {
 			outcomes[index].ID = watch.Payment.ID
-			if spender, epoch, isKnown := w.history.FindSpend(watch.Payment.GetCoin()); isKnown {
+			if watch.Payment.IsRanged() {
+				outcomes[index], settlements[index] = w.lookUpRequest(watch.Payment)
+			} else if spender, epoch, isKnown := w.history.FindSpend(watch.Payment.GetCoin()); isKnown {
 				outcomes[index] = deriveOutcome(watch.Payment, spender, epoch)
 			}
 		}
 		return func(time.Time) {
 			for index, watch := range watches {
 				if watch.IsActive() {
+					watch.Settlement = settlements[index]
 					w.resolveWatch(watch, outcomes[index])
 				}
 			}

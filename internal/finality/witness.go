@@ -46,7 +46,7 @@ func (g *VoidGuard) computeWitness(target *lane.Payment) (witness lane.Witness, 
 					if len(ids) == maxWitnessCredits || credit.Sequence >= g.tracker.GetPayer(credit).NextSequence {
 						return witness, false
 					}
-					ids = append(ids, credit.ID)
+					ids = append(ids, identifyCredit(credit))
 				}
 			}
 		}
@@ -57,6 +57,14 @@ func (g *VoidGuard) computeWitness(target *lane.Payment) (witness lane.Witness, 
 		hash.Write(id[:])
 	}
 	return lane.Witness(hash.Sum(nil)), true
+}
+
+// identifyCredit returns a hash that covers the coin of credit. The ID of a ranged payment does not.
+func identifyCredit(credit *lane.Payment) payment.ID {
+	if credit.IsRanged() {
+		return credit.HashLeaf(credit.ID)
+	}
+	return credit.ID
 }
 
 // listCredits returns the entries that pay account. It indexes the epoch by payee only once an account has any.

@@ -1,18 +1,15 @@
 package lane
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/sha256batch"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -29,25 +26,32 @@ import (
 //
 // A body of version 1 has no prefix and no response, and 64 bytes for each signature. Empty batches and voids use it.
 // There an amount of 0 marks a void. The other fields are then those of its target, and appendVoidTail writes the rest.
+//
+// Versions 3 and 4 are versions 2 and 1 for batches with a ranged payment. Each has its own prefix, a base epoch
+// as a uvarint after the base expiry, and the output of appendRangedTail after each signature.
 const (
 	// aggregatedPrefix is the version as a uvarint with a padding byte, with which no body of version 1 can start.
-	aggregatedPrefix = "\x82\x00"
-	commitmentSize   = 32
-	minPaymentSize   = 5 + 16 + commitmentSize
+	aggregatedPrefix  = "\x82\x00"
+	rangedPrefix      = "\x83\x00"
+	rangedVoidsPrefix = "\x84\x00"
+	commitmentSize    = 32
+	minPaymentSize    = 5 + 16 + commitmentSize
 	// MaxPaymentSize is the largest encoded size in bytes of one payment or void in a body.
-	MaxPaymentSize = 2*33 + 3*binary.MaxVarintLen64 + 16 + 64 + maxVoidTailSize
+	MaxPaymentSize = 2*33 + 3*binary.MaxVarintLen64 + 16 + 64 + maxRangedTailSize + maxVoidTailSize
 	// NoIndex marks an account that a batch names by key. The account can exist all the same.
 	NoIndex = math.MaxUint32
 )
 
 // Payment is an immutable payment of a batch, with the values that every consumer needs.
-// These precede the coin, so that lookups touch only the first 88 bytes.
+// Those of all kinds precede the coin, so that lookups touch only the first 88 bytes.
 // In a Batch of version 2, Signature holds only the commitment and cannot be forwarded.
 type Payment struct {
 	PayerHash              uint64 // HashAddress of the payer
 	PayerIndex, PayeeIndex uint32 // account index or NoIndex
 	ID                     payment.ID
 	payment.Signed
+	// RequestID is the result of ComputeRequestID.
+	RequestID payment.RequestID
 }
 
 // hashSeed keeps payers from choosing keys that collide in hash tables. No behavior depends on its value.
@@ -60,7 +64,7 @@ func HashAddress(address *payment.Address) uint64 { return maphash.Bytes(hashSee
 func NewPayment(network payment.NetworkID, signed *payment.Signed) Payment {
 	return Payment{
 		Signed: *signed, ID: signed.ComputeID(network), PayerIndex: NoIndex, PayeeIndex: NoIndex,
-		PayerHash: HashAddress(&signed.Payer),
+		PayerHash: HashAddress(&signed.Payer), RequestID: signed.ComputeRequestID(),
 	}
 }
 
@@ -117,11 +121,12 @@ func Seal(network payment.NetworkID, keyring protocol.Keyring, header Header, pa
 	if len(payments) == 0 {
 		return &Batch{Sealed: sealBody(network, keyring, header, []byte{0}, 0)}
 	}
-	batch, items, baseExpiry := &Batch{Payments: slices.Clone(payments)}, make([]edverify.Item, len(payments)), findMedianExpiry(payments)
-	body := binary.AppendUvarint(append(make([]byte, 0, 64+budgetBytesPerPayment*len(payments)), aggregatedPrefix...), baseExpiry)
+	batch, items := &Batch{Payments: slices.Clone(payments)}, make([]edverify.Item, len(payments))
+	format := bodyFormat{isAggregated: true, baseExpiry: findMedianExpiry(payments), baseEpoch: findBaseEpoch(payments)}
+	body := format.appendPrefix(make([]byte, 0, 64+budgetBytesPerPayment*len(payments)))
 	for index := range batch.Payments {
 		packed := &batch.Payments[index]
-		items[index], body = packed.GetSignatureItem(), appendPayment(body, packed, baseExpiry, commitmentSize)
+		items[index], body = packed.GetSignatureItem(), format.appendPayment(body, packed)
 		clear(packed.Signature[commitmentSize:])
 	}
 	batch.response = new(edverify.AggregateSignatures(items))
@@ -139,13 +144,64 @@ func findMedianExpiry(payments []Payment) uint64 {
 	return expiries[len(expiries)/2]
 }
 
-func appendPayment(body []byte, packed *Payment, baseExpiry uint64, signatureSize int) []byte {
+// bodyFormat is the content of a body before its first payment.
+type bodyFormat struct {
+	isAggregated bool
+	baseExpiry   uint64
+	// baseEpoch is 0 in a body without a ranged payment.
+	baseEpoch uint64
+}
+
+func (f bodyFormat) getSignatureSize() int {
+	if f.isAggregated {
+		return commitmentSize
+	}
+	return len(payment.Signature{})
+}
+
+func (f bodyFormat) appendPrefix(body []byte) []byte {
+	switch {
+	case f.baseEpoch != 0 && f.isAggregated:
+		body = append(body, rangedPrefix...)
+	case f.baseEpoch != 0:
+		body = append(body, rangedVoidsPrefix...)
+	case f.isAggregated:
+		body = append(body, aggregatedPrefix...)
+	}
+	if body = binary.AppendUvarint(body, f.baseExpiry); f.baseEpoch != 0 {
+		body = binary.AppendUvarint(body, f.baseEpoch)
+	}
+	return body
+}
+
+// readBodyFormat is the inverse of bodyFormat.appendPrefix. The reader is at the first payment.
+func readBodyFormat(body []byte) (bodyFormat, wire.Reader) {
+	prefix := string(body[:min(len(body), len(aggregatedPrefix))])
+	isAggregated, isRanged := prefix == aggregatedPrefix || prefix == rangedPrefix, prefix == rangedPrefix || prefix == rangedVoidsPrefix
+	if isAggregated || isRanged {
+		body = body[len(prefix):]
+	}
+	reader := wire.NewReader(body)
+	format := bodyFormat{isAggregated: isAggregated, baseExpiry: reader.ReadUvarint()}
+	if isRanged {
+		if format.baseEpoch = reader.ReadUvarint(); format.baseEpoch == 0 {
+			reader.Fail()
+		}
+	}
+	return format, reader
+}
+
+func (f bodyFormat) appendPayment(body []byte, packed *Payment) []byte {
 	body = appendAccount(body, packed.PayerIndex, &packed.Payer)
 	body = appendAccount(body, packed.PayeeIndex, &packed.Payee)
 	body = binary.AppendUvarint(body, packed.Sequence)
 	body = binary.AppendUvarint(body, packed.Amount)
-	body = binary.AppendVarint(body, int64(packed.ExpiresAt-baseExpiry))
-	return append(append(body, packed.Reference[:]...), packed.Signature[:signatureSize]...)
+	body = binary.AppendVarint(body, int64(packed.ExpiresAt-f.baseExpiry))
+	body = append(append(body, packed.Reference[:]...), packed.Signature[:f.getSignatureSize()]...)
+	if f.baseEpoch != 0 {
+		body = appendRangedTail(body, &packed.Payment, f.baseEpoch)
+	}
+	return body
 }
 
 func sealBody(network payment.NetworkID, keyring protocol.Keyring, header Header, body []byte, paymentCount int) *Sealed {
@@ -169,12 +225,7 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 	if s.PaymentCount > len(s.body)/minPaymentSize {
 		return nil, wire.ErrMalformed
 	}
-	body, isAggregated := bytes.CutPrefix(s.body, []byte(aggregatedPrefix))
-	reader, signatureSize := wire.NewReader(body), len(payment.Signature{})
-	if isAggregated {
-		signatureSize = commitmentSize
-	}
-	baseExpiry := reader.ReadUvarint()
+	format, reader := readBodyFormat(s.body)
 	payments := make([]Payment, s.PaymentCount)
 	var voids []Void
 	for index := range payments {
@@ -182,16 +233,18 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 		decoded.PayerIndex = readAccount(&reader, accountCount, &decoded.Payer)
 		decoded.PayeeIndex = readAccount(&reader, accountCount, &decoded.Payee)
 		decoded.Sequence, decoded.Amount = reader.ReadUvarint(), reader.ReadUvarint()
-		zigzag := reader.ReadUvarint()
-		decoded.ExpiresAt = baseExpiry + (zigzag>>1 ^ -(zigzag & 1))
+		decoded.ExpiresAt = format.baseExpiry + decodeZigzag(reader.ReadUvarint())
 		reader.ReadInto(decoded.Reference[:])
-		reader.ReadInto(decoded.Signature[:signatureSize])
+		reader.ReadInto(decoded.Signature[:format.getSignatureSize()])
+		if format.baseEpoch != 0 {
+			readRangedTail(&reader, &decoded.Payment, format.baseEpoch)
+		}
 		if decoded.IsVoid() {
 			voids = append(voids, readVoidTail(&reader, index, &decoded.Signature))
 		}
 	}
 	var response *[32]byte
-	if isAggregated {
+	if format.isAggregated {
 		response = new([32]byte)
 		if reader.ReadInto(response[:]); len(payments) == 0 || len(voids) > 0 {
 			return nil, wire.ErrMalformed
@@ -221,24 +274,6 @@ func (s *Sealed) Decode(network payment.NetworkID, keys KeySource, accountCount 
 	}
 	computeIDs(network, payments)
 	return &Batch{Sealed: s, Payments: payments, Voids: voids, response: response}, nil
-}
-
-var idHasherPool = sync.Pool{New: func() any {
-	return sha256batch.New(len(payment.Domain) + len(payment.NetworkID{}) + payment.FieldsSize)
-}}
-
-// computeIDs sets the ID of each payment to the result of ComputeID.
-func computeIDs(network payment.NetworkID, payments []Payment) {
-	hasher := idHasherPool.Get().(*sha256batch.Hasher)
-	defer idHasherPool.Put(hasher)
-	for group := range slices.Chunk(payments, sha256batch.LaneCount) {
-		for index := range group {
-			group[index].AppendFields(append(append(hasher.GetMessage(index)[:0], payment.Domain...), network[:]...))
-		}
-		for index, digest := range hasher.ComputeDigests(len(group)) {
-			group[index].ID = digest
-		}
-	}
 }
 
 func readAccount(reader *wire.Reader, accountCount uint32, key *payment.Address) uint32 {

@@ -5,12 +5,12 @@ import "time"
 const (
 	// BudgetInterval is the time in which a lane earns the bytes of one full batch.
 	BudgetInterval = 100 * time.Millisecond
-	// budgetBytesPerPayment is the encoded size of a typical payment, 61 bytes, with a margin for new accounts.
+	// budgetBytesPerPayment is the encoded size of a typical ranged payment, 64 bytes, with a margin for new accounts.
 	budgetBytesPerPayment = 66
 	// minCostDivisor makes every batch cost a share of a full one, which limits the batch rate.
 	minCostDivisor = 5
 	maxHeaderSize  = 192
-	// maxBytesPerPayment holds every entry but a void with a signature proof. The limits of proposals depend on it.
+	// maxBytesPerPayment holds every entry but a ranged void or one with a signature proof. The limits of proposals depend on it.
 	maxBytesPerPayment = 242
 )
 

@@ -22,7 +22,7 @@ func TestVersion1BodyStaysValid(t *testing.T) {
 	// A base expiry of 2 starts like aggregatedPrefix, but for the padding.
 	for _, baseExpiry := range []uint64{0, 2, 130, 101} {
 		packed := createPayment(0, 101)
-		body := appendPayment(binary.AppendUvarint(nil, baseExpiry), &packed, baseExpiry, len(packed.Signature))
+		body := bodyFormat{baseExpiry: baseExpiry}.appendPayment(binary.AppendUvarint(nil, baseExpiry), &packed)
 		batch, err := verifyBody(body, 1)
 		require.NoError(t, err)
 		require.Equal(t, []Payment{packed}, batch.Payments)
@@ -51,7 +51,7 @@ func TestAggregatedBodyHasPaymentsAndNoVoid(t *testing.T) {
 	void := createVoids(t)[payment.AuthorityPayer]
 	marked := NewVoidTarget(&void)
 	marked.Amount = 0
-	body := appendVoidTail(appendPayment(append([]byte(aggregatedPrefix), 0), marked, 0, commitmentSize), &void)
+	body := appendVoidTail(bodyFormat{isAggregated: true, baseExpiry: 0}.appendPayment(append([]byte(aggregatedPrefix), 0), marked), &void)
 	_, err = sealBody(testNetwork, testKeyring, Header{}, append(body, make([]byte, 32)...), 1).Decode(testNetwork, payerKeySource{}, 1)
 	require.Error(t, err, "a void")
 }

@@ -16,7 +16,7 @@ func PrefetchBlocks(payments []*Payment) iter.Seq[[]*Payment] {
 		for block := range slices.Chunk(payments, prefetchBlockLength) {
 			var loaded uint64
 			for _, spend := range block {
-				loaded |= spend.PayerHash | uint64(spend.Payer[0]) | spend.Sequence
+				loaded |= spend.PayerHash | uint64(spend.Payer[0]) | spend.Sequence | uint64(spend.Kind) | uint64(spend.RequestID[15])
 			}
 			runtime.KeepAlive(loaded)
 			if !yield(block) {

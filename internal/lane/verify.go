@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"errors"
 	"fmt"
 
 	"voltra.dev/voltra/internal/edverify"
@@ -14,10 +15,43 @@ type Rules struct {
 	MaxEpochBatches  int
 	AccountCount     uint32
 	TimeMillis       uint64
+	TimeFloorMillis  uint64
+	// MaxBatchRecords limits the sum of Payment.CountRecords in one batch, and so the size of the settled set (R17).
+	MaxBatchRecords int
 }
+
+// These errors are results of Rules.CheckEntry.
+var (
+	ErrExpired         = errors.New("expires_at is not after the checkpoint time, or last_epoch is before the epoch")
+	ErrLastEpochTooFar = fmt.Errorf("last_epoch is more than %d epochs ahead", payment.MaxLifetimeEpochs)
+)
 
 // IsExpired reports whether a payment with the given expires_at is expired at a checkpoint time (R11).
 func IsExpired(expiresAt, timeMillis uint64) bool { return expiresAt <= timeMillis/1000 }
+
+// IsPastDeadline reports whether neither spend nor its void can have an entry in epoch or a later one (R6).
+// timeFloorMillis is that of checkpoint epoch-2.
+func IsPastDeadline(spend *payment.Payment, epoch, timeFloorMillis uint64) bool {
+	if spend.IsRanged() {
+		return epoch > spend.LastEpoch
+	}
+	return IsExpired(spend.ExpiresAt, timeFloorMillis)
+}
+
+// CheckEntry returns why a batch of epoch, which is that of the rules, cannot hold a payment or the entry of a void.
+func (r Rules) CheckEntry(entry *Payment, epoch uint64) error {
+	if IsPastDeadline(&entry.Payment, epoch, r.TimeFloorMillis) || !entry.IsVoid() && IsExpired(entry.ExpiresAt, r.TimeMillis) {
+		return ErrExpired
+	}
+	lastEpoch := entry.LastEpoch
+	for replaced := range entry.Replaced.IterateKeys() {
+		lastEpoch = max(lastEpoch, replaced.LastEpoch)
+	}
+	if lastEpoch > epoch+payment.MaxLifetimeEpochs {
+		return ErrLastEpochTooFar
+	}
+	return nil
+}
 
 // DecodeBatch decodes sealed and checks the caps and the expiries. The batch is valid
 // if the batcher's signature and those of CollectSignatures are valid too.
@@ -30,10 +64,14 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	recordCount := 0
 	for index := range batch.Payments {
 		packed := &batch.Payments[index]
-		if IsExpired(packed.ExpiresAt, r.TimeMillis) {
-			return nil, fmt.Errorf("payment %d has expires_at %d, not after the checkpoint time of %d ms", index, packed.ExpiresAt, r.TimeMillis)
+		if err := r.CheckEntry(packed, sealed.Epoch); err != nil {
+			return nil, fmt.Errorf("payment %d has expires_at %d and last_epoch %d at the checkpoint time of %d ms: %w", index, packed.ExpiresAt, packed.LastEpoch, r.TimeMillis, err)
+		}
+		if recordCount += packed.CountRecords(); recordCount > r.MaxBatchRecords {
+			return nil, fmt.Errorf("batch settles more than %d requests", r.MaxBatchRecords)
 		}
 		if packed.ExpiresAt > payment.MaxExpiresAt {
 			return nil, fmt.Errorf("payment %d has expires_at %d, expected at most %d", index, packed.ExpiresAt, payment.MaxExpiresAt)

@@ -46,21 +46,24 @@ func NewVoidEntry(network payment.NetworkID, target *payment.Payment) Payment {
 
 // NewVoidTarget returns the target of void for the lookup of its accounts. It has no ID and no PayerHash.
 func NewVoidTarget(void *payment.Void) *Payment {
-	return &Payment{Signed: void.Target, PayerIndex: NoIndex, PayeeIndex: NoIndex}
+	return &Payment{Signed: void.Target, PayerIndex: NoIndex, PayeeIndex: NoIndex, RequestID: void.Target.ComputeRequestID()}
 }
 
 // SealVoids is Seal for one or more valid voids. It names their accounts by key.
 func SealVoids(network payment.NetworkID, keyring protocol.Keyring, header Header, voids []payment.Void) *Batch {
-	batch, baseExpiry := &Batch{}, voids[0].Target.ExpiresAt
-	body := binary.AppendUvarint(nil, baseExpiry)
+	batch := &Batch{}
+	for index := range voids {
+		batch.Payments = append(batch.Payments, NewVoidEntry(network, &voids[index].Target.Payment))
+	}
+	format := bodyFormat{baseExpiry: voids[0].Target.ExpiresAt, baseEpoch: findBaseEpoch(batch.Payments)}
+	body := format.appendPrefix(nil)
 	for index := range voids {
 		void := &voids[index]
 		marked := NewVoidTarget(void)
 		if marked.Amount = 0; void.HasSignatureProof() {
 			marked.Signature = payment.Signature(void.SignatureProof[commitmentSize:])
 		}
-		body = appendVoidTail(appendPayment(body, marked, baseExpiry, len(marked.Signature)), void)
-		batch.Payments = append(batch.Payments, NewVoidEntry(network, &void.Target.Payment))
+		body = appendVoidTail(format.appendPayment(body, marked), void)
 		batch.Voids = append(batch.Voids, Void{Void: *void, TargetID: void.Target.ComputeID(network), Index: index})
 	}
 	batch.Sealed = sealBody(network, keyring, header, body, len(voids))

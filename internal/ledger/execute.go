@@ -14,9 +14,9 @@ import (
 )
 
 // R10: keep the lowest payment ID of each coin, then apply, until none is left, any kept payment
-// whose sequence number is next, which is funded, and whose payee exists or gets at least
-// MinFirstDeposit. Applying a payment never disables another one, because only the payer's own next
-// payment lowers its balance. So every order reaches the same result.
+// whose sequence number is next, which is funded, whose payee exists or gets at least MinFirstDeposit,
+// and whose request is unsettled (R17). Applying a payment never disables another payer's, because only
+// the payer's own next payment lowers its balance or settles its requests. So every order reaches the same result.
 //
 // No sum overflows: a balance is at most the total supply, which is below 2^63.
 
@@ -36,9 +36,9 @@ type participant struct {
 
 // spend is an eligible payment.
 type spend struct {
-	sequence, amount uint64
-	position         int32 // in execution.eligible
-	isApplied        bool
+	sequence, amount    uint64
+	position            int32 // in execution.eligible
+	isRanged, isApplied bool
 }
 
 // executionMemory holds the arrays that no result refers to. Each execution reuses those of the previous one.
@@ -89,6 +89,7 @@ func executePayments(state *State, memory *executionMemory, eligible []*lane.Pay
 	e.sortBuffer = reuseArray(e.sortBuffer, len(e.references))
 	e.groupByAccount(sortByHighHalf(e.references, e.sortBuffer))
 	e.loadAccounts()
+	e.excludeSettledRequests()
 	for payer := range e.participants {
 		for e.enqueuePayer(int32(payer)); len(e.queue) > 0; {
 			last := e.queue[len(e.queue)-1]
@@ -107,7 +108,7 @@ func (e *execution) resolveAccounts() {
 	for position, eligible := range e.eligible {
 		references[2*position] = uint64(eligible.PayerIndex)<<32 | uint64(2*position)
 		references[2*position+1] = uint64(eligible.PayeeIndex)<<32 | uint64(2*position+1)
-		spends[position] = spend{sequence: eligible.Sequence, amount: eligible.Amount, position: int32(position)}
+		spends[position] = spend{sequence: eligible.Sequence, amount: eligible.Amount, position: int32(position), isRanged: eligible.IsRanged()}
 	}
 	// A prefix of the key is stored inline, so that most comparisons of the sort follow no pointer.
 	type missingReference struct {

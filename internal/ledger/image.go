@@ -11,17 +11,29 @@ const (
 	MaxChunkSize = AccountsPerChunk * 2 * binary.MaxVarintLen64
 )
 
-// imageLayout numbers the chunks of an image: first the accounts, then the created keys.
+// imageLayout numbers the chunks of an image: first the accounts, then the created keys, then the settled set.
 type imageLayout struct {
-	header       *Header
-	openingCount uint32
+	header        *Header
+	openingCount  uint32
+	settledChunks []settledChunk
 }
 
 // GetHeader returns the header of the snapshot.
 func (l imageLayout) GetHeader() *Header { return l.header }
 
 // CountChunks returns the number of chunks.
-func (l imageLayout) CountChunks() int {
+func (l imageLayout) CountChunks() int { return l.CountTreeChunks() + len(l.settledChunks) }
+
+// findSettledChunk returns nil for a chunk of accounts or keys.
+func (l imageLayout) findSettledChunk(index int) *settledChunk {
+	if index < l.CountTreeChunks() {
+		return nil
+	}
+	return &l.settledChunks[index-l.CountTreeChunks()]
+}
+
+// CountTreeChunks returns the number of chunks of accounts and keys.
+func (l imageLayout) CountTreeChunks() int {
 	return l.countAccountChunks() + divideRoundingUp(int(l.header.AccountCount-l.openingCount), keysPerChunk)
 }
 
@@ -42,6 +54,7 @@ func (l imageLayout) getChunkRange(index int) (first, end int, holdsKeys bool) {
 type Image struct {
 	imageLayout
 	state    *State
+	settled  *settledSet
 	manifest []byte
 	pages    []page // scratch space for one chunk
 	// undoLog holds the values that each later Commit replaced. state.mutex guards it.
@@ -51,7 +64,8 @@ type Image struct {
 // BeginImage returns an image of the last committed snapshot. It must not be called between the start
 // of Prepare and the end of Commit.
 func (s *State) BeginImage() *Image {
-	image := &Image{imageLayout: imageLayout{s.GetHeader(), s.opening.CountAccounts()}, state: s, manifest: s.EncodeManifest()}
+	layout := imageLayout{s.GetHeader(), s.opening.CountAccounts(), s.settled.listChunks()}
+	image := &Image{imageLayout: layout, state: s, settled: s.settled, manifest: s.EncodeManifest()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.images = append(s.images, image)
@@ -65,6 +79,9 @@ func (i *Image) GetManifest() []byte { return i.manifest }
 func (i *Image) EncodeChunk(index int) []byte {
 	if i.state == nil {
 		panic("ledger: EncodeChunk called after Release")
+	}
+	if chunk := i.findSettledChunk(index); chunk != nil {
+		return i.settled.encodeChunk(chunk)
 	}
 	first, end, holdsKeys := i.getChunkRange(index)
 	if holdsKeys {
@@ -110,6 +127,6 @@ func (i *Image) Release() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.images = slices.DeleteFunc(s.images, func(other *Image) bool { return other == i })
-		i.state, i.pages, i.undoLog = nil, nil, nil
+		i.state, i.settled, i.pages, i.undoLog = nil, nil, nil, nil
 	}
 }

@@ -20,7 +20,11 @@ type Input struct {
 	// Key identifies the proposal, for a Ledger that memoizes. State ignores it.
 	Key        protocol.Hash
 	TimeMillis uint64
-	Schedule   Schedule
+	// TimeFloorMillis has no effect in a header of version 1, or below the previous floor.
+	TimeFloorMillis uint64
+	// UpgradesHeader selects version 2 for this header and all later ones. So does the first settled request.
+	UpgradesHeader bool
+	Schedule       Schedule
 	// Eligible holds the payments of the eligible entries in any order, with duplicates and rivals.
 	// Each PayerIndex and PayeeIndex is lane.NoIndex or the index of that key.
 	Eligible []*lane.Payment
@@ -41,6 +45,8 @@ type Ledger interface {
 	FindIndex(key *payment.Address) (uint32, bool)
 	// GetAccount runs on the goroutine that calls Commit, also during Prepare.
 	GetAccount(index uint32) Account
+	// GetRequestState returns what the settled set records about a request of an account. It runs like GetAccount.
+	GetRequestState(payerIndex uint32, key payment.RequestKey) RequestState
 	// ListApplicable returns the Transition.Applied that Prepare would compute for eligible. It runs like GetAccount.
 	ListApplicable(eligible []*lane.Payment) []*lane.Payment
 	// Prepare computes the next snapshot and changes nothing that the getters return.

@@ -24,7 +24,7 @@ func (s *State) EncodeManifest() []byte {
 		panic("ledger: a manifest was requested between Prepare and Commit")
 	}
 	manifest := wire.AppendBytes([]byte{imageVersion}, s.GetHeader().Encode())
-	return s.created.tree.appendChunkHashes(s.accounts.appendChunkHashes(manifest))
+	return append(s.created.tree.appendChunkHashes(s.accounts.appendChunkHashes(manifest)), s.settled.encodeChunkTable()...)
 }
 
 // DecodeManifest checks a manifest against the genesis and against its own header.
@@ -38,16 +38,19 @@ func DecodeManifest(g *genesis.Genesis, opening *GenesisAccounts, encoded []byte
 	if err != nil {
 		return nil, fmt.Errorf("image header: %w", err)
 	}
-	m := &Manifest{imageLayout: imageLayout{header, opening.CountAccounts()}, opening: opening}
+	m := &Manifest{imageLayout: imageLayout{header: header, openingCount: opening.CountAccounts()}, opening: opening}
 	switch {
 	case header.NetworkID != g.NetworkID:
 		return nil, fmt.Errorf("image has network ID %x, expected %x", header.NetworkID[:], g.NetworkID[:])
 	case header.AccountCount < m.openingCount || header.AccountCount > maxAccountCount:
 		return nil, fmt.Errorf("image has %d accounts, expected %d to %d", header.AccountCount, m.openingCount, uint32(maxAccountCount))
-	case reader.CountRemaining() != 32*m.CountChunks():
-		return nil, fmt.Errorf("image manifest has %d bytes of chunk hashes, expected %d", reader.CountRemaining(), 32*m.CountChunks())
+	case reader.CountRemaining() < 32*m.CountTreeChunks():
+		return nil, fmt.Errorf("image manifest has %d bytes of chunk hashes, expected %d", reader.CountRemaining(), 32*m.CountTreeChunks())
 	}
-	m.chunkHashes = slices.Clone(castSlice[protocol.Hash](reader.ReadRemaining()))
+	m.chunkHashes = slices.Clone(castSlice[protocol.Hash](reader.ReadFixed(32 * m.CountTreeChunks())))
+	if m.settledChunks, err = decodeChunkTable(header, reader.ReadRemaining()); err != nil {
+		return nil, err
+	}
 	roots := accountRoots{m.openingCount, foldChunkHashes(m.getAccountHashes()), opening.keysRoot, foldChunkHashes(m.getKeyHashes())}
 	if roots.computeRoot() != header.AccountsRoot {
 		return nil, errors.New("the chunk hashes of the image and the genesis keys do not match the accounts root of its header")
@@ -64,6 +67,12 @@ func (m *Manifest) VerifyChunk(index int, encoded []byte) error {
 	if err := m.checkChunkIndex(index); err != nil {
 		return err
 	}
+	if chunk := m.findSettledChunk(index); chunk != nil {
+		if !chunk.matchesContent(encoded) {
+			return newChunkMismatchError(index)
+		}
+		return nil
+	}
 	first, end, holdsKeys := m.getChunkRange(index)
 	tree := &pageTree{}
 	if holdsKeys {
@@ -75,9 +84,13 @@ func (m *Manifest) VerifyChunk(index int, encoded []byte) error {
 	return err
 }
 
+func newChunkMismatchError(index int) error {
+	return fmt.Errorf("chunk %d does not match its hash in the manifest", index)
+}
+
 func (m *Manifest) checkChunkIndex(index int) error {
-	if index < 0 || index >= len(m.chunkHashes) {
-		return fmt.Errorf("chunk index is %d, but the image has %d chunks", index, len(m.chunkHashes))
+	if index < 0 || index >= m.CountChunks() {
+		return fmt.Errorf("chunk index is %d, but the image has %d chunks", index, m.CountChunks())
 	}
 	return nil
 }
@@ -97,7 +110,7 @@ func (m *Manifest) decodeChunk(index int, encoded []byte, tree *pageTree, treeCh
 		return 0, fmt.Errorf("chunk %d: %w", index, err)
 	}
 	if tree.hashChunk(treeChunk) != m.chunkHashes[index] {
-		return 0, fmt.Errorf("chunk %d does not match its hash in the manifest", index)
+		return 0, newChunkMismatchError(index)
 	}
 	return supply, nil
 }

@@ -15,8 +15,13 @@ type region struct{ memory []byte }
 // allocateArray returns count zeroed elements. If the region is not nil, the elements are valid
 // only while it is reachable.
 func allocateArray[T page | uint64](count int) ([]T, *region) {
+	return allocateArrayWithThreshold[T](count, minRegionBytes)
+}
+
+// allocateArrayWithThreshold is allocateArray for arrays that live outside the Go heap from minBytes on.
+func allocateArrayWithThreshold[T page | uint64 | uint32 | settledRecord](count, minBytes int) ([]T, *region) {
 	var element T
-	if size := count * int(unsafe.Sizeof(element)); size >= minRegionBytes {
+	if size := count * int(unsafe.Sizeof(element)); size >= minBytes {
 		if memory := mapMemory(size); memory != nil {
 			owner := &region{memory: memory}
 			// A cleanup can stay queued on a processor that a lower GOMAXPROCS has removed.

@@ -32,7 +32,11 @@ func NewRestorer(g *genesis.Genesis, opening *GenesisAccounts, manifest []byte) 
 	}
 	return &Restorer{
 		Manifest: decoded, genesisSupply: g.Accounts.TotalSupply, chunks: make([]chunkProgress, decoded.CountChunks()),
-		getState: sync.OnceValue(func() *State { return newEmptyState(g, opening, decoded.header.AccountCount) }),
+		getState: sync.OnceValue(func() *State {
+			s := newEmptyState(g, opening, decoded.header.AccountCount)
+			s.settled = allocateSettledSet(decoded.header.Number, decoded.settledChunks)
+			return s
+		}),
 	}, nil
 }
 
@@ -50,7 +54,11 @@ func (r *Restorer) AddChunk(index int, encoded []byte) (err error) {
 	}
 	s := r.getState()
 	defer runtime.KeepAlive(s)
-	if keyChunk := index - r.countAccountChunks(); keyChunk >= 0 {
+	if chunk := r.findSettledChunk(index); chunk != nil {
+		if err = r.VerifyChunk(index, encoded); err == nil {
+			s.settled.storeChunk(chunk, encoded)
+		}
+	} else if keyChunk := index - r.countAccountChunks(); keyChunk >= 0 {
 		_, err = r.decodeChunk(index, encoded, &s.created.tree, keyChunk)
 	} else {
 		progress.supply, err = r.decodeChunk(index, encoded, &s.accounts, index)
@@ -83,6 +91,7 @@ func (r *Restorer) Finish() (*State, error) {
 	s.accounts.setChunkHashes(r.getAccountHashes())
 	s.created.tree.setChunkHashes(r.getKeyHashes())
 	s.created.extendTable(r.header.AccountCount - r.openingCount)
+	s.settled.finishRestore()
 	s.header.Store(r.header)
 	return s, nil
 }

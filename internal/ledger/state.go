@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"runtime"
@@ -33,6 +34,7 @@ type State struct {
 	// mutex orders Commit with images and proofs. The goroutines of Commit and Prepare read accounts without it.
 	mutex    sync.Mutex
 	accounts pageTree
+	settled  *settledSet
 	pending  *pendingCommit
 	images   []*Image
 	history  treeHistory
@@ -49,6 +51,7 @@ type accountList struct {
 // pendingCommit is what Prepare leaves for Commit.
 type pendingCommit struct {
 	transition    *Transition
+	settled       *settledSet
 	before, after accountList // with the same indexes
 }
 
@@ -76,7 +79,7 @@ func NewState(g *genesis.Genesis, opening *GenesisAccounts) *State {
 
 // newEmptyState returns a state with zeroed storage for accountCount accounts, and without a header.
 func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount uint32) *State {
-	s := &State{opening: opening, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}}
+	s := &State{opening: opening, settled: &settledSet{}, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}}
 	s.accounts.grow(divideRoundingUp(int(accountCount), accountsPerPage))
 	s.created.tree.grow(divideRoundingUp(int(accountCount-opening.CountAccounts()), keysPerPage))
 	return s
@@ -84,7 +87,7 @@ func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount ui
 
 // Clone returns an independent copy. It must not be called between the start of Prepare and the end of Commit.
 func (s *State) Clone() *State {
-	clone := &State{opening: s.opening, rules: s.rules}
+	clone := &State{opening: s.opening, settled: s.settled.cloneSet(), rules: s.rules}
 	clone.header.Store(s.GetHeader())
 	clone.accounts.copyFrom(&s.accounts)
 	clone.created.copyFrom(&s.created)
@@ -149,11 +152,18 @@ func (s *State) Prepare(input Input) *Transition {
 	}
 	s.updateTrees(previous, &result)
 	header.AccountsRoot = s.computeAccountsRoot()
+	settled := s.settleRequests(result.applied)
+	header.SettledRoot, header.SettledCount = settled.hashNewRecords()
+	if previous.IsVersion2() || input.UpgradesHeader || header.SettledCount > 0 {
+		header.UpgradeNumber, header.PreviousSettledCount = cmp.Or(previous.UpgradeNumber, header.Number), previous.SettledCount
+		header.PreviousTimeFloorMillis = previous.GetTimeFloorMillis(1)
+		header.TimeFloorMillis = max(input.TimeFloorMillis, header.PreviousTimeFloorMillis)
+	}
 
 	transition := &Transition{Header: header, Applied: result.applied}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending = &pendingCommit{transition: transition, before: result.before, after: result.after}
+	s.pending = &pendingCommit{transition: transition, settled: settled, before: result.before, after: result.after}
 	return transition
 }
 
@@ -191,24 +201,33 @@ func (s *State) Commit(transition *Transition) {
 	for _, image := range s.images {
 		image.undoLog = append(image.undoLog, pending.before)
 	}
-	s.pending = nil
+	s.settled, s.pending = pending.settled, nil
 	s.header.Store(transition.Header)
 }
 
 // computePaymentsRoot returns Header.PaymentsRoot.
 func (s *State) computePaymentsRoot(applied []*lane.Payment) protocol.Hash {
 	s.memory.treeNodes = reuseArray(s.memory.treeNodes, merkle.CountNodes(len(applied)))
-	// This is merkle.HashLeaf of each ID: the message is a zero byte and the ID.
-	hasher := sha256batch.New(1 + len(payment.ID{}))
+	// This is Payment.HashLeaf: the message is a zero byte, the ID, and the sequence number of a ranged payment.
+	const leafSize = 1 + len(payment.ID{})
+	hasher, rangedHasher := sha256batch.New(leafSize), sha256batch.New(leafSize+8)
 	tree, _ := merkle.NewTree(s.memory.treeNodes, len(applied))
 	leaves := tree.GetLeaves()
 	for block := range lane.PrefetchBlocks(applied) {
 		for position, appliedPayment := range block {
-			*(*payment.ID)(hasher.QueueMessage(&leaves[position])[1:]) = appliedPayment.ID
+			var message []byte
+			if appliedPayment.IsRanged() {
+				message = rangedHasher.QueueMessage(&leaves[position])
+				binary.BigEndian.PutUint64(message[leafSize:], appliedPayment.Sequence)
+			} else {
+				message = hasher.QueueMessage(&leaves[position])
+			}
+			*(*payment.ID)(message[1:]) = appliedPayment.ID
 		}
 		leaves = leaves[len(block):]
 	}
 	hasher.FlushQueue()
+	rangedHasher.FlushQueue()
 	merkle.HashLevels(tree)
 	return tree.GetRoot()
 }

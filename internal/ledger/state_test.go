@@ -42,7 +42,7 @@ func mutateFields(value reflect.Value, path string, check func(path string)) {
 }
 
 func newTestHeader() *Header {
-	return &Header{Number: 7, Schedule: Schedule{
+	return &Header{Number: 7, UpgradeNumber: 6, Schedule: Schedule{
 		Batchers: [2][]protocol.ValidatorIndex{{1, 2}, {2, 2}}, Leaders: []protocol.ValidatorIndex{2, 2}, Banned: []protocol.ValidatorIndex{2, 3},
 	}}
 }

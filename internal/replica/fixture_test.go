@@ -34,6 +34,7 @@ var (
 
 // testDisk implements Store, and holds the write-ahead log.
 type testDisk struct {
+	transitions []*ledger.Transition
 	bundles     [][]byte
 	certificate []byte
 	records     []protocol.Record
@@ -48,7 +49,8 @@ type testDisk struct {
 	hasSaved, hasStoppedCleanly bool
 }
 
-func (d *testDisk) AppendCheckpoint(bundle, certificate []byte, _ *ledger.Transition) error {
+func (d *testDisk) AppendCheckpoint(bundle, certificate []byte, transition *ledger.Transition) error {
+	d.transitions = append(slices.Clip(d.transitions), transition)
 	d.bundles, d.certificate = append(d.bundles, bundle), certificate
 	return nil
 }
@@ -77,6 +79,17 @@ func (d *testDisk) SaveReservations(encoded []byte) error {
 func (d *testDisk) ClearLostVotes() error {
 	d.hasLostVotes = false
 	return nil
+}
+
+func (d *testDisk) FindSettlement(key payment.RequestKey) (ledger.Settlement, bool) {
+	for _, transition := range d.transitions {
+		for _, applied := range transition.Applied {
+			if applied.GetRequestKey() == key {
+				return ledger.NewSettlement(applied, transition.Header.Number), true
+			}
+		}
+	}
+	return ledger.Settlement{}, false
 }
 
 func (*testDisk) FindSpend(payment.Coin) (payment.ID, uint64, bool) { return payment.ID{}, 0, false }

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/attestation"
@@ -143,6 +142,7 @@ func (r *Replica) composePackages(now time.Time) {
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
 	r.voidGuard = finality.NewVoidGuard(r.tracker, r.canWitness)
+	replayGuard := finality.NewReplayGuard(r.tracker)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &members.Parameters, LaneCount: members.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
@@ -152,8 +152,7 @@ func (r *Replica) composePackages(now time.Time) {
 		},
 		ListOpposed: func(batch *lane.Batch) []int {
 			opposed := append(r.voidGuard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
-			slices.Sort(opposed)
-			return opposed
+			return replayGuard.AddBatch(batch, opposed)
 		},
 		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,

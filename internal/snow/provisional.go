@@ -65,8 +65,10 @@ func (x LockIndex) IsLocked(spend *lane.Payment) bool {
 }
 
 // IsRivalLocked reports whether a rival of spend has a lock in the open epoch, or in the closing epoch if isEligible holds for it.
-func (x LockIndex) IsRivalLocked(spend *lane.Payment, isEligible func(payment.ID) bool) bool {
-	return slices.ContainsFunc(x.listLocks(spend), func(lock lockedPayment) bool { return lock.id != spend.ID && (!lock.isClosing || isEligible(lock.id)) })
+func (x LockIndex) IsRivalLocked(spend *lane.Payment, isEligible func(id payment.ID, sequence uint64) bool) bool {
+	return slices.ContainsFunc(x.listLocks(spend), func(lock lockedPayment) bool {
+		return lock.id != spend.ID && (!lock.isClosing || isEligible(lock.id, spend.Sequence))
+	})
 }
 
 // IterateDecided yields the batch and the index of each decided entry of the closing epoch.

@@ -25,7 +25,7 @@ const (
 	lockName         = "lock"
 	metadataName     = "metadata"
 	metadataMagic    = "VLTRDIR"
-	metadataVersion  = 6 // It has the fields of versions 4 and 5, whose programs ignore the file incompleteName.
+	metadataVersion  = 7 // It has the fields of versions 4 to 6, whose programs take ranged payments for damage.
 	walName          = "wal"
 	logName          = "log"
 	maxMetadataBytes = 4096

@@ -110,5 +110,5 @@ func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
 	// That release takes a witness or a later proposal version for damage, and would truncate the log.
 	migrated, err := os.ReadFile(filepath.Join(directory, "data", "metadata"))
 	require.NoError(t, err)
-	require.Equal(t, "VLTRDIR\x06", string(migrated[:8]))
+	require.Equal(t, "VLTRDIR\x07", string(migrated[:8]))
 }

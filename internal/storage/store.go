@@ -57,7 +57,7 @@ type Options struct {
 	Self      protocol.ValidatorIndex
 	// DiskCapBytes bounds the directory. Only what recovery needs is kept in excess of it.
 	DiskCapBytes int64
-	// HistoryIndexBytes bounds the memory of payment lookups, and so their retention: 10.7 bytes per payment.
+	// HistoryIndexBytes bounds the memory of payment lookups, and so their retention: 16 bytes per payment.
 	HistoryIndexBytes int
 	// ImageWriteDuration is the longest time over which the writing of an image is spread.
 	// The default is 200 ms per checkpoint of the image interval, a tenth of the time between images.
@@ -243,6 +243,14 @@ func (s *Store) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
 func (s *Store) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, isKnown bool) {
 	return s.history.FindSpend(coin)
 }
+
+// FindSettlement implements finality.History.
+func (s *Store) FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool) {
+	return s.history.FindSettlement(key)
+}
+
+// FindLeafSequence returns the Sequence of the receipt of an applied payment.
+func (s *Store) FindLeafSequence(id payment.ID) *uint64 { return s.history.FindLeafSequence(id) }
 
 // GetPaymentPath returns the leaf index and the Merkle path of the payment under the PaymentsRoot of header epoch.
 func (s *Store) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {

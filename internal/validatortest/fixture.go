@@ -148,3 +148,8 @@ func (f *Fixture) SignPayerVoid(wallet uint64, candidate *lane.Payment) payment.
 	require.NoError(f.t, err)
 	return void
 }
+
+// FindSettlement implements finality.History, which knows no checkpoint.
+func (*Fixture) FindSettlement(payment.RequestKey) (ledger.Settlement, bool) {
+	return ledger.Settlement{}, false
+}

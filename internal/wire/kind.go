@@ -2,7 +2,7 @@
 package wire
 
 // Version is the version of all messages between validators. The transport handshake checks it.
-const Version = 8
+const Version = 9
 
 // Kind is the first byte of a message. Each kind has a row in kindSpecs.
 type Kind uint8

@@ -60,6 +60,7 @@ type archive struct {
 	mutex        sync.RWMutex
 	bundles      map[uint64][][]byte // the distinct encodings of each checkpoint
 	spends       map[payment.Coin]spend
+	settlements  map[payment.RequestKey]ledger.Settlement
 	indexedCount uint64
 }
 
@@ -79,6 +80,9 @@ func (a *archive) addCheckpoint(bundle []byte, transition *ledger.Transition) []
 		a.indexedCount = number
 		for _, applied := range transition.Applied {
 			a.spends[applied.GetCoin()] = spend{id: applied.ID, epoch: number}
+			if applied.IsRanged() {
+				a.settlements[applied.GetRequestKey()] = ledger.NewSettlement(applied, number)
+			}
 		}
 	}
 	return bundle
@@ -120,11 +124,25 @@ func (s memoryStore) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, 
 	shared := &s.owner.shard.archive
 	shared.mutex.RLock()
 	defer shared.mutex.RUnlock()
-	storedNumber, retainedCount := uint64(len(s.owner.disk.bundles)), s.owner.shard.config.RetainedCheckpointCount
-	if found, isFound := shared.spends[coin]; isFound && found.epoch <= storedNumber && (retainedCount == 0 || found.epoch+retainedCount > storedNumber) {
+	if found, isFound := shared.spends[coin]; isFound && s.hasHistory(found.epoch) {
 		return found.id, found.epoch, true
 	}
 	return payment.ID{}, 0, false
+}
+
+func (s memoryStore) FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool) {
+	shared := &s.owner.shard.archive
+	shared.mutex.RLock()
+	defer shared.mutex.RUnlock()
+	if found, isFound := shared.settlements[key]; isFound {
+		return found, s.hasHistory(found.Epoch)
+	}
+	return settlement, s.hasHistory(ledger.GetFirstPayableEpoch(key)) && s.hasHistory(key.LastEpoch)
+}
+
+func (s memoryStore) hasHistory(number uint64) bool {
+	storedNumber, retainedCount := uint64(len(s.owner.disk.bundles)), s.owner.shard.config.RetainedCheckpointCount
+	return number <= storedNumber && (retainedCount == 0 || number+retainedCount > storedNumber)
 }
 
 func (s memoryStore) SetStale(isStale bool) error {

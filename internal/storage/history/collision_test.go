@@ -40,8 +40,8 @@ func TestEveryCoinWithASharedKeyIsACandidate(t *testing.T) {
 		return binary.BigEndian.AppendUint32(make([]byte, rowSize-checksumSize-4), uint32(row))
 	}
 	index := newKeyIndex(smallIndexBytes)
-	index.insertKeys(1, make([]byte, paymentCount*keysSize), buildRow)
+	index.insertKeys(1, layout{paymentCount: paymentCount}, make([]byte, paymentCount*keysSize), buildRow)
 	for row := range paymentCount {
-		require.Contains(t, index.findCandidates(keyKindCoin, getRowField(buildRow(row), keyKindCoin)), location{number: 1, row: row, paymentCount: paymentCount})
+		require.Contains(t, index.findCandidates(keyKindCoin, getRowField(buildRow(row), keyKindCoin)), location{number: 1, row: row, sizes: layout{paymentCount: paymentCount}})
 	}
 }

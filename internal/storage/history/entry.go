@@ -23,27 +23,29 @@ const (
 	coinDigestSize = 20
 	rowSize        = len(payment.ID{}) + coinDigestSize + checksumSize
 	keySize        = 4
-	keysSize       = keySize * int(keyKindCount)
+	// rangedFlag is set in the summary size of an entry with a ranged payment. It has longer rows, a third key, and a checksum of the keys.
+	rangedFlag = 1 << 31
 )
 
-// keyKind selects one of the two lookups.
+// keyKind selects one of the lookups.
 type keyKind int
 
 const (
 	keyKindID keyKind = iota
 	keyKindCoin
+	keyKindRequest
 	keyKindCount
 )
 
 // rowFieldOffsets locates the field of a row that each lookup matches. Its first keySize bytes are the key.
-var rowFieldOffsets = [keyKindCount]int{0, len(payment.ID{})}
+var rowFieldOffsets = [keyKindCount]int{0, len(payment.ID{}), requestOffset}
 
 // getRowField returns nil if row is nil.
 func getRowField(row []byte, kind keyKind) []byte {
 	if row == nil {
 		return nil
 	}
-	fieldSizes := [keyKindCount]int{len(payment.ID{}), coinDigestSize}
+	fieldSizes := [keyKindCount]int{len(payment.ID{}), coinDigestSize, len(payment.RequestID{})}
 	return row[rowFieldOffsets[kind]:][:fieldSizes[kind]]
 }
 
@@ -72,10 +74,36 @@ func verifyChecksum(part []byte, number uint64) ([]byte, error) {
 }
 
 // layout is the content of the prefix.
-type layout struct{ paymentCount, summarySize int }
+type layout struct {
+	paymentCount, summarySize int
+	isRanged                  bool
+}
+
+func (l layout) countKeyKinds() int {
+	if l.isRanged {
+		return int(keyKindCount)
+	}
+	return int(keyKindRequest)
+}
+
+func (l layout) getRowSize() int {
+	if l.isRanged {
+		return rangedRowSize
+	}
+	return rowSize
+}
+
+// getKeysSize includes the checksum of the keys, if they have one.
+func (l layout) getKeysSize() int {
+	size := l.paymentCount * l.countKeyKinds() * keySize
+	if l.isRanged {
+		size += checksumSize
+	}
+	return size
+}
 
 func (l layout) getRowOffset(index int) int {
-	return prefixSize + l.paymentCount*keysSize + index*rowSize
+	return prefixSize + l.getKeysSize() + index*l.getRowSize()
 }
 
 func decodeLayout(prefix []byte, number uint64) (layout, error) {
@@ -83,7 +111,8 @@ func decodeLayout(prefix []byte, number uint64) (layout, error) {
 	if err != nil {
 		return layout{}, err
 	}
-	return layout{paymentCount: int(binary.LittleEndian.Uint32(fields)), summarySize: int(binary.LittleEndian.Uint32(fields[4:]))}, nil
+	summarySize := binary.LittleEndian.Uint32(fields[4:])
+	return layout{paymentCount: int(binary.LittleEndian.Uint32(fields)), summarySize: int(summarySize &^ rangedFlag), isRanged: summarySize&rangedFlag != 0}, nil
 }
 
 // Summary holds the encoded header of a snapshot and the encoded certificate with the same number.
@@ -99,29 +128,37 @@ func decodeSummary(encoded []byte, number uint64) (Summary, error) {
 	return summary, reader.Finish()
 }
 
-// encodeEntry returns the entry, which reuses buffer if that is large enough, and the slice of it that holds the keys.
-func encodeEntry(buffer []byte, number uint64, summary Summary, applied []*lane.Payment) (entry, keys []byte) {
-	encodedSummary := appendChecksum(wire.AppendBytes(wire.AppendBytes(nil, summary.Header), summary.Certificate), 0, number)
-	sizes := layout{paymentCount: len(applied), summarySize: len(encodedSummary)}
-	entry = slices.Grow(buffer[:0], sizes.getRowOffset(len(applied))+sizes.summarySize)
-	entry = binary.LittleEndian.AppendUint32(entry, uint32(sizes.paymentCount))
-	entry = binary.LittleEndian.AppendUint32(entry, uint32(sizes.summarySize))
-	entry = appendChecksum(entry, 0, number)[:sizes.getRowOffset(len(applied))]
-	keys = entry[prefixSize:sizes.getRowOffset(0)]
-	rows := entry[sizes.getRowOffset(0):]
-	fillRows(rows, applied)
-	for index := range applied {
-		row := rows[index*rowSize:][:rowSize]
-		appendChecksum(row[:rowSize-checksumSize], 0, number)
-		for kind, offset := range rowFieldOffsets {
-			*(*[keySize]byte)(keys[index*keysSize+kind*keySize:]) = [keySize]byte(row[offset:])
-		}
+func (l layout) appendPrefix(buffer []byte, number uint64) []byte {
+	summarySize := uint32(l.summarySize)
+	if l.isRanged {
+		summarySize |= rangedFlag
 	}
-	return append(entry, encodedSummary...), keys
+	return appendChecksum(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(l.paymentCount)), summarySize), 0, number)
 }
 
-// fillRows writes all of each row but its checksum.
-func fillRows(rows []byte, applied []*lane.Payment) {
+// encodeEntry returns the entry, which reuses buffer if that is large enough, and its layout.
+func encodeEntry(buffer []byte, number uint64, summary Summary, applied []*lane.Payment) (entry []byte, sizes layout) {
+	encodedSummary := appendChecksum(wire.AppendBytes(wire.AppendBytes(nil, summary.Header), summary.Certificate), 0, number)
+	sizes = layout{paymentCount: len(applied), summarySize: len(encodedSummary), isRanged: slices.ContainsFunc(applied, (*lane.Payment).IsRanged)}
+	rowsEnd, kindCount, rowSize := sizes.getRowOffset(len(applied)), sizes.countKeyKinds(), sizes.getRowSize()
+	entry = sizes.appendPrefix(slices.Grow(buffer[:0], rowsEnd+sizes.summarySize), number)
+	rows := entry[sizes.getRowOffset(0):rowsEnd]
+	clear(rows)
+	fillRows(rows, rowSize, applied)
+	for row := range slices.Chunk(rows, rowSize) {
+		appendChecksum(row[:rowSize-checksumSize], 0, number)
+		for _, offset := range rowFieldOffsets[:kindCount] {
+			entry = binary.LittleEndian.AppendUint32(entry, binary.LittleEndian.Uint32(row[offset:]))
+		}
+	}
+	if sizes.isRanged {
+		entry = appendChecksum(entry, prefixSize, number)
+	}
+	return append(entry[:rowsEnd], encodedSummary...), sizes
+}
+
+// fillRows writes all of each zeroed row but its checksum.
+func fillRows(rows []byte, rowSize int, applied []*lane.Payment) {
 	hasher := sha256batch.New(coinSize)
 	for block := range lane.PrefetchBlocks(applied) {
 		for group := range slices.Chunk(block, sha256batch.LaneCount) {
@@ -129,6 +166,9 @@ func fillRows(rows []byte, applied []*lane.Payment) {
 				coin := (*[coinSize]byte)(hasher.GetMessage(index))
 				*(*payment.Address)(coin[:]), *(*payment.ID)(rows[index*rowSize:]) = spend.Payer, spend.ID
 				binary.BigEndian.PutUint64(coin[len(spend.Payer):], spend.Sequence)
+				if spend.IsRanged() {
+					fillRequestFields(rows[index*rowSize:], spend)
+				}
 			}
 			for _, digest := range hasher.ComputeDigests(len(group)) {
 				*(*[coinDigestSize]byte)(rows[len(payment.ID{}):]) = [coinDigestSize]byte(digest[:])

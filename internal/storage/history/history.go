@@ -1,5 +1,5 @@
 // Package history answers lookups about recently applied checkpoints: a payment by its ID, the
-// spender of a coin, a payment's Merkle path, and headers with their certificates.
+// spender of a coin, the settlement of a request, a payment's Merkle path, and headers with their certificates.
 //
 // Every answer comes from checksummed bytes on disk. The in-memory index only proposes rows, so a
 // damaged file can make a payment unknown but never gives a wrong answer (R6).
@@ -25,6 +25,9 @@ import (
 // maxCachedTrees is the number of payment trees that are kept for receipts; each is about 2 MB at peak load.
 const maxCachedTrees = 3
 
+// numberRange holds the checkpoints from first to next-1.
+type numberRange struct{ first, next uint64 }
+
 type cachedTree struct {
 	number uint64
 	tree   merkle.Tree
@@ -39,6 +42,8 @@ type History struct {
 
 	indexMutex sync.RWMutex
 	index      keyIndex
+	// indexed is the newest range of checkpoints of which index has received every request, from undamaged keys.
+	indexed numberRange
 
 	treeMutex sync.Mutex // held while a tree is built, so receipts use one core at most
 	trees     []cachedTree
@@ -67,8 +72,8 @@ func Open(options checkpointlog.Options, indexBytes int, logger *slog.Logger) (*
 // rebuildIndex reads the keys of as many of the newest checkpoints as the index holds.
 func (h *History) rebuildIndex() error {
 	type indexedEntry struct {
-		number       uint64
-		paymentCount int
+		number uint64
+		sizes  layout
 	}
 	var entries []indexedEntry // newest first
 	freeCount := h.index.maxGenerations * h.index.generationPayments
@@ -78,22 +83,40 @@ func (h *History) rebuildIndex() error {
 			if err = h.ignoreDamage(err); err != nil {
 				return err
 			}
-			if freeCount -= sizes.paymentCount; freeCount >= 0 && sizes.paymentCount > 0 {
-				entries = append(entries, indexedEntry{number - 1, sizes.paymentCount})
+			if freeCount -= sizes.paymentCount; freeCount >= 0 && sizes.summarySize > 0 {
+				entries = append(entries, indexedEntry{number - 1, sizes})
 			}
 		}
 	}
 	for _, entry := range slices.Backward(entries) {
-		keys, err := h.log.ReadPart(entry.number, prefixSize, entry.paymentCount*keysSize)
+		keys, err := h.log.ReadPart(entry.number, prefixSize, entry.sizes.getKeysSize())
+		if err == nil && entry.sizes.isRanged { // A damaged key would hide a paid request (R6).
+			_, err = verifyChecksum(keys, entry.number)
+		}
 		if err == nil {
-			h.index.insertKeys(entry.number, keys, func(row int) []byte {
-				return h.readRow(location{number: entry.number, row: row, paymentCount: entry.paymentCount})
+			h.indexEntry(entry.number, entry.sizes, keys, func(row int) []byte {
+				return h.readRow(location{number: entry.number, row: row, sizes: entry.sizes})
 			})
 		} else if err = h.ignoreDamage(err); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// indexEntry adds a checkpoint after all indexed ones. readRow returns nil for a damaged row, which the index then lacks.
+func (h *History) indexEntry(number uint64, sizes layout, keys []byte, readRow func(row int) []byte) {
+	if number != h.indexed.next {
+		h.indexed.first = number
+	}
+	h.indexed.next = number + 1
+	h.index.insertKeys(number, sizes, keys, func(index int) []byte {
+		row := readRow(index)
+		if row == nil {
+			h.indexed.first = number + 1
+		}
+		return row
+	})
 }
 
 func (h *History) ignoreDamage(err error) error {
@@ -135,14 +158,14 @@ func (h *History) Append(number uint64, summary Summary, applied []*lane.Payment
 	if number < h.log.GetNextNumber() {
 		return nil
 	}
-	entry, keys := encodeEntry(h.entryBuffer, number, summary, applied)
+	entry, sizes := encodeEntry(h.entryBuffer, number, summary, applied)
 	h.entryBuffer = entry
 	if err := h.log.Append(number, entry); err != nil {
 		return err
 	}
 	h.indexMutex.Lock()
 	defer h.indexMutex.Unlock()
-	h.index.insertKeys(number, keys, func(row int) []byte { return entry[layout{paymentCount: len(applied)}.getRowOffset(row):] })
+	h.indexEntry(number, sizes, entry[prefixSize:], func(row int) []byte { return entry[sizes.getRowOffset(row):] })
 	return nil
 }
 
@@ -154,13 +177,13 @@ func (h *History) DiscardFrom(number uint64) error {
 	if err := h.log.Resume(number); err != nil {
 		return err
 	}
-	h.index.generations = nil
+	h.index.generations, h.indexed = nil, numberRange{}
 	return h.rebuildIndex()
 }
 
 // readRow returns nil for a row that is damaged or pruned.
 func (h *History) readRow(stored location) []byte {
-	row, err := h.log.ReadPart(stored.number, layout{paymentCount: stored.paymentCount}.getRowOffset(stored.row), rowSize)
+	row, err := h.log.ReadPart(stored.number, stored.sizes.getRowOffset(stored.row), stored.sizes.getRowSize())
 	if err == nil {
 		row, err = verifyChecksum(row, stored.number)
 	}
@@ -171,39 +194,43 @@ func (h *History) readRow(stored location) []byte {
 	return row
 }
 
-// findRow returns the payment of the row whose field of the given kind equals field.
-func (h *History) findRow(kind keyKind, field []byte) (payment.ID, location, bool) {
+// findRow returns the row whose field of the given kind equals field. If that is nil, the checkpoints of searched have no such request.
+func (h *History) findRow(kind keyKind, field []byte) (row []byte, found location, searched numberRange) {
 	h.indexMutex.RLock()
 	candidates := h.index.findCandidates(kind, field)
+	searched = numberRange{max(h.indexed.first, h.index.discardedNumber+1), h.indexed.next}
 	h.indexMutex.RUnlock()
 	for _, candidate := range candidates {
-		if row := h.readRow(candidate); bytes.Equal(getRowField(row, kind), field) {
-			return payment.ID(row), candidate, true
+		if row := h.readRow(candidate); row == nil {
+			searched.first = max(searched.first, candidate.number+1)
+		} else if bytes.Equal(getRowField(row, kind), field) {
+			return row, candidate, searched
 		}
 	}
-	return payment.ID{}, location{}, false
+	return nil, location{}, searched
 }
 
 // FindPayment returns the checkpoint that applied the payment.
 func (h *History) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
-	_, found, isKnown := h.findRow(keyKindID, id[:])
-	return found.number, isKnown
+	row, found, _ := h.findRow(keyKindID, id[:])
+	return found.number, row != nil
 }
 
 // FindSpend returns the applied payment that spent coin, and its checkpoint.
 func (h *History) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, isKnown bool) {
 	digest := computeCoinDigest(coin)
-	id, found, isKnown := h.findRow(keyKindCoin, digest[:])
-	return id, found.number, isKnown
+	row, found, _ := h.findRow(keyKindCoin, digest[:])
+	copy(id[:], row)
+	return id, found.number, row != nil
 }
 
 // GetPaymentPath returns the position and the Merkle path of the payment under the payments root of its checkpoint.
 func (h *History) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {
-	_, found, isKnown := h.findRow(keyKindID, id[:])
-	if !isKnown {
+	row, found, _ := h.findRow(keyKindID, id[:])
+	if row == nil {
 		return 0, 0, nil, false
 	}
-	tree, err := h.loadTree(found.number, found.paymentCount)
+	tree, err := h.loadTree(found.number, found.sizes)
 	if err != nil {
 		h.reportReadError(err)
 		return 0, 0, nil, false
@@ -211,7 +238,7 @@ func (h *History) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [
 	return found.number, found.row, tree.GetPath(found.row), true
 }
 
-func (h *History) loadTree(number uint64, paymentCount int) (merkle.Tree, error) {
+func (h *History) loadTree(number uint64, sizes layout) (merkle.Tree, error) {
 	h.treeMutex.Lock()
 	defer h.treeMutex.Unlock()
 	for _, cached := range h.trees {
@@ -219,13 +246,9 @@ func (h *History) loadTree(number uint64, paymentCount int) (merkle.Tree, error)
 			return cached.tree, nil
 		}
 	}
-	ids, err := h.readIDs(number, paymentCount)
+	leaves, err := h.readLeaves(number, sizes)
 	if err != nil {
 		return merkle.Tree{}, err
-	}
-	leaves := make([][32]byte, len(ids))
-	for index := range ids {
-		leaves[index] = merkle.HashLeaf(ids[index][:])
 	}
 	if len(h.trees) == maxCachedTrees {
 		h.trees = slices.Delete(h.trees, 0, 1)
@@ -235,31 +258,31 @@ func (h *History) loadTree(number uint64, paymentCount int) (merkle.Tree, error)
 	return tree, nil
 }
 
-func (h *History) readIDs(number uint64, paymentCount int) ([]payment.ID, error) {
-	rows, err := h.log.ReadPart(number, layout{paymentCount: paymentCount}.getRowOffset(0), paymentCount*rowSize)
+func (h *History) readLeaves(number uint64, sizes layout) ([][32]byte, error) {
+	rows, err := h.log.ReadPart(number, sizes.getRowOffset(0), sizes.paymentCount*sizes.getRowSize())
 	if err != nil {
 		return nil, err
 	}
-	ids := make([]payment.ID, 0, paymentCount)
-	for row := range slices.Chunk(rows, rowSize) {
+	leaves := make([][32]byte, 0, sizes.paymentCount)
+	for row := range slices.Chunk(rows, sizes.getRowSize()) {
 		if _, err := verifyChecksum(row, number); err != nil {
 			return nil, err
 		}
-		ids = append(ids, payment.ID(row))
+		leaves = append(leaves, payment.HashPaymentLeaf(payment.ID(row), getLeafSequence(row)))
 	}
-	return ids, nil
+	return leaves, nil
 }
 
-// ListPaymentIDs returns the IDs of the payments that checkpoint number applied.
-func (h *History) ListPaymentIDs(number uint64) (ids []payment.ID, isKnown bool) {
-	found, err := h.readLayout(number)
+// ListPaymentLeaves returns the results of HashLeaf for the payments that checkpoint number applied.
+func (h *History) ListPaymentLeaves(number uint64) (leaves [][32]byte, isKnown bool) {
+	sizes, err := h.readLayout(number)
 	if err == nil {
-		ids, err = h.readIDs(number, found.paymentCount)
+		leaves, err = h.readLeaves(number, sizes)
 	}
 	if err != nil {
 		h.reportReadError(err)
 	}
-	return ids, err == nil
+	return leaves, err == nil
 }
 
 // GetSummary returns the header and the certificate of checkpoint number.

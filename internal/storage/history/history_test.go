@@ -42,24 +42,27 @@ func drawPayments(random *rand.Rand, count int) []*lane.Payment {
 
 // expandKeys returns a row whose fields start with the first keys.
 func expandKeys(keys []byte) []byte {
-	row := make([]byte, rowSize)
+	row := make([]byte, rangedRowSize)
 	for kind, offset := range rowFieldOffsets {
 		copy(row[offset:], keys[kind*keySize:][:keySize])
 	}
 	return row
 }
 
+const keysSize = keySize * int(keyKindCount)
+
 func TestIndexFindsRowsAcrossGenerationsAndDropsOldest(t *testing.T) {
 	const paymentCount, checkpointCount = 100_000, 20 // 2.5 generations
 	index := newKeyIndex(2 * GenerationBytes)
+	sizes := layout{paymentCount: paymentCount, isRanged: true}
 	keys := make([][]byte, checkpointCount)
 	for number := range keys {
 		keys[number] = make([]byte, paymentCount*keysSize)
 		_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(keys[number])
-		index.insertKeys(uint64(number), keys[number], func(row int) []byte { return expandKeys(keys[number][row*keysSize:]) })
+		index.insertKeys(uint64(number), sizes, keys[number], func(row int) []byte { return expandKeys(keys[number][row*keysSize:]) })
 	}
 	for ordinal := 0; ordinal < paymentCount*checkpointCount; ordinal += 37 {
-		expected := location{number: uint64(ordinal / paymentCount), row: ordinal % paymentCount, paymentCount: paymentCount}
+		expected := location{number: uint64(ordinal / paymentCount), row: ordinal % paymentCount, sizes: sizes}
 		for kind := range keyKindCount {
 			candidates := index.findCandidates(kind, getRowField(expandKeys(keys[expected.number][expected.row*keysSize:]), kind))
 			if isFound := slices.Contains(candidates, expected); isFound != (ordinal >= index.generationPayments) {

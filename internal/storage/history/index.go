@@ -31,7 +31,7 @@ const (
 type span struct {
 	number                 uint64
 	firstOrdinal, firstRow int
-	checkpointPaymentCount int
+	sizes                  layout
 }
 
 type generation struct {
@@ -42,8 +42,9 @@ type generation struct {
 
 // location identifies a row.
 type location struct {
-	number            uint64
-	row, paymentCount int
+	number uint64
+	row    int
+	sizes  layout
 }
 
 type keyIndex struct {
@@ -53,6 +54,8 @@ type keyIndex struct {
 	slotMask           uint32
 	generationPayments int
 	generations        []*generation // oldest first
+	// discardedNumber is the last checkpoint of which a payment was discarded, or 0.
+	discardedNumber uint64
 }
 
 // newKeyIndex returns an index of at most sizeBytes, unless that is below two generations of minSlotCount slots.
@@ -91,7 +94,8 @@ func (x *keyIndex) prepareGeneration() *generation {
 	}
 	created := &generation{}
 	if count == x.maxGenerations {
-		created.tables = x.generations[0].tables
+		oldest := x.generations[0]
+		created.tables, x.discardedNumber = oldest.tables, oldest.spans[len(oldest.spans)-1].number
 		x.generations = slices.Delete(x.generations, 0, 1)
 	}
 	for kind, table := range created.tables {
@@ -104,16 +108,16 @@ func (x *keyIndex) prepareGeneration() *generation {
 }
 
 // insertKeys adds the payments of checkpoint number, given as the keys of its entry. readRow returns nil for a damaged row.
-func (x *keyIndex) insertKeys(number uint64, keys []byte, readRow func(row int) []byte) {
-	paymentCount := len(keys) / keysSize
+func (x *keyIndex) insertKeys(number uint64, sizes layout, keys []byte, readRow func(row int) []byte) {
+	paymentCount, keysSize := sizes.paymentCount, sizes.countKeyKinds()*keySize
 	for row := 0; row < paymentCount; {
 		target := x.prepareGeneration()
 		count := min(paymentCount-row, x.generationPayments-target.paymentCount)
-		target.spans = append(target.spans, span{number: number, firstOrdinal: target.paymentCount, firstRow: row, checkpointPaymentCount: paymentCount})
-		for kind := range target.tables {
+		target.spans = append(target.spans, span{number: number, firstOrdinal: target.paymentCount, firstRow: row, sizes: sizes})
+		for kind := range sizes.countKeyKinds() {
 			for offset := 0; offset < count; offset += insertBlockSize {
 				readField := func(position int) []byte { return getRowField(readRow(row+offset+position), keyKind(kind)) }
-				x.insertBlock(target.tables[kind], keys[(row+offset)*keysSize+kind*keySize:], min(insertBlockSize, count-offset), target.paymentCount+offset, readField)
+				x.insertBlock(target, keyKind(kind), keys[(row+offset)*keysSize+kind*keySize:], keysSize, min(insertBlockSize, count-offset), target.paymentCount+offset, readField)
 			}
 		}
 		target.paymentCount += count
@@ -123,7 +127,8 @@ func (x *keyIndex) insertKeys(number uint64, keys []byte, readRow func(row int) 
 
 // insertBlock inserts count keys, keysSize bytes apart, with consecutive ordinals. It first loads their
 // home slots in a loop without a dependent branch, so that the cache misses overlap.
-func (x *keyIndex) insertBlock(table []uint32, keys []byte, count, firstOrdinal int, readField func(position int) []byte) {
+func (x *keyIndex) insertBlock(target *generation, kind keyKind, keys []byte, keysSize, count, firstOrdinal int, readField func(position int) []byte) {
+	table := target.tables[kind]
 	var hashes [insertBlockSize]uint32
 	for position := range count {
 		hashes[position] = x.hashKey(keys[position*keysSize:])
@@ -134,6 +139,9 @@ func (x *keyIndex) insertBlock(table []uint32, keys []byte, count, firstOrdinal 
 	}
 	runtime.KeepAlive(loaded)
 	for position, hash := range hashes[:count] {
+		if kind == keyKindRequest && binary.LittleEndian.Uint32(keys[position*keysSize:]) == 0 {
+			continue
+		}
 		slot, matchCount := x.findFreeSlot(table, hash)
 		if matchCount >= maxKeyMatches {
 			field := readField(position)
@@ -171,7 +179,7 @@ func (x *keyIndex) appendMatches(candidates []location, searched *generation, ki
 
 func (g *generation) locateOrdinal(ordinal int) location {
 	found := g.spans[sort.Search(len(g.spans), func(index int) bool { return g.spans[index].firstOrdinal > ordinal })-1]
-	return location{number: found.number, row: found.firstRow + ordinal - found.firstOrdinal, paymentCount: found.checkpointPaymentCount}
+	return location{number: found.number, row: found.firstRow + ordinal - found.firstOrdinal, sizes: found.sizes}
 }
 
 // getFirstNumber returns the oldest checkpoint with an indexed payment, if the index has reached its memory limit, or else 0.

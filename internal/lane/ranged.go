@@ -1,0 +1,116 @@
+package lane
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+// In a body with ranged payments, a uvarint tag follows the signature of each payment. Its low formBits are one of these forms.
+// The other bits are the zigzag-encoded difference of last_epoch from the base epoch. The fourth form is reserved for further kinds.
+const (
+	// formExact is a payment of version 1. Nothing follows the tag.
+	formExact = iota
+	// formTransfer is followed by the nonce.
+	formTransfer
+	// formFullTransfer is followed by the nonce, min_sequence, and the count and the keys of the replaced requests.
+	formFullTransfer
+
+	formBits = 2
+	// maxRangedTailSize bounds the output of appendRangedTail.
+	maxRangedTailSize = 2*binary.MaxVarintLen64 + 2 + 1 + payment.MaxReplacedRequests*(len(payment.RequestID{})+8)
+)
+
+// requestSeeds keep payers from choosing requests that collide in hash tables. No behavior depends on their values.
+var requestSeeds = [2]uint64{HashAddress(&payment.Address{1}), HashAddress(&payment.Address{2})}
+
+// HashRequest returns a hash of id for in-memory tables. It differs between processes.
+func HashRequest(id *payment.RequestID) uint64 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(id[:])^requestSeeds[0], binary.LittleEndian.Uint64(id[8:])^requestSeeds[1])
+	return high ^ low
+}
+
+// GetRequestKey returns the key of a ranged payment's request without computing it again.
+func (p *Payment) GetRequestKey() payment.RequestKey {
+	return payment.RequestKey{ID: p.RequestID, LastEpoch: p.LastEpoch}
+}
+
+// HasSameRequest reports whether p and other are ranged payments or voids of which at most one can apply.
+func (p *Payment) HasSameRequest(other *Payment) bool {
+	return p.IsRanged() && p.GetRequestKey() == other.GetRequestKey() && p.Payer == other.Payer
+}
+
+// CountRecords returns the most records that the payment can add to the settled set.
+func (p *Payment) CountRecords() int {
+	if !p.IsRanged() {
+		return 0
+	}
+	return 1 + p.Replaced.CountKeys()
+}
+
+// findBaseEpoch returns the median LastEpoch of the ranged payments, or 0 if there are none.
+func findBaseEpoch(payments []Payment) uint64 {
+	lastEpochs := make([]uint64, 0, len(payments))
+	for index := range payments {
+		if payments[index].IsRanged() {
+			lastEpochs = append(lastEpochs, payments[index].LastEpoch)
+		}
+	}
+	if len(lastEpochs) == 0 {
+		return 0
+	}
+	slices.Sort(lastEpochs)
+	return lastEpochs[len(lastEpochs)/2]
+}
+
+func decodeZigzag(zigzag uint64) uint64 { return zigzag>>1 ^ -(zigzag & 1) }
+
+func appendRangedTail(body []byte, packed *payment.Payment, baseEpoch uint64) []byte {
+	if !packed.IsRanged() {
+		return append(body, formExact)
+	}
+	difference, form := int64(packed.LastEpoch-baseEpoch), uint64(formTransfer)
+	if packed.MinSequence != 0 || packed.Replaced.CountKeys() > 0 {
+		form = formFullTransfer
+	}
+	body = binary.AppendUvarint(body, uint64(difference<<1^difference>>63)<<formBits|form)
+	if body = binary.BigEndian.AppendUint16(body, packed.Nonce); form == formTransfer {
+		return body
+	}
+	body = wire.AppendUvarint(binary.AppendUvarint(body, packed.MinSequence), packed.Replaced.CountKeys())
+	for key := range packed.Replaced.IterateKeys() {
+		body = binary.AppendUvarint(append(body, key.ID[:]...), key.LastEpoch)
+	}
+	return body
+}
+
+// readRangedTail is the inverse of appendRangedTail.
+func readRangedTail(reader *wire.Reader, decoded *payment.Payment, baseEpoch uint64) {
+	tag := reader.ReadUvarint()
+	if tag == formExact {
+		return
+	}
+	var nonce [2]byte
+	reader.ReadInto(nonce[:])
+	decoded.Kind, decoded.LastEpoch, decoded.Nonce = payment.KindTransfer, baseEpoch+decodeZigzag(tag>>formBits), binary.BigEndian.Uint16(nonce[:])
+	switch tag % (1 << formBits) {
+	case formTransfer:
+	case formFullTransfer:
+		decoded.MinSequence = reader.ReadUvarint()
+		keys := make([]payment.RequestKey, reader.ReadInt(payment.MaxReplacedRequests))
+		for index := range keys {
+			reader.ReadInto(keys[index].ID[:])
+			keys[index].LastEpoch = reader.ReadUvarint()
+		}
+		decoded.Replaced = payment.NewReplacedRequests(keys...)
+	default:
+		reader.Fail()
+	}
+	// R17: the signature covers MinSequence, but not the Sequence that the batcher has chosen.
+	if decoded.Sequence < decoded.MinSequence || decoded.ValidateKind() != nil {
+		reader.Fail()
+	}
+}
