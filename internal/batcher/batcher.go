@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
@@ -245,7 +246,8 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	}
 	for _, next := range b.blocked {
 		chain := b.chains.GetChain(&next.Payment)
-		isPermitted := chain.IsInWindow(&next.Payment) || chain.IsNearRun(&next.Payment) && next.Amount <= chain.Balance
+		isPermitted := chain.IsInWindow(&next.Payment) || chain.IsNearRun(&next.Payment) &&
+			!chain.CheckDebit(next.Sequence, next.Amount).HasAny(accounting.InsufficientFunds)
 		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.NextSequence && isPermitted
 		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && b.isPayable(&next.Payment) {
 			b.selectPayment(next)
@@ -258,10 +260,10 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	}
 }
 
-// isPayable reports whether the final payments alone fund candidate, and its sequence number is within payerchain.MaxSequenceGap.
+// isPayable reports whether the final payments alone fund candidate, whose coin is unspent, and its sequence number is within payerchain.MaxSequenceGap.
 func (b *Batcher) isPayable(candidate *lane.Payment) bool {
-	payer := b.config.Accounts.GetPayer(candidate)
-	return candidate.Sequence <= payer.NextSequence+payerchain.MaxSequenceGap && candidate.Amount <= payer.Balance && b.config.Accounts.IsDepositAllowed(candidate)
+	return candidate.Sequence <= b.config.Accounts.GetPayer(candidate).NextSequence+payerchain.MaxSequenceGap &&
+		!b.config.Accounts.IsUnpayable(candidate)
 }
 
 // skipInactive moves the payments that need no check from the queue to b.skipped.

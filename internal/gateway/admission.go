@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/payerchain"
@@ -58,7 +59,8 @@ func checkPayable(tracker *finality.Tracker, spend *lane.Payment, reservedAmount
 	} else if spend.Sequence-payer.NextSequence > payerchain.MaxSequenceGap {
 		return DeclineSequenceTooFar
 	}
-	if reservedAmount > payer.Balance || spend.Amount > payer.Balance-reservedAmount {
+	payer.Balance -= min(reservedAmount, payer.Balance)
+	if payer.CheckDebit(spend.Sequence, spend.Amount).HasAny(accounting.InsufficientFunds) {
 		return DeclineInsufficientFunds
 	}
 	if !tracker.IsDepositAllowed(spend) {

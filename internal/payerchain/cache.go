@@ -64,7 +64,7 @@ func (c *Cache) GetClosingEpoch() uint64 { return c.snapshot.GetHeader().Number 
 func (c *Cache) computeChain(candidate *lane.Payment) Chain {
 	payer := c.accounts.GetPayer(candidate)
 	chain := Chain{
-		NextSequence: payer.NextSequence, Balance: payer.Balance, LastLane: -1,
+		Account: payer, LastLane: -1,
 		FinalSequence: payer.NextSequence, finalBalance: payer.Balance, recentSpendCount: c.accounts.CountRecentSpends(candidate),
 	}
 	if closingEpoch := c.GetClosingEpoch(); c.accounts.IsBehindEarlierSpend(candidate, closingEpoch) {

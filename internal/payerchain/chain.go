@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 )
@@ -32,7 +33,7 @@ const PriorityCount = 66
 // Chain is a payer's account after its final payments and the unbroken run of funded live entries that follows them.
 // An entry at NextSequence or before it can become final. An entry after it is behind a gap.
 type Chain struct {
-	NextSequence, Balance uint64
+	accounting.Account
 	// LastLane is the lane of the last entry of the run, or -1.
 	LastLane int
 	// Epoch is the earliest epoch in which the payments after epochSequence can apply (R5).
@@ -43,7 +44,8 @@ type Chain struct {
 
 // CanEnter reports whether the payments before candidate all have entries, and leave the funds for it.
 func (c *Chain) CanEnter(candidate *lane.Payment) bool {
-	return candidate.Sequence < c.NextSequence || candidate.Sequence == c.NextSequence && candidate.Amount <= c.Balance
+	violations := c.CheckDebit(candidate.Sequence, candidate.Amount)
+	return violations == 0 || violations.HasAny(accounting.CoinSpent)
 }
 
 // IsInWindow reports whether candidate may have an entry although a gap precedes it. A busy payer needs that when its payments
@@ -78,13 +80,14 @@ func (c *Chain) DropMisordered(entries []snow.Entry) []snow.Entry {
 
 // AddEntry extends the run if candidate is its next payment.
 func (c *Chain) AddEntry(candidate *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
-	if candidate.Sequence != c.NextSequence || candidate.Amount > c.Balance {
+	if c.CheckDebit(candidate.Sequence, candidate.Amount) != 0 {
 		return false
 	}
 	if epoch > c.Epoch {
 		c.Epoch, c.epochSequence = epoch, candidate.Sequence
 	}
-	c.NextSequence, c.Balance, c.LastLane = c.NextSequence+1, c.Balance-candidate.Amount, laneIndex
+	c.ApplyDebit(candidate.Amount)
+	c.LastLane = laneIndex
 	return true
 }
 
