@@ -43,6 +43,9 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 		reply.Outcome = newFinalOutcome(submitted.ID, epoch)
 		return nil
 	}
+	if submitted.IsRanged() { // R6: no rival refuses it.
+		return nil
+	}
 	spend, epoch, isArchived := s.findArchivedSpend(ctx, submitted.GetCoin())
 	switch {
 	case !isArchived:
@@ -61,7 +64,7 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 		return nil
 	}
 	reply.Outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
-	s.outcomes.recordOutcome(reply.Outcome)
+	s.outcomes.recordOutcome(extractOutcome(reply))
 	return rival
 }
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+
+	"voltra.dev/voltra/payment"
 )
 
 const jsonContentType = "application/json"
@@ -14,13 +16,14 @@ const jsonContentType = "application/json"
 // signedPayment is the schema of payment.Signed, whose JSON form is not derived from its fields.
 type signedPayment struct {
 	Payer     string `json:"payer" doc:"Address: the Ed25519 public key in bech32m with the prefix vlt"`
-	Sequence  string `json:"sequence" pattern:"^[0-9]+$" doc:"An account's first payment has 0"`
+	Sequence  string `json:"sequence,omitempty" pattern:"^[0-9]+$" doc:"Required without kind, and not allowed with it. An account's first payment has 0"`
 	Payee     string `json:"payee" doc:"Address"`
 	Amount    string `json:"amount" pattern:"^[0-9]+$" doc:"Minor units, at least 1"`
 	ExpiresAt string `json:"expires_at" format:"date-time" doc:"Whole seconds"`
 	Reference string `json:"reference" pattern:"^[0-9a-fA-F]{32}$" doc:"16 bytes that the shop chooses"`
 	Signature string `json:"signature" pattern:"^[0-9a-fA-F]{128}$" doc:"Ed25519 signature of the 32 bytes of the payment ID"`
 	PaymentID string `json:"payment_id,omitempty" pattern:"^[0-9a-fA-F]{64}$" doc:"Ignored: the validator computes the ID"`
+	payment.RangedFields
 }
 
 // paymentVoid is the schema of payment.Void.
@@ -67,7 +70,7 @@ func findSchemaType(document *huma.OpenAPI, name string) reflect.Type {
 func (s *Server) describePaymentRoutes() {
 	document := s.routes.OpenAPI()
 	lookup := document.Paths["/v1/payments/{payment_id}"].Get
-	lookup.Responses["200"].Description = "The payment is final or refused"
+	lookup.Responses["200"].Description = "The payment is final, a duplicate or refused"
 	lookup.Responses["202"] = &huma.Response{Description: "The payment is pending", Content: lookup.Responses["200"].Content}
 
 	bodySchema := document.Components.Schemas.Schema(reflect.TypeFor[signedPayment](), true, "")
@@ -90,7 +93,7 @@ func (s *Server) describePaymentRoutes() {
 	document.Components.Schemas.Map()["PaymentVoid"].AdditionalProperties = false
 	void := submission
 	void.OperationID, void.Path, void.Summary = "void-payment", voidPath, "Refuse an unpayable payment or cancel a payment"
-	void.Description = "Idempotent on any validator. The response is the outcome of the payment: refused, or final if it came first."
+	void.Description = "Idempotent on any validator. The response is the outcome of the payment: refused, or final or duplicate if its request was paid first."
 	void.RequestBody = &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{jsonContentType: {Schema: voidSchema}}}
 	document.AddOperation(&void)
 }

@@ -65,12 +65,10 @@ func (s *Server) observeOutcome(ctx context.Context, observed *lane.Payment, inp
 		return payment.Response{}, s.chooseDecline(&reply)
 	} else if reply.IsForgotten {
 		if epoch, isKnown := s.config.Backend.FindPayment(observed.ID); isKnown {
-			return newResponse(newFinalOutcome(observed.ID, epoch)), nil
+			return s.addPaymentTime(newResponse(newFinalOutcome(observed.ID, epoch))), nil
 		}
 	}
-	response := newResponse(reply.Outcome)
-	response.IsForgotten, response.Attestations = reply.IsForgotten, payment.EncodeAttestations(reply.Attestations)
-	return response, nil
+	return s.buildResponse(&reply), nil
 }
 
 func describeOutcomeRoute(document *huma.OpenAPI) {

@@ -3,8 +3,10 @@ package api
 import (
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
@@ -83,35 +85,64 @@ func (m *recentMap[V]) dropOlderHalf() {
 
 // outcomeTable holds recent irrevocable outcomes and the lookups that wait for one.
 type outcomeTable struct {
+	startedAt time.Time
+
 	mutex  sync.Mutex
-	finals recentMap[uint64] // the epoch of each payment
-	// refusals also holds, with StatusPending, payments whose coin is spent by an unknown payment.
-	refusals recentMap[payment.Outcome]
+	finals recentMap[recentFinal]
+	// refusals also holds duplicates, and with StatusPending the payments whose outcome is past retention.
+	refusals recentMap[knownOutcome]
 	waiters  map[payment.ID]*outcomeWaiters
+}
+
+type recentFinal struct {
+	epoch uint64
+	// finalTime is the time since outcomeTable.startedAt at which the rounds made the payment final, or 0 if they did not.
+	finalTime time.Duration
+}
+
+// knownOutcome is an outcome with the ID of the first payment, if it is a duplicate.
+type knownOutcome struct {
+	payment.Outcome
+	firstID *payment.ID
+}
+
+func (o knownOutcome) buildResponse() payment.Response {
+	response := newResponse(o.Outcome)
+	response.FirstPaymentID = o.firstID
+	return response
+}
+
+func extractOutcome(reply *gateway.Reply) knownOutcome {
+	if reply.Outcome.Status == payment.StatusDuplicate {
+		return knownOutcome{Outcome: reply.Outcome, firstID: new(reply.Settlement.ID)}
+	}
+	return knownOutcome{Outcome: reply.Outcome}
 }
 
 // outcomeWaiters is shared by all lookups of one payment. outcome is valid once resolved is closed.
 type outcomeWaiters struct {
 	count    int
 	resolved chan struct{}
-	outcome  payment.Outcome
+	outcome  knownOutcome
 }
 
 func newOutcomeTable() *outcomeTable {
 	return &outcomeTable{
-		finals:   newRecentMap[uint64](maxRecentFinals),
-		refusals: newRecentMap[payment.Outcome](maxRecentRefusals),
-		waiters:  map[payment.ID]*outcomeWaiters{},
+		startedAt: time.Now(),
+		finals:    newRecentMap[recentFinal](maxRecentFinals),
+		refusals:  newRecentMap[knownOutcome](maxRecentRefusals),
+		waiters:   map[payment.ID]*outcomeWaiters{},
 	}
 }
 
 // recordOutcome stores an outcome and, if it is irrevocable, wakes its waiters.
-func (t *outcomeTable) recordOutcome(outcome payment.Outcome) {
+func (t *outcomeTable) recordOutcome(outcome knownOutcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch outcome.Status {
 	case payment.StatusFinal:
-		t.finals.setValue(outcome.ID, outcome.Epoch)
+		earlier, _ := t.finals.getValue(outcome.ID)
+		t.finals.setValue(outcome.ID, recentFinal{epoch: outcome.Epoch, finalTime: earlier.finalTime})
 	case payment.StatusRefused:
 		t.refusals.setValue(outcome.ID, outcome)
 	default:
@@ -125,14 +156,15 @@ func (t *outcomeTable) recordOutcome(outcome payment.Outcome) {
 
 // recordFinals is recordOutcome for a block of final payments, whose cache misses overlap.
 func (t *outcomeTable) recordFinals(block []finality.Finalized) {
+	finalTime := time.Since(t.startedAt)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, final := range block {
 		t.finals.prefetchKey(&final.Payment.ID)
 	}
 	for _, final := range block {
-		t.finals.setValue(final.Payment.ID, final.Epoch)
-		t.wakeWaiters(newFinalOutcome(final.Payment.ID, final.Epoch))
+		t.finals.setValue(final.Payment.ID, recentFinal{epoch: final.Epoch, finalTime: finalTime})
+		t.wakeWaiters(knownOutcome{Outcome: newFinalOutcome(final.Payment.ID, final.Epoch)})
 	}
 }
 
@@ -141,12 +173,12 @@ func (t *outcomeTable) wakeApplied(block []*lane.Payment, epoch uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, applied := range block {
-		t.wakeWaiters(newFinalOutcome(applied.ID, epoch))
+		t.wakeWaiters(knownOutcome{Outcome: newFinalOutcome(applied.ID, epoch)})
 	}
 	return len(t.waiters) > 0
 }
 
-func (t *outcomeTable) wakeWaiters(outcome payment.Outcome) {
+func (t *outcomeTable) wakeWaiters(outcome knownOutcome) {
 	if waiters := t.waiters[outcome.ID]; waiters != nil {
 		waiters.outcome = outcome
 		close(waiters.resolved)
@@ -163,13 +195,21 @@ func (t *outcomeTable) dropOldFinals(checkpoint uint64) {
 	}
 }
 
-func (t *outcomeTable) findOutcome(id payment.ID) (payment.Outcome, bool) {
+func (t *outcomeTable) findOutcome(id payment.ID) (knownOutcome, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if epoch, isFinal := t.finals.getValue(id); isFinal {
-		return newFinalOutcome(id, epoch), true
+	if final, isFinal := t.finals.getValue(id); isFinal {
+		return knownOutcome{Outcome: newFinalOutcome(id, final.epoch)}, true
 	}
 	return t.refusals.getValue(id)
+}
+
+// findAge returns the time since the rounds made a recent payment final.
+func (t *outcomeTable) findAge(id payment.ID) (age time.Duration, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	final, _ := t.finals.getValue(id)
+	return time.Since(t.startedAt) - final.finalTime, final.finalTime != 0
 }
 
 // addWaiter subscribes to outcomes that are recorded later. The caller must call removeWaiter.

@@ -58,7 +58,7 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 		}
 		defer httplimit.RetainSlot(ctx, slot)
 		if _, isResolved := httplimit.ReceiveValue(ctx, waiters.resolved, wait); isResolved {
-			return newPaymentOutput(newResponse(waiters.outcome)), nil
+			return newPaymentOutput(s.addPaymentTime(waiters.outcome.buildResponse())), nil
 		}
 		if httplimit.IsWaitPreempted(ctx) {
 			return nil, errTooManyWaiting
@@ -68,7 +68,7 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 	if !isKnown {
 		return nil, errPaymentNotFound
 	}
-	return newPaymentOutput(response), nil
+	return newPaymentOutput(s.addPaymentTime(response)), nil
 }
 
 // findPayment reads the live batches only for a payment without any other record, because that indexes them.
@@ -90,7 +90,7 @@ func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown b
 	response, isOpen := s.submissions.findPayment(id)
 	outcome, isRecent := s.outcomes.findOutcome(id)
 	if outcome.Status != payment.StatusPending {
-		return newResponse(outcome), true
+		return outcome.buildResponse(), true
 	}
 	if epoch, isStored := s.config.Backend.FindPayment(id); isStored {
 		return newResponse(newFinalOutcome(id, epoch)), true
@@ -101,15 +101,4 @@ func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown b
 
 func (s *Server) limitWait(waitMillis int64) time.Duration {
 	return time.Duration(min(waitMillis, int64(s.config.Limits.MaxWaitMillis))) * time.Millisecond
-}
-
-func newResponse(outcome payment.Outcome) payment.Response {
-	return payment.Response{PaymentID: outcome.ID, Status: outcome.Status, Reason: outcome.Reason, Epoch: outcome.Epoch}
-}
-
-func newPaymentOutput(response payment.Response) *paymentOutput {
-	if response.Status == payment.StatusPending {
-		return &paymentOutput{Status: http.StatusAccepted, Body: response}
-	}
-	return &paymentOutput{Status: http.StatusOK, Body: response}
 }

@@ -39,8 +39,9 @@ var (
 
 var declineDetails = map[gateway.Decline]string{
 	gateway.DeclineInsufficientFunds: "the payer's final balance does not cover the amount",
-	gateway.DeclineExpired:           "expires_at has passed",
-	gateway.DeclineSequenceTooFar:    "the sequence number is too far ahead of the payer's next_sequence",
+	gateway.DeclineExpired:           "expires_at or last_epoch has passed",
+	gateway.DeclineLastEpochTooFar:   fmt.Sprintf("last_epoch, or that of a replaced request, is over %d epochs ahead", payment.MaxLifetimeEpochs),
+	gateway.DeclineSequenceTooFar:    "sequence or min_sequence is too far ahead of the payer's next_sequence",
 	gateway.DeclineDepositTooSmall:   "the payee has no account, and the amount is below the network's minimum first deposit",
 	gateway.DeclineUnknownPayer:      "the payer has no account, so the payment has no sequence number that a void could spend",
 	gateway.DeclineAmountTooLarge:    "the amount exceeds the total supply",

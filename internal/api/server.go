@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -91,6 +92,8 @@ type Server struct {
 	accountSlots   *httplimit.PreemptiveLimit
 	metrics        *serverMetrics
 	archive        archiveHandle
+	// appliedHeader is that of the latest applied checkpoint, which is not certified yet.
+	appliedHeader atomic.Pointer[ledger.Header]
 }
 
 // NewServer returns a Server with all routes.

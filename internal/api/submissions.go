@@ -166,7 +166,7 @@ func (s *Server) PublishReplies(replies []gateway.Reply) {
 			continue
 		}
 		if reply.Outcome.Status != payment.StatusPending || reply.IsForgotten {
-			s.outcomes.recordOutcome(reply.Outcome)
+			s.outcomes.recordOutcome(extractOutcome(reply))
 		}
 		s.metrics.observeStages(reply)
 		s.completeSubmission(now, reply, true)
@@ -190,6 +190,7 @@ func (s *Server) PublishBatches(batches []*lane.Batch) {
 
 // PublishApplied answers the lookups that wait for payments of a stored checkpoint. Later ones read the store.
 func (s *Server) PublishApplied(transition *ledger.Transition) {
+	s.appliedHeader.Store(transition.Header)
 	s.batches.dropThrough(transition.Header.Number)
 	s.outcomes.dropOldFinals(transition.Header.Number)
 	hasWaiters := true

@@ -160,12 +160,8 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	if reply.IsForgotten || isUnattested {
 		rival = s.resolveOldCoin(ctx, &submitted, input, &reply)
 	}
-	response := newResponse(reply.Outcome)
-	if response.Status == payment.StatusPending {
-		response.IsContested, response.IsBehindGap, response.IsForgotten = reply.IsContested, reply.IsBehindGap, reply.IsForgotten
-	} else {
-		response.Attestations, response.Rival = payment.EncodeAttestations(reply.Attestations), rival
-	}
+	response := s.buildResponse(&reply)
+	response.Rival = rival
 	s.metrics.countSubmission(response.Status)
 	return newPaymentOutput(response), nil
 }

@@ -51,6 +51,8 @@ type Config struct {
 	GetHeader func() *ledger.Header
 	// GetPayer returns the payer's account after all final payments.
 	GetPayer func(candidate *lane.Payment) ledger.Account
+	// IsSettled reports whether the final payments have settled the request of a ranged payment.
+	IsSettled func(candidate *lane.Payment) bool
 	// FindPayment returns the payment of a live entry, or nil.
 	FindPayment func(epoch uint64, laneIndex, height, index int) *lane.Payment
 }
@@ -124,11 +126,11 @@ func (a *Attestor) HandleRequest(now time.Time, from protocol.ValidatorIndex, me
 		a.handleEntryRequest(now, from, message)
 		return
 	}
-	if len(message) != attestationRequestSize {
+	fields, rest, err := payment.DecodePayment(message[1:])
+	if err != nil || len(rest) > 0 {
 		return
 	}
-	signed := payment.Signed{Payment: payment.DecodeFields((*[payment.FieldsSize]byte)(message[1:]))}
-	watched := lane.NewPayment(a.config.Members.NetworkID, &signed)
+	watched := lane.NewPayment(a.config.Members.NetworkID, &payment.Signed{Payment: fields})
 	existing := a.config.Watcher.FindWatch(&watched, func(watch *finality.Watch) bool {
 		other, isRequest := watch.Listener.(*attestorRequest)
 		return isRequest && other.gateway == from && watch.Payment.ID == watched.ID
@@ -167,12 +169,16 @@ func (a *Attestor) findPayment(location *EntryLocation) *lane.Payment {
 	return a.config.FindPayment(location.epoch, location.lane, location.height, location.index)
 }
 
+// isPending reports whether the outcome of candidate needs more than a lookup.
+func (a *Attestor) isPending(candidate *lane.Payment) bool {
+	return !a.config.IsSettled(candidate) && !a.config.GetHeader().HasExpired(candidate) &&
+		(candidate.IsRanged() || candidate.Sequence >= a.config.GetPayer(candidate).NextSequence)
+}
+
 func (a *Attestor) startWatches(now time.Time, gateway protocol.ValidatorIndex, payments ...*lane.Payment) {
 	budget := a.watches
 	if budget.GetAvailable(gateway) == 0 {
-		budget, payments = a.settledWatches, slices.DeleteFunc(payments, func(candidate *lane.Payment) bool {
-			return candidate.Sequence >= a.config.GetPayer(candidate).NextSequence && !lane.IsExpired(candidate.ExpiresAt, a.config.GetHeader().PreviousTimeMillis)
-		})
+		budget, payments = a.settledWatches, slices.DeleteFunc(payments, a.isPending)
 	}
 	if len(payments) == 0 || budget.GetAvailable(gateway) == 0 {
 		return

@@ -24,7 +24,7 @@ func newFixture(t *testing.T) *fixture {
 	f := validatortest.New(t)
 	return &fixture{Fixture: f, t: t, config: Config{
 		Members: f.Members, Keyring: f.Keyrings[0], Actions: &f.Actions, Watcher: f.Watcher, MaxMessageBytes: 1400,
-		GetHeader: f.Ledger.GetHeader, GetPayer: f.Tracker.GetPayer, FindPayment: f.Voter.FindPayment,
+		GetHeader: f.Ledger.GetHeader, GetPayer: f.Tracker.GetPayer, IsSettled: f.Tracker.IsSettled, FindPayment: f.Voter.FindPayment,
 	}}
 }
 

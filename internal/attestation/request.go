@@ -16,7 +16,6 @@ import (
 // KindEntryAttestationRequest names live entries, whose payments the attestor has already decoded and hashed.
 // KindAttestationRequest holds the signed fields of one payment, and serves every other case and all retries.
 const (
-	attestationRequestSize = 1 + payment.FieldsSize
 	// maxEntryRequestBytes is below the smallest datagram.
 	maxEntryRequestBytes = 440
 	// MaxNamingValidatorCount is the size of the largest network whose requests name entries.
@@ -53,7 +52,7 @@ func readEntryLocation(reader *wire.Reader) EntryLocation {
 
 // EncodeRequest returns a request that holds the fields of candidate.
 func EncodeRequest(candidate *lane.Payment) []byte {
-	return candidate.AppendFields(append(make([]byte, 0, attestationRequestSize), byte(wire.KindAttestationRequest)))
+	return candidate.AppendEncoded(append(make([]byte, 0, 1+payment.MaxEncodedSize), byte(wire.KindAttestationRequest)))
 }
 
 // entryRequests collects the entries of one tick for each attestor. Its messages wait for the log only to share

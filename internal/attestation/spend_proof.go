@@ -33,7 +33,8 @@ type SpendProof struct {
 
 // Encode returns the message that asks an attestor for the outcome of rival.
 func (p *SpendProof) Encode(rival *payment.Payment) []byte {
-	message := p.Spender.AppendFields(rival.AppendFields(wire.NewMessage(wire.KindSpendProof, p.Receipt.Epoch, uint64(p.Receipt.LeafIndex))))
+	message := wire.NewMessage(wire.KindSpendProof, p.Receipt.Epoch, uint64(p.Receipt.LeafIndex))
+	message = wire.AppendBytes(wire.AppendBytes(message, rival.AppendEncoded(nil)), p.Spender.AppendEncoded(nil))
 	message = wire.AppendUvarint(message, uint64(len(p.Receipt.Path)))
 	for _, node := range p.Receipt.Path {
 		message = append(message, node[:]...)
@@ -45,10 +46,13 @@ func decodeSpendProof(members payment.NetworkID, message []byte) (proof SpendPro
 	reader := wire.NewReader(message[1:])
 	proof.Receipt.Epoch, proof.Receipt.LeafIndex = reader.ReadUvarint(), uint32(reader.ReadUvarint())
 	for _, decoded := range []*payment.Payment{&rival, &proof.Spender} {
-		var fields [payment.FieldsSize]byte
-		reader.ReadInto(fields[:])
-		*decoded = payment.DecodeFields(&fields)
+		var err error
+		if *decoded, _, err = payment.DecodePayment(reader.ReadBytes()); err != nil {
+			reader.Fail()
+		}
 	}
+	// R6: the ID of a ranged spender does not cover its coin, so the receipt must.
+	proof.Receipt.Sequence = proof.Spender.GetLeafSequence()
 	proof.Receipt.PaymentID, proof.Receipt.Path = proof.Spender.ComputeID(members), make([]payment.Hash, reader.ReadInt(maxReceiptPathLength))
 	for level := range proof.Receipt.Path {
 		reader.ReadInto(proof.Receipt.Path[level][:])

@@ -43,7 +43,6 @@ type Accounts interface {
 type EntryIndex interface {
 	payerchain.EntryIndex
 	HasRivalInChain(epoch uint64, laneIndex int, candidate *lane.Payment) bool
-	FindWithheldLanes() (lanes uint64)
 	IsLaneWithheld(laneIndex int) bool
 }
 
@@ -75,8 +74,8 @@ type Batcher struct {
 	packCount     int
 	// reserveCredit is the unused capacity for occasional payments, in 1/payerchain.ReserveDivisor of a payment.
 	reserveCredit int
-	// packedVoids is indexed by the parity of the epoch. The VoidBatcher fills it.
-	packedVoids [2]packedVoids
+	// packed is indexed by the parity of the epoch.
+	packed [2]packedEntries
 	// The job of PackPayments owns selected and items while isVerifying is set.
 	selected []*queuedPayment
 	// selectedCoins holds indexes into selected, so only selectPayment and takeSelected change either.
@@ -98,6 +97,21 @@ type queuedPayment struct {
 	// isReserved tells that promoteOccasional keeps it in a full queue.
 	isReserved bool
 	lane.Payment
+}
+
+// packedEntries holds the IDs of the voids and ranged payments in this validator's chain of epoch. Validators end a lane
+// that holds two rivals, and the EntryIndex does not list an entry that this validator opposes.
+type packedEntries struct {
+	epoch  uint64
+	byCoin map[payment.Coin]payment.ID
+}
+
+func (b *Batcher) getPackedEntries(epoch uint64) map[payment.Coin]payment.ID {
+	packed := &b.packed[epoch%2]
+	if packed.epoch < epoch {
+		*packed = packedEntries{epoch: epoch, byCoin: make(map[payment.Coin]payment.ID, len(packed.byCoin))}
+	}
+	return packed.byCoin
 }
 
 // Target is the chain that a batch is for.
@@ -212,6 +226,11 @@ func (b *Batcher) PackPayments(now time.Time, target Target, limit int, seal fun
 			for _, selected := range b.takeSelected() {
 				b.releasePayment(selected)
 			}
+			for index := range payments {
+				if packed := &payments[index]; packed.IsRanged() {
+					b.getPackedEntries(target.Epoch)[packed.GetCoin()] = packed.ID
+				}
+			}
 			b.isVerifying = false
 			seal(now, payments)
 		}
@@ -228,19 +247,29 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	b.sortQueue()
 	b.promoteOccasional(limit)
 	b.blocked = b.blocked[:0]
+	recordCount := 0
 	for _, next := range b.takeQueue() {
-		chain := b.chains.GetChain(&next.Payment)
+		chain := b.chains.ChooseCoin(&next.Payment)
 		hasMoved := next.isBehindGap && next.Sequence < chain.NextSequence // It has got an entry while it waited here.
 		switch next.isBehindGap = next.Sequence > chain.NextSequence; {
-		case hasMoved || b.hasForged[next.gateway] || b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
+		case hasMoved, b.hasForged[next.gateway], target.Rules.CheckEntry(&next.Payment, target.Epoch) != nil, b.chains.IsSettledEarlier(chain, &next.Payment):
 			b.releasePayment(next)
+		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
+			if next.IsRanged() && next.Sequence >= chain.NextSequence { // It takes the following coin once this one is decided.
+				b.blocked = append(b.blocked, next)
+			} else {
+				b.releasePayment(next)
+			}
+		case recordCount+next.CountRecords() > target.Rules.MaxBatchRecords:
+			b.requeuePayment(next)
 		case !chain.CanEnter(&next.Payment) || !b.config.Accounts.IsDepositAllowed(&next.Payment):
 			b.blocked = append(b.blocked, next)
 		case len(b.selected) < limit:
-			chain.AddEntry(&next.Payment, target.Lane, target.Epoch)
+			b.chains.AddEntry(chain, &next.Payment, target.Lane, target.Epoch)
 			b.selectPayment(next)
+			recordCount += next.CountRecords()
 		default:
-			chain.AddEntry(&next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
+			b.chains.AddEntry(chain, &next.Payment, target.Lane, target.Epoch) // The payer's later payments keep their priority in the queue.
 			b.requeuePayment(next)
 		}
 	}
@@ -248,7 +277,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		chain := b.chains.GetChain(&next.Payment)
 		isPermitted := chain.IsInWindow(&next.Payment) || chain.IsNearRun(&next.Payment) &&
 			!chain.CheckDebit(next.Sequence, next.Amount).HasAny(accounting.InsufficientFunds)
-		isDue := now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.NextSequence && isPermitted
+		isDue := !next.IsRanged() && now.Sub(next.queuedAt) > maxReorderTime && next.Sequence > chain.NextSequence && isPermitted
 		if isDue && len(b.selected) < limit && !b.isCoinSelected(&next.Payment) && b.isPayable(&next.Payment) {
 			b.selectPayment(next)
 		} else {
@@ -317,14 +346,30 @@ func (b *Batcher) takeSelected() (taken []*queuedPayment) {
 }
 
 // sortQueue puts each payer's payments in the order of their sequence numbers, and otherwise keeps the order within one priority.
+// It numbers ranged payments after exact ones, because taking the coin of an exact payment would refuse that.
 func (b *Batcher) sortQueue() {
-	for _, queued := range b.queue {
-		chain := b.chains.GetChain(&queued.Payment)
-		queued.priority, queued.distance = chain.GetPriority(&queued.Payment), max(queued.Sequence, chain.FinalSequence)-chain.FinalSequence
+	for _, isRanged := range [2]bool{false, true} {
+		for _, queued := range b.queue {
+			if queued.IsRanged() == isRanged {
+				b.rankPayment(queued)
+			}
+		}
 	}
 	slices.SortStableFunc(b.queue, func(first, second *queuedPayment) int {
 		return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(first.distance, second.distance))
 	})
+}
+
+// rankPayment sets priority and distance. A ranged payment counts as the one after its payer's payments that are ranked already.
+func (b *Batcher) rankPayment(queued *queuedPayment) {
+	chain := b.chains.ChooseCoin(&queued.Payment)
+	if queued.Sequence >= chain.NextSequence {
+		if queued.IsRanged() {
+			queued.Sequence = max(queued.Sequence, chain.NextSequence+chain.QueuedCount)
+		}
+		chain.QueuedCount++
+	}
+	queued.priority, queued.distance = chain.GetPriority(&queued.Payment), max(queued.Sequence, chain.FinalSequence)-chain.FinalSequence
 }
 
 func (b *Batcher) selectPayment(queued *queuedPayment) {
@@ -337,16 +382,16 @@ func (b *Batcher) isCoinSelected(candidate *lane.Payment) bool {
 	return isFound
 }
 
-// needsEntry is false for a payment that is expired, spent, a rival of a live entry, or already packed.
+// needsEntry is false for a payment that is a rival of a live entry or already packed, or whose coin is spent.
 func (b *Batcher) needsEntry(target Target, candidate *lane.Payment) bool {
-	if lane.IsExpired(candidate.ExpiresAt, target.Rules.TimeMillis) {
-		return false
-	}
-	if packed := &b.packedVoids[target.Epoch%2]; packed.epoch == target.Epoch && packed.byCoin[candidate.GetCoin()] != nil {
+	if id, isPacked := b.getPackedEntries(target.Epoch)[candidate.GetCoin()]; isPacked && id != candidate.ID {
 		return false
 	}
 	b.entries = b.config.Entries.ListEntries(b.entries[:0], candidate)
 	for _, entry := range b.entries {
+		if entry.Lane != target.Lane && b.chains.IsWithheld(entry) {
+			continue
+		}
 		isPacked := entry.IsDecided || entry.Lane == target.Lane || target.IsStalled && b.withheldLanes&(1<<entry.Lane) == 0
 		isUseless := entry.Epoch < target.Epoch && b.chains.GetChain(candidate).IsMisordered(entry)
 		if entry.Payment.ID != candidate.ID || (isPacked && !isUseless) {

@@ -8,25 +8,34 @@ import (
 )
 
 const (
-	forwardSize     = 1 + payment.FieldsSize + len(payment.Signature{})
-	voidForwardSize = forwardSize + 1 + len(payment.Void{}.Proof) + len(payment.Void{}.SignatureProof)
+	signatureSize  = len(payment.Signature{})
+	maxForwardSize = 1 + payment.MaxEncodedSize + signatureSize
+	// voidTailSize exceeds payment.MaxExtensionSize, so the length of a forward tells a void from a payment.
+	voidTailSize = 1 + len(payment.Void{}.Proof) + len(payment.Void{}.SignatureProof)
+	_            = uint(voidTailSize - payment.MaxExtensionSize)
 )
 
 // EncodeForward returns the message that hands a payment to a batcher: its fields and its signature.
 func EncodeForward(signed *payment.Signed) []byte {
-	return append(signed.AppendFields(append(make([]byte, 0, forwardSize), byte(wire.KindForward))), signed.Signature[:]...)
+	return append(signed.AppendEncoded(append(make([]byte, 0, maxForwardSize), byte(wire.KindForward))), signed.Signature[:]...)
 }
 
 // DecodeForward is the inverse of EncodeForward. It does not verify the signature.
 func DecodeForward(message []byte) (payment.Signed, bool) {
-	if len(message) != forwardSize {
-		return payment.Signed{}, false
+	signed, isValid := decodeSigned(message)
+	return signed, isValid && signed.Validate() == nil
+}
+
+// decodeSigned discards the unsigned Sequence of a ranged payment, which the batcher chooses.
+func decodeSigned(message []byte) (signed payment.Signed, isValid bool) {
+	fields, rest, err := payment.DecodePayment(message[min(len(message), 1):])
+	if err != nil || len(rest) != signatureSize {
+		return signed, false
 	}
-	signed := payment.Signed{
-		Payment:   payment.DecodeFields((*[payment.FieldsSize]byte)(message[1:])),
-		Signature: payment.Signature(message[1+payment.FieldsSize:]),
+	if fields.IsRanged() {
+		fields.Sequence = fields.MinSequence
 	}
-	return signed, signed.Validate() == nil
+	return payment.Signed{Payment: fields, Signature: payment.Signature(rest)}, true
 }
 
 // EncodeVoidForward returns the message that hands a void to a batcher: the forward of its target, its authority and its proofs.
@@ -36,7 +45,7 @@ func EncodeVoidForward(void *payment.Void) []byte {
 
 // IsVoidForward tells a result of EncodeVoidForward from one of EncodeForward.
 func IsVoidForward(message []byte) bool {
-	return len(message) == voidForwardSize && wire.Kind(message[0]) == wire.KindForward
+	return len(message) > maxForwardSize && wire.Kind(message[0]) == wire.KindForward
 }
 
 // DecodeVoidForward is the inverse of EncodeVoidForward. It verifies no signature.
@@ -44,9 +53,10 @@ func DecodeVoidForward(message []byte) (payment.Void, bool) {
 	if !IsVoidForward(message) {
 		return payment.Void{}, false
 	}
-	target, _ := DecodeForward(message[:forwardSize])
-	void := payment.Void{Target: target, Authority: payment.Authority(message[forwardSize])}
-	copy(void.Proof[:void.Authority.GetProofSize()], message[forwardSize+1:])
-	copy(void.SignatureProof[:], message[forwardSize+1+len(void.Proof):])
-	return void, void.ValidateForBatch() == nil
+	tail := message[len(message)-voidTailSize:]
+	target, isValid := decodeSigned(message[:len(message)-voidTailSize])
+	void := payment.Void{Target: target, Authority: payment.Authority(tail[0])}
+	copy(void.Proof[:void.Authority.GetProofSize()], tail[1:])
+	copy(void.SignatureProof[:], tail[1+len(void.Proof):])
+	return void, isValid && void.ValidateForBatch() == nil
 }

@@ -42,12 +42,13 @@ type VoidBatcher struct {
 	entries []snow.Entry
 }
 
-// packedVoids holds the last void of each coin in this validator's chain of epoch. The voter does not list an opposed one.
-type packedVoids struct {
-	epoch  uint64
-	byCoin map[payment.Coin]*queuedVoid
+// voidKey is what a void settles: the coin of an exact payment, or the request of a ranged one.
+type voidKey struct {
+	coin    payment.Coin
+	request payment.RequestID
 }
 
+// queuedVoid is a forwarded void. A job reads Void, so only entry has the coin that is chosen for a ranged one.
 type queuedVoid struct {
 	payment.Void
 	entry    lane.Payment
@@ -59,6 +60,12 @@ type queuedVoid struct {
 	// hasWitness is computed once, because a faulty gateway can fill the queue with voids that are never selected.
 	// An honest one forwards its void again.
 	hasWitness, isWitnessChecked bool
+}
+
+func (q *queuedVoid) buildVoid() payment.Void {
+	void := q.Void
+	void.Target.Sequence = q.entry.Sequence
+	return void
 }
 
 // NewVoidBatcher returns a VoidBatcher that extends the same lanes as payments.
@@ -87,7 +94,7 @@ func (b *VoidBatcher) HandleForward(now time.Time, from protocol.ValidatorIndex,
 }
 
 func (b *VoidBatcher) rankVoid(queued *queuedVoid) {
-	chain := b.chains.GetChain(&queued.entry)
+	chain := b.chains.ChooseCoin(&queued.entry)
 	queued.priority, queued.isBehindGap = chain.GetPriority(&queued.entry), !chain.CanEnter(&queued.entry)
 }
 
@@ -125,10 +132,6 @@ func (b *VoidBatcher) HasWork() bool { return len(b.queue) > 0 && !b.isVerifying
 
 // PackVoids selects voids, verifies them in a job, and passes the valid ones to seal, if there are any. HasWork must hold.
 func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []payment.Void)) {
-	packed := &b.payments.packedVoids[target.Epoch%2]
-	if packed.epoch != target.Epoch {
-		*packed = packedVoids{epoch: target.Epoch, byCoin: map[payment.Coin]*queuedVoid{}}
-	}
 	selected := b.selectVoids(target, b.queue)
 	if len(selected) == 0 {
 		return
@@ -151,9 +154,10 @@ func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []
 				queued.isWitnessChecked = false
 			}
 			for _, queued := range b.selectVoids(target, selected) { // Rivals and credits can have arrived during the job.
-				void := queued.Void
+				void := queued.buildVoid()
 				if !b.needsWitness(target, queued) || b.guard.AddWitness(&void) {
-					voids, packed.byCoin[queued.entry.GetCoin()] = append(voids, void), queued
+					voids = append(voids, void)
+					b.payments.getPackedEntries(target.Epoch)[queued.entry.GetCoin()] = queued.entry.ID
 				}
 			}
 			if len(voids) > 0 {
@@ -166,24 +170,36 @@ func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []
 // selectVoids returns, by priority, those of candidates that can become final in the target's epoch.
 func (b *VoidBatcher) selectVoids(target Target, candidates []*queuedVoid) (selected []*queuedVoid) {
 	b.chains.ResetChains()
-	byCoin := map[payment.Coin]*queuedVoid{}
+	byKey := map[voidKey]*queuedVoid{}
 	for _, queued := range candidates {
-		// Of two voids of one coin, the one with a proof is kept, because no validator opposes it.
-		if coin := queued.entry.GetCoin(); (byCoin[coin] == nil || byCoin[coin].Authority == payment.AuthorityUnpayable) && b.needsEntry(target, queued) {
-			byCoin[coin], queued.priority = queued, b.chains.GetChain(&queued.entry).GetPriority(&queued.entry)
+		key := voidKey{coin: queued.Target.GetCoin()}
+		if queued.entry.IsRanged() {
+			key = voidKey{request: queued.entry.RequestID}
+		}
+		// Of two voids with one key, the one with a proof is kept, because no validator opposes it.
+		if b.rankVoid(queued); (byKey[key] == nil || byKey[key].Authority == payment.AuthorityUnpayable) && b.needsEntry(target, queued) {
+			byKey[key] = queued
 		}
 	}
-	for _, queued := range slices.SortedFunc(maps.Values(byCoin), compareVoids) {
-		chain := b.chains.GetChain(&queued.entry)
-		if len(selected) < min(MaxBatchVoids, target.Rules.GetMaxVoidCount()) && chain.CanEnter(&queued.entry) && chain.Epoch <= target.Epoch { // R5
-			chain.AddEntry(&queued.entry, target.Lane, target.Epoch)
-			selected = append(selected, queued)
+	isSelected := map[payment.Coin]bool{}
+	for _, queued := range slices.SortedFunc(maps.Values(byKey), compareVoids) {
+		if len(selected) == min(MaxBatchVoids, target.Rules.GetMaxVoidCount()) {
+			break
+		}
+		entry := &queued.entry
+		chain := b.chains.ChooseCoin(entry) // The selected voids have extended the run.
+		if entry.IsRanged() && (len(selected) >= target.Rules.MaxBatchRecords || !b.needsEntry(target, queued)) {
+			continue
+		}
+		if !isSelected[entry.GetCoin()] && chain.CanEnter(entry) && chain.Epoch <= target.Epoch { // R5
+			b.chains.AddEntry(chain, entry, target.Lane, target.Epoch)
+			selected, isSelected[entry.GetCoin()] = append(selected, queued), true
 		}
 	}
 	return selected
 }
 
-// compareVoids is a total order of the voids of different coins, in which each payer's sequence numbers ascend.
+// compareVoids is a total order of the voids with different keys, in which each payer's sequence numbers ascend.
 func compareVoids(first, second *queuedVoid) int {
 	return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(first.entry.Sequence, second.entry.Sequence),
 		slices.Compare(first.entry.ID[:], second.entry.ID[:]))
@@ -195,7 +211,7 @@ func (b *VoidBatcher) needsWitness(target Target, queued *queuedVoid) bool {
 }
 
 func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
-	if void := queued.Void; !queued.isWitnessChecked {
+	if void := queued.buildVoid(); !queued.isWitnessChecked {
 		queued.hasWitness, queued.isWitnessChecked = b.guard.AddWitness(&void), true
 	}
 	return queued.hasWitness
@@ -203,11 +219,14 @@ func (b *VoidBatcher) checkWitness(queued *queuedVoid) (hasWitness bool) {
 
 // needsEntry is false for a void that is packed, invalid in the target's epoch, or must wait.
 func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
-	entry, accounts := &queued.entry, b.config.Accounts
-	if earlier := b.payments.packedVoids[target.Epoch%2].byCoin[entry.GetCoin()]; earlier != nil && (earlier.entry.ID != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
+	entry, void, accounts := &queued.entry, queued.buildVoid(), b.config.Accounts
+	if target.Rules.CheckEntry(entry, target.Epoch) != nil || b.chains.IsSettledEarlier(b.chains.GetChain(entry), entry) {
 		return false
 	}
-	if queued.Authority == payment.AuthorityUnpayable && !accounts.IsUnpayable(lane.NewVoidTarget(&queued.Void)) {
+	if id, isPacked := b.payments.getPackedEntries(target.Epoch)[entry.GetCoin()]; isPacked && (id != entry.ID || queued.Authority == payment.AuthorityUnpayable) {
+		return false
+	}
+	if queued.Authority == payment.AuthorityUnpayable && !accounts.IsUnpayable(lane.NewVoidTarget(&void)) {
 		return false
 	}
 	if b.needsWitness(target, queued) && !b.checkWitness(queued) {
@@ -222,11 +241,11 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 	// This also removes a withheld entry of the void itself, whose retries the gateway paces.
 	b.entries = slices.DeleteFunc(b.entries, func(live snow.Entry) bool { return isWithheld(b.config.Entries, live) })
 	if entry.Sequence < accounts.GetPayer(entry).NextSequence ||
-		MustWaitForEntries(accounts, b.config.Entries, &queued.Void, b.entries, target.Epoch > b.chains.GetClosingEpoch()) {
+		MustWaitForEntries(accounts, b.config.Entries, &void, b.entries, target.Epoch > b.chains.GetClosingEpoch()) {
 		return false
 	}
 	// The payee of the entry is the payer, so IsDepositAllowedIn tells whether that has an account by the target's epoch (R5).
-	return !b.hasForged[queued.gateway] && !lane.IsExpired(entry.ExpiresAt, target.Rules.TimeMillis) && accounts.IsDepositAllowedIn(entry, target.Epoch)
+	return !b.hasForged[queued.gateway] && accounts.IsDepositAllowedIn(entry, target.Epoch)
 }
 
 // MustWaitForEntries reports whether one of the live entries of the void's coin can settle it. Those of an unpayable
@@ -234,13 +253,15 @@ func (b *VoidBatcher) needsEntry(target Target, queued *queuedVoid) bool {
 // which a faulty batcher can renew in each epoch. A retry ignores the undecided entries of the void itself.
 func MustWaitForEntries(accounts Accounts, index EntryIndex, void *payment.Void, entries []snow.Entry, isRetry bool) bool {
 	return slices.ContainsFunc(entries, func(entry snow.Entry) bool {
-		if entry.Payment.Payment == void.Target.GetVoidEntry() {
+		target := void.Target.Payment
+		target.Sequence = entry.Payment.Sequence
+		if entry.Payment.Payment == target.GetVoidEntry() {
 			return !isRetry || entry.IsDecided
 		}
 		if isWithheld(index, entry) {
 			return false
 		}
-		return entry.Payment.Payment != void.Target.Payment || !accounts.IsUnpayable(entry.Payment)
+		return entry.Payment.Payment != target || !accounts.IsUnpayable(entry.Payment)
 	})
 }
 

@@ -39,13 +39,13 @@ func (g *Gateway) requestAttestations(now time.Time, tracked *trackedPayment) {
 			dueRound := g.config.Members.Parameters.Beta - 2
 			g.areRequestsDue = g.areRequestsDue || max(g.tickCount-tracked.route.seenTick, int(tracked.route.confidence)) >= dueRound
 		case attested.IsRenewalDue(now) || g.isNamedEntryBehind(tracked, attested.GetNamedEntry()):
-			g.collector.RenewRequest(now, attested, tracked.watch.Payment)
+			g.collector.RenewRequest(now, attested, tracked.candidate)
 		}
 	}
 }
 
 func (t *trackedPayment) getSubject() attestation.Subject {
-	return attestation.Subject{Payment: t.watch.Payment, Location: t.route.location, IsContested: t.isContested, Outcome: &t.outcome}
+	return attestation.Subject{Payment: t.candidate, Location: t.route.location, IsContested: t.isContested, Outcome: &t.outcome}
 }
 
 // addEarlyRequests does nothing if the sample is the whole network, because every request then shares the datagram of a status.
@@ -67,7 +67,7 @@ func (g *Gateway) isNamedEntryBehind(tracked *trackedPayment, named attestation.
 	if named == (attestation.EntryLocation{}) || named == tracked.route.location {
 		return false
 	}
-	return !slices.ContainsFunc(g.listEntries(tracked.watch.Payment), func(entry snow.Entry) bool {
+	return !slices.ContainsFunc(g.listEntries(tracked.candidate), func(entry snow.Entry) bool {
 		return attestation.GetEntryLocation(&entry) == named && (entry.Confidence > snow.Voted || entry.Confidence >= tracked.route.confidence)
 	})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"voltra.dev/voltra/internal/lane"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// The room for payments of payerchain.PriorityBlocked is baseBlockedCapacity, and blockedCapacityPerPriority more for each level of the payer's
+	// The capacity for payments of payerchain.PriorityBlocked is baseBlockedCapacity, and blockedCapacityPerPriority more for each level of the payer's
 	// priority, which poorer payers cannot fill. One payer gets as many as remain free, and at most baseBlockedCapacity.
 	baseBlockedCapacity        = 4096
 	blockedCapacityPerPriority = 256
@@ -19,8 +20,8 @@ const (
 	maxBlockedPayments = maxTrackedPayments / 2
 )
 
-// exemption admits one blocked payment beyond the room. A payer's first coin that is not final, and its first without
-// an entry, have one of each kind, because the room can be full of payments that wait for that coin.
+// exemption admits one blocked payment beyond the capacity. A payer's first coin that is not final, and its first without
+// an entry, have one of each kind, because the capacity can be full of payments that wait for that coin.
 type exemption struct {
 	coin payment.Coin
 	kind exemptionKind
@@ -48,53 +49,53 @@ func (t *trackedPayment) getExemptionKind() exemptionKind {
 // computeBlockedRank is the priority that a payment would have without being blocked. Unless it has an exemption,
 // its payer's other blocked payments count as earlier ones, because rivals would all have one rank.
 func (g *Gateway) computeBlockedRank(tracked *trackedPayment) payerchain.Priority {
-	spend := tracked.watch.Payment
-	chain := g.chains.GetChain(spend)
+	candidate := tracked.candidate
+	chain := g.chains.GetChain(candidate)
 	if tracked.exemptionKind != exemptionNone {
-		return chain.GetPriority(spend)
+		return chain.GetPriority(candidate)
 	}
-	return min(chain.GetPriority(spend), chain.ComputePriority(uint64(len(g.payers[spend.Payer].blocked))))
+	return min(chain.GetPriority(candidate), chain.ComputePriority(uint64(len(g.payers[candidate.Payer].blocked))))
 }
 
-// acquireBlockedCapacity reports whether a new payment or void may count as blocked. If the room is full, it evicts a later payment
+// acquireBlockedCapacity reports whether a new payment or void may count as blocked. If the capacity is full, it evicts a later payment
 // of its payer, or else another payer's of a lower rank. So a gateway keeps the lowest sequence numbers, whatever their order of arrival.
 func (g *Gateway) acquireBlockedCapacity(tracked *trackedPayment) bool {
-	spend := tracked.watch.Payment
-	_, exists := g.config.Tracker.GetAccount(&spend.Payer)
+	candidate := tracked.candidate
+	_, exists := g.config.Tracker.GetAccount(&candidate.Payer)
 	if exists && g.acquireExemption(tracked) {
 		return true
 	}
-	rank, blocked := g.computeBlockedRank(tracked), g.payers[spend.Payer].blocked
+	rank, blocked := g.computeBlockedRank(tracked), g.payers[candidate.Payer].blocked
 	if len(blocked) < min(baseBlockedCapacity, computeBlockedCapacity(rank)-g.countBlocked(rank)) {
 		return true
 	}
-	if exists && len(blocked) > 0 && blocked[len(blocked)-1].watch.Payment.Sequence > spend.Sequence {
+	if exists && len(blocked) > 0 && blocked[len(blocked)-1].getSortKey() > tracked.getSortKey() {
 		g.declinePayment(blocked[len(blocked)-1], DeclineOverloaded, OverloadNone)
 		return true
 	}
 	lowest := g.blockedByRank.findLowest(rank)
-	if lowest == nil || lowest.watch.Payment.Payer == spend.Payer || len(blocked) >= baseBlockedCapacity {
+	if lowest == nil || lowest.candidate.Payer == candidate.Payer || len(blocked) >= baseBlockedCapacity {
 		return false
 	}
 	g.evictBlocked(lowest, OverloadNone)
 	return true
 }
 
-// acquireExemption reports whether tracked has got one. If their room is full, it evicts a holder of a lower priority.
+// acquireExemption reports whether tracked has got one. If their capacity is full, it evicts a holder of a lower priority.
 func (g *Gateway) acquireExemption(tracked *trackedPayment) bool {
-	spend := tracked.watch.Payment
-	chain, key := g.chains.GetChain(spend), exemption{coin: spend.GetCoin(), kind: tracked.getExemptionKind()}
-	if spend.Sequence != chain.FinalSequence && spend.Sequence != chain.NextSequence || g.exemptions[key] {
+	candidate := tracked.candidate
+	chain, key := g.chains.GetChain(candidate), exemption{coin: candidate.GetCoin(), kind: tracked.getExemptionKind()}
+	if candidate.Sequence != chain.FinalSequence && candidate.Sequence != chain.NextSequence || g.exemptions[key] {
 		return false
 	}
-	if priority := chain.GetPriority(spend); len(g.exemptions) >= computeBlockedCapacity(priority) {
+	if priority := chain.GetPriority(candidate); len(g.exemptions) >= computeBlockedCapacity(priority) {
 		lowest := g.exemptByRank.findLowest(priority)
 		if lowest == nil {
 			return false
 		}
 		g.declinePayment(lowest, DeclineOverloaded, OverloadNone)
 	}
-	g.exemptions[key], tracked.exemptionKind = true, key.kind
+	g.exemptions[key], tracked.exemptionKind, tracked.exemptSequence = true, key.kind, candidate.Sequence
 	return true
 }
 
@@ -102,8 +103,8 @@ func computeBlockedCapacity(priority payerchain.Priority) int {
 	return baseBlockedCapacity + blockedCapacityPerPriority*int(priority)
 }
 
-// countBlocked returns how much of the room of priority is taken. Payments that become blocked after their admission
-// can exceed their own room, and then take no more of a higher one.
+// countBlocked returns how much of the capacity of priority is taken. Payments that become blocked after their admission
+// can exceed their own capacity, and then take no more of a higher one.
 func (g *Gateway) countBlocked(priority payerchain.Priority) (count int) {
 	for rank := range payerchain.Priority(payerchain.PriorityCount) {
 		if count += len(g.blockedByRank[rank]); rank < priority {
@@ -113,17 +114,20 @@ func (g *Gateway) countBlocked(priority payerchain.Priority) (count int) {
 	return count
 }
 
-// findRival returns a forwarded or blocked payment that has the coin of spend and another ID, or nil.
-func (g *Gateway) findRival(spend *lane.Payment) *trackedPayment {
-	payer := g.payers[spend.Payer]
-	if rival := payer.reserved.findRival(spend); rival != nil {
+// findRival returns a forwarded or blocked exact payment that has the coin of candidate and another ID, or nil.
+func (g *Gateway) findRival(candidate *lane.Payment) *trackedPayment {
+	if candidate.IsRanged() {
+		return nil
+	}
+	payer := g.payers[candidate.Payer]
+	if rival := payer.reserved.findRival(candidate); rival != nil {
 		return g.byID[rival.ID]
 	}
-	index, _ := slices.BinarySearchFunc(payer.blocked, spend.Sequence, func(blocked *trackedPayment, sequence uint64) int {
-		return cmp.Compare(blocked.watch.Payment.Sequence, sequence)
+	index, _ := slices.BinarySearchFunc(payer.blocked, candidate.Sequence, func(blocked *trackedPayment, sequence uint64) int {
+		return cmp.Compare(blocked.getSortKey(), sequence)
 	})
 	for _, blocked := range payer.blocked[index:min(index+2, len(payer.blocked))] {
-		if other := blocked.watch.Payment; other.Sequence == spend.Sequence && other.ID != spend.ID {
+		if blocked.getSortKey() == candidate.Sequence && blocked.candidate.ID != candidate.ID {
 			return blocked
 		}
 	}
@@ -132,14 +136,22 @@ func (g *Gateway) findRival(spend *lane.Payment) *trackedPayment {
 
 // markBlockedRivals marks a new blocked payment and a rival as contested, which no entry may show. Any further rival is marked already.
 func (g *Gateway) markBlockedRivals(tracked *trackedPayment) {
-	if rival := g.findRival(tracked.watch.Payment); rival != nil {
+	if rival := g.findRival(tracked.candidate); rival != nil {
 		rival.isContested, tracked.isContested = true, true
 	}
 }
 
+// getSortKey orders pendingPayer.blocked. The coin of a ranged payment changes, so those come last.
+func (t *trackedPayment) getSortKey() uint64 {
+	if t.candidate.IsRanged() {
+		return math.MaxUint64
+	}
+	return t.candidate.Sequence
+}
+
 func (p *pendingPayer) findBlocked(tracked *trackedPayment) (index int) {
 	index, _ = slices.BinarySearchFunc(p.blocked, tracked, func(first, second *trackedPayment) int {
-		return cmp.Or(cmp.Compare(first.watch.Payment.Sequence, second.watch.Payment.Sequence), bytes.Compare(first.watch.Payment.ID[:], second.watch.Payment.ID[:]))
+		return cmp.Or(cmp.Compare(first.getSortKey(), second.getSortKey()), bytes.Compare(first.candidate.ID[:], second.candidate.ID[:]))
 	})
 	return index
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/payment"
 )
 
@@ -18,7 +20,7 @@ type unconfirmedVoid struct {
 
 // awaitsConfirmation reports whether a decline of tracked must wait for the next tick.
 func (g *Gateway) awaitsConfirmation(now time.Time, tracked *trackedPayment, decline Decline) bool {
-	if g.confirmDecline(tracked.submittedAt, tracked.watch.Payment, decline) != DeclineNotReady {
+	if g.confirmDecline(tracked.submittedAt, tracked.candidate, decline) != DeclineNotReady {
 		return false
 	}
 	if !tracked.confirmBy.After(tracked.times.startedAt) {
@@ -29,20 +31,34 @@ func (g *Gateway) awaitsConfirmation(now time.Time, tracked *trackedPayment, dec
 
 // submitVoid declines or tracks a void, and returns false if it must wait for the next tick.
 func (g *Gateway) submitVoid(now time.Time, void unconfirmedVoid) (isHandled bool) {
-	spend := void.submission.Payment
-	decline := g.checkVoid(now, spend)
+	candidate := void.submission.Payment
+	decline := g.checkVoid(now, candidate)
 	if decline == "" {
 		g.trackSubmission(now, void.submission)
 		return true
 	}
-	if decline = g.confirmDecline(void.submittedAt, spend, decline); decline == DeclineNotReady && now.Sub(void.submittedAt) < maxConfirmationWait {
+	if decline = g.confirmDecline(void.submittedAt, candidate, decline); decline == DeclineNotReady && now.Sub(void.submittedAt) < maxConfirmationWait {
 		return false
 	}
-	g.onReply(Reply{RequestID: void.submission.RequestID, Outcome: payment.Outcome{ID: spend.ID}, Decline: decline})
+	g.onReply(Reply{RequestID: void.submission.RequestID, Outcome: payment.Outcome{ID: candidate.ID}, Decline: decline})
 	return true
 }
 
 // retryUnconfirmedVoids keeps no void beyond maxConfirmationWait, so the limit of the API on waiting requests bounds them.
 func (g *Gateway) retryUnconfirmedVoids(now time.Time) {
 	g.unconfirmedVoids = slices.DeleteFunc(g.unconfirmedVoids, func(void unconfirmedVoid) bool { return g.submitVoid(now, void) })
+}
+
+// needsDecline reports whether a request waits for an admitted payment that has no entry and cannot get one: earlier
+// payments have taken its funds, or it has expired and its refusal is not near. That of a ranged payment waits for its
+// last epoch. That of an exact one takes a few checkpoints, unless the time floor lags.
+func (g *Gateway) needsDecline(now time.Time, tracked *trackedPayment) bool {
+	candidate := tracked.candidate
+	if tracked.priority != payerchain.PriorityBlocked || !tracked.hasRequests() || len(g.findEntries(tracked)) > 0 {
+		return false
+	}
+	if !candidate.IsRanged() {
+		now = now.Add(-maxBlockedTime)
+	}
+	return g.config.Tracker.IsUnpayable(candidate) || lane.IsExpired(candidate.ExpiresAt, uint64(now.UnixMilli()))
 }

@@ -44,9 +44,9 @@ func (g *Gateway) selectRanking(tracked *trackedPayment) *rankedPayments {
 }
 
 // checkLimits returns OverloadNone if one more pending payment is within maxTrackedPayments and the admission limit.
-// At maxTrackedPayments, it evicts a payment that ranks below spend, which must be tracked.
-func (g *Gateway) checkLimits(spend *lane.Payment, priority payerchain.Priority) Overload {
-	added, overload := g.byID[spend.ID], g.controller.checkLimit(priority)
+// At maxTrackedPayments, it evicts a payment that ranks below candidate, which must be tracked.
+func (g *Gateway) checkLimits(candidate *lane.Payment, priority payerchain.Priority) Overload {
+	added, overload := g.byID[candidate.ID], g.controller.checkLimit(priority)
 	if overload != OverloadNone && g.acquireReserve(added, priority) {
 		overload = OverloadNone
 	}
@@ -58,7 +58,7 @@ func (g *Gateway) checkLimits(spend *lane.Payment, priority payerchain.Priority)
 
 // evictBlocked declines the highest sequence number that the payer of tracked has in blockedByRank, which must hold tracked.
 func (g *Gateway) evictBlocked(tracked *trackedPayment, overload Overload) {
-	for _, blocked := range slices.Backward(g.payers[tracked.watch.Payment.Payer].blocked) {
+	for _, blocked := range slices.Backward(g.payers[tracked.candidate.Payer].blocked) {
 		if blocked.exemptionKind == exemptionNone {
 			g.declinePayment(blocked, DeclineOverloaded, overload)
 			return
@@ -69,9 +69,9 @@ func (g *Gateway) evictBlocked(tracked *trackedPayment, overload Overload) {
 // evictBelow declines one payment to make room for added, and reports whether there was one. Whatever the balances,
 // a payment or void that can get an entry ranks above the blocked ones.
 func (g *Gateway) evictBelow(added *trackedPayment, priority payerchain.Priority) bool {
-	spend, limit := added.watch.Payment, payerchain.Priority(payerchain.PriorityCount)
-	isBlocked := priority == payerchain.PriorityBlocked || g.isExpired(added.submittedAt, spend) ||
-		added.void != nil && (spend.Sequence > g.getNextSequence(spend) || g.findRival(spend) != nil)
+	candidate, limit := added.candidate, payerchain.Priority(payerchain.PriorityCount)
+	isBlocked := priority == payerchain.PriorityBlocked || g.isExpired(added.submittedAt, candidate) ||
+		added.void != nil && (candidate.Sequence > g.getNextSequence(candidate) || g.findRival(candidate) != nil)
 	if isBlocked {
 		limit = g.computeBlockedRank(added)
 	}

@@ -109,17 +109,17 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 }
 
 func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
-	spend := submission.Payment
-	tracked := g.byID[spend.ID]
+	candidate := submission.Payment
+	tracked := g.byID[candidate.ID]
 	isNew := tracked == nil
 	if isNew {
 		tracked = &trackedPayment{times: stageTimes{startedAt: now}}
 		tracked.becomeUnadmitted()
-		g.startTracking(tracked, spend)
+		g.startTracking(tracked, candidate)
 	}
 	wasObserved := tracked.state == stateObserved
 	if tracked.submittedAt = now; wasObserved {
-		g.adoptObserved(now, tracked, spend)
+		g.adoptObserved(now, tracked, candidate)
 	}
 	g.addRequest(now, tracked, &submission)
 	if submission.Void != nil {
@@ -157,7 +157,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		case tracked.state == stateDropped:
 			return true
 		case tracked.hasOutcome():
-			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
+			g.finishRoute(now, &tracked.route, tracked.candidate)
 		case tracked.state == stateObserved:
 			g.followObserved(tracked)
 		case g.isVoiding(now, tracked):
@@ -165,8 +165,8 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		case tracked.state == stateUnadmitted:
 			g.admitPayment(now, tracked, false)
 		case tracked.priority == payerchain.PriorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
-			g.config.Activity.CanSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
-		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
+			g.config.Activity.CanSkip(now, g.tickCount, tracked.candidate, tracked.prioritizedAt):
+		case g.needsDecline(now, tracked): // Its terminals need the decline to ask for a void.
 			g.releasePayment(tracked)
 			tracked.becomeUnadmitted()
 			tracked.route.isBehindGap = true
@@ -201,7 +201,7 @@ func (g *Gateway) prefetchPending() {
 	for _, tracked := range g.tracked[:min(len(g.tracked), maxPrefetchedPayments)] {
 		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.CountAnswers()
 		if !tracked.hasOutcome() {
-			g.prefetched = append(g.prefetched, tracked.watch.Payment)
+			g.prefetched = append(g.prefetched, tracked.candidate)
 		}
 	}
 	runtime.KeepAlive(loaded)
@@ -225,7 +225,7 @@ func (g *Gateway) ExpireRequests(now time.Time) {
 	for _, tracked := range g.tracked {
 		tracked.removeRequests(func(waiting *request) bool {
 			if !g.answerRequest(now, tracked, waiting) {
-				g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, Decline: DeclineNotReady})
+				g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: DeclineNotReady})
 			}
 			return true
 		})
@@ -236,9 +236,4 @@ func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	isBlocked := tracked.isCounted && tracked.priority == payerchain.PriorityBlocked
 	idleTime := now.Sub(tracked.submittedAt)
 	return tracked.hasOutcome() || tracked.state == stateObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
-}
-
-func (g *Gateway) listEntries(spend *lane.Payment) []snow.Entry {
-	g.entries = g.config.Voter.ListEntries(g.entries[:0], spend)
-	return g.entries
 }

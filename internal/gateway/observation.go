@@ -31,8 +31,8 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 // followObserved records the most advanced entry of an observed payment, which tells when to ask the attestors.
 func (g *Gateway) followObserved(tracked *trackedPayment) {
 	current := &tracked.route
-	for _, entry := range g.listEntries(tracked.watch.Payment) {
-		if entry.Payment.ID != tracked.watch.Payment.ID {
+	for _, entry := range g.findEntries(tracked) {
+		if entry.Payment.ID != tracked.candidate.ID {
 			tracked.isContested = true
 		} else if !current.hasSeenEntry() || entry.Confidence >= current.confidence {
 			if !current.hasSeenEntry() {
@@ -45,11 +45,12 @@ func (g *Gateway) followObserved(tracked *trackedPayment) {
 
 // adoptObserved gives an observed payment the signature of a submission, and starts its admission check.
 func (g *Gateway) adoptObserved(now time.Time, tracked *trackedPayment, signed *lane.Payment) {
-	// A history job can be reading the watch of a spent coin, which is never forwarded and needs no signature.
-	if g.config.Tracker.IsSpent(signed) {
+	// A history job can be reading the watch of such a payment, which is never forwarded and needs no signature.
+	if g.isInHistory(signed) {
 		return
 	}
-	tracked.watch.Payment, tracked.times.startedAt, tracked.route = signed, now, route{}
+	tracked.setPayment(signed)
+	tracked.times.startedAt, tracked.route = now, route{}
 	tracked.becomeUnadmitted()
 }
 

@@ -9,11 +9,11 @@ const maxSuccessorScan = 64
 // waits for it. A decline would hold all of those until the terminal's next request. Each payment that was admitted within the
 // limit permits one predecessor, so a payer at most doubles its share.
 func (g *Gateway) acquireSuccessor(tracked *trackedPayment) bool {
-	spend := tracked.watch.Payment
-	payer := g.payers[spend.Payer]
+	candidate := tracked.candidate
+	payer := g.payers[candidate.Payer]
 	later := payer.blocked[payer.findBlocked(tracked):]
 	index := slices.IndexFunc(later[:min(len(later), maxSuccessorScan)], func(successor *trackedPayment) bool {
-		return !successor.isPaired && successor.watch.Payment.Sequence > spend.Sequence
+		return !successor.isPaired && successor.getSortKey() > tracked.getSortKey()
 	})
 	if index < 0 || g.pendingCount >= maxTrackedPayments {
 		return false

@@ -16,8 +16,10 @@ type request struct {
 	// knowsRival and knowsGap mean that it has had that interim reply.
 	knowsRival, knowsGap      bool
 	isObservation, isFollowUp bool
-	storage                   attestation.Collection
-	isCancelled               *atomic.Bool
+	// isOutcomeNew is Reply.IsNewOutcome.
+	isOutcomeNew bool
+	storage      attestation.Collection
+	isCancelled  *atomic.Bool
 }
 
 func (r *request) isDue(now time.Time) bool {
@@ -66,18 +68,19 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 	if tracked.state == stateUnadmitted {
 		return false
 	}
-	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
+	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}}
+	reply.IsContested = tracked.isContested && !tracked.candidate.IsRanged() // No rival refuses a ranged payment.
 	isComplete := tracked.hasOutcome()
 	reply.IsBehindGap = waiting.knowsGap && !isComplete && !waiting.isDue(now) || g.isBehindGap(now, tracked)
 	if tracked.hasOutcome() {
-		reply.Outcome, reply.IsContested = tracked.outcome.Outcome, false
-		reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
+		reply.Outcome, reply.Settlement, reply.IsContested = tracked.outcome.Outcome, tracked.watch.Settlement, false
+		reply.IsForgotten, reply.IsNewOutcome = tracked.outcome.Status == payment.StatusPending, waiting.isOutcomeNew
 		if waiting.attested != nil && !reply.IsForgotten {
 			reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
 			isComplete = reply.Attestations != nil
 		}
 	} else if waiting.isFollowUp {
-		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.config.Tracker.IsSpent(tracked.watch.Payment)
+		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.isInHistory(tracked.candidate)
 	}
 	if isComplete {
 		if waiting.attested != nil {
@@ -100,7 +103,7 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 func (g *Gateway) declinePayment(tracked *trackedPayment, decline Decline, overload Overload) {
 	tracked.removeRequests(func(waiting *request) bool {
 		if !waiting.isObservation {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, Decline: decline, Overload: overload})
+			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: decline, Overload: overload})
 		}
 		return !waiting.isObservation
 	})

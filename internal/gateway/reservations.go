@@ -34,25 +34,25 @@ func (r *reservations) findIndex(sequence, amount uint64, id payment.ID) int {
 	return index
 }
 
-// findRival returns a payment that has the sequence number of spend and another ID, or nil.
-func (r *reservations) findRival(spend *lane.Payment) *lane.Payment {
-	index := r.findIndex(spend.Sequence, 0, payment.ID{})
+// findRival returns a payment that has the sequence number of candidate and another ID, or nil.
+func (r *reservations) findRival(candidate *lane.Payment) *lane.Payment {
+	index := r.findIndex(candidate.Sequence, 0, payment.ID{})
 	for _, element := range r.sorted[index:min(index+2, len(r.sorted))] {
-		if element.sequence == spend.Sequence && element.payment.ID != spend.ID {
+		if element.sequence == candidate.Sequence && element.payment.ID != candidate.ID {
 			return element.payment
 		}
 	}
 	return nil
 }
 
-func (r *reservations) addPayment(spend *lane.Payment) {
-	index := r.findIndex(spend.Sequence, spend.Amount, spend.ID)
-	r.sorted, r.summedCount = slices.Insert(r.sorted, index, reservation{sequence: spend.Sequence, amount: spend.Amount, payment: spend}), min(r.summedCount, index)
+func (r *reservations) addPayment(candidate *lane.Payment) {
+	index := r.findIndex(candidate.Sequence, candidate.Amount, candidate.ID)
+	r.sorted, r.summedCount = slices.Insert(r.sorted, index, reservation{sequence: candidate.Sequence, amount: candidate.Amount, payment: candidate}), min(r.summedCount, index)
 }
 
-// removePayment requires an earlier addPayment of spend.
-func (r *reservations) removePayment(spend *lane.Payment) {
-	index := r.findIndex(spend.Sequence, spend.Amount, spend.ID)
+// removePayment requires an earlier addPayment of candidate.
+func (r *reservations) removePayment(candidate *lane.Payment) {
+	index := r.findIndex(candidate.Sequence, candidate.Amount, candidate.ID)
 	if r.summedCount = min(r.summedCount, index); index == 0 { // Payments end in sequence, and this case copies nothing.
 		r.sorted = r.sorted[1:]
 	} else {

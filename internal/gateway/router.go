@@ -153,8 +153,8 @@ func (r *router) restoreLanes(now time.Time, neededCount int) {
 
 // chooseLane returns the payer's first lane that is neither in the bit set triedLanes nor avoided.
 // Every gateway has the same order for one payer, and the orders spread an avoided lane's load evenly.
-func (r *router) chooseLane(now time.Time, spend *lane.Payment, triedLanes uint64) int {
-	count, payerBits := uint64(len(r.lanes)), binary.LittleEndian.Uint64(spend.Payer[:])
+func (r *router) chooseLane(now time.Time, candidate *lane.Payment, triedLanes uint64) int {
+	count, payerBits := uint64(len(r.lanes)), binary.LittleEndian.Uint64(candidate.Payer[:])
 	home := payerBits % count
 	fallback := -1
 	for step := range count {

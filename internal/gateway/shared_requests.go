@@ -40,7 +40,7 @@ func (g *Gateway) addSharedRequest(now time.Time, tracked *trackedPayment, added
 // askSharedAttestors asks the attestors of the shared requests once the payment has an entry or an outcome.
 func (g *Gateway) askSharedAttestors(now time.Time, tracked *trackedPayment) {
 	if tracked.shared != nil && (tracked.hasOutcome() || tracked.route.hasSeenEntry()) {
-		g.collector.RequestShared(now, &tracked.shared.answers, tracked.watch.Payment, tracked.hasOutcome())
+		g.collector.RequestShared(now, &tracked.shared.answers, tracked.candidate, tracked.hasOutcome())
 	}
 }
 

@@ -11,15 +11,15 @@ func (c *admissionController) hasReserve(priority payerchain.Priority) bool {
 // acquireReserve reports whether a reserve admits tracked, which must not be counted yet.
 // Voids have a reserve of their own, because each holds its share until its outcome, which can need a checkpoint.
 func (g *Gateway) acquireReserve(tracked *trackedPayment, priority payerchain.Priority) bool {
-	spend := tracked.watch.Payment
-	if priority == payerchain.PriorityBlocked || !g.chains.GetChain(spend).IsOccasional(spend.Sequence) {
+	candidate := tracked.candidate
+	if priority == payerchain.PriorityBlocked || !g.chains.GetChain(candidate).IsOccasional(candidate.Sequence) {
 		return false
 	}
 	if !g.isVoiding(tracked.submittedAt, tracked) {
 		tracked.usesReserve = g.controller.hasReserve(priority)
 		return tracked.usesReserve
 	}
-	_, hasAccount := g.config.Tracker.GetAccount(&spend.Payer)
-	tracked.usesVoidReserve = hasAccount && g.findRival(spend) == nil && float64(g.controller.voidReserveCount) < g.controller.limit/payerchain.ReserveDivisor
+	_, hasAccount := g.config.Tracker.GetAccount(&candidate.Payer)
+	tracked.usesVoidReserve = hasAccount && g.findRival(candidate) == nil && float64(g.controller.voidReserveCount) < g.controller.limit/payerchain.ReserveDivisor
 	return tracked.usesVoidReserve
 }

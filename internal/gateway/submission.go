@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -36,9 +37,13 @@ type Submission struct {
 
 // Reply answers a Submission.
 type Reply struct {
-	RequestID   uint64
-	Outcome     payment.Outcome
-	IsContested bool
+	RequestID uint64
+	Outcome   payment.Outcome
+	// Settlement names the payment that has settled the request, if the submitted one is ranged and its request is paid.
+	Settlement ledger.Settlement
+	// IsNewOutcome means that the request has waited while this gateway forwarded the payment, so the outcome is not an earlier one.
+	IsNewOutcome bool
+	IsContested  bool
 	// IsBehindGap means that an earlier coin of the payer has no entry that can become final.
 	IsBehindGap bool
 	// IsInterim marks a reply that only reports a rival or a gap. The request stays open, and gets at most one for each.
@@ -64,6 +69,7 @@ const (
 	DeclineInsufficientFunds Decline = "insufficient_funds"
 	DeclineExpired           Decline = "expired"
 	DeclineSequenceTooFar    Decline = "sequence_too_far"
+	DeclineLastEpochTooFar   Decline = "last_epoch_too_far"
 	DeclineDepositTooSmall   Decline = "deposit_too_small"
 	DeclineAmountTooLarge    Decline = "amount_too_large"
 	DeclineUnknownPayer      Decline = "unknown_payer"

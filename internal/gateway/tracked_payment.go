@@ -35,9 +35,11 @@ const (
 
 // trackedPayment is a payment that a terminal has submitted or asked about.
 type trackedPayment struct {
-	watch    finality.Watch
-	gateway  *Gateway
-	requests []*request
+	watch finality.Watch
+	// candidate is watch.Payment, or for a ranged payment a copy whose Sequence is the coin that findEntries expects it to spend.
+	candidate *lane.Payment
+	gateway   *Gateway
+	requests  []*request
 	// shared is nil unless a request has exceeded the capacity of requests.
 	shared *sharedRequests
 	// submittedAt is the time of the latest submission.
@@ -80,15 +82,25 @@ type admissionCharge struct {
 	usesReserve, usesVoidReserve bool
 	// isPaired tells that Gateway.acquireSuccessor has used the payment.
 	isPaired bool
-	// exemptionKind is the kind of the exemption that the payment holds.
-	exemptionKind exemptionKind
+	// exemptionKind and exemptSequence describe the exemption that the payment holds.
+	exemptionKind  exemptionKind
+	exemptSequence uint64
+	// earlierCount is the number of its payer's pending payments at the admission of a ranged payment.
+	earlierCount uint64
 }
 
 // startTracking adds tracked to the indexes and starts its watch, which can settle it at once.
 func (g *Gateway) startTracking(tracked *trackedPayment, watched *lane.Payment) {
-	tracked.gateway, tracked.watch = g, finality.Watch{Payment: watched, Listener: tracked}
+	tracked.gateway, tracked.watch.Listener = g, tracked
+	tracked.setPayment(watched)
 	g.byID[watched.ID], g.tracked = tracked, append(g.tracked, tracked)
 	g.config.Watcher.Start(&tracked.watch)
+}
+
+func (t *trackedPayment) setPayment(watched *lane.Payment) {
+	if t.watch.Payment, t.candidate = watched, watched; watched.IsRanged() { // Other goroutines read watched.
+		t.candidate = new(*watched)
+	}
 }
 
 func (t *trackedPayment) hasOutcome() bool { return t.state == stateSettled }
@@ -113,6 +125,9 @@ func (t *trackedPayment) becomeObserved() {
 }
 
 func (t *trackedPayment) becomeSettled(outcome payment.Outcome) {
+	for _, waiting := range t.requests {
+		waiting.isOutcomeNew = t.state == stateAdmitted
+	}
 	t.state, t.outcome.Outcome = stateSettled, outcome
 	t.gateway.releasePayment(t)
 }
@@ -123,6 +138,6 @@ func (t *trackedPayment) becomeDropped() {
 	}
 	t.gateway.releasePayment(t)
 	t.gateway.config.Watcher.Cancel(&t.watch)
-	delete(t.gateway.byID, t.watch.Payment.ID)
+	delete(t.gateway.byID, t.candidate.ID)
 	t.state = stateDropped
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -32,29 +33,20 @@ type trackedVoid struct {
 	gapLength uint64
 }
 
-// checkVoid returns why a void of spend cannot get an entry. An expired payment needs none for its outcome.
-func (g *Gateway) checkVoid(now time.Time, spend *lane.Payment) Decline {
-	payer, exists := g.config.Tracker.GetAccount(&spend.Payer)
+// checkVoid returns why a void of candidate cannot get an entry. An expired payment needs none for its outcome.
+func (g *Gateway) checkVoid(now time.Time, candidate *lane.Payment) Decline {
+	payer, exists := g.config.Tracker.GetAccount(&candidate.Payer)
 	switch {
-	case g.isExpired(now, spend):
+	case g.isExpired(now, candidate):
 		return ""
+	case errors.Is(g.checkEntry(&lane.Payment{Signed: payment.Signed{Payment: candidate.GetVoidEntry()}}), lane.ErrLastEpochTooFar):
+		return DeclineLastEpochTooFar
 	case !exists:
 		return DeclineUnknownPayer
-	case spend.Sequence > payer.NextSequence && spend.Sequence-payer.NextSequence > payerchain.MaxSequenceGap:
+	case candidate.Sequence > payer.NextSequence && candidate.Sequence-payer.NextSequence > payerchain.MaxSequenceGap:
 		return DeclineSequenceTooFar
 	}
 	return ""
-}
-
-// isExpired goes by the later of the local clock and the applied checkpoint.
-func (g *Gateway) isExpired(now time.Time, spend *lane.Payment) bool {
-	return lane.IsExpired(spend.ExpiresAt, max(g.config.Ledger.GetHeader().TimeMillis, uint64(now.UnixMilli())))
-}
-
-// hasLostFunds reports whether an admitted payment has no entry, and earlier payments have taken its funds since.
-func (g *Gateway) hasLostFunds(tracked *trackedPayment) bool {
-	spend := tracked.watch.Payment
-	return tracked.priority == payerchain.PriorityBlocked && tracked.hasRequests() && g.config.Tracker.IsUnpayable(spend) && len(g.listEntries(spend)) == 0
 }
 
 // addVoid keeps the first void with a proof, and otherwise the first one.
@@ -70,18 +62,18 @@ func (g *Gateway) isVoiding(now time.Time, tracked *trackedPayment) bool {
 	if tracked.void == nil {
 		return false
 	}
-	spend := tracked.watch.Payment
-	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(spend) || g.isExpired(now, spend)
+	candidate := tracked.candidate
+	return tracked.void.Authority != payment.AuthorityUnpayable || g.config.Tracker.IsUnpayable(candidate) || g.isExpired(now, candidate)
 }
 
 // admitVoid counts a void as blocked and follows it. Only the first attempt can decline it.
 func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttempt bool) {
-	spend := tracked.watch.Payment
-	if tracked.state == stateUnadmitted && g.config.Tracker.IsSpent(spend) {
-		return // the history has the outcome
+	candidate := tracked.candidate
+	if tracked.state == stateUnadmitted && g.isInHistory(candidate) {
+		return
 	}
 	if isFirstAttempt {
-		if overload := g.checkLimits(spend, g.chains.GetChain(spend).GetPriority(spend)); overload != OverloadNone || !g.acquireBlockedCapacity(tracked) {
+		if overload := g.checkLimits(candidate, g.chains.ChooseCoin(candidate).GetPriority(candidate)); overload != OverloadNone || !g.acquireBlockedCapacity(tracked) {
 			g.declinePayment(tracked, DeclineOverloaded, overload)
 			return
 		}
@@ -99,13 +91,16 @@ func (g *Gateway) admitVoid(now time.Time, tracked *trackedPayment, isFirstAttem
 
 // followVoid forwards the void to one lane after another, while it has no entry or that entry stalls.
 func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
-	if now.Sub(void.forwardedAt) < voidForwardInterval || lane.IsExpired(void.entry.ExpiresAt, g.config.Ledger.GetHeader().TimeMillis) {
+	if now.Sub(void.forwardedAt) < voidForwardInterval || g.checkEntry(&void.entry) != nil {
 		return
 	}
 	if void.forwardedAt = now; !g.config.Tracker.IsDepositAllowed(&void.entry) { // The payer has no account.
 		return
 	}
-	if void.entry.Sequence > g.chains.GetChain(&void.entry).NextSequence {
+	if void.Authority == payment.AuthorityUnpayable && !g.config.Tracker.IsUnpayable(lane.NewVoidTarget(void.Void)) {
+		return // Its target is funded and expired, and the request waits for that refusal.
+	}
+	if chain := g.chains.ChooseCoin(&void.entry); void.entry.Sequence > chain.NextSequence {
 		g.followVoidGap(now, void)
 		return
 	}

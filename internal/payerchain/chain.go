@@ -34,6 +34,12 @@ const PriorityCount = 66
 // An entry at NextSequence or before it can become final. An entry after it is behind a gap.
 type Chain struct {
 	accounting.Account
+	// IsNextCoinHeld tells that the coin of NextSequence has entries that do not extend the run, such as rivals.
+	IsNextCoinHeld bool
+	// QueuedCount is for the owner of the Cache, which counts in it the payments that it expects after the run.
+	QueuedCount uint64
+	// index is the position of the chain in its Cache.
+	index int
 	// LastLane is the lane of the last entry of the run, or -1.
 	LastLane int
 	// Epoch is the earliest epoch in which the payments after epochSequence can apply (R5).
@@ -78,8 +84,8 @@ func (c *Chain) DropMisordered(entries []snow.Entry) []snow.Entry {
 	return slices.DeleteFunc(entries, c.IsMisordered)
 }
 
-// AddEntry extends the run if candidate is its next payment.
-func (c *Chain) AddEntry(candidate *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
+// extendRun extends the run if candidate is its next payment.
+func (c *Chain) extendRun(candidate *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
 	if c.CheckDebit(candidate.Sequence, candidate.Amount) != 0 {
 		return false
 	}
@@ -93,7 +99,12 @@ func (c *Chain) AddEntry(candidate *lane.Payment, laneIndex int, epoch uint64) (
 
 // GetPriority returns the priority of candidate. That never rises with the sequence number, and is never PriorityBlocked.
 func (c *Chain) GetPriority(candidate *lane.Payment) Priority {
-	earlierCount := c.recentSpendCount + min(max(candidate.Sequence, c.FinalSequence)-c.FinalSequence, MaxSequenceGap)
+	return c.GetPriorityAt(candidate.Sequence)
+}
+
+// GetPriorityAt is GetPriority for a payment with the given sequence number.
+func (c *Chain) GetPriorityAt(sequence uint64) Priority {
+	earlierCount := c.recentSpendCount + min(max(sequence, c.FinalSequence)-c.FinalSequence, MaxSequenceGap)
 	return c.ComputePriority(earlierCount)
 }
 

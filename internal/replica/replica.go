@@ -166,7 +166,7 @@ func (r *Replica) composePackages(now time.Time) {
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
 	r.attestor = attestation.NewAttestor(attestation.Config{
 		Members: r.members, Keyring: config.Keyring, Actions: actions, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes,
-		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, FindPayment: r.voter.FindPayment,
+		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, IsSettled: r.tracker.IsSettled, FindPayment: r.voter.FindPayment,
 	})
 	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor)
 	hasSampleRoute := broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount)
