@@ -158,7 +158,7 @@ func (d *Downloader) chooseProvider(now time.Time, pull *bundlePull, number uint
 	var bestCount int
 	providers := d.providers
 	for position := range providers {
-		candidate := &providers[(uint64(position)+number)%uint64(len(providers))] // spreads the use of the quotas
+		candidate := &providers[(uint64(position)+number)%uint64(len(providers))] // The rotation spreads the use of the quotas.
 		if !d.canAsk(now, pull, candidate.index) || now.Sub(candidate.heardAt) > providerSilenceTimeout || d.appliedNumbers[candidate.index] < number {
 			continue
 		}

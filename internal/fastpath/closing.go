@@ -78,7 +78,7 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 		return now.Sub(e.epochs[0].openedAt) >= stalledGracePeriod
 	}
 	if e.rounds.isStalled && progress.PendingEntryCount > 0 {
-		return age >= stalledGracePeriod // only checkpoints finalize payments, so they run back to back
+		return age >= stalledGracePeriod // Only checkpoints finalize payments, so they run back to back.
 	}
 	// Only a checkpoint settles a split vote or a stalled batch. Honest batchers have left the closing epoch after half of the grace period.
 	isSplit := progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks

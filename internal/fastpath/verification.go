@@ -21,11 +21,14 @@ const maxGroupPayments = 4000
 
 // batchCheck is a batch that waits for its verification.
 type batchCheck struct {
-	key       protocol.Hash // determines the verdict
-	rules     lane.Rules
-	sealed    *lane.Sealed
-	signed    protocol.SignedDigest // the batcher's signature
-	isSuspect bool                  // its source is known to be faulty
+	// key determines the verdict.
+	key    protocol.Hash
+	rules  lane.Rules
+	sealed *lane.Sealed
+	// signed is the batcher's signature.
+	signed protocol.SignedDigest
+	// isSuspect means that the source of the batch is known to be faulty.
+	isSuspect bool
 	// handleVerdict runs on the event loop.
 	handleVerdict func(batchVerdict)
 }
@@ -33,7 +36,8 @@ type batchCheck struct {
 // batchVerdict omits the cause of invalidity, which changes nothing.
 type batchVerdict struct {
 	isSigned bool
-	batch    *lane.Batch // nil if the batch is invalid
+	// batch is nil if the batch is invalid.
+	batch *lane.Batch
 }
 
 // checkQueue passes batches from the event loop to the jobs. Its length is at most that of all liveLane.verifying.

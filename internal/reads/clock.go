@@ -17,6 +17,7 @@ type statusClock struct {
 	originMillis uint32
 }
 
+// GetClockMillis returns the clock for a status or a lease ack that is sent at now.
 func (m *Monitor) GetClockMillis(now time.Time) uint32 {
 	return m.freshness.clock.originMillis + uint32(now.Sub(m.contact.origin).Milliseconds())
 }

@@ -92,6 +92,7 @@ func (m *Machine) clearLostVotes() {
 	})
 }
 
+// GetApprovalInterval returns the least time between two requests that go to all validators.
 func (m *Machine) GetApprovalInterval() time.Duration {
 	return baseApprovalInterval + time.Duration(m.validatorCount)*approvalIntervalPerValidator
 }
