@@ -1,23 +1,22 @@
 package payment
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 )
 
 const (
-	// ReferenceDomain is the prefix of the bytes from which the reference of AuthoritySecret is computed.
-	ReferenceDomain = "voltra/reference/1"
+	// secretReferenceDomain is the prefix of the bytes from which the reference of AuthoritySecret is computed.
+	secretReferenceDomain = "voltra/reference/1"
 	// referenceKeyDomain is that prefix for AuthorityReferenceKey.
 	referenceKeyDomain = "voltra/reference/2"
-	// KeySecretPrefix starts each Secret that is the seed of a reference key.
+	// KeySecretPrefix starts each result of NewSecret. It carries the format version.
 	KeySecretPrefix = "voltra/2"
 )
 
-// Secret lets the author of a Request void its payments without the payee's key. It must be random, apart from KeySecretPrefix.
-// Without that prefix, its first void publishes it, and anyone can then void further payments of the request.
+// Secret lets the author of a Request void its payments without the payee's key. It is the Ed25519 seed
+// of the reference key, and no void reveals it. It must be random, apart from an optional KeySecretPrefix.
 type Secret [32]byte
 
 // NewSecret returns KeySecretPrefix followed by random bytes.
@@ -34,9 +33,6 @@ func (s *Secret) UnmarshalText(text []byte) error { return decodeHex(s[:], text)
 
 // DeriveReference returns the reference of the payments that secret can void.
 func DeriveReference(secret Secret) Reference {
-	if !bytes.HasPrefix(secret[:], []byte(KeySecretPrefix)) {
-		return hashReference(ReferenceDomain, secret)
-	}
 	return hashReference(referenceKeyDomain, NewKey(secret).GetAddress())
 }
 

@@ -13,8 +13,6 @@ import (
 // VoidDomain is the prefix of the bytes that are signed to void a payment.
 const VoidDomain = "voltra/void/1"
 
-var errWrongSecret = &FieldError{"proof", errors.New("is not the secret of the payment's reference")}
-
 // ErrInvalidProof is the error of Void.Verify.
 var ErrInvalidProof = errors.New("the payment's signature or the proof does not authorize this void on this network")
 
@@ -29,7 +27,7 @@ const (
 	AuthorityPayer
 	// AuthorityPayee needs the payee's signature of the void digest.
 	AuthorityPayee
-	// AuthoritySecret needs the Secret from which the target's reference is derived.
+	// AuthoritySecret needs the preimage of the target's reference. That proof names no payment, so only batches from before header 2 can have it.
 	AuthoritySecret
 	// AuthorityReferenceKey needs the public key whose hash is the target's reference, and its signature of the void digest.
 	AuthorityReferenceKey
@@ -86,21 +84,13 @@ func NewUnpayableVoid(target *Signed) Void {
 	return Void{Target: *target, Authority: AuthorityUnpayable}
 }
 
-// NewSecretVoid returns a void of a payment whose reference is DeriveReference(secret).
-// It holds secret and the signature, so its gateway must be trusted; Secret.SignVoid conceals them.
-func NewSecretVoid(target *Signed, secret Secret) (Void, error) {
-	void := Void{Target: *target, Authority: AuthoritySecret}
-	if copy(void.Proof[:], secret[:]); !void.hasMatchingSecret() {
-		return Void{}, fmt.Errorf("reference %s is not derived from this secret", target.Reference)
-	}
-	return void, nil
-}
-
-// SignVoid is NewSecretVoid followed by ConcealCredentials. The error is ErrInvalidSignature if that is the error of target.Verify.
+// SignVoid returns a void of a payment whose reference is DeriveReference(s). The error is ErrInvalidSignature if that is the error of target.Verify.
 func (s Secret) SignVoid(network NetworkID, target *Signed) (Void, error) {
-	void, err := NewSecretVoid(target, s)
-	if err != nil {
-		return Void{}, err
+	key := NewKey(s)
+	publicKey := key.GetAddress()
+	void := Void{Target: *target, Authority: AuthorityReferenceKey, Proof: [96]byte(append(publicKey[:], key.signVoidDigest(target.ComputeID(network))...))}
+	if !void.hasReferencePreimage(referenceKeyDomain) {
+		return Void{}, fmt.Errorf("reference %s is not derived from this secret", target.Reference)
 	}
 	return void.ConcealCredentials(network)
 }
@@ -126,25 +116,18 @@ func (k *Key) signVoidDigest(id ID) []byte {
 	return ed25519.Sign(k.privateKey, digest[:])
 }
 
-// ConcealCredentials returns the void with proofs in place of what a faulty validator could misuse:
-// the target's signature in a cancellation, and the seed of a reference key. Its only error is ErrInvalidSignature.
+// ConcealCredentials returns a shop's void with a proof in place of the target's signature,
+// with which a faulty validator could charge the target. Its only error is ErrInvalidSignature.
 func (v Void) ConcealCredentials(network NetworkID) (Void, error) {
-	if !v.Authority.isShop() {
+	if !v.Authority.isShop() || v.HasSignatureProof() {
 		return v, nil
 	}
 	id := v.Target.ComputeID(network)
-	if v.Authority == AuthoritySecret && !v.hasReferencePreimage(ReferenceDomain) {
-		key := NewKey(Secret(v.Proof[:]))
-		publicKey := key.GetAddress()
-		v.Authority, v.Proof = AuthorityReferenceKey, [96]byte(append(publicKey[:], key.signVoidDigest(id)...))
+	proof, isValid := edverify.ProveSignature(&edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature}, ComputeVoidDigest(id))
+	if !isValid {
+		return Void{}, ErrInvalidSignature
 	}
-	if !v.HasSignatureProof() {
-		proof, isValid := edverify.ProveSignature(&edverify.Item{PublicKey: v.Target.Payer, Message: id, Signature: v.Target.Signature}, ComputeVoidDigest(id))
-		if !isValid {
-			return Void{}, ErrInvalidSignature
-		}
-		v.SignatureProof, v.Target.Signature = proof, Signature{}
-	}
+	v.SignatureProof, v.Target.Signature = proof, Signature{}
 	return v, nil
 }
 
@@ -155,12 +138,16 @@ func (v *Void) hasReferencePreimage(domain string) bool {
 	return hashReference(domain, [32]byte(v.Proof[:])) == v.Target.Reference
 }
 
-func (v *Void) hasMatchingSecret() bool {
-	return v.hasReferencePreimage(ReferenceDomain) || DeriveReference(Secret(v.Proof[:])) == v.Target.Reference
-}
-
 // Validate checks everything but the signatures of a void in the HTTP API, whose credentials need not be concealed.
 func (v *Void) Validate() error {
+	if v.Authority == AuthoritySecret {
+		return &FieldError{"authority", errors.New(`is "secret", with which anyone could cancel further payments of the request; use "reference_key"`)}
+	}
+	return v.ValidateStored()
+}
+
+// ValidateStored is Validate for a void of a stored batch, which can have AuthoritySecret.
+func (v *Void) ValidateStored() error {
 	switch {
 	case int(v.Authority) >= len(authorityNames):
 		return &FieldError{"authority", fmt.Errorf("is %d, expected less than %d", v.Authority, len(authorityNames))}
@@ -170,8 +157,8 @@ func (v *Void) Validate() error {
 		return &FieldError{"signature_proof", fmt.Errorf("is not allowed with the authority %q", v.Authority)}
 	case v.HasSignatureProof() && v.Target.Signature != Signature{}:
 		return &FieldError{"signature", errors.New("is not zero, as signature_proof requires")}
-	case v.Authority == AuthoritySecret && !v.hasMatchingSecret():
-		return errWrongSecret
+	case v.Authority == AuthoritySecret && !v.hasReferencePreimage(secretReferenceDomain):
+		return &FieldError{"proof", errors.New("is not the secret of the payment's reference")}
 	case v.Authority == AuthorityReferenceKey && !v.hasReferencePreimage(referenceKeyDomain):
 		return &FieldError{"proof", errors.New("does not start with the public key of the payment's reference")}
 	}
@@ -181,10 +168,7 @@ func (v *Void) Validate() error {
 // ValidateForBatch is Validate for a void that validators exchange.
 // A result of UnmarshalJSON can need ConcealCredentials first.
 func (v *Void) ValidateForBatch() error {
-	switch {
-	case v.Authority == AuthoritySecret && !v.hasReferencePreimage(ReferenceDomain):
-		return errWrongSecret
-	case v.Authority == AuthorityReferenceKey && !v.HasSignatureProof():
+	if v.Authority == AuthorityReferenceKey && !v.HasSignatureProof() {
 		return &FieldError{"signature_proof", errors.New("is missing")}
 	}
 	return v.Validate()

@@ -28,12 +28,12 @@ func TestVoidJSONIsStrict(t *testing.T) {
 		valid = string(encoded)
 	}
 	for _, edit := range []struct{ original, replacement, expected string }{
-		{`"secret"`, `"shop"`, "authority is"},
-		{`"secret"`, `"unpayable"`, "expected 0 hex digits"},
-		{`"secret"`, `"payee"`, "expected 128 hex digits"},
-		{`"authority":"secret",`, ``, `"authority": is missing`},
-		{`"secret"`, `3`, "not a JSON string"},
-		{`"proof":"03`, `"proof":"04`, "not the secret"},
+		{`"reference_key"`, `"shop"`, "authority is"},
+		{`"reference_key"`, `"unpayable"`, "expected 0 hex digits"},
+		{`"reference_key"`, `"payee"`, "expected 128 hex digits"},
+		{`"authority":"reference_key",`, ``, `"authority": is missing`},
+		{`"reference_key"`, `3`, "not a JSON string"},
+		{target.Reference.String(), Reference{}.String(), "does not start with the public key"},
 		{`"proof"`, `"authority"`, "duplicate"},
 		{`"proof"`, `"Proof"`, "unknown field"},
 		{`"signature_proof":"`, `"signature_proof":"00`, "expected 192 hex digits"},
@@ -48,10 +48,6 @@ func TestVoidJSONIsStrict(t *testing.T) {
 	require.ErrorContains(t, err, "not derived")
 	_, err = NewKey([32]byte{9}).SignVoid(network, &target)
 	require.ErrorContains(t, err, "neither the payer nor the payee")
-}
-
-func TestSecretOfAnEarlierReleaseKeepsItsReference(t *testing.T) {
-	require.Equal(t, "bf44224790e41e8321910c45e61c6558", DeriveReference(Secret{1, 2, 3}).String())
 }
 
 func TestVoidOfANewSecretRevealsNeitherItNorTheSignature(t *testing.T) {
@@ -69,11 +65,12 @@ func TestVoidOfANewSecretRevealsNeitherItNorTheSignature(t *testing.T) {
 	require.ErrorIs(t, err, ErrInvalidSignature)
 }
 
-func TestUnconcealedVoidOfANewSecretVerifies(t *testing.T) {
-	network, secret := NetworkID{1}, NewSecret()
-	target, _ := NewKey([32]byte{2}).Sign(network, Payment{Payee: Address{4}, Amount: 5, Reference: DeriveReference(secret)})
-	void, err := NewSecretVoid(&target, secret)
-	require.NoError(t, err)
-	require.NoError(t, void.Verify(network))
-	require.Error(t, void.ValidateForBatch())
+func TestOnlyAStoredVoidCanHoldItsSecret(t *testing.T) {
+	void := Void{Target: Signed{Payment: Payment{Amount: 5}}, Authority: AuthoritySecret, Proof: [96]byte{1, 2, 3}}
+	require.ErrorContains(t, void.ValidateStored(), "not the secret")
+	require.NoError(t, void.Target.Reference.UnmarshalText([]byte("bf44224790e41e8321910c45e61c6558")))
+	require.NoError(t, void.ValidateStored())
+	require.ErrorContains(t, void.ValidateForBatch(), `use "reference_key"`)
+	body := `{"payment":` + string(void.Target.AppendJSON(nil)) + `,"authority":"secret","proof":"` + hex.EncodeToString(void.Proof[:32]) + `"}`
+	require.ErrorContains(t, new(Void).UnmarshalJSON([]byte(body)), `use "reference_key"`)
 }

@@ -65,6 +65,8 @@ func (f *fixture) FindPayment(id payment.ID) (uint64, bool) {
 	return epoch, isKnown
 }
 
+func (*fixture) FindLeafSequence(payment.ID) *uint64 { return nil }
+
 func (f *fixture) GetPaymentPath(id payment.ID) (uint64, int, [][32]byte, bool) {
 	epoch, isKnown := f.storedEpoch[id]
 	return epoch, 0, nil, isKnown

@@ -136,11 +136,14 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (*bodyOutp
 		return nil, errTooManyWaiting
 	}
 	defer release()
+	sequence := s.config.Backend.FindLeafSequence(id)
 	_, index, path, isKnown := s.config.Backend.GetPaymentPath(id)
 	if !isKnown {
 		return nil, errReceiptNotFound
 	}
-	return &bodyOutput[payment.Receipt]{receipt.Build(id, header, certificate, index, path)}, nil
+	built := receipt.Build(id, header, certificate, index, path)
+	built.Sequence = sequence
+	return &bodyOutput[payment.Receipt]{built}, nil
 }
 
 func (s *Server) getGenesis(context.Context, *struct{}) (*genesisOutput, *problem) {

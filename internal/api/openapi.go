@@ -29,8 +29,8 @@ type signedPayment struct {
 // paymentVoid is the schema of payment.Void.
 type paymentVoid struct {
 	Payment        signedPayment `json:"payment" doc:"The payment to refuse. With the authority payer or a signature_proof, its signature is all zeros"`
-	Authority      string        `json:"authority" enum:"unpayable,payer,payee,secret,reference_key"`
-	Proof          string        `json:"proof,omitempty" pattern:"^([0-9a-fA-F]{64}){1,3}$" doc:"Signature of the void digest by the payer or the payee; the secret of the reference; or the reference key and its signature of the void digest"`
+	Authority      string        `json:"authority" enum:"unpayable,payer,payee,reference_key"`
+	Proof          string        `json:"proof,omitempty" pattern:"^([0-9a-fA-F]{64}){2,3}$" doc:"Signature of the void digest by the payer or the payee, or the reference key and its signature of the void digest"`
 	SignatureProof string        `json:"signature_proof,omitempty" pattern:"^[0-9a-fA-F]{192}$" doc:"Proof of knowledge of the payment's signature. Without it, a faulty gateway can submit the payment that a shop cancels"`
 }
 

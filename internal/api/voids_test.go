@@ -75,12 +75,10 @@ func TestGatewayConcealsTheCredentialsThatAClientSends(t *testing.T) {
 		require.NoError(t, err)
 		bySecret, err := secret.SignVoid(testNetwork, &target)
 		require.NoError(t, err)
-		withSecret := payment.Void{Target: target, Authority: payment.AuthoritySecret}
-		copy(withSecret.Proof[:], secret[:])
 		for posted, expected := range map[payment.Void]payment.Void{
 			{Target: target, Authority: payment.AuthorityPayee, Proof: byPayee.Proof}: byPayee,
 			{Target: target, Authority: bySecret.Authority, Proof: bySecret.Proof}:    bySecret,
-			withSecret: bySecret, bySecret: bySecret,
+			bySecret: bySecret,
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(nil)

@@ -26,8 +26,9 @@ func GetLaneRules(members *membership.Configuration, applied *ledger.Header, epo
 		AccountCount: [2]uint32{applied.PreviousAccountCount, applied.AccountCount}[epochOffset],
 		TimeMillis:   [2]uint64{applied.PreviousTimeMillis, applied.TimeMillis}[epochOffset],
 
-		TimeFloorMillis: applied.GetTimeFloorMillis(epochOffset),
-		MaxBatchRecords: max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
+		TimeFloorMillis:   applied.GetTimeFloorMillis(epochOffset),
+		MaxBatchRecords:   max(0, ledger.MaxSettledCount-int(settledCount)) / (members.LaneCount * members.MaxEpochBatches),
+		AllowsSecretVoids: !applied.IsVersion2() || epochOffset == 0 && applied.UpgradeNumber == applied.Number,
 	}
 }
 

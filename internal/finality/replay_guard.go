@@ -70,11 +70,10 @@ func (g *ReplayGuard) acceptEntry(epoch *guardedEpoch, entry *lane.Payment) (isA
 }
 
 // canFollowLiveEntries reports whether an entry beyond the payer's next coin has a predecessor, and its request no other open coin.
-// Batches of different lanes can overtake each other, so each recent final payment permits a gap of one coin.
 func (g *ReplayGuard) canFollowLiveEntries(entry *lane.Payment) bool {
 	nextSequence, previous := g.tracker.GetPayer(entry).NextSequence, *entry
 	previous.Sequence--
-	hasPredecessor := entry.Sequence-nextSequence <= g.tracker.CountRecentSpends(entry)
+	hasPredecessor := false
 	for _, live := range g.tracker.epochs {
 		epoch := &g.epochs[live.number%2]
 		if epoch.number != live.number {

@@ -15,7 +15,7 @@ import (
 var (
 	testNetwork = payment.NetworkID{1}
 	testKeyring = keyring.New([32]byte{2}, nil)
-	testRules   = Rules{NetworkID: testNetwork, MaxBatchPayments: 2, MaxEpochBatches: 3, AccountCount: 1, TimeMillis: 100_999}
+	testRules   = Rules{NetworkID: testNetwork, MaxBatchPayments: 2, MaxEpochBatches: 3, AccountCount: 1, TimeMillis: 100_999, TimeFloorMillis: 100_999, MaxBatchRecords: 6, AllowsSecretVoids: true}
 	testPayer   = payment.NewKey([32]byte{3})
 )
 

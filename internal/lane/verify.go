@@ -3,6 +3,7 @@ package lane
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"voltra.dev/voltra/internal/edverify"
 	"voltra.dev/voltra/payment"
@@ -18,6 +19,8 @@ type Rules struct {
 	TimeFloorMillis  uint64
 	// MaxBatchRecords limits the sum of Payment.CountRecords in one batch, and so the size of the settled set (R17).
 	MaxBatchRecords int
+	// AllowsSecretVoids holds while checkpoint e-2 has a header of version 1, so that an upgrade makes no signed batch invalid.
+	AllowsSecretVoids bool
 }
 
 // These errors are results of Rules.CheckEntry.
@@ -63,6 +66,9 @@ func (r Rules) DecodeBatch(sealed *Sealed, keys KeySource) (*Batch, error) {
 	batch, err := sealed.Decode(r.NetworkID, keys, r.AccountCount)
 	if err != nil {
 		return nil, err
+	}
+	if !r.AllowsSecretVoids && slices.ContainsFunc(batch.Voids, func(void Void) bool { return void.Authority == payment.AuthoritySecret }) {
+		return nil, errors.New("batch has a void with the authority secret")
 	}
 	recordCount := 0
 	for index := range batch.Payments {

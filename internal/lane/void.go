@@ -110,5 +110,5 @@ func (v *Void) takeTarget(network payment.NetworkID, decoded *Payment) error {
 	v.Target.Amount = amount
 	v.TargetID = v.Target.ComputeID(network)
 	decoded.Signed, decoded.PayeeIndex = payment.Signed{Payment: v.Target.GetVoidEntry()}, decoded.PayerIndex
-	return v.ValidateForBatch()
+	return v.ValidateStored()
 }

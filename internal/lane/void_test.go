@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"crypto/sha256"
 	"math"
 	"slices"
 	"testing"
@@ -12,9 +13,9 @@ import (
 
 var testPayee = payment.NewKey([32]byte{4})
 
-func signLargestTarget(secret payment.Secret) payment.Signed {
+func signLargestTarget(reference payment.Reference) payment.Signed {
 	target, _ := testPayer.Sign(testNetwork, payment.Payment{
-		Sequence: math.MaxUint64, Payee: testPayee.GetAddress(), Amount: math.MaxUint64, ExpiresAt: 101, Reference: payment.DeriveReference(secret),
+		Sequence: math.MaxUint64, Payee: testPayee.GetAddress(), Amount: math.MaxUint64, ExpiresAt: 101, Reference: reference,
 	})
 	return target
 }
@@ -23,11 +24,12 @@ func signLargestTarget(secret payment.Secret) payment.Signed {
 // Those of earlier releases follow, which hold the target's signature.
 func createVoids(t *testing.T) []payment.Void {
 	secret, keySecret := payment.Secret{5}, payment.Secret([]byte(payment.KeySecretPrefix+"seed of a reference key."))
-	target := signLargestTarget(secret)
+	digest := sha256.Sum256(append([]byte("voltra/reference/1"), secret[:]...))
+	target := signLargestTarget(payment.Reference(digest[:]))
 	byPayer, payerErr := testPayer.SignVoid(testNetwork, &target)
 	byPayee, payeeErr := testPayee.SignVoid(testNetwork, &target)
-	bySecret, secretErr := secret.SignVoid(testNetwork, &target)
-	byKey, keyErr := keySecret.SignVoid(testNetwork, new(signLargestTarget(keySecret)))
+	bySecret, secretErr := payment.Void{Target: target, Authority: payment.AuthoritySecret, Proof: [96]byte{secret[0]}}.ConcealCredentials(testNetwork)
+	byKey, keyErr := keySecret.SignVoid(testNetwork, new(signLargestTarget(payment.DeriveReference(keySecret))))
 	require.Equal(t, []error{nil, nil, nil, nil}, []error{payerErr, payeeErr, secretErr, keyErr})
 	return []payment.Void{
 		payment.NewUnpayableVoid(&target), byPayer, byPayee, bySecret, byKey,

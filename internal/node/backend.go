@@ -54,6 +54,12 @@ func (n *node) ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64
 	return spend, epoch, isKnown
 }
 
+// FindLeafSequence implements api.Backend.
+func (n *node) FindLeafSequence(id payment.ID) (sequence *uint64) {
+	n.readStore(func(store *storage.Store) { sequence = store.FindLeafSequence(id) })
+	return sequence
+}
+
 // GetPaymentPath implements api.Backend.
 func (n *node) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {
 	n.searchHistory(func(source history) bool {

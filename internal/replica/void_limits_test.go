@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -22,20 +24,21 @@ func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
 	n.expectOutcome(funded, payment.StatusFinal, 5*time.Second)
 }
 
-func TestUsedSecretCancelsNoLaterPayment(t *testing.T) { checkUsedSecret(t) }
+func TestUsedSecretCancelsNoLaterPayment(t *testing.T) { checkUsedSecret(t, testSecret) }
 
 func TestUsedSecretWithoutThePrefixCancelsNoLaterPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
-		return
-	}
-	testSecret = payment.Secret{1} // The process runs only this test.
-	checkUsedSecret(t)
+	checkUsedSecret(t, payment.Secret{1})
 }
 
-func checkUsedSecret(t *testing.T) {
+func checkUsedSecret(t *testing.T, secret payment.Secret) {
 	n := startTestNetwork(t, 5, 2)
 	cancelled, later := n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5)
-	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
+	for _, spend := range []*lane.Payment{cancelled, later} {
+		spend.Reference = payment.DeriveReference(secret)
+		signed, _ := payment.NewKey(genesis.DeriveTestWalletSeed(1)).Sign(n.genesis.NetworkID, spend.Payment)
+		*spend = lane.NewPayment(n.genesis.NetworkID, &signed)
+	}
+	void, err := secret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
 	require.NoError(t, err)
 	n.submitVoid(0, void)
 	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)

@@ -5,9 +5,8 @@ import { OutcomeUnknownError } from "./errors.js";
 import { Key, type SignedPayment, VOID_DOMAIN, formatPayment } from "./payment.js";
 import { proveSignature } from "./signature_proof.js";
 
-const REFERENCE_DOMAIN = encodeText("voltra/reference/1");
 const REFERENCE_KEY_DOMAIN = encodeText("voltra/reference/2");
-/** Starts each secret that is the seed of a reference key. */
+/** Starts each result of createSecret. It carries the format version. */
 const KEY_SECRET_PREFIX = encodeText("voltra/2");
 const SECRET_SIZE = 32;
 const ZERO_SIGNATURE = "0".repeat(128);
@@ -29,7 +28,6 @@ async function hashReference(domain: Bytes, preimage: Bytes): Promise<string> {
 /** Returns the reference of a request that a till can cancel without the payee's key. */
 export async function deriveReference(secret: string): Promise<string> {
   const seed = decodeHex(secret, SECRET_SIZE, "secret");
-  if (!KEY_SECRET_PREFIX.every((value, index) => seed[index] === value)) return hashReference(REFERENCE_DOMAIN, seed);
   return hashReference(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address));
 }
 
@@ -45,7 +43,6 @@ export function formatUnpayableVoid(target: SignedPayment): string {
 async function proveAuthority(target: SignedPayment, paymentId: string, authority: CancelAuthority): Promise<[name: string, proof: string]> {
   if ("secret" in authority) {
     const [seed, reference] = [decodeHex(authority.secret, SECRET_SIZE, "secret"), target.reference.toLowerCase()];
-    if ((await hashReference(REFERENCE_DOMAIN, seed)) === reference) return ["secret", authority.secret];
     if ((await deriveReference(authority.secret)) !== reference) throw new RangeError(`the reference ${target.reference} is not derived from secret`);
     const key = await Key.importSeed(seed);
     return ["reference_key", encodeHex(decodeAddress(key.address)) + (await key.signVoid(paymentId))];

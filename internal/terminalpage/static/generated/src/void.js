@@ -3,7 +3,6 @@ import { computeHash, decodeHex, encodeHex, encodeText } from "./bytes.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { Key, VOID_DOMAIN, formatPayment } from "./payment.js";
 import { proveSignature } from "./signature_proof.js";
-const REFERENCE_DOMAIN = encodeText("voltra/reference/1");
 const REFERENCE_KEY_DOMAIN = encodeText("voltra/reference/2");
 const KEY_SECRET_PREFIX = encodeText("voltra/2");
 const SECRET_SIZE = 32;
@@ -18,8 +17,6 @@ async function hashReference(domain, preimage) {
 }
 export async function deriveReference(secret) {
     const seed = decodeHex(secret, SECRET_SIZE, "secret");
-    if (!KEY_SECRET_PREFIX.every((value, index) => seed[index] === value))
-        return hashReference(REFERENCE_DOMAIN, seed);
     return hashReference(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address));
 }
 function formatVoid(target, authority, proof, signatureProof) {
@@ -31,8 +28,6 @@ export function formatUnpayableVoid(target) {
 async function proveAuthority(target, paymentId, authority) {
     if ("secret" in authority) {
         const [seed, reference] = [decodeHex(authority.secret, SECRET_SIZE, "secret"), target.reference.toLowerCase()];
-        if ((await hashReference(REFERENCE_DOMAIN, seed)) === reference)
-            return ["secret", authority.secret];
         if ((await deriveReference(authority.secret)) !== reference)
             throw new RangeError(`the reference ${target.reference} is not derived from secret`);
         const key = await Key.importSeed(seed);
