@@ -34,6 +34,7 @@ type paymentBenchmark struct {
 	watcher    *Watcher
 	voter      *snow.Voter
 	random     *rand.Rand
+	kind       payment.Kind
 	finalCount int
 	// Other work runs between the calls, so each timed one starts with cold caches.
 	evictionBuffer []byte
@@ -66,10 +67,12 @@ func newPaymentBenchmark(b *testing.B) *paymentBenchmark {
 		p.watcher.HandleFinal(final)
 	})
 	p.watcher = NewWatcher(p.tracker, p, &protocol.Actions{})
+	guard := NewReplayGuard(p.tracker)
 	sample := snow.DrawSample(protocol.Hash{}, 1, 1)
 	p.voter = snow.NewVoter(snow.Config{
 		Parameters: &params.Parameters{SampleSize: 1, Alpha: 1, AdoptThreshold: 1, Beta: 5, LockConfidence: 2}, LaneCount: benchmarkLaneCount,
 		GetSample: func(uint64) *snow.Sample { return sample }, IsSpent: p.tracker.IsSpent, OnDecided: p.tracker.AddDecided,
+		ListOpposed:    func(batch *lane.Batch) []int { return guard.AddBatch(batch, nil) },
 		PrefetchPayers: p.tracker.PrefetchPayers, PrefetchDecided: func(epoch uint64, payments []lane.Payment) {
 			p.tracker.PrefetchDecided(epoch, payments)
 			p.watcher.PrefetchFinal(payments)
@@ -98,6 +101,7 @@ func (p *paymentBenchmark) drawBatch(header lane.Header, nextPayer *int) *lane.B
 		payer, payee := uint32(*nextPayer*1_000_003%benchmarkAccountCount), p.random.Uint32N(benchmarkAccountCount)
 		payments[index] = lane.NewPayment(payment.NetworkID{}, &payment.Signed{Payment: payment.Payment{
 			Payer: p.state.GetKey(payer), Sequence: uint64(*nextPayer / benchmarkAccountCount), Payee: p.state.GetKey(payee), Amount: 1, ExpiresAt: 1 << 40,
+			Kind: p.kind, LastEpoch: uint64(p.kind) * (header.Epoch + 200 + uint64(index%8)),
 		}})
 		payments[index].PayerIndex, payments[index].PayeeIndex = payer, payee
 	}
@@ -129,9 +133,15 @@ func (p *paymentBenchmark) runTick(header lane.Header, nextPayer *int) (added []
 
 // BenchmarkPayment takes payments from AddBatch to the release at their checkpoint. One operation is an epoch of 2 s.
 func BenchmarkPayment(b *testing.B) {
+	benchmarkPayment(b, payment.KindExact)
+	benchmarkPayment(b, payment.KindTransfer)
+}
+
+func benchmarkPayment(b *testing.B, kind payment.Kind) {
 	for _, rate := range []int{15_000, 60_000} {
-		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) {
+		b.Run(fmt.Sprintf("rate=%d/kind=%d", rate, kind), func(b *testing.B) {
 			p, paymentCount := newPaymentBenchmark(b), 0
+			p.kind = kind
 			var closing []*lane.Payment
 			for b.Loop() {
 				header := lane.Header{Epoch: p.state.GetHeader().Number + 2, PaymentCount: 2 * rate / epochTicks / benchmarkLaneCount}

@@ -27,6 +27,12 @@ type fixture struct {
 	outcomes      map[payment.ID]payment.Outcome
 	history       map[payment.Coin]Finalized
 	hasHistoryGap bool
+	results       []watchResult
+}
+
+type watchResult struct {
+	watch   *Watch
+	outcome payment.Outcome
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -63,7 +69,9 @@ func (f *fixture) FindSettlement(key payment.RequestKey) (ledger.Settlement, boo
 	return ledger.Settlement{}, !f.hasHistoryGap && key.LastEpoch <= f.state.GetHeader().Number
 }
 
-func (f *fixture) HandleOutcome(_ *Watch, outcome payment.Outcome) { f.outcomes[outcome.ID] = outcome }
+func (f *fixture) HandleOutcome(watch *Watch, outcome payment.Outcome) {
+	f.outcomes[outcome.ID], f.results = outcome, append(f.results, watchResult{watch, outcome})
+}
 
 func (f *fixture) getAddress(wallet int) payment.Address {
 	if wallet >= walletCount {

@@ -1,0 +1,28 @@
+package checkpoint
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/membership"
+)
+
+// A validator that judged a batch of epoch e differently after checkpoint e-1 could get an honest batcher banned.
+func TestSecretVoidsEndInTheSameEpochForBothSnapshots(t *testing.T) {
+	members := &membership.Configuration{LaneCount: 1, MaxEpochBatches: 1}
+	for _, header := range []ledger.Header{{Number: 4}, {Number: 5, UpgradeNumber: 5}, {Number: 6, UpgradeNumber: 5}} {
+		for offset := range 2 {
+			epoch := header.Number + 1 + uint64(offset)
+			require.Equal(t, epoch <= 6, GetLaneRules(members, &header, offset).AllowsSecretVoids, "epoch %d", epoch)
+		}
+	}
+}
+
+func TestBatchesOfAnEpochCannotExceedTheFreeSettledRecords(t *testing.T) {
+	members := &membership.Configuration{LaneCount: 8, MaxEpochBatches: 100}
+	header := &ledger.Header{Number: 9, UpgradeNumber: 5, PreviousSettledCount: ledger.MaxSettledCount - 2399, SettledCount: ledger.MaxSettledCount + 800}
+	require.Equal(t, 2, GetLaneRules(members, header, 0).MaxBatchRecords)
+	require.Zero(t, GetLaneRules(members, header, 1).MaxBatchRecords)
+}

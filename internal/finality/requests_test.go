@@ -1,0 +1,92 @@
+package finality
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/payment"
+)
+
+func newEntry(fields payment.Payment) *lane.Payment {
+	return new(lane.NewPayment(payment.NetworkID{}, &payment.Signed{Payment: fields}))
+}
+
+func (f *fixture) createRanged(payer, payee int, amount, lastEpoch uint64) *lane.Payment {
+	return newEntry(payment.Payment{Kind: payment.KindTransfer, Payer: f.getAddress(payer), Payee: f.getAddress(payee), Amount: amount, ExpiresAt: 50, LastEpoch: lastEpoch})
+}
+
+func assignCoin(ranged *lane.Payment, sequence uint64) *lane.Payment {
+	entry := *ranged
+	entry.Sequence = sequence
+	return &entry
+}
+
+func TestRangedPaymentExpiresByItsLastEpochAlone(t *testing.T) {
+	f := newFixture(t)
+	ranged := f.createRanged(0, 1, 5, 3)
+	f.startWatch(ranged)
+	f.applyCheckpoint(90_000, f.createPayment(0, 0, 2, 5))
+	f.applyCheckpoint(91_000)
+	require.Empty(t, f.outcomes, "neither a rival nor the time refuses it")
+	f.applyCheckpoint(92_000)
+	require.Equal(t, newExpiredOutcome(ranged, 3), f.outcomes[ranged.ID])
+}
+
+func TestDroppedRecordIsNeverRefusedWithoutTheHistory(t *testing.T) {
+	f := newFixture(t)
+	f.hasHistoryGap = true
+	paid := f.createRanged(0, 1, 5, 1)
+	f.applyCheckpoint(1000, paid)
+	for sequence := range uint64(ledger.SettledRetentionEpochs + 2) {
+		closing := f.state.GetHeader().Number + 1
+		replacing := f.createRanged(0, 1, 5, closing).Payment
+		replacing.Sequence, replacing.Replaced = 1+sequence, payment.NewReplacedRequests(paid.GetRequestKey())
+		f.AddDecided(closing, newEntry(replacing))
+		f.startWatch(paid)
+		require.Equal(t, payment.Outcome{ID: paid.ID}, f.outcomes[paid.ID], "epoch %d", closing)
+		require.Len(t, f.applyCheckpoint(1000, newEntry(replacing)).Applied, 1)
+	}
+}
+
+func TestReplayGuardOpposesEntriesThatCannotApply(t *testing.T) {
+	source := newFixture(t)
+	applied, final, first, second := source.createRanged(0, 1, 1, 9), source.createRanged(0, 1, 2, 9), source.createRanged(0, 1, 3, 9), source.createRanged(0, 1, 4, 9)
+	for name, test := range map[string]struct {
+		entries  []*lane.Payment
+		expected []int
+	}{
+		"a run from the next coin":      {[]*lane.Payment{assignCoin(first, 2), source.createPayment(0, 3, 1, 5), assignCoin(second, 4)}, nil},
+		"retries":                       {[]*lane.Payment{assignCoin(final, 1), assignCoin(first, 2), assignCoin(second, 3), assignCoin(second, 3)}, nil},
+		"replays of settled requests":   {[]*lane.Payment{assignCoin(applied, 2), assignCoin(final, 2), assignCoin(first, 3)}, []int{0, 1, 2}},
+		"replays of a pending request":  {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 3), assignCoin(newEntry(first.GetVoidEntry()), 3)}, []int{1, 2}},
+		"a coin that another has spent": {[]*lane.Payment{assignCoin(first, 1)}, []int{0}},
+		"an unfunded payment":           {[]*lane.Payment{assignCoin(source.createRanged(0, 1, balance, 9), 2)}, []int{0}},
+		"a gap, and then the next coin": {[]*lane.Payment{assignCoin(first, 3), assignCoin(first, 2)}, []int{0}},
+		"the successor of a gap":        {[]*lane.Payment{assignCoin(first, 3), assignCoin(second, 4)}, []int{0}},
+	} {
+		f := newFixture(t)
+		f.applyCheckpoint(1000, applied)
+		f.AddDecided(2, assignCoin(final, 1))
+		guard := NewReplayGuard(f.Tracker)
+		var opposed []int
+		for index, entry := range test.entries {
+			batch := &lane.Batch{Sealed: &lane.Sealed{}, Payments: []lane.Payment{*entry}}
+			if batch.Epoch = 2 + uint64(index%2); len(guard.AddBatch(batch, nil)) > 0 {
+				opposed = append(opposed, index)
+			}
+		}
+		require.Equal(t, test.expected, opposed, name)
+	}
+}
+
+func TestEligibilityAndWitnessesNameTheCoinOfARangedPayment(t *testing.T) {
+	f := newFixture(t)
+	ranged := f.createRanged(0, 1, 5, 9)
+	audit := f.NewAudit([]*lane.Payment{ranged})
+	require.True(t, audit.IsEligible(ranged.ID, 0))
+	require.False(t, audit.IsEligible(ranged.ID, 1))
+	require.NotEqual(t, identifyCredit(ranged), identifyCredit(assignCoin(ranged, 1)))
+}
