@@ -32,11 +32,14 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("payment %s is refused: %s%s", e.PaymentID, cmp.Or(e.Code, e.Reason.String()), e.clockSuffix)
 }
 
-// DeclinedError means that a Wallet signed no payment, because it could not have become final.
+// CodeConfirmationRequired is the Code of a DeclinedError that WalletConfig.ConfirmUnpaid can prevent.
+const CodeConfirmationRequired = "confirmation_required"
+
+// DeclinedError means that a Wallet signed no payment, because it could not have become final or could have paid a request twice.
 // Nothing can be charged. A gateway's decline of a signed payment is never returned as an error.
 type DeclinedError struct {
 	PaymentID payment.ID // always zero
-	Code      string     // insufficient_funds or earlier_payment_pending
+	Code      string     // insufficient_funds, earlier_payment_pending or CodeConfirmationRequired
 	Detail    string
 }
 
@@ -60,14 +63,3 @@ func (e *OutcomeUnknownError) Error() string {
 
 // Unwrap returns Cause.
 func (e *OutcomeUnknownError) Unwrap() error { return e.Cause }
-
-// UnconfirmedAccountError means that gateways answered an account query, but none confirmed another's answer.
-type UnconfirmedAccountError struct {
-	Account payment.Account // the lower answer, which one gateway can forge
-}
-
-// Error implements error.
-func (e *UnconfirmedAccountError) Error() string {
-	return fmt.Sprintf("one gateway reports balance %s and next_sequence %d, and no second gateway confirms it; repeat when another is reachable, or list only a gateway that you trust",
-		payment.FormatAmount(e.Account.Balance), e.Account.NextSequence)
-}

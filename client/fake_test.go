@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,7 +41,8 @@ type fakeNetwork struct {
 	applied []payment.Signed // by sequence number
 	bodies  map[string]int   // how often each payment arrived
 
-	snapshots fakeSnapshots
+	clockOffset time.Duration // of the validators, against the device
+	snapshots   fakeSnapshots
 }
 
 func newFakeNetwork(t testing.TB, validatorCount int) *fakeNetwork {
@@ -112,10 +114,39 @@ func (f *fakeNetwork) applyVoid(void *payment.Void) (isWaiting bool) {
 	if void.Authority == payment.AuthorityUnpayable && target.Amount <= f.balance {
 		return false
 	}
-	if target.Sequence == uint64(len(f.applied)) && !isExpired(target.ExpiresAt) {
+	if status, _ := f.findOutcome(&target.Payment); status != payment.StatusPending {
+		return false
+	}
+	if target.Sequence <= uint64(len(f.applied)) {
 		f.applied = append(f.applied, payment.Signed{Payment: target.GetVoidEntry()})
 	}
-	return target.Sequence >= uint64(len(f.applied)) && !isExpired(target.ExpiresAt)
+	return target.Sequence >= uint64(len(f.applied))
+}
+
+func isExpired(expiresAt uint64) bool { return expiresAt <= uint64(time.Now().Unix()) }
+
+// findOutcome requires the mutex.
+func (f *fakeNetwork) findOutcome(fields *payment.Payment) (payment.Status, payment.Reason) {
+	rivals := f.applied
+	if !fields.IsRanged() {
+		rivals = rivals[min(fields.Sequence, uint64(len(rivals))):]
+	}
+	for _, rival := range rivals {
+		switch isSameRequest := fields.IsRanged() && rival.GetRequestKey() == fields.GetRequestKey(); {
+		case rival.Payment == *fields:
+			return payment.StatusFinal, payment.ReasonNone
+		case !fields.IsRanged():
+			return payment.StatusRefused, payment.ReasonConflict
+		case isSameRequest && !rival.IsVoid() && !fields.IsVoid():
+			return payment.StatusDuplicate, payment.ReasonNone
+		case isSameRequest || slices.Contains(slices.Collect(rival.Replaced.IterateKeys()), fields.GetRequestKey()):
+			return payment.StatusRefused, payment.ReasonCancelled
+		}
+	}
+	if fields.ExpiresAt <= uint64(time.Now().Add(f.clockOffset).Unix()) {
+		return payment.StatusRefused, payment.ReasonExpired
+	}
+	return payment.StatusPending, payment.ReasonNone
 }
 
 func (f *fakeNetwork) addFunds(amount uint64) {
@@ -128,15 +159,12 @@ func (f *fakeNetwork) addFunds(amount uint64) {
 func (f *fakeNetwork) applyPayment(signed *payment.Signed) (payment.Status, payment.Reason, bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch next := uint64(len(f.applied)); {
-	case signed.Sequence < next && f.applied[signed.Sequence].Payment == signed.Payment:
-	case signed.Sequence < next:
-		return payment.StatusRefused, payment.ReasonConflict, true
-	case signed.ExpiresAt <= uint64(time.Now().Unix()):
-		return payment.StatusRefused, payment.ReasonExpired, true
+	switch status, reason := f.findOutcome(&signed.Payment); {
+	case status != payment.StatusPending:
+		return status, reason, true
 	case signed.Amount > f.balance:
 		return payment.StatusPending, payment.ReasonNone, false
-	case signed.Sequence > next:
+	case signed.Sequence > uint64(len(f.applied)):
 		return payment.StatusPending, payment.ReasonNone, true
 	default:
 		if f.applied = append(f.applied, *signed); signed.Payee != signed.Payer {
@@ -191,7 +219,15 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 	f.bodies[string(signed.AppendJSON(nil))]++
 	f.mutex.Unlock()
 	id, err := signed.Verify(f.GetID())
-	if void != nil {
+	isObservation := request.URL.Path == "/v1/outcomes"
+	if request.URL.Query().Get("subject") == subjectVoid {
+		signed.Payment = signed.GetVoidEntry()
+	}
+	if isObservation && signed.Signature == (payment.Signature{}) {
+		id, err = signed.ComputeID(f.GetID()), nil
+	} else if isObservation {
+		panic("an observation discloses the signature")
+	} else if void != nil {
 		err = void.Verify(f.GetID())
 	}
 	if err != nil {
@@ -201,7 +237,11 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 	for deadline := time.Now().Add(requireValue(time.ParseDuration(request.URL.Query().Get("wait_ms") + "ms"))); ; {
 		time.Sleep(10 * time.Millisecond)
 		status, reason, isAdmitted := payment.StatusPending, payment.ReasonNone, true
-		if void == nil || !f.applyVoid(void) {
+		if isObservation {
+			f.mutex.Lock()
+			status, reason = f.findOutcome(&signed.Payment)
+			f.mutex.Unlock()
+		} else if void == nil || !f.applyVoid(void) {
 			status, reason, isAdmitted = f.applyPayment(&signed)
 		}
 		response := payment.Response{PaymentID: id, Status: status, Reason: reason}

@@ -130,17 +130,25 @@ func decodeResponse(content []byte) (payment.Response, error) {
 	return response, err
 }
 
+// finalSuffixPattern matches the fields that follow the attestations of a payment that has just become final.
+var finalSuffixPattern = regexp.MustCompile(`^(?:,"sequence":"(\d{1,19})")?(?:,"age_ms":([1-9]\d{0,18}))?}\n?$`)
+
 func parseFinalResponse(content []byte) (response payment.Response, isParsed bool) {
 	rest, hasStart := bytes.CutPrefix(content, []byte(`{"payment_id":"`))
 	id, rest, _ := bytes.Cut(rest, []byte(`","status":"final","epoch":`))
 	epoch, rest, _ := bytes.Cut(rest, []byte(`,"attestations":"`))
-	attestations, hasEnd := bytes.CutSuffix(bytes.TrimSuffix(rest, []byte("\n")), []byte(`"}`))
-	if !hasStart || !hasEnd || response.PaymentID.UnmarshalText(id) != nil {
+	attestations, rest, _ := bytes.Cut(rest, []byte(`"`))
+	suffix := finalSuffixPattern.FindSubmatch(rest)
+	if !hasStart || suffix == nil || response.PaymentID.UnmarshalText(id) != nil {
 		return response, false
 	}
 	var epochError, attestationsError error
 	response.Status = payment.StatusFinal
 	response.Epoch, epochError = strconv.ParseUint(string(epoch), 10, 64)
 	response.Attestations, attestationsError = base64.StdEncoding.AppendDecode(nil, attestations)
+	if sequence, err := strconv.ParseUint(string(suffix[1]), 10, 64); err == nil {
+		response.Sequence = &sequence
+	}
+	response.AgeMillis, _ = strconv.ParseUint(string(suffix[2]), 10, 64) // It is 0 if the field is absent.
 	return response, epochError == nil && attestationsError == nil
 }

@@ -28,18 +28,17 @@ func TestWithheldProofDelaysNoWaitOfANewClient(t *testing.T) {
 	})
 }
 
+// KB209
 func TestExpiredPaymentBlocksNoSendOfADeviceWhoseClockIsBehind(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB209", "outcome is declined .*expected final") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
 			f.serveHonestly(writer, request)
 		})
-		wallet.config.KeepSigned = true
+		setKeepSigned(wallet, true)
 		requireSign(t, wallet, newRequest(1, 1), 0)
-		requireSend(t, wallet, newLastingRequest(1, 2), "final", 1)
+		f.clockOffset = time.Hour
+		requireSend(t, wallet, newLastingRequest(1, 2), "final", 0)
 	})
 }
 

@@ -84,10 +84,6 @@ func (s *submission) deliverNotices(ctx context.Context) {
 		s.isContestedDelivered = true
 		c.runUnlocked(func() { c.config.OnContested(s.id) })
 	}
-	if count := len(s.decliningGateways); s.onDeclined != nil && count > s.recordedDeclineCount {
-		s.recordedDeclineCount = count
-		c.runUnlocked(func() { s.onDeclined(count >= min(2, len(c.config.Gateways)) || c.config.TrustGateways) })
-	}
 	if decline := s.decline; decline != nil && !s.isDeclineDelivered {
 		s.isDeclineDelivered = true
 		s.reportDecline(*decline)

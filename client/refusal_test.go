@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -107,7 +106,7 @@ func TestCancelEndsAsRefusedOrFinal(t *testing.T) {
 func TestNextPurchaseNeverChargesAnEarlierSale(t *testing.T) {
 	for name, failSale := range map[string]func(*testing.T, *fakeNetwork, *Wallet) payment.Signed{
 		"never submitted": func(t *testing.T, _ *fakeNetwork, wallet *Wallet) payment.Signed {
-			wallet.config.KeepSigned = true
+			setKeepSigned(wallet, true)
 			requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
 			return requireValue(wallet.Sign(t.Context(), newRequest(60, 2)))
 		},
@@ -115,9 +114,6 @@ func TestNextPurchaseNeverChargesAnEarlierSale(t *testing.T) {
 			signed := requireValue(wallet.Sign(t.Context(), newRequest(unfundedAmount, 1)))
 			requireSubmit(t, f.newClient(t, f.serveHonestly), signed, "refused")
 			return signed
-		},
-		"declined without a refusal": func(t *testing.T, _ *fakeNetwork, wallet *Wallet) payment.Signed {
-			return requireSend(t, wallet, newRequest(unfundedAmount, 1), "unknown", 0)
 		},
 	} {
 		for _, method := range []string{"Send", "Sign"} {
@@ -151,7 +147,7 @@ func TestSeriesOfSignedPaymentsBecomesFinal(t *testing.T) {
 	for _, gap := range []time.Duration{0, 10 * time.Second} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
-			wallet.config.KeepSigned = true
+			setKeepSigned(wallet, true)
 			var series []payment.Signed
 			for index := range byte(5) {
 				series = append(series, requireValue(wallet.Sign(t.Context(), newRequest(1, 1+index))))
@@ -187,7 +183,7 @@ func TestPurchaseFailsUnsignedIfItCannotBecomeFinal(t *testing.T) {
 				requireOutcome(t, err, "declined")
 				requireErrorText(t, err, expectedCode)
 			}
-			if pending := wallet.ListPending(); len(pending) != expectedPendingCount || time.Since(start) > 2*earlierTimeout {
+			if pending := wallet.ListPending(); len(pending) != expectedPendingCount || time.Since(start) > 6*time.Second {
 				t.Errorf("pending payments are %v after %v", pending, time.Since(start))
 			}
 		}
@@ -266,10 +262,10 @@ func TestExpiryDoesNotFreeTheCoinOfACancelledPayment(t *testing.T) {
 		})
 		lasting := newRequest(50, 1)
 		lasting.ExpiresAt = uint64(time.Now().Add(time.Hour).Unix())
-		wallet.config.KeepSigned = true
+		setKeepSigned(wallet, true)
 		requireValue(wallet.Sign(t.Context(), lasting))
 		requireValue(wallet.Sign(t.Context(), newRequest(60, 2)))
-		wallet.config.KeepSigned = false
+		setKeepSigned(wallet, false)
 		time.Sleep(2 * DefaultLifetime)
 		requireSend(t, wallet, newRequest(1, 3), "final", 1)
 	})
@@ -295,10 +291,8 @@ func TestFalseExpiryJustAfterTheExpiryDoesNotFailTheNextPurchase(t *testing.T) {
 	requirePurchaseAfterFalseExpiry(t, 0, 450*time.Millisecond, maxClockOffset)
 }
 
+// KB263
 func TestFalseExpiryWithALateCheckpointTimeDoesNotFailTheNextPurchase(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB263", "outcome is refused") {
-		return
-	}
 	requirePurchaseAfterFalseExpiry(t, 5*time.Minute)
 }
 
@@ -321,13 +315,13 @@ func requirePurchaseAfterFalseExpiry(t *testing.T, delays ...time.Duration) {
 	}
 }
 
-func TestCoinOfAJustExpiredPaymentIsReusedIfTwoGatewaysConfirmIt(t *testing.T) {
-	for _, expectedSequence := range []uint64{0, 1} {
+func TestCoinOfAJustExpiredPaymentIsReused(t *testing.T) {
+	for index := range 2 {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, []http.HandlerFunc{f.serveHonestly, serveNothing}[expectedSequence])
+			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly, []http.HandlerFunc{f.serveHonestly, serveNothing}[index])
 			requireSign(t, wallet, newRequest(50, 1), 0)
 			time.Sleep(DefaultLifetime)
-			requireSend(t, wallet, newRequest(1, 2), "final", expectedSequence)
+			requireSend(t, wallet, newRequest(1, 2), "final", 0)
 		})
 	}
 }

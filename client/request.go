@@ -16,10 +16,11 @@ import (
 
 // reply is one classified response.
 type reply struct {
-	answer   failover.Answer
-	response payment.Response
-	evidence Evidence
-	err      error // set unless the answer is verified
+	answer     failover.Answer
+	response   payment.Response
+	evidence   Evidence
+	voidStatus payment.Status // as in Result
+	err        error          // set unless the answer is verified
 }
 
 // runRequest sends the payment to one gateway, or its void if the caller cancels or the gateway has declined it.
@@ -32,49 +33,61 @@ func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 	defer cancel()
 	gateway, waitEnd := c.config.Gateways[request.Gateway], time.Now().Add(request.Wait)
 	var result reply
-	if s.void == nil && !hasDeclined {
-		result = s.postBody(ctx, request, "/v1/payments", s.signed.AppendJSON(nil))
+	void := s.void
+	if s.subject != "" {
+		result = s.observeOutcome(ctx, request)
+	} else if void == nil && !hasDeclined {
+		result = s.postBody(ctx, request, "/v1/payments?", s.signed.AppendJSON(nil))
 		hasDeclined = s.recordDecline(ctx, request.Gateway, result.err)
 		request.Wait = max(time.Until(waitEnd), 0)
+		if failure, hasStatus := errors.AsType[*statusError](result.err); hasStatus && failure.Code == "expired" {
+			void = s.expiryVoid
+		}
 	}
-	if void := s.void; void != nil || hasDeclined {
+	if void != nil || hasDeclined {
 		if void == nil {
 			void = new(payment.NewUnpayableVoid(&s.signed))
 		}
 		body, _ := json.Marshal(void) // No field of a void can fail to encode.
-		result = s.postBody(ctx, request, "/v1/voids", body)
+		result = s.postBody(ctx, request, "/v1/voids?", body)
 	}
 	isOpen := s.recordReply(request, &result)
 
 	if isOpen && result.answer.Kind == failover.AnswerUnproven {
 		if proven, isProven := s.proveByReceipt(ctx, gateway, &result.response); isProven {
-			s.recordReply(request, &reply{answer: failover.Answer{Kind: failover.AnswerVerified}, evidence: EvidenceReceipt, response: proven})
+			s.recordReply(request, &proven)
 		}
 	}
 }
 
 // proveByReceipt is the fallback when too few attestors answer. A refusal needs the receipt of a rival.
-func (s *submission) proveByReceipt(ctx context.Context, gateway string, claim *payment.Response) (proven payment.Response, isProven bool) {
-	id, proven := s.id, payment.Response{Status: claim.Status}
+func (s *submission) proveByReceipt(ctx context.Context, gateway string, claim *payment.Response) (proven reply, isProven bool) {
+	proven = reply{answer: failover.Answer{Kind: failover.AnswerVerified}, evidence: EvidenceReceipt, response: *claim}
+	id, network := s.id, s.client.config.Network.GetID()
 	if claim.Status != payment.StatusFinal {
-		if claim.Rival == nil {
+		if claim.Status != payment.StatusRefused || claim.Rival == nil || s.subject == subjectVoid {
 			return proven, false
 		}
 		var err error
-		if id, err = claim.Rival.ComputeID(s.client.config.Network.GetID(), &s.signed.Payment); err != nil {
+		if id, err = claim.Rival.ComputeID(network, &s.signed.Payment); err != nil {
 			return proven, false
 		}
-		proven.Reason = payment.ReasonConflict
+		proven.response.Reason, proven.voidStatus = payment.ReasonConflict, payment.StatusRefused
+		if id == new(s.signed.GetVoidEntry()).ComputeID(network) {
+			proven.voidStatus = payment.StatusFinal
+		}
 	}
 	proof, err := s.client.fetchReceipt(ctx, gateway, id)
-	proven.Epoch = proof.Epoch
+	if proven.response.Epoch = proof.Epoch; err == nil && id != s.id {
+		err = claim.Rival.CheckReceipt(&s.signed.Payment, &proof)
+	}
 	return proven, err == nil
 }
 
-func (s *submission) postBody(ctx context.Context, request failover.Request, path string, body []byte) reply {
+func (s *submission) postBody(ctx context.Context, request failover.Request, targetPrefix string, body []byte) reply {
 	c := s.client
 	gateway := c.config.Gateways[request.Gateway]
-	target := gateway + path + "?wait_ms=" + strconv.FormatInt(request.Wait.Milliseconds(), 10)
+	target := gateway + targetPrefix + "wait_ms=" + strconv.FormatInt(request.Wait.Milliseconds(), 10)
 	if !c.config.TrustGateways {
 		target += "&attestors=" + payment.EncodeAttestors(request.Attestors)
 	}
@@ -124,8 +137,8 @@ func (s *submission) classifyFailure(ctx context.Context, gateway string, err er
 	case failure.Status == http.StatusTooManyRequests, failure.Status == http.StatusServiceUnavailable:
 		result.answer.Kind, result.answer.IsOverloaded = failover.AnswerUnavailable, failure.Status == http.StatusTooManyRequests
 	case failure.Status == http.StatusBadRequest:
-		// Validators attest only validly signed payments, so the signature needs no check until now.
-		if _, err := s.signed.Verify(s.client.config.Network.GetID()); err != nil {
+		// Only a validly signed payment becomes final, so the signature needs no check until now.
+		if _, err := s.signed.Verify(s.client.config.Network.GetID()); err != nil && s.subject == "" {
 			result.err = err
 		} else if err := s.client.checkNetwork(ctx, gateway); errors.Is(err, ErrWrongNetwork) {
 			result.err = err
@@ -182,9 +195,12 @@ func (s *submission) recordReply(request failover.Request, result *reply) bool {
 	now, gateway := time.Now(), c.config.Gateways[request.Gateway]
 	if s.attempt.GetVerdict() == failover.VerdictOpen {
 		s.recordNotices(&result.response)
+		s.recordClaim(now, request.Gateway, result)
 		switch {
 		case result.answer.Kind == failover.AnswerVerified:
 			s.result.setOutcome(&result.response, result.evidence, gateway)
+			s.result.voidStatus = result.voidStatus
+			s.result.setRepeat(&result.response, s.startTime, now)
 		case errors.Is(result.err, payment.ErrInvalidSignature):
 			s.cause = result.err
 		case rankCause(result.err) >= rankCause(s.cause):
@@ -203,6 +219,23 @@ func (r *Result) setOutcome(response *payment.Response, evidence Evidence, gatew
 	}
 }
 
+// setRepeat marks a paid result whose payment precedes startTime. The age needs no agreement of the clocks.
+func (r *Result) setRepeat(response *payment.Response, startTime, now time.Time) {
+	paidAt, tolerance := response.FinalAt, maxClockOffset
+	if response.AgeMillis > 0 {
+		paidAt, tolerance = time.UnixMilli(now.UnixMilli()-int64(min(response.AgeMillis, uint64(now.UnixMilli())))), time.Millisecond
+	}
+	if r.Status == payment.StatusDuplicate || r.Status == payment.StatusFinal && !paidAt.IsZero() && startTime.Sub(paidAt) > tolerance {
+		r.IsRepeat, r.PaidAt = true, paidAt.UTC()
+	}
+	if r.Status == payment.StatusDuplicate && response.FirstPaymentID != nil {
+		r.FirstPaymentID = *response.FirstPaymentID
+	}
+}
+
+// connectedRank is the lowest result of rankCause for an answer of a validator.
+const connectedRank = 2
+
 // rankCause orders failures by how much they say about the payment.
 func rankCause(err error) int {
 	failure, hasStatus := errors.AsType[*statusError](err)
@@ -215,7 +248,7 @@ func rankCause(err error) int {
 		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
 		return 3
 	case hasStatus && failure.showsConnection(), errors.Is(err, ErrWrongNetwork):
-		return 2
+		return connectedRank
 	case hasStatus: // from a proxy
 		return 1
 	default:

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
 
@@ -43,6 +45,24 @@ func TestRefusalNeedsTheReceiptOfARival(t *testing.T) {
 				require.ErrorAs(t, err, new(*RefusedError))
 				require.Equal(t, []any{payment.ReasonConflict, EvidenceReceipt, uint64(fakeEpoch)}, []any{result.Reason, result.Evidence, result.Epoch})
 			})
+		})
+	}
+}
+
+func TestRangedRivalRefusesOnlyThePaymentOfItsCoin(t *testing.T) {
+	for sequence, expected := range []string{"refused", "unproven"} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			signed, spend := f.signPayment(0, 350), newRangedRequest(200, 2).NewRangedPayment()
+			spend.Payer, spend.Sequence = signed.Payer, uint64(sequence)
+			rival := payment.NewRival(f.GetID(), &spend)
+			header := &ledger.Header{NetworkID: f.GetID(), Number: fakeEpoch, PaymentCount: 1, PaymentsRoot: spend.HashLeaf(rival.PaymentID)}
+			proof := receipt.Build(rival.PaymentID, header, f.buildCertificate(header, f.quorum), 0, nil)
+			proof.Sequence = &spend.Sequence
+			requireSubmit(t, f.newClient(t, routeRequests("/receipt", func(writer http.ResponseWriter, _ *http.Request) {
+				writeJSON(writer, http.StatusOK, proof)
+			}, func(writer http.ResponseWriter, _ *http.Request) {
+				writeJSON(writer, http.StatusOK, payment.Response{PaymentID: signed.ComputeID(f.GetID()), Status: payment.StatusRefused, Rival: rival})
+			})), *signed, expected)
 		})
 	}
 }

@@ -18,7 +18,7 @@ type Evidence string
 const (
 	EvidenceAttestations Evidence = "attestations"
 	EvidenceReceipt      Evidence = "receipt"
-	EvidenceTrust        Evidence = "trusted_gateway" // Config.TrustGateways
+	EvidenceTrust        Evidence = "trusted_gateway" // no proof: Config.TrustGateways, or a record that a Wallet has not verified
 	EvidenceWallet       Evidence = "wallet"          // a Wallet has verified the outcome earlier
 )
 
@@ -32,6 +32,15 @@ type Result struct {
 	Gateway   string         `json:"gateway,omitempty"` // the one that delivered the evidence
 	// ContestedAt is when a gateway first claimed to know a rival, or zero.
 	ContestedAt time.Time `json:"contested_at,omitzero"`
+	// IsRepeat means that the request was paid before this call, which has moved no money. PaidAt is then the time of that payment, if it is known.
+	// payment.StatusDuplicate and EvidenceWallet prove a repeat. Otherwise both fields are the gateway's claim.
+	IsRepeat bool      `json:"repeat,omitempty"`
+	PaidAt   time.Time `json:"paid_at,omitzero"`
+	// FirstPaymentID is the gateway's claim of the payment that has the receipt, if Status is payment.StatusDuplicate.
+	FirstPaymentID payment.ID `json:"first_payment_id,omitzero"`
+
+	// voidStatus is the outcome of the payment's void entry, if the receipt of a rival shows it.
+	voidStatus payment.Status
 }
 
 var (
@@ -45,18 +54,22 @@ var (
 
 // submission is one call of Submit or of a cancellation. Its requests can outlive the call.
 type submission struct {
-	client               *Client
-	signed               payment.Signed
-	id                   payment.ID
-	void                 *payment.Void          // replaces the payment in every request, unless it is nil
-	onDeclined           func(isConfirmed bool) // called when a further gateway has declined, unless it is nil
-	recordedDeclineCount int
-	attempt              *failover.Attempt
-	wake, returned       chan struct{}
+	client         *Client
+	signed         payment.Signed
+	id             payment.ID
+	void           *payment.Void // replaces the payment in every request, unless it is nil
+	expiryVoid     *payment.Void // follows the decline "expired", unless it is nil
+	subject        string        // empty unless the submission is an observation
+	endsAt         claimSet
+	startTime      time.Time
+	attempt        *failover.Attempt
+	wake, returned chan struct{}
 
 	// client.mutex guards the following fields.
 	result                                   Result
 	cause                                    error
+	claims                                   map[int]claimSet // the latest of each gateway, if endsAt is set
+	endTime                                  time.Time        // precedes the deadline, or is zero
 	latestGateway                            int
 	decline                                  *Decline // the first
 	decliningGateways                        []int
@@ -69,7 +82,8 @@ type submission struct {
 // it has a verified outcome or ctx ends. Submitting one payment any number of times debits it once.
 // If a gateway declines the payment, Submit asks the network to refuse it, which happens only if it is unfunded.
 //
-// The error is nil only if the payment matches expected and is verified as final. Otherwise it is a
+// The error is nil only if the payment matches expected and is verified as paid: it is final, or it is the duplicate
+// of a final payment of the same payer and request. Check Result.IsRepeat before handing over goods. Otherwise the error is a
 // *RefusedError or an *OutcomeUnknownError, or it means that this payment is invalid:
 // ErrSaleMismatch, payment.ErrInvalidSignature or a *payment.FieldError.
 func (c *Client) Submit(ctx context.Context, signed *payment.Signed, expected Sale) (Result, error) {
@@ -105,10 +119,10 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	s.attempt = c.terminal.Begin(now, deadline)
+	s.startTime, s.attempt = now, c.terminal.Begin(now, deadline)
 	s.attempt.SetPayer(s.signed.Payer)
 	s.attempt.SetPaymentID(s.id)
-	if (c.config.OnContested != nil || c.config.OnDeclined != nil) && s.void == nil {
+	if (c.config.OnContested != nil || c.config.OnDeclined != nil) && s.void == nil && s.subject == "" {
 		pollContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go s.pollNotices(pollContext)
@@ -116,6 +130,9 @@ func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
+		if s.attempt.GetVerdict() == failover.VerdictOpen && s.hasExhaustedGateways(now) {
+			return s.result, s.getError()
+		}
 		requests, next := s.attempt.Poll(now)
 		if s.attempt.GetVerdict() != failover.VerdictOpen || errors.Is(s.cause, payment.ErrInvalidSignature) {
 			return s.result, s.getError()
@@ -158,7 +175,7 @@ func (s *submission) wakeCaller() {
 
 func (s *submission) getError() error {
 	switch isVerified := s.attempt.GetVerdict() == failover.VerdictVerified; {
-	case isVerified && s.result.Status == payment.StatusFinal:
+	case isVerified && s.result.Status.IsPaid():
 		return nil
 	case isVerified:
 		refusal := &RefusedError{PaymentID: s.id, Reason: s.result.Reason}

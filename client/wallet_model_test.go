@@ -60,7 +60,8 @@ func (m *walletModel) changeGateways() {
 
 func (m *walletModel) reopenFile() {
 	m.wallet = m.reopenWallet(m.t, m.wallet, m.gateways[0].serveRequest, m.gateways[1].serveRequest, m.gateways[2].serveRequest)
-	m.wallet.config.KeepSigned, m.wallet.rewriteThreshold = m.random.IntN(4) == 0, m.wallet.recordCount+m.random.IntN(20)
+	setKeepSigned(m.wallet, m.random.IntN(4) == 0)
+	m.wallet.config.ConfirmUnpaid, m.wallet.rewriteThreshold = confirmAnyRequest, m.wallet.writeCount+m.random.IntN(20)
 	m.t.Logf("reopened, KeepSigned: %v", m.wallet.config.KeepSigned)
 }
 
@@ -93,8 +94,6 @@ func (m *walletModel) recordPayment(sale *modelSale, signed payment.Signed) bool
 	require.False(m.t, sale.isCancelled, "a cancelled request is signed again")
 	mayBeRefused := signed.Amount == unfundedAmount
 	for _, other := range m.payments {
-		// Without a confirmed account, a false reason "expired" makes the wallet reuse a coin that a void has spent.
-		mayBeRefused = mayBeRefused || other.Sequence == signed.Sequence && !m.isOnline
 		require.False(m.t, other.Sequence == signed.Sequence && (!isExpired(other.ExpiresAt) || m.isApplied(other.ComputeID(m.GetID()))), "coin %d is spent or reserved", signed.Sequence)
 	}
 	sale.latest = &modelPayment{Signed: signed, mayBeRefused: mayBeRefused}

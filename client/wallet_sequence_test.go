@@ -15,8 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
-	"voltra.dev/voltra/internal/walletlog"
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
@@ -63,7 +62,9 @@ func (f *fakeNetwork) forgetSpentCoins() http.HandlerFunc {
 func (f *fakeNetwork) reopenWallet(t *testing.T, wallet *Wallet, handlers ...http.HandlerFunc) *Wallet {
 	t.Helper()
 	require.NoError(t, wallet.Close())
-	return f.openWallet(t, wallet.config.Path, handlers...)
+	reopened := f.openWallet(t, wallet.config.Path, handlers...)
+	reopened.config.ConfirmUnpaid = wallet.config.ConfirmUnpaid
+	return reopened
 }
 
 // spendCoins makes payments of 1 from another device.
@@ -89,11 +90,13 @@ func TestOfflineSignUsesTheNextCoin(t *testing.T) {
 		},
 		"new file": func(t *testing.T, f *fakeNetwork, wallet *Wallet) *Wallet {
 			f.spendCoins(3)
+			wallet.config.ConfirmUnpaid = confirmAnyRequest
 			f.applyPayment(new(requireSign(t, wallet, newRequest(1, 2), 3)))
 			return wallet
 		},
 		"new file, expired sale and compaction": func(t *testing.T, f *fakeNetwork, wallet *Wallet) *Wallet {
 			f.spendCoins(3)
+			wallet.config.ConfirmUnpaid = confirmAnyRequest
 			requireSign(t, wallet, newRequest(1, 2), 3)
 			time.Sleep(2 * DefaultLifetime)
 			wallet.rewriteThreshold = 0
@@ -128,6 +131,7 @@ func TestResumeSignsNoSpentCoin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		f.spendCoins(5)
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		wallet.config.ConfirmUnpaid = confirmAnyRequest
 		requireSign(t, wallet, newRequest(1, 2), 5)
 		wallet = f.reopenWallet(t, wallet, f.forgetSpentCoins())
 		requireOutcome(t, requireValue(wallet.Resume(t.Context()))[0].Err, "final")
@@ -135,34 +139,22 @@ func TestResumeSignsNoSpentCoin(t *testing.T) {
 	})
 }
 
-func TestSignReservesTheCoinOfAPaymentThatVersion1ListsAsDeclined(t *testing.T) {
+func TestSignReplacesOnlyAfterItsRefusalAPaymentThatVersion1ListsAsDeclined(t *testing.T) {
 	for _, references := range [][]byte{{1, 2}, {2, 1}} {
 		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 			wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
-			require.NoError(t, wallet.log.Append(&walletlog.Record{State: walletlog.StateDeclined, Signed: *f.signPayment(0, 350)}))
+			require.NoError(t, wallet.log.Append(&walletstate.Write{Record: walletstate.Record{State: walletstate.StateDeclined, Signed: *f.signPayment(0, 350)}}))
 			wallet = f.reopenWallet(t, wallet, f.serveHonestly)
-			wallet.config.KeepSigned = true
-			requireSign(t, wallet, newRequest(350, references[0]), 0)
-			if references[0] == 1 {
-				requireSign(t, wallet, newRequest(350, 2), 1)
-			} else {
-				_, err := wallet.Sign(t.Context(), newRequest(350, 1))
-				requireOutcome(t, err, "declined")
+			setKeepSigned(wallet, true)
+			var series []payment.Signed
+			for _, reference := range references {
+				series = append(series, requireValue(wallet.Sign(t.Context(), newRequest(350, reference))))
+				requireSubmit(t, wallet.config.Client, series[len(series)-1], "final")
 			}
+			requireSubmit(t, wallet.config.Client, *f.signPayment(0, 350), "refused")
+			f.requireDebit(t, 700)
 		})
 	}
-}
-
-func TestWalletSignsNoSequenceNumberThatOneGatewayInvents(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		slow := delayRequests(600*time.Millisecond, f.serveHonestly)
-		wallet := f.openWallet(t, getWalletPath(t), f.forgeSequence(5000), slow, slow)
-		requireSend(t, wallet, newRequest(1, 1), "final", 0)
-		wallet = f.reopenWallet(t, wallet, f.forgeSequence(5000), serveNothing, serveBadGateway)
-		_, _, err := wallet.Send(t.Context(), newRequest(1, 2))
-		require.ErrorContains(t, err, "did not verify the report")
-		requireSend(t, f.reopenWallet(t, wallet, f.forgeSequence(0), serveNothing, serveBadGateway), newRequest(1, 2), "final", 1)
-	})
 }
 
 // The file has no final payment, so only its stored count shows that the earlier coins are spent.
@@ -170,6 +162,7 @@ func TestUnconfirmedLowSequenceNumberSelectsNoSpentCoin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		f.spendCoins(3)
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		wallet.config.ConfirmUnpaid = confirmAnyRequest
 		requireSign(t, wallet, newRequest(1, 2), 3)
 		time.Sleep(2 * DefaultLifetime)
 		requireOutcome(t, requireValue(wallet.Resume(t.Context()))[0].Err, "refused")
@@ -177,33 +170,8 @@ func TestUnconfirmedLowSequenceNumberSelectsNoSpentCoin(t *testing.T) {
 	})
 }
 
-func TestWalletRecoversFromAFalseSequenceNumberOfItsOnlyGateway(t *testing.T) {
-	for forged, expected := range map[uint64]uint64{5: 6, 5000: 0, 1<<64 - 1: 0} {
-		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-			wallet := f.openWallet(t, getWalletPath(t), f.forgeSequence(forged))
-			wallet.config.Client.config.TrustGateways = forged > maxFillerCount // Otherwise a probe prevents the signature.
-			requireSign(t, wallet, newLastingRequest(350, 1), forged)
-			wallet = f.reopenWallet(t, wallet, f.serveHonestly)
-			requireSend(t, wallet, newRequest(1, 2), "final", expected)
-			requireSign(t, f.reopenWallet(t, wallet, serveBadGateway), newRequest(1, 3), expected+1)
-			f.requireDebit(t, 1)
-		})
-	}
-}
-
 func TestOneDeclineDoesNotMakeResumeCancel(t *testing.T) {
 	checkResumeAfterFalseDecline(t, serveBadGateway)
-}
-
-func TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), serveBadGateway, serveBadGateway)
-		requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
-		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
-		wallet.config.KeepSigned = true
-		requireSend(t, wallet, newRequest(1, 2), "final", 1)
-		f.requireDebit(t, 1)
-	})
 }
 
 func checkSignBehindRateLimit(t *testing.T, problem payment.Problem) {
@@ -253,11 +221,11 @@ func TestFalseRefusalReasonDoesNotFailTheNextPurchase(t *testing.T) {
 		wallet := f.openWallet(t, getWalletPath(t), f.replaceInResponses(`"expired"`, `"conflict"`))
 		requireSign(t, wallet, newRequest(50, 1), 0)
 		time.Sleep(2 * DefaultLifetime)
-		requireSend(t, wallet, newRequest(1, 2), "final", 1) // A filler spends the coin.
+		requireSend(t, wallet, newRequest(1, 2), "final", 0)
 
 		wallet = f.reopenWallet(t, wallet, f.replaceInResponses(`"conflict"`, `"expired"`))
-		requireSign(t, wallet, newRequest(50, 3), 2)
-		requireSend(t, wallet, newRequest(1, 4), "final", 3)
+		requireSign(t, wallet, newRequest(50, 3), 1)
+		requireSend(t, wallet, newRequest(1, 4), "final", 2)
 	})
 }
 
@@ -279,7 +247,7 @@ func TestFalseExpiryOfACancelledPaymentDoesNotFailTheNextPurchase(t *testing.T) 
 func TestKeepSignedAllowsSendAfterTheShopHasSubmitted(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
-		wallet.config.KeepSigned = true
+		setKeepSigned(wallet, true)
 		f.applyPayment(new(requireSign(t, wallet, newRequest(1, 1), 0)))
 		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 	})
@@ -308,7 +276,7 @@ func TestGapIsFilledAfterALongOutage(t *testing.T) {
 			}
 		})
 		wallet, request := f.openWallet(t, getWalletPath(t), gateway.serveRequest), newLastingRequest(350, 2)
-		wallet.config.KeepSigned = true
+		setKeepSigned(wallet, true)
 		requireSign(t, wallet, newRequest(1, 1), 0)
 		requireSign(t, wallet, request, 1)
 		time.Sleep(2 * DefaultLifetime)
@@ -362,17 +330,13 @@ func TestRequestIsPayableAfterAFalseSequenceNumberOfTheOnlyGateway(t *testing.T)
 	})
 }
 
+// KB50
 func TestTwoFalseDeclinesDoNotMakeResumeCancel(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB50", "outcome is refused .*expected final") {
-		return
-	}
 	checkResumeAfterFalseDecline(t, serveDecline)
 }
 
+// KB50
 func TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB50", "debit is 1, expected 351") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), serveBadGateway, serveBadGateway)
 		requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
@@ -385,7 +349,7 @@ func TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel(t *testing.T) {
 func TestResumeLeavesNoFillerOfASpentCoin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
-		wallet.config.KeepSigned = true
+		setKeepSigned(wallet, true)
 		cancelled := requireSign(t, wallet, newRequest(1, 1), 0)
 		requireSign(t, wallet, newLastingRequest(1, 2), 1)
 		f.cancelAsShop(cancelled)

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
@@ -27,6 +27,18 @@ func (f *fakeNetwork) openWallet(t *testing.T, path string, handlers ...http.Han
 		}
 	})
 	return wallet
+}
+
+// setKeepSigned replaces the machine with one of the same durable state and the present configuration.
+func setKeepSigned(wallet *Wallet, keepsSigned bool) {
+	wallet.running.Wait()
+	wallet.config.KeepSigned = keepsSigned
+	content, settled := wallet.machine.SplitSettled()
+	content.Records = append(content.Records, settled...)
+	config := &wallet.config.Client.config
+	wallet.machine = walletstate.New(walletstate.Config{
+		Network: config.Network.GetID(), Key: payerKey, Retention: DefaultRetention, KeepSigned: keepsSigned, TrustsGateways: config.TrustGateways,
+	}, content)
 }
 
 // serveQueriesOnly answers account queries honestly and gives submissions to handler.
@@ -115,10 +127,8 @@ func (f *fakeNetwork) writeVersion1Wallet(t *testing.T) (path string, requests [
 	return path, requests
 }
 
+// KB294
 func TestVersion1WalletReturnsAFinalPaymentBeyondTheRetention(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB294", "expected final") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		path, requests := f.writeVersion1Wallet(t)
 		requireSend(t, f.openWallet(t, path, f.forgetSpentCoins()), requests[0], "final", 0)
@@ -159,7 +169,7 @@ func TestSignReusesTheCoinOfAnExpiredPaymentThatNoShopSubmitted(t *testing.T) {
 func TestSignFillsTheCoinOfAnExpiredPaymentBelowAPendingOne(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
-		wallet.config.KeepSigned = true
+		setKeepSigned(wallet, true)
 		requireValue(wallet.Sign(t.Context(), newRequest(50, 1)))
 		time.Sleep(DefaultLifetime / 2)
 		requireValue(wallet.Sign(t.Context(), newRequest(100, 2)))
@@ -186,7 +196,7 @@ func TestWalletRecoversSequenceNumbers(t *testing.T) {
 
 		f.applyPayment(f.signPayment(3, 1)) // Another device spends the next coins.
 		f.applyPayment(f.signPayment(4, 1))
-		requireSend(t, wallet, newRequest(1, 5), "refused", 3)
+		wallet.config.ConfirmUnpaid = confirmAnyRequest
 		requireSend(t, wallet, newRequest(1, 5), "final", 5)
 		f.requireDebit(t, 5)
 	})
@@ -265,11 +275,11 @@ func TestWalletSendsConcurrentlyAndCompactsItsFile(t *testing.T) {
 		}
 		f.requireDebit(t, roundCount*concurrency)
 		requireValue(0, wallet.Close())
-		if wallet.recordCount >= minRewriteRecordCount {
-			t.Errorf("file holds %d records", wallet.recordCount)
+		if wallet.writeCount >= minRewriteWriteCount {
+			t.Errorf("file holds %d records", wallet.writeCount)
 		}
-		if saleCount := len(wallet.state.sales); saleCount > minRewriteRecordCount/2 {
-			t.Errorf("%d sales are in memory", saleCount)
+		if _, sales := wallet.machine.SplitSettled(); len(sales) > minRewriteWriteCount/2 {
+			t.Errorf("%d sales are in memory", len(sales))
 		}
 		time.Sleep(30 * 24 * time.Hour)
 		repeating := f.openWallet(t, path, f.serveHonestly)
@@ -315,7 +325,7 @@ func TestWalletGuards(t *testing.T) {
 		if _, err := OpenWallet(config); !errors.Is(err, ErrWalletLocked) {
 			t.Errorf("second open: error is %v", err)
 		}
-		for name, request := range map[string]payment.Request{"amount 0": newRequest(0, 1), "no sequence number": newRequest(1, 1)} {
+		for name, request := range map[string]payment.Request{"amount 0": newRequest(0, 1), "last epoch without an expiry": {Amount: 1, LastEpoch: 9}} {
 			if _, _, err := wallet.Send(limitTime(t, time.Second), request); err == nil || len(wallet.ListPending()) > 0 {
 				t.Errorf("%s: error is %v", name, err)
 			}

@@ -21,7 +21,7 @@ import (
 type outcomeReport struct {
 	client.Result
 	PaymentID     payment.ID      `json:"payment_id,omitzero"`
-	Status        string          `json:"status"` // final, refused, unknown, or declined if no payment was signed
+	Status        string          `json:"status"` // final, duplicate, refused, unknown, or declined if no payment was signed
 	Code          string          `json:"code,omitempty"`
 	IsVerified    bool            `json:"verified"`
 	LatencyMillis int64           `json:"latency_ms"`
@@ -48,9 +48,14 @@ func (r *outcomeReport) formatText() string {
 	text := r.Status
 	if cause := cmp.Or(r.Code, r.Reason.String()); cause != "" {
 		text += " (" + cause + ")"
+	} else if r.IsRepeat {
+		text += " (repeat)"
 	}
 	if r.Payment != nil {
 		text += ": " + describePayment(&r.Payment.Payment)
+	}
+	if r.IsRepeat {
+		text += "\n  repeat      " + describeRepeat(&r.Result)
 	}
 	if r.PaymentID != (payment.ID{}) {
 		text += "\n  payment ID  " + r.PaymentID.String()
@@ -61,6 +66,17 @@ func (r *outcomeReport) formatText() string {
 		text += fmt.Sprintf("\n  unverified  reported by %s in %d ms, epoch %d", r.Gateway, r.LatencyMillis, r.Epoch)
 	}
 	return text
+}
+
+func describeRepeat(result *client.Result) string {
+	text := "paid earlier"
+	if !result.PaidAt.IsZero() {
+		text += ", at " + result.PaidAt.UTC().Format(time.RFC3339)
+	}
+	if result.FirstPaymentID != (payment.ID{}) {
+		text += ", by payment " + result.FirstPaymentID.String()
+	}
+	return text + "; no further money has moved"
 }
 
 // printNotice writes a gateway's unverified claim to stderr, so that stdout holds only the outcome.

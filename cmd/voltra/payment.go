@@ -15,7 +15,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-const exitCodeHelp = "\n\nExit codes: 0 final, 3 this payment is refused for ever, 4 outcome unknown, 5 verification failed.\n" +
+const exitCodeHelp = "\n\nExit codes: 0 paid, 3 this payment is refused for ever, 4 outcome unknown, 5 verification failed.\n" +
 	"After 4 or 5 the payment can still be final: repeat it, and do not sign another."
 
 const saleMismatchHelp = "\nExit code 5 with \"does not match the sale\" means that nothing was sent: reject the payment."
@@ -36,13 +36,17 @@ func computeExpiry(lifetime time.Duration) (uint64, error) {
 
 func newPaymentRequestCommand() *cobra.Command {
 	var sale saleFlags
+	var flags clientFlags
+	var isOffline bool
 	var lifetime time.Duration
 	var imagePath, secretPath string
 	command := &cobra.Command{
 		Use:   "request --payee ADDRESS --amount AMOUNT",
 		Short: "Print a payment request as a URI and a QR code",
 		Long: "Print a payment request as a URI and, if stdout is a terminal, as a QR code.\n" +
-			"The reference is random unless --reference sets it.",
+			"The reference is random unless --reference sets it.\n\n" +
+			"With a network and its gateways, a request that expires within 6 minutes gets a last_epoch. The ledger\n" +
+			"then settles it once for each payer, and a wallet needs no sequence number for it.",
 		Example: "  voltra payment request --payee $(voltra key show shop.key) --amount 3.50 --png request.png",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -55,6 +59,11 @@ func newPaymentRequestCommand() *cobra.Command {
 			}
 			if sale.reference != "" && secretPath != "" {
 				return cli.NewUsageError("--secret excludes --reference, because the reference is derived from the secret")
+			}
+			if !isOffline {
+				if request.LastEpoch, err = fetchLastEpoch(command, &flags, lifetime); err != nil {
+					return err
+				}
 			}
 			var secret payment.Secret
 			if sale.reference == "" {
@@ -69,10 +78,27 @@ func newPaymentRequestCommand() *cobra.Command {
 		},
 	}
 	sale.addFieldFlags(command)
+	flags.addFlags(command, 2*time.Second)
+	command.Flags().BoolVar(&isOffline, "offline", false, "ask no gateway, and omit last_epoch")
 	command.Flags().DurationVar(&lifetime, "expires-in", 5*time.Minute, "time until the request expires")
 	command.Flags().StringVar(&imagePath, "png", "", "also write the QR code to this new file")
 	command.Flags().StringVar(&secretPath, "secret", "", "write to this new file the secret with which 'payment cancel' needs no key")
 	return command
+}
+
+// fetchLastEpoch returns 0 if no network is configured or reachable, because a till must be able to make a request without a connection.
+func fetchLastEpoch(command *cobra.Command, flags *clientFlags, lifetime time.Duration) (lastEpoch uint64, err error) {
+	hasNetworkFlag := flags.genesisPath+flags.devnetDirectory != "" || len(flags.gateways) > 0
+	if !hasNetworkFlag && (flags.applyDefaults() != nil || flags.genesisPath == "" || len(flags.gateways) == 0) {
+		return 0, nil
+	}
+	err = flags.runSession(command, func(session clientSession) error {
+		if lastEpoch, err = session.ComputeLastEpoch(session.ctx, lifetime); err != nil {
+			command.PrintErrf("the request has no last_epoch: %v\n", err)
+		}
+		return nil
+	})
+	return lastEpoch, err
 }
 
 func printRequest(command *cobra.Command, request payment.Request, imagePath string) error {
@@ -100,7 +126,8 @@ func printRequest(command *cobra.Command, request payment.Request, imagePath str
 		Amount    uint64            `json:"amount,string"`
 		Reference payment.Reference `json:"reference"`
 		ExpiresAt string            `json:"expires_at"`
-	}{uri, request.Payee, request.Amount, request.Reference, payment.FormatTime(request.ExpiresAt)}, text)
+		LastEpoch uint64            `json:"last_epoch,omitempty,string"`
+	}{uri, request.Payee, request.Amount, request.Reference, payment.FormatTime(request.ExpiresAt), request.LastEpoch}, text)
 }
 
 func newPaymentSubmitCommand() *cobra.Command {

@@ -132,6 +132,7 @@ func TestPaymentCommands(t *testing.T) {
 		{"wrong genesis", checkWrongGenesis},
 		{"invalid input", checkInvalidInput},
 		{"concurrent wallet", checkConcurrentWallet},
+		{"two devices", checkTwoDevices},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(newPayerFixture(t, network, walletIndex)) })
 	}
@@ -157,10 +158,32 @@ func checkRequestToReceipt(f *payerFixture) {
 
 func checkDeclineAndConflict(f *payerFixture) {
 	f.requireOutput(cli.ExitRefused, "insufficient_funds", "payment", "send", f.createRequest("5000"), "--key", f.key)
-	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", f.createRequest("7"), "--key", f.key, "--wallet", f.getPath("other.wallet"), "-o", f.getPath("rival.json"))
+	f.requireOutput(cli.ExitRefused, client.CodeConfirmationRequired, "payment", "send", f.createRequest("7"), "--key", f.key, "--wallet", f.getPath("other.wallet"))
+	f.requireOutput(cli.ExitSuccess, "", "payment", "sign", f.createRequest("7"), "--confirm-unpaid", "--key", f.key, "--wallet", f.getPath("other.wallet"), "-o", f.getPath("rival.json"))
 	f.requireOutput(cli.ExitSuccess, `"sequence": "1"`, "payment", "send", f.createRequest("1"), "--key", f.key)
 	f.requireOutput(cli.ExitRefused, `"conflict"`, "payment", "submit", f.getPath("rival.json"))
 	f.requireShopBalance(100)
+}
+
+func checkTwoDevices(f *payerFixture) {
+	createRangedRequest := func() string {
+		return strings.TrimSpace(f.requireExit(cli.ExitSuccess,
+			"payment", "request", "--payee", f.shop, "--amount", "1", "--timeout", "60s", "--devnet", filepath.Dir(f.network.GetManifestPath())))
+	}
+	request, otherWallet := createRangedRequest(), "--wallet="+f.getPath("other.wallet")
+	f.requireOutput(cli.ExitSuccess, `"last_epoch"`, "payment", "send", request, "--key", f.key, "-o", f.getPath("first.json"))
+	f.requireOutput(cli.ExitSuccess, `"paid_at"`, "payment", "send", request, "--key", f.key)
+	f.requireOutput(cli.ExitSuccess, `"duplicate"`, "payment", "send", request, "--key", f.key, otherWallet)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", createRangedRequest(), "--key", f.key, otherWallet)
+
+	offline := "--gateway=" + f.startGateway(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		writer.WriteHeader(http.StatusBadGateway)
+	})
+	abandoned := f.signPayment("abandoned.json", createRangedRequest(), offline)
+	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", f.signPayment("offline.json", createRangedRequest(), offline))
+	f.requireOutput(cli.ExitRefused, `"refused"`, "payment", "submit", abandoned)
+	f.requireOutput(cli.ExitSuccess, `"repeat": true`, "payment", "submit", f.getPath("first.json"))
+	f.requireShopBalance(300)
 }
 
 // signPayment returns the path of a new signed payment.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -17,14 +18,17 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// idleTimeout limits the wait for the outcomes of earlier payments, after a command has printed its result.
+const idleTimeout = 2 * time.Second
+
 var errWalletFile = errors.New("wallet file")
 
 // walletFlags selects a key and its wallet file.
 type walletFlags struct {
 	clientFlags
-	keyPath, walletPath string
-	keepSigned          bool
-	requiresFile        bool // a new file would report success for payments that it does not hold
+	keyPath, walletPath           string
+	keepSigned, isConfirmedUnpaid bool
+	requiresFile                  bool // a new file would report success for payments that it does not hold
 }
 
 func (f *walletFlags) addFlags(command *cobra.Command) {
@@ -53,7 +57,7 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 		}
 		wallet, err := client.OpenWallet(client.WalletConfig{
 			Client: session.Client, Key: payment.NewKey(seed), KeepSigned: f.keepSigned,
-			Path: path,
+			Path: path, ConfirmUnpaid: func(payment.Request) bool { return f.isConfirmedUnpaid },
 			OnSettle: func(settlement client.Settlement) {
 				command.PrintErrf("earlier payment %s (%s) is %s\n", settlement.Result.PaymentID, describePayment(&settlement.Payment.Payment), settlement.Result.Status)
 			},
@@ -62,6 +66,9 @@ func (f *walletFlags) runWallet(command *cobra.Command, run func(clientSession, 
 			return err
 		}
 		defer func() {
+			ctx, cancel := context.WithTimeout(session.ctx, idleTimeout)
+			defer cancel()
+			wallet.WaitUntilIdle(ctx)
 			// The exit code states the outcome of the payment, which a failure here does not change.
 			if err := wallet.Close(); err != nil {
 				command.PrintErrln(err)
@@ -84,6 +91,7 @@ func (f *payerFlags) addFlags(command *cobra.Command) {
 	f.walletFlags.addFlags(command)
 	f.sale.addFlags(command)
 	command.Flags().BoolVar(&f.keepSigned, "keep-signed", false, "do not cancel earlier payments from 'payment sign' that no shop has submitted yet")
+	command.Flags().BoolVar(&f.isConfirmedUnpaid, "confirm-unpaid", false, "state that no other device or wallet file has paid this request; needed after the decline "+client.CodeConfirmationRequired)
 	command.Flags().DurationVar(&f.lifetime, "expires-in", client.DefaultLifetime, "time until the payment expires, unless a request URI sets it")
 	command.Flags().StringVarP(&f.outputPath, "output", "o", "", "write the signed payment to this new file")
 }
@@ -112,7 +120,11 @@ func (f *payerFlags) runPayer(command *cobra.Command, arguments []string, run fu
 				return err
 			}
 		}
-		return run(session, wallet, request)
+		err := run(session, wallet, request)
+		if declined, isDeclined := errors.AsType[*client.DeclinedError](err); isDeclined && declined.Code == client.CodeConfirmationRequired {
+			return addExitCode(fmt.Errorf("%w; if the request is unpaid, repeat the command with --confirm-unpaid", declined))
+		}
+		return err
 	})
 }
 
@@ -130,8 +142,9 @@ func newPaymentSendCommand() *cobra.Command {
 		Short: "Sign, record and submit a payment, and verify its outcome",
 		Long: "Sign, record and submit a payment, and verify its outcome. A request URI, or a payment with\n" +
 			"--reference, is paid once by this wallet file, which remembers it for 31 days after its expiry.\n" +
-			"The ledger does not compare references: a second device with the same key and its own wallet\n" +
-			"file can pay the same request again, and can get this device's pending payments refused.\n\n" +
+			"A request with last_epoch is also paid once by all devices with the same key. Without last_epoch,\n" +
+			"a file that lacks payments of its account signs only with --confirm-unpaid.\n" +
+			"A request that is paid already is printed as a repeat, with the time of its payment.\n\n" +
 			"Earlier payments from 'payment sign' that no shop has submitted are cancelled first." + exitCodeHelp +
 			"\nExit code 3 with the status declined means that nothing was signed: fix the named cause and repeat.",
 		Example: "  voltra payment send --devnet DIR --key customer.key --payee ADDRESS --amount 3.50\n" +
@@ -181,8 +194,8 @@ func newPaymentSignCommand() *cobra.Command {
 		Use:   "sign [REQUEST_URI] --key FILE",
 		Short: "Sign and record a payment, and print it for the shop to submit",
 		Long: "Sign and record a payment, and print it for the shop to submit. Earlier payments that no shop has\n" +
-			"submitted are cancelled first. With --keep-signed or without a connection they are kept, and the\n" +
-			"series becomes final in order.",
+			"submitted are cancelled, unless --keep-signed is set. Without a connection, the payment of a request\n" +
+			"with last_epoch cancels them when it becomes final, and any other one becomes final after them.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runPayer(command, arguments, func(session clientSession, wallet *client.Wallet, request payment.Request) error {
@@ -190,7 +203,12 @@ func newPaymentSignCommand() *cobra.Command {
 				if err != nil {
 					return addExitCode(err)
 				}
-				if pending := wallet.ListPending(); len(pending) > 0 && pending[0].Sequence < signed.Sequence {
+				isAwaited := func(earlier payment.Signed) bool {
+					return earlier.Sequence < signed.Sequence && (!earlier.IsRanged() || !signed.IsRanged())
+				}
+				if paid, isPaid, _ := wallet.FindPaid(request); isPaid { // Sign has just read the same record.
+					command.PrintErrln("repeat: " + describeRepeat(&paid.Result))
+				} else if slices.ContainsFunc(wallet.ListPending(), isAwaited) {
 					command.PrintErrln("this payment becomes final only after the earlier ones in 'voltra wallet list'; 'voltra wallet cancel' cancels them")
 				}
 				return writeDocument(command, flags.outputPath, signed, &signed.Payment)
@@ -207,7 +225,7 @@ func newWalletCommand() *cobra.Command {
 		newWalletListCommand(),
 		newWalletSubcommand("resume", "Submit them again, or finish their cancellation, and verify their outcomes; exits with the highest exit code of these", cobra.NoArgs, resumePayments),
 		newWalletCancelCommand(),
-		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one whose coin is spent and whose outcome no gateway knows", cobra.ExactArgs(1), discardPayment),
+		newWalletSubcommand("discard PAYMENT_ID", "Stop resubmitting one that cannot apply any more and whose outcome no gateway knows", cobra.ExactArgs(1), discardPayment),
 	)
 	return command
 }
@@ -244,7 +262,11 @@ func listPendingPayments(command *cobra.Command, session clientSession, wallet *
 	for _, signed := range wallet.ListPending() {
 		id := signed.ComputeID(session.network.GetID())
 		rows = append(rows, map[string]any{"payment_id": id, "payment": signed})
-		lines = append(lines, fmt.Sprintf("%s  sequence %d  %s", id, signed.Sequence, describePayment(&signed.Payment)))
+		limit := fmt.Sprintf("sequence %d", signed.Sequence)
+		if signed.IsRanged() {
+			limit = fmt.Sprintf("last epoch %d", signed.LastEpoch)
+		}
+		lines = append(lines, fmt.Sprintf("%s  %s  %s", id, limit, describePayment(&signed.Payment)))
 	}
 	return cli.Print(command, rows, cmp.Or(strings.Join(lines, "\n"), "no pending payments"))
 }

@@ -58,8 +58,8 @@ type candidate struct {
 // of order holds enough valid ones, from distinct validators, that name an epoch no later than
 // outcome.Epoch. Other attestations are ignored. It is safe for concurrent use.
 func VerifyAttestations(verifier *Verifier, order *Order, outcome payment.Outcome, attestations []payment.Attestation) error {
-	if outcome.Status != payment.StatusFinal && outcome.Status != payment.StatusRefused {
-		return errors.New("only the statuses final and refused have attestations")
+	if !outcome.Status.IsPaid() && outcome.Status != payment.StatusRefused {
+		return errors.New("only the statuses final, duplicate and refused have attestations")
 	}
 	candidates := make([]candidate, 0, min(len(attestations), len(order.ranks)))
 	for index := range attestations {

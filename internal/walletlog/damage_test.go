@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
+
+	"voltra.dev/voltra/internal/walletstate"
 )
 
 func openLog(t *testing.T, path string) *Log {
@@ -42,7 +44,7 @@ func TestSymbolicLinkSharesTheLockAndTheIndex(t *testing.T) {
 	addSales(t, log, 1, 1, 0)
 	require.NoError(t, log.Close())
 	log = openLog(t, path)
-	_, isFound, err := log.FindSale(GetSaleKey(new(newSale(1).Signed.Payment)))
+	_, isFound, err := log.FindSale(new(newSale(1)).GetSaleKey())
 	require.True(t, isFound, err)
 	require.NoError(t, log.Close())
 
@@ -55,7 +57,7 @@ func TestSecondNameOfTheFileIsRejected(t *testing.T) {
 	log := openLog(t, path)
 	require.NoError(t, os.Rename(path, path+"2"))
 	requireOpenError(t, path+"2", ErrLocked.Error())
-	require.NoError(t, log.Append(&records[0]))
+	require.NoError(t, log.Append(newWrite(records[0])))
 	require.ErrorContains(t, log.Close(), "moved, deleted or replaced")
 
 	require.NoError(t, os.Link(path+"2", path))
@@ -65,7 +67,7 @@ func TestSecondNameOfTheFileIsRejected(t *testing.T) {
 func TestLossOfSyncedRecordsIsNotATornTail(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
 	encoded := writeExample(t, path)
-	for _, damaged := range [][]byte{encoded[:len(encoded)-recordSize], append(bytes.Clone(encoded[:len(encoded)-50]), make([]byte, 50)...)} {
+	for _, damaged := range [][]byte{encoded[:len(encoded)-writeSize], append(bytes.Clone(encoded[:len(encoded)-50]), make([]byte, 50)...)} {
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
 		requireOpenError(t, path, "record 1 is corrupt or missing")
 	}
@@ -74,7 +76,7 @@ func TestLossOfSyncedRecordsIsNotATornTail(t *testing.T) {
 // A power loss can store a later sector of the unsynced records without an earlier one.
 func TestOpenDropsUnsyncedRecordsAfterAHole(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
-	encoded := appendRecord(append(writeExample(t, path), make([]byte, recordSize)...), &records[0])
+	encoded := appendWrite(append(writeExample(t, path), make([]byte, writeSize)...), newWrite(records[0]))
 	require.NoError(t, os.WriteFile(path, encoded, 0o600))
 	log, content, err := Open(path, network, payer)
 	require.NoError(t, err)
@@ -86,7 +88,7 @@ func TestOpenRejectsAMissingOrOlderLog(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
 	older := writeExample(t, path)
 	log := openLog(t, path)
-	require.NoError(t, log.Append(new(newSale(1))))
+	require.NoError(t, log.Append(newWrite(newSale(1))))
 	addSales(t, log, 1, 1, 0)
 	require.NoError(t, log.Close())
 	require.NoError(t, os.WriteFile(path, older, 0o600))
@@ -106,7 +108,7 @@ func requireSalesOrError(t *testing.T, encodedLog, index []byte, saleCount uint6
 		return
 	}
 	for number, expected := range listSales(1, saleCount) {
-		record, isFound, err := log.FindSale(GetSaleKey(&expected.Signed.Payment))
+		record, isFound, err := log.FindSale(expected.GetSaleKey())
 		require.True(t, isFound && record == expected || err != nil, "damage at offset %d hides sale %d", offset, 1+number)
 	}
 	require.NoError(t, log.Close())
@@ -134,7 +136,7 @@ func TestDamagedIndexNeverHidesASale(t *testing.T) {
 // After a failed fsync, the page cache can hold records that no later fsync writes.
 func TestOpenWritesUnsyncedRecordsAgain(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
-	require.NoError(t, os.WriteFile(path, appendRecord(writeExample(t, path), &records[0]), 0o600))
+	require.NoError(t, os.WriteFile(path, appendWrite(writeExample(t, path), newWrite(records[0])), 0o600))
 	previous, err := os.Stat(path)
 	require.NoError(t, err)
 	log, content, err := Open(path, network, payer)
@@ -149,8 +151,8 @@ func TestOpenWritesUnsyncedRecordsAgain(t *testing.T) {
 // writeThreeGenerations returns the index after each of three updates. The second adds half of the sales, and the third makes sale 1 final.
 func writeThreeGenerations(t *testing.T, path string, saleCount uint64) (indexes [][]byte) {
 	log, refused := openLog(t, path), newSale(1)
-	refused.State = StateRefused
-	require.NoError(t, log.Rewrite(Content{}, append(listSales(2, saleCount/2-1), refused), 0))
+	refused.State = walletstate.StateRefused
+	require.NoError(t, log.Rewrite(walletstate.Content{}, append(listSales(2, saleCount/2-1), refused), 0))
 	indexes = append(indexes, readFile(t, path+IndexSuffix))
 	addSales(t, log, 1+saleCount/2, saleCount/2, 0)
 	indexes = append(indexes, readFile(t, path+IndexSuffix))
@@ -195,7 +197,7 @@ func TestIndexOfVersion3IsMigrated(t *testing.T) {
 		return errors.Join(transaction.DeleteBucket(digestsBucket), transaction.Bucket(metaBucket).Delete(digestKey))
 	}
 	outdateDigests := func(transaction *bbolt.Tx) error {
-		return errors.Join(writeDigest(transaction, GetSaleKey(new(newSale(1).Signed.Payment)).encode(), nil), transaction.Bucket(digestsBucket).SetSequence(2))
+		return errors.Join(writeDigest(transaction, encodeSaleKey(new(newSale(1)).GetSaleKey()), nil), transaction.Bucket(digestsBucket).SetSequence(2))
 	}
 	for _, update := range []func(*bbolt.Tx) error{removeDigests, outdateDigests} {
 		path := filepath.Join(t.TempDir(), "wallet")
@@ -203,7 +205,7 @@ func TestIndexOfVersion3IsMigrated(t *testing.T) {
 		updateIndex(t, path, update)
 		log := openLog(t, path)
 		for number, expected := range listSales(1, saleCount+1) {
-			record, isFound, err := log.FindSale(GetSaleKey(&expected.Signed.Payment))
+			record, isFound, err := log.FindSale(expected.GetSaleKey())
 			require.NoError(t, err)
 			require.Equal(t, number < saleCount, isFound && record == expected)
 		}
@@ -229,9 +231,25 @@ func TestMigrationFollowsTheLinksOfVersion3(t *testing.T) {
 		writeThreeGenerations(t, path, saleCount)
 		updateIndex(t, path, func(transaction *bbolt.Tx) error {
 			return errors.Join(transaction.DeleteBucket(digestsBucket), transaction.Bucket(expiriesBucket).Delete(encodeExpiryKey(&hidden)),
-				transaction.Bucket(salesBucket).Delete(GetSaleKey(&hidden.Signed.Payment).encode()))
+				transaction.Bucket(salesBucket).Delete(encodeSaleKey(hidden.GetSaleKey())))
 		})
 		requireOpenError(t, path, "corrupt")
 		require.NoFileExists(t, path+IndexSuffix+".tmp", "the failed copy keeps its disk space")
 	}
+}
+
+func TestFailedOpenLeavesNoLock(t *testing.T) {
+	const pageFlagsOffset, freeListPageFlag = 8, 0x10
+	path := filepath.Join(t.TempDir(), "wallet")
+	intact := writeThreeGenerations(t, path, 40)[2]
+	damaged := bytes.Clone(intact)
+	for page := range slices.Chunk(damaged, os.Getpagesize()) {
+		if binary.NativeEndian.Uint16(page[pageFlagsOffset:]) == freeListPageFlag {
+			clear(page)
+		}
+	}
+	require.NoError(t, os.WriteFile(path+IndexSuffix, damaged, 0o600))
+	requireOpenError(t, path, "corrupt")
+	require.NoError(t, os.WriteFile(path+IndexSuffix, intact, 0o600))
+	require.NoError(t, openLog(t, path).Close())
 }

@@ -79,7 +79,7 @@ func (p *digestPath) encodeEntry(record []byte) []byte {
 	if record == nil {
 		return nil
 	}
-	return slices.Concat(p.keyHash[:keyHashSize], record[recordSize-crc32.Size:])
+	return slices.Concat(p.keyHash[:keyHashSize], record[len(record)-crc32.Size:])
 }
 
 // checkDigest returns an error unless the encoded record is the current one of key. A nil record stands for an absent sale.

@@ -1,13 +1,13 @@
 package walletlog
 
-// The log is a header followed by fixed-size records. Each ends with its big-endian CRC-32C.
+// The log is a header followed by writes. Each part ends with its big-endian CRC-32C. docs/formats/payment.md has the fields.
 //
-//	header: "voltra/wallet/3\n" | network_id 32 | payer 32 | spent_count u64 | index_generation u64 | reported_count u64 | synced_count u64 | crc
-//	record: state u8 | payment fields 104 | signature 64 | handed_over_at u64 | epoch u64 | reason u8 | flags u8 | crc
+//	header: "voltra/wallet/4\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | crc
+//	write:  record length u16 | 7 counters u64 | record, or nothing | crc
+//	record: 0x80 + state u8 | payment | signature 64 | handed_over_at u64 | epoch u64 | paid_at u64 | reason u8 | flags u8
 //
-// The last record of a payment holds its state. The header is updated in place, which is atomic within one sector.
-// synced_count is written after the fsync of that many records, so it tells their loss from a torn write.
-// Version 2 lacks the last two counts. Version 1 also lacks index_generation and the fields after the signature.
+// The header is updated in place, which is atomic within one sector. synced_size is written after the
+// fsync of that many bytes of writes, so it tells their loss from a torn write.
 
 import (
 	"bytes"
@@ -17,25 +17,26 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
 const (
-	magic      = "voltra/wallet/3\n"
-	headerSize = version2HeaderSize + 8 + 8
-	recordSize = version1RecordSize + 8 + 8 + 1 + 1
-
-	currentVersion = 3
-
-	version2Magic      = "voltra/wallet/2\n"
-	version2HeaderSize = version1HeaderSize + 8
-
-	version1Magic      = "voltra/wallet/1\n"
-	version1HeaderSize = len(version1Magic) + 32 + 32 + 8 + crc32.Size
-	version1RecordSize = 1 + payment.FieldsSize + len(payment.Signature{}) + crc32.Size
+	currentVersion = 4
+	magic          = "voltra/wallet/4\n"
+	ownerSize      = 32 + 32
+	headerSize     = len(magic) + ownerSize + 8 + 8 + crc32.Size
+	// writePrefixSize is the number of bytes before the record of a write.
+	writePrefixSize = 2 + 7*8
+	// recordSuffixSize is the number of bytes after the payment of a record.
+	recordSuffixSize = len(payment.Signature{}) + 3*8 + 2
+	// recordMarker tells a record from one of an earlier version, which the index can hold too.
+	recordMarker = 0x80
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+var errCorruptHeader = fmt.Errorf("the header is corrupt, or this is not a wallet file of version 1 to %d", currentVersion)
 
 // owner names the account of a wallet.
 type owner struct {
@@ -55,27 +56,29 @@ func (o owner) checkEncoded(encoded []byte) error {
 	return nil
 }
 
-// logHeader holds the counts of the header.
-type logHeader struct{ spentCount, indexGeneration, reportedCount, syncedCount uint64 }
-
-func (h *logHeader) listFields() [4]*uint64 {
-	return [...]*uint64{&h.spentCount, &h.indexGeneration, &h.reportedCount, &h.syncedCount}
+func encodeHeader(account owner, indexGeneration, syncedSize uint64) []byte {
+	encoded := binary.BigEndian.AppendUint64(append([]byte(magic), account.encode()...), indexGeneration)
+	return appendCRC(binary.BigEndian.AppendUint64(encoded, syncedSize), 0)
 }
 
-func encodeHeader(account owner, header logHeader) []byte {
-	encoded := append([]byte(magic), account.encode()...)
-	for _, field := range header.listFields() {
-		encoded = binary.BigEndian.AppendUint64(encoded, *field)
+// decodeHeader returns the fieldCount integers of the header of any version, and the bytes that follow it.
+func decodeHeader(encoded []byte, account owner, fieldCount int) (fields []uint64, rest []byte, err error) {
+	size := len(magic) + ownerSize + 8*fieldCount + crc32.Size
+	if len(encoded) < size || !hasValidCRC(encoded[:size]) {
+		return nil, nil, errCorruptHeader
 	}
-	return appendCRC(encoded, 0)
+	for field := range slices.Chunk(encoded[len(magic)+ownerSize:size-crc32.Size], 8) {
+		fields = append(fields, binary.BigEndian.Uint64(field))
+	}
+	return fields, encoded[size:], account.checkEncoded(encoded[len(magic):])
 }
 
 // decodedLog is the content of a file of any version. Version 0 means that there is no file.
 type decodedLog struct {
-	Content
-	logHeader
-	version        int
-	encodedRecords []byte
+	walletstate.Content
+	version                     int
+	indexGeneration, syncedSize uint64
+	encodedRecords              []byte
 }
 
 // encodeSource identifies the log from which the index is updated.
@@ -92,83 +95,113 @@ func (d *decodedLog) extendsSource(source []byte) bool {
 
 // decodeLog drops a torn tail.
 func decodeLog(encoded []byte, account owner) (decodedLog, error) {
-	var decoded decodedLog
-	headerLength, recordLength := headerSize, recordSize
-	switch string(encoded[:min(len(encoded), len(magic))]) {
-	case version1Magic:
-		decoded.version, headerLength, recordLength = 1, version1HeaderSize, version1RecordSize
-	case version2Magic:
-		decoded.version, headerLength = 2, version2HeaderSize
-	case magic:
-		decoded.version = currentVersion
+	if !bytes.HasPrefix(encoded, []byte(magic)) {
+		return decodeLegacyLog(encoded, account)
 	}
-	if decoded.version == 0 || len(encoded) < headerLength || !hasValidCRC(encoded[:headerLength]) {
-		return decodedLog{}, fmt.Errorf("the header is corrupt, or this is not a wallet file of version 1 to %d", currentVersion)
-	}
-	header := encoded[len(magic) : headerLength-crc32.Size]
-	if err := account.checkEncoded(header); err != nil {
+	fields, writes, err := decodeHeader(encoded, account, 2)
+	if err != nil {
 		return decodedLog{}, err
 	}
-	for index, field := range slices.Collect(slices.Chunk(header[len(account.encode()):], 8)) {
-		*decoded.listFields()[index] = binary.BigEndian.Uint64(field)
-	}
-	decoded.SpentCount, decoded.ReportedCount = decoded.spentCount, decoded.reportedCount
-	isTorn, isCorrupt := false, false
-	for block := range slices.Chunk(encoded[headerLength:], recordLength) {
-		switch state := State(block[0]); {
-		case len(block) < recordLength || !hasValidCRC(block):
-			isTorn = true
-		case state < StatePending || state > StateDiscarded || isTorn && decoded.version < currentVersion:
-			isTorn, isCorrupt = true, true
-		case !isTorn:
-			decoded.Records = append(decoded.Records, decodeRecord(block))
+	decoded, rest := decodedLog{version: currentVersion, indexGeneration: fields[0], syncedSize: fields[1]}, writes
+	for write, size := decodeWrite(rest); size > 0; write, size = decodeWrite(rest) {
+		if decoded.Counters, rest = write.Counters, rest[size:]; write.Record.State != 0 {
+			decoded.Records = append(decoded.Records, write.Record)
 		}
 	}
-	if isCorrupt || uint64(len(decoded.Records)) < decoded.syncedCount {
-		return decodedLog{}, fmt.Errorf("record %d is corrupt or missing; %s", len(decoded.Records), recoveryAdvice)
-	}
-	decoded.encodedRecords = encoded[headerLength:][:recordLength*len(decoded.Records)]
-	if decoded.version < currentVersion {
-		upgradeContent(&decoded.Content, decoded.version)
+	if decoded.encodedRecords = writes[:len(writes)-len(rest)]; uint64(len(decoded.encodedRecords)) < decoded.syncedSize {
+		return decodedLog{}, newCorruptRecordError(len(decoded.Records))
 	}
 	return decoded, nil
 }
 
-// decodeRecord requires a block of recordSize or version1RecordSize bytes.
-func decodeRecord(block []byte) Record {
-	record := Record{State: State(block[0]), Signed: payment.Signed{
-		Payment:   payment.DecodeFields((*[payment.FieldsSize]byte)(block[1:])),
-		Signature: payment.Signature(block[1+payment.FieldsSize:]),
-	}}
-	if len(block) == recordSize {
-		suffix := block[version1RecordSize-crc32.Size:]
-		record.HandedOverAtMillis, record.Epoch = int64(binary.BigEndian.Uint64(suffix)), binary.BigEndian.Uint64(suffix[8:])
-		record.Reason = payment.Reason(suffix[16])
-		for bit, flag := range record.listFlags() {
-			*flag = suffix[17]&(1<<bit) != 0
-		}
-	} else if record.State == StatePending {
-		record.HandedOverAtMillis = UnknownHandOverMillis // Version 1 does not tell, and a shop may have seen the payment fail.
+func newCorruptRecordError(index int) error {
+	return fmt.Errorf("record %d is corrupt or missing; %s", index, recoveryAdvice)
+}
+
+func appendWrite(buffer []byte, write *walletstate.Write) []byte {
+	start, counters := len(buffer), &write.Counters
+	buffer = append(buffer, 0, 0)
+	for _, value := range [...]uint64{
+		counters.SpentCount, counters.BaseCount, counters.ExplainedCount, counters.ProvenCheckpoint, uint64(counters.SkippedAtMillis), counters.AssumedCount, counters.HighestEpoch,
+	} {
+		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
-	return record
+	if write.Record.State != 0 {
+		buffer = appendRecord(buffer, &write.Record)
+	}
+	binary.BigEndian.PutUint16(buffer[start:], uint16(len(buffer)-start-writePrefixSize))
+	return appendCRC(buffer, start)
+}
+
+// decodeWrite returns a size of 0 unless encoded starts with a valid write.
+func decodeWrite(encoded []byte) (write walletstate.Write, size int) {
+	if len(encoded) < writePrefixSize {
+		return write, 0
+	}
+	recordEnd := writePrefixSize + int(binary.BigEndian.Uint16(encoded))
+	isValid := len(encoded) >= recordEnd+crc32.Size && hasValidCRC(encoded[:recordEnd+crc32.Size])
+	if isValid && recordEnd > writePrefixSize {
+		write.Record, isValid = decodeRecord(encoded[writePrefixSize:recordEnd])
+	}
+	if !isValid {
+		return write, 0
+	}
+	readCounter := func(index int) uint64 { return binary.BigEndian.Uint64(encoded[2+8*index:]) }
+	write.Counters = walletstate.Counters{
+		SpentCount: readCounter(0), BaseCount: readCounter(1), ExplainedCount: readCounter(2),
+		ProvenCheckpoint: readCounter(3), SkippedAtMillis: int64(readCounter(4)), AssumedCount: readCounter(5), HighestEpoch: readCounter(6),
+	}
+	return write, recordEnd + crc32.Size
 }
 
 // listFlags returns the fields of the byte "flags", from its lowest bit.
-func (r *Record) listFlags() [5]*bool {
-	return [...]*bool{&r.IsVerified, &r.IsAbandoned, &r.IsCancelledByPayer, &r.IsFiller, &r.IsDeclined}
+func listFlags(r *walletstate.Record) [5]*bool {
+	return [...]*bool{&r.IsVerified, &r.IsVoidUnknown, &r.IsCancelledByPayer, &r.IsFiller, &r.MayBeOutdated}
 }
 
-func appendRecord(buffer []byte, record *Record) []byte {
-	start := len(buffer)
-	buffer = append(record.Signed.AppendFields(append(buffer, byte(record.State))), record.Signed.Signature[:]...)
-	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(record.HandedOverAtMillis)), record.Epoch)
+func appendRecord(buffer []byte, record *walletstate.Record) []byte {
+	buffer = append(record.Signed.AppendEncoded(append(buffer, recordMarker+byte(record.State))), record.Signed.Signature[:]...)
+	for _, value := range [...]uint64{uint64(record.HandedOverAtMillis), record.Epoch, uint64(record.PaidAtMillis)} {
+		buffer = binary.BigEndian.AppendUint64(buffer, value)
+	}
 	var flags byte
-	for bit, flag := range record.listFlags() {
+	for bit, flag := range listFlags(record) {
 		if *flag {
 			flags |= 1 << bit
 		}
 	}
-	return appendCRC(append(buffer, byte(record.Reason), flags), start)
+	return append(buffer, byte(record.Reason), flags)
+}
+
+func decodeRecord(encoded []byte) (record walletstate.Record, isValid bool) {
+	fields, suffix, err := payment.DecodePayment(encoded[1:])
+	record.State = walletstate.State(encoded[0] - recordMarker)
+	if err != nil || len(suffix) != recordSuffixSize || record.State < walletstate.StatePending || record.State > walletstate.StateDuplicate {
+		return record, false
+	}
+	record.Signed, suffix = payment.Signed{Payment: fields, Signature: payment.Signature(suffix)}, suffix[len(payment.Signature{}):]
+	record.HandedOverAtMillis, record.Epoch = int64(binary.BigEndian.Uint64(suffix)), binary.BigEndian.Uint64(suffix[8:])
+	record.PaidAtMillis, record.Reason = int64(binary.BigEndian.Uint64(suffix[16:])), payment.Reason(suffix[24])
+	for bit, flag := range listFlags(&record) {
+		*flag = suffix[25]&(1<<bit) != 0
+	}
+	return record, true
+}
+
+// decodeIndexedRecord decodes a record of version 2 or later, followed by its CRC.
+func decodeIndexedRecord(block []byte) (record walletstate.Record, isValid bool) {
+	switch {
+	case len(block) <= crc32.Size || !hasValidCRC(block):
+		return record, false
+	case block[0] >= recordMarker:
+		return decodeRecord(block[:len(block)-crc32.Size])
+	case len(block) != version2RecordSize:
+		return record, false
+	}
+	// The record can come from an index without digests, where a stale page shows a refusal in place of the payment that followed it.
+	record = decodeLegacyRecord(block)
+	record.MayBeOutdated = record.State == walletstate.StateRefused || record.State == walletstate.StateDeclined
+	return record, true
 }
 
 func hasValidCRC(block []byte) bool {

@@ -24,7 +24,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"voltra.dev/voltra/payment"
+	"voltra.dev/voltra/internal/walletstate"
 )
 
 // IndexSuffix follows the path of a log in the path of its index.
@@ -37,24 +37,12 @@ var salesBucket, expiriesBucket, metaBucket, ownerKey = []byte("sales"), []byte(
 
 var sourceKey = []byte("source")
 
-// SaleKey identifies the request of a payment.
-type SaleKey struct {
-	Payee     payment.Address
-	Amount    uint64
-	Reference payment.Reference
-}
-
-// GetSaleKey returns the key of the request that fields pay.
-func GetSaleKey(fields *payment.Payment) SaleKey {
-	return SaleKey{fields.Payee, fields.Amount, fields.Reference}
-}
-
-func (k SaleKey) encode() []byte {
+func encodeSaleKey(k walletstate.SaleKey) []byte {
 	return append(binary.BigEndian.AppendUint64(slices.Clone(k.Payee[:]), k.Amount), k.Reference[:]...)
 }
 
-func encodeExpiryKey(record *Record) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, record.Signed.ExpiresAt), GetSaleKey(&record.Signed.Payment).encode()...)
+func encodeExpiryKey(record *walletstate.Record) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, record.Signed.ExpiresAt), encodeSaleKey(record.GetSaleKey())...)
 }
 
 // saleIndex has no file until its first update.
@@ -81,9 +69,19 @@ func (x *saleIndex) runGuarded(operation func() error) (err error) {
 	return operation()
 }
 
-func openDatabase(path string) (*bbolt.DB, error) {
+func openDatabase(path string) (database *bbolt.DB, err error) {
+	var file *os.File
+	defer func() {
+		if isPanicking := database == nil && err == nil; isPanicking && file != nil {
+			_ = closeFile(file) // bbolt panics on a damaged free list after it has locked the file.
+		}
+	}()
+	openFile := func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(path, flags, mode)
+		return file, err
+	}
 	// The lock of the log excludes other processes, so the timeout is never reached.
-	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+	return bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, OpenFile: openFile})
 }
 
 // openFile opens the file if it exists, and checks that it belongs to log.
@@ -164,9 +162,9 @@ func (x *saleIndex) createFile(source []byte, addContent func(*bbolt.DB) error) 
 	return err
 }
 
-func (x *saleIndex) findSale(key SaleKey) (record Record, isFound bool, err error) {
+func (x *saleIndex) findSale(key walletstate.SaleKey) (record walletstate.Record, isFound bool, err error) {
 	if x.database == nil {
-		return Record{}, false, nil
+		return walletstate.Record{}, false, nil
 	}
 	err = x.runGuarded(func() error {
 		return x.database.View(func(transaction *bbolt.Tx) (err error) {
@@ -178,7 +176,7 @@ func (x *saleIndex) findSale(key SaleKey) (record Record, isFound bool, err erro
 }
 
 // addSales durably stores records, and deletes some that expired before the Unix time cutoff.
-func (x *saleIndex) addSales(records []Record, cutoff uint64, source []byte) error {
+func (x *saleIndex) addSales(records []walletstate.Record, cutoff uint64, source []byte) error {
 	if len(records) == 0 {
 		return nil
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 
 	"go.etcd.io/bbolt"
-
-	"voltra.dev/voltra/payment"
 )
 
 const (
@@ -14,33 +12,6 @@ const (
 	// migrationBatchSize limits the sales of one transaction, and so the memory of a migration.
 	migrationBatchSize = 1 << 14
 )
-
-// upgradeContent derives ReportedCount and IsFiller, which versions 1 and 2 lack.
-func upgradeContent(content *Content, version int) {
-	isPending := map[payment.Signed]bool{}
-	for index := range content.Records {
-		record := &content.Records[index]
-		signed := record.Signed
-		record.IsFiller = version == 2 && record.HandedOverAtMillis == 0 && GetSaleKey(&signed.Payment) == SaleKey{Payee: signed.Payer, Amount: 1}
-		switch isPending[signed] = record.State == StatePending; {
-		case record.State == StatePending:
-			content.ReportedCount = max(content.ReportedCount, signed.Sequence)
-		case record.State == StateDeclined || record.Reason == payment.ReasonExpired:
-			content.ReportedCount = min(content.ReportedCount, signed.Sequence)
-		case record.State == StateDiscarded || record.Reason == payment.ReasonConflict:
-			content.ReportedCount = max(content.ReportedCount, signed.Sequence+1)
-		}
-	}
-	hasPending := map[uint64]bool{}
-	for signed := range isPending {
-		if isPending[signed] { // Each lower coin is spent or has a pending payment too.
-			content.ReportedCount, hasPending[signed.Sequence] = max(content.ReportedCount, signed.Sequence), true
-		}
-	}
-	for content.ReportedCount > 0 && hasPending[content.ReportedCount-1] {
-		content.ReportedCount--
-	}
-}
 
 // migrateFile replaces an index of version 2, whose values are bare records, or of version 3, which has no digests.
 func (x *saleIndex) migrateFile(source []byte) error {
@@ -77,11 +48,9 @@ func copySales(source *bbolt.Tx, target *bbolt.DB, hasLinks bool) error {
 						return err
 					}
 				}
-				if saleCount++; len(value) != recordSize || !hasValidCRC(value) {
-					return errCorruptIndex
-				}
-				record := decodeRecord(value)
-				if !bytes.Equal(key, GetSaleKey(&record.Signed.Payment).encode()) || expiries.Get(encodeExpiryKey(&record)) == nil {
+				saleCount++
+				record, isValid := decodeIndexedRecord(value)
+				if !isValid || !bytes.Equal(key, encodeSaleKey(record.GetSaleKey())) || expiries.Get(encodeExpiryKey(&record)) == nil {
 					return errCorruptIndex
 				}
 				if err := writeSale(transaction, &record); err != nil {

@@ -3,7 +3,7 @@ package walletlog
 // bbolt has no page checksums, so damage can hide a key. The values of the bucket "sales" therefore form
 // a linked list in the order of their keys, and a key is absent only if an intact link skips it.
 //
-//	value: next key 56 | record, as in the log | CRC-32C of the key and these fields
+//	value: next key 56 | record, as in the log | its CRC-32C | CRC-32C of the key and these fields
 //
 // The list starts at headKey, which has no record, and ends with a link to headKey.
 
@@ -15,21 +15,20 @@ import (
 	"slices"
 
 	"go.etcd.io/bbolt"
+
+	"voltra.dev/voltra/internal/walletstate"
 )
 
 // headKey is below the key of every sale, because an amount is at least 1.
-var headKey = SaleKey{}.encode()
+var headKey = encodeSaleKey(walletstate.SaleKey{})
 
 var errCorruptIndex = errors.New("the file is corrupt, so the wallet cannot tell which requests it has paid; " + recoveryAdvice)
 
 type saleNode struct{ key, nextKey, record []byte }
 
 func decodeNode(key, value []byte) (saleNode, error) {
-	keySize, expectedSize := len(headKey), len(headKey)+recordSize+crc32.Size
-	if bytes.Equal(key, headKey) {
-		expectedSize -= recordSize
-	}
-	if len(key) != keySize || len(value) != expectedSize {
+	keySize := len(headKey)
+	if len(key) != keySize || len(value) < keySize+crc32.Size {
 		return saleNode{}, errCorruptIndex
 	}
 	block := slices.Concat(key, value)
@@ -57,27 +56,36 @@ func findPredecessor(sales *bbolt.Bucket, key []byte) (saleNode, error) {
 	return node, err
 }
 
-func readSale(transaction *bbolt.Tx, key SaleKey) (record Record, isFound bool, err error) {
-	sales, encodedKey := transaction.Bucket(salesBucket), key.encode()
+func readSale(transaction *bbolt.Tx, key walletstate.SaleKey) (record walletstate.Record, isFound bool, err error) {
+	sales, encodedKey := transaction.Bucket(salesBucket), encodeSaleKey(key)
 	value := sales.Get(encodedKey)
 	if value == nil {
 		if previous, err := findPredecessor(sales, encodedKey); err != nil || !bytes.Equal(previous.nextKey, encodedKey) {
-			return Record{}, false, cmp.Or(err, checkDigest(transaction, encodedKey, nil))
+			return walletstate.Record{}, false, cmp.Or(err, checkDigest(transaction, encodedKey, nil))
 		}
 	}
 	node, err := decodeNode(encodedKey, value)
 	if err == nil {
 		err = checkDigest(transaction, encodedKey, node.record)
 	}
-	if err != nil {
-		return Record{}, false, err
+	record, isFound = decodeIndexedRecord(node.record)
+	if err != nil || !isFound {
+		return walletstate.Record{}, false, cmp.Or(err, errCorruptIndex)
 	}
-	return decodeRecord(node.record), true, nil
+	return record, true, nil
 }
 
-func writeSale(transaction *bbolt.Tx, record *Record) error {
+// getExpiryKey returns nil if the record is invalid.
+func (n *saleNode) getExpiryKey() []byte {
+	if record, isValid := decodeIndexedRecord(n.record); isValid {
+		return encodeExpiryKey(&record)
+	}
+	return nil
+}
+
+func writeSale(transaction *bbolt.Tx, record *walletstate.Record) error {
 	sales, expiries := transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket)
-	key, encoded := GetSaleKey(&record.Signed.Payment).encode(), appendRecord(nil, record)
+	key, encoded := encodeSaleKey(record.GetSaleKey()), appendCRC(appendRecord(nil, record), 0)
 	node, err := findPredecessor(sales, key)
 	if err != nil {
 		return err
@@ -85,7 +93,7 @@ func writeSale(transaction *bbolt.Tx, record *Record) error {
 	if !bytes.Equal(node.nextKey, key) {
 		err = writeNode(sales, saleNode{node.key, key, node.record})
 	} else if node, err = decodeNode(key, sales.Get(key)); err == nil {
-		err = expiries.Delete(encodeExpiryKey(new(decodeRecord(node.record))))
+		err = expiries.Delete(node.getExpiryKey())
 	}
 	if err != nil {
 		return err
@@ -97,7 +105,7 @@ func writeSale(transaction *bbolt.Tx, record *Record) error {
 func deleteSale(transaction *bbolt.Tx, expiryKey []byte) error {
 	sales, expiries, key := transaction.Bucket(salesBucket), transaction.Bucket(expiriesBucket), expiryKey[8:]
 	node, err := decodeNode(key, sales.Get(key))
-	if err != nil || !bytes.Equal(encodeExpiryKey(new(decodeRecord(node.record))), expiryKey) {
+	if err != nil || !bytes.Equal(node.getExpiryKey(), expiryKey) {
 		return errCorruptIndex
 	}
 	previous, err := findPredecessor(sales, key)

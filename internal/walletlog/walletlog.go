@@ -14,57 +14,14 @@ import (
 	"github.com/gofrs/flock"
 
 	"voltra.dev/voltra/internal/atomicfile"
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
 // ErrLocked means that another Log has the file open.
 var ErrLocked = errors.New("wallet is in use by another process")
 
-const recoveryAdvice = "restore a current copy of the wallet's files, or use a new wallet file, which can pay the same requests again"
-
-// State is what the wallet knows about a payment.
-type State uint8
-
-// The numeric values are part of the file format.
-const (
-	StatePending State = iota + 1
-	StateFinal
-	StateRefused
-	StateDeclined
-	StateDiscarded // the coin is spent, possibly by this payment
-)
-
-// UnknownHandOverMillis is Record.HandedOverAtMillis of a payment from a file of version 1, which a shop may hold.
-const UnknownHandOverMillis = 1
-
-// Record is one change of state.
-type Record struct {
-	State  State
-	Signed payment.Signed
-	// HandedOverAtMillis is the Unix time at which the payment was last given to a shop to submit, or 0.
-	HandedOverAtMillis int64
-	// IsAbandoned means that the payment was declined or its cancellation was requested.
-	IsAbandoned bool
-	// IsCancelledByPayer means that the payer asked for the cancellation, so its request is not signed again.
-	IsCancelledByPayer bool
-	// IsDeclined means that one gateway has declined the payment, so another purchase cancels it.
-	IsDeclined bool
-	// IsFiller means that the wallet signed the payment only to spend a free coin.
-	IsFiller bool
-	// Epoch, Reason and IsVerified describe the outcome of a record with StateFinal or StateRefused.
-	Epoch      uint64
-	Reason     payment.Reason
-	IsVerified bool
-}
-
-// Content is what a log holds.
-type Content struct {
-	// SpentCount is a sequence number below which every coin is known to be spent.
-	SpentCount uint64
-	// ReportedCount is a sequence number below which every coin is assumed to be spent. It can decrease.
-	ReportedCount uint64
-	Records       []Record
-}
+const recoveryAdvice = "restore a current copy of the wallet's files, or use a new wallet file, which can pay a request without last_epoch again"
 
 // Log is an open file. Sync is safe for concurrent use; the caller serializes the other methods.
 // After a failed write or fsync every call fails, because the content of the file is unknown.
@@ -74,38 +31,35 @@ type Log struct {
 	index   saleIndex
 	lock    *flock.Flock
 
-	appendedCount atomic.Uint64 // records in the file
-	failure       atomic.Pointer[error]
+	appendedSize atomic.Uint64 // bytes after the header
+	failure      atomic.Pointer[error]
 
-	syncMutex   sync.Mutex // guards syncedCount and the replacement of file
-	syncedCount uint64
-	file        *os.File
-
-	headerMutex sync.Mutex // guards header and its writes
-	header      logHeader
+	syncMutex  sync.Mutex // guards syncedSize, the header and the replacement of file
+	syncedSize uint64
+	file       *os.File
 }
 
-// Open locks and reads the log at path, or creates it. It drops a torn tail, and migrates versions 1 and 2.
-func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, Content, error) {
+// Open locks and reads the log at path, or creates it. It drops a torn tail, and migrates earlier versions.
+func Open(path string, network payment.NetworkID, payer payment.Address) (*Log, walletstate.Content, error) {
 	resolvedPath, err := resolvePath(path)
 	if err != nil {
-		return nil, Content{}, fmt.Errorf("wallet %s: %w", path, err)
+		return nil, walletstate.Content{}, fmt.Errorf("wallet %s: %w", path, err)
 	}
 	path = resolvedPath
 	// The lock has its own file, because Rewrite replaces the log.
 	account := owner{network, payer}
 	l := &Log{path: path, account: account, index: saleIndex{path: path + IndexSuffix, account: account}, lock: flock.New(path + ".lock")}
 	if isLocked, err := l.lock.TryLock(); err != nil {
-		return nil, Content{}, fmt.Errorf("lock wallet: %w", err)
+		return nil, walletstate.Content{}, fmt.Errorf("lock wallet: %w", err)
 	} else if !isLocked {
-		return nil, Content{}, fmt.Errorf("%s: %w", path, ErrLocked)
+		return nil, walletstate.Content{}, fmt.Errorf("%s: %w", path, ErrLocked)
 	}
 	content, err := l.loadContent()
 	if err != nil {
 		if l.file != nil {
 			err = errors.Join(err, closeFile(l.file))
 		}
-		return nil, Content{}, errors.Join(fmt.Errorf("wallet %s: %w", path, err), l.index.closeFile(), l.lock.Unlock())
+		return nil, walletstate.Content{}, errors.Join(fmt.Errorf("wallet %s: %w", path, err), l.index.closeFile(), l.lock.Unlock())
 	}
 	return l, content, nil
 }
@@ -131,7 +85,7 @@ func (l *Log) readContent() (decodedLog, error) {
 	return decodeLog(encoded, l.account)
 }
 
-func (l *Log) loadContent() (Content, error) {
+func (l *Log) loadContent() (walletstate.Content, error) {
 	var decoded decodedLog
 	err := l.openFile()
 	if err == nil {
@@ -141,19 +95,18 @@ func (l *Log) loadContent() (Content, error) {
 		err = l.index.openFile(&decoded)
 	}
 	if err != nil {
-		return Content{}, err
+		return walletstate.Content{}, err
 	}
 	// Unsynced records are readable but not durable, and after a failed fsync no later one writes them.
-	if decoded.version < currentVersion || uint64(len(decoded.Records)) > decoded.syncedCount {
+	if decoded.version < currentVersion || uint64(len(decoded.encodedRecords)) > decoded.syncedSize || decoded.indexGeneration != l.index.generation {
 		return decoded.Content, l.replaceFile(decoded.Content)
 	}
-	l.header = decoded.logHeader
-	l.appendedCount.Store(uint64(len(decoded.Records)))
+	l.appendedSize.Store(decoded.syncedSize)
 	return decoded.Content, errors.Join(l.file.Truncate(l.getFileSize()), l.syncFile())
 }
 
 // FindSale returns the record that Rewrite has moved to the index for key.
-func (l *Log) FindSale(key SaleKey) (record Record, isFound bool, err error) {
+func (l *Log) FindSale(key walletstate.SaleKey) (record walletstate.Record, isFound bool, err error) {
 	return l.index.findSale(key)
 }
 
@@ -169,58 +122,41 @@ func (l *Log) recordFailure(err error) error {
 	return nil
 }
 
-// Append writes a record, which is durable after the next Sync.
-func (l *Log) Append(record *Record) error {
+// Append adds a write, which is durable after the next Sync.
+func (l *Log) Append(write *walletstate.Write) error {
 	if err := l.recordFailure(nil); err != nil {
 		return err
 	}
-	_, err := l.file.WriteAt(appendRecord(make([]byte, 0, recordSize), record), l.getFileSize())
-	if err == nil {
-		l.appendedCount.Add(1)
-	}
+	size, err := l.file.WriteAt(appendWrite(make([]byte, 0, 512), write), l.getFileSize())
+	l.appendedSize.Add(uint64(size))
 	return l.recordFailure(err)
 }
 
-func (l *Log) getFileSize() int64 { return int64(headerSize + recordSize*int(l.appendedCount.Load())) }
-
-// SetReportedCount writes Content.ReportedCount, which is durable with the next record or after Close.
-func (l *Log) SetReportedCount(count uint64) error {
-	return l.updateHeader(&l.header.reportedCount, count)
-}
-
-func (l *Log) updateHeader(field *uint64, value uint64) error {
-	l.headerMutex.Lock()
-	defer l.headerMutex.Unlock()
-	if err := l.recordFailure(nil); err != nil || *field == value {
-		return err
-	}
-	*field = value
-	_, err := l.file.WriteAt(encodeHeader(l.account, l.header), 0)
-	return l.recordFailure(err)
-}
+func (l *Log) getFileSize() int64 { return int64(headerSize) + int64(l.appendedSize.Load()) }
 
 // Sync makes all earlier records durable. Concurrent callers share one fsync.
 func (l *Log) Sync() error {
-	requiredCount := l.appendedCount.Load()
+	requiredSize := l.appendedSize.Load()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	if l.syncedCount >= requiredCount {
+	if l.syncedSize >= requiredSize {
 		return l.recordFailure(nil)
 	}
 	return l.syncFile()
 }
 
 func (l *Log) syncFile() error {
-	l.syncedCount = l.appendedCount.Load()
+	l.syncedSize = l.appendedSize.Load()
 	if err := l.recordFailure(errors.Join(l.file.Sync(), l.checkPath())); err != nil {
 		return err
 	}
-	return l.updateHeader(&l.header.syncedCount, l.syncedCount)
+	_, err := l.file.WriteAt(encodeHeader(l.account, l.index.generation, l.syncedSize), 0)
+	return l.recordFailure(err)
 }
 
 // Rewrite atomically and durably replaces the content of the log. It first adds sales to the index,
 // which can then drop the sales that expired before the Unix time cutoff.
-func (l *Log) Rewrite(content Content, sales []Record, cutoff uint64) error {
+func (l *Log) Rewrite(content walletstate.Content, sales []walletstate.Record, cutoff uint64) error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	if err := l.syncFile(); err != nil { // The source of the index must survive a power loss.
@@ -236,20 +172,19 @@ func (l *Log) Rewrite(content Content, sales []Record, cutoff uint64) error {
 	return l.recordFailure(err)
 }
 
-func (l *Log) replaceFile(content Content) error {
-	l.syncedCount = uint64(len(content.Records))
-	l.appendedCount.Store(l.syncedCount)
-	l.header = logHeader{content.SpentCount, l.index.generation, content.ReportedCount, l.syncedCount}
-	encoded := encodeHeader(l.account, l.header)
-	for index := range content.Records {
-		encoded = appendRecord(encoded, &content.Records[index])
+func (l *Log) replaceFile(content walletstate.Content) error {
+	encoded := appendWrite(nil, &walletstate.Write{Counters: content.Counters})
+	for _, record := range content.Records {
+		encoded = appendWrite(encoded, &walletstate.Write{Counters: content.Counters, Record: record})
 	}
+	l.syncedSize = uint64(len(encoded))
+	l.appendedSize.Store(l.syncedSize)
 	if l.file != nil {
 		if err := closeFile(l.file); err != nil {
 			return err
 		}
 	}
-	if err := atomicfile.Replace(l.path, 0o600, encoded); err != nil {
+	if err := atomicfile.Replace(l.path, 0o600, encodeHeader(l.account, l.index.generation, l.syncedSize), encoded); err != nil {
 		return err
 	}
 	return l.openFile()

@@ -10,23 +10,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
 var (
-	network = payment.NetworkID{1}
-	payer   = payment.Address{2}
-	records = []Record{
-		{State: StatePending, Signed: payment.Signed{Payment: payment.Payment{Payer: payer, Amount: 3}, Signature: payment.Signature{4}}},
-		{State: StateFinal, HandedOverAtMillis: 7, IsAbandoned: true, Epoch: 6, Reason: 1, IsVerified: true, Signed: payment.Signed{Payment: payment.Payment{Payer: payer, Amount: 3}, Signature: payment.Signature{4}}},
+	network  = payment.NetworkID{1}
+	payer    = payment.Address{2}
+	counters = walletstate.Counters{SpentCount: 5, BaseCount: 4, ExplainedCount: 3, ProvenCheckpoint: 2, SkippedAtMillis: 1, AssumedCount: 6, HighestEpoch: 7}
+	// writeSize is that of each of records, and startSize that of a file without them.
+	writeSize, startSize = len(appendWrite(nil, newWrite(records[0]))), headerSize + len(appendWrite(nil, &walletstate.Write{}))
+	records              = []walletstate.Record{
+		{State: walletstate.StatePending, Signed: payment.Signed{Payment: payment.Payment{Payer: payer, Amount: 3}, Signature: payment.Signature{4}}},
+		{State: walletstate.StateFinal, HandedOverAtMillis: 7, PaidAtMillis: 8, IsVoidUnknown: true, Epoch: 6, Reason: 1, IsVerified: true, Signed: payment.Signed{Payment: payment.Payment{Payer: payer, Amount: 3}, Signature: payment.Signature{4}}},
 	}
 )
+
+func newWrite(record walletstate.Record) *walletstate.Write {
+	return &walletstate.Write{Counters: counters, Record: record}
+}
 
 func writeExample(t testing.TB, path string) []byte {
 	log, _, err := Open(path, network, payer)
 	require.NoError(t, err)
-	require.NoError(t, log.Rewrite(Content{SpentCount: 5, Records: records[:1]}, nil, 0))
-	require.NoError(t, log.Append(&records[1]))
+	require.NoError(t, log.Rewrite(walletstate.Content{Counters: counters, Records: records[:1]}, nil, 0))
+	require.NoError(t, log.Append(newWrite(records[1])))
 	require.NoError(t, log.Close())
 	encoded, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -36,17 +44,17 @@ func writeExample(t testing.TB, path string) []byte {
 func TestOpenDropsTornTail(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet")
 	encoded := writeExample(t, path)
-	copy(encoded, encodeHeader(owner{network, payer}, logHeader{spentCount: 5})) // No record is synced.
-	for size := headerSize; size <= len(encoded); size += 43 {
+	copy(encoded, encodeHeader(owner{network, payer}, 0, 0)) // No record is synced.
+	for size := startSize; size <= len(encoded); size += 43 {
 		require.NoError(t, os.WriteFile(path, encoded[:size], 0o600))
-		expected := slices.Clone(records[:(size-headerSize)/recordSize])
+		expected := slices.Clone(records[:(size-startSize)/writeSize])
 		for range 2 {
 			log, content, err := Open(path, network, payer)
 			require.NoError(t, err)
-			if content.SpentCount != 5 || !slices.Equal(content.Records, expected) {
+			if content.Counters != counters || !slices.Equal(content.Records, expected) {
 				t.Fatalf("size %d: content is %+v", size, content)
 			}
-			require.NoError(t, log.Append(&records[0]))
+			require.NoError(t, log.Append(newWrite(records[0])))
 			require.NoError(t, log.Close())
 			expected = append(expected, records[0])
 		}
@@ -58,7 +66,7 @@ func TestDecodeRejectsCorruptionBeforeTheTail(t *testing.T) {
 	if _, err := decodeLog(encoded, owner{payment.NetworkID{9}, payer}); err == nil {
 		t.Error("the file of another network is accepted")
 	}
-	for index := range headerSize + recordSize {
+	for index := range startSize + writeSize {
 		encoded[index] ^= 1
 		if _, err := decodeLog(encoded, owner{network, payer}); err == nil {
 			t.Errorf("corrupt byte %d is accepted", index)
@@ -71,7 +79,7 @@ func TestFailureIsPermanent(t *testing.T) {
 	log, _, err := Open(filepath.Join(t.TempDir(), "wallet"), network, payer)
 	require.NoError(t, err)
 	require.NoError(t, log.file.Close())
-	if log.Append(&records[0]) == nil || log.Sync() == nil || log.Rewrite(Content{}, nil, 0) == nil || log.Close() == nil {
+	if log.Append(newWrite(records[0])) == nil || log.Sync() == nil || log.Rewrite(walletstate.Content{}, nil, 0) == nil || log.Close() == nil {
 		t.Error("a call succeeded after a failed write")
 	}
 }
@@ -79,19 +87,22 @@ func TestFailureIsPermanent(t *testing.T) {
 func FuzzDecodeContent(f *testing.F) {
 	f.Add(writeExample(f, filepath.Join(f.TempDir(), "wallet")))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if content, err := decodeLog(encoded, owner{network, payer}); err == nil && version1HeaderSize+version1RecordSize*len(content.Records) > len(encoded) {
+		if content, err := decodeLog(encoded, owner{network, payer}); err == nil && version1RecordSize*len(content.Records) > len(encoded) {
 			t.Errorf("%d bytes hold %d records", len(encoded), len(content.Records))
 		}
 	})
 }
 
-func newSale(number uint64) Record {
+func newSale(number uint64) walletstate.Record {
 	fields := payment.Payment{Payer: payer, Amount: 1, ExpiresAt: number}
 	binary.LittleEndian.PutUint64(fields.Reference[:], number*0x9e3779b97f4a7c15)
-	return Record{State: StateFinal, Signed: payment.Signed{Payment: fields}}
+	if number%2 == 0 {
+		fields.Kind, fields.LastEpoch, fields.Replaced = payment.KindTransfer, 9, payment.NewReplacedRequests(payment.RequestKey{LastEpoch: 8})
+	}
+	return walletstate.Record{State: walletstate.StateFinal, Signed: payment.Signed{Payment: fields}}
 }
 
-func listSales(first, count uint64) (sales []Record) {
+func listSales(first, count uint64) (sales []walletstate.Record) {
 	for number := range count {
 		sales = append(sales, newSale(first+number))
 	}
@@ -99,7 +110,7 @@ func listSales(first, count uint64) (sales []Record) {
 }
 
 func addSales(t testing.TB, log *Log, first, count, cutoff uint64) {
-	require.NoError(t, log.Rewrite(Content{}, listSales(first, count), cutoff))
+	require.NoError(t, log.Rewrite(walletstate.Content{}, listSales(first, count), cutoff))
 }
 
 func TestIndexKeepsSalesUntilTheCutoff(t *testing.T) {
@@ -110,7 +121,7 @@ func TestIndexKeepsSalesUntilTheCutoff(t *testing.T) {
 		addSales(t, log, uint64(round)*200, 200, cutoff)
 		for number := range uint64(round+1) * 200 {
 			expected := newSale(number)
-			record, isFound, err := log.FindSale(GetSaleKey(&expected.Signed.Payment))
+			record, isFound, err := log.FindSale(expected.GetSaleKey())
 			require.NoError(t, err)
 			require.Equal(t, number >= cutoff, isFound && record == expected, "sale %d with cutoff %d", number, cutoff)
 		}

@@ -1,5 +1,9 @@
 # KB10: an abandoned sale stayed chargeable
 
+**Closed for requests with a last epoch,** whose payment replaces abandoned sales. An exact payment cannot do that: with the abandoned coin it is refused if that sale was submitted, and with the next one it waits if not. Test: `TestOfflinePurchaseReplacesAbandonedSales`. Expected failure: `TestOfflineExactPaymentDoesNotWaitBehindAnAbandonedSale`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model tester. An abandoned sale stayed chargeable after a `Sign` within 5 s, or without a connection.
 
 **Cause.** The wallet inferred a series from the time between calls and from the balance.

@@ -1,5 +1,9 @@
 # KB180: one of two gateways made a wallet sign spent coins, and pay twice
 
+**Fixed.** Certified accounts replace the probes. Test: `TestClaimedSequenceNumberSelectsNoCoin`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model, from a model tester's lead. Of two listed gateways, one reported a low sequence number. A new or restored wallet file signed a spent coin, so its shop got a refusal.
 The restored file then reached the free coin without skipping one, omitted the check of [KB9](kb9-second-wallet-file.md), and paid a request again.
 

@@ -1,5 +1,9 @@
 # KB209: with a clock behind, an expired payment blocked `Send`
 
+**Fixed.** The wallet asks for the attested outcome of a kept payment, which needs no clock. Test: `TestExpiredPaymentBlocksNoSendOfADeviceWhoseClockIsBehind`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model tester. With `KeepSigned` and a clock 1 h behind, an expired payment still counted as held by a shop, and the error named no clock.
 
 **Cause.** The rule of [KB103](kb103-held-payment-cancelled.md) corrects only a clock that is ahead.

@@ -1,5 +1,9 @@
 # KB240: a faulty archive delays a wallet that asks for another file's payments
 
+**Fixed.** A wallet searches no archive. Test: `TestRangedPurchaseOfASecondPhoneMakesNoQuery`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model reviewer, as the cost of [KB215](kb215-archive-excluded.md) to [KB219](kb219-pending-payment-hides-coin.md). It exceeds the 2 s of `latency`. No money is lost.
 
 **Cause.** The wallet waits for an archive that has listed the request's payment, because it cannot tell an invented payment from one whose receipt is slow.

@@ -1,5 +1,9 @@
 # KB260: a stale page of the index made a wallet pay twice
 
+**The open case is fixed.** The migration detects a missing sale, and a refusal that an earlier version has put into the index needs a confirmation before its request is signed again. Test: `TestWalletFilesOfReleasesOpenWhole`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model tester. After one flipped bit in a page number of `FILE.index`, a paid request was paid again.
 
 **Cause.** The number selected a freed page of an earlier generation. Its checksums and links ([KB42](kb42-wallet-files.md)) were valid, because nothing tied them to the generation. A lost write or an interrupted copy has the same effect, and can also show a refused payment in place of the final one.

@@ -1,6 +1,10 @@
 # KB262: a sole wallet file assumes a second one
 
-**Found** by a model tester. After a cancellation and a rewrite of the log, `Send` without a connection signs nothing. **Open.**
+**Fixed.** The file counts its verified voids. Test: `TestCancellationsImplyNoSecondFile`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
+**Found** by a model tester. After a cancellation and a rewrite of the log, `Send` without a connection signs nothing.
 
 **Cause.** A void spends a coin but does not raise `spent_count`. The rewrite drops the record that shows who has signed that coin, so the next process takes it for another file's ([KB9](kb9-second-wallet-file.md)).
 

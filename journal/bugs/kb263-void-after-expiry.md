@@ -1,5 +1,9 @@
 # KB263: a false reason just after an expiry failed the next purchase
 
+**Fixed.** The attested outcome of the void replaces the claimed reason. Test: `TestFalseExpiryWithALateCheckpointTimeDoesNotFailTheNextPurchase`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model tester. A purchase cancelled a sale 50 to 450 ms after its expiry, and one gateway gave the reason `expired`. 42 of 60 funded purchases were refused.
 
 **Cause.** [KB204](kb204-false-expiry-of-cancellation.md) assumed that a void cannot spend the coin after the expiry. By R11 an earlier checkpoint's time judges that, and it is behind the device's clock. The same happened if an unfunded payment was voided before its expiry and its refusal arrived after it.

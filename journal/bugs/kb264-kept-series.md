@@ -1,5 +1,9 @@
 # KB264: one of two gateways blocked a wallet with KeepSigned
 
+**Fixed.** The wallet asks for the attested outcomes of the series, or for a certified account. Test: `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model tester. One gateway reported a sequence number that was too low by 1. Each `Send` was declined because of a payment that its shop had submitted.
 
 **Cause.** Of two answers the lower one counts, and nothing tested the higher one while payments were kept.

@@ -1,5 +1,9 @@
 # KB50: one gateway's claim blocked the wallet or cancelled a payment
 
+**A decline changes nothing in the wallet,** so a lie equals silence. The cost stays open: a true decline without a verified refusal also equals silence, so the next purchase submits that payment again. The wallet sees the same answers in both cases. Tests: `TestTwoFalseDeclinesDoNotMakeResumeCancel`, `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`. Expected failure: `TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model tester. A false sequence number, decline, balance or reason each had a lasting effect.
 
 **Cause.** The wallet took the first account answer after 300 ms, stored any decline, and believed the reason of a refusal.

@@ -1,5 +1,9 @@
 # KB9: a second wallet file pays a request again
 
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. What stays open: no file can tell a foreign spend from an own payment whose outcome is forgotten, and bounded state cannot remember a request for ever. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failure: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`.
+
+The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
+
 **Found** by a model that listed the documented limits as bugs.
 
 **Cause.** The ledger does not compare references.

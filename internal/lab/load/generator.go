@@ -286,7 +286,7 @@ func (g *generator) submitPayment(current *submission) *completion {
 	if g.Tills.IsAwaited(&item) {
 		recordWait = g.startTill(current)
 		if g.Tills.IsCheckout { // The workload knows the sequence number, like a wallet whose query has failed.
-			_, _ = g.terminals[item.Terminal].GetNextSequence(ctx, current.signed.Payer)
+			_, _ = g.terminals[item.Terminal].GetUnverifiedAccount(ctx, current.signed.Payer)
 		}
 	}
 	outcome, err := g.terminals[item.Terminal].Submit(ctx, &current.signed, client.ExpectAnySale())

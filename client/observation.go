@@ -1,0 +1,101 @@
+package client
+
+// An observation is a submission that sends no signature, so it can neither charge nor cancel its payment.
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/payment"
+)
+
+// The subjects of an observation.
+const subjectPayment, subjectVoid = "payment", "void"
+
+// claimSet is a bit set of the answers without an outcome at which a submission can end before its deadline.
+type claimSet uint8
+
+const (
+	claimUnreachable claimSet = 1 << iota
+	claimForgotten
+	claimPending
+)
+
+// archiveTimeout is the time that the remaining gateways get after two have claimed to have forgotten an outcome.
+const archiveTimeout = 1500 * time.Millisecond
+
+func (c *Client) newObservation(fields *payment.Payment, subject string) *submission {
+	s := c.newSubmission(&payment.Signed{Payment: *fields})
+	if s.subject = subject; subject == subjectVoid {
+		s.id = new(fields.GetVoidEntry()).ComputeID(c.config.Network.GetID())
+		s.result.PaymentID = s.id
+	}
+	return s
+}
+
+// countConfirmingGateways returns how many gateways must make a claim before the client stops asking.
+func (c *Client) countConfirmingGateways() int {
+	if c.config.TrustGateways {
+		return 1
+	}
+	return min(2, len(c.config.Gateways))
+}
+
+func (s *submission) observeOutcome(ctx context.Context, request failover.Request) reply {
+	target, body := "/v1/outcomes?subject="+s.subject+"&", s.signed.AppendJSON(nil)
+	if s.endsAt&claimPending != 0 { // Only the attestations of an existing outcome deserve the whole wait.
+		short := request
+		short.Wait = min(request.Wait, queryHedgeDelay)
+		if result := s.postBody(ctx, short, target, body); result.answer.Kind != failover.AnswerUnproven {
+			return result
+		}
+	}
+	return s.postBody(ctx, request, target, body)
+}
+
+// recordClaim requires the mutex.
+func (s *submission) recordClaim(now time.Time, gateway int, result *reply) {
+	if s.endsAt == 0 || result.err == nil {
+		return
+	}
+	if s.claims == nil {
+		s.claims = map[int]claimSet{}
+	}
+	switch {
+	case errors.Is(result.err, errForgotten):
+		s.claims[gateway] = claimForgotten
+	case result.answer.Kind == failover.AnswerPending:
+		s.claims[gateway] = claimPending
+	case rankCause(result.err) < connectedRank:
+		s.claims[gateway] = claimUnreachable
+	default:
+		delete(s.claims, gateway)
+	}
+	if s.endsAt&claimUnreachable != 0 && s.endTime.IsZero() && s.countClaims(claimForgotten) >= s.client.countConfirmingGateways() {
+		s.endTime = now.Add(archiveTimeout)
+		time.AfterFunc(archiveTimeout, s.wakeCaller)
+	}
+}
+
+func (s *submission) countClaims(selected claimSet) (count int) {
+	for _, claim := range s.claims {
+		if claim&selected != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// hasExhaustedGateways reports whether further requests are unlikely to get an outcome. It requires the mutex.
+func (s *submission) hasExhaustedGateways(now time.Time) bool {
+	return len(s.claims) > 0 && (s.countClaims(s.endsAt) >= min(len(s.client.config.Gateways), maxQueryGatewayCount) ||
+		s.countClaims(s.endsAt&claimPending) >= s.client.countConfirmingGateways() || !s.endTime.IsZero() && !now.Before(s.endTime))
+}
+
+func (s *submission) isExhausted() bool {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	return s.hasExhaustedGateways(time.Now())
+}

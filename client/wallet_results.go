@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"voltra.dev/voltra/internal/walletstate"
+	"voltra.dev/voltra/payment"
+)
+
+// describeRecord returns the result of the call's task for the payment of record, unless the record knows more.
+func (w *Wallet) describeRecord(record *walletstate.Record, settlements []Settlement) Settlement {
+	result := Result{PaymentID: w.computeID(&record.Signed), Status: record.GetStatus()}
+	if len(settlements) > 0 && settlements[0].Payment == record.Signed && settlements[0].Result.Status == result.Status {
+		return settlements[0]
+	}
+	if result.Status == payment.StatusPending {
+		return Settlement{record.Signed, result, &OutcomeUnknownError{PaymentID: result.PaymentID, Cause: errNoAnswer}}
+	}
+	if result.Epoch, result.Reason, result.Evidence = record.Epoch, record.Reason, EvidenceWallet; !record.IsVerified {
+		result.Evidence = EvidenceTrust
+	}
+	if result.Status == payment.StatusRefused {
+		return Settlement{record.Signed, result, &RefusedError{PaymentID: result.PaymentID, Reason: record.Reason}}
+	}
+	return Settlement{Payment: record.Signed, Result: result}
+}
+
+// getPaidTime returns the zero time for a record of a file of version 1 to 3.
+func getPaidTime(record *walletstate.Record) time.Time {
+	if record.PaidAtMillis == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(record.PaidAtMillis).UTC()
+}
+
+func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) error {
+	checks, signed := &w.config.Client.checks, &reply.Record.Signed
+	newBlockedError := func(cause string) error {
+		return &DeclinedError{Code: codeEarlierPending, Detail: fmt.Sprintf("payment %s with sequence number %d %s%s", w.computeID(signed), signed.Sequence, cause, checks.describeClock())}
+	}
+	switch reply.Failure {
+	case walletstate.FailureNone:
+	case walletstate.FailureInterrupted:
+		if w.lifetime.Err() != nil {
+			return ErrWalletClosed
+		}
+		return fmt.Errorf("no payment was signed: %w", ctx.Err())
+	case walletstate.FailureWrite:
+		return w.log.Sync()
+	case walletstate.FailureRequestExpired:
+		return fmt.Errorf("the request expired at %s, and the clock of this device shows %s%s",
+			payment.FormatTime(reply.ExpiresAt), payment.FormatTime(uint64(time.Now().Unix())), checks.describeClock())
+	case walletstate.FailureUnfunded:
+		return &DeclinedError{Code: "insufficient_funds", Detail: fmt.Sprintf("account %s has never been funded", w.config.Key.GetAddress())}
+	case walletstate.FailureWrongNetwork:
+		return fmt.Errorf("no payment was signed: %w", ErrWrongNetwork)
+	case walletstate.FailureEarlierKept:
+		return newBlockedError("is signed for a shop that has not submitted it")
+	case walletstate.FailureEarlierUncancelled:
+		return newBlockedError("is not cancelled yet")
+	case walletstate.FailureUnconfirmed:
+		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
+	case walletstate.FailureOutcomeUnknown:
+		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it has expired or is being cancelled, and its refusal is not verified yet")}
+	case walletstate.FailureFull:
+		return fmt.Errorf("%w: %d payments are pending", ErrWalletFull, walletstate.MaxPendingCount)
+	case walletstate.FailureNotPending:
+		return fmt.Errorf("payment %s is not pending in this wallet", reply.PaymentID)
+	case walletstate.FailureStillPayable:
+		return fmt.Errorf("payment %s can still become final, because no certified account shows its coin as spent or its last epoch as past", w.computeID(signed))
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"voltra.dev/voltra/internal/walletstate"
+	"voltra.dev/voltra/payment"
+)
+
+func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
+	c := w.config.Client
+	ctx, cancel := context.WithTimeout(w.lifetime, task.GracePeriod+cmp.Or(task.Timeout, c.config.Timeout))
+	defer cancel()
+	switch task.Kind {
+	case walletstate.TaskReadAccount:
+		w.endTask(w.readAccount(ctx))
+	case walletstate.TaskProveAccount:
+		w.endTask(w.proveAccount(ctx, task.MinSequence))
+	default:
+		if settlement := w.runPaymentTask(ctx, task); task.IsReported && w.config.OnSettle != nil && settlement.Result.Status != payment.StatusPending {
+			w.config.OnSettle(settlement)
+		}
+	}
+}
+
+func (w *Wallet) runPaymentTask(ctx context.Context, task *walletstate.Task) Settlement {
+	settlement := Settlement{Payment: task.Signed}
+	result := &settlement.Result
+	if err := w.log.Sync(); err != nil { // The payment is durable before it leaves the process.
+		// The record can still have reached the disk, and the next process would then submit it.
+		result.PaymentID = w.computeID(&task.Signed)
+		settlement.Err = &OutcomeUnknownError{PaymentID: result.PaymentID, Cause: err}
+		w.endTask(walletstate.WriteFailed{})
+	} else {
+		*result, settlement.Err = w.sendTask(ctx, task)
+	}
+	ended := walletstate.PaymentTaskEnded{
+		Task: task.ID, Status: result.Status, IsVerified: result.Evidence != EvidenceTrust, Epoch: result.Epoch,
+		VoidStatus: result.voidStatus, Reason: result.Reason, IsForgotten: errors.Is(settlement.Err, errForgotten),
+	}
+	if result.Status.IsPaid() {
+		ended.PaidAtMillis = cmp.Or(result.PaidAt, time.Now()).UnixMilli()
+	}
+	w.endTask(ended)
+	return settlement
+}
+
+func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, error) {
+	c := w.config.Client
+	if task.GracePeriod > 0 {
+		graceContext, cancel := context.WithTimeout(ctx, task.GracePeriod)
+		defer cancel()
+		observation := c.newObservation(&task.Signed.Payment, subjectPayment)
+		observation.endsAt = claimUnreachable | claimForgotten
+		if result, err := observation.runUntilOutcome(graceContext, ExpectAnySale()); result.Evidence != "" || task.Kind == walletstate.TaskObserve || observation.isExhausted() {
+			return result, err
+		}
+	}
+	var s *submission
+	switch task.Kind {
+	case walletstate.TaskObserve:
+		s = c.newObservation(&task.Signed.Payment, subjectPayment)
+		s.endsAt = claimPending
+	case walletstate.TaskObserveVoid:
+		s = c.newObservation(&task.Signed.Payment, subjectVoid)
+	case walletstate.TaskCancel:
+		s = c.newSubmission(&task.Signed)
+		s.void = w.signVoid(&task.Signed)
+	default:
+		if s = c.newSubmission(&task.Signed); task.IsExpired {
+			s.expiryVoid = w.signVoid(&task.Signed)
+		}
+	}
+	if s.endsAt |= claimForgotten; task.Call == 0 && task.Kind != walletstate.TaskSubmit {
+		s.endsAt |= claimUnreachable
+	}
+	return s.runUntilOutcome(ctx, ExpectAnySale())
+}
+
+func (w *Wallet) signVoid(target *payment.Signed) *payment.Void {
+	void, _ := w.config.Key.SignVoid(w.config.Client.config.Network.GetID(), target) // The payer's key cannot fail.
+	return &void
+}
+
+func (w *Wallet) computeID(signed *payment.Signed) payment.ID {
+	return signed.ComputeID(w.config.Client.config.Network.GetID())
+}

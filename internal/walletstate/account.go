@@ -1,0 +1,82 @@
+package walletstate
+
+// An account read has no proof, so it only tells whether to ask for a certified account.
+
+import (
+	"time"
+)
+
+const (
+	// queryTimeout limits a task that only asks for existing evidence or claims.
+	queryTimeout = 2 * time.Second
+	// certificationTimeout covers the checkpoints between a final payment and the certificate of its account.
+	certificationTimeout = 4 * queryTimeout
+)
+
+// accountQueries is volatile.
+type accountQueries struct {
+	isReading, isProving bool
+	latestRead           AccountReadEnded
+	// readDueTime is when the sequence number is too old for an exact payment from Send.
+	readDueTime time.Time
+}
+
+func (m *Machine) startAccountRead() {
+	if !m.account.isReading {
+		m.account.isReading = true
+		m.actions.Tasks = append(m.actions.Tasks, Task{Kind: TaskReadAccount, Timeout: queryTimeout})
+	}
+}
+
+func (e AccountReadEnded) applyTo(m *Machine) {
+	m.account.isReading, m.account.latestRead = false, e
+	if e.IsConnected && !e.IsUnfunded && !e.IsWrongNetwork {
+		m.account.readDueTime = m.now.Add(DefaultLifetime)
+	}
+}
+
+func (m *Machine) startAccountProof(minSequence uint64, timeout time.Duration) {
+	if !m.account.isProving {
+		m.account.isProving = true
+		m.actions.Tasks = append(m.actions.Tasks, Task{Kind: TaskProveAccount, Timeout: timeout, MinSequence: minSequence})
+	}
+}
+
+// proveClosed asks for the evidence that isClosed needs.
+func (m *Machine) proveClosed(open *entry, timeout time.Duration) {
+	switch {
+	case m.isClosed(open):
+	case open.Signed.IsRanged():
+		m.startAccountProof(0, timeout)
+	default:
+		m.startAccountProof(open.Signed.Sequence+1, timeout)
+	}
+}
+
+// proveDoubtfulSequence asks for a certified account if a gateway or an uncounted spend contradicts the lower bound.
+func (m *Machine) proveDoubtfulSequence() {
+	read := m.account.latestRead
+	sequence, _ := m.findFreeSequence()
+	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() {
+		return
+	}
+	if read.IsAgreed {
+		m.startAccountProof(read.NextSequence, certificationTimeout)
+	} else {
+		m.startAccountProof(read.NextSequence, queryTimeout)
+	}
+}
+
+func (e AccountProofEnded) applyTo(m *Machine) {
+	c := &m.counters
+	m.account.isProving = false
+	c.raiseSpentCount(e.NextSequence)
+	c.ProvenCheckpoint = max(c.ProvenCheckpoint, e.Checkpoint)
+	if m.discardForgotten(); e.Checkpoint > 0 {
+		c.AssumedCount = 0
+	}
+	if e.Checkpoint > 0 && e.Checkpoint >= max(c.HighestEpoch, c.ProvenCheckpoint) { // The account reflects every resolved payment.
+		c.ExplainedCount = min(c.ExplainedCount, c.SpentCount)
+	}
+	m.recordSkippedCoins()
+}

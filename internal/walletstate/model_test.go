@@ -1,0 +1,366 @@
+package walletstate
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/payment"
+)
+
+var seedCount = flag.Uint64("model-seeds", 150, "number of seeds of each case of TestModel")
+
+type modelFile struct {
+	writes      []Write
+	syncedCount int
+	index       map[SaleKey]Record
+}
+
+func (f *modelFile) copyFile() modelFile {
+	return modelFile{slices.Clone(f.writes), len(f.writes), maps.Clone(f.index)}
+}
+
+type modelCall struct {
+	id       CallID
+	purchase *StartPurchase // nil for another call
+	deadline time.Time
+}
+
+// modelDevice is a host of a Machine.
+type modelDevice struct {
+	machine      *Machine
+	file, backup modelFile
+	tasks        []Task
+	calls        []modelCall
+	lastReply    Reply
+}
+
+type modelCase struct {
+	deviceCount int // A second device also enables restored and new files.
+	// hasFaults enables lies, lost messages, concurrent calls, crashes and outcomes beyond the validators' history.
+	hasFaults bool
+}
+
+type model struct {
+	ledgerModel
+	modelCase
+	t          *testing.T
+	random     *rand.Rand
+	devices    []*modelDevice
+	requests   []payment.Request
+	lastCallID CallID
+	// disclosed holds the payments and voids that a shop or a gateway has seen, and can submit at any time.
+	disclosed []payment.Payment
+	// mayCancel holds the payments whose cancellation the payer has permitted, by Sign or by Cancel.
+	mayCancel   map[payment.Payment]bool
+	isConfirmed map[payment.Reference]bool
+}
+
+func chooseElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (m *model) drawFault() bool { return m.hasFaults && m.random.IntN(6) == 0 }
+
+func (m *model) openFile(device *modelDevice, keepsSigned bool) {
+	file := &device.file
+	if m.drawFault() {
+		file.writes = file.writes[:file.syncedCount+m.random.IntN(1+len(file.writes)-file.syncedCount)]
+	}
+	var content Content
+	for _, write := range file.writes {
+		if content.Counters = write.Counters; write.Record.State != 0 {
+			content.Records = append(content.Records, write.Record)
+		}
+	}
+	device.machine = New(Config{Network: network, Key: payerKey, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned}, content)
+	device.tasks, device.calls = nil, nil
+	m.t.Logf("device %d: open, KeepSigned %v, %+v", slices.Index(m.devices, device), keepsSigned, content.Counters)
+}
+
+func (m *model) rewriteFile(device *modelDevice) {
+	content, settled := device.machine.SplitSettled()
+	file := &device.file
+	file.writes = []Write{{Counters: content.Counters}}
+	for _, record := range content.Records {
+		file.writes = append(file.writes, Write{content.Counters, record})
+	}
+	for _, record := range settled {
+		file.index[record.GetSaleKey()] = record
+	}
+	file.syncedCount = len(file.writes)
+	device.machine.DropSettled()
+}
+
+func (m *model) applyEvent(device *modelDevice, event Event) Actions {
+	previous := device.machine.counters
+	actions := device.machine.Step(m.now, event)
+	counters := device.machine.counters
+	if testing.Verbose() {
+		m.t.Logf("%v device %d: %T%.150s: %+v, ledger %d, reply %v/%d", m.now.Sub(startTime), slices.Index(m.devices, device), event, fmt.Sprint(event), counters, len(m.spends), actions.Reply.IsDone, actions.Reply.Failure)
+	}
+	require.LessOrEqual(m.t, counters.SpentCount, uint64(len(m.spends)), "SpentCount is no lower bound")
+	require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
+	require.True(m.t, m.deviceCount > 1 || counters.SkippedAtMillis == 0, "the only file assumes a second one")
+	device.file.writes = append(device.file.writes, actions.Writes...)
+	for _, task := range actions.Tasks {
+		require.True(m.t, task.Kind != TaskCancel || m.mayCancel[task.Signed.Payment], "a payment is cancelled without the payer's intent")
+		isBackgroundSubmission := task.Kind == TaskSubmit && task.Call == 0
+		require.False(m.t, isBackgroundSubmission && m.deviceCount == 1 && device.machine.tasks[task.ID].entry.isHandedOver(), "a shop's payment is submitted")
+	}
+	device.tasks = append(device.tasks, actions.Tasks...)
+	return actions
+}
+
+func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Event) {
+	reply := m.applyEvent(device, event).Reply
+	if !reply.IsDone {
+		return
+	}
+	device.lastReply, device.calls = reply, slices.DeleteFunc(device.calls, func(other modelCall) bool { return other == running })
+	if running.purchase == nil || reply.Failure != FailureNone {
+		return
+	}
+	fields := reply.Record.Signed.Payment
+	require.Equal(m.t, GetSaleKey(running.purchase.Request), reply.Record.GetSaleKey())
+	if status, _ := m.getStatus(fields); reply.Record.GetStatus() != payment.StatusPending {
+		require.Equal(m.t, status, reply.Record.GetStatus())
+	} else if running.purchase.IsHandOver {
+		m.disclosed, device.file.syncedCount = append(m.disclosed, fields), len(device.file.writes)
+		m.mayCancel[fields] = m.mayCancel[fields] || reply.Record.State == StatePending
+	}
+}
+
+func (m *model) startCall(device *modelDevice, purchase *StartPurchase, newEvent func(CallID) Event) {
+	m.lastCallID++
+	started := modelCall{m.lastCallID, purchase, m.now.Add(30 * time.Second)}
+	device.calls = append(device.calls, started)
+	m.applyCallEvent(device, started, newEvent(started.id))
+}
+
+func (m *model) newRequest(amount uint64, isRanged bool) payment.Request {
+	request := payment.Request{Amount: amount, Reference: payment.Reference{1, byte(len(m.requests))}}
+	request.ExpiresAt = chooseElement(m.random, 0, uint64(m.now.Add(24*time.Hour).Unix()))
+	if isRanged {
+		request.ExpiresAt, request.LastEpoch = uint64(m.now.Add(5*time.Minute).Unix()), m.getEpoch()+chooseElement[uint64](m.random, 100, 250)
+	}
+	m.requests = append(m.requests, request)
+	return request
+}
+
+func (m *model) startPurchase(device *modelDevice, purchase StartPurchase) {
+	if record, isIndexed := device.file.index[GetSaleKey(purchase.Request)]; isIndexed {
+		purchase.Indexed = &record
+	}
+	m.isConfirmed[purchase.Request.Reference] = m.isConfirmed[purchase.Request.Reference] || purchase.IsConfirmedUnpaid
+	m.startCall(device, &purchase, func(id CallID) Event {
+		purchase.Call, purchase.Nonce = id, uint16(m.random.IntN(4)) // Two devices can sign identical payments.
+		return purchase
+	})
+}
+
+func (m *model) startRandomPurchase(device *modelDevice) {
+	if len(m.requests) == 0 || m.random.IntN(2) == 0 {
+		m.newRequest(chooseElement[uint64](m.random, 2, 3, 4, unfundedAmount), m.random.IntN(2) == 0)
+	}
+	request := chooseElement(m.random, m.requests[max(len(m.requests)-3, 0):]...)
+	m.startPurchase(device, StartPurchase{Request: request, IsHandOver: m.random.IntN(2) == 0, IsConfirmedUnpaid: m.deviceCount > 1 && m.random.IntN(8) == 0})
+}
+
+func (m *model) startCancellation(device *modelDevice) {
+	if pending := device.machine.ListPending(); len(pending) > 0 {
+		fields := chooseElement(m.random, pending...).Signed.Payment
+		m.mayCancel[fields] = true
+		m.startCall(device, nil, func(id CallID) Event { return StartCancel{id, []payment.ID{fields.ComputeID(network)}} })
+	}
+}
+
+func (m *model) startResumption(device *modelDevice) {
+	m.startCall(device, nil, func(id CallID) Event { return StartResume{id} })
+}
+
+func (m *model) runAccountTask(task Task) Event {
+	count := uint64(len(m.spends))
+	switch isFaulty := m.drawFault(); {
+	case task.Kind == TaskReadAccount && isFaulty:
+		lie := AccountReadEnded{IsConnected: true, NextSequence: chooseElement(m.random, 0, count+1, 5000), IsAgreed: true, IsUnfunded: m.random.IntN(2) == 0}
+		return chooseElement(m.random, AccountReadEnded{}, lie)
+	case task.Kind == TaskReadAccount:
+		return AccountReadEnded{IsConnected: true, NextSequence: count, IsAgreed: true}
+	case isFaulty:
+		return chooseElement(m.random, AccountProofEnded{}, m.proveAccount(1+m.random.Uint64N(m.getEpoch()-1)))
+	}
+	for range 2 {
+		if m.proveAccount(m.getEpoch()-2).NextSequence < task.MinSequence {
+			m.now = m.now.Add(epochDuration)
+		}
+	}
+	return m.proveAccount(m.getEpoch() - 2)
+}
+
+func (m *model) runPaymentTask(task Task) PaymentTaskEnded {
+	subject, void := task.Signed.Payment, task.Signed.GetVoidEntry()
+	switch {
+	case task.Kind == TaskObserveVoid:
+		subject = void
+	case task.Kind == TaskObserve:
+	case task.Kind == TaskCancel, task.IsExpired, subject.Amount == unfundedAmount:
+		m.sendEntry(void)
+	default:
+		m.sendEntry(subject)
+	}
+	ended := PaymentTaskEnded{Task: task.ID}
+	if m.drawFault() || m.hasFaults && m.isForgotten(subject) {
+		ended.IsForgotten = m.isForgotten(subject) || m.random.IntN(2) == 0
+		return ended
+	}
+	ended.Status, ended.Reason = m.getStatus(subject)
+	if ended.IsVerified, ended.Epoch = true, m.getEpoch(); m.drawFault() {
+		ended.Reason, ended.Epoch = chooseElement(m.random, payment.ReasonConflict, payment.ReasonExpired), ended.Epoch+chooseElement[uint64](m.random, 0, 0, 1<<40)
+	}
+	return ended
+}
+
+// runTask ends a random task, and polls the calls.
+func (m *model) runTask(device *modelDevice) {
+	m.now = m.now.Add(10 * time.Millisecond)
+	if len(device.tasks) > 0 {
+		index := m.random.IntN(len(device.tasks))
+		hasTimedOut := len(device.calls) > 0 && m.now.After(device.calls[0].deadline)
+		for !m.hasFaults && !hasTimedOut && slices.ContainsFunc(device.tasks, func(other Task) bool { return other.Signed.Sequence < device.tasks[index].Signed.Sequence }) {
+			index = m.random.IntN(len(device.tasks)) // An honest gateway holds a request until the earlier payments are final.
+		}
+		task := device.tasks[index]
+		device.tasks, device.file.syncedCount = slices.Delete(device.tasks, index, index+1), len(device.file.writes)
+		if testing.Verbose() {
+			m.t.Logf("task %d of kind %d: sale %d, sequence %d, ranged %v", task.ID, task.Kind, task.Signed.Reference[1], task.Signed.Sequence, task.Signed.IsRanged())
+		}
+		if task.Kind >= TaskReadAccount {
+			writes := m.applyEvent(device, m.runAccountTask(task)).Writes
+			require.True(m.t, task.Kind != TaskReadAccount || len(writes) == 0, "an account read changes the file")
+		} else {
+			m.endPaymentTask(device, m.runPaymentTask(task))
+		}
+	}
+	for _, running := range slices.Clone(device.calls) {
+		if !slices.ContainsFunc(device.tasks, func(task Task) bool { return task.Call == running.id }) {
+			m.applyCallEvent(device, running, PollCall{running.id, m.now.After(running.deadline)})
+		}
+	}
+}
+
+func (m *model) endPaymentTask(device *modelDevice, ended PaymentTaskEnded) {
+	for _, write := range m.applyEvent(device, ended).Writes {
+		if ended.Status == payment.StatusPending && write.Record.State != 0 {
+			status, _ := m.getStatus(write.Record.Signed.Payment)
+			require.True(m.t, !write.Record.isUnresolved() && status != payment.StatusPending, "a claim signs a payment, or drops one that can apply")
+		}
+	}
+}
+
+func (m *model) runUntilIdle(device *modelDevice) {
+	for stepCount := 0; len(device.tasks)+len(device.calls) > 0; stepCount++ {
+		require.Less(m.t, stepCount, 10_000, "the tasks never end")
+		m.runTask(device)
+	}
+}
+
+func (m *model) sendEntry(fields payment.Payment) {
+	if m.disclosed = append(m.disclosed, fields); !m.drawFault() {
+		m.applyEntry(fields)
+	}
+}
+
+// runShop submits or cancels a recently disclosed payment.
+func (m *model) runShop(*modelDevice) {
+	if len(m.disclosed) > 0 {
+		fields := chooseElement(m.random, m.disclosed[max(len(m.disclosed)-4, 0):]...)
+		if m.mayCancel[fields] && m.random.IntN(4) == 0 {
+			fields = fields.GetVoidEntry()
+		}
+		m.applyEntry(fields)
+	}
+}
+
+func (m *model) reopenFile(device *modelDevice) {
+	switch choice := m.random.IntN(5); {
+	case m.deviceCount == 1:
+	case choice == 0:
+		device.backup = device.file.copyFile()
+	case choice == 1:
+		device.file = device.backup.copyFile()
+	}
+	m.openFile(device, m.random.IntN(4) == 0)
+}
+
+func (m *model) advanceTime(*modelDevice) {
+	m.now = m.now.Add(chooseElement(m.random, time.Second, 6*time.Second, DefaultLifetime/2, 2*DefaultLifetime, time.Hour))
+}
+
+// checkLedger exempts exact payments of several files with faults: a file cannot tell a foreign spend from its own payment without an outcome.
+func (m *model) checkLedger() {
+	isPaid := map[payment.Reference]bool{}
+	for _, spend := range m.spends {
+		isExempt := !spend.IsRanged() && m.deviceCount > 1 && (m.hasFaults || m.isConfirmed[spend.Reference])
+		if spend.Amount > 1 && !isExempt {
+			require.False(m.t, isPaid[spend.Reference], "sale %d is paid twice", spend.Reference[1])
+			isPaid[spend.Reference] = true
+		}
+	}
+}
+
+// checkRecovery requires that honest gateways let the wallet pay again from any state.
+func (m *model) checkRecovery(device *modelDevice) {
+	m.openFile(device, false)
+	for _, isRanged := range []bool{m.random.IntN(2) == 0, true, false} {
+		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, isRanged), IsConfirmedUnpaid: m.deviceCount > 1 && !isRanged})
+		m.runUntilIdle(device)
+		require.Equal(m.t, FailureNone, device.lastReply.Failure)
+		require.Equal(m.t, StateFinal, device.lastReply.Record.State)
+	}
+}
+
+func runModel(t *testing.T, selected modelCase, seed uint64) {
+	m := &model{
+		ledgerModel: ledgerModel{now: startTime, settlements: map[payment.RequestID]payment.Payment{}}, modelCase: selected, t: t,
+		random: rand.New(rand.NewPCG(seed, 0)), mayCancel: map[payment.Payment]bool{}, isConfirmed: map[payment.Reference]bool{},
+	}
+	for range selected.deviceCount {
+		device := &modelDevice{backup: modelFile{index: map[SaleKey]Record{}}}
+		device.file, m.devices = device.backup.copyFile(), append(m.devices, device)
+		m.openFile(device, false)
+	}
+	for range 80 {
+		device := chooseElement(m.random, m.devices...)
+		chooseElement(m.random, m.startRandomPurchase, m.startRandomPurchase, m.startRandomPurchase, m.startRandomPurchase,
+			m.startCancellation, m.startResumption, m.runShop, m.runShop, m.reopenFile, m.rewriteFile, m.advanceTime)(device)
+		for range m.random.IntN(6) {
+			m.runTask(device)
+		}
+		if !m.hasFaults {
+			m.runUntilIdle(device)
+		}
+		m.checkLedger()
+	}
+	m.hasFaults = false
+	for _, device := range m.devices {
+		m.checkRecovery(device)
+	}
+}
+
+func TestModel(t *testing.T) {
+	for name, selected := range map[string]modelCase{"one file with faults": {1, true}, "two devices": {2, false}, "two devices with faults": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seedCount {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) { runModel(t, selected, seed) })
+			}
+		})
+	}
+}

@@ -1,0 +1,177 @@
+package walletstate
+
+import (
+	"cmp"
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+// DefaultLifetime is the time to expiry of a payment whose request names none.
+const DefaultLifetime = time.Minute
+
+// stage is what a purchase waits for. A purchase passes the stages in order, and starts again to replace a refused payment.
+type stage uint8
+
+const (
+	stageStart    stage = iota
+	stageRead           // the account read, if one is due
+	stageEarlier        // the tasks of earlier payments
+	stageProof          // the account proof, if one is due
+	stageOutcome        // the task of its own payment, and then that of its void
+	stageConflict       // the proof that another payment has spent the coin of its refused one
+)
+
+type purchase struct {
+	StartPurchase
+	stage stage
+	// replaceable is the payment of the request that was refused or had expired when the call began, or that has lost its coin.
+	replaceable *entry
+	// existing is the pending payment of the request for which the stages have run, or nil for a new one.
+	existing *entry
+	// submitted is the payment of stageOutcome.
+	submitted         *entry
+	isNew, isRepeat   bool // of submitted
+	hasRead, isOnline bool
+	earlierDeadline   time.Time
+}
+
+func (p *purchase) isRanged() bool { return p.Request.LastEpoch != 0 }
+
+func (e StartPurchase) applyTo(m *Machine) {
+	current, key := &purchase{StartPurchase: e}, GetSaleKey(e.Request)
+	if m.sales[key] == nil && e.Indexed != nil {
+		m.setRecord(m.addEntry(e.Indexed.Signed), *e.Indexed)
+	}
+	if sale := m.sales[key]; sale != nil && (sale.State == StateRefused || sale.State == StateDeclined || isExpired(m.now, sale.Signed.ExpiresAt)) {
+		current.replaceable = sale
+	}
+	m.startCall(e.Call, current)
+}
+
+// canReplace reports whether the call may sign another payment for the request of sale.
+func (p *purchase) canReplace(sale *entry) bool {
+	isSettledByLedger := sale.Signed.IsRanged() && sale.Signed.GetRequest() == p.Request
+	return sale.State == StateRefused && !sale.IsCancelledByPayer && !isSettledByLedger && (p.IsHandOver || p.replaceable == sale)
+}
+
+func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
+	if p.stage >= stageOutcome {
+		if reply, isRestarted := p.awaitOutcome(m, isInterrupted); !isRestarted {
+			return reply
+		}
+		p.stage, p.replaceable, p.isNew = stageStart, p.submitted, false
+	}
+	sale := m.sales[GetSaleKey(p.Request)]
+	if sale != nil && p.canReplace(sale) {
+		sale = nil
+	}
+	switch {
+	case sale != nil && isInterrupted && !p.IsHandOver:
+		return Reply{IsDone: true, Record: sale.Record, IsRepeat: true}
+	case isInterrupted:
+		return Reply{IsDone: true, Failure: FailureInterrupted}
+	case sale != nil && sale.State != StatePending:
+		return p.repeatOutcome(m, sale)
+	case m.hasWriteFailed && sale == nil:
+		return Reply{IsDone: true, Failure: FailureWrite}
+	case sale != p.existing: // A replacement follows the later payments too.
+		p.stage, p.existing = stageStart, sale
+	}
+	if reply, isPrepared := p.prepare(m); !isPrepared {
+		return reply
+	}
+	if sale == nil {
+		return p.signNewPayment(m)
+	}
+	if p.IsHandOver && (sale.IsCancelledByPayer || isExpired(m.now, sale.Signed.ExpiresAt)) {
+		return Reply{IsDone: true, Failure: FailureOutcomeUnknown, Record: sale.Record}
+	} else if p.IsHandOver {
+		sale.HandedOverAtMillis = m.now.UnixMilli()
+		m.addWrite(sale.Record)
+		return Reply{IsDone: true, Record: sale.Record}
+	}
+	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, sale.callTaskCount > 0
+	m.startCallTask(p.Call, sale)
+	return Reply{}
+}
+
+// repeatOutcome answers from the record, because validators forget a payment long before the wallet does.
+func (p *purchase) repeatOutcome(m *Machine, sale *entry) Reply {
+	if sale.GetStatus() != payment.StatusPending && (sale.IsVerified || m.config.TrustsGateways) {
+		return Reply{IsDone: true, Record: sale.Record, IsRepeat: true}
+	}
+	kind := TaskObserve
+	if record := sale.Record; record.State == StateDeclined {
+		kind, record.State, record.HandedOverAtMillis = TaskCancel, StatePending, UnknownHandOverMillis
+		m.storeRecord(sale, record)
+	}
+	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, true
+	m.startTask(sale, Task{Kind: kind, Call: p.Call})
+	return Reply{}
+}
+
+// awaitOutcome restarts the purchase if its payment is verified as refused and may be replaced.
+func (p *purchase) awaitOutcome(m *Machine, isInterrupted bool) (reply Reply, isRestarted bool) {
+	submitted := p.submitted
+	done := Reply{IsDone: true, Record: submitted.Record, IsRepeat: p.isRepeat}
+	if isInterrupted || submitted.State == StatePending {
+		if p.IsHandOver && submitted.State == StatePending {
+			done.Failure = FailureOutcomeUnknown
+		}
+		return done, false
+	}
+	if end, isWaiting := m.findWaitEnd(func(open *entry) bool { return open == submitted || open.IsFiller }); isWaiting {
+		return Reply{WaitUntil: end}, false
+	}
+	m.cancelReplaced(submitted)
+	if isExpired(m.now, p.Request.ExpiresAt) || submitted.IsCancelledByPayer {
+		return done, false
+	}
+	if !p.isNew || !submitted.isDisplaced || submitted.Signed.IsRanged() {
+		return done, !p.isNew && p.canReplace(submitted)
+	}
+	if p.stage == stageOutcome && submitted.Reason == payment.ReasonConflict {
+		p.stage = stageConflict
+		m.proveClosed(submitted, certificationTimeout)
+	}
+	if m.account.isProving {
+		return m.awaitAccountTask(), false
+	}
+	return done, m.isClosed(submitted) && !isExpired(m.now, submitted.Signed.ExpiresAt)
+}
+
+// needsConfirmation reports whether a payment that this file does not hold can have paid the request, and the ledger would not notice.
+func (p *purchase) needsConfirmation(m *Machine) bool {
+	key := GetSaleKey(p.Request)
+	isUncertain := m.hasRecentSkip() || m.sales[key] != nil && m.sales[key].MayBeOutdated
+	return isUncertain && key.HasReference() && !p.isRanged() && !p.IsConfirmedUnpaid
+}
+
+func (p *purchase) signNewPayment(m *Machine) Reply {
+	sequence, _ := m.findFreeSequence()
+	switch {
+	case isExpired(m.now, p.Request.ExpiresAt):
+		return Reply{IsDone: true, Failure: FailureRequestExpired, ExpiresAt: p.Request.ExpiresAt}
+	case p.needsConfirmation(m):
+		return Reply{IsDone: true, Failure: FailureUnconfirmed}
+	case sequence-max(m.counters.SpentCount, m.counters.AssumedCount) >= MaxPendingCount:
+		return Reply{IsDone: true, Failure: FailureFull}
+	}
+	fields := payment.Payment{
+		Payee: p.Request.Payee, Amount: p.Request.Amount, Reference: p.Request.Reference,
+		ExpiresAt: cmp.Or(p.Request.ExpiresAt, uint64(m.now.Add(DefaultLifetime).Unix())),
+	}
+	if p.isRanged() {
+		fields.Kind, fields.LastEpoch, fields.Nonce = payment.KindTransfer, p.Request.LastEpoch, p.Nonce
+		fields.MinSequence, fields.Replaced = p.chooseMinSequence(m), p.chooseReplaced(m)
+	} else {
+		fields.Sequence = sequence
+	}
+	if p.IsHandOver {
+		return Reply{IsDone: true, Record: m.signPayment(fields, Record{HandedOverAtMillis: m.now.UnixMilli()}).Record}
+	}
+	p.stage, p.submitted, p.isNew, p.isRepeat = stageOutcome, m.signPayment(fields, Record{}), true, false
+	m.startCallTask(p.Call, p.submitted)
+	return Reply{}
+}

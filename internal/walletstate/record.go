@@ -1,0 +1,111 @@
+package walletstate
+
+import (
+	"time"
+
+	"voltra.dev/voltra/payment"
+)
+
+// State is what the wallet knows about a payment.
+type State uint8
+
+// The numeric values are part of the file format.
+const (
+	StatePending State = iota + 1
+	StateFinal
+	StateRefused
+	StateDeclined  // A file of version 1 has released the coin, and the payment can still become final.
+	StateDiscarded // The payment cannot apply any more, and may have applied.
+	StateDuplicate // Another payment of the account has paid the request.
+)
+
+// UnknownHandOverMillis is Record.HandedOverAtMillis of a payment from a file of version 1, which a shop may hold.
+const UnknownHandOverMillis = 1
+
+// Record is the durable state of one payment.
+type Record struct {
+	State  State
+	Signed payment.Signed
+	// HandedOverAtMillis is the Unix time at which the payment was last given to a shop to submit, or 0.
+	HandedOverAtMillis int64
+	// IsCancelledByPayer means that the payer asked for the cancellation, so its request is not signed again.
+	IsCancelledByPayer bool
+	// IsFiller means that the wallet signed the payment only to spend a free coin.
+	IsFiller bool
+	// IsVoidUnknown means that the payment is refused, and no evidence shows whether its void has spent a coin.
+	IsVoidUnknown bool
+	// MayBeOutdated means that the record is from an index that could not detect the loss of a later record of its sale.
+	MayBeOutdated bool
+	// IsVerified is false for the outcome from a trusted gateway or from a file of version 1.
+	IsVerified bool
+	// Epoch, Reason and PaidAtMillis describe the outcome. The last two are for display, and decide nothing.
+	Epoch        uint64
+	Reason       payment.Reason
+	PaidAtMillis int64
+}
+
+// GetStatus returns payment.StatusPending unless the record holds an outcome.
+func (r *Record) GetStatus() payment.Status {
+	for status, state := range outcomeStates {
+		if state == r.State {
+			return payment.Status(status)
+		}
+	}
+	return payment.StatusPending
+}
+
+var outcomeStates = [...]State{payment.StatusFinal: StateFinal, payment.StatusRefused: StateRefused, payment.StatusDuplicate: StateDuplicate}
+
+// isUnresolved reports whether the payment or its void can have spent a coin that Counters does not include yet.
+func (r *Record) isUnresolved() bool { return r.State == StatePending || r.IsVoidUnknown }
+
+func (r *Record) isHandedOver() bool { return r.HandedOverAtMillis != 0 }
+
+// getMinSequence returns the lowest sequence number that the payment can spend.
+func (r *Record) getMinSequence() uint64 { return r.Signed.Sequence }
+
+// SaleKey identifies a request within one wallet file, whatever its expiry is.
+type SaleKey struct {
+	Payee     payment.Address
+	Amount    uint64
+	Reference payment.Reference
+}
+
+// GetSaleKey returns the key of request.
+func GetSaleKey(request payment.Request) SaleKey {
+	return SaleKey{request.Payee, request.Amount, request.Reference}
+}
+
+// GetSaleKey returns the key of the request that the payment pays.
+func (r *Record) GetSaleKey() SaleKey { return GetSaleKey(r.Signed.GetRequest()) }
+
+// HasReference is false for a key that identifies no request.
+func (k SaleKey) HasReference() bool { return k.Reference != payment.Reference{} }
+
+// Counters is the durable state of the account. coins.go states the invariants.
+type Counters struct {
+	// SpentCount is the verified lower bound of the account's next sequence number. It never decreases.
+	SpentCount uint64
+	// BaseCount is the value that SpentCount had when evidence last raised it to a sequence number, instead of by one spend.
+	BaseCount uint64
+	// ExplainedCount is the number of coins that this file attributes to its resolved payments or has recorded as skipped.
+	ExplainedCount uint64
+	// AssumedCount is the unverified sequence number from a file of version 1 to 3. The first verified account resets it to 0.
+	AssumedCount uint64
+	// ProvenCheckpoint is the checkpoint of the newest verified account.
+	ProvenCheckpoint uint64
+	// HighestEpoch is that of any outcome. A gateway can overstate it.
+	HighestEpoch uint64
+	// SkippedAtMillis is the Unix time at which the wallet last found a coin that it had not spent itself, or 0.
+	SkippedAtMillis int64
+}
+
+// Content is what a wallet file holds. The last record of a payment has its state.
+type Content struct {
+	Counters
+	Records []Record
+}
+
+func isExpired(now time.Time, expiresAt uint64) bool {
+	return expiresAt != 0 && int64(expiresAt) <= now.Unix()
+}

@@ -1,0 +1,51 @@
+# The wallet is a state machine that believes only evidence
+
+## Problem
+
+The wallet kept six estimates of its next sequence number, tested a gateway's claim by paying itself 0.01, and searched gateways and archives for
+another file's payments. Its decisions were mixed with HTTP, the clock and a mutex that it released inside methods. Eleven known bugs came from that,
+and each fix had added an estimate or a timer. A second phone's purchase was refused in 20 of 20 trials.
+
+## Design
+
+`internal/walletstate` takes events and returns writes, tasks and a reply. `client/wallet_host.go` runs them.
+**Invariant: only the caller's requests and verified evidence change the durable state.** A claim can make the wallet wait, decline, ask for evidence or
+stop asking. Two stored values are claims and decide no payment: the reason of a refusal and the time of a payment.
+
+| Question | Evidence | Rejected |
+|---|---|---|
+| What is the next sequence number? | One lower bound, raised by own verified spends and by certified accounts | Agreement of two gateways, and probes: both act on claims |
+| Which coin has a ranged payment spent? | None is needed. It signs the lower bound as its minimum, and counts as one further coin unless a later account can include it | An attested sequence number would change every verifier. A receipt takes seconds. A minimum of 0 would count a payment twice if two devices draw the same 16-bit nonce |
+| Has a refusal spent the coin? | The attested outcome of the void entry, from the new route `/v1/outcomes` | "Refused before the expiry means spent" trusts the device's clock, and a lower bound that is too high never recovers. A filler costs a payment, and an account proof takes seconds |
+| Has the shop submitted a payment? | The same route, which needs no signature | A submission can charge it, and a void can cancel it |
+| Can another file have paid this exact request? | The lower bound exceeds the coins that own payments explain | Requiring evidence for every coin: a wallet that only signs learns most outcomes after the validators have forgotten them, so it would always need a confirmation |
+
+The confirmation is a callback in `WalletConfig`, so `Send` and `Sign` keep their signatures, and a bank can look each request up in its own records.
+
+The account read remains as a hint. For an exact payment it avoids signing a coin whose outcome is forgotten, which would leave the request unknown for ever.
+For an empty file it keeps the decline of an unfunded account, whose payment the ledger cannot refuse before its expiry.
+
+## What the model found
+
+`TestModel` runs one or two devices against a ledger model, with lies, lost messages, crashes, rewrites and restored files. Three of my designs failed in it.
+
+| Wrong guess | Seeds that failed | Correction |
+|---|---|---|
+| The count of explained coins is also the best guess of the next sequence number | 8 of 900 | It is an upper bound, so a payment waited behind a gap, and capping it invented a second file. Only the lower bound selects a coin |
+| The highest epoch can be derived from the records | 3 of 12,000 | A rewrite drops them, and an old proof then lowered the explained count. It is a stored counter |
+| A payment that a new one replaces needs no void | 1 of 12,000 | The new one can wait for an exact payment that waits for the replaced one. The void is deferred only if no coin precedes the new payment |
+
+30,000 seeds then passed. A file that the release of version 2 wrote showed a fourth fault: after a rewrite its records are not in sequence order, which the first migration took for skipped coins.
+
+## Replaced tests
+
+| Tests | Reason | Replacement |
+|---|---|---|
+| `wallet_probe_test.go`, `TestWalletSignsNoSequenceNumberThatOneGatewayInvents`, `TestWalletRecoversFromAFalseSequenceNumberOfItsOnlyGateway` | No claim is probed or adopted | `TestClaimedSequenceNumberSelectsNoCoin`, `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries`, `TestModel` |
+| `wallet_reference_test.go`, `wallet_search_test.go`, `wallet_archive_test.go` | The search is deleted | `wallet_devices_test.go`, `TestModel` |
+| `TestOfflineSignCancelsAnAbandonedSale` | It submitted the abandoned sale first, which no design can refuse | `TestOfflinePurchaseReplacesAbandonedSales`, and KB10's expected failure |
+| `TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined`; the case "declined without a refusal" of `TestNextPurchaseNeverChargesAnEarlierSale` | They required a cancellation on a claim. **This is weaker** | KB50's expected failure |
+| The case "no sequence number" of `TestWalletGuards` | A purchase needs no account answer | `TestExactPurchaseNeedsNoAccountAnswer` |
+| Expected sequence numbers in the tests of expired coins, of KB209, of a conflict and of a declined record of version 1 | A free coin needs no filler, a conflict is signed again, and the declined payment is cancelled first | The same tests, two of them renamed |
+
+Tests of a file that skips coins now pass a confirmation. Tests of wrong clocks set the fake validators' clock as well as their `Date` header.
