@@ -14,6 +14,7 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
@@ -92,6 +93,9 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 			f := startArchiveFixture(t)
 			validators, stopPayers := f.GetManifest().Validators, f.startPayers(payerCount, payeeIndex)
 			f.waitUntilArchived(3)
+			ranged := newTestPayment(0, payeeIndex, 350)
+			ranged.Kind, ranged.LastEpoch = payment.KindTransfer, 256
+			f.finalizePayment(1, payerCount+1, ranged)
 			f.KillValidators(test.stoppedEarly...)
 			f.waitUntilArchived(f.getStatus(0).Checkpoint + 14)
 			f.KillValidators(all...)
@@ -125,8 +129,12 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 				result := runVoltra(t, "payment", "submit", path, "--timeout", "30s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[1], "--gateway", f.urls[0])
 				require.Equal(t, cli.ExitRefused, result.exitCode, "the rival of %+v: %+v", final, result)
 			}
+			ranged.Nonce++
+			repeatedBody, _ := f.signPayment(payerCount+1, ranged)
+			require.NotContains(t, []any{"final", "refused"}, f.postPayment(1, repeatedBody, 2000).Status, "a request that is settled in the restored image")
 			_, _, epoch := f.finalizePayment(2, payerCount, newTestPayment(0, payeeIndex, 350))
 			f.expectSameSnapshot(epoch)
+			f.expectAccount(1, payerCount+1, genesis.TestWalletBalance-350, 1)
 			f.waitUntilArchived(epoch)
 		})
 	}

@@ -160,8 +160,18 @@ func (a *testArchive) requireStatement(t testing.TB, address payment.Address, pe
 
 const smallImageInterval = 4
 
+var version1ChainOptions = storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20, ImageInterval: smallImageInterval}
+
+// newSmallChain returns a chain whose snapshots have a settled set from checkpoint 3 on.
 func newSmallChain(t testing.TB, checkpointCount int) *storagetest.Chain {
-	return storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20, ImageInterval: smallImageInterval}, checkpointCount)
+	options := version1ChainOptions
+	options.FirstRangedEpoch = 3
+	return storagetest.NewChain(t, options, checkpointCount)
+}
+
+// newVersion1Chain returns a chain that the earlier archive formats can hold.
+func newVersion1Chain(t testing.TB, checkpointCount int) *storagetest.Chain {
+	return storagetest.NewChain(t, version1ChainOptions, checkpointCount)
 }
 
 func TestStatementsOfAllAccountsAcrossRestarts(t *testing.T) {

@@ -65,7 +65,7 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpo
 	}
 	return &verifiedCheckpoint{encoded, certificate, header.PreviousRoot, func(state *ledger.State) (*ledger.Transition, error) {
 		root := header.ComputeRoot()
-		transition := state.Prepare(ledger.Input{TimeMillis: header.TimeMillis, Schedule: header.Schedule, Eligible: a.convertPayments(applied)})
+		transition := state.Prepare(header.NewInput(a.convertPayments(applied)))
 		if computed := transition.Header.ComputeRoot(); computed != root {
 			return nil, fmt.Errorf("its payments give root %x, expected %x", computed, root)
 		}

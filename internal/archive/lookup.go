@@ -46,17 +46,18 @@ func (a *Archive) reportReadError(err error) (isFailed bool) {
 	return err != nil
 }
 
-func (a *Archive) findPosition(id payment.ID) (number uint64, leafIndex int, isKnown bool) {
+func (a *Archive) findApplied(id payment.ID) lookupResult {
 	keys := a.view.Load().keys
 	if keys == nil {
-		return 0, 0, false
+		return lookupResult{}
 	}
 	ctx, cancel := context.WithTimeout(a.lifetime, lookupTimeout)
 	defer cancel()
 	defer time.AfterFunc(stallPollInterval, func() { a.files.waitForStalledRead(ctx); cancel() }).Stop()
 	found, err := runGuarded(ctx, a, func() (lookupResult, error) { return a.searchIDs(keys, id) })
 	a.reportReadError(err)
-	return found.number, found.leafIndex, found.isKnown && a.confirmations.isConfirmed(found.number)
+	found.isKnown = found.isKnown && a.confirmations.isConfirmed(found.number)
+	return found
 }
 
 // lookupResult is an applied payment and its position, if isKnown.
@@ -86,8 +87,16 @@ func (a *Archive) searchIDs(keys *ledger.State, id payment.ID) (found lookupResu
 
 // FindPayment returns the checkpoint that applied the payment.
 func (a *Archive) FindPayment(id payment.ID) (epoch uint64, isKnown bool) {
-	epoch, _, isKnown = a.findPosition(id)
-	return epoch, isKnown
+	found := a.findApplied(id)
+	return found.number, found.isKnown
+}
+
+// FindLeafSequence returns the sequence number that an applied ranged payment has spent, or nil.
+func (a *Archive) FindLeafSequence(id payment.ID) *uint64 {
+	if found := a.findApplied(id); found.isKnown {
+		return found.fields.GetLeafSequence()
+	}
+	return nil
 }
 
 // GetCertifiedHeader returns the header of snapshot number and certificate number+1, which certifies it.
@@ -104,7 +113,8 @@ func (a *Archive) GetCertifiedHeader(number uint64) (header *ledger.Header, cert
 
 // GetPaymentPath returns the leaf index and the Merkle path of the payment under the PaymentsRoot of header epoch.
 func (a *Archive) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {
-	if epoch, index, isKnown = a.findPosition(id); !isKnown {
+	found := a.findApplied(id)
+	if epoch, index = found.number, found.leafIndex; !found.isKnown {
 		return 0, 0, nil, false
 	}
 	a.trees.mutex.Lock()

@@ -48,7 +48,7 @@ func (a *Archive) ReadPart(number uint64, part int) []byte {
 	case part == partNextImage:
 		return descriptor.Encode()
 	case number == spans[position].first && part-partFirstChunk < manifest.CountChunks():
-		if encoded, err := a.readImageChunk(manifest.GetHeader(), part-partFirstChunk); !a.reportReadError(err) {
+		if encoded, err := a.readImageChunk(manifest, part-partFirstChunk); !a.reportReadError(err) {
 			return encoded
 		}
 	}

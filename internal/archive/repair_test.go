@@ -62,7 +62,9 @@ func (a *testArchive) requireComplete(t *testing.T, last uint64) {
 			epoch, index, path, isKnown := a.GetPaymentPath(applied.ID)
 			require.True(t, isKnown && epoch == number, "payment %s of checkpoint %d", applied.ID, number)
 			header, certificate, _ := a.GetCertifiedHeader(epoch)
-			_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier, applied.ID, new(receipt.Build(applied.ID, header, certificate, index, path)))
+			proof := receipt.Build(applied.ID, header, certificate, index, path)
+			proof.Sequence = a.FindLeafSequence(applied.ID)
+			_, err := receipt.Verify(network.NetworkID, network.Parameters.Quorum, a.verifier, applied.ID, &proof)
 			require.NoError(t, err)
 			spend, epoch, isKnown := a.FindSpend(applied.GetCoin())
 			require.Equal(t, []any{applied.Payment, number, true}, []any{spend, epoch, isKnown})
@@ -145,7 +147,7 @@ func writeEarlierVersion(t *testing.T, chain *storagetest.Chain, files vfs.FS, v
 }
 
 func TestVersion1OnAFullDiskServesStatements(t *testing.T) {
-	chain, files := newSmallChain(t, 5), vfs.NewMem()
+	chain, files := newVersion1Chain(t, 5), vfs.NewMem()
 	writeEarlierVersion(t, chain, files, 1)
 	archive := openArchive(t, chain, &smallDisk{FS: files}, "/archive")
 	archive.archiveThrough(t, 5)
@@ -156,7 +158,7 @@ func TestVersion1OnAFullDiskServesStatements(t *testing.T) {
 }
 
 func TestVersion1IsMigrated(t *testing.T) {
-	chain, files := newSmallChain(t, 7), vfs.NewMem()
+	chain, files := newVersion1Chain(t, 7), vfs.NewMem()
 	writeEarlierVersion(t, chain, files, 1)
 	openArchive(t, chain, files, "/archive").close() // a restart before the migration
 	archive := openArchive(t, chain, files, "/archive")

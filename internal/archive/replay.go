@@ -21,11 +21,6 @@ func newExtraChunkKey(number uint64, chunk int) []byte {
 	return binary.BigEndian.AppendUint32(newNumberKey(tableExtraChunks, number), uint32(chunk))
 }
 
-// countRowChunks returns the number of image chunks that hold accounts or keys. The extra chunks follow them.
-func (a *Archive) countRowChunks(header *ledger.Header) int {
-	return countChunks(header) + (int(header.AccountCount-a.options.Accounts.CountAccounts())+keysPerChunk-1)/keysPerChunk
-}
-
 func (a *Archive) isImageNumber(number uint64) bool {
 	return number%uint64(a.options.Genesis.ImageInterval) == 0
 }
@@ -34,7 +29,7 @@ func (a *Archive) isImageNumber(number uint64) bool {
 func (a *Archive) writeExtraChunks(state *ledger.State) error {
 	image := state.BeginImage()
 	defer image.Release()
-	for chunk := a.countRowChunks(image.GetHeader()); chunk < image.CountChunks(); chunk++ {
+	for chunk := image.CountTreeChunks(); chunk < image.CountChunks(); chunk++ {
 		if err := a.database.Set(newExtraChunkKey(image.GetHeader().Number, chunk), image.EncodeChunk(chunk), pebble.NoSync); err != nil {
 			return err
 		}

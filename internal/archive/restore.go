@@ -91,7 +91,7 @@ func (a *Archive) installImage(ctx context.Context, store *storage.Store, number
 		if download.HasChunk(chunk) {
 			continue
 		}
-		encoded, err := a.readImageChunk(manifest.GetHeader(), chunk)
+		encoded, err := a.readImageChunk(manifest, chunk)
 		if err == nil {
 			err = manifest.VerifyChunk(chunk, encoded)
 		}

@@ -49,6 +49,12 @@ func TestRestoreReachesTheLastArchivedCheckpoint(t *testing.T) {
 		archive.archiveThrough(t, last)
 		base := (last - 1) / smallImageInterval * smallImageInterval
 		require.EqualValues(t, last-base, archive.countRows(t, tableReplay), "bundles at checkpoint %d", last)
+		if base > 0 {
+			manifest, _, err := archive.readCertifiedManifest(base)
+			require.NoError(t, err)
+			require.Positive(t, manifest.GetHeader().SettledCount)
+			require.Equal(t, manifest.CountChunks()-manifest.CountTreeChunks(), archive.countRows(t, tableExtraChunks), "extra chunks at checkpoint %d", last)
+		}
 		for _, files := range []vfs.FS{vfs.NewMem(), createDirectory(t, chain, last/2), createDirectory(t, chain, last-1)} {
 			require.NoError(t, archive.RestoreDirectory(t.Context(), chain.GetOptions(files)))
 			store, recovery := storagetest.OpenStore(t, chain.GetOptions(files))
@@ -97,6 +103,7 @@ func TestRestoreStoresNothingThatIsNotCertified(t *testing.T) {
 	}{
 		"account":          {newChunkKey(0, 4), alterEnd, 0},
 		"created key":      {appendIndexPrefix(nil, tableCreatedKeys, chain.Accounts.CountAccounts()), alterEnd, 0},
+		"settled record":   {newExtraChunkKey(4, 2), alterEnd, 0},
 		"certificate":      {newNumberKey(tableSnapshots, 4), alterEnd, 0},
 		"next certificate": {newNumberKey(tableSnapshots, 5), alterEnd, 0},
 		"truncated batch":  {newNumberKey(tableReplay, 7), func(value []byte) []byte { return value[:len(value)-1] }, 6},
@@ -153,7 +160,7 @@ func TestCrashAtEveryWriteOfRestoreResumes(t *testing.T) {
 func TestEarlierFormatRestoresAllButItsLastCheckpoint(t *testing.T) {
 	for _, version := range []byte{1, 2} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			lost, files := newSmallChain(t, 5), vfs.NewMem()
+			lost, files := newVersion1Chain(t, 5), vfs.NewMem()
 			writeEarlierVersion(t, lost, files, version)
 			archive := openArchive(t, lost, files, "/archive")
 			require.ErrorIs(t, archive.RestoreDirectory(t.Context(), lost.GetOptions(files)), ErrUnproven)
@@ -169,7 +176,7 @@ func TestEarlierFormatRestoresAllButItsLastCheckpoint(t *testing.T) {
 			require.Len(t, saved, len(lost.Checkpoints[5].Applied))
 			archive.close()
 
-			continued := newSmallChain(t, 4)
+			continued := newVersion1Chain(t, 4)
 			for continued.Reseed(7); continued.State.GetHeader().Number < 7; {
 				continued.AppendCheckpoint(t)
 			}

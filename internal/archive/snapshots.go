@@ -77,7 +77,7 @@ func (a *Archive) restoreImage(number uint64) (*ledger.State, error) {
 		return nil, err
 	}
 	for chunk := range restorer.CountChunks() {
-		encoded, err := a.readImageChunk(restorer.GetHeader(), chunk)
+		encoded, err := a.readImageChunk(restorer.Manifest, chunk)
 		if err == nil {
 			err = restorer.AddChunk(chunk, encoded)
 		}
@@ -88,13 +88,14 @@ func (a *Archive) restoreImage(number uint64) (*ledger.State, error) {
 	return restorer.Finish()
 }
 
-// readImageChunk returns a chunk of the snapshot of header, which must start a span or be its replay base.
-func (a *Archive) readImageChunk(header *ledger.Header, chunk int) ([]byte, error) {
+// readImageChunk returns a chunk of the snapshot of manifest, which must start a span or be its replay base.
+func (a *Archive) readImageChunk(manifest *ledger.Manifest, chunk int) ([]byte, error) {
+	header := manifest.GetHeader()
 	return runGuarded(a.lifetime, a, func() ([]byte, error) {
 		switch {
 		case chunk < countChunks(header):
 			return a.encodeAccountChunk(header, chunk)
-		case chunk < a.countRowChunks(header):
+		case chunk < manifest.CountTreeChunks():
 			return a.encodeKeyChunk(header, chunk-countChunks(header))
 		}
 		return a.readValue(newExtraChunkKey(header.Number, chunk))

@@ -28,6 +28,8 @@ type Options struct {
 	ValidatorCount, WalletCount, ImageInterval int
 	// PaymentCount is per checkpoint.
 	PaymentCount int
+	// FirstRangedEpoch, unless it is 0, is the first epoch in which every other payment is ranged.
+	FirstRangedEpoch uint64
 }
 
 // Checkpoint is one checkpoint of a Chain, as a validator that never stops applies it.
@@ -48,15 +50,16 @@ type Chain struct {
 	// Checkpoints is indexed by number. Element 0 has only a header.
 	Checkpoints []Checkpoint
 
-	members      *membership.Configuration
-	paymentCount int
-	random       *rand.Rand
+	members          *membership.Configuration
+	paymentCount     int
+	firstRangedEpoch uint64
+	random           *rand.Rand
 }
 
 // NewChain returns a chain with checkpointCount checkpoints after the genesis.
 func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	t.Helper()
-	c := &Chain{paymentCount: options.PaymentCount, random: rand.New(rand.NewPCG(1, 2))}
+	c := &Chain{paymentCount: options.PaymentCount, firstRangedEpoch: options.FirstRangedEpoch, random: rand.New(rand.NewPCG(1, 2))}
 	validators := make([]genesis.Validator, options.ValidatorCount)
 	for index := range validators {
 		validators[index] = genesis.Validator{PublicKey: keyring.DerivePublicKey([32]byte{byte(index)}), Address: "127.0.0.1:1"}
@@ -109,6 +112,10 @@ func (c *Chain) drawPayments() []lane.Payment {
 			Reference: payment.Reference{byte(c.random.IntN(4))},
 		}}
 		spendCounts[payer]++
+		if epoch := header.Number + 1; c.firstRangedEpoch != 0 && epoch >= c.firstRangedEpoch && position%2 == 1 {
+			signed.Kind, signed.Nonce, signed.LastEpoch = payment.KindTransfer, uint16(position), epoch+c.random.Uint64N(200)
+			signed.ExpiresAt += signed.Sequence // Each payment of a payer has another request.
+		}
 		if position == 0 {
 			signed.Payee, payee = c.drawAddress(), lane.NoIndex
 		}
