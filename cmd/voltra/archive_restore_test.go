@@ -95,7 +95,7 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 			f.waitUntilArchived(3)
 			ranged := newTestPayment(0, payeeIndex, 350)
 			ranged.Kind, ranged.LastEpoch = payment.KindTransfer, 256
-			f.finalizePayment(1, payerCount+1, ranged)
+			_, rangedID, rangedEpoch := f.finalizePayment(1, payerCount+1, ranged)
 			f.KillValidators(test.stoppedEarly...)
 			f.waitUntilArchived(f.getStatus(0).Checkpoint + 14)
 			f.KillValidators(all...)
@@ -116,7 +116,7 @@ func TestNetworkRestoresFromAnArchive(t *testing.T) {
 			f.waitUntilArchived(archivedNumber)
 			f.expectSameSnapshot(archivedNumber)
 			verifier := keyring.New([32]byte{}, f.Genesis.GetPublicKeys())
-			for _, final := range archived {
+			for _, final := range append(slices.Clip(archived), finalPayment{id: rangedID, epoch: rangedEpoch}) {
 				var proof payment.Receipt
 				require.Equal(t, http.StatusOK, sendWithRetries(f.retryTimeout, "GET", fmt.Sprintf("%s/v1/payments/%s/receipt", f.urls[0], final.id), nil, &proof), "%+v", final)
 				_, err := receipt.Verify(f.Genesis.NetworkID, f.Genesis.Parameters.Quorum, verifier, final.id, &proof)

@@ -56,7 +56,11 @@ func (n *node) ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64
 
 // FindLeafSequence implements api.Backend.
 func (n *node) FindLeafSequence(id payment.ID) (sequence *uint64) {
-	n.readStore(func(store *storage.Store) { sequence = store.FindLeafSequence(id) })
+	n.searchHistory(func(source history) bool {
+		sequence = source.FindLeafSequence(id)
+		_, isKnown := source.FindPayment(id)
+		return isKnown
+	})
 	return sequence
 }
 
@@ -97,6 +101,7 @@ func (n *node) ProveAccount(address payment.Address, number uint64) (header *led
 
 // history is the record of applied checkpoints that the store keeps for its retention, and an archive for ever.
 type history interface {
+	FindLeafSequence(id payment.ID) *uint64
 	FindPayment(id payment.ID) (epoch uint64, isKnown bool)
 	GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool)
 	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)
