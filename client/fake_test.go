@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -39,6 +40,9 @@ type fakeNetwork struct {
 	balance uint64
 	applied []payment.Signed // by sequence number
 	bodies  map[string]int   // how often each payment arrived
+
+	clockOffset time.Duration // of the validators, against the device
+	snapshots   fakeSnapshots
 }
 
 func newFakeNetwork(t testing.TB, validatorCount int) *fakeNetwork {
@@ -89,12 +93,16 @@ func (f *fakeNetwork) attestOutcome(id payment.ID, status payment.Status, epoch 
 func (f *fakeNetwork) buildReceipt(id payment.ID, signerCount int) payment.Receipt {
 	tree := merkle.Build([][32]byte{{1}, merkle.HashLeaf(id[:]), {3}})
 	header := &ledger.Header{NetworkID: f.GetID(), Number: fakeEpoch, PaymentCount: 3, PaymentsRoot: tree.GetRoot()}
-	certificate := agreement.Certificate{Epoch: fakeEpoch + 1, PreviousRoot: header.ComputeRoot()}
+	return receipt.Build(id, header, f.buildCertificate(header, signerCount), 1, tree.GetPath(1))
+}
+
+func (f *fakeNetwork) buildCertificate(header *ledger.Header, signerCount int) []byte {
+	certificate := agreement.Certificate{Epoch: header.Number + 1, PreviousRoot: header.ComputeRoot()}
 	for signer := range signerCount {
 		certificate.Signers = append(certificate.Signers, uint16(signer))
 		certificate.Signatures = append(certificate.Signatures, f.keyrings[signer].Sign(certificate.ComputeDigest(f.GetID(), agreement.PhaseCommit)))
 	}
-	return receipt.Build(id, header, certificate.Encode(), 1, tree.GetPath(1))
+	return certificate.Encode()
 }
 
 // applyVoid spends the coin of the target if the void is authorized and next in sequence. It reports whether
@@ -106,10 +114,39 @@ func (f *fakeNetwork) applyVoid(void *payment.Void) (isWaiting bool) {
 	if void.Authority == payment.AuthorityUnpayable && target.Amount <= f.balance {
 		return false
 	}
-	if target.Sequence == uint64(len(f.applied)) && !isExpired(target.ExpiresAt) {
+	if status, _ := f.findOutcome(&target.Payment); status != payment.StatusPending {
+		return false
+	}
+	if target.Sequence <= uint64(len(f.applied)) {
 		f.applied = append(f.applied, payment.Signed{Payment: target.GetVoidEntry()})
 	}
-	return target.Sequence >= uint64(len(f.applied)) && !isExpired(target.ExpiresAt)
+	return target.Sequence >= uint64(len(f.applied))
+}
+
+func isExpired(expiresAt uint64) bool { return expiresAt <= uint64(time.Now().Unix()) }
+
+// findOutcome requires the mutex.
+func (f *fakeNetwork) findOutcome(fields *payment.Payment) (payment.Status, payment.Reason) {
+	rivals := f.applied
+	if !fields.IsRanged() {
+		rivals = rivals[min(fields.Sequence, uint64(len(rivals))):]
+	}
+	for _, rival := range rivals {
+		switch isSameRequest := fields.IsRanged() && rival.GetRequestKey() == fields.GetRequestKey(); {
+		case rival.Payment == *fields:
+			return payment.StatusFinal, payment.ReasonNone
+		case !fields.IsRanged():
+			return payment.StatusRefused, payment.ReasonConflict
+		case isSameRequest && !rival.IsVoid() && !fields.IsVoid():
+			return payment.StatusDuplicate, payment.ReasonNone
+		case isSameRequest || slices.Contains(slices.Collect(rival.Replaced.IterateKeys()), fields.GetRequestKey()):
+			return payment.StatusRefused, payment.ReasonCancelled
+		}
+	}
+	if fields.ExpiresAt <= uint64(time.Now().Add(f.clockOffset).Unix()) {
+		return payment.StatusRefused, payment.ReasonExpired
+	}
+	return payment.StatusPending, payment.ReasonNone
 }
 
 func (f *fakeNetwork) addFunds(amount uint64) {
@@ -122,15 +159,12 @@ func (f *fakeNetwork) addFunds(amount uint64) {
 func (f *fakeNetwork) applyPayment(signed *payment.Signed) (payment.Status, payment.Reason, bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch next := uint64(len(f.applied)); {
-	case signed.Sequence < next && f.applied[signed.Sequence].Payment == signed.Payment:
-	case signed.Sequence < next:
-		return payment.StatusRefused, payment.ReasonConflict, true
-	case signed.ExpiresAt <= uint64(time.Now().Unix()):
-		return payment.StatusRefused, payment.ReasonExpired, true
+	switch status, reason := f.findOutcome(&signed.Payment); {
+	case status != payment.StatusPending:
+		return status, reason, true
 	case signed.Amount > f.balance:
 		return payment.StatusPending, payment.ReasonNone, false
-	case signed.Sequence > next:
+	case signed.Sequence > uint64(len(f.applied)):
 		return payment.StatusPending, payment.ReasonNone, true
 	default:
 		if f.applied = append(f.applied, *signed); signed.Payee != signed.Payer {
@@ -185,7 +219,15 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 	f.bodies[string(signed.AppendJSON(nil))]++
 	f.mutex.Unlock()
 	id, err := signed.Verify(f.GetID())
-	if void != nil {
+	isObservation := request.URL.Path == "/v1/outcomes"
+	if request.URL.Query().Get("subject") == subjectVoid {
+		signed.Payment = signed.GetVoidEntry()
+	}
+	if isObservation && signed.Signature == (payment.Signature{}) {
+		id, err = signed.ComputeID(f.GetID()), nil
+	} else if isObservation {
+		panic("an observation discloses the signature")
+	} else if void != nil {
 		err = void.Verify(f.GetID())
 	}
 	if err != nil {
@@ -195,7 +237,11 @@ func (f *fakeNetwork) serveHonestly(writer http.ResponseWriter, request *http.Re
 	for deadline := time.Now().Add(requireValue(time.ParseDuration(request.URL.Query().Get("wait_ms") + "ms"))); ; {
 		time.Sleep(10 * time.Millisecond)
 		status, reason, isAdmitted := payment.StatusPending, payment.ReasonNone, true
-		if void == nil || !f.applyVoid(void) {
+		if isObservation {
+			f.mutex.Lock()
+			status, reason = f.findOutcome(&signed.Payment)
+			f.mutex.Unlock()
+		} else if void == nil || !f.applyVoid(void) {
 			status, reason, isAdmitted = f.applyPayment(&signed)
 		}
 		response := payment.Response{PaymentID: id, Status: status, Reason: reason}
@@ -228,6 +274,10 @@ func (f *fakeNetwork) serveQuery(writer http.ResponseWriter, request *http.Reque
 	}
 	if segments[2] == "sales" {
 		f.serveAppliedSale(writer, request)
+		return
+	}
+	if strings.HasSuffix(request.URL.Path, "/proof") {
+		f.serveProof(writer, request)
 		return
 	}
 	if segments[2] == "accounts" {

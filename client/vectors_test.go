@@ -44,6 +44,7 @@ func TestVectors(t *testing.T) {
 	encoded := append(requireValue(json.MarshalIndent(object{
 		"version": 1, "genesis": f.genesis, "payments": buildPaymentVectors(t, f), "invalid_payments": buildInvalidPaymentVectors(t, signed),
 		"amounts": buildAmountVectors(t), "invalid_requests": buildInvalidRequestVectors(t), "attestations": buildAttestationVectors(t, f, signed),
+		"accounts":        buildAccountVectors(f),
 		"attestor_counts": attestorCounts, "attestors": object{"validators": attestors, "parameter": payment.EncodeAttestors(attestors)},
 		"receipt": object{"payment": signed, "receipt": f.buildReceipt(signed.ComputeID(f.GetID()), f.quorum), "rivals": buildRivalVectors(f, signed)}, "voids": buildVoidVectors(t, f.GetID()),
 	}, "", "  ")), '\n')
@@ -115,7 +116,7 @@ func buildAmountVectors(t *testing.T) object {
 
 func buildInvalidRequestVectors(t *testing.T) []string {
 	valid := payment.Request{Payee: shop, Amount: 350, ExpiresAt: 1893456000}.FormatURI()
-	uris := []string{"", "http" + valid[6:], valid + "&amount=1", valid + "&memo=x", strings.Replace(valid, "amount=3.50&", "", 1), strings.Replace(valid, "3.50", "0", 1)}
+	uris := []string{"", "http" + valid[6:], valid + "&amount=1", valid + "&req-memo=x", strings.Replace(valid, "amount=3.50&", "", 1), strings.Replace(valid, "3.50", "0", 1)}
 	for _, uri := range uris {
 		if _, err := payment.ParseRequest(uri); err == nil {
 			t.Errorf("URI %q is accepted", uri)

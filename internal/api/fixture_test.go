@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -27,6 +26,7 @@ type fixture struct {
 	submissions chan gateway.Submission
 	storedEpoch map[payment.ID]uint64
 	headers     map[uint64]*ledger.Header
+	state       *ledger.State
 }
 
 func newFixture(editLimits func(*config.API)) *fixture {
@@ -65,6 +65,8 @@ func (f *fixture) FindPayment(id payment.ID) (uint64, bool) {
 	return epoch, isKnown
 }
 
+func (*fixture) FindLeafSequence(payment.ID) *uint64 { return nil }
+
 func (f *fixture) GetPaymentPath(id payment.ID) (uint64, int, [][32]byte, bool) {
 	epoch, isKnown := f.storedEpoch[id]
 	return epoch, 0, nil, isKnown
@@ -81,14 +83,6 @@ func (f *fixture) GetLatestCertifiedNumber() (uint64, bool) {
 func (f *fixture) sendRequest(method, target string, body []byte) *httptest.ResponseRecorder {
 	recorder := httptest.NewRecorder()
 	f.ServeHTTP(recorder, httptest.NewRequest(method, target, bytes.NewReader(body)))
-	return recorder
-}
-
-func (f *fixture) submitOver(connection *bufferedConnection, protocolMajor int, body []byte) *httptest.ResponseRecorder {
-	ctx := context.WithValue(context.Background(), connectionKey{}, connection)
-	request, recorder := httptest.NewRequestWithContext(ctx, "POST", submitPath, bytes.NewReader(body)), httptest.NewRecorder()
-	request.ProtoMajor = protocolMajor
-	f.ServeHTTP(recorder, request)
 	return recorder
 }
 

@@ -6,7 +6,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
@@ -25,12 +27,12 @@ const (
 
 // spendProofQueue lets the clients take turns within the rate of spend proofs.
 type spendProofQueue struct {
-	clients *clientQueue
+	clients *httplimit.ClientQueue
 	limiter *rate.Limiter
 }
 
 func newSpendProofQueue() spendProofQueue {
-	return spendProofQueue{clients: newClientQueue(1), limiter: rate.NewLimiter(spendProofKiBPerSecond, maxSpendProofCostKiB)}
+	return spendProofQueue{clients: httplimit.NewClientQueue(1), limiter: rate.NewLimiter(spendProofKiBPerSecond, maxSpendProofCostKiB)}
 }
 
 // resolveOldCoin completes a reply about a spent coin that this validator or the attestors have forgotten.
@@ -39,6 +41,9 @@ func newSpendProofQueue() spendProofQueue {
 func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, input *submitInput, reply *gateway.Reply) (rival *payment.Rival) {
 	if epoch, isKnown := s.config.Backend.FindPayment(submitted.ID); isKnown {
 		reply.Outcome = newFinalOutcome(submitted.ID, epoch)
+		return nil
+	}
+	if submitted.IsRanged() { // R6: no rival refuses it.
 		return nil
 	}
 	spend, epoch, isArchived := s.findArchivedSpend(ctx, submitted.GetCoin())
@@ -59,7 +64,7 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 		return nil
 	}
 	reply.Outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
-	s.outcomes.recordOutcome(reply.Outcome)
+	s.outcomes.recordOutcome(extractOutcome(reply))
 	return rival
 }
 
@@ -85,7 +90,7 @@ func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, att
 	if proof == nil {
 		return
 	}
-	slot := acquireWaitingSlot(ctx, s.paymentQuota.waiting)
+	slot := httplimit.AcquireWaitingSlot(ctx, s.PaymentQuota.Waiting)
 	if slot == nil {
 		return
 	}
@@ -96,8 +101,8 @@ func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, att
 }
 
 // buildSpendProof returns nil unless a rival has spent the coin of submitted, and the rate allows recipientCount copies of its proof.
-func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *gateway.SpendProof {
-	release, isAcquired := s.spendProofs.clients.acquirePermit(ctx)
+func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *attestation.SpendProof {
+	release, isAcquired := s.spendProofs.clients.AcquirePermit(ctx)
 	if !isAcquired {
 		return nil
 	}
@@ -115,7 +120,7 @@ func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, r
 	if !isCertified || !hasPath {
 		return nil
 	}
-	proof := &gateway.SpendProof{Spender: spender, Receipt: receipt.Build(id, header, certificate, index, path)}
+	proof := &attestation.SpendProof{Spender: spender, Receipt: receipt.Build(id, header, certificate, index, path)}
 	costKiB := recipientCount * len(proof.Encode(&submitted.Payment)) >> 10
 	if s.spendProofs.limiter.WaitN(ctx, min(max(costKiB, minSpendProofCostKiB), maxSpendProofCostKiB)-minSpendProofCostKiB) != nil {
 		return nil

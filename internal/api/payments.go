@@ -7,6 +7,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/payment"
 )
 
@@ -25,12 +26,14 @@ var errPaymentNotFound = newProblem(http.StatusNotFound, "payment_not_found", "t
 func (s *Server) registerPaymentRoutes() {
 	s.mux.HandleFunc(http.MethodPost+" "+submitPath, s.serveSubmission)
 	s.mux.HandleFunc(http.MethodPost+" "+voidPath, s.serveSubmission)
+	s.mux.HandleFunc(http.MethodPost+" "+outcomePath, s.serveOutcome)
 	registerRoute(s, huma.Operation{
 		OperationID: "get-payment", Method: http.MethodGet, Path: "/v1/payments/{payment_id}",
 		Summary:     "Look up the outcome of a payment",
 		Description: "With wait_ms, it also waits for a payment that this validator does not know yet.",
 	}, s.getPayment)
 	s.describePaymentRoutes()
+	describeOutcomeRoute(s.routes.OpenAPI())
 }
 
 func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOutput, *problem) {
@@ -49,15 +52,15 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 	}
 	response, isKnown := s.findPayment(id)
 	if wait > 0 && response.Status == payment.StatusPending {
-		slot := acquireWaitingSlot(ctx, s.queryQuota.waiting)
+		slot := httplimit.AcquireWaitingSlot(ctx, s.QueryQuota.Waiting)
 		if slot == nil {
 			return nil, errTooManyWaiting
 		}
-		defer getOpenRequest(ctx).retainSlot(ctx, slot)
-		if _, isResolved := receiveValue(ctx, waiters.resolved, wait); isResolved {
-			return newPaymentOutput(newResponse(waiters.outcome)), nil
+		defer httplimit.RetainSlot(ctx, slot)
+		if _, isResolved := httplimit.ReceiveValue(ctx, waiters.resolved, wait); isResolved {
+			return newPaymentOutput(s.addPaymentTime(waiters.outcome.buildResponse())), nil
 		}
-		if isWaitPreempted(ctx) {
+		if httplimit.IsWaitPreempted(ctx) {
 			return nil, errTooManyWaiting
 		}
 		response, isKnown = s.findPayment(id)
@@ -65,7 +68,7 @@ func (s *Server) getPayment(ctx context.Context, input *lookupInput) (*paymentOu
 	if !isKnown {
 		return nil, errPaymentNotFound
 	}
-	return newPaymentOutput(response), nil
+	return newPaymentOutput(s.addPaymentTime(response)), nil
 }
 
 // findPayment reads the live batches only for a payment without any other record, because that indexes them.
@@ -87,7 +90,7 @@ func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown b
 	response, isOpen := s.submissions.findPayment(id)
 	outcome, isRecent := s.outcomes.findOutcome(id)
 	if outcome.Status != payment.StatusPending {
-		return newResponse(outcome), true
+		return outcome.buildResponse(), true
 	}
 	if epoch, isStored := s.config.Backend.FindPayment(id); isStored {
 		return newResponse(newFinalOutcome(id, epoch)), true
@@ -98,32 +101,4 @@ func (s *Server) findRecord(id payment.ID) (response payment.Response, isKnown b
 
 func (s *Server) limitWait(waitMillis int64) time.Duration {
 	return time.Duration(min(waitMillis, int64(s.config.Limits.MaxWaitMillis))) * time.Millisecond
-}
-
-func newResponse(outcome payment.Outcome) payment.Response {
-	return payment.Response{PaymentID: outcome.ID, Status: outcome.Status, Reason: outcome.Reason, Epoch: outcome.Epoch}
-}
-
-func newPaymentOutput(response payment.Response) *paymentOutput {
-	if response.Status == payment.StatusPending {
-		return &paymentOutput{Status: http.StatusAccepted, Body: response}
-	}
-	return &paymentOutput{Status: http.StatusOK, Body: response}
-}
-
-// receiveValue waits until channel delivers or is closed, ctx ends, or timeout has passed.
-// A limit on the count of such waits must cover the request of ctx.
-func receiveValue[T any](ctx context.Context, channel <-chan T, timeout time.Duration) (value T, isReceived bool) {
-	request := getOpenRequest(ctx)
-	request.beginWait()
-	defer request.endWait()
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	select {
-	case value = <-channel:
-		return value, true
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return value, false
 }

@@ -31,15 +31,17 @@ type problem struct {
 var (
 	errRateLimited    = newProblem(http.StatusTooManyRequests, "rate_limited", "the request rate is over this validator's limit")
 	errTooManyWaiting = newProblem(http.StatusTooManyRequests, "too_many_waiting", "the count of waiting requests is at this validator's limit")
-	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no room for more work")
+	errMemoryLimit    = newProblem(http.StatusTooManyRequests, errTooManyWaiting.Code, "the memory of open requests is at this validator's limit")
+	errOverloaded     = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator has no capacity for more work")
 	errSaturated      = newProblem(http.StatusTooManyRequests, string(gateway.DeclineOverloaded), "this validator's processors are saturated").setRetryAfter(saturatedRetryAfterSeconds)
 	errNotReady       = newProblem(http.StatusServiceUnavailable, string(gateway.DeclineNotReady), "this validator is starting, catching up, or cannot confirm that its state is current; retry, or ask another validator")
 )
 
 var declineDetails = map[gateway.Decline]string{
 	gateway.DeclineInsufficientFunds: "the payer's final balance does not cover the amount",
-	gateway.DeclineExpired:           "expires_at has passed",
-	gateway.DeclineSequenceTooFar:    "the sequence number is too far ahead of the payer's next_sequence",
+	gateway.DeclineExpired:           "expires_at or last_epoch has passed",
+	gateway.DeclineLastEpochTooFar:   fmt.Sprintf("last_epoch, or that of a replaced request, is over %d epochs ahead", payment.MaxLifetimeEpochs),
+	gateway.DeclineSequenceTooFar:    "sequence or min_sequence is too far ahead of the payer's next_sequence",
 	gateway.DeclineDepositTooSmall:   "the payee has no account, and the amount is below the network's minimum first deposit",
 	gateway.DeclineUnknownPayer:      "the payer has no account, so the payment has no sequence number that a void could spend",
 	gateway.DeclineAmountTooLarge:    "the amount exceeds the total supply",

@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
@@ -39,8 +40,8 @@ func (p *openPayment) recordObstacles(reply *gateway.Reply) {
 // openSubmission is a submission that awaits its reply.
 type openSubmission struct {
 	payment *openPayment
-	reply   chan gateway.Reply // capacity 1; nil for a follow-up
-	slot    *reservation       // nil for a follow-up
+	reply   chan gateway.Reply           // capacity 1; nil for a follow-up
+	slot    *httplimit.ClientReservation // nil for a follow-up
 }
 
 // submissionTable holds the submissions that await a reply. The quota limits those of requests,
@@ -60,7 +61,7 @@ func newSubmissionTable(maxFollowUps int) *submissionTable {
 }
 
 // addRequest registers the submission of a request.
-func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, slot *reservation) (requestID uint64, reply <-chan gateway.Reply) {
+func (t *submissionTable) addRequest(now time.Time, submitted *lane.Payment, slot *httplimit.ClientReservation) (requestID uint64, reply <-chan gateway.Reply) {
 	submission := openSubmission{reply: make(chan gateway.Reply, 1), slot: slot}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -165,7 +166,7 @@ func (s *Server) PublishReplies(replies []gateway.Reply) {
 			continue
 		}
 		if reply.Outcome.Status != payment.StatusPending || reply.IsForgotten {
-			s.outcomes.recordOutcome(reply.Outcome)
+			s.outcomes.recordOutcome(extractOutcome(reply))
 		}
 		s.metrics.observeStages(reply)
 		s.completeSubmission(now, reply, true)
@@ -189,6 +190,7 @@ func (s *Server) PublishBatches(batches []*lane.Batch) {
 
 // PublishApplied answers the lookups that wait for payments of a stored checkpoint. Later ones read the store.
 func (s *Server) PublishApplied(transition *ledger.Transition) {
+	s.appliedHeader.Store(transition.Header)
 	s.batches.dropThrough(transition.Header.Number)
 	s.outcomes.dropOldFinals(transition.Header.Number)
 	hasWaiters := true
@@ -222,7 +224,7 @@ func (s *Server) completeSubmission(now time.Time, reply *gateway.Reply, allowsF
 		s.completeSubmission(now, &gateway.Reply{RequestID: closed.followUp.RequestID}, false)
 	}
 	if closed.reply != nil {
-		closed.slot.releaseAmount()
+		closed.slot.ReleaseAmount()
 		closed.reply <- *reply
 	}
 }

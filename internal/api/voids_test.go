@@ -64,7 +64,7 @@ func TestVoidNeedsEachOfItsSignatures(t *testing.T) {
 	}
 	expectProblem(t, f.sendRequest("POST", voidPath, byPayee.Target.AppendJSON(nil)), http.StatusBadRequest, "malformed_payment")
 	require.Empty(t, f.submissions)
-	require.Zero(t, f.paymentQuota.waiting.getTotal())
+	require.Zero(t, f.PaymentQuota.Waiting.GetTotal())
 }
 
 func TestGatewayConcealsTheCredentialsThatAClientSends(t *testing.T) {
@@ -75,12 +75,10 @@ func TestGatewayConcealsTheCredentialsThatAClientSends(t *testing.T) {
 		require.NoError(t, err)
 		bySecret, err := secret.SignVoid(testNetwork, &target)
 		require.NoError(t, err)
-		withSecret := payment.Void{Target: target, Authority: payment.AuthoritySecret}
-		copy(withSecret.Proof[:], secret[:])
 		for posted, expected := range map[payment.Void]payment.Void{
 			{Target: target, Authority: payment.AuthorityPayee, Proof: byPayee.Proof}: byPayee,
 			{Target: target, Authority: bySecret.Authority, Proof: bySecret.Proof}:    bySecret,
-			withSecret: bySecret, bySecret: bySecret,
+			bySecret: bySecret,
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				f := newFixture(nil)

@@ -19,6 +19,7 @@ import (
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/internal/storage/imagefile"
 	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/payment"
 )
@@ -48,6 +49,12 @@ func (s *chainSource) GetCertifiedHeader(number uint64) (*ledger.Header, []byte,
 }
 
 func (s *chainSource) ListImages() []uint64 { return slices.Sorted(maps.Keys(s.images)) }
+
+func (s *chainSource) ReadImageDescriptor(number uint64) (*imagefile.Descriptor, bool) {
+	return &imagefile.Descriptor{
+		Manifest: s.images[number].EncodeManifest(), Certificate: s.chain.Checkpoints[number].Certificate, NextCertificate: s.chain.Checkpoints[number+1].Certificate,
+	}, true
+}
 
 func (s *chainSource) RestoreSnapshot(number uint64) (*ledger.State, error) {
 	if number == 0 {
@@ -79,6 +86,15 @@ func (a *testArchive) archiveThrough(t testing.TB, number uint64) {
 	require.NoError(t, a.CatchUp(t.Context(), &chainSource{chain: a.chain, storedNumber: number}))
 }
 
+// applyInput archives a checkpoint without a certificate.
+func (a *testArchive) applyInput(t testing.TB, input ledger.Input) {
+	t.Helper()
+	require.NoError(t, a.applyCheckpoint(a.view.Load().keys, &verifiedCheckpoint{prepareTransition: func(state *ledger.State) (*ledger.Transition, error) {
+		input.Schedule = state.GetHeader().Schedule
+		return state.Prepare(input), nil
+	}}))
+}
+
 func (a *testArchive) ListPayments(_ context.Context, address payment.Address, period statement.Range, cursor string) (*statement.Page, error) {
 	page, err := a.Archive.ListPayments(Query{Address: address, Period: period, HasVoids: true, HasProofs: true, Cursor: cursor, Limit: 7})
 	if err == nil && a.editPage != nil && cursor == "" {
@@ -93,6 +109,12 @@ func (a *testArchive) ProveBalance(_ context.Context, address payment.Address, n
 		a.editProof(number, proof)
 	}
 	return proof, err
+}
+
+func (a *testArchive) recomputeID(t testing.TB, entry *statement.Entry) {
+	fields, err := entry.GetFields()
+	require.NoError(t, err)
+	entry.PaymentID = fields.ComputeID(a.chain.Genesis.NetworkID)
 }
 
 func newRange(first, last uint64) statement.Range {
@@ -136,8 +158,20 @@ func (a *testArchive) requireStatement(t testing.TB, address payment.Address, pe
 	return summary
 }
 
+const smallImageInterval = 4
+
+var version1ChainOptions = storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20, ImageInterval: smallImageInterval}
+
+// newSmallChain returns a chain whose snapshots have a settled set from checkpoint 3 on.
 func newSmallChain(t testing.TB, checkpointCount int) *storagetest.Chain {
-	return storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20}, checkpointCount)
+	options := version1ChainOptions
+	options.FirstRangedEpoch = 3
+	return storagetest.NewChain(t, options, checkpointCount)
+}
+
+// newVersion1Chain returns a chain that the earlier archive formats can hold.
+func newVersion1Chain(t testing.TB, checkpointCount int) *storagetest.Chain {
+	return storagetest.NewChain(t, version1ChainOptions, checkpointCount)
 }
 
 func TestStatementsOfAllAccountsAcrossRestarts(t *testing.T) {
@@ -282,12 +316,12 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 		"endless pages":      func(page *statement.Page) { page.Payments = nil },
 		"changed amount": func(page *statement.Page) {
 			page.Payments[6].Amount++
-			page.Payments[6].PaymentID = page.Payments[6].ComputeID(chain.Genesis.NetworkID)
+			archive.recomputeID(t, &page.Payments[6])
 		},
 		"invented payment to self": func(page *statement.Page) {
 			invented := page.Payments[6]
 			invented.Payer, invented.Payee = address, address
-			invented.PaymentID = invented.ComputeID(chain.Genesis.NetworkID)
+			archive.recomputeID(t, &invented)
 			page.Payments = append(page.Payments, invented)
 		},
 	} {
@@ -315,7 +349,8 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 }
 
 func FuzzDecodeRows(f *testing.F) {
-	f.Add((&paymentRow{roles: rolePayer, counterparty: 7, amount: 350}).appendValue(nil))
+	f.Add((&paymentRow{roles: rolePayer, counterparty: 7, fields: payment.Payment{Amount: 350}}).appendValue(nil))
+	f.Add((&paymentRow{roles: rolePayee, fields: payment.Payment{Amount: 350, Kind: payment.KindTransfer, LastEpoch: 9}}).appendValue(nil))
 	f.Add(appendAccount([]byte{chunkDelta, 3}, ledger.Account{Balance: 9}))
 	f.Add(snapshotRow{manifest: []byte{1}, certificate: []byte{2}}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {

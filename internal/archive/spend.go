@@ -48,7 +48,7 @@ func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch u
 	prefix := appendIndexPrefix(nil, tablePayments, account)
 	err = a.scanRows(appendPosition(slices.Clone(prefix), epoch, 0), appendPosition(prefix, epoch+1, 0), func(_, value []byte) (bool, error) {
 		row, err := decodePaymentRow(value)
-		if isKnown = err == nil && row.roles&rolePayer != 0 && row.sequence == coin.Sequence; isKnown {
+		if isKnown = err == nil && row.roles&rolePayer != 0 && row.fields.Sequence == coin.Sequence; isKnown {
 			spend, err = row.getFields(current.keys, account)
 		}
 		return !isKnown, err
@@ -58,7 +58,7 @@ func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch u
 
 // readNextSequence returns 0 if snapshot number does not have the account yet.
 func (a *Archive) readNextSequence(account uint32, number uint64) (uint64, error) {
-	manifest, _, _, err := a.readCertifiedManifest(number)
+	manifest, _, err := a.readCertifiedManifest(number)
 	if err != nil || account >= manifest.GetHeader().AccountCount {
 		return 0, err
 	}

@@ -1,6 +1,5 @@
 // Package gateway serves terminals: it admits payments, routes them to lanes, retries them, and
-// collects attestations. It also holds the Attestor.
-// It does no I/O and reads no clock.
+// collects attestations. It does no I/O and reads no clock.
 package gateway
 
 import (
@@ -8,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -31,18 +31,17 @@ const (
 	maxPrefetchedPayments = 512
 )
 
-// Config holds the dependencies that a Gateway and an Attestor share.
+// Config holds the dependencies of a Gateway.
 type Config struct {
-	Members         *membership.Configuration
-	Self            protocol.ValidatorIndex
-	Keyring         protocol.Keyring
-	Actions         *protocol.Actions
-	Ledger          ledger.Ledger
-	Voter           *snow.Voter
-	Tracker         *finality.Tracker
-	Watcher         *finality.Watcher
-	Activity        *payerchain.Activity
-	MaxMessageBytes int
+	Members  *membership.Configuration
+	Self     protocol.ValidatorIndex
+	Keyring  protocol.Keyring
+	Actions  *protocol.Actions
+	Ledger   ledger.Ledger
+	Voter    *snow.Voter
+	Tracker  *finality.Tracker
+	Watcher  *finality.Watcher
+	Activity *payerchain.Activity
 	// IsAccountCurrent reports whether the Tracker has every payment of an account that was final well before requestedAt.
 	IsAccountCurrent func(requestedAt time.Time, address payment.Address) bool
 	// MeasureLateShare returns the share of the sample whose statuses pass a standing queue.
@@ -71,70 +70,24 @@ type Gateway struct {
 	controller   admissionController
 	congestion   congestion
 	lateness     latenessMeter
-	// hasForged marks the attestors that have sent an invalid signature, which fails a whole batch verification.
-	hasForged     []bool
-	verifiedRoots rootCache
-	selector      attestorSelector
+	collector    *attestation.Collector
 	// The following fields are empty between ticks.
 	unasked, early []unaskedCollection
 	areRequestsDue bool
-	entryRequests  entryRequests
 	// The following fields are scratch space.
 	entries    []snow.Entry
 	prefetched []*lane.Payment
-	decoded    Attestations
-	signatures []protocol.SignedDigest
-}
-
-type trackedPayment struct {
-	watch       finality.Watch
-	gateway     *Gateway
-	requests    []*request
-	shared      *sharedRequests // nil unless requests had no room for one
-	submittedAt time.Time       // of the latest submission
-
-	// admitBy is the end of the admission check. It is zero once the payment is admitted.
-	admitBy time.Time
-	// confirmBy is the end of the wait of a decline for its accounts.
-	confirmBy time.Time
-	// isCounted tells that the payment is pending, with priority since prioritizedAt.
-	isCounted     bool
-	priority      payerchain.Priority
-	prioritizedAt time.Time
-	// rank is the priority that it had at prioritizedAt, or would have had without being blocked.
-	rank        payerchain.Priority
-	rankIndex   int  // in rankedPayments
-	hasEntry    bool // of its coin
-	isReserved  bool
-	usesReserve bool // it was admitted by admissionController.hasReserve
-	// usesVoidReserve means that Gateway.acquireReserve has admitted it as a void.
-	usesVoidReserve bool
-	isDropped       bool
-	isPaired        bool          // by acquireSuccessor
-	isObserved      bool          // it is not forwarded, and can lack a signature; see observePayment
-	exemptionKind   exemptionKind // of the exemption that it holds
-	isContested     bool
-	void            *trackedVoid // nil unless a terminal has asked for one
-	route           route
-	times           stageTimes
-
-	hasOutcome bool
-	outcome    payment.Outcome
-
-	// Most payments have one request. It lies here, which saves its allocations and cache misses.
-	firstRequest   request
-	requestStorage [1]*request
 }
 
 // New returns a Gateway that passes each Reply to onReply. A reply must wait for the write-ahead log (R4).
 func New(config Config, onReply func(Reply)) *Gateway {
-	validatorCount := len(config.Members.Validators)
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount, config.Members.CountRepresentedGateways()),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
 		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
-		hasForged: make([]bool, validatorCount), entryRequests: entryRequests{indexes: make([]uint16, validatorCount)},
-		selector: newAttestorSelector(config.Self, validatorCount, config.Members.AttestationThresholds),
+		collector: attestation.NewCollector(attestation.CollectorConfig{
+			Members: config.Members, Self: config.Self, Keyring: config.Keyring, Actions: config.Actions, GetHeader: config.Ledger.GetHeader,
+		}),
 	}
 }
 
@@ -156,37 +109,30 @@ func (g *Gateway) Submit(now time.Time, submission Submission) {
 }
 
 func (g *Gateway) trackSubmission(now time.Time, submission Submission) {
-	spend := submission.Payment
-	tracked := g.byID[spend.ID]
+	candidate := submission.Payment
+	tracked := g.byID[candidate.ID]
 	isNew := tracked == nil
 	if isNew {
-		tracked = &trackedPayment{gateway: g, admitBy: now.Add(AdmissionTimeout), times: stageTimes{startedAt: now}}
-		tracked.watch = finality.Watch{Payment: spend, Listener: tracked}
-		g.byID[spend.ID], g.tracked = tracked, append(g.tracked, tracked)
-		g.config.Watcher.Start(&tracked.watch)
+		tracked = &trackedPayment{times: stageTimes{startedAt: now}}
+		tracked.becomeUnadmitted()
+		g.startTracking(tracked, candidate)
 	}
-	wasObserved := tracked.isObserved
+	wasObserved := tracked.state == stateObserved
 	if tracked.submittedAt = now; wasObserved {
-		g.adoptObserved(now, tracked, spend)
+		g.adoptObserved(now, tracked, candidate)
 	}
 	g.addRequest(now, tracked, &submission)
 	if submission.Void != nil {
 		g.addVoid(tracked, submission.Void)
 	}
 	switch {
-	case tracked.hasOutcome, tracked.isObserved:
+	case tracked.hasOutcome(), tracked.state == stateObserved:
 	case g.isVoiding(now, tracked):
 		g.admitVoid(now, tracked, isNew || wasObserved)
 	case isNew, wasObserved:
 		g.admitPayment(now, tracked, true)
 	}
 	g.answerRequests(now, tracked)
-}
-
-// HandleOutcome implements finality.Listener.
-func (t *trackedPayment) HandleOutcome(_ *finality.Watch, outcome payment.Outcome) {
-	t.hasOutcome, t.outcome, t.admitBy = true, outcome, time.Time{}
-	t.gateway.releasePayment(t)
 }
 
 // Tick retries, answers and drops payments. The caller invokes it after each round.
@@ -208,21 +154,22 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.prefetchPending()
 	g.tracked = slices.DeleteFunc(g.tracked, func(tracked *trackedPayment) bool {
 		switch {
-		case tracked.isDropped:
+		case tracked.state == stateDropped:
 			return true
-		case tracked.hasOutcome:
-			g.finishRoute(now, &tracked.route, tracked.watch.Payment)
-		case tracked.isObserved:
+		case tracked.hasOutcome():
+			g.finishRoute(now, &tracked.route, tracked.candidate)
+		case tracked.state == stateObserved:
 			g.followObserved(tracked)
 		case g.isVoiding(now, tracked):
 			g.admitVoid(now, tracked, false)
-		case !tracked.admitBy.IsZero():
+		case tracked.state == stateUnadmitted:
 			g.admitPayment(now, tracked, false)
 		case tracked.priority == payerchain.PriorityBlocked && tracked.route.isBehindGap && !tracked.hasEntry &&
-			g.config.Activity.CanSkip(now, g.tickCount, tracked.watch.Payment, tracked.prioritizedAt):
-		case g.hasLostFunds(tracked): // Its terminals need the decline to ask for a void.
+			g.config.Activity.CanSkip(now, g.tickCount, tracked.candidate, tracked.prioritizedAt):
+		case g.needsDecline(now, tracked): // Its terminals need the decline to ask for a void.
 			g.releasePayment(tracked)
-			tracked.admitBy, tracked.route.isBehindGap = tracked.times.startedAt.Add(AdmissionTimeout), true
+			tracked.becomeUnadmitted()
+			tracked.route.isBehindGap = true
 		default:
 			g.followEntries(now, tracked, stalledLanes)
 			if tracked.priority != payerchain.PriorityBlocked {
@@ -237,12 +184,12 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 		g.askSharedAttestors(now, tracked)
 		g.answerShared(now, tracked)
 		if !tracked.hasRequests() && g.isAbandoned(now, tracked) {
-			g.dropPayment(tracked)
+			tracked.becomeDropped()
 		}
-		return tracked.isDropped
+		return tracked.state == stateDropped
 	})
 	g.sendFirstRequests(now)
-	g.selector.finishMeasurements(now)
+	g.collector.FinishMeasurements(now)
 	hasLaneDelay := g.congestion.recordTick(now, elapsed, &g.config, pendingCount, overdueCount)
 	g.controller.adjustLimit(elapsed, queuedCount, hasLaneDelay)
 	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Members))
@@ -252,9 +199,9 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 func (g *Gateway) prefetchPending() {
 	var loaded int
 	for _, tracked := range g.tracked[:min(len(g.tracked), maxPrefetchedPayments)] {
-		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.answerCount
-		if !tracked.hasOutcome {
-			g.prefetched = append(g.prefetched, tracked.watch.Payment)
+		loaded |= tracked.route.retryCount | tracked.route.seenTick | tracked.firstRequest.storage.CountAnswers()
+		if !tracked.hasOutcome() {
+			g.prefetched = append(g.prefetched, tracked.candidate)
 		}
 	}
 	runtime.KeepAlive(loaded)
@@ -266,7 +213,7 @@ func (g *Gateway) prefetchPending() {
 // AnswerSettled replies, ahead of the next Tick, to the requests that an outcome has completed.
 func (g *Gateway) AnswerSettled(now time.Time) {
 	for _, tracked := range g.tracked {
-		if tracked.hasOutcome {
+		if tracked.hasOutcome() {
 			g.answerRequests(now, tracked)
 			g.answerShared(now, tracked)
 		}
@@ -278,7 +225,7 @@ func (g *Gateway) ExpireRequests(now time.Time) {
 	for _, tracked := range g.tracked {
 		tracked.removeRequests(func(waiting *request) bool {
 			if !g.answerRequest(now, tracked, waiting) {
-				g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, Decline: DeclineNotReady})
+				g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: DeclineNotReady})
 			}
 			return true
 		})
@@ -288,20 +235,5 @@ func (g *Gateway) ExpireRequests(now time.Time) {
 func (g *Gateway) isAbandoned(now time.Time, tracked *trackedPayment) bool {
 	isBlocked := tracked.isCounted && tracked.priority == payerchain.PriorityBlocked
 	idleTime := now.Sub(tracked.submittedAt)
-	return tracked.hasOutcome || tracked.isObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
-}
-
-func (g *Gateway) dropPayment(tracked *trackedPayment) {
-	if tracked.isDropped {
-		return
-	}
-	tracked.isDropped = true
-	g.releasePayment(tracked)
-	g.config.Watcher.Cancel(&tracked.watch)
-	delete(g.byID, tracked.watch.Payment.ID)
-}
-
-func (g *Gateway) listEntries(spend *lane.Payment) []snow.Entry {
-	g.entries = g.config.Voter.ListEntries(g.entries[:0], spend)
-	return g.entries
+	return tracked.hasOutcome() || tracked.state == stateObserved || idleTime > maxTrackingTime || isBlocked && min(idleTime, now.Sub(tracked.prioritizedAt)) > maxBlockedTime
 }

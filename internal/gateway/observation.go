@@ -3,8 +3,9 @@ package gateway
 import (
 	"time"
 
-	"voltra.dev/voltra/internal/finality"
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/payment"
 )
 
 // maxObservationsPerPayment leaves the other requests of a payment to its submissions. Further ones are sharedRequests.
@@ -15,16 +16,14 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 	observed := submission.Payment
 	tracked := g.byID[observed.ID]
 	if tracked == nil {
-		tracked = &trackedPayment{gateway: g, isObserved: true, submittedAt: now}
-		tracked.watch = finality.Watch{Payment: observed, Listener: tracked}
-		g.byID[observed.ID], g.tracked = tracked, append(g.tracked, tracked)
-		g.config.Watcher.Start(&tracked.watch)
+		tracked = &trackedPayment{submittedAt: now}
+		g.startTracking(tracked, observed)
 	}
 	if submission.SpendProof != nil {
 		g.sendSpendProof(tracked, submission)
 	}
 	g.addRequest(now, tracked, submission)
-	if tracked.hasOutcome { // A late wait does not wait for a tick as well.
+	if tracked.hasOutcome() { // A late wait does not wait for a tick as well.
 		g.requestAttestations(now, tracked)
 	}
 }
@@ -32,24 +31,35 @@ func (g *Gateway) observePayment(now time.Time, submission *Submission) {
 // followObserved records the most advanced entry of an observed payment, which tells when to ask the attestors.
 func (g *Gateway) followObserved(tracked *trackedPayment) {
 	current := &tracked.route
-	for _, entry := range g.listEntries(tracked.watch.Payment) {
-		if entry.Payment.ID != tracked.watch.Payment.ID {
+	for _, entry := range g.findEntries(tracked) {
+		if entry.Payment.ID != tracked.candidate.ID {
 			tracked.isContested = true
 		} else if !current.hasSeenEntry() || entry.Confidence >= current.confidence {
 			if !current.hasSeenEntry() {
 				current.seenTick = g.tickCount
 			}
-			current.location, current.epoch, current.confidence = getEntryLocation(&entry), entry.Epoch, entry.Confidence
+			current.location, current.epoch, current.confidence = attestation.GetEntryLocation(&entry), entry.Epoch, entry.Confidence
 		}
 	}
 }
 
 // adoptObserved gives an observed payment the signature of a submission, and starts its admission check.
 func (g *Gateway) adoptObserved(now time.Time, tracked *trackedPayment, signed *lane.Payment) {
-	// A history job can be reading the watch of a spent coin, which is never forwarded and needs no signature.
-	if tracked.hasOutcome || g.config.Tracker.IsSpent(signed) {
+	// A history job can be reading the watch of such a payment, which is never forwarded and needs no signature.
+	if g.isInHistory(signed) {
 		return
 	}
-	tracked.isObserved, tracked.watch.Payment = false, signed
-	tracked.admitBy, tracked.times.startedAt, tracked.route = now.Add(AdmissionTimeout), now, route{}
+	tracked.setPayment(signed)
+	tracked.times.startedAt, tracked.route = now, route{}
+	tracked.becomeUnadmitted()
+}
+
+// sendSpendProof refuses an observed rival of the proof's spender, and hands the proof to its attestors.
+func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission) {
+	rival, proof := submission.Payment, submission.SpendProof
+	if tracked.outcome.Status == payment.StatusPending {
+		g.config.Watcher.Cancel(&tracked.watch)
+		tracked.HandleOutcome(&tracked.watch, payment.Outcome{ID: rival.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: proof.Receipt.Epoch})
+	}
+	g.config.Actions.Send(proof.Encode(&rival.Payment), submission.Attestors...)
 }

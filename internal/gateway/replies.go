@@ -5,18 +5,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/payment"
 )
 
 type request struct {
 	id       uint64
 	deadline time.Time
-	attested *collection // nil if the terminal requests no attestations, else &storage
+	attested *attestation.Collection // nil if the terminal requests no attestations, else &storage
 	// knowsRival and knowsGap mean that it has had that interim reply.
 	knowsRival, knowsGap      bool
 	isObservation, isFollowUp bool
-	storage                   collection
-	isCancelled               *atomic.Bool
+	// isOutcomeNew is Reply.IsNewOutcome.
+	isOutcomeNew bool
+	storage      attestation.Collection
+	isCancelled  *atomic.Bool
 }
 
 func (r *request) isDue(now time.Time) bool {
@@ -34,7 +37,7 @@ func (g *Gateway) addRequest(now time.Time, tracked *trackedPayment, submission 
 	waiting.id, waiting.deadline, waiting.isFollowUp = submission.RequestID, submission.Deadline, submission.IsFollowUp
 	waiting.isCancelled = submission.IsCancelled
 	if len(submission.Attestors) > 0 {
-		waiting.storage.order, waiting.attested = submission.Attestors, &waiting.storage
+		waiting.storage, waiting.attested = attestation.NewCollection(submission.Attestors), &waiting.storage
 	}
 	limit := maxRequestsPerPayment
 	if submission.IsObservation {
@@ -62,25 +65,26 @@ func (g *Gateway) answerRequests(now time.Time, tracked *trackedPayment) {
 }
 
 func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting *request) (isEnded bool) {
-	if !tracked.admitBy.IsZero() {
+	if tracked.state == stateUnadmitted {
 		return false
 	}
-	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, IsContested: tracked.isContested}
-	isComplete := tracked.hasOutcome
+	reply := Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}}
+	reply.IsContested = tracked.isContested && !tracked.candidate.IsRanged() // No rival refuses a ranged payment.
+	isComplete := tracked.hasOutcome()
 	reply.IsBehindGap = waiting.knowsGap && !isComplete && !waiting.isDue(now) || g.isBehindGap(now, tracked)
-	if tracked.hasOutcome {
-		reply.Outcome, reply.IsContested = tracked.outcome, false
-		reply.IsForgotten = tracked.outcome.Status == payment.StatusPending
+	if tracked.hasOutcome() {
+		reply.Outcome, reply.Settlement, reply.IsContested = tracked.outcome.Outcome, tracked.watch.Settlement, false
+		reply.IsForgotten, reply.IsNewOutcome = tracked.outcome.Status == payment.StatusPending, waiting.isOutcomeNew
 		if waiting.attested != nil && !reply.IsForgotten {
-			reply.Attestations, reply.Outcome.Epoch = g.completeCollection(waiting.attested, tracked.outcome)
+			reply.Attestations, reply.Outcome.Epoch = g.collector.CompleteCollection(waiting.attested, reply.Outcome)
 			isComplete = reply.Attestations != nil
 		}
 	} else if waiting.isFollowUp {
-		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.config.Tracker.IsSpent(tracked.watch.Payment)
+		reply.IsAbandoned = g.isAbandoned(now, tracked) && !g.isInHistory(tracked.candidate)
 	}
 	if isComplete {
-		if attested := waiting.attested; attested != nil && attested.isAskedAhead {
-			g.selector.recordCompletion(&attested.choice, attested.retryCount > 0)
+		if waiting.attested != nil {
+			g.collector.RecordCompletion(waiting.attested)
 		}
 		tracked.recordOutcomeTime(now)
 		reply.Stages = tracked.takeStages(now)
@@ -99,12 +103,11 @@ func (g *Gateway) answerRequest(now time.Time, tracked *trackedPayment, waiting 
 func (g *Gateway) declinePayment(tracked *trackedPayment, decline Decline, overload Overload) {
 	tracked.removeRequests(func(waiting *request) bool {
 		if !waiting.isObservation {
-			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.watch.Payment.ID}, Decline: decline, Overload: overload})
+			g.onReply(Reply{RequestID: waiting.id, Outcome: payment.Outcome{ID: tracked.candidate.ID}, Decline: decline, Overload: overload})
 		}
 		return !waiting.isObservation
 	})
-	g.releasePayment(tracked)
-	if tracked.isObserved, tracked.admitBy, tracked.route, tracked.void = true, (time.Time{}), (route{}), nil; !tracked.hasRequests() {
-		g.dropPayment(tracked)
+	if tracked.becomeObserved(); !tracked.hasRequests() {
+		tracked.becomeDropped()
 	}
 }

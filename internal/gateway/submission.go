@@ -4,7 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
@@ -26,7 +28,7 @@ type Submission struct {
 	// IsObservation asks only for the attested outcome of Payment, which then needs no signature. It requires Attestors.
 	IsObservation bool
 	// SpendProof is nil, or for an observation shows what has spent the coin of Payment.
-	SpendProof *SpendProof
+	SpendProof *attestation.SpendProof
 	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
 	IsFollowUp bool
 	// HasBacklog tells that work waited too long for this validator's processors at the last tick.
@@ -35,9 +37,13 @@ type Submission struct {
 
 // Reply answers a Submission.
 type Reply struct {
-	RequestID   uint64
-	Outcome     payment.Outcome
-	IsContested bool
+	RequestID uint64
+	Outcome   payment.Outcome
+	// Settlement names the payment that has settled the request, if the submitted one is ranged and its request is paid.
+	Settlement ledger.Settlement
+	// IsNewOutcome means that the request has waited while this gateway forwarded the payment, so the outcome is not an earlier one.
+	IsNewOutcome bool
+	IsContested  bool
 	// IsBehindGap means that an earlier coin of the payer has no entry that can become final.
 	IsBehindGap bool
 	// IsInterim marks a reply that only reports a rival or a gap. The request stays open, and gets at most one for each.
@@ -63,6 +69,7 @@ const (
 	DeclineInsufficientFunds Decline = "insufficient_funds"
 	DeclineExpired           Decline = "expired"
 	DeclineSequenceTooFar    Decline = "sequence_too_far"
+	DeclineLastEpochTooFar   Decline = "last_epoch_too_far"
 	DeclineDepositTooSmall   Decline = "deposit_too_small"
 	DeclineAmountTooLarge    Decline = "amount_too_large"
 	DeclineUnknownPayer      Decline = "unknown_payer"

@@ -54,6 +54,16 @@ func (n *node) ReadSpend(coin payment.Coin) (spend payment.Payment, epoch uint64
 	return spend, epoch, isKnown
 }
 
+// FindLeafSequence implements api.Backend.
+func (n *node) FindLeafSequence(id payment.ID) (sequence *uint64) {
+	n.searchHistory(func(source history) bool {
+		sequence = source.FindLeafSequence(id)
+		_, isKnown := source.FindPayment(id)
+		return isKnown
+	})
+	return sequence
+}
+
 // GetPaymentPath implements api.Backend.
 func (n *node) GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool) {
 	n.searchHistory(func(source history) bool {
@@ -78,8 +88,20 @@ func (n *node) GetLatestCertifiedNumber() (number uint64, isKnown bool) {
 	return number, isKnown
 }
 
+// ProveAccount implements api.Backend.
+func (n *node) ProveAccount(address payment.Address, number uint64) (header *ledger.Header, proof []byte, appliedNumber uint64) {
+	n.readStore(func(*storage.Store) {
+		if state := n.storeKeys; state != nil {
+			header, proof = state.ProveAccount(&address, number)
+			appliedNumber = state.GetHeader().Number
+		}
+	})
+	return header, proof, appliedNumber
+}
+
 // history is the record of applied checkpoints that the store keeps for its retention, and an archive for ever.
 type history interface {
+	FindLeafSequence(id payment.ID) *uint64
 	FindPayment(id payment.ID) (epoch uint64, isKnown bool)
 	GetPaymentPath(id payment.ID) (epoch uint64, index int, path [][32]byte, isKnown bool)
 	GetCertifiedHeader(number uint64) (header *ledger.Header, certificate []byte, isKnown bool)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/snow"
 )
@@ -32,7 +33,13 @@ const PriorityCount = 66
 // Chain is a payer's account after its final payments and the unbroken run of funded live entries that follows them.
 // An entry at NextSequence or before it can become final. An entry after it is behind a gap.
 type Chain struct {
-	NextSequence, Balance uint64
+	accounting.Account
+	// IsNextCoinHeld tells that the coin of NextSequence has entries that do not extend the run, such as rivals.
+	IsNextCoinHeld bool
+	// QueuedCount is for the owner of the Cache, which counts in it the payments that it expects after the run.
+	QueuedCount uint64
+	// index is the position of the chain in its Cache.
+	index int
 	// LastLane is the lane of the last entry of the run, or -1.
 	LastLane int
 	// Epoch is the earliest epoch in which the payments after epochSequence can apply (R5).
@@ -43,7 +50,8 @@ type Chain struct {
 
 // CanEnter reports whether the payments before candidate all have entries, and leave the funds for it.
 func (c *Chain) CanEnter(candidate *lane.Payment) bool {
-	return candidate.Sequence < c.NextSequence || candidate.Sequence == c.NextSequence && candidate.Amount <= c.Balance
+	violations := c.CheckDebit(candidate.Sequence, candidate.Amount)
+	return violations == 0 || violations.HasAny(accounting.CoinSpent)
 }
 
 // IsInWindow reports whether candidate may have an entry although a gap precedes it. A busy payer needs that when its payments
@@ -76,21 +84,27 @@ func (c *Chain) DropMisordered(entries []snow.Entry) []snow.Entry {
 	return slices.DeleteFunc(entries, c.IsMisordered)
 }
 
-// AddEntry extends the run if candidate is its next payment.
-func (c *Chain) AddEntry(candidate *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
-	if candidate.Sequence != c.NextSequence || candidate.Amount > c.Balance {
+// extendRun extends the run if candidate is its next payment.
+func (c *Chain) extendRun(candidate *lane.Payment, laneIndex int, epoch uint64) (isExtended bool) {
+	if c.CheckDebit(candidate.Sequence, candidate.Amount) != 0 {
 		return false
 	}
 	if epoch > c.Epoch {
 		c.Epoch, c.epochSequence = epoch, candidate.Sequence
 	}
-	c.NextSequence, c.Balance, c.LastLane = c.NextSequence+1, c.Balance-candidate.Amount, laneIndex
+	c.ApplyDebit(candidate.Amount)
+	c.LastLane = laneIndex
 	return true
 }
 
 // GetPriority returns the priority of candidate. That never rises with the sequence number, and is never PriorityBlocked.
 func (c *Chain) GetPriority(candidate *lane.Payment) Priority {
-	earlierCount := c.recentSpendCount + min(max(candidate.Sequence, c.FinalSequence)-c.FinalSequence, MaxSequenceGap)
+	return c.GetPriorityAt(candidate.Sequence)
+}
+
+// GetPriorityAt is GetPriority for a payment with the given sequence number.
+func (c *Chain) GetPriorityAt(sequence uint64) Priority {
+	earlierCount := c.recentSpendCount + min(max(sequence, c.FinalSequence)-c.FinalSequence, MaxSequenceGap)
 	return c.ComputePriority(earlierCount)
 }
 

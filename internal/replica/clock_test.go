@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -16,8 +18,8 @@ import (
 func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 	for _, validatorCount := range []int{5, 10} {
 		n := startTestNetwork(t, validatorCount, 3)
-		n.runFor(refreshInterval)
-		n.waitUntil("a refresh", func() bool { return n.now.Equal(n.now.Truncate(refreshInterval)) })
+		n.runFor(fastpath.RefreshInterval)
+		n.waitUntil("a refresh", func() bool { return n.now.Equal(n.now.Truncate(fastpath.RefreshInterval)) })
 		reader, spend, start := n.replicas[4], n.createPayment(1, 100), n.now
 		reader.SetTiming(testTiming.WithIntervals(time.Second, 0))
 		isCut := true
@@ -26,7 +28,7 @@ func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 			return wire.Kind(next.payload[0]).IsCheckpoint() || next.to == 4 && (isCut || err != nil || status.IsRefresh)
 		}
 		deliverToOthers := func(laneIndex int, wallet uint64) {
-			batch := n.sealBatch(n.replicas[0], reader.epochs[1].number, laneIndex, *n.createPayment(wallet, 100))
+			batch := n.sealBatch(n.replicas[0], reader.getOpenEpoch().GetNumber(), laneIndex, *n.createPayment(wallet, 100))
 			for index := range n.replicas {
 				if index != 4 {
 					n.deliverBatch(index, batch)
@@ -42,7 +44,7 @@ func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 		n.runTick()
 		require.True(t, reader.IsAccountCurrent(start, spend.Payer))
 		require.False(t, hasSpent(reader, spend.Payer))
-		require.False(t, reader.IsAccountCurrent(finalAt.Add(MaxReadAge), spend.Payer))
+		require.False(t, reader.IsAccountCurrent(finalAt.Add(reads.MaxReadAge), spend.Payer))
 	}
 }
 
@@ -50,9 +52,9 @@ func TestReaderWithALongerTickServesNoOldAccount(t *testing.T) {
 func (n *testNetwork) requireNoLateDate(reader, member *Replica) {
 	n.t.Helper()
 	number := reader.header.Number
-	status := snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsRefresh: true, ClockMillis: member.getClockMillis(member.now)}}
+	status := snow.Status{StatusHeader: snow.StatusHeader{Applied: number, HighestCertificate: number, IsRefresh: true, ClockMillis: member.reads.GetClockMillis(member.now)}}
 	reader.HandleMessage(n.now.Add(5*time.Second), member.config.Self, status.Encode())
-	require.LessOrEqual(n.t, reader.freshness.members[member.config.Self].knownUntil, n.now.Sub(reader.contact.origin))
+	require.LessOrEqual(n.t, reader.reads.GetEvidence().KnownUntil[member.config.Self], n.now)
 }
 
 func TestLeaseAckOfAnEarlierStartDatesNoStatus(t *testing.T) {
@@ -97,7 +99,7 @@ func TestSuspendEndsReadsUntilNewStatusesArrive(t *testing.T) {
 	for member := range protocol.ValidatorIndex(5) {
 		reader.leases.Renew(n.now, member)
 	}
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	require.True(t, reader.GetStatus().IsReady && reader.IsAccountCurrent(n.now, address))
 
 	reader.HandleSuspend()

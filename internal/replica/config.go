@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 )
 
@@ -56,15 +57,10 @@ func (t Timing) Validate() error {
 // It is safe for concurrent use, and an error is fatal.
 type Store interface {
 	finality.History
+	recovery.Store
 	// AppendCheckpoint stores the next checkpoint. It is durable on return.
 	AppendCheckpoint(bundle []byte, certificate []byte, transition *ledger.Transition) error
 	ReadCheckpoint(number uint64) (bundle []byte, isStored bool)
-	// SetStale stores the stale mark of R13, and Config.RecoveredNumber when it clears the mark. It is durable on return.
-	SetStale(isStale bool) error
-	// SaveReservations replaces Config.Reservations and clears Config.HasStoppedCleanly. It is durable on return.
-	SaveReservations(encoded []byte) error
-	// ClearLostVotes clears Config.HasLostVotes.
-	ClearLostVotes() error
 }
 
 // Config holds the dependencies of a Replica, and what its disk held at the start.
@@ -102,7 +98,7 @@ type Config struct {
 	FollowsStateSync bool
 	// IsArchive means that an image would leave a gap, so the replica asks for one only if the peers have pruned their logs.
 	IsArchive bool
-	// GetArchivedNumber, if not nil, returns the newest checkpoint of the archive, or math.MaxUint64 while that opens. It must not block.
+	// GetArchivedNumber, if not nil, returns the newest checkpoint of the archive, or math.MaxUint64 while that opens or has failed. It must not block.
 	GetArchivedNumber func() uint64
 	// Conflict is the Status.Conflict of an earlier start, or nil.
 	Conflict *Conflict

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
@@ -33,6 +34,7 @@ var (
 
 // testDisk implements Store, and holds the write-ahead log.
 type testDisk struct {
+	transitions []*ledger.Transition
 	bundles     [][]byte
 	certificate []byte
 	records     []protocol.Record
@@ -47,7 +49,8 @@ type testDisk struct {
 	hasSaved, hasStoppedCleanly bool
 }
 
-func (d *testDisk) AppendCheckpoint(bundle, certificate []byte, _ *ledger.Transition) error {
+func (d *testDisk) AppendCheckpoint(bundle, certificate []byte, transition *ledger.Transition) error {
+	d.transitions = append(slices.Clip(d.transitions), transition)
 	d.bundles, d.certificate = append(d.bundles, bundle), certificate
 	return nil
 }
@@ -76,6 +79,17 @@ func (d *testDisk) SaveReservations(encoded []byte) error {
 func (d *testDisk) ClearLostVotes() error {
 	d.hasLostVotes = false
 	return nil
+}
+
+func (d *testDisk) FindSettlement(key payment.RequestKey) (ledger.Settlement, bool) {
+	for _, transition := range d.transitions {
+		for _, applied := range transition.Applied {
+			if applied.GetRequestKey() == key {
+				return ledger.NewSettlement(applied, transition.Header.Number), true
+			}
+		}
+	}
+	return ledger.Settlement{}, false
 }
 
 func (*testDisk) FindSpend(payment.Coin) (payment.ID, uint64, bool) { return payment.ID{}, 0, false }
@@ -145,18 +159,18 @@ func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 }
 
 // startTestNetwork returns a network in which all validators vote and have just applied checkpointNumber.
-func startTestNetwork(t testing.TB, validatorCount int, checkpointNumber uint64) *testNetwork {
+func startTestNetwork(t testing.TB, validatorCount int, checkpointNumber uint64, edits ...func(*Config)) *testNetwork {
 	t.Helper()
 	n := newTestNetwork(t, validatorCount)
 	for index := range validatorCount {
-		n.startValidator(index)
+		n.startValidator(index, edits...)
 	}
 	n.waitForCheckpoint(0, checkpointNumber)
 	return n
 }
 
 // restoreReplica returns a new replica on disk, without connecting it.
-func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
+func (n *testNetwork) restoreReplica(index int, disk *testDisk, edits ...func(*Config)) *Replica {
 	state := ledger.NewState(n.genesis, getTestAccounts())
 	for _, encoded := range disk.bundles {
 		bundle, err := checkpoint.DecodeBundle(n.getMembers(), nil, encoded)
@@ -166,23 +180,27 @@ func (n *testNetwork) restoreReplica(index int, disk *testDisk) *Replica {
 		state.Commit(transition)
 	}
 	n.startCount++
-	restored, err := New(n.getClock(index), Config{
+	config := Config{
 		Genesis: n.genesis, Membership: membership.NewHistory(n.genesis), Self: protocol.ValidatorIndex(index), Keyring: keyringtest.PlainKeyring(index), Ledger: state, Store: disk,
 		Timing: testTiming, MaxMessageBytes: 1400, Seed: [32]byte{n.startCount},
 		Certificate: disk.certificate, IsStale: disk.isStale, RecoveredNumber: disk.recoveredNumber, Records: disk.records,
 		Reservations: disk.reservations, HasStoppedCleanly: disk.hasStoppedCleanly, HasLostVotes: disk.hasLostVotes,
-	})
-	require.NoError(n.t, err)
-	if n.hasLongReservations {
-		require.NoError(n.t, restored.initializeLongReservations())
 	}
+	if n.hasLongReservations {
+		config.Membership.GetConfiguration(0).UsesLongReservations = true
+	}
+	for _, editConfig := range edits {
+		editConfig(&config)
+	}
+	restored, err := New(n.getClock(index), config)
+	require.NoError(n.t, err)
 	return restored
 }
 
 // startValidator starts a validator, after a power loss if it has run before.
-func (n *testNetwork) startValidator(index int) *Replica {
+func (n *testNetwork) startValidator(index int, edits ...func(*Config)) *Replica {
 	n.disks[index] = n.disks[index].copyAfterPowerLoss()
-	n.replicas[index] = n.restoreReplica(index, n.disks[index])
+	n.replicas[index] = n.restoreReplica(index, n.disks[index], edits...)
 	return n.replicas[index]
 }
 
@@ -206,7 +224,7 @@ func (n *testNetwork) drainOutput(index int) {
 			disk.syncedCount = len(disk.records)
 		}
 		for position, message := range slices.Concat(output.Messages, output.SyncedMessages) {
-			isPermitted := machine.restart.isVoting || (machine.restart.isCosigning() && wire.Kind(message.Payload[0]) == checkpoint.KindVote)
+			isPermitted := machine.isVoting() || (machine.recovery.GetPermissions().CanCosign && wire.Kind(message.Payload[0]) == checkpoint.KindVote)
 			if isBinding(message.Payload) && (position < len(output.Messages) || !isPermitted) {
 				n.t.Fatalf("validator %d sends kind %d ahead of the log (R4) or while it follows (R13)", index, message.Payload[0])
 			}
@@ -286,16 +304,15 @@ func (n *testNetwork) submitPayment(index int, spend *lane.Payment) {
 
 // sealBatch returns the next batch of a lane of machine's chain, signed by its batcher.
 func (n *testNetwork) sealBatch(machine *Replica, epochNumber uint64, laneIndex int, payments ...lane.Payment) *lane.Batch {
-	epoch := machine.findEpoch(epochNumber)
-	chain := &epoch.lanes[laneIndex].chain
-	header := lane.Header{Epoch: epochNumber, Lane: laneIndex, Height: len(chain.GetBatches()), PreviousHash: chain.GetHash()}
-	return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.batchers[laneIndex]), header, payments)
+	epoch := machine.fastPath.FindEpoch(epochNumber)
+	header := epoch.GetNextHeader(laneIndex)
+	return lane.Seal(n.genesis.NetworkID, keyringtest.PlainKeyring(epoch.GetBatchers()[laneIndex]), header, payments)
 }
 
 // deliverBatch hands a batch to one validator, as the broadcast does.
 func (n *testNetwork) deliverBatch(index int, batch *lane.Batch) {
 	machine := n.replicas[index]
-	machine.deliverBroadcast(n.now, machine.findEpoch(batch.Epoch).batchers[batch.Lane], GetBatchTopic(&batch.Header), batch.Encoded)
+	machine.deliverBroadcast(n.now, machine.fastPath.FindEpoch(batch.Epoch).GetBatchers()[batch.Lane], fastpath.GetBatchTopic(&batch.Header), batch.Encoded)
 	n.drainOutput(index)
 }
 

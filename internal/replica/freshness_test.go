@@ -8,15 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
 // runAndCheckReads submits a payment to validator 0. It requires that validator 4 never calls the payer's
-// account current while that lacks the payment and the payment has been final for MaxReadAge.
+// account current while that lacks the payment and the payment has been final for reads.MaxReadAge.
 func (n *testNetwork) runAndCheckReads(duration time.Duration, beforeTick func()) *lane.Payment {
 	n.t.Helper()
 	spend := n.createPayment(1, 100)
@@ -24,7 +26,7 @@ func (n *testNetwork) runAndCheckReads(duration time.Duration, beforeTick func()
 	n.waitUntil("a final payment", func() bool { beforeTick(); return hasSpent(n.replicas[0], spend.Payer) })
 	for finalAt := n.now; n.now.Sub(finalAt) < duration; n.runTick() {
 		beforeTick()
-		if reader := n.replicas[4]; reader != nil && n.now.Sub(finalAt) >= MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
+		if reader := n.replicas[4]; reader != nil && n.now.Sub(finalAt) >= reads.MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
 			require.True(n.t, hasSpent(reader, spend.Payer), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
 		}
 	}
@@ -93,10 +95,10 @@ func TestDelayedStatusesDoNotMakeAnAccountCurrent(t *testing.T) {
 
 func TestOpenEntryHoldsOnlyItsOwnAccounts(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
-	n.runFor(refreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
+	n.runFor(fastpath.RefreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	n.deliverBatch(4, n.sealBatch(reader, reader.epochs[1].number, 0, *spend))
-	n.runFor(MaxReadAge + refreshInterval)
+	n.deliverBatch(4, n.sealBatch(reader, reader.getOpenEpoch().GetNumber(), 0, *spend))
+	n.runFor(reads.MaxReadAge + fastpath.RefreshInterval)
 	require.False(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	require.False(t, reader.IsAccountCurrent(n.now, spend.Payee))
 	require.True(t, reader.IsAccountCurrent(n.now, getTestAccounts().GetKey(2)))
@@ -112,14 +114,14 @@ func TestAccountsStayCurrentWithAFifthDown(t *testing.T) {
 	}
 }
 
-// expectNoOldAccount waits until isFinal holds at validator 0. From MaxReadAge later, validator 4 must agree or not call
+// expectNoOldAccount waits until isFinal holds at validator 0. From reads.MaxReadAge later, validator 4 must agree or not call
 // address current. It delays the checkpoint, which would remove the difference.
 func (n *testNetwork) expectNoOldAccount(address payment.Address, isFinal func(*Replica) bool) {
 	n.t.Helper()
 	n.isLost = func(next delivery) bool { return wire.Kind(next.payload[0]) == checkpoint.KindReport }
 	n.waitUntil("a final payment", func() bool { return isFinal(n.replicas[0]) })
-	for finalAt := n.now; n.now.Sub(finalAt) < 2*MaxReadAge; n.runTick() {
-		if n.now.Sub(finalAt) >= MaxReadAge && n.replicas[4].IsAccountCurrent(n.now, address) {
+	for finalAt := n.now; n.now.Sub(finalAt) < 2*reads.MaxReadAge; n.runTick() {
+		if n.now.Sub(finalAt) >= reads.MaxReadAge && n.replicas[4].IsAccountCurrent(n.now, address) {
 			require.True(n.t, isFinal(n.replicas[4]), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
 		}
 	}
@@ -149,10 +151,10 @@ func (n *testNetwork) deliverToMajority(batch *lane.Batch) {
 // R14: validator 4 gets a credit before the void and opposes it, while the others decide it.
 func TestOpposedVoidHoldsItsAccount(t *testing.T) {
 	n := startQuietNetwork(t)
-	unfunded, closing := n.signTransfer(1, 0, 0, 2*testBalance), n.replicas[0].epochs[0]
-	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(closing.batchers[0]), getNextHeader(closing, 0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
+	unfunded, closing := n.signTransfer(1, 0, 0, 2*testBalance), n.replicas[0].getClosingEpoch()
+	batch := lane.SealVoids(n.genesis.NetworkID, keyringtest.PlainKeyring(closing.GetBatchers()[0]), closing.GetNextHeader(0), []payment.Void{payment.NewUnpayableVoid(&unfunded.Signed)})
 	n.deliverToMajority(batch)
-	n.deliverToAll(closing.number, 1, *n.signTransfer(2, 0, 1, 1))
+	n.deliverToAll(closing.GetNumber(), 1, *n.signTransfer(2, 0, 1, 1))
 	n.deliverBatch(4, batch)
 	n.expectNoOldAccount(unfunded.Payer, func(machine *Replica) bool { return hasSpent(machine, unfunded.Payer) })
 }
@@ -171,8 +173,8 @@ func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startQuietNetwork(t)
-			n.waitUntil("the empty batch that starts a lane", func() bool { return len(n.replicas[0].epochs[1].lanes[1].chain.GetBatches()) > 0 })
-			first, second, spend := sealBatches(n, n.replicas[0].epochs[0].number)
+			n.waitUntil("the empty batch that starts a lane", func() bool { return len(n.replicas[0].getOpenEpoch().GetBatches(1)) > 0 })
+			first, second, spend := sealBatches(n, n.replicas[0].getClosingEpoch().GetNumber())
 			n.isLost = func(next delivery) bool {
 				kind := wire.Kind(next.payload[0])
 				return next.to == 4 && (kind == wire.KindShard || kind == wire.KindBatch)
@@ -182,7 +184,7 @@ func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
 			n.deliverToMajority(second)
 			n.deliverBatch(4, second)
 			n.runFor(5 * testTiming.Tick)
-			require.Less(t, len(n.replicas[4].epochs[0].lanes[0].chain.GetBatches()), first.Height+1)
+			require.Less(t, len(n.replicas[4].getClosingEpoch().GetBatches(0)), first.Height+1)
 			n.deliverBatch(4, first)
 			n.expectNoOldAccount(spend.Payer, func(machine *Replica) bool {
 				account, _ := machine.GetAccount(spend.Payer)
@@ -196,11 +198,11 @@ func TestPayableDecidedEntryHoldsItsAccounts(t *testing.T) {
 func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 	n := startQuietNetwork(t)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	open := reader.epochs[1].number
+	open := reader.getOpenEpoch().GetNumber()
 	n.deliverToAll(open, 0, *spend)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	n.deliverBatch(4, n.sealBatch(reader, open, 1, *spend))
-	n.runFor(MaxReadAge + refreshInterval)
+	n.runFor(reads.MaxReadAge + fastpath.RefreshInterval)
 	require.Less(t, reader.header.Number, open)
 	require.True(t, reader.IsAccountCurrent(n.now, spend.Payee))
 }
@@ -208,20 +210,20 @@ func TestOpenEntryOfAFinalPaymentHoldsNoAccount(t *testing.T) {
 // Three votes make an entry eligible without any lock. The leader applies the checkpoint, and its certificate reaches nobody.
 func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T) {
 	n := startQuietNetwork(t)
-	closing, spend := n.replicas[0].epochs[0], n.createPayment(1, 100)
+	closing, spend := n.replicas[0].getClosingEpoch(), n.createPayment(1, 100)
 	leader := int(checkpoint.NewLeaderOrder(n.getMembers(), n.replicas[0].header).GetLeader(0))
-	reader, batch := n.replicas[(leader+4)%5], n.sealBatch(n.replicas[0], closing.number, 0, *spend)
+	reader, batch := n.replicas[(leader+4)%5], n.sealBatch(n.replicas[0], closing.GetNumber(), 0, *spend)
 	for offset := range 3 {
 		n.deliverBatch((leader+offset)%5, batch)
 	}
 	n.isLost = func(next delivery) bool {
-		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].catchUp.highestNumber >= closing.number
+		kind, isCertified := wire.Kind(next.payload[0]), n.replicas[leader].downloader.GetHighestNumber() >= closing.GetNumber()
 		return kind == wire.KindBatch || kind == checkpoint.KindEligible && next.to == reader.config.Self ||
 			isCertified && int(next.from) == leader && next.to != next.from
 	}
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[leader], spend.Payer) })
-	for finalAt := n.now; n.now.Sub(finalAt) < 3*MaxReadAge; n.runTick() {
-		if n.now.Sub(finalAt) >= MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
+	for finalAt := n.now; n.now.Sub(finalAt) < 3*reads.MaxReadAge; n.runTick() {
+		if n.now.Sub(finalAt) >= reads.MaxReadAge && reader.IsAccountCurrent(n.now, spend.Payer) {
 			require.True(t, hasSpent(reader, spend.Payer), "the account is current %v after finality, without the payment", n.now.Sub(finalAt))
 		}
 	}
@@ -233,12 +235,12 @@ func TestPaymentThatOnlyACheckpointFinalizesIsInEveryCurrentAccount(t *testing.T
 func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
 	n := startQuietNetwork(t)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	n.deliverToAll(reader.epochs[0].number, 0, *spend)
+	n.deliverToAll(reader.getClosingEpoch().GetNumber(), 0, *spend)
 	n.isLost = func(next delivery) bool {
 		return wire.Kind(next.payload[0]) == checkpoint.KindVote && reader.coordinator.GetLockRank() > 0
 	}
 	n.waitUntil("a checkpoint lock", func() bool { return reader.coordinator.GetLockRank() > 0 })
-	for end := n.now.Add(3 * MaxReadAge); n.now.Before(end); n.runTick() {
+	for end := n.now.Add(3 * reads.MaxReadAge); n.now.Before(end); n.runTick() {
 		require.True(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	}
 	require.NotZero(t, reader.coordinator.GetLockRank())
@@ -247,10 +249,10 @@ func TestLeaderThatWithholdsACertificateStopsNoRead(t *testing.T) {
 // The reader has an empty fork of the batch, and loses every status whose chain hash would show that.
 func TestLocksWithoutAChainHashDoNotMakeAnAccountCurrent(t *testing.T) {
 	n := startQuietNetwork(t)
-	n.runFor(refreshInterval)
+	n.runFor(fastpath.RefreshInterval)
 	reader, spend := n.replicas[4], n.createPayment(1, 100)
-	closing := reader.epochs[0].number
-	require.NotEqual(t, reader.config.Self, reader.epochs[0].batchers[0])
+	closing := reader.getClosingEpoch().GetNumber()
+	require.NotEqual(t, reader.config.Self, reader.getClosingEpoch().GetBatchers()[0])
 	n.deliverToMajority(n.sealBatch(reader, closing, 0, *spend))
 	n.deliverBatch(4, n.sealBatch(reader, closing, 0))
 	n.isLost = func(next delivery) bool {
@@ -261,8 +263,8 @@ func TestLocksWithoutAChainHashDoNotMakeAnAccountCurrent(t *testing.T) {
 			})
 	}
 	n.waitUntil("a final payment", func() bool { return hasSpent(n.replicas[0], spend.Payer) })
-	n.runFor(MaxReadAge)
-	for end := n.now.Add(2 * MaxReadAge); n.now.Before(end); n.runTick() {
+	n.runFor(reads.MaxReadAge)
+	for end := n.now.Add(2 * reads.MaxReadAge); n.now.Before(end); n.runTick() {
 		require.False(t, reader.IsAccountCurrent(n.now, spend.Payer))
 	}
 }

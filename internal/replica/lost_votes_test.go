@@ -12,6 +12,7 @@ import (
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
@@ -139,7 +140,7 @@ func TestRecoveryWaitsForFinalPaymentOfStaleDisk(t *testing.T) {
 		require.Contains(t, n.replicas[1].GetStatus().BlockReason, "validators [0], which can hold final payments")
 		require.True(t, n.replicas[1].GetStatus().HasLostVotes)
 		n.replicas[0], n.disks[0].hasLostVotes = nil, true
-		n.runFor(2 * stalledNetworkTimeout)
+		n.runFor(2 * recovery.StalledNetworkTimeout)
 		n.restartAsVouched(0)
 		n.requireSpender(listRange(0, len(n.replicas)), 6, spend)
 	})
@@ -155,7 +156,7 @@ func TestRestartOfStaleHolderDoesNotWithdrawItsVeto(t *testing.T) {
 		n.runFor(300 * time.Millisecond)
 		require.Zero(t, n.replicas[0].reviewer.vetoedViewCount)
 		n.replicas[0], n.disks[0].hasLostVotes = nil, true
-		n.runFor(6 * stalledNetworkTimeout)
+		n.runFor(6 * recovery.StalledNetworkTimeout)
 		n.restartAsVouched(0)
 		n.requireSpender(listRange(0, len(n.replicas)), 6, spend)
 	})
@@ -192,7 +193,7 @@ func TestVouchingBeforeCatchUpForksNothing(t *testing.T) {
 // KB143: the batcher has sealed an empty batch in epoch 5, reaches that epoch again after its vouch, and cannot pull that batch.
 func TestVouchedBatcherDoesNotForkItsLane(t *testing.T) {
 	runWithSizes(t, "empty directory", []int{5, 10}, func(t *testing.T, n *testNetwork) {
-		batcher := int(n.replicas[0].findEpoch(5).batchers[0])
+		batcher := int(n.replicas[0].fastPath.FindEpoch(5).GetBatchers()[0])
 		other := (batcher + 1) % len(n.replicas)
 		n.disks[batcher] = &testDisk{}
 		n.vouchWithLostVotes([]int{batcher})
@@ -245,13 +246,13 @@ func TestApprovalCountsForOneProposal(t *testing.T) {
 	n := startSettledNetwork(t, 5)
 	n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
 	machine := n.replicas[1]
-	var approved checkpoint.Proposal
+	approved := checkpoint.Proposal{Epoch: machine.GetStatus().Checkpoint + 1}
 	n.waitUntil("an approval", func() bool {
-		approved.Hash = machine.restart.lostVotes.approvals[0].proposalHash
+		approved.Hash = machine.recovery.GetApproval(0).ProposalHash
 		return approved.Hash != protocol.Hash{}
 	})
 	require.NoError(t, machine.reviewer.CheckApprovals(&approved))
-	require.ErrorContains(t, machine.reviewer.CheckApprovals(&checkpoint.Proposal{Hash: protocol.Hash{1}}), "validators [0]")
+	require.ErrorContains(t, machine.reviewer.CheckApprovals(&checkpoint.Proposal{Epoch: approved.Epoch, Hash: protocol.Hash{1}}), "validators [0]")
 }
 
 // The statuses of the vouched validators alone would confirm an account that lacks the survivor's payment.
@@ -291,11 +292,11 @@ func TestAnswerOfStaleValidatorExpiresAfterItsVetoAndApproval(t *testing.T) {
 		n.vouchWithLostVotes(listRange(2, len(n.replicas)))
 		n.startValidator(0)
 		n.dropFromSurvivor(time.Hour, isReportKind)
-		state := &n.replicas[2].restart.lostVotes
-		n.waitUntil("a veto of validator 1", func() bool { return state.approvals[1].isRequired && !state.approvals[1].canExpire })
+		getApproval := n.replicas[2].recovery.GetApproval
+		n.waitUntil("a veto of validator 1", func() bool { return getApproval(1).IsRequired && !getApproval(1).CanExpire })
 		n.isLost = func(message delivery) bool { return isVoteMessage(message, agreement.PhasePrepare) }
 		for _, machine := range n.replicas[2:] {
-			n.waitUntil("an approval of validator 1", func() bool { return machine.restart.lostVotes.approvals[1].proposalHash != protocol.Hash{} })
+			n.waitUntil("an approval of validator 1", func() bool { return machine.recovery.GetApproval(1).ProposalHash != protocol.Hash{} })
 		}
 		require.Positive(t, n.replicas[1].reviewer.vetoedViewCount)
 		n.replicas[1], n.isLost = nil, nil

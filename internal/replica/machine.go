@@ -26,7 +26,7 @@ type Machine interface {
 	TakeOutput() *Output
 	// GetAccount returns an account after all final payments.
 	GetAccount(address payment.Address) (ledger.Account, bool)
-	// IsAccountCurrent reports whether GetAccount reflects every payment that was final MaxReadAge before requestedAt.
+	// IsAccountCurrent reports whether GetAccount reflects every payment that was final reads.MaxReadAge before requestedAt.
 	IsAccountCurrent(requestedAt time.Time, address payment.Address) bool
 	// IsCheckpointCurrent reports whether no certificate was more than two above the applied checkpoint 5 s before requestedAt.
 	// If it or IsAccountCurrent returns false, the output can hold a poll, whose result the next ticks have.
@@ -49,7 +49,7 @@ type Output struct {
 	NextTick time.Time
 	// NeedsSnapshot asks the host to run state sync and then to build a new Replica.
 	NeedsSnapshot bool
-	// Veto describes a valid proposal or a checkpoint that R16 has rejected. It is never set within the fault bound.
+	// Veto is a *Veto for a valid proposal that R16 has rejected, or a *Conflict for a certified one.
 	Veto error
 	// Fatal means that the validator must stop without releasing anything more.
 	Fatal error

@@ -26,19 +26,19 @@ type lockedVoid struct {
 }
 
 func (r *Replica) recordOutageVoids(now time.Time) {
-	state, p := &r.restart.outageVoids, &r.members.Parameters
-	if r.restart.isVoting && r.leases.CountResponsive(now)*p.ValidatorCount >= p.Quorum*p.SampleSize {
+	state, p := &r.outageVoids, &r.members.Parameters
+	if r.isVoting() && r.leases.CountResponsive(now)*p.ValidatorCount >= p.Quorum*p.SampleSize {
 		state.voids = slices.DeleteFunc(state.voids, func(void lockedVoid) bool { return void.epoch <= r.header.Number })
 		return
 	}
 	state.voids = nil
 	locks := r.voter.NewLockIndex()
-	for _, epoch := range r.epochs {
-		for laneIndex := range epoch.lanes {
-			for _, batch := range epoch.lanes[laneIndex].chain.GetBatches() {
+	for _, epoch := range r.fastPath.GetEpochs() {
+		for laneIndex := range epoch.GetBatchers() {
+			for _, batch := range epoch.GetBatches(laneIndex) {
 				for index := range batch.Voids {
 					if void := &batch.Voids[index]; void.Authority == payment.AuthorityUnpayable && locks.IsLocked(&batch.Payments[void.Index]) {
-						state.voids = append(state.voids, lockedVoid{void, epoch.number})
+						state.voids = append(state.voids, lockedVoid{void, epoch.GetNumber()})
 					}
 				}
 			}
@@ -48,13 +48,13 @@ func (r *Replica) recordOutageVoids(now time.Time) {
 
 // hasFundableOutageVoid reports whether locks on all live credits could make a validator reject one of the recorded voids.
 func (r *Replica) hasFundableOutageVoid() bool {
-	state, p := &r.restart.outageVoids, &r.members.Parameters
+	state, p := &r.outageVoids, &r.members.Parameters
 	// That many reports leave no entry undetermined (R8).
 	if len(state.voids) == 0 || r.leases.CountResponsive(r.now)*p.ValidatorCount >= (p.EligibleLocks+p.ExcludeReports-1)*p.SampleSize {
 		return false
 	}
 	if !state.checkedAt.Equal(r.now) {
-		check := r.voids.guard.NewVoidCheck(p, nil, func(*lane.Payment) bool { return true })
+		check := r.voidGuard.NewVoidCheck(p, nil, func(*lane.Payment) bool { return true })
 		state.checkedAt, state.hasCredit = r.now, slices.ContainsFunc(state.voids, func(void lockedVoid) bool { return check.CanCreditsOppose(void.Void) })
 	}
 	return state.hasCredit

@@ -1,26 +1,19 @@
-// Package replica is one validator's state machine. It composes the protocol packages, orders their
-// output behind the write-ahead log (R4), and decides when a restarted validator may vote (R13).
+// Package replica is one validator's state machine. It passes messages and ticks to the packages fastpath, recovery,
+// catchup, reads and gateway, reviews and applies the checkpoints, and orders all output behind the write-ahead log (R4).
 // It does no I/O and reads no clock, so a validator process and the simulator run the same code.
-//
-// Each tick seals a batch, pulls missing ones, drives the checkpoint, and permits one round, which has these stages:
-//
-//  1. Raise the confidences by the statuses received so far.
-//  2. Log the new batches and confidences. One fsync covers them.
-//  3. Send the status, attestations and replies, all of which wait for that fsync.
-//
-// Between two rounds, the same stages can run once more for the batches that become decided, without a status.
 package replica
 
 import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"voltra.dev/voltra/internal/batcher"
+	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -28,17 +21,15 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
 
-const (
-	// maxCertificateLag is the most certificates that a validator can be behind and still answer terminals (R13).
-	maxCertificateLag = 2
-	// MaxShardBytes limits shards where datagrams can be larger. Fewer, larger shards need more parity.
-	MaxShardBytes = 4400
-)
+// MaxShardBytes limits shards where datagrams can be larger. Fewer, larger shards need more parity.
+const MaxShardBytes = 4400
 
 // Replica is one validator. It is not safe for concurrent use.
 type Replica struct {
@@ -48,48 +39,58 @@ type Replica struct {
 	output, taken Output
 	random        *rand.Rand
 	// now is the time of the current event, for callbacks that do not carry it.
-	now       time.Time
-	tickCount int
+	now time.Time
 
-	header      *ledger.Header // of the applied checkpoint
-	epochs      [2]*liveEpoch  // the closing epoch, then the open one
+	// header is that of the applied checkpoint.
+	header      *ledger.Header
+	fastPath    *fastpath.Engine
+	recovery    *recovery.Machine
+	downloader  *catchup.Downloader
+	server      *catchup.Server
+	reads       *reads.Monitor
 	leases      *snow.Leases
 	voter       *snow.Voter
 	tracker     *finality.Tracker
 	watcher     *finality.Watcher
+	voidGuard   *finality.VoidGuard
 	gateway     *gateway.Gateway
-	batcher     *batcher.Batcher
-	attestor    *gateway.Attestor
-	spendProofs *gateway.SpendProofVerifier
+	attestor    *attestation.Attestor
+	spendProofs *attestation.SpendProofVerifier
 	broadcaster *broadcast.Broadcaster
-	sampleRoute *broadcast.SampleRoute // nil in a small network
 	coordinator *checkpoint.Coordinator
-	reviewer    *proposalReviewer // of coordinator
-	conflict    *Conflict         // or nil
+	// reviewer belongs to coordinator.
+	reviewer *proposalReviewer
+	// conflict is nil unless the replica has stopped.
+	conflict *Conflict
 
-	peers     []peerState
-	rounds    roundState
-	lanes     laneState
-	voids     voidState
-	catchUp   catchUpState
-	providers providerState
-	serving   servingQueues
-	restart   restartState
-	contact   contactState
-	freshness freshnessState
-	idle      idleState
+	peers []peerState
+	idle  idleState
 
 	reportClock reportClock
-	readPolls   readPollState
+	outageVoids outageVoidState
+
+	// checkpointParts outlives the coordinators that serve it.
+	checkpointParts *checkpoint.RequestQueue
+	isApplying      bool
+	// applyDelay is the time from the highest certificate to the execution of the next checkpoint.
+	applyDelay time.Duration
+	// view is that of the forming checkpoint at the last tick.
+	view uint32
+	// hasHighView means that a status has named a view above 0 since the last followSampleView.
+	hasHighView bool
+	// votingSince is zero until this start votes.
+	votingSince time.Time
+	// reportedAt is zero until this start reports the closing epoch.
+	reportedAt time.Time
+	// lastReportOffset is the latest measurement of measureClockOffset, and clockOffset is its result.
+	lastReportOffset, clockOffset time.Duration
 }
 
 // peerState is what a validator knows about one other. Nothing in it is verified except isFaulty.
 type peerState struct {
-	applied uint64
-	view    uint32
-	nonce   uint64 // of its latest start
-	// polledAt is the time of the last reply to its read poll, on the clock of contactState.
-	polledAt time.Duration
+	view uint32
+	// nonce identifies the latest start of the peer.
+	nonce uint64
 	// isFaulty means that it has sent a certificate, checkpoint or batch that no honest validator sends.
 	isFaulty bool
 }
@@ -110,19 +111,18 @@ func New(now time.Time, config Config) (*Replica, error) {
 		config: config, members: members, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
 		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict,
 	}
-	r.composePackages(now)
-	r.epochs = [2]*liveEpoch{r.newEpoch(now, 0), r.newEpoch(now, 1)}
-	r.initializeCatchUp(now)
-	r.initializeProviders()
-	r.initializeServing()
-	r.initializeContact(now)
+	r.checkpointParts = checkpoint.NewRequestQueue(r.members.CountBudgetedValidators())
 	r.reportClock = newReportClock(now, r.header.TimeMillis)
-	r.freshness.members = make([]memberClock, len(r.peers))
-	r.startCheckpoint(now, nil)
-	if err := r.initializeRestart(now, len(records) > 0); err != nil {
+	var err error
+	if r.recovery, err = r.newRecovery(now, len(records) > 0); err != nil {
 		return nil, err
 	}
-	if err := r.restoreRecords(records); err != nil {
+	r.config.Reservations = nil
+	r.downloader = r.newDownloader(now)
+	r.server = r.newServer()
+	r.composePackages(now)
+	r.startCheckpoint(now, nil)
+	if err := r.fastPath.RestoreRecords(records, r.restoreRecord); err != nil {
 		return nil, fmt.Errorf("restore the write-ahead log after checkpoint %d: %w", r.header.Number, err)
 	}
 	return r, nil
@@ -141,7 +141,8 @@ func (r *Replica) composePackages(now time.Time) {
 		NetworkID: members.NetworkID, Parameters: &members.Parameters, Self: config.Self,
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
-	r.voids.guard = finality.NewVoidGuard(r.tracker, r.canWitness)
+	r.voidGuard = finality.NewVoidGuard(r.tracker, r.canWitness)
+	replayGuard := finality.NewReplayGuard(r.tracker)
 	r.voter = snow.NewVoter(snow.Config{
 		Parameters: &members.Parameters, LaneCount: members.LaneCount, Preference: config.Preference,
 		GetSample: r.leases.GetSample, IsSpent: r.tracker.IsSpent, OnDecided: r.tracker.AddDecided,
@@ -150,34 +151,41 @@ func (r *Replica) composePackages(now time.Time) {
 			r.watcher.PrefetchFinal(payments)
 		},
 		ListOpposed: func(batch *lane.Batch) []int {
-			opposed := append(r.voids.guard.AddBatch(batch, r.restart.isVoting), r.listExpiredEntries(batch)...)
-			slices.Sort(opposed)
-			return opposed
+			opposed := append(r.voidGuard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
+			return replayGuard.AddBatch(batch, opposed)
 		},
 		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
 	}, r.header.Number)
+	r.reads = r.newReadMonitor(now)
 	shared := gateway.Config{
 		Activity: &payerchain.Activity{},
 		Members:  members, Self: config.Self, Keyring: config.Keyring, Actions: actions, Ledger: config.Ledger,
-		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.measureLateShare,
+		Voter: r.voter, Tracker: r.tracker, Watcher: r.watcher, IsAccountCurrent: r.IsAccountCurrent, MeasureLateShare: r.reads.MeasureLateShare,
 	}
 	r.gateway = gateway.New(shared, func(reply gateway.Reply) { r.output.Replies = append(r.output.Replies, reply) })
-	r.batcher = batcher.New(batcher.Config{
-		Members: r.members, Actions: actions, Ledger: config.Ledger, Accounts: r.tracker, Entries: r.voter, Activity: shared.Activity,
+	r.attestor = attestation.NewAttestor(attestation.Config{
+		Members: r.members, Keyring: config.Keyring, Actions: actions, Watcher: r.watcher, MaxMessageBytes: config.MaxMessageBytes,
+		GetHeader: config.Ledger.GetHeader, GetPayer: r.tracker.GetPayer, IsSettled: r.tracker.IsSettled, FindPayment: r.voter.FindPayment,
 	})
-	r.attestor = gateway.NewAttestor(shared)
-	r.spendProofs = gateway.NewSpendProofVerifier(r.attestor)
-	r.voids.batcher = batcher.NewVoidBatcher(r.batcher, r.voids.guard)
-	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
-		r.sampleRoute = r.buildSampleRoute()
-	}
+	r.spendProofs = attestation.NewSpendProofVerifier(r.attestor)
+	hasSampleRoute := broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount)
 	r.broadcaster = broadcast.New(broadcast.Config{
-		NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators), HasSampleRoute: r.sampleRoute != nil,
+		NetworkID: members.NetworkID, Self: config.Self, ValidatorCount: len(members.Validators), HasSampleRoute: hasSampleRoute,
 		MaxMessageBytes: config.MaxMessageBytes, Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 		Authorize: r.authorizeBroadcast, Deliver: r.deliverBroadcast,
 	})
 	r.broadcaster.DropThrough(r.header.Number)
+	r.fastPath = r.newFastPath(now, shared.Activity)
+}
+
+// restoreRecord rebuilds the report, view and lock of the closing epoch (R4), and the reservations.
+// Records of other epochs are obsolete, or belong to a stale disk, which never votes in those epochs.
+func (r *Replica) restoreRecord(record protocol.Record) error {
+	if wire.RecordFirstCheckpoint <= record.Kind && record.Kind <= wire.RecordLastCheckpoint && record.Epoch == r.header.Number+1 {
+		return r.coordinator.Restore(record)
+	}
+	return r.recovery.RestoreRecord(record)
 }
 
 // SetTiming replaces the timing from the next tick on. It ignores a timing that is not valid.
@@ -196,41 +204,28 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 	kind := wire.Kind(message[0])
 	r.idle.recordActivity(now, kind)
 	switch kind {
-	case wire.KindStatus:
-		r.handleStatus(now, from, message)
+	case wire.KindStatus, wire.KindLaneShard, wire.KindSampleShard, wire.KindBatchRequest, wire.KindBatch, wire.KindForward:
+		r.fastPath.HandleMessage(now, from, message)
 	case wire.KindLease:
-		r.leases.HandleRequest(now, from, message, r.catchUp.highestNumber, r.getClockMillis(now))
+		r.leases.HandleRequest(now, from, message, r.downloader.GetHighestNumber(), r.reads.GetClockMillis(now))
 	case wire.KindLeaseAck:
 		if ack, isValid := r.leases.HandleAck(now, from, message); isValid {
-			r.recordLeaseAck(now, from, ack)
+			r.reads.RecordLeaseAck(now, from, ack)
+			r.downloader.RecordClaim(now, from, ack.CertificateNumber)
 			r.reportClock.recordPeerClock(now, from, ack.UnixMillis)
 		}
 	case wire.KindReadPoll:
-		r.handlePollRequest(now, from, message)
+		r.reads.HandlePollRequest(now, from, message)
 	case wire.KindReadPollReply:
-		r.handlePollReply(from, message)
+		r.reads.HandlePollReply(from, message)
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
-	case wire.KindLaneShard, wire.KindSampleShard:
-		if r.sampleRoute != nil {
-			r.sampleRoute.HandleShard(now, from, message)
-		}
-	case wire.KindBatchRequest:
-		r.handleBatchRequest(from, message)
-	case wire.KindBatch:
-		r.handlePulledBatch(from, message)
-	case wire.KindForward:
-		if batcher.IsVoidForward(message) {
-			r.voids.batcher.HandleForward(now, from, message)
-		} else {
-			r.batcher.HandleForward(now, from, message)
-		}
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
-		if r.restart.isVoting && !r.isBehind() { // An outcome never becomes old, so it needs no contact.
+		if r.isVoting() && !r.reads.IsBehind() { // An outcome never becomes old, so it needs no contact.
 			r.attestor.HandleRequest(now, from, message)
 		}
 	case wire.KindSpendProof:
-		if !r.isBehind() && r.restart.isVoting {
+		if !r.reads.IsBehind() && r.isVoting() {
 			r.spendProofs.HandleProof(now, from, message)
 		}
 	case wire.KindAttestations:
@@ -239,28 +234,18 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.handleProgressRequest(from, message)
 	case wire.KindProgress:
 		r.handleProgress(now, from, message)
-	case wire.KindReservation:
-		r.handleReservation(from, message)
-	case wire.KindReservationAck:
-		r.handleReservationAck(from, message)
-	case wire.KindReservationTableRequest:
-		r.handleTableRequest(now, from, message)
-	case wire.KindReservationTable:
-		r.handleTable(from, message)
 	case wire.KindCertificateRequest:
-		r.handleCertificateRequest(now, from, message)
-	case wire.KindCertificate:
-		r.handlePulledCertificate(from, message)
+		r.server.HandleCertificateRequest(now, from, message)
 	case wire.KindBundleRequest:
-		r.handleBundleRequest(now, from, message)
-	case wire.KindBundleNotice:
-		r.handleBundleNotice(now, from, message)
-	case wire.KindBundle:
-		r.handlePulledBundle(from, message)
+		r.server.HandleBundleRequest(now, from, message)
+	case wire.KindCertificate, wire.KindBundleNotice, wire.KindBundle:
+		r.downloader.HandleMessage(now, from, message)
 	default:
-		reader := wire.NewReader(message[1:])
-		if kind.IsCheckpoint() {
-			r.handleCheckpointMessage(now, from, reader.ReadUvarint(), message)
+		if reader := wire.NewReader(message[1:]); kind.IsCheckpoint() && reader.ReadUvarint() == r.getClosingEpoch().GetNumber() {
+			r.idle.formingEpoch = r.getClosingEpoch().GetNumber()
+		}
+		if !r.recovery.HandleMessage(now, from, message) && kind.IsCheckpoint() {
+			r.coordinator.HandleMessage(now, from, message)
 		}
 	}
 }
@@ -270,31 +255,24 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.now = now
 	if r.conflict != nil {
 		r.gateway.ExpireRequests(now)
-		return now.Add(refreshInterval)
+		return now.Add(fastpath.RefreshInterval)
 	}
-	r.tickCount += 1 + r.countSkippedTicks(now)
-	r.tickRestart(now)
-	r.tickContact(now)
+	r.recordOutageVoids(now)
+	r.recovery.TickRestart(now)
+	r.reads.Tick(now)
 	r.reportClock.recordCheckpoint(now, r.header.TimeMillis)
-	r.tickReadPolls(now)
-	r.updateFreshness()
-	if r.isIsolated() {
+	if r.reads.IsIsolated() {
 		r.gateway.ExpireRequests(now)
 	}
-	if r.restart.isVoting {
-		r.tickRound(now)
-		r.tickBatcher(now)
+	r.fastPath.TickRounds(now, r.countSkippedTicks(now))
+	if r.isVoting() {
 		r.followSampleView(now)
-	} else {
-		r.relayBatches(now)
 	}
-	r.batcher.DropExpired(now)
-	r.voids.batcher.DropExpired(now)
-	r.leases.Tick(now)
-	r.pullMissingBatches()
+	r.fastPath.TickRequests(now)
 	r.tickCheckpoint(now)
-	r.tickCatchUp(now)
-	r.tickServing(now)
+	r.downloader.Tick(now, r.isReady())
+	r.fastPath.ServePulls(now)
+	r.server.Tick(now)
 
 	// When all validators tick together, their rounds need not wait for each other.
 	tick := r.config.Timing.Tick
@@ -315,7 +293,7 @@ func getTimeToNextMultiple(now time.Time, interval time.Duration) time.Duration 
 func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 	r.now = now
 	r.idle.recordRequest(now)
-	if !r.isReady() || r.isIsolated() {
+	if !r.isReady() || r.reads.IsIsolated() {
 		r.output.Replies = append(r.output.Replies, gateway.Reply{
 			RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}, Decline: gateway.DeclineNotReady,
 		})
@@ -326,8 +304,8 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
-	if r.restart.isVoting && r.attestor.TakeLateAnswer(r.now) {
-		r.logVotes()
+	if r.isVoting() && r.attestor.TakeLateAnswer(r.now) {
+		r.fastPath.LogVotes()
 		r.attestor.SendOutcomes()
 	}
 	r.moveNextTick()
@@ -345,34 +323,38 @@ func (r *Replica) ListContestedEntries(entries []snow.Entry) []snow.Entry {
 	return r.voter.ListContestedEntries(entries)
 }
 
-func (r *Replica) isBehind() bool { return r.catchUp.highestNumber > r.header.Number+maxCertificateLag }
+func (r *Replica) getTime() time.Time { return r.now }
 
-func (r *Replica) isReady() bool { return r.restart.isVoting && !r.isBehind() && r.hasContact() }
+func (r *Replica) getHeader() *ledger.Header { return r.header }
+
+func (r *Replica) isFaulty(peer protocol.ValidatorIndex) bool { return r.peers[peer].isFaulty }
+
+func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.peers[peer].isFaulty = true }
 
 // GetStatus implements Machine.
 func (r *Replica) GetStatus() Status {
 	progress := r.voter.GetProgress()
 	status := Status{
-		State: StateVoting, IsReady: r.isReady(), IsStale: r.restart.isStale, Detail: r.describeRestart(),
-		Checkpoint: r.header.Number, HighestCertificate: r.catchUp.highestNumber, View: r.coordinator.GetView(),
+		State: StateVoting, IsReady: r.isReady(), IsStale: r.recovery.GetPhase().IsStale(), Detail: r.recovery.DescribeWait(),
+		Checkpoint: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(),
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
-		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.rounds.statusBytes,
+		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.fastPath.GetHealth().StatusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
-		ClockOffset:        r.catchUp.clockOffset, ContactDuration: r.getContactDuration(),
-		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.hasLostVotes(), Conflict: r.conflict,
+		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(),
+		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 	}
 	switch {
 	case r.conflict != nil:
 		status.State, status.Detail = StateFollowing, r.conflict.Error()
-	case r.isBehind():
+	case r.reads.IsBehind():
 		status.State = StateSyncing
-		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.catchUp.highestNumber)
-	case !r.restart.canStore:
+		status.Detail = fmt.Sprintf("catching up from checkpoint %d to certificate %d", r.header.Number, r.downloader.GetHighestNumber())
+	case !r.recovery.GetPermissions().CanStore:
 		status.State = StateSyncing
-	case !r.restart.isVoting:
+	case !r.isVoting():
 		status.State = StateFollowing
-	case !r.hasContact():
+	case !r.reads.HasContact():
 		status.Detail = "too few validators have confirmed the applied checkpoint, so the local state may be old"
 	}
 	return status

@@ -30,21 +30,10 @@ type proposalReviewer struct {
 	lockedCredits                      lockedCreditState
 }
 
-// indexBatches returns the batches of the epoch's chains, by hash.
-func (e *liveEpoch) indexBatches() map[protocol.Hash]*lane.Batch {
-	batches := map[protocol.Hash]*lane.Batch{}
-	for index := range e.lanes {
-		for _, batch := range e.lanes[index].chain.GetBatches() {
-			batches[batch.Hash] = batch
-		}
-	}
-	return batches
-}
-
 func (p *proposalReviewer) getAudit(proposal *checkpoint.Proposal, sealed []*lane.Sealed) *finality.Audit {
 	if r := p.replica; p.audit == nil || p.hash != proposal.Hash {
 		// R15 rejects an invalid batch with a provisional entry, and checkpoint.Execute any other.
-		p.batches, _ = checkpoint.DecodeBatches(r.members, r.config.Ledger, sealed, r.epochs[0].indexBatches())
+		p.batches, _ = checkpoint.DecodeBatches(r.members, r.config.Ledger, sealed, r.getClosingEpoch().IndexBatches())
 		p.hash, p.audit = proposal.Hash, r.tracker.NewAudit(proposal.ListPayments(p.batches))
 		if slices.Contains(sealed, nil) {
 			p.hash = protocol.Hash{}
@@ -67,15 +56,15 @@ func (p *proposalReviewer) CheckFinalPayments(proposal *checkpoint.Proposal, sea
 		return nil
 	}
 	p.vetoedViewCount = p.replica.coordinator.CountProposedViews()
-	p.replica.output.Veto = fmt.Errorf("the proposal for checkpoint %d would reverse %d payments that are final here, such as %s", proposal.Epoch, len(reversals), reversals[0].Payment.ID)
+	p.replica.output.Veto = newVeto(proposal, p.batches, reversals)
 	return p.replica.output.Veto
 }
 
 // replaceReportAfterVeto shows the next leaders the entries that this validator has adopted since its report.
 func (p *proposalReviewer) replaceReportAfterVeto(now time.Time) {
-	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.restart.isVoting && r.coordinator.HasReport() {
+	if r := p.replica; p.replacedViewCount < p.vetoedViewCount && r.isVoting() && r.coordinator.HasReport() {
 		p.replacedViewCount = p.vetoedViewCount
-		r.logVotes()
+		r.fastPath.LogVotes()
 		r.coordinator.ReplaceReport(r.BuildReport(r.chooseReportTime(now)))
 	}
 }
@@ -98,7 +87,7 @@ func (p *proposalReviewer) keepsLocks(proposal *checkpoint.Proposal, sealed []*l
 
 func (p *proposalReviewer) CheckProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (rejected []checkpoint.EntryKey, err error) {
 	r, locks := p.replica, p.replica.voter.NewLockIndex()
-	voids := r.voids.guard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
+	voids := r.voidGuard.NewVoidCheck(&r.members.Parameters, p.getAudit(proposal, sealed), locks.IsLocked)
 	for position, eligible := range proposal.Eligible {
 		for _, index := range eligible.ProvisionalIndexes {
 			if cause := p.findObjection(proposal.Hash, p.batches[position], index, locks, voids); cause != "" {
@@ -157,13 +146,13 @@ func (p *proposalReviewer) GetDecidedEntries() map[checkpoint.EntryKey]bool {
 // IsRecovering is false at the genesis, before which nothing is final.
 func (p *proposalReviewer) IsRecovering() bool {
 	r := p.replica
-	isNormalPathDone := r.restart.resumeNumber != 0 && r.header.Number >= r.restart.resumeNumber
-	return r.epochs[0].number > firstBatchEpoch && !isNormalPathDone && !r.epochs[0].openedAt.After(r.rounds.votingSince)
+	isNormalPathDone := r.recovery.IsNormalPathDone()
+	return r.getClosingEpoch().GetNumber() > protocol.FirstBatchEpoch && !isNormalPathDone && !r.getClosingEpoch().GetOpeningTime().After(r.votingSince)
 }
 
 // omitsClaims stops the rounds of a quorum that needs a vouched validator, until the two checkpoints of its recovery are applied.
 // A new lock on a credit would make its holder reject a void that a survivor holds as final (R15), and R16 would then block the checkpoint.
 // Validators with lost votes could also decide a rival of a survivor's final payment.
 func (r *Replica) omitsClaims() bool {
-	return r.hasLostVotes() || (r.config.IsVouched && r.reviewer.IsRecovering()) || r.hasFundableOutageVoid()
+	return r.recovery.GetPermissions().NeedsApprovals || (r.config.IsVouched && r.reviewer.IsRecovering()) || r.hasFundableOutageVoid()
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -22,10 +24,10 @@ type sampleCut struct {
 
 func startSampleCut(t *testing.T, validatorCount int) *sampleCut {
 	n := startTestNetwork(t, validatorCount, 2)
-	n.runFor(2 * refreshInterval) // The batchers seal their empty batches.
+	n.runFor(2 * fastpath.RefreshInterval) // The batchers seal their empty batches.
 	reader, parameters := n.replicas[8], n.genesis.Parameters
-	members := slices.DeleteFunc(slices.Clone(reader.leases.GetSample(reader.epochs[0].number).Members), func(member protocol.ValidatorIndex) bool {
-		return member == 0 || member == reader.config.Self || slices.Contains(reader.epochs[1].batchers, member)
+	members := slices.DeleteFunc(slices.Clone(reader.leases.GetSample(reader.getClosingEpoch().GetNumber()).Members), func(member protocol.ValidatorIndex) bool {
+		return member == 0 || member == reader.config.Self || slices.Contains(reader.getOpenEpoch().GetBatchers(), member)
 	})
 	c := &sampleCut{n, reader, members[:parameters.FaultyCount], map[protocol.ValidatorIndex]bool{reader.config.Self: true}}
 	for _, member := range members[len(c.liars):parameters.Alpha] {
@@ -46,7 +48,7 @@ func (c *sampleCut) sendFalseStatuses(senders []protocol.ValidatorIndex) {
 	number := c.reader.header.Number
 	for _, sender := range senders {
 		c.reader.HandleMessage(c.now, sender, (&snow.Status{StatusHeader: snow.StatusHeader{
-			Applied: number, HighestCertificate: number, IsConfirmed: true, IsRefresh: true, ClockMillis: c.replicas[sender].getClockMillis(c.now),
+			Applied: number, HighestCertificate: number, IsConfirmed: true, IsRefresh: true, ClockMillis: c.replicas[sender].reads.GetClockMillis(c.now),
 		}}).Encode())
 	}
 }
@@ -58,7 +60,7 @@ func TestCutChosenFromASampleServesNoOldAccount(t *testing.T) {
 			t.Parallel()
 			c := startSampleCut(t, validatorCount)
 			reader, spend := c.reader, c.createPayment(1, 100)
-			batch := c.sealBatch(c.replicas[0], reader.epochs[0].number, 0, *spend)
+			batch := c.sealBatch(c.replicas[0], reader.getClosingEpoch().GetNumber(), 0, *spend)
 			for index := range c.replicas {
 				if !c.isCutOff[protocol.ValidatorIndex(index)] {
 					c.deliverBatch(index, batch)
@@ -66,12 +68,12 @@ func TestCutChosenFromASampleServesNoOldAccount(t *testing.T) {
 			}
 			c.waitUntil("a final payment", func() bool { c.sendFalseStatuses(c.liars); return hasSpent(c.replicas[0], spend.Payer) })
 			misledCount := 0
-			for finalAt := c.now; c.now.Sub(finalAt) < 3*MaxReadAge; c.runTick() {
+			for finalAt := c.now; c.now.Sub(finalAt) < 3*reads.MaxReadAge; c.runTick() {
 				c.sendFalseStatuses(c.liars)
 				isCurrent := reader.IsAccountCurrent(c.now, spend.Payer)
-				if c.now.Sub(finalAt) > MaxReadAge && reader.isReady() {
+				if c.now.Sub(finalAt) > reads.MaxReadAge && reader.isReady() {
 					require.False(t, isCurrent, "the reader serves the account without the payment")
-					if reader.freshness.coveredTime > finalAt.Sub(reader.contact.origin) {
+					if reader.reads.GetEvidence().CoveredUntil.After(finalAt) {
 						misledCount++
 					}
 				}
@@ -101,19 +103,19 @@ func TestLateBatchHoldsItsAccountsInSpiteOfTheStatuses(t *testing.T) {
 	t.Parallel()
 	c := startSampleCut(t, sampledValidatorCount)
 	reader, spend := c.reader, c.createPayment(1, 100)
-	members := reader.leases.GetSample(reader.epochs[0].number).Members
+	members := reader.leases.GetSample(reader.getClosingEpoch().GetNumber()).Members
 	c.isLost = func(next delivery) bool {
 		kind := wire.Kind(next.payload[0])
 		return kind.IsCheckpoint() || next.to == reader.config.Self && kind != wire.KindReadPollReply
 	}
-	batch := c.sealBatch(c.replicas[0], reader.epochs[1].number, 0, *spend)
+	batch := c.sealBatch(c.replicas[0], reader.getOpenEpoch().GetNumber(), 0, *spend)
 	for index, machine := range c.replicas {
 		if machine != reader {
 			c.deliverBatch(index, batch)
 		}
 	}
 	c.waitUntil("a final payment", func() bool { return hasSpent(c.replicas[0], spend.Payer) })
-	for end := c.now.Add(MaxReadAge); c.now.Before(end); c.runTick() {
+	for end := c.now.Add(reads.MaxReadAge); c.now.Before(end); c.runTick() {
 		c.sendFalseStatuses(members)
 	}
 	c.deliverBatch(int(reader.config.Self), batch)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/payment"
 )
 
@@ -18,24 +20,25 @@ func TestVoidOfAnUnfundedRivalRefusesNoFundedPayment(t *testing.T) {
 	n.runFor(300 * time.Millisecond)
 	unfunded, funded := n.signTransfer(1, 0, 2, testBalance+1), n.signTransfer(1, 0, 3, 5)
 	n.submitPayment(0, funded)
-	n.deliverVoids(n.replicas[0].epochs[0], 0, payment.NewUnpayableVoid(&unfunded.Signed))
+	n.deliverVoids(n.replicas[0].getClosingEpoch(), 0, payment.NewUnpayableVoid(&unfunded.Signed))
 	n.expectOutcome(funded, payment.StatusFinal, 5*time.Second)
 }
 
-func TestUsedSecretCancelsNoLaterPayment(t *testing.T) { checkUsedSecret(t) }
+func TestUsedSecretCancelsNoLaterPayment(t *testing.T) { checkUsedSecret(t, testSecret) }
 
 func TestUsedSecretWithoutThePrefixCancelsNoLaterPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB11", "Status:refused Reason:conflict") {
-		return
-	}
-	testSecret = payment.Secret{1} // The process runs only this test.
-	checkUsedSecret(t)
+	checkUsedSecret(t, payment.Secret{1})
 }
 
-func checkUsedSecret(t *testing.T) {
+func checkUsedSecret(t *testing.T, secret payment.Secret) {
 	n := startTestNetwork(t, 5, 2)
 	cancelled, later := n.signTransfer(1, 0, 2, 5), n.signTransfer(1, 1, 2, 5)
-	void, err := testSecret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
+	for _, spend := range []*lane.Payment{cancelled, later} {
+		spend.Reference = payment.DeriveReference(secret)
+		signed, _ := payment.NewKey(genesis.DeriveTestWalletSeed(1)).Sign(n.genesis.NetworkID, spend.Payment)
+		*spend = lane.NewPayment(n.genesis.NetworkID, &signed)
+	}
+	void, err := secret.SignVoid(n.genesis.NetworkID, &cancelled.Signed)
 	require.NoError(t, err)
 	n.submitVoid(0, void)
 	n.expectOutcome(cancelled, payment.StatusRefused, time.Second)
@@ -43,7 +46,7 @@ func checkUsedSecret(t *testing.T) {
 	// A faulty batcher copies the proof from the first void's batch, and has the signature of the later payment.
 	void, err = payment.Void{Target: later.Signed, Authority: void.Authority, Proof: void.Proof}.ConcealCredentials(n.genesis.NetworkID)
 	require.NoError(t, err)
-	n.deliverVoids(n.replicas[0].epochs[1], 0, void)
+	n.deliverVoids(n.replicas[0].getOpenEpoch(), 0, void)
 	n.expectOutcome(later, payment.StatusFinal, 5*time.Second)
 }
 

@@ -101,7 +101,9 @@ func SetSequence(sequence uint64) func(*payment.Payment) {
 // RunJobs runs all started jobs and their completions.
 func (f *Fixture) RunJobs() {
 	for ; len(f.Actions.Jobs) > 0; f.Actions.Jobs = f.Actions.Jobs[1:] {
-		f.Actions.Jobs[0].Run()(f.Now)
+		if complete := f.Actions.Jobs[0].Run(); complete != nil {
+			complete(f.Now)
+		}
 	}
 }
 
@@ -145,4 +147,9 @@ func (f *Fixture) SignPayerVoid(wallet uint64, candidate *lane.Payment) payment.
 	void, err := payment.NewKey(genesis.DeriveTestWalletSeed(wallet)).SignVoid(f.Members.NetworkID, &candidate.Signed)
 	require.NoError(f.t, err)
 	return void
+}
+
+// FindSettlement implements finality.History, which knows no checkpoint.
+func (*Fixture) FindSettlement(payment.RequestKey) (ledger.Settlement, bool) {
+	return ledger.Settlement{}, false
 }

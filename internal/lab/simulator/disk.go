@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/lab/processor"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/payment"
 )
 
@@ -59,6 +61,7 @@ type archive struct {
 	mutex        sync.RWMutex
 	bundles      map[uint64][][]byte // the distinct encodings of each checkpoint
 	spends       map[payment.Coin]spend
+	settlements  map[payment.RequestKey]ledger.Settlement
 	indexedCount uint64
 }
 
@@ -78,9 +81,20 @@ func (a *archive) addCheckpoint(bundle []byte, transition *ledger.Transition) []
 		a.indexedCount = number
 		for _, applied := range transition.Applied {
 			a.spends[applied.GetCoin()] = spend{id: applied.ID, epoch: number}
+			if applied.IsRanged() {
+				a.settlements[applied.GetRequestKey()] = ledger.NewSettlement(applied, number)
+			}
 		}
 	}
 	return bundle
+}
+
+// permitsVeto reports whether err is a veto that can occur within the fault bound (R16).
+func (a *archive) permitsVeto(err error) bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	var veto *replica.Veto
+	return errors.As(err, &veto) && veto.IsWithinFaultBound(a.indexedCount >= veto.Checkpoint)
 }
 
 // memoryStore implements replica.Store on the disk of one validator.
@@ -116,11 +130,25 @@ func (s memoryStore) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, 
 	shared := &s.owner.shard.archive
 	shared.mutex.RLock()
 	defer shared.mutex.RUnlock()
-	storedNumber, retainedCount := uint64(len(s.owner.disk.bundles)), s.owner.shard.config.RetainedCheckpointCount
-	if found, isFound := shared.spends[coin]; isFound && found.epoch <= storedNumber && (retainedCount == 0 || found.epoch+retainedCount > storedNumber) {
+	if found, isFound := shared.spends[coin]; isFound && s.hasHistory(found.epoch) {
 		return found.id, found.epoch, true
 	}
 	return payment.ID{}, 0, false
+}
+
+func (s memoryStore) FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool) {
+	shared := &s.owner.shard.archive
+	shared.mutex.RLock()
+	defer shared.mutex.RUnlock()
+	if found, isFound := shared.settlements[key]; isFound {
+		return found, s.hasHistory(found.Epoch)
+	}
+	return settlement, s.hasHistory(ledger.GetFirstPayableEpoch(key)) && s.hasHistory(key.LastEpoch)
+}
+
+func (s memoryStore) hasHistory(number uint64) bool {
+	storedNumber, retainedCount := uint64(len(s.owner.disk.bundles)), s.owner.shard.config.RetainedCheckpointCount
+	return number <= storedNumber && (retainedCount == 0 || number+retainedCount > storedNumber)
 }
 
 func (s memoryStore) SetStale(isStale bool) error {

@@ -1,0 +1,52 @@
+package fastpath
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/snow"
+)
+
+func TestGracePeriodEndsEarlyOnlyIfACheckpointIsNeeded(t *testing.T) {
+	f := newFixture(t)
+	const gracePeriod = 1500 * time.Millisecond
+	split := snow.Progress{HasSplitVote: true, IsClosingDecided: true, ClosingIdleTicks: splitSettleTicks}
+	for name, test := range map[string]struct {
+		progress    snow.Progress
+		isStalled   bool
+		expectedAge time.Duration
+	}{
+		"settled":                       {snow.Progress{IsClosingSettled: true, IsClosingDecided: true, ClosingIdleTicks: 100}, false, gracePeriod},
+		"split vote":                    {split, false, gracePeriod / 2},
+		"split vote, undecided batch":   {snow.Progress{HasSplitVote: true, ClosingIdleTicks: 100}, false, gracePeriod},
+		"split vote, rising confidence": {snow.Progress{HasSplitVote: true, IsClosingDecided: true}, false, 4 * time.Second},
+		"stalled":                       {snow.Progress{PendingEntryCount: 1}, true, stalledGracePeriod},
+		"stalled, no payment":           {snow.Progress{IsClosingSettled: true}, true, gracePeriod},
+	} {
+		f.rounds.isStalled = test.isStalled
+		end := f.epochs[1].openedAt.Add(test.expectedAge)
+		require.False(t, f.isGracePeriodOver(end.Add(-time.Millisecond), test.progress), name)
+		require.True(t, f.isGracePeriodOver(end, test.progress), name)
+	}
+}
+
+func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
+	f := newFixture(t)
+	drawLongestDelay := func(paymentCount int) (longest time.Duration) {
+		bundle := &checkpoint.Bundle{Batches: []*lane.Sealed{{SignedHeader: lane.SignedHeader{Header: lane.Header{PaymentCount: paymentCount}}}}}
+		for range 100 {
+			longest = max(longest, f.DrawApplyDelay(bundle))
+		}
+		return longest
+	}
+	require.Zero(t, drawLongestDelay(30_000))
+	f.sampleRoute = f.buildSampleRoute()
+	require.Zero(t, drawLongestDelay(1000))
+	require.InDelta(t, maxApplyDelay, drawLongestDelay(100_000), float64(maxApplyDelay/10))
+	f.rounds.isStalled = true
+	require.Zero(t, drawLongestDelay(30_000))
+}
