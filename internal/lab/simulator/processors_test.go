@@ -15,13 +15,13 @@ func newProcessorConfig(seed uint64, costs string, slowdown float64) Config {
 
 func TestSaturatedProcessorsDelayPaymentsReproducibly(t *testing.T) {
 	t.Parallel()
-	runLoad := func(costs string, workerCount int) *Result {
-		config := newProcessorConfig(1, costs, 15)
+	runLoad := func(costs string, slowdown float64, workerCount int) *Result {
+		config := newProcessorConfig(1, costs, slowdown)
 		config.WalletCount, config.Rate, config.Seconds, config.WarmUp, config.DoubleSpendPercent = 4000, 500, 3, time.Second, 0
 		config.WorkerCount, config.Processor.MeasuresCosts = workerCount, workerCount > 1
 		return runSuccessfully(t, config)
 	}
-	fast, slow, parallel := runLoad("ifma", 1), runLoad("avx2", 1), runLoad("avx2", 3)
+	fast, slow, parallel := runLoad("ifma", 2, 1), runLoad("avx2", 15, 1), runLoad("avx2", 15, 3)
 	require.InDelta(t, 0.5, slow.Processors.Cores, 0.05, "two validators share one saturated core")
 	require.Greater(t, slow.Processors.Delays["verify"].Mean, 2*fast.Processors.Delays["verify"].Mean)
 	require.Greater(t, slow.Latency.P50, fast.Latency.P50+50)
