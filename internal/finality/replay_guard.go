@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"runtime"
 	"slices"
 
 	"voltra.dev/voltra/internal/accounting"
@@ -32,6 +33,7 @@ func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) []int {
 		epoch.coins.index.Reset()
 		epoch.number, epoch.coins.payments, epoch.requests = batch.Epoch, reuseSlice(epoch.coins.payments), epoch.requests.reuseIndex()
 	}
+	g.prefetchEntries(epoch, batch.Payments)
 	slices.Sort(opposed)
 	otherCount := len(opposed)
 	for index := range batch.Payments {
@@ -41,6 +43,20 @@ func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) []int {
 	}
 	slices.Sort(opposed)
 	return opposed
+}
+
+// prefetchEntries loads into the cache what acceptEntry reads first, so that the misses overlap. The voter has loaded the payers.
+func (g *ReplayGuard) prefetchEntries(epoch *guardedEpoch, entries []lane.Payment) {
+	g.tracker.prefetchRequests(entries)
+	var loaded uint32
+	for index := range entries {
+		entry := &entries[index]
+		if epoch.coins.index.Prefetch(entry.HashCoin()); entry.IsRanged() {
+			epoch.requests.index.Prefetch(lane.HashRequest(&entry.RequestID))
+			loaded |= g.tracker.epochs[0].deltas.prefetchDelta(entry.PayerIndex) | g.tracker.epochs[1].deltas.prefetchDelta(entry.PayerIndex)
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 func (g *ReplayGuard) acceptEntry(epoch *guardedEpoch, entry *lane.Payment) (isAccepted bool) {

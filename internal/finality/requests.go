@@ -1,6 +1,8 @@
 package finality
 
 import (
+	"runtime"
+
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -70,4 +72,18 @@ func (t *Tracker) settleRequests(live *epochState, payer accountRef, spend *lane
 			live.requests.addRecord(replaced, spend)
 		}
 	}
+}
+
+// prefetchRequests loads into the cache what IsSettled reads first for the payments, so that the misses overlap.
+func (t *Tracker) prefetchRequests(payments []lane.Payment) {
+	var loaded uint32
+	for index := range payments {
+		if spend := &payments[index]; spend.IsRanged() {
+			requestHash := lane.HashRequest(&spend.RequestID)
+			t.epochs[0].requests.index.Prefetch(requestHash)
+			t.epochs[1].requests.index.Prefetch(requestHash)
+			loaded |= t.state.PrefetchRequest(spend.GetRequestKey())
+		}
+	}
+	runtime.KeepAlive(loaded)
 }

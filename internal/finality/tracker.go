@@ -189,6 +189,7 @@ func (t *Tracker) prefetchPayer(spend *lane.Payment) {
 // PrefetchDecided does the same for AddDecided.
 func (t *Tracker) PrefetchDecided(epoch uint64, payments []lane.Payment) {
 	t.PrefetchPayers(payments)
+	t.prefetchRequests(payments)
 	position := epoch - t.epochs[0].number
 	live, other := t.epochs[position], t.epochs[1-position]
 	var loaded uint32

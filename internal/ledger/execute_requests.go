@@ -67,3 +67,11 @@ func (s *State) settleRequests(applied []*lane.Payment) *settledSet {
 func (s *State) GetRequestState(payerIndex uint32, key payment.RequestKey) RequestState {
 	return s.settled.findState(payerIndex, key)
 }
+
+// PrefetchRequest implements Ledger.
+func (s *State) PrefetchRequest(key payment.RequestKey) uint32 {
+	if bucket := s.settled.buckets[key.LastEpoch%settledWindowEpochs]; bucket != nil {
+		return bucket.loadFirstSlot(&key.ID)
+	}
+	return 0
+}

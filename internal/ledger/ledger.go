@@ -47,6 +47,8 @@ type Ledger interface {
 	GetAccount(index uint32) Account
 	// GetRequestState returns what the settled set records about a request of an account. It runs like GetAccount.
 	GetRequestState(payerIndex uint32, key payment.RequestKey) RequestState
+	// PrefetchRequest loads into the cache what GetRequestState reads first. The caller must keep the result alive.
+	PrefetchRequest(key payment.RequestKey) uint32
 	// ListApplicable returns the Transition.Applied that Prepare would compute for eligible. It runs like GetAccount.
 	ListApplicable(eligible []*lane.Payment) []*lane.Payment
 	// Prepare computes the next snapshot and changes nothing that the getters return.

@@ -93,6 +93,13 @@ func (b *settledBucket) locateRequest(id *payment.RequestID) (firstSlot int, tag
 	return int(requestHash>>32) & (len(b.slots) - 1), uint32(requestHash) &^ positionMask
 }
 
+func (b *settledBucket) loadFirstSlot(id *payment.RequestID) uint32 {
+	slot, _ := b.locateRequest(id)
+	value := atomic.LoadUint32(&b.slots[slot])
+	runtime.KeepAlive(b)
+	return value
+}
+
 // findRecord returns the state of a request. For an unsettled one, it also returns the free slot that it would take.
 func (b *settledBucket) findRecord(payerIndex uint32, id *payment.RequestID) (state RequestState, freeSlot int) {
 	defer runtime.KeepAlive(b)
