@@ -3,6 +3,7 @@ package storage_test
 import (
 	"archive/tar"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -13,10 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/storagetest"
@@ -84,7 +87,34 @@ func TestReleasedDirectoryReplaysToTheSameRoot(t *testing.T) {
 // A release whose voids have no witness wrote the directory. Its log holds a cancellation and an unfunded payment's void. It was killed just
 // after a cancellation in epoch 6 and a final payment in epoch 7. The expected root is the answer of another validator of that release.
 func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
-	directory := extractFiles(t, "../../testdata/data-directory-version-2.tar.gz")
+	checkMigration(t, "../../testdata/data-directory-version-2.tar.gz", "49fb2c422abaa6aefd143be446575d5aee90b60cd887d2e3210215ad421e6dac", []uint32{1, 2},
+		map[uint32]ledger.Account{0: {Balance: genesis.TestWalletBalance - 500, NextSequence: 2}, 3: {Balance: genesis.TestWalletBalance, NextSequence: 1}})
+}
+
+// A release without ranged payments wrote the directory and the receipt. Its log holds a void that publishes its secret,
+// and it was killed just after another one in epoch 11. The expected root is the answer of another validator of that release.
+func TestDirectoryOfVersion6KeepsItsSecretVoidsAndReceipts(t *testing.T) {
+	network, store := checkMigration(t, "../../testdata/data-directory-version-6.tar.gz", "7243d48a4c7eaec5ba98edb33d3c84fa3c759d405041ca8b6ce54fb75ae50eba", []uint32{1},
+		map[uint32]ledger.Account{2: {Balance: genesis.TestWalletBalance, NextSequence: 1}})
+	encoded, err := os.ReadFile("../../testdata/receipt-header-version-1.json")
+	require.NoError(t, err)
+	var stored struct {
+		Payment payment.Signed
+		Receipt payment.Receipt
+	}
+	require.NoError(t, json.Unmarshal(encoded, &stored))
+	id, err := stored.Payment.Verify(network.NetworkID)
+	require.NoError(t, err)
+	_, err = receipt.Verify(network.NetworkID, network.Parameters.Quorum, keyring.New([32]byte{}, network.GetPublicKeys()), id, &stored.Receipt)
+	require.NoError(t, err)
+	epoch, index, _, _ := store.GetPaymentPath(id)
+	require.Equal(t, stored.Receipt.Epoch, epoch)
+	require.EqualValues(t, stored.Receipt.LeafIndex, index)
+}
+
+// checkMigration opens a released directory. Its checkpoints hold a void of each of voidedPayers, and its write-ahead log leads to expectedAccounts.
+func checkMigration(t *testing.T, path, expectedRoot string, voidedPayers []uint32, expectedAccounts map[uint32]ledger.Account) (*genesis.Genesis, *storage.Store) {
+	directory := extractFiles(t, path)
 	encoded, err := os.ReadFile(filepath.Join(directory, "genesis.json"))
 	require.NoError(t, err)
 	network, err := genesis.Decode(encoded)
@@ -92,8 +122,8 @@ func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
 	require.NoError(t, storage.Vouch(filepath.Join(directory, "data")), "the extracted files are a copy")
 	store, recovery := storagetest.OpenStore(t, storage.Options{Directory: filepath.Join(directory, "data"), Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)})
 	require.False(t, recovery.IsStale)
-	require.Equal(t, "49fb2c422abaa6aefd143be446575d5aee90b60cd887d2e3210215ad421e6dac", payment.Hash(recovery.State.GetHeader().ComputeRoot()).String())
-	for _, voidedPayer := range []uint32{1, 2} {
+	require.Equal(t, expectedRoot, payment.Hash(recovery.State.GetHeader().ComputeRoot()).String())
+	for _, voidedPayer := range voidedPayers {
 		require.Equal(t, ledger.Account{Balance: genesis.TestWalletBalance, NextSequence: 1}, recovery.State.GetAccount(voidedPayer))
 	}
 
@@ -102,13 +132,14 @@ func TestDirectoryOfVersion2KeepsItsVoidsAndIsMigrated(t *testing.T) {
 		MaxMessageBytes: 1400, Certificate: recovery.Certificate, Records: recovery.Records,
 	})
 	require.NoError(t, err)
-	for wallet, expected := range map[uint32]ledger.Account{0: {Balance: genesis.TestWalletBalance - 500, NextSequence: 2}, 3: {Balance: genesis.TestWalletBalance, NextSequence: 1}} {
+	for wallet, expected := range expectedAccounts {
 		account, _ := restored.GetAccount(recovery.State.GetKey(wallet))
 		require.Equal(t, expected, account, "the write-ahead log has a decision about wallet %d", wallet)
 	}
 
-	// That release takes a witness or a later proposal version for damage, and would truncate the log.
+	// That release takes a later batch or proposal version for damage, and would truncate the log.
 	migrated, err := os.ReadFile(filepath.Join(directory, "data", "metadata"))
 	require.NoError(t, err)
 	require.Equal(t, "VLTRDIR\x07", string(migrated[:8]))
+	return network, store
 }
