@@ -43,7 +43,7 @@ type paymentBenchmark struct {
 
 func (*paymentBenchmark) HandleOutcome(*Watch, payment.Outcome) {}
 
-func (*paymentBenchmark) FindSettlement(payment.RequestKey) (ledger.Settlement, bool) {
+func (*paymentBenchmark) FindSettlement(payment.RequestKey, uint64) (ledger.Settlement, bool) {
 	return ledger.Settlement{}, false
 }
 

@@ -60,13 +60,13 @@ func (f *fixture) FindSpend(coin payment.Coin) (payment.ID, uint64, bool) {
 	return spend.Payment.ID, spend.Epoch, true
 }
 
-func (f *fixture) FindSettlement(key payment.RequestKey) (ledger.Settlement, bool) {
+func (f *fixture) FindSettlement(key payment.RequestKey, lastNumber uint64) (ledger.Settlement, bool) {
 	for _, applied := range f.history {
 		if applied.Payment.GetRequestKey() == key {
 			return ledger.NewSettlement(applied.Payment, applied.Epoch), true
 		}
 	}
-	return ledger.Settlement{}, !f.hasHistoryGap && key.LastEpoch <= f.state.GetHeader().Number
+	return ledger.Settlement{}, !f.hasHistoryGap && lastNumber <= f.state.GetHeader().Number
 }
 
 func (f *fixture) HandleOutcome(watch *Watch, outcome payment.Outcome) {

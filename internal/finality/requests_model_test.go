@@ -111,9 +111,6 @@ func TestRangedPaymentsMatchTheNaiveModel(t *testing.T) {
 		}
 		for _, result := range f.results {
 			settler := model.settlers[result.watch.Payment.GetRequestKey()]
-			if result.outcome.Status == payment.StatusPending && result.watch.Payment.IsVoid() && !settler.HasSameRequest(result.watch.Payment) {
-				continue // The history has no row for a replaced request, and the record does not tell a void from a replacement.
-			}
 			require.Equal(t, model.getStatus(result.watch.Payment), result.outcome.Status, "seed %d", seed)
 			if result.outcome.Status.IsPaid() {
 				require.Equal(t, ledger.NewSettlement(settler, result.outcome.Epoch), result.watch.Settlement, "seed %d", seed)

@@ -96,12 +96,15 @@ func (w *Watcher) checkAppliedRequest(watch *Watch, applied *ledger.Header) {
 	}
 }
 
-// lookUpRequest runs inside a job. The status is pending if the history lacks a checkpoint that can have settled the request.
-func (w *Watcher) lookUpRequest(watched *lane.Payment) (payment.Outcome, ledger.Settlement) {
-	settlement, isKnown := w.history.FindSettlement(watched.GetRequestKey())
+// lookUpRequest runs inside a job, for a request that is settled or past its last epoch in snapshot appliedNumber.
+// The status is pending if the history lacks a checkpoint that can have settled the request.
+func (w *Watcher) lookUpRequest(watched *lane.Payment, appliedNumber uint64) (payment.Outcome, ledger.Settlement) {
+	settlement, isKnown := w.history.FindSettlement(watched.GetRequestKey(), min(watched.LastEpoch, appliedNumber))
 	switch {
 	case !isKnown:
 		return payment.Outcome{ID: watched.ID}, ledger.Settlement{}
+	case settlement.State == ledger.RequestUnsettled && appliedNumber < watched.LastEpoch: // The history has no row for a replaced request.
+		settlement = ledger.Settlement{State: ledger.RequestCancelled, Epoch: appliedNumber}
 	case settlement.State == ledger.RequestUnsettled:
 		return newExpiredOutcome(watched, watched.LastEpoch), settlement
 	}

@@ -24,8 +24,8 @@ const (
 type History interface {
 	FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, isKnown bool)
 	// FindSettlement returns the applied payment or void of a request. If there is none, isKnown reports
-	// whether the history has every checkpoint that can have applied one.
-	FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool)
+	// whether the history has every checkpoint up to lastNumber that can have applied one.
+	FindSettlement(key payment.RequestKey, lastNumber uint64) (settlement ledger.Settlement, isKnown bool)
 }
 
 // Listener receives the result of a Watch, once. The status is pending only if the outcome
@@ -298,14 +298,14 @@ func (w *Watcher) startLookup() {
 	if count == 0 {
 		return
 	}
-	watches := slices.Clone(w.lookups[:count])
+	watches, appliedNumber := slices.Clone(w.lookups[:count]), w.tracker.state.GetHeader().Number
 	w.lookups, w.isLookingUp = slices.Delete(w.lookups, 0, count), true
 	w.actions.StartJob(protocol.JobService, func() protocol.Completion {
 		outcomes, settlements := make([]payment.Outcome, count), make([]ledger.Settlement, count)
 		for index, watch := range watches {
 			outcomes[index].ID = watch.Payment.ID
 			if watch.Payment.IsRanged() {
-				outcomes[index], settlements[index] = w.lookUpRequest(watch.Payment)
+				outcomes[index], settlements[index] = w.lookUpRequest(watch.Payment, appliedNumber)
 			} else if spender, epoch, isKnown := w.history.FindSpend(watch.Payment.GetCoin()); isKnown {
 				outcomes[index] = deriveOutcome(watch.Payment, spender, epoch)
 			}

@@ -81,7 +81,7 @@ func (d *testDisk) ClearLostVotes() error {
 	return nil
 }
 
-func (d *testDisk) FindSettlement(key payment.RequestKey) (ledger.Settlement, bool) {
+func (d *testDisk) FindSettlement(key payment.RequestKey, _ uint64) (ledger.Settlement, bool) {
 	for _, transition := range d.transitions {
 		for _, applied := range transition.Applied {
 			if applied.GetRequestKey() == key {

@@ -32,7 +32,7 @@ func TestRestartsAroundTheHeaderUpgradeKeepTheSettledSet(t *testing.T) {
 		for number := uint64(6); number <= lastNumber; number++ {
 			ranged := chain.Checkpoints[number].Applied[slices.IndexFunc(chain.Checkpoints[number].Applied, (*lane.Payment).IsRanged)]
 			require.Equal(t, ledger.RequestPaid, recovery.State.GetRequestState(ranged.PayerIndex, ranged.GetRequestKey()))
-			settlement, _ := store.FindSettlement(ranged.GetRequestKey())
+			settlement, _ := store.FindSettlement(ranged.GetRequestKey(), ranged.LastEpoch)
 			require.Equal(t, ledger.NewSettlement(ranged, number), settlement)
 		}
 	})

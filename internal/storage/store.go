@@ -245,8 +245,8 @@ func (s *Store) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, isKno
 }
 
 // FindSettlement implements finality.History.
-func (s *Store) FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool) {
-	return s.history.FindSettlement(key)
+func (s *Store) FindSettlement(key payment.RequestKey, lastNumber uint64) (settlement ledger.Settlement, isKnown bool) {
+	return s.history.FindSettlement(key, lastNumber)
 }
 
 // FindLeafSequence returns the Sequence of the receipt of an applied payment.

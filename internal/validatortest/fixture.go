@@ -150,6 +150,6 @@ func (f *Fixture) SignPayerVoid(wallet uint64, candidate *lane.Payment) payment.
 }
 
 // FindSettlement implements finality.History, which knows no checkpoint.
-func (*Fixture) FindSettlement(payment.RequestKey) (ledger.Settlement, bool) {
+func (*Fixture) FindSettlement(payment.RequestKey, uint64) (ledger.Settlement, bool) {
 	return ledger.Settlement{}, false
 }

@@ -130,14 +130,14 @@ func (s memoryStore) FindSpend(coin payment.Coin) (id payment.ID, epoch uint64, 
 	return payment.ID{}, 0, false
 }
 
-func (s memoryStore) FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool) {
+func (s memoryStore) FindSettlement(key payment.RequestKey, lastNumber uint64) (settlement ledger.Settlement, isKnown bool) {
 	shared := &s.owner.shard.archive
 	shared.mutex.RLock()
 	defer shared.mutex.RUnlock()
 	if found, isFound := shared.settlements[key]; isFound {
 		return found, s.hasHistory(found.Epoch)
 	}
-	return settlement, s.hasHistory(ledger.GetFirstPayableEpoch(key)) && s.hasHistory(key.LastEpoch)
+	return settlement, s.hasHistory(ledger.GetFirstPayableEpoch(key)) && s.hasHistory(lastNumber)
 }
 
 func (s memoryStore) hasHistory(number uint64) bool {

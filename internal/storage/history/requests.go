@@ -43,11 +43,11 @@ func (h *History) FindLeafSequence(id payment.ID) *uint64 {
 }
 
 // FindSettlement returns the applied payment or void of a request. If there is none, isKnown reports
-// whether the lookup has covered every checkpoint that can have applied one.
-func (h *History) FindSettlement(key payment.RequestKey) (settlement ledger.Settlement, isKnown bool) {
+// whether the lookup has covered every checkpoint up to lastNumber that can have applied one.
+func (h *History) FindSettlement(key payment.RequestKey, lastNumber uint64) (settlement ledger.Settlement, isKnown bool) {
 	row, found, searched := h.findRow(keyKindRequest, getRequestField(key.ID))
 	if row == nil {
-		return settlement, searched.first <= ledger.GetFirstPayableEpoch(key) && key.LastEpoch < searched.next
+		return settlement, searched.first <= ledger.GetFirstPayableEpoch(key) && lastNumber < searched.next
 	}
 	return ledger.Settlement{State: ledger.RequestState(row[stateOffset]), ID: payment.ID(row), Sequence: *getLeafSequence(row), Epoch: found.number}, true
 }

@@ -45,15 +45,15 @@ func TestHistoryHasTheSettlementsAndLeavesOfRangedPayments(t *testing.T) {
 			require.Equal(t, merkle.Build(leaves).GetPath(index), path)
 			require.Equal(t, spend.GetLeafSequence(), history.FindLeafSequence(spend.ID))
 			if spend.IsRanged() {
-				settlement, isKnown := history.FindSettlement(spend.GetRequestKey())
+				settlement, isKnown := history.FindSettlement(spend.GetRequestKey(), spend.LastEpoch)
 				require.True(t, isKnown)
 				require.Equal(t, ledger.NewSettlement(spend, 2), settlement)
 			}
 		}
-		for lastEpoch, expected := range map[uint64]bool{testLastEpoch: true, testLastEpoch + 1: false} {
-			settlement, isKnown := history.FindSettlement(payment.RequestKey{ID: payment.RequestID{7}, LastEpoch: lastEpoch})
+		for lastNumber, expected := range map[uint64]bool{testLastEpoch: true, testLastEpoch + 1: false} {
+			settlement, isKnown := history.FindSettlement(payment.RequestKey{ID: payment.RequestID{7}, LastEpoch: 9}, lastNumber)
 			require.Zero(t, settlement)
-			require.Equal(t, expected, isKnown, "last epoch %d", lastEpoch)
+			require.Equal(t, expected, isKnown, "lastNumber %d", lastNumber)
 		}
 	}
 }
@@ -62,7 +62,7 @@ func TestHistoryHasTheSettlementsAndLeavesOfRangedPayments(t *testing.T) {
 func TestIncompleteHistoryShowsNoRequestAsUnpaid(t *testing.T) {
 	paid := drawMixedPayments(1, 3)[2]
 	checkRequest := func(history *History, cause any) {
-		settlement, isKnown := history.FindSettlement(paid.GetRequestKey())
+		settlement, isKnown := history.FindSettlement(paid.GetRequestKey(), paid.LastEpoch)
 		require.True(t, !isKnown || settlement == ledger.NewSettlement(paid, 2), "%v: %+v", cause, settlement)
 	}
 	entry, _ := encodeEntry(nil, 2, Summary{}, []*lane.Payment{paid})
