@@ -189,6 +189,15 @@ func TestOfflineExactPaymentFollowsVerifiedRangedOnes(t *testing.T) {
 	})
 }
 
+func TestExactPaymentLeavesNoCoinToAReplacedSale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), routeRequests("/v1/outcomes", serveBadGateway, f.serveHonestly))
+		requireSign(t, wallet, newRangedRequest(50, 1), 0)
+		requirePaid(t, wallet, newRangedRequest(1, 2), false)
+		requireSend(t, wallet, newRequest(1, 3), "final", 1)
+	})
+}
+
 // KB180
 func TestClaimedSequenceNumberSelectsNoCoin(t *testing.T) {
 	for _, forged := range []uint64{0, 2, 5000, 1<<64 - 1} {

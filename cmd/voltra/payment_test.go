@@ -182,6 +182,7 @@ func checkTwoDevices(f *payerFixture) {
 	abandoned := f.signPayment("abandoned.json", createRangedRequest(), offline)
 	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", f.signPayment("offline.json", createRangedRequest(), offline))
 	f.requireOutput(cli.ExitRefused, `"refused"`, "payment", "submit", abandoned)
+	f.requireOutput(cli.ExitSuccess, "", "receipt", "fetch", f.getPath("first.json"), "--request", request)
 	f.requireOutput(cli.ExitSuccess, `"repeat": true`, "payment", "submit", f.getPath("first.json"))
 	f.requireShopBalance(300)
 }

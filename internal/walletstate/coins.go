@@ -69,9 +69,10 @@ func (m *Machine) isClosed(candidate *entry) bool {
 func (m *Machine) findFreeSequence() (sequence uint64, behindGap []*entry) {
 	sequence = max(m.counters.SpentCount, m.counters.AssumedCount)
 	for index, open := range m.unresolved {
+		isProbablyReplaced := open.IsVoidUnknown && open.Signed.IsRanged() // A replacement spends no coin of its own.
 		if minSequence := open.getMinSequence(); minSequence > sequence {
 			return sequence, m.unresolved[index:]
-		} else if minSequence >= max(m.counters.BaseCount, m.counters.AssumedCount) && !m.isClosed(open) {
+		} else if minSequence >= max(m.counters.BaseCount, m.counters.AssumedCount) && !m.isClosed(open) && !isProbablyReplaced {
 			sequence++
 		}
 	}

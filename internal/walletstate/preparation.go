@@ -152,7 +152,7 @@ func (p *purchase) findBlocker(m *Machine) (*entry, Failure) {
 		case m.isKept(open) && open.callTaskCount == 0 && p.isBlockedByKept(open):
 			return open, FailureEarlierKept
 		case m.isAbandoned(open) && open.callTaskCount == 0 && !p.isRanged(),
-			open.IsVoidUnknown && isExpired(m.now, open.Signed.ExpiresAt) && !p.isRanged(): // Any earlier refusal has spent the coin (R6).
+			open.IsVoidUnknown && !open.Signed.IsRanged() && isExpired(m.now, open.Signed.ExpiresAt) && !p.isRanged(): // Any earlier refusal has spent the coin (R6).
 			return open, FailureEarlierUncancelled
 		}
 	}

@@ -112,7 +112,9 @@ func (m *Machine) handleMissingOutcome(subject *entry, isForgotten bool) {
 		return later.callTaskCount > 0 && later.getMinSequence() > max(subject.getMinSequence(), m.counters.SpentCount)
 	}
 	if subject.isForgotten = isForgotten; isForgotten {
-		m.proveClosed(subject, queryTimeout)
+		if !subject.Signed.IsRanged() || isExpired(m.now, subject.Signed.ExpiresAt) {
+			m.proveClosed(subject, queryTimeout)
+		}
 		m.discardForgotten()
 	} else if subject.taskCount == 0 && m.chooseBackgroundTask(subject) == TaskSubmit && slices.ContainsFunc(m.unresolved, isAwaitedBy) {
 		m.startBackgroundTask(subject, TaskSubmit)
