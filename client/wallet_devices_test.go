@@ -193,6 +193,7 @@ func TestExactPaymentLeavesNoCoinToAReplacedSale(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), routeRequests("/v1/outcomes", serveBadGateway, f.serveHonestly))
 		requireSign(t, wallet, newRangedRequest(50, 1), 0)
+		time.Sleep(time.Second)
 		requirePaid(t, wallet, newRangedRequest(1, 2), false)
 		requireSend(t, wallet, newRequest(1, 3), "final", 1)
 	})

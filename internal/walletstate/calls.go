@@ -27,8 +27,8 @@ func (e PollCall) applyTo(m *Machine) {
 
 // findWaitEnd returns the time until which a call waits for the background tasks of the selected entries, or false if it does not.
 func (m *Machine) findWaitEnd(isSelected func(*entry) bool) (end time.Time, isWaiting bool) {
-	for _, open := range m.unresolved {
-		if open.taskCount > open.callTaskCount && open.awaitedUntil.After(end) && isSelected(open) {
+	for open := range m.unattended {
+		if open.taskCount > 0 && open.awaitedUntil.After(end) && isSelected(open) {
 			end = open.awaitedUntil
 		}
 	}

@@ -38,6 +38,10 @@ type Machine struct {
 	counters, storedCounters Counters
 	// unresolved holds the entries for which isUnresolved is true, ordered by getMinSequence and then by age.
 	unresolved []*entry
+	// Among those, unattended holds the entries without a task of a call, and exactCount counts the exact payments.
+	// They save the scans of unresolved while all payments are in flight.
+	unattended map[*entry]struct{}
+	exactCount int
 	// sales holds the latest payment of each request with a reference, until DropSettled removes it.
 	sales map[SaleKey]*entry
 	// refusedFillerExpiry is the latest expiry of a refused filler. Another one with that expiry would be refused too.
@@ -57,7 +61,7 @@ type Machine struct {
 func New(config Config, content Content) *Machine {
 	m := &Machine{
 		config: config, counters: content.Counters, storedCounters: content.Counters,
-		sales: map[SaleKey]*entry{}, calls: map[CallID]call{}, tasks: map[TaskID]runningTask{},
+		unattended: map[*entry]struct{}{}, sales: map[SaleKey]*entry{}, calls: map[CallID]call{}, tasks: map[TaskID]runningTask{},
 	}
 	entries := map[payment.Signature]*entry{}
 	for _, record := range content.Records {
@@ -102,11 +106,27 @@ func (m *Machine) storeRecord(changed *entry, record Record) {
 func (m *Machine) setRecord(changed *entry, record Record) {
 	wasUnresolved := changed.isUnresolved()
 	changed.Record = record
-	if wasUnresolved && !record.isUnresolved() {
+	m.updateUnattended(changed)
+	if wasUnresolved == record.isUnresolved() {
+		return
+	}
+	previousCount := len(m.unresolved)
+	if wasUnresolved {
 		index := slices.Index(m.unresolved, changed)
 		m.unresolved = slices.Delete(m.unresolved, index, index+1)
-	} else if !wasUnresolved && record.isUnresolved() {
+	} else {
 		m.unresolved = slices.Insert(m.unresolved, m.countUnresolvedUpTo(record.getMinSequence()), changed)
+	}
+	if !record.Signed.IsRanged() {
+		m.exactCount += len(m.unresolved) - previousCount
+	}
+}
+
+func (m *Machine) updateUnattended(changed *entry) {
+	if changed.isUnresolved() && changed.callTaskCount == 0 {
+		m.unattended[changed] = struct{}{}
+	} else {
+		delete(m.unattended, changed)
 	}
 }
 

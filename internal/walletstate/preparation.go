@@ -71,13 +71,14 @@ func (p *purchase) isReadDue(m *Machine) bool {
 		return false
 	}
 	return p.IsHandOver || !m.now.Before(m.account.readDueTime) || m.counters.mayBeTooLow() ||
-		slices.ContainsFunc(m.unresolved, func(open *entry) bool { return open.taskCount == 0 && !m.isClosed(open) })
+		len(m.unattended) > 0 && slices.ContainsFunc(m.unresolved, func(open *entry) bool { return open.taskCount == 0 && !m.isClosed(open) })
 }
 
 func (p *purchase) startEarlierTasks(m *Machine) {
 	p.earlierDeadline = m.now.Add(p.getEarlierTimeout(m))
-	if p.IsHandOver && !p.isOnline {
-		return // The shop has a connection, and earlier shops have probably submitted their payments.
+	// Without a connection, a payment for a shop assumes that earlier shops have submitted theirs.
+	if len(m.unattended) == 0 || p.IsHandOver && !p.isOnline {
+		return
 	}
 	var replaced []*entry
 	if !p.IsHandOver && p.isRanged() && p.chooseMinSequence(m) == m.counters.SpentCount { // No coin has to be spent before the new payment.
@@ -142,7 +143,7 @@ func (p *purchase) isBlockedByKept(kept *entry) bool {
 
 // findBlocker returns an earlier payment behind which a new one could not become final, or nil.
 func (p *purchase) findBlocker(m *Machine) (*entry, Failure) {
-	if p.existing != nil || p.IsHandOver && !p.isOnline {
+	if len(m.unattended) == 0 || p.existing != nil || p.IsHandOver && !p.isOnline {
 		return nil, FailureNone
 	}
 	_, behindGap := m.findFreeSequence()
@@ -163,6 +164,9 @@ func (p *purchase) findBlocker(m *Machine) (*entry, Failure) {
 // is refused if the ranged payment takes its coin. A payment for a shop does not depend on a background submission.
 func (p *purchase) chooseMinSequence(m *Machine) uint64 {
 	minSequence := m.counters.SpentCount
+	if m.exactCount == 0 {
+		return minSequence
+	}
 	_, behindGap := m.findFreeSequence()
 	for _, open := range m.unresolved[:len(m.unresolved)-len(behindGap)] {
 		if open.Signed.IsRanged() || open.State != StatePending {
@@ -177,14 +181,14 @@ func (p *purchase) chooseMinSequence(m *Machine) uint64 {
 
 // listReplaceable returns the newest abandoned ranged payments that a new ranged payment cancels when it applies.
 func (p *purchase) listReplaceable(m *Machine) (replaceable []*entry) {
-	if !p.isRanged() || p.existing != nil {
+	if len(m.unattended) == 0 || !p.isRanged() || p.existing != nil {
 		return nil
 	}
 	// A later last epoch could make the new payment invalid.
 	maxLastEpoch := max(p.Request.LastEpoch, min(m.counters.HighestEpoch, p.Request.LastEpoch)+payment.MaxLifetimeEpochs)
 	for _, open := range slices.Backward(m.unresolved) {
 		lastEpoch := open.Signed.LastEpoch
-		if m.isAbandoned(open) && open.Signed.IsRanged() && len(replaceable) < payment.MaxReplacedRequests &&
+		if m.isAbandoned(open) && open.callTaskCount == 0 && open.Signed.IsRanged() && len(replaceable) < payment.MaxReplacedRequests &&
 			lastEpoch <= maxLastEpoch && lastEpoch+payment.MaxLifetimeEpochs >= p.Request.LastEpoch {
 			replaceable = append(replaceable, open)
 		}

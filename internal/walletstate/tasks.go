@@ -30,6 +30,7 @@ func (m *Machine) startTask(subject *entry, task Task) {
 	m.actions.Tasks = append(m.actions.Tasks, task)
 	if subject.taskCount++; task.Call != 0 {
 		subject.callTaskCount++
+		m.updateUnattended(subject)
 	}
 }
 
@@ -92,6 +93,7 @@ func (e PaymentTaskEnded) applyTo(m *Machine) {
 	subject := task.entry
 	if subject.taskCount--; task.call != 0 {
 		subject.callTaskCount--
+		m.updateUnattended(subject)
 	}
 	switch {
 	case e.Status == payment.StatusPending:
