@@ -88,7 +88,7 @@ func (f genesisFlags) parseOptions() (options genesis.Options, err error) {
 			return options, fmt.Errorf("--time is %q, expected RFC 3339 such as 2026-01-31T09:00:00Z", f.time)
 		}
 	}
-	// Checkpoint times never decrease (R11), so under a future genesis every new payment would be expired.
+	// The time floor never decreases (R11), so under a future genesis every new payment would be expired.
 	if genesisTime.After(time.Now()) || genesisTime.Unix() < 0 {
 		return options, fmt.Errorf("--time is %s, expected a time from 1970 to now", f.time)
 	}

@@ -95,10 +95,12 @@ func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bun
 	}
 	prepared := protocol.Memoize(cache, "checkpoint/input", func() protocol.Hash { return proposal.Hash }, func() result {
 		batches, err := DecodeBatches(members, state, bundle.Batches, decoded)
+		timeMillis, floorMillis := computeTimes(previous, proposal)
 		return result{ledger.Input{
 			Key:             proposal.Hash,
-			TimeMillis:      max(proposal.MedianClockMillis, previous.TimeMillis), // R11
-			TimeFloorMillis: proposal.MedianClockMillis,
+			TimeMillis:      timeMillis,
+			TimeFloorMillis: floorMillis,
+			UpgradesHeader:  proposal.UpgradesHeader,
 			Schedule:        computeSchedule(members, previous, proposal),
 			Eligible:        proposal.ListPayments(batches),
 		}, err}
@@ -107,6 +109,16 @@ func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bun
 		return nil, prepared.err
 	}
 	return state.Prepare(prepared.input), nil
+}
+
+// computeTimes applies R11 to the checkpoint after previous. The ledger keeps the time floor from decreasing.
+// A header of version 1 has no floor, so its time never decreases.
+func computeTimes(previous *ledger.Header, proposal *Proposal) (timeMillis, floorMillis uint64) {
+	if !proposal.UpgradesHeader && !previous.IsVersion2() {
+		timeMillis = max(proposal.MedianClockMillis, previous.TimeMillis)
+		return timeMillis, timeMillis
+	}
+	return proposal.MedianClockMillis, min(proposal.MedianSteadyClockMillis, proposal.MedianClockMillis)
 }
 
 // DecodeBatches decodes batches of the epoch after state, unless decoded has them. The result

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 	"unsafe"
@@ -10,13 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/fastpath"
-	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/knownbug"
-	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
 )
+
+const longClockFault = 15 * time.Minute
 
 // restartWithOffsets stops all validators for downtime, and starts the first runningCount. The first offsetCount have a clock offset.
 func (n *testNetwork) restartWithOffsets(downtime time.Duration, runningCount, offsetCount int, offset time.Duration) {
@@ -62,20 +59,10 @@ func TestPaymentIsFinalAfterMostClocksWereAhead(t *testing.T) {
 }
 
 func TestCheckpointTimeReturnsAfterAllValidatorsStartedAhead(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	n.restartWithOffsets(0, 5, 5, 24*time.Hour)
 	n.waitForCheckpoint(0, n.replicas[0].header.Number+3)
 	n.restartWithOffsets(0, 5, 0, 0)
-	n.requireCheckpointLead(0)
-}
-
-func TestClocksAheadMoveNoCheckpointTimeInSampledNetwork(t *testing.T) {
-	t.Parallel()
-	n := newTestNetwork(t, sampledValidatorCount)
-	n.restartWithOffsets(time.Hour, sampledValidatorCount, sampledValidatorCount*3/5, 24*time.Hour)
 	n.requireCheckpointLead(0)
 }
 
@@ -98,9 +85,6 @@ func startNetworkWithMonotonicClock(t *testing.T, validatorCount int) *testNetwo
 }
 
 func TestShortStepOfAllClocksMovesNoCheckpointTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
-		return
-	}
 	n := startNetworkWithMonotonicClock(t, 5)
 	n.now = stepWallClock(t, n.now, 24*time.Hour)
 	n.runFor(time.Minute)
@@ -114,9 +98,6 @@ func TestCheckpointTimeFollowsACorrectionOfAllClocks(t *testing.T) {
 			n := startNetworkWithMonotonicClock(t, test.validatorCount)
 			clear(n.replicas[test.runningCount:])
 			n.now = stepWallClock(t, n.now, time.Hour)
-			if test.runningCount < test.validatorCount {
-				n.runFor(2 * clockRenewalTimeout)
-			}
 			n.requireCheckpointLead(0)
 		})
 	}
@@ -165,63 +146,10 @@ func TestSlowFifthDelaysNoJumpInSampledNetwork(t *testing.T) {
 	n.requireCheckpointLead(0)
 }
 
-// Three of ten clocks that have missed an outage look like seven clocks ahead.
-func TestClocksBehindOnlyDelayAJump(t *testing.T) {
-	t.Parallel()
-	n := startSettledNetwork(t, 10)
-	n.restartWithOffsets(time.Hour, 10, 3, -time.Hour)
-	n.runFor(maxJumpDelay - time.Minute)
-	n.requireCheckpointLead(-time.Hour)
-	n.runFor(2 * time.Minute)
-	n.requireCheckpointLead(0)
-}
-
 func TestCheckpointTimeFollowsAnOutageWithMostClocksRight(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB34", "seconds by which the checkpoint time is ahead") {
-		return
-	}
 	n := startSettledNetwork(t, 10)
 	n.restartWithOffsets(time.Hour, 10, 3, -time.Hour)
 	n.requireCheckpointLead(0)
-}
-
-// The checkpoint time does not expire the payment, and neither does the clock of its gateway.
-func TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed(t *testing.T) {
-	for _, test := range []struct{ validatorCount, behindCount int }{{5, 2}, {10, 3}, {10, 4}, {sampledValidatorCount, sampledValidatorCount * 2 / 5}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			t.Parallel()
-			n := newTestNetwork(t, test.validatorCount)
-			expired := n.createPayment(1, 10)
-			n.restartWithOffsets(time.Hour, test.validatorCount, test.behindCount, -time.Hour)
-			n.requireCheckpointLead(-time.Hour)
-			n.replicas[0].Submit(n.getClock(0), gateway.Submission{Payment: expired, Deadline: n.getClock(0).Add(time.Minute)})
-			n.drainOutput(0)
-			valid := n.createPayment(2, 10)
-			n.submitPayment(test.validatorCount-1, valid)
-			require.Equal(t, payment.StatusFinal, n.waitForReply(valid).Outcome.Status)
-			n.requireCheckpointLead(-time.Hour)
-			for index, machine := range n.replicas {
-				require.False(t, machine.tracker.IsSpent(expired), "validator %d", index)
-			}
-		})
-	}
-}
-
-func TestRestartedValidatorOpposesAnExpiredPaymentButNotItsVoid(t *testing.T) {
-	n := newTestNetwork(t, 5)
-	expired := n.signTransfer(1, 0, 0, 10)
-	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)
-	n.requireCheckpointLead(-time.Hour)
-	n.runFor(fastpath.RefreshInterval) // The batcher seals its empty batch, so that the next one is no fork.
-	n.startValidator(4)
-	open := n.replicas[0].getOpenEpoch()
-	n.deliverToAll(open.GetNumber(), slices.IndexFunc(open.GetBatchers(), func(batcher protocol.ValidatorIndex) bool { return batcher != 4 }), *expired)
-	require.NotEmpty(t, listConfidences(n.replicas[0], expired))
-	require.Empty(t, listConfidences(n.replicas[4], expired), "entries that the restarted validator does not oppose")
-	void, err := testSecret.SignVoid(n.genesis.NetworkID, &expired.Signed)
-	require.NoError(t, err)
-	n.submitVoid(3, void)
-	n.expectOutcome(expired, payment.StatusRefused, 5*time.Second)
 }
 
 func TestClocksAheadOfMostOthersOpposeNoPayment(t *testing.T) {
@@ -233,9 +161,9 @@ func TestClocksAheadOfMostOthersOpposeNoPayment(t *testing.T) {
 	n.expectOutcome(spend, payment.StatusFinal, 2*time.Second)
 }
 
-func TestReplacedReportOmitsAContradictedJump(t *testing.T) {
-	n := startSettledNetwork(t, 5)
-	n.restartWithOffsets(0, 5, 3, 24*time.Hour)
+func TestReplacedReportHasTheNetworkClock(t *testing.T) {
+	n := startSettledNetwork(t, 10)
+	n.restartWithOffsets(0, 10, 4, 24*time.Hour)
 	n.requireCheckpointLead(0)
 	n.isLost = isKind(checkpoint.KindReport)
 	n.runFor(5 * time.Second)
@@ -246,5 +174,7 @@ func TestReplacedReportOmitsAContradictedJump(t *testing.T) {
 		n.drainOutput(index)
 	}
 	n.isLost = nil
-	n.requireCheckpointLead(0)
+	clear(n.replicas[7:])
+	n.runCheckpointCount(0, 1)
+	require.Less(t, n.getCheckpointLead(n.now).Abs(), time.Minute)
 }

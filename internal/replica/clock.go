@@ -11,7 +11,7 @@ const maxMeasuredEpochDuration = 10 * time.Second
 func (r *Replica) HandleSuspend() {
 	r.reads.HandleSuspend()
 	r.reportedAt = time.Time{}
-	clear(r.reportClock.readings)
+	r.networkClock.ForgetPeerClocks()
 }
 
 // measureClockOffset compares this validator's report with the time of the applied checkpoint, the median of all reports.

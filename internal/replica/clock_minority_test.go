@@ -25,7 +25,7 @@ func TestMinorityOfClocksNeverMovesTheCheckpointTime(t *testing.T) {
 	t.Parallel()
 	n := startNetworkWithMinorityOfReports(t)
 	n.restartWithOffsets(0, 10, 4, 24*time.Hour)
-	n.runFor(maxJumpDelay + time.Minute)
+	n.runFor(longClockFault + time.Minute)
 	n.requireCheckpointLead(0)
 }
 
@@ -35,10 +35,7 @@ func TestCosignerLetsNoMinorityOfClocksMoveTheCheckpointTime(t *testing.T) {
 }
 
 func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
-		return
-	}
-	requireNoJumpWithACosigner(t, maxJumpDelay+time.Minute)
+	requireNoJumpWithACosigner(t, longClockFault+time.Minute)
 }
 
 // requireNoJumpWithACosigner restarts a validator after another has been down for downtime.
@@ -46,7 +43,7 @@ func TestHalfOfTheRunningClocksNeverMoveTheCheckpointTime(t *testing.T) {
 func requireNoJumpWithACosigner(t *testing.T, downtime time.Duration) {
 	n := startSettledNetwork(t, 5)
 	n.restartWithOffsets(0, 5, 2, 24*time.Hour)
-	n.runFor(maxJumpDelay + time.Minute)
+	n.runFor(longClockFault + time.Minute)
 	n.replicas[4] = nil
 	n.runFor(downtime)
 	n.requireCheckpointLead(0)
@@ -72,7 +69,7 @@ func TestCutLinkBetweenRightClocksAdmitsNoExpiredPayment(t *testing.T) {
 	n.isLost = func(message delivery) bool { return message.from+message.to == 7 }
 	n.runFor(time.Minute)
 	expired := n.submitExpiredPayment(time.Hour)
-	n.runFor(maxJumpDelay - 3*time.Minute)
+	n.runFor(longClockFault - 3*time.Minute)
 	require.False(t, n.replicas[0].tracker.IsSpent(expired))
 	n.requireCheckpointLead(0)
 }
@@ -103,9 +100,6 @@ func TestMinorityOfClocksMakesNoJumpAfterADrift(t *testing.T) {
 }
 
 func TestDriftOfAMinorityOfClocksMovesNoCheckpointTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
-		return
-	}
 	n := startNetworkWithMinorityOfReports(t)
 	n.driftClocks(4, time.Minute)
 	n.requireCheckpointLead(0)
@@ -120,7 +114,7 @@ func TestClocksOfStoppedValidatorsSupportNoJump(t *testing.T) {
 	n.runFor(20 * time.Second)
 	clear(n.replicas[4:6])
 	n.dropReports(9, len(n.replicas))
-	n.runFor(maxJumpDelay + time.Minute)
+	n.runFor(longClockFault + time.Minute)
 	n.requireCheckpointLead(0)
 	spend := n.createPayment(1, 10)
 	n.submitPayment(6, spend)
@@ -131,7 +125,7 @@ func TestBriefMajorityOfClocksMovesNoCheckpointTime(t *testing.T) {
 	t.Parallel()
 	n := startSettledNetwork(t, 11)
 	n.restartWithOffsets(0, 11, 5, 24*time.Hour)
-	n.runFor(maxJumpDelay + time.Minute)
+	n.runFor(longClockFault + time.Minute)
 	clear(n.replicas[9:])
 	n.runFor(time.Minute)
 	n.requireCheckpointLead(0)
@@ -143,11 +137,11 @@ func TestHalfOfMoreThanAQuorumOfClocksOnlyDelayAJump(t *testing.T) {
 	n := startSettledNetwork(t, 10)
 	n.restartWithOffsets(time.Hour, 8, 4, -time.Hour)
 	n.dropReports(0, 1)
-	n.runFor(maxJumpDelay + time.Minute)
+	n.runFor(longClockFault + time.Minute)
 	n.requireCheckpointLead(0)
 }
 
-// Two clocks miss an outage, and the three that have it differ by more than maxClockLead.
+// Two clocks miss an outage, and the three that have it differ by 7 s.
 func TestSpreadOfRightClocksAdmitsNoExpiredPayment(t *testing.T) {
 	for _, slowOffset := range []time.Duration{-time.Hour, -25 * time.Hour} {
 		t.Run(slowOffset.String(), func(t *testing.T) {
@@ -155,14 +149,14 @@ func TestSpreadOfRightClocksAdmitsNoExpiredPayment(t *testing.T) {
 			n := startSettledNetwork(t, 5)
 			n.restartWithOffsets(time.Hour, 3, 2, slowOffset)
 			for index := 3; index < 5; index++ {
-				n.clockOffsets[index] = maxClockLead + 2*time.Second
+				n.clockOffsets[index] = 7 * time.Second
 				n.startValidator(index)
 			}
 			n.runFor(3 * time.Minute)
 			expired := n.submitExpiredPayment(time.Hour)
 			n.runFor(time.Minute)
 			require.False(t, n.replicas[0].tracker.IsSpent(expired))
-			n.runFor(maxJumpDelay - 3*time.Minute)
+			n.runFor(longClockFault - 3*time.Minute)
 			n.requireCheckpointLead(0)
 		})
 	}
@@ -181,19 +175,16 @@ func TestMinorityOfClocksReportsOnlyTheJumpOfTheMedian(t *testing.T) {
 	t.Parallel()
 	n := startSettledNetwork(t, 5)
 	n.startWithOffsets(0, 24*time.Hour, 24*time.Hour, 0, 0, 7*time.Second)
-	for range maxJumpDelay/time.Second + 60 {
+	for range longClockFault/time.Second + 60 {
 		n.runFor(time.Second)
-		require.WithinDuration(t, n.now, n.replicas[0].chooseReportTime(n.getClock(0)), time.Minute)
+		require.WithinDuration(t, n.now, time.UnixMilli(int64(n.replicas[0].buildTimedReport(n.getClock(0)).ClockMillis)), time.Minute)
 	}
 }
 
 func TestBriefTieAfterAJumpOfTheMedianMovesNoCheckpointTime(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB255", "seconds by which the checkpoint time is ahead") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	n.startWithOffsets(0, 24*time.Hour, 24*time.Hour, 0, 0, 7*time.Second)
-	n.runFor(maxJumpDelay - 20*time.Second)
+	n.runFor(longClockFault - 20*time.Second)
 	n.replicas[4] = nil
 	n.runFor(35 * time.Second)
 	n.startValidator(3)
@@ -201,9 +192,6 @@ func TestBriefTieAfterAJumpOfTheMedianMovesNoCheckpointTime(t *testing.T) {
 }
 
 func TestRightClocksWithoutALinkAdmitNoExpiredPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB34", "the expired payment is final") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	n.isLost = func(message delivery) bool { return message.from+message.to == 7 }
 	n.restartWithOffsets(time.Hour, 5, 2, -time.Hour)

@@ -19,6 +19,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/networktime"
 	"voltra.dev/voltra/internal/payerchain"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
@@ -66,8 +67,9 @@ type Replica struct {
 	peers []peerState
 	idle  idleState
 
-	reportClock reportClock
-	outageVoids outageVoidState
+	networkClock *networktime.Clock
+	steadyClock  *networktime.SteadyClock
+	outageVoids  outageVoidState
 
 	// checkpointParts outlives the coordinators that serve it.
 	checkpointParts *checkpoint.RequestQueue
@@ -112,7 +114,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict,
 	}
 	r.checkpointParts = checkpoint.NewRequestQueue(r.members.CountBudgetedValidators())
-	r.reportClock = newReportClock(now, r.header.TimeMillis)
+	r.networkClock = networktime.NewClock(now, &members.Parameters)
+	r.steadyClock = networktime.NewSteadyClock(now, r.header.GetTimeFloorMillis(1), maxMeasuredEpochDuration)
 	var err error
 	if r.recovery, err = r.newRecovery(now, len(records) > 0); err != nil {
 		return nil, err
@@ -212,7 +215,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		if ack, isValid := r.leases.HandleAck(now, from, message); isValid {
 			r.reads.RecordLeaseAck(now, from, ack)
 			r.downloader.RecordClaim(now, from, ack.CertificateNumber)
-			r.reportClock.recordPeerClock(now, from, ack.UnixMillis)
+			r.networkClock.RecordPeerClock(now, from, ack.RequestedAt, ack.UnixMillis)
 		}
 	case wire.KindReadPoll:
 		r.reads.HandlePollRequest(now, from, message)
@@ -260,7 +263,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.recordOutageVoids(now)
 	r.recovery.TickRestart(now)
 	r.reads.Tick(now)
-	r.reportClock.recordCheckpoint(now, r.header.TimeMillis)
+	r.steadyClock.RecordFloor(now, r.header.GetTimeFloorMillis(1))
 	if r.reads.IsIsolated() {
 		r.gateway.ExpireRequests(now)
 	}

@@ -1,5 +1,9 @@
 # KB255: a minority of wrong clocks moved the checkpoint time
 
+The network clock has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** wrong dates while half of the clocks are wrong (`TestClocksOfStoppedValidatorsSupportNoJump`).
+
+## The first fix
+
 **Found by** a model tester, on five validator processes. **Partly fixed.**
 
 **Symptom.** Two of five clocks were a day ahead for 15 minutes, one right validator was down and another restarted. The checkpoint time moved a day ahead for good, and new payments were refused as expired.

@@ -1,5 +1,9 @@
 # KB34: clocks that were ahead leave the checkpoint time there
 
+A time floor has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** most clocks are ahead for a whole day (`TestClocksAheadForTheConfirmationPeriodRefuseNoPayment`).
+
+## The first fix
+
 **Found** by a model tester, with the lab's clock offsets. Three of five validators ran for 10 s with clocks a day ahead. After the correction, new payments were refused as expired.
 
 **Cause.** The checkpoint time is the median of the reports' clocks, and never decreases (R11).

@@ -1,0 +1,53 @@
+# Two clocks: what is revocable, and what is not
+
+**Problem.** One checkpoint time did two jobs. It kept expired payments out of batches, for which it must follow an outage at once. It also refused them, for which it must never decrease.
+So one wrong median was permanent ([KB34](bugs/kb34-clocks-ahead.md), [KB255](bugs/kb255-minority-of-clocks.md)), and four versions of a filter for jumps had each moved the fault elsewhere. Eight tests were expected to fail.
+A model reviewer then found a fault with all clocks right: after an outage of an hour, a faulty batcher got votes for a payment 59 minutes after its expiry, because votes were withheld only while the filter saw a jump.
+
+**Design** ([rules and argument](../docs/safety.md#clocks)). The time is the plain median, and decides only what is revocable. A time floor refuses payments, and advances by monotonic clocks.
+A payment that has expired on arrival never gets a vote. A payment with a last epoch needs no floor, but signed payments of version 1 and a fare that lasts a day have none.
+
+## What refuses a payment without a last epoch
+
+| Option | Result |
+|---|---|
+| Nothing: `expired` is only a decline, and a void gives the refusal | No clock matters at all. But a payment behind a gap or without an account has no void, and would never get an outcome. Programs that wait for `refused` would wait forever |
+| Anyone can void an expired payment | The same gap. Wrong clocks would also let a liar void funded payments, and R14 and R15 would need clocks |
+| The highest time so far | Version 1 payments would not recover from wrong clocks |
+| A floor that gains at most a share s on the monotonic clocks | Clocks that are ahead for d put it s × d ahead, and an outage of length l takes l / s to catch up. At 1%, payments of 5 minutes are falsely refused after 8 hours, and an outage of a day lags for 100 days (calculated) |
+| A floor that never gains | No false refusal, but the lag is the sum of all outages |
+| **A floor that adopts a lead after 24 hours without a break** | Chosen. No false refusal before that, and every lag ends |
+
+Some such limit is unavoidable if a time ever refuses a payment after an outage: clocks that stay ahead give every validator the inputs of an outage. The cost is that refusals as `expired` lag by the downtime for a day after a restart of most validators.
+
+## Which clock withholds a vote
+
+| Option | Result |
+|---|---|
+| The validator's own | Prototyped. Three fast clocks in a bare quorum of seven left a valid payment pending. Ten tests of the checkpoint time failed too, and a minority of clocks can be most of one proposal's reports |
+| Corrected by a majority of the members that respond | Built. Two tests that had passed failed: when right validators stopped or cosigned, the wrong minority of all became half of the rest |
+| The same, computed for each batch | 22 µs and 8 KB with 196 members, on a loaded machine. A report now computes two limits, and a batch only compares |
+| **Corrected by a majority of all known clocks** | Chosen. Stopped validators with wrong clocks still count, which matters only if most of all clocks were wrong |
+
+The earlier readings were dated by their arrival. With a correction in both directions, acks that wait out a pause would have set right clocks back by that pause. So a reading is an interval from the request to the ack.
+
+## What each part gains
+
+| Part | Test that fails without it |
+|---|---|
+| No vote after the expiry | `TestFaultyBatcherChargesNoExpiredPaymentAfterAnOutage` |
+| A time that can decrease, and the floor | `TestTimeCanDecreaseAndTimeFloorCannot`, `TestPaymentIsDeclinedDuringAStepOfAllClocksAndFinalAfterIt` |
+| The correction by the majority | `TestClocksAheadOfMostOthersOpposeNoPayment`, `TestMinorityOfClocksNeverMovesTheTimeFloor` |
+
+Seven of the eight expected failures pass. The thresholds of 5 s and 3 s and the delay of 15 minutes are gone. Dates now follow a wrong majority at once, where the filter held them for 15 minutes if over a fifth of the clocks were right.
+[KB330](bugs/kb330-false-lock-after-outage.md) remains of the faulty batcher's fault.
+
+## Replaced tests
+
+| Test | Reason | Replacement |
+|---|---|---|
+| `TestClocksAheadMoveNoCheckpointTimeInSampledNetwork` | The time follows a majority | `TestClocksAheadRefuseNoPayment`: the same share moves no floor, and a payment from before the fault is final after it |
+| `TestClocksBehindOnlyDelayAJump` | It required the delay of 15 minutes | `TestCheckpointTimeFollowsAnOutageWithMostClocksRight`, with the same clocks |
+| `TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed` | The same | `TestFaultyBatcherChargesNoExpiredPaymentAfterAnOutage`, with the same clocks and a batcher in place of the gateway |
+| `TestRestartedValidatorOpposesAnExpiredPaymentButNotItsVoid` | The same | That test, whose first batches precede any report, and `TestOutageDelaysARefusalAsExpiredButNoCancellation` |
+| `TestReplacedReportOmitsAContradictedJump` | It had a wrong majority | `TestReplacedReportHasTheNetworkClock`, with a minority that is most of the reports |
