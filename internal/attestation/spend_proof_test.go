@@ -130,3 +130,15 @@ func TestFaultyFifthDelaysALargeSpendProofUnderAMinute(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, countAdmittedProofs(t, 400), 10, "honest proofs in 10 minutes")
 }
+
+func TestSpendProofOfARangedSpenderCoversOnlyItsCoin(t *testing.T) {
+	f := newFixture(t)
+	attestor := NewAttestor(f.config)
+	proof := f.applyWithProof(f.CreatePayment(1, validatortest.SetRanged), f.Members.Parameters.Quorum)
+	f.ApplyCheckpoint(f.CreatePayment(1, validatortest.SetSequence(1)))
+	for sequence, expected := range [][]payment.Status{{payment.StatusRefused}, nil} {
+		proof.Spender.Sequence = uint64(sequence)
+		NewSpendProofVerifier(attestor).HandleProof(f.Now, 5, proof.Encode(&f.CreatePayment(1, validatortest.SetSequence(uint64(sequence))).Payment))
+		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
+	}
+}

@@ -129,7 +129,7 @@ type Target struct {
 func New(config Config) *Batcher {
 	validatorCount := len(config.Members.Validators)
 	return &Batcher{
-		config: config, chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries),
+		config: config, chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries, config.Members.LaneCount),
 		shares: newQueueShares(validatorCount), hasForged: make([]bool, validatorCount),
 	}
 }
@@ -254,6 +254,8 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 		switch next.isBehindGap = next.Sequence > chain.NextSequence; {
 		case hasMoved, b.hasForged[next.gateway], target.Rules.CheckEntry(&next.Payment, target.Epoch) != nil, b.chains.IsSettledEarlier(chain, &next.Payment):
 			b.releasePayment(next)
+		case next.Sequence >= chain.NextSequence && b.isSuperseded(target, &next.Payment): // Its gateway forwards it to the sequencer.
+			b.releasePayment(next)
 		case b.isCoinSelected(&next.Payment) || !b.needsEntry(target, &next.Payment):
 			if next.IsRanged() && next.Sequence >= chain.NextSequence { // It takes the following coin once this one is decided.
 				b.blocked = append(b.blocked, next)
@@ -287,6 +289,12 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 	for _, next := range b.skipped {
 		b.requeuePayment(next)
 	}
+}
+
+// isSuperseded reports whether another lane has taken over the numbering of the ranged payments of the payer of candidate.
+func (b *Batcher) isSuperseded(target Target, candidate *lane.Payment) bool {
+	sequencer := b.chains.FindSequencer(candidate)
+	return sequencer != payerchain.NoLane && b.chains.SupersedesLane(sequencer, target.Lane)
 }
 
 // isPayable reports whether the final payments alone fund candidate, whose coin is unspent, and its sequence number is within payerchain.MaxSequenceGap.

@@ -44,7 +44,7 @@ func (f fixture) expectBatch(limit int, expected ...*lane.Payment) {
 	f.t.Helper()
 	f.Now = f.Now.Add(maxReorderTime + time.Millisecond)
 	var packed []lane.Payment
-	target := Target{Epoch: f.Ledger.GetHeader().Number + validatortest.OpenEpoch, IsStalled: f.isStalled, FitCount: f.fitCount, Rules: lane.Rules{MaxBatchPayments: 100, TimeMillis: uint64(f.Now.UnixMilli())}}
+	target := Target{Epoch: f.Ledger.GetHeader().Number + validatortest.OpenEpoch, IsStalled: f.isStalled, FitCount: f.fitCount, Rules: lane.Rules{MaxBatchPayments: 100, MaxBatchRecords: testBatchRecords, TimeMillis: uint64(f.Now.UnixMilli())}}
 	f.batcher.PackPayments(f.Now, target, limit, func(_ time.Time, payments []lane.Payment) { packed = payments })
 	f.RunJobs()
 	if !slices.EqualFunc(packed, expected, func(actual lane.Payment, expected *lane.Payment) bool { return actual.ID == expected.ID }) {

@@ -73,7 +73,7 @@ func NewVoidBatcher(payments *Batcher, guard WitnessSource) *VoidBatcher {
 	config := payments.config
 	return &VoidBatcher{
 		config: config, payments: payments, guard: guard, shares: newQueueShares(len(config.Members.Validators)),
-		hasForged: make([]bool, len(config.Members.Validators)), chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries),
+		hasForged: make([]bool, len(config.Members.Validators)), chains: payerchain.NewCache(config.Ledger, config.Accounts, config.Entries, config.Members.LaneCount),
 	}
 }
 

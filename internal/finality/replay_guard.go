@@ -74,7 +74,7 @@ func (g *ReplayGuard) acceptEntry(epoch *guardedEpoch, entry *lane.Payment) (isA
 	}
 	// An entry that has overtaken its predecessor must not cost the payer's later entries their votes too.
 	epoch.coins.addPayment(entry)
-	if violations != 0 && !g.canFollowLiveEntries(entry) {
+	if violations != 0 && !g.canFollowLiveEntries(entry, epoch.number) {
 		return false
 	}
 	if record := epoch.requests.findRecord(&entry.Payer, entry.GetRequestKey()); record != nil {
@@ -86,10 +86,10 @@ func (g *ReplayGuard) acceptEntry(epoch *guardedEpoch, entry *lane.Payment) (isA
 }
 
 // canFollowLiveEntries reports whether an entry beyond the payer's next coin has a predecessor, and its request no other open coin.
-func (g *ReplayGuard) canFollowLiveEntries(entry *lane.Payment) bool {
+func (g *ReplayGuard) canFollowLiveEntries(entry *lane.Payment, entryEpoch uint64) bool {
 	nextSequence, previous := g.tracker.GetPayer(entry).NextSequence, *entry
 	previous.Sequence--
-	hasPredecessor := false
+	hasPredecessor := entry.Sequence-nextSequence <= g.countOvertakenCoins(entry, entryEpoch)
 	for _, live := range g.tracker.epochs {
 		epoch := &g.epochs[live.number%2]
 		if epoch.number != live.number {
@@ -102,4 +102,13 @@ func (g *ReplayGuard) canFollowLiveEntries(entry *lane.Payment) bool {
 		hasPredecessor = hasPredecessor || epoch.coins.findSpender(&previous) != nil
 	}
 	return hasPredecessor
+}
+
+// countOvertakenCoins returns the tolerated gap before entry. A lane's first batch of the open epoch can overtake its last of the
+// closing one, so each final payment of the payer in the closing epoch permits one missing entry, until it has one in the open epoch.
+func (g *ReplayGuard) countOvertakenCoins(entry *lane.Payment, entryEpoch uint64) uint64 {
+	if closingEpoch := g.tracker.epochs[0].number; entryEpoch == closingEpoch || g.tracker.IsBehindEarlierSpend(entry, closingEpoch) {
+		return 0
+	}
+	return g.tracker.CountRecentSpends(entry)
 }

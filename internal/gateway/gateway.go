@@ -84,7 +84,7 @@ func New(config Config, onReply func(Reply)) *Gateway {
 	return &Gateway{
 		config: config, onReply: onReply, router: newRouter(config.Members.LaneCount, config.Members.CountRepresentedGateways()),
 		byID: map[payment.ID]*trackedPayment{}, payers: map[payment.Address]pendingPayer{}, exemptions: map[exemption]bool{},
-		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
+		chains: payerchain.NewCache(config.Ledger, config.Tracker, config.Voter, config.Members.LaneCount), controller: admissionController{limit: maxTrackedPayments, overload: OverloadLanes},
 		collector: attestation.NewCollector(attestation.CollectorConfig{
 			Members: config.Members, Self: config.Self, Keyring: config.Keyring, Actions: config.Actions, GetHeader: config.Ledger.GetHeader,
 		}),

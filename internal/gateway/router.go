@@ -151,6 +151,22 @@ func (r *router) restoreLanes(now time.Time, neededCount int) {
 	}
 }
 
+// chooseLane is router.chooseLane, unless the payment has a sequencer. All gateways must then agree, so it returns
+// the first untried lane from the sequencer on, and skips only the unresponsive lanes, which they all see.
+func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes uint64) int {
+	sequencer := g.chains.FindSequencer(candidate)
+	if sequencer == payerchain.NoLane {
+		return g.router.chooseLane(now, candidate, triedLanes)
+	}
+	for step := range g.router.lanes {
+		laneIndex := (sequencer + step) % len(g.router.lanes)
+		if triedLanes&(1<<laneIndex) == 0 && g.router.countMissedRounds(laneIndex) < silentRounds {
+			return laneIndex
+		}
+	}
+	return sequencer
+}
+
 // chooseLane returns the payer's first lane that is neither in the bit set triedLanes nor avoided.
 // Every gateway has the same order for one payer, and the orders spread an avoided lane's load evenly.
 func (r *router) chooseLane(now time.Time, candidate *lane.Payment, triedLanes uint64) int {

@@ -120,7 +120,7 @@ func (g *Gateway) followVoid(now time.Time, void *trackedVoid) {
 	if void.triedLanes == 1<<len(g.router.lanes)-1 {
 		void.triedLanes = 0
 	}
-	laneIndex := g.router.chooseLane(now, &void.entry, void.triedLanes)
+	laneIndex := g.chooseLane(now, &void.entry, void.triedLanes)
 	void.triedLanes |= 1 << laneIndex
 	g.editPayer(&void.entry, func(payer *pendingPayer) { payer.voidLane, payer.voidForwardedAt = laneIndex, now })
 	g.config.Actions.Send(batcher.EncodeVoidForward(void.Void), g.router.lanes[laneIndex].batcher)
@@ -135,7 +135,7 @@ func (g *Gateway) followVoidGap(now time.Time, void *trackedVoid) {
 	if gapLength > batcher.MaxBatchVoids || gapLength > maxVoidGap && !chain.IsInWindow(entry) && !chain.IsNearRun(entry) {
 		return
 	}
-	payer, laneIndex := g.payers[entry.Payer], g.router.chooseLane(now, entry, 0)
+	payer, laneIndex := g.payers[entry.Payer], g.chooseLane(now, entry, 0)
 	if now.Sub(payer.voidForwardedAt) <= voidForwardInterval {
 		laneIndex = payer.voidLane
 	} else if gapLength == void.gapLength {

@@ -34,6 +34,7 @@ type Cache struct {
 	snapshot   Snapshot
 	accounts   Accounts
 	entryIndex EntryIndex
+	laneCount  int
 	indexes    map[payment.Address]int
 	chains     []Chain
 	// requestCoins holds the sequence number at which a run settles each request.
@@ -53,9 +54,9 @@ type chainRequest struct {
 }
 
 // NewCache returns an empty Cache.
-func NewCache(snapshot Snapshot, accounts Accounts, entryIndex EntryIndex) Cache {
+func NewCache(snapshot Snapshot, accounts Accounts, entryIndex EntryIndex, laneCount int) Cache {
 	return Cache{
-		snapshot: snapshot, accounts: accounts, entryIndex: entryIndex,
+		snapshot: snapshot, accounts: accounts, entryIndex: entryIndex, laneCount: laneCount,
 		indexes: map[payment.Address]int{}, requestCoins: map[chainRequest]uint64{},
 	}
 }

@@ -38,6 +38,9 @@ type Chain struct {
 	IsNextCoinHeld bool
 	// QueuedCount is for the owner of the Cache, which counts in it the payments that it expects after the run.
 	QueuedCount uint64
+	// sequencer is the result of Cache.FindSequencer, if hasSequencer is set.
+	sequencer    int
+	hasSequencer bool
 	// index is the position of the chain in its Cache.
 	index int
 	// LastLane is the lane of the last entry of the run, or -1.

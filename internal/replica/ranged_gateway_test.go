@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -306,4 +307,19 @@ func TestWithheldEntryOfAnAbandonedPurchaseBlocksNoLaterOne(t *testing.T) {
 	n.drainOutput(gatewayIndex)
 	require.Equal(t, payment.StatusFinal, n.waitForReply(purchase).Outcome.Status)
 	n.expectDebits(1, 10)
+}
+
+// The entry at coin 2 has a predecessor, so it is decided. It cannot apply once the purchase has spent coin 0.
+func TestSecondDecidedEntryOfAPurchaseHoldsNoCoin(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB350", "is not less than or equal to") {
+		return
+	}
+	n := startTestNetwork(t, 5, 3)
+	n.packAtCoin(0, n.signPurchase(1), 1, fiveValidators...)
+	n.packAtCoin(0, n.signPurchase(1), 2, fiveValidators...)
+	for amount := range uint64(3) {
+		purchase := n.signPurchase(1 + amount)
+		n.submitPayment(4, purchase)
+		n.expectOutcome(purchase, payment.StatusFinal, gateway.PromisedLatency)
+	}
 }

@@ -153,3 +153,6 @@ func (f *Fixture) SignPayerVoid(wallet uint64, candidate *lane.Payment) payment.
 func (*Fixture) FindSettlement(payment.RequestKey, uint64) (ledger.Settlement, bool) {
 	return ledger.Settlement{}, false
 }
+
+// SetRanged is an edit for CreatePayment that gives the payment version 2.
+func SetRanged(fields *payment.Payment) { fields.Kind, fields.LastEpoch = payment.KindTransfer, 100 }
