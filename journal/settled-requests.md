@@ -57,7 +57,8 @@ but payers who agree on one last epoch can make one doubling copy millions.
 - The first design never refused a payment of version 1 by time, because no rule about wall clocks is safe. A till without a key would then have had no outcome for an expired payment.
   The time floor (R11) made that unnecessary.
 - R18 first tolerated a gap of one coin for each recent payment, because batches of two lanes can overtake each other. A replica test with a faulty home batcher then delayed
-  the payer's next purchase to 3.2 s. Now an overtaking entry gets no vote, and the gateway's retry repeats it.
+  the payer's next purchase to 3.2 s. Without any tolerance, honest reordering stalled a busy payer, so it remains for the start of an epoch
+  ([the choice of a coin](choice-of-a-coin.md)).
 - A replacement first cancelled any request without a record. But the record of a paid request is dropped 32 epochs after its last one, and a validator would then have attested it as refused.
 - The keys of the history had no checksum, because a miss only meant "unknown". A miss now means "unpaid", so entries with ranged payments have one.
 - An ID used to imply a coin. The witness of a void, the eligibility check of R15 and the reading of applied payments all relied on that.
