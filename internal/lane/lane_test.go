@@ -124,6 +124,9 @@ func TestChainLinksOutOfOrderAndKeepsTheFirstFork(t *testing.T) {
 
 func FuzzDecodeBody(f *testing.F) {
 	f.Add(Seal(testNetwork, testKeyring, Header{}, []Payment{createPayment(1, 200)}).body, 1)
+	replacing := createRanged(replaceRequests(2, 5))
+	f.Add(Seal(testNetwork, testKeyring, Header{}, []Payment{createPayment(1, 200), createRanged(nil), replacing}).body, 3)
+	f.Add(SealVoids(testNetwork, testKeyring, Header{}, []payment.Void{payment.NewUnpayableVoid(&replacing.Signed)}).body, 1)
 	f.Fuzz(func(t *testing.T, body []byte, paymentCount int) {
 		_, _ = ParseSealed(testNetwork, body)
 		sealed := &Sealed{SignedHeader: SignedHeader{Header: Header{PaymentCount: paymentCount & MaxPaymentCount}}, body: body}
