@@ -52,6 +52,12 @@ Their arrays hold 254 MB, outside the Go heap, and by calculation they add 179 M
 All work on the set runs in `Prepare`, off the voting path, and `Commit` swaps a pointer. A bucket doubles its arrays when it is full. That is 30,000 records at peak load,
 but payers who agree on one last epoch can make one doubling copy millions.
 
+## Upgrade of real processes
+
+Five validators of 583932b ran on one machine. One was killed 5 s before the others, which had applied about checkpoint 10 and had just finalized a void with a public secret in epoch 11.
+After a start with the new binary, header 2 began at checkpoint 11, the void stayed final, and all five had the same root at checkpoint 37. A stored receipt verified, and a payment that was signed before the upgrade became final.
+The earlier command still submits and verifies payments, but cannot decode the header of a new receipt.
+
 ## Wrong guesses
 
 - The first design never refused a payment of version 1 by time, because no rule about wall clocks is safe. A till without a key would then have had no outcome for an expired payment.

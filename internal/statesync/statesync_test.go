@@ -54,8 +54,12 @@ type fixture struct {
 }
 
 // newFixture returns a chain with the images that a real store wrote of it.
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newRangedFixture(t, 0) }
+
+// newRangedFixture is newFixture with storagetest.Options.FirstRangedEpoch.
+func newRangedFixture(t *testing.T, firstRangedEpoch uint64) *fixture {
 	options := storagetest.Options{ValidatorCount: validatorCount, WalletCount: 5*ledger.AccountsPerChunk + 100, ImageInterval: oldImage, PaymentCount: 100}
+	options.FirstRangedEpoch = firstRangedEpoch
 	f := &fixture{Chain: storagetest.NewChain(t, options, newImage+1), images: make(map[uint64]*image)}
 	synctest.Test(t, func(t *testing.T) {
 		store, recovery := storagetest.OpenStore(t, f.GetOptions(storagetest.NewFormattedFiles(t)))
@@ -63,7 +67,9 @@ func newFixture(t *testing.T) *fixture {
 		for _, number := range store.ListImages() {
 			descriptor, _ := store.ReadImageDescriptor(number)
 			f.images[number] = &image{number: number, descriptor: *descriptor}
-			for index := range chunkCount {
+			manifest, err := ledger.DecodeManifest(f.Genesis, f.Accounts, descriptor.Manifest)
+			require.NoError(t, err)
+			for index := range manifest.CountChunks() {
 				chunk, _ := store.ReadImageChunk(number, index)
 				f.images[number].chunks = append(f.images[number].chunks, chunk)
 			}
@@ -133,6 +139,24 @@ func (f *fixture) requireSynced(t *testing.T, store *storage.Store, files vfs.FS
 }
 
 func acceptReply(*message) bool { return true }
+
+func TestSyncTransfersTheSettledSet(t *testing.T) {
+	f := newRangedFixture(t, oldImage+1)
+	require.Greater(t, len(f.images[newImage].chunks), chunkCount)
+	falsifiesRecords := peer{f.images[newImage], func(reply *message) bool {
+		if reply.kind == kindChunk && reply.chunkIndex >= chunkCount {
+			reply.payload[len(reply.payload)-1] = byte(ledger.RequestCancelled)
+		}
+		return true
+	}}
+	synctest.Test(t, func(t *testing.T) {
+		files := storagetest.NewFormattedFiles(t)
+		store, _ := storagetest.OpenStore(t, f.GetOptions(files))
+		_, err := f.runClient(t.Context(), store, []peer{falsifiesRecords, {source: f.images[newImage]}})
+		require.NoError(t, err)
+		f.requireSynced(t, store, files)
+	})
+}
 
 func TestClient(t *testing.T) {
 	f := newFixture(t)
