@@ -54,7 +54,7 @@ func (c *Client) GetCertifiedAccount(ctx context.Context, address payment.Addres
 
 // GetUnverifiedAccount returns the first gateway's claim of the current account. An honest one counts every payment that was final 1 s earlier.
 func (c *Client) GetUnverifiedAccount(ctx context.Context, address payment.Address) (Account, error) {
-	return queryPreferred(ctx, c, func(ctx context.Context, gateway string) (Account, uint64, error) {
+	return queryPreferred(ctx, c, maxFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
 		claim, err := c.fetchAccount(ctx, gateway, address)
 		return Account{Account: claim, Gateway: gateway}, conclusiveRank, err
 	})
@@ -63,7 +63,7 @@ func (c *Client) GetUnverifiedAccount(ctx context.Context, address payment.Addre
 // queryAccountProof also waits for earlier.PendingCheckpoint, unless the gateway that has claimed it withdraws the claim.
 func (c *Client) queryAccountProof(ctx context.Context, address payment.Address, minCheckpoint uint64, earlier Account) (Account, error) {
 	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.certified.getHighestNumber()), earlier.PendingCheckpoint
-	return queryPreferred(ctx, c, func(ctx context.Context, gateway string) (Account, uint64, error) {
+	return queryPreferred(ctx, c, maxFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
 		number := minCheckpoint
 		if gateway != earlier.Gateway {
 			number = max(number, awaitedCheckpoint)

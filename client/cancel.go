@@ -40,12 +40,12 @@ func (c *Client) CancelWithSecret(ctx context.Context, signed *payment.Signed, s
 }
 
 func (c *Client) submitVoid(ctx context.Context, signed *payment.Signed, void *payment.Void, expected []Sale) (Result, error) {
-	s := c.newSubmission(signed)
-	for _, sale := range expected {
+	s, sale := c.newSubmission(signed), ExpectAnySale()
+	for _, sale = range expected {
 		if err := sale.checkPayment(&signed.Payment); err != nil {
 			return s.result, err
 		}
 	}
 	s.void = void
-	return s.runUntilOutcome(ctx, ExpectAnySale())
+	return s.runUntilOutcome(ctx, sale)
 }

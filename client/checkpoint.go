@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxCheckpointAge is the age by the device's clock up to which a certified checkpoint needs no answer of a further gateway.
 	maxCheckpointAge = DefaultTimeout + maxClockOffset
+	// maxFallbackWait limits the wait for a newer checkpoint, or for the proof of an account that a gateway denies.
+	maxFallbackWait = DefaultTimeout / 2
 	// maxCachedRootCount bounds the memory of certifiedRoots.
 	maxCachedRootCount = 1024
 )
@@ -61,16 +64,34 @@ func (r *certifiedRoots) getHighestNumber() uint64 {
 // GetLatestCheckpoint returns the newest certified checkpoint, verified. The open epoch is at least its number plus 3.
 // If it is over 13 s old by the device's clock, no gateway has proven a newer one within half of the timeout.
 func (c *Client) GetLatestCheckpoint(ctx context.Context) (payment.Checkpoint, error) {
-	return queryPreferred(ctx, c, func(ctx context.Context, gateway string) (payment.Checkpoint, uint64, error) {
-		response, err := awaitCertified[payment.CheckpointProof](ctx, c, gateway+"/v1/checkpoints/latest/proof?header_only=true")
+	header, err := c.fetchHeader(ctx, nil)
+	if err != nil {
+		return payment.Checkpoint{}, err
+	}
+	return receipt.DescribeCheckpoint(header), nil
+}
+
+// fetchHeader returns the verified header of a checkpoint. A nil number selects the newest certified one.
+func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Header, error) {
+	name, fetchProof := "latest", awaitCertified[payment.CheckpointProof]
+	if number != nil {
+		name, fetchProof = strconv.FormatUint(*number, 10), fetchJSON[payment.CheckpointProof]
+	}
+	return queryPreferred(ctx, c, maxFallbackWait, func(ctx context.Context, gateway string) (*ledger.Header, uint64, error) {
+		response, err := fetchProof(ctx, c, gateway+"/v1/checkpoints/"+name+"/proof?header_only=true")
 		if err != nil {
-			return payment.Checkpoint{}, 0, err
+			return nil, 0, err
 		}
-		header, err := c.decodeHeader(response.Header)
-		if err != nil {
-			return payment.Checkpoint{}, 0, err
+		switch header, err := c.decodeHeader(response.Header); {
+		case err != nil:
+			return nil, 0, err
+		case number == nil:
+			return header, rankHeader(header), c.certifyHeader(ctx, gateway, header)
+		case header.Number != *number:
+			return nil, 0, fmt.Errorf("%w: header has number %d, expected %d", ErrUnproven, header.Number, *number)
+		default:
+			return header, conclusiveRank, c.certifyHeader(ctx, gateway, header)
 		}
-		return receipt.DescribeCheckpoint(header), rankHeader(header), c.certifyHeader(ctx, gateway, header)
 	})
 }
 
@@ -123,8 +144,8 @@ func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledg
 }
 
 // queryPreferred asks one gateway after another, and returns the first answer with conclusiveRank. After an answer with a
-// lower rank, the other gateways get half of the remaining time, and the answer with the highest rank is the result.
-func queryPreferred[T any](ctx context.Context, c *Client, fetch func(ctx context.Context, gateway string) (value T, rank uint64, err error)) (T, error) {
+// lower rank, the other gateways get half of the remaining time, up to maxWait, and the answer with the highest rank is the result.
+func queryPreferred[T any](ctx context.Context, c *Client, maxWait time.Duration, fetch func(ctx context.Context, gateway string) (value T, rank uint64, err error)) (T, error) {
 	type rankedValue struct {
 		value T
 		rank  uint64
@@ -149,7 +170,7 @@ func queryPreferred[T any](ctx context.Context, c *Client, fetch func(ctx contex
 			failure = chooseCause(failure, answer.err)
 		case best == nil:
 			deadline, _ := ctx.Deadline()
-			time.AfterFunc(min(time.Until(deadline), DefaultTimeout)/2, cancel)
+			time.AfterFunc(min(time.Until(deadline)/2, maxWait), cancel)
 			best = answer.value
 		case answer.value.rank > best.rank:
 			best = answer.value

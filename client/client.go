@@ -58,6 +58,10 @@ type Config struct {
 	OnDeclined func(Decline)
 	// OnContested gets a payment that has a rival.
 	OnContested func(payment.ID)
+
+	// OnUnmatched, if not nil, is called on the goroutine of a wait. It gets verified final payments with the payee
+	// and the reference of the sale that do not pay it: they have another amount, or precede its SaleStart.
+	OnUnmatched func(ReceivedPayment)
 }
 
 // Client talks to the gateways of one network. It is safe for concurrent use. Keep one for the life
@@ -74,11 +78,9 @@ type Client struct {
 	collectingGateway atomic.Pointer[int]
 	// wasWaitEmpty is true if the latest wait has ended without a payment.
 	wasWaitEmpty atomic.Bool
-	// proofFailureTimes maps a gateway index to the time.Time at which it last failed to prove its report of a sale.
-	proofFailureTimes sync.Map
 	// byteLimiters maps the base URL of a gateway to the *rate.Limiter of its large responses.
 	byteLimiters sync.Map
-	// proofLocks maps a gateway index to the channel, of capacity 1, that verifyPacedClaim holds.
+	// proofLocks maps the base URL of a gateway to the channel, of capacity 1, that verifyPacedClaim holds.
 	proofLocks sync.Map
 
 	mutex    sync.Mutex // guards terminal and its attempts

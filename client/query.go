@@ -115,6 +115,8 @@ func (c *Client) explainNotFound(ctx context.Context, gateway string, err error)
 
 var errUnverifiableRefusal = errors.New("the gateway reports the payment as refused, which only a submission of the signed payment can verify")
 
+var errUnverifiableDuplicate = errors.New("the gateway reports the payment as a duplicate, which only a submission of the signed payment can verify")
+
 // LookUp returns the outcome of a payment of which the caller has only the ID. It does not wait for
 // a pending payment. The error is nil only for a final payment, which it verifies by a receipt, so a
 // recent payment takes a few seconds. Without Config.TrustGateways it cannot verify a refusal, and
@@ -135,6 +137,8 @@ func (c *Client) LookUp(ctx context.Context, id payment.ID) (Result, error) {
 			return result, c.checkNetwork(ctx, gateway) // id can be that of another network.
 		case response.Status == payment.StatusRefused:
 			return result, fmt.Errorf("%w (reason: %s)", errUnverifiableRefusal, response.Reason)
+		case response.Status == payment.StatusDuplicate:
+			return result, errUnverifiableDuplicate
 		}
 		proof, err := c.awaitReceipt(ctx, gateway, id)
 		if err != nil && !errors.Is(err, ErrUnproven) {

@@ -165,7 +165,7 @@ func (s *submission) classifyResponse(id payment.ID, content []byte) reply {
 		attestations, err := payment.DecodeAttestations(response.Attestations)
 		if err == nil {
 			outcome := payment.Outcome{ID: id, Status: response.Status, Epoch: response.Epoch}
-			err = failover.VerifyAttestations(&s.client.config.Network.verifier, s.attempt.GetOrder(), outcome, attestations)
+			err = failover.VerifyAttestations(&s.client.config.Network.verifier, s.attempt.GetOrder(), outcome, s.sale.selectAttestations(outcome.Epoch, attestations))
 		}
 		if result.evidence = EvidenceAttestations; err != nil {
 			result.answer.Kind, result.err = failover.AnswerUnproven, fmt.Errorf("%w: %w", ErrUnproven, err)
@@ -200,7 +200,7 @@ func (s *submission) recordReply(request failover.Request, result *reply) bool {
 		case result.answer.Kind == failover.AnswerVerified:
 			s.result.setOutcome(&result.response, result.evidence, gateway)
 			s.result.voidStatus = result.voidStatus
-			s.result.setRepeat(&result.response, s.startTime, now)
+			s.result.setRepeat(&result.response, s.sale, s.startTime, now)
 		case errors.Is(result.err, payment.ErrInvalidSignature):
 			s.cause = result.err
 		case rankCause(result.err) >= rankCause(s.cause):
@@ -219,14 +219,18 @@ func (r *Result) setOutcome(response *payment.Response, evidence Evidence, gatew
 	}
 }
 
-// setRepeat marks a paid result whose payment precedes startTime. The age needs no agreement of the clocks.
-func (r *Result) setRepeat(response *payment.Response, startTime, now time.Time) {
+// setRepeat marks a paid result whose payment precedes the start of sale, or else startTime. The age needs no agreement of the clocks.
+func (r *Result) setRepeat(response *payment.Response, sale Sale, startTime, now time.Time) {
+	isCertain := r.Status == payment.StatusDuplicate
+	if sale.start != nil { // The duplicate of a later payment is this sale's own.
+		startTime, isCertain = sale.start.BeganAt, false
+	}
 	paidAt, tolerance := response.FinalAt, maxClockOffset
 	if response.AgeMillis > 0 {
 		paidAt, tolerance = time.UnixMilli(now.UnixMilli()-int64(min(response.AgeMillis, uint64(now.UnixMilli())))), time.Millisecond
 	}
-	if r.Status == payment.StatusDuplicate || r.Status == payment.StatusFinal && !paidAt.IsZero() && startTime.Sub(paidAt) > tolerance {
-		r.IsRepeat, r.PaidAt = true, paidAt.UTC()
+	if isCertain || r.Status.IsPaid() && !paidAt.IsZero() && startTime.Sub(paidAt) > tolerance {
+		r.IsRepeat, r.IsRepeatVerified, r.PaidAt = true, isCertain && r.Evidence != EvidenceTrust, paidAt.UTC()
 	}
 	if r.Status == payment.StatusDuplicate && response.FirstPaymentID != nil {
 		r.FirstPaymentID = *response.FirstPaymentID
@@ -245,7 +249,7 @@ func rankCause(err error) int {
 	case errors.Is(err, ErrUnproven):
 		return 4
 	case errors.Is(err, errPending), errors.Is(err, errContested), errors.Is(err, errBehindGap),
-		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal):
+		errors.Is(err, errForgotten), errors.Is(err, errUnverifiableRefusal), errors.Is(err, errUnverifiableDuplicate):
 		return 3
 	case hasStatus && failure.showsConnection(), errors.Is(err, ErrWrongNetwork):
 		return connectedRank

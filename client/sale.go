@@ -12,6 +12,7 @@ type Sale struct {
 	amount    uint64
 	reference payment.Reference
 	isAny     bool
+	start     *SaleStart // or nil
 }
 
 // ExpectSale returns the Sale that matches only payments with these fields. With a reference that is
@@ -27,6 +28,16 @@ func ExpectRequest(request payment.Request) Sale {
 
 // ExpectAnySale returns the Sale that matches every payment. It is for callers that built the payment themselves.
 func ExpectAnySale() Sale { return Sale{isAny: true} }
+
+// WithStart returns the Sale that no payment from before start pays. Submit returns ErrRepeat for such a
+// payment, and a wait passes it to Config.OnUnmatched and goes on.
+func (s Sale) WithStart(start SaleStart) Sale {
+	s.start = &start
+	return s
+}
+
+// isIndexed reports whether validators can list the payments of the sale.
+func (s Sale) isIndexed() bool { return s.amount != 0 && s.reference != payment.Reference{} }
 
 func (s Sale) checkPayment(fields *payment.Payment) error {
 	if err := fields.Validate(); err != nil {

@@ -23,6 +23,7 @@ const (
 )
 
 // Result is what a client knows about a payment. Status is payment.StatusPending unless Evidence is set.
+// The evidence covers Status, and that checkpoint Epoch reflects it. Reason is the gateway's claim.
 type Result struct {
 	PaymentID payment.ID     `json:"payment_id"`
 	Status    payment.Status `json:"status"`
@@ -32,10 +33,12 @@ type Result struct {
 	Gateway   string         `json:"gateway,omitempty"` // the one that delivered the evidence
 	// ContestedAt is when a gateway first claimed to know a rival, or zero.
 	ContestedAt time.Time `json:"contested_at,omitzero"`
-	// IsRepeat means that the request was paid before this call, which has moved no money. PaidAt is then the time of that payment, if it is known.
-	// payment.StatusDuplicate and EvidenceWallet prove a repeat. Otherwise both fields are the gateway's claim.
-	IsRepeat bool      `json:"repeat,omitempty"`
-	PaidAt   time.Time `json:"paid_at,omitzero"`
+	// IsRepeat means that the request was paid before this call, or before the SaleStart if there is one.
+	// It is the gateway's claim unless IsRepeatVerified, which takes a SaleStart, payment.StatusDuplicate or the wallet file.
+	IsRepeat         bool `json:"repeat,omitempty"`
+	IsRepeatVerified bool `json:"repeat_verified,omitempty"`
+	// PaidAt is the time of the first payment of a repeat, or zero. Only a SaleStart verifies it, to a few seconds.
+	PaidAt time.Time `json:"paid_at,omitzero"`
 	// FirstPaymentID is the gateway's claim of the payment that has the receipt, if Status is payment.StatusDuplicate.
 	FirstPaymentID payment.ID `json:"first_payment_id,omitzero"`
 
@@ -62,6 +65,7 @@ type submission struct {
 	subject        string        // empty unless the submission is an observation
 	endsAt         claimSet
 	startTime      time.Time
+	sale           Sale
 	attempt        *failover.Attempt
 	wake, returned chan struct{}
 
@@ -84,7 +88,7 @@ type submission struct {
 //
 // The error is nil only if the payment matches expected and is verified as paid: it is final, or it is the duplicate
 // of a final payment of the same payer and request. Check Result.IsRepeat before handing over goods. Otherwise the error is a
-// *RefusedError or an *OutcomeUnknownError, or it means that this payment is invalid:
+// *RefusedError, an *OutcomeUnknownError or ErrRepeat, or it means that this payment is invalid:
 // ErrSaleMismatch, payment.ErrInvalidSignature or a *payment.FieldError.
 func (c *Client) Submit(ctx context.Context, signed *payment.Signed, expected Sale) (Result, error) {
 	return c.newSubmission(signed).runUntilOutcome(ctx, expected)
@@ -104,9 +108,18 @@ func (c *Client) newSubmission(signed *payment.Signed) *submission {
 }
 
 func (s *submission) runUntilOutcome(ctx context.Context, expected Sale) (Result, error) {
+	s.sale = expected
+	result, err := s.awaitOutcome(ctx)
+	if err == nil {
+		err = s.client.checkRepeat(ctx, expected, &s.signed.Payment, &result)
+	}
+	return result, err
+}
+
+func (s *submission) awaitOutcome(ctx context.Context) (Result, error) {
 	c := s.client
 	defer close(s.returned)
-	if err := expected.checkPayment(&s.signed.Payment); err != nil {
+	if err := s.sale.checkPayment(&s.signed.Payment); err != nil {
 		return s.result, err
 	}
 	if ctx.Err() != nil {

@@ -13,15 +13,8 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// confirmationTimeout is how long WaitForPayments waits for a second gateway, which can know a further payment.
-// If one has reported such a payment by then, its proof gets failover.WaitSliceTimeout.
-const confirmationTimeout = 200 * time.Millisecond
-
-// jitterTimeout is how long it waits for the third gateway. Two honest ones can both lack a payment, after a state sync.
-const jitterTimeout = 25 * time.Millisecond
-
-// suspicionPeriod follows a gateway's failure to prove a report. Meanwhile its reports delay no result that two others confirm.
-const suspicionPeriod = 10 * time.Minute
+// maxUnmatchedCount leaves room for the received payments among those that a request lists as known.
+const maxUnmatchedCount = payment.MaxKnownPayments - payment.MaxSalePayments
 
 // forgedProofDelay limits the rate at which all waits check the invalid attestations of one gateway.
 const forgedProofDelay = 100 * time.Millisecond
@@ -29,106 +22,90 @@ const forgedProofDelay = 100 * time.Millisecond
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
 var ErrNoPayment = errors.New("no payment of the sale was verified in time")
 
-// ReceivedPayment is a final payment of a sale. Batches do not keep whole signatures, so it has none.
+// ReceivedPayment is a final payment with the payee and the reference of a sale. Batches do not keep whole signatures, so it has none.
+// The Sequence of a ranged payment is its MinSequence, because only a receipt proves the coin.
 type ReceivedPayment struct {
 	Result
 	Payment payment.Payment
 }
 
+// PartialPaymentList holds verified payments of a sale. Nothing proves that there is no further one.
+type PartialPaymentList []ReceivedPayment
+
 // saleWait is one call of WaitForPayments or WatchPayments.
 type saleWait struct {
-	client  *Client
-	sale    Sale
+	saleReader
 	changed chan struct{} // capacity 1
-	// confirming closes when WaitForPayments has a first report, whose proof then awaits a second gateway.
-	confirming chan struct{}
 
-	mutex        sync.Mutex
-	received     []ReceivedPayment         // only appended to
-	reports      map[int][]reportedPayment // the latest answer of each gateway that was not empty, and its earlier unverified claims, until it fails
-	idleGateways []int
-	cause        error
+	mutex               sync.Mutex
+	received, unmatched []ReceivedPayment // only appended to
+	idleGateways        []int
+	cause               error
 }
 
-// WaitForPayments waits until a payment of the sale is final, whoever has submitted it, and returns all that are
-// final by then. Each is verified and has the payee, the amount and the reference of the sale. More than one means that
-// the sale was paid repeatedly. The wait can start minutes after the payment. If ctx ends first, the error matches ErrNoPayment.
-func (c *Client) WaitForPayments(ctx context.Context, sale Sale) ([]ReceivedPayment, error) {
+// WaitForPayments returns as soon as a payment with the payee, the amount and the reference of the sale is verified as final, whoever
+// has submitted it. The list also has any others of the same answer, but a gateway can leave some out: use WatchPayments to
+// learn of a second payment. The wait can start minutes after the payment. If ctx ends first, the error matches ErrNoPayment.
+func (c *Client) WaitForPayments(ctx context.Context, sale Sale) (PartialPaymentList, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
-	return c.runWait(ctx, sale, nil)
+	return c.runWait(ctx, sale, 1, func(ReceivedPayment) {})
 }
 
 // WatchPayments calls onPayment, on the caller's goroutine, once for each verified final payment of the sale. It runs
 // until ctx ends, without Config.Timeout, or up to payment.MaxSalePayments. The error matches ErrNoPayment if there was none.
 func (c *Client) WatchPayments(ctx context.Context, sale Sale, onPayment func(ReceivedPayment)) error {
-	_, err := c.runWait(ctx, sale, onPayment)
+	_, err := c.runWait(ctx, sale, payment.MaxSalePayments, onPayment)
 	return err
 }
 
-// runWait runs until ctx ends if onPayment is set, and otherwise until the first result is confirmed.
-func (c *Client) runWait(ctx context.Context, sale Sale, onPayment func(ReceivedPayment)) ([]ReceivedPayment, error) {
-	if sale.amount == 0 || sale.reference == (payment.Reference{}) {
+// runWait runs until it has awaitedCount payments or ctx ends.
+func (c *Client) runWait(ctx context.Context, sale Sale, awaitedCount int, onPayment func(ReceivedPayment)) ([]ReceivedPayment, error) {
+	if !sale.isIndexed() {
 		return nil, errors.New("client: a wait requires a sale with an amount and a reference that are not zero")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	w := c.startWait(ctx, sale)
-	defer func() { c.wasWaitEmpty.Store(len(w.listReceivedIDs()) == 0) }()
-	startConfirmation := sync.OnceFunc(func() {
-		if onPayment == nil && len(c.config.Gateways) > 1 {
-			close(w.confirming)
-		}
-	})
-	if len(c.config.Gateways) < failover.WaitFanout { // The only gateway that does not collect can be the faulty one.
-		startConfirmation()
-	}
-	var jitterTimer, confirmationTimer, proofTimer <-chan time.Time
-	for deliveredCount, isOverdue := 0, false; ; {
+	var received, unmatched []ReceivedPayment
+	var cause error
+	for hasEnded := false; !hasEnded && len(received) < awaitedCount; {
 		select {
-		case <-jitterTimer:
-			jitterTimer = nil
-		case <-confirmationTimer:
-			isOverdue = true
-		case <-proofTimer:
-			for gateway := range c.config.Gateways {
-				w.dropUnprovenReport(gateway)
-			}
-			cancel()
 		case <-w.changed:
 		case <-ctx.Done():
+			hasEnded = true
 		}
-		hasEnded := ctx.Err() != nil
+		receivedCount, unmatchedCount := len(received), len(unmatched)
 		w.mutex.Lock()
-		received, confirmingCount, cause := slices.Clip(w.received), w.countConfirming(), w.cause
-		hasSecondGateway := confirmingCount >= min(2, len(c.config.Gateways))
-		hasReport, awaitsProof := len(w.reports)+len(received) > 0, w.awaitsProof(hasSecondGateway)
+		received, unmatched, cause = slices.Clip(w.received), w.unmatched, w.cause
 		w.mutex.Unlock()
-		if hasReport {
-			startConfirmation()
+		for ; unmatchedCount < len(unmatched) && c.config.OnUnmatched != nil; unmatchedCount++ {
+			c.config.OnUnmatched(unmatched[unmatchedCount])
 		}
-		switch {
-		case len(received) > 0:
-			if onPayment != nil {
-				for _, added := range received[deliveredCount:] {
-					onPayment(added)
-				}
-			} else if deliveredCount == 0 {
-				jitterTimer, confirmationTimer, proofTimer = time.After(jitterTimeout), time.After(confirmationTimeout), time.After(failover.WaitSliceTimeout)
-			}
-			hasAllGateways := confirmingCount >= min(failover.WaitFanout, len(c.config.Gateways))
-			isConfirmed := (hasAllGateways || hasSecondGateway && jitterTimer == nil || isOverdue) && !awaitsProof
-			if (onPayment == nil && isConfirmed) || hasEnded || len(received) == payment.MaxSalePayments {
-				return received, nil
-			}
-			deliveredCount = len(received)
-		case hasEnded && cause != nil:
-			return nil, fmt.Errorf("%w: %w%s", ErrNoPayment, cause, c.checks.describeClock())
-		case hasEnded:
-			return nil, fmt.Errorf("%w%s", ErrNoPayment, c.checks.describeClock())
+		for _, added := range received[receivedCount:] {
+			onPayment(added)
 		}
 	}
+	if c.wasWaitEmpty.Store(len(received) == 0); len(received) > 0 {
+		return received, nil
+	}
+	return nil, c.newNoPaymentError(cause, unmatched)
+}
+
+func (c *Client) newNoPaymentError(cause error, unmatched []ReceivedPayment) error {
+	err := ErrNoPayment
+	if cause != nil {
+		err = fmt.Errorf("%w: %w", err, cause)
+	}
+	for _, other := range unmatched {
+		remark := "is final"
+		if other.IsRepeatVerified {
+			remark = describeEarlierPayment(other.PaidAt)
+		}
+		err = fmt.Errorf("%w; a payment of %s with its reference %s", err, payment.FormatAmount(other.Payment.Amount), remark)
+	}
+	return fmt.Errorf("%w%s", err, c.checks.describeClock())
 }
 
 // startWait asks for attestations right after each report, until one gateway has been the first to deliver some.
@@ -144,85 +121,127 @@ func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 		drawn := count - 1 + rand.IntN(len(gateways)-count+1)
 		gateways[count-1], gateways[drawn] = gateways[drawn], gateways[count-1]
 	}
-	w := &saleWait{
-		client: c, sale: sale, changed: make(chan struct{}, 1), confirming: make(chan struct{}),
-		reports: map[int][]reportedPayment{}, idleGateways: slices.Clone(gateways[count:]),
-	}
+	w := &saleWait{saleReader: saleReader{c, sale, time.Now()}, changed: make(chan struct{}, 1), idleGateways: slices.Clone(gateways[count:])}
 	for rank, gateway := range gateways[:count] {
 		go w.pollGateways(ctx, gateway, rank, collector != nil)
 	}
 	return w
 }
 
-// countConfirming returns the number of gateways that have reported only verified payments. It requires the mutex.
-func (w *saleWait) countConfirming() (count int) {
-	for _, reported := range w.reports {
-		if !slices.ContainsFunc(reported, w.isUnverified) {
-			count++
-		}
+// pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
+func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, hasCollector bool) {
+	delay := time.Duration(rank) * failover.ProofDelay
+	if w.client.config.TrustGateways {
+		delay = 0
+	} else if !hasCollector {
+		delay = min(delay, time.Millisecond)
 	}
-	return count
+	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
+	for minInterval := time.Duration(0); ctx.Err() == nil; {
+		startTime := time.Now()
+		hasProgress, err := w.askGateway(ctx, gateway, delay)
+		if hasProgress || ctx.Err() != nil {
+			continue
+		}
+		if previous := gateway; err != nil || rank > 0 {
+			gateway = w.replaceGateway(gateway, err)
+			if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && gateway == previous {
+				minInterval = max(minInterval, min(failure.retryAfter, failover.WaitSlice))
+			}
+		}
+		sleepFor(ctx, minInterval-time.Since(startTime))
+		minInterval = pollInterval
+	}
 }
 
-// awaitsProof reports whether a gateway has reported an unverified payment. It requires the mutex.
-func (w *saleWait) awaitsProof(ignoresSuspects bool) bool {
-	for gateway, reported := range w.reports {
-		failureTime, hasFailed := w.client.proofFailureTimes.Load(gateway)
-		isIgnored := ignoresSuspects && hasFailed && time.Since(failureTime.(time.Time)) < suspicionPeriod
-		if !isIgnored && slices.ContainsFunc(reported, w.isUnverified) {
-			return true
-		}
+// replaceGateway returns the gateway that has been idle for longest, and records a failure of the previous one.
+func (w *saleWait) replaceGateway(previous int, err error) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err != nil && (w.cause == nil || rankCause(err) >= rankCause(w.cause)) {
+		w.cause = fmt.Errorf("gateway %s: %w", w.client.config.Gateways[previous], err)
 	}
-	return false
+	w.idleGateways = append(w.idleGateways, previous)
+	next := w.idleGateways[0]
+	w.idleGateways = w.idleGateways[1:]
+	return next
 }
 
-// isUnverified requires the mutex.
-func (w *saleWait) isUnverified(claim reportedPayment) bool {
-	return !slices.ContainsFunc(w.received, func(received ReceivedPayment) bool { return received.PaymentID == claim.PaymentID })
+// askGateway reports whether the gateway has named payments that were not known before, and all of them are verified now.
+// It asks for attestations at once if delay is 0, and otherwise that long after a report.
+func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Duration) (hasProgress bool, err error) {
+	requestContext, cancel := context.WithTimeout(ctx, failover.WaitSliceTimeout)
+	defer cancel()
+	reported, err := w.fetchPayments(requestContext, w.client.config.Gateways[gateway], w.buildQuery(delay == 0))
+	if len(reported) == 0 {
+		return false, err
+	}
+	if delay > 0 {
+		if sleepFor(ctx, delay); len(w.listUnverified(reported)) == 0 {
+			return true, nil
+		}
+		return w.askGateway(ctx, gateway, 0)
+	}
+	defer w.signalChange()
+	for _, claim := range w.listUnverified(reported) {
+		if err := w.verifyPacedClaim(requestContext, &claim); err != nil {
+			return false, err
+		}
+		paysSale := w.client.checkRepeat(requestContext, w.sale, &claim.Payment, &claim.Result) == nil && claim.Payment.Amount == w.sale.amount
+		if err := w.addPayment(gateway, &claim.ReceivedPayment, paysSale); err != nil {
+			return false, err
+		} else if paysSale {
+			cancel() // No request for a further claim may delay the result.
+		}
+	}
+	return true, nil
+}
+
+// buildQuery asks only for the newest payment before the start of the sale, because a reused request can have any number.
+func (w *saleWait) buildQuery(asksForProof bool) saleQuery {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	query := saleQuery{asksForProof: asksForProof, hasOtherAmounts: len(w.unmatched) < payment.MaxSalePayments, wait: failover.WaitSlice, limit: payment.MaxSalePayments}
+	for _, known := range slices.Concat(w.received, w.unmatched) {
+		query.knownIDs = append(query.knownIDs, known.PaymentID.String())
+	}
+	if start := w.sale.start; start != nil && slices.ContainsFunc(w.unmatched, func(other ReceivedPayment) bool { return other.IsRepeat }) {
+		query.minEpoch = start.getFirstEpoch()
+	} else if start != nil {
+		query.limit = 1
+	}
+	return query
+}
+
+// isKnown requires the mutex.
+func (w *saleWait) isKnown(id payment.ID) bool {
+	hasID := func(known ReceivedPayment) bool { return known.PaymentID == id }
+	return slices.ContainsFunc(w.received, hasID) || slices.ContainsFunc(w.unmatched, hasID)
 }
 
 func (w *saleWait) listUnverified(reported []reportedPayment) []reportedPayment {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(reported), func(claim reportedPayment) bool { return !w.isUnverified(claim) })
+	return slices.DeleteFunc(slices.Clone(reported), func(claim reportedPayment) bool { return w.isKnown(claim.PaymentID) })
 }
 
-// recordAnswer stores a gateway's answer, and those of its payments that are verified.
-func (w *saleWait) recordAnswer(gateway int, reported, verified []reportedPayment) {
+func (w *saleWait) addPayment(gateway int, added *ReceivedPayment, paysSale bool) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.received) == 0 && len(verified) > 0 {
+	list, limit := &w.unmatched, maxUnmatchedCount
+	if paysSale {
+		list, limit = &w.received, payment.MaxSalePayments
+	}
+	switch {
+	case w.isKnown(added.PaymentID):
+		return nil
+	case len(*list) == limit:
+		return fmt.Errorf("the sale has over %d such payments", limit)
+	case len(w.received)+len(w.unmatched) == 0:
 		w.client.collectingGateway.Store(&gateway)
 	}
-	w.mergeReport(gateway, reported)
-	for _, claim := range verified {
-		if w.isUnverified(claim) && len(w.received) < payment.MaxSalePayments {
-			w.received = append(w.received, claim.ReceivedPayment)
-		}
-	}
-	w.signalChange()
-}
-
-// mergeReport keeps the unverified claims that reported omits, so that a retraction ends in dropUnprovenReport. It requires the mutex.
-func (w *saleWait) mergeReport(gateway int, reported []reportedPayment) {
-	merged := slices.Clone(reported)
-	for _, claim := range w.reports[gateway] {
-		if w.isUnverified(claim) && !slices.ContainsFunc(reported, func(other reportedPayment) bool { return other.PaymentID == claim.PaymentID }) {
-			merged = append(merged, claim)
-		}
-	}
-	w.reports[gateway] = merged
-}
-
-// dropUnprovenReport ends the wait for the proof of a gateway's report.
-func (w *saleWait) dropUnprovenReport(gateway int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if slices.ContainsFunc(w.reports[gateway], w.isUnverified) {
-		delete(w.reports, gateway)
-		w.client.proofFailureTimes.Store(gateway, time.Now())
-		w.signalChange()
-	}
+	*list = append(*list, *added)
+	return nil
 }
 
 func (w *saleWait) signalChange() {

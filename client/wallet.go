@@ -123,6 +123,7 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 	}
 	settlement := w.describeRecord(&reply.Record, settlements)
 	settlement.Result.IsRepeat = settlement.Err == nil && (settlement.Result.IsRepeat || reply.IsRepeat)
+	settlement.Result.IsRepeatVerified = settlement.Result.IsRepeat && (settlement.Result.IsRepeatVerified || reply.IsRepeat)
 	if settlement.Result.PaidAt = (time.Time{}); settlement.Result.IsRepeat {
 		settlement.Result.PaidAt = getPaidTime(&reply.Record)
 	}
@@ -202,7 +203,7 @@ func (w *Wallet) FindPaid(request payment.Request) (paid Settlement, isFound boo
 		return Settlement{}, false, err
 	}
 	paid = w.describeRecord(&record, nil)
-	paid.Result.IsRepeat, paid.Result.PaidAt = true, getPaidTime(&record)
+	paid.Result.IsRepeat, paid.Result.IsRepeatVerified, paid.Result.PaidAt = true, true, getPaidTime(&record)
 	return paid, true, nil
 }
 

@@ -29,6 +29,7 @@ type clientFlags struct {
 	gateways                     []string
 	timeout                      time.Duration
 	trustGateways                bool
+	onUnmatched                  func(client.ReceivedPayment)
 }
 
 func (f *clientFlags) addNetworkFlags(command *cobra.Command) {
@@ -100,7 +101,7 @@ func (f *clientFlags) runSession(command *cobra.Command, run func(clientSession)
 		return cli.NewUsageError("--gateway or --devnet is required")
 	}
 	sdk, err := client.New(client.Config{
-		Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways,
+		Network: network, Gateways: f.gateways, Timeout: f.timeout, TrustGateways: f.trustGateways, OnUnmatched: f.onUnmatched,
 		OnDeclined:  func(decline client.Decline) { printNotice(command, decline.PaymentID, decline.Code) },
 		OnContested: func(id payment.ID) { printNotice(command, id, "contested") },
 	})

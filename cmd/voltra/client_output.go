@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,12 +21,14 @@ import (
 // outcomeReport is the result of a command that submits or looks up a payment.
 type outcomeReport struct {
 	client.Result
-	PaymentID     payment.ID      `json:"payment_id,omitzero"`
-	Status        string          `json:"status"` // final, duplicate, refused, unknown, or declined if no payment was signed
-	Code          string          `json:"code,omitempty"`
-	IsVerified    bool            `json:"verified"`
-	LatencyMillis int64           `json:"latency_ms"`
-	Payment       *payment.Signed `json:"payment,omitempty"`
+	PaymentID  payment.ID `json:"payment_id,omitzero"`
+	Status     string     `json:"status"` // final, duplicate, repeat, refused, unknown, or declined if no payment was signed
+	Code       string     `json:"code,omitempty"`
+	IsVerified bool       `json:"verified"`
+	// UnverifiedFields names the fields of a verified outcome that its evidence does not cover.
+	UnverifiedFields []string        `json:"unverified_fields,omitempty"`
+	LatencyMillis    int64           `json:"latency_ms"`
+	Payment          *payment.Signed `json:"payment,omitempty"`
 }
 
 // newOutcomeReport returns false if err is not about the outcome of a payment.
@@ -40,8 +43,23 @@ func newOutcomeReport(signed *payment.Signed, result client.Result, err error, s
 		report.Status, report.Code = "declined", declined.Code
 	} else if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 		report.Code = refused.Code
+	} else if errors.Is(err, client.ErrRepeat) {
+		report.Status = "repeat"
 	}
+	report.UnverifiedFields = report.listUnverifiedFields()
 	return report, report.Status != payment.StatusPending.String()
+}
+
+func (r *outcomeReport) listUnverifiedFields() (names []string) {
+	for name, isSet := range map[string]bool{
+		"reason": r.Reason != payment.ReasonNone, "code": r.Code != "", "contested_at": !r.ContestedAt.IsZero(), "first_payment_id": r.FirstPaymentID != payment.ID{},
+	} {
+		if isSet && r.IsVerified {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 func (r *outcomeReport) formatText() string {
@@ -65,6 +83,9 @@ func (r *outcomeReport) formatText() string {
 	} else if r.Evidence != "" {
 		text += fmt.Sprintf("\n  unverified  reported by %s in %d ms, epoch %d", r.Gateway, r.LatencyMillis, r.Epoch)
 	}
+	if r.IsVerified && r.Result.Status == payment.StatusRefused {
+		text += "; the cause is a gateway's claim"
+	}
 	return text
 }
 
@@ -75,6 +96,9 @@ func describeRepeat(result *client.Result) string {
 	}
 	if result.FirstPaymentID != (payment.ID{}) {
 		text += ", by payment " + result.FirstPaymentID.String()
+	}
+	if !result.IsRepeatVerified {
+		text += " (unverified)"
 	}
 	return text + "; no further money has moved"
 }
@@ -112,7 +136,7 @@ func addExitCode(err error) error {
 	_, isDeclined := errors.AsType[*client.DeclinedError](err)
 	_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
 	switch {
-	case errors.Is(err, client.ErrUnproven), errors.Is(err, client.ErrSaleMismatch), errors.Is(err, payment.ErrInvalidSignature):
+	case errors.Is(err, client.ErrUnproven), errors.Is(err, client.ErrSaleMismatch), errors.Is(err, client.ErrRepeat), errors.Is(err, payment.ErrInvalidSignature):
 		return cli.ExitError{Code: cli.ExitVerificationFailed, Err: err}
 	case isUnknown:
 		return cli.ExitError{Code: cli.ExitUnknown, Err: err}

@@ -133,6 +133,7 @@ func printRequest(command *cobra.Command, request payment.Request, imagePath str
 func newPaymentSubmitCommand() *cobra.Command {
 	var flags clientFlags
 	var sale saleFlags
+	var saleStart saleStartFlags
 	command := &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Submit a signed payment and verify its outcome",
@@ -147,6 +148,12 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
+				if expected == client.ExpectAnySale() {
+					expected = client.ExpectRequest(signed.GetRequest())
+				}
+				if expected, err = saleStart.beginSale(command, session, expected); err != nil {
+					return err
+				}
 				start := time.Now()
 				result, err := session.Submit(session.ctx, &signed, expected)
 				return printOutcome(command, &signed, result, err, start)
@@ -154,6 +161,7 @@ func newPaymentSubmitCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command, 5*time.Second)
+	saleStart.addFlags(command)
 	sale.addFlags(command)
 	return command
 }
@@ -205,8 +213,8 @@ func lookUpInSale(command *cobra.Command, session clientSession, id payment.ID, 
 	start, isFound := time.Now(), false
 	err := session.WatchPayments(ctx, sale, func(received client.ReceivedPayment) {
 		if received.PaymentID == id {
-			isFound = true
-			printReceived(command, start, received)
+			isFound, received.IsRepeat, received.PaidAt = true, false, time.Time{} // Every payment precedes its lookup.
+			(&waitPrinter{command: command, startTime: start}).printReceived(received)
 			cancel()
 		}
 	})

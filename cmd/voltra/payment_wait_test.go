@@ -2,6 +2,8 @@ package main
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,7 +17,11 @@ import (
 func checkWait(f *payerFixture) {
 	request := f.createRequest("3.50")
 	f.requireOutput(cli.ExitSuccess, "final", "payment", "send", "--key", f.key, strings.Replace(request, "amount=3.50", "amount=3.49", 1))
-	f.requireOutput(cli.ExitUnknown, "", "payment", "wait", request, "--timeout", "500ms")
+	waitUntil(f.T, "a wait reports the other amount", func() bool {
+		result := runVoltra(f.T, f.addNetworkFlags([]string{"payment", "wait", request, "--timeout", "500ms"})...)
+		require.Equal(f, cli.ExitUnknown, result.exitCode, result)
+		return strings.Contains(result.stderr, `"amount":"349"`)
+	})
 
 	early := make(chan commandResult, 1)
 	go func() { early <- runVoltra(f.T, f.addNetworkFlags([]string{"payment", "wait", request})...) }()
@@ -56,4 +62,36 @@ func TestLateWaitFindsAPaymentAtARestartedValidator(t *testing.T) {
 	result := runVoltra(t, "payment", "wait", request.FormatURI(), "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
 	require.Zero(t, result.exitCode, "%+v", result)
 	require.Contains(t, result.stdout, id.String())
+}
+
+func TestPrintedRequestSellsOnceForEachPayment(t *testing.T) {
+	t.Parallel()
+	f := startNetworkFixture(t, devnet.Options{WalletCount: 10})
+	sale := newTestPayment(0, 1, 350)
+	sale.Reference = payment.Reference{7}
+	arguments := []string{"--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[1], "--json", "--sale-file", filepath.Join(t.TempDir(), "sale.json")}
+	waitForSale := func(timeout string) commandResult {
+		return runVoltra(t, append([]string{"payment", "wait", sale.GetRequest().FormatURI(), "--timeout", timeout}, arguments...)...)
+	}
+	body, firstID, _ := f.finalizePayment(1, 0, sale)
+	waitUntil(t, "the second sale shows the first payment as a repeat", func() bool {
+		result := waitForSale("1s")
+		require.NotZero(t, result.exitCode, "%+v", result)
+		return strings.Contains(result.stderr, `"repeat_verified":true,"paid_at"`)
+	})
+	paymentPath := filepath.Join(t.TempDir(), "payment.json")
+	require.NoError(t, os.WriteFile(paymentPath, body, 0o600))
+	submitted := runVoltra(t, append([]string{"payment", "submit", paymentPath, "--timeout", "1m"}, arguments...)...)
+	require.Equal(t, cli.ExitVerificationFailed, submitted.exitCode, "%+v", submitted)
+	require.Contains(t, submitted.stderr, "before this sale began")
+
+	sale.Sequence++
+	_, secondID, _ := f.finalizePayment(1, 0, sale)
+	resumed := waitForSale("1m")
+	require.Zero(t, resumed.exitCode, "%+v", resumed)
+	var result struct{ Payments []receivedReport }
+	require.NoError(t, json.Unmarshal([]byte(resumed.stdout), &result))
+	require.Len(t, result.Payments, 1, "the first payment is %s", firstID)
+	require.True(t, result.Payments[0].PaymentID == secondID && !result.Payments[0].IsRepeat, "%+v", result)
+	require.Contains(t, resumed.stdout, `"complete": false`)
 }

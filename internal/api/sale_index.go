@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"iter"
 
@@ -11,37 +13,55 @@ import (
 // A generation of a saleIndex holds one record for each payment, in order of arrival:
 //
 //	previous    4 bytes: 1 plus the offset of the previous record in its bucket, or 0
-//	tag         4 bytes: the high half of the sale's hash
+//	tag         4 bytes: the high half of the hash of the payee and the reference
+//	amount      uvarint
 //	payer       uvarint: the account index plus 1, or 0 followed by the 32-byte key
 //	sequence    uvarint
 //	expires_at  varint: the difference from the generation's first one, modulo 2^64
+//	kind        1 byte: the kind in the low half, and the count of replaced requests in the high half
 //
-// That is about 16 bytes, because a query brings the other fields. Nothing in it has a pointer, and
+// A ranged payment adds:
+//
+//	min_sequence  uvarint: the distance below sequence, modulo 2^64
+//	last_epoch    varint: the difference from the generation's first one
+//	nonce         2 bytes
+//	replaced      for each: the request ID, and its last_epoch as a uvarint
+//
+// That is about 24 bytes, because a query brings the other fields. Nothing in it has a pointer, and
 // an insertion touches only the end of the records and a table that fits into a second-level cache.
 const (
 	generationBytes   = 1 << 20
 	generationBuckets = 1 << 15
 	recordHeaderSize  = 8
-	maxRecordSize     = recordHeaderSize + 1 + len(payment.Address{}) + 2*binary.MaxVarintLen64
+	maxRecordSize     = recordHeaderSize + payment.MaxEncodedSize
+	// A head holds 1 plus the offset of the bucket's newest record below headCountUnit, and its record count, up to maxSharedDepth, above.
+	headCountUnit = 1 << 24
+	// A record is in the bucket of its reference, or in that of its reference and amount once the former has maxSharedDepth
+	// records. So payments of other amounts can neither hide a payment nor slow its query.
+	maxSharedDepth = 16
 )
 
-// saleIndex finds recent payments by the hash of their sale. Once it is full, it drops the oldest generation.
+// saleIndex finds recent payments by the hash of their payee and reference. Once it is full, it drops the oldest generation.
 type saleIndex struct {
 	maxGenerationCount int
 	generations        []*saleGeneration // oldest first
 }
 
 type saleGeneration struct {
-	heads      *[generationBuckets]uint32
-	records    []byte
-	baseExpiry uint64
+	heads         *[generationBuckets]uint32
+	records       []byte
+	baseExpiry    uint64
+	baseLastEpoch uint64 // 0 until the first ranged payment
 }
 
-// saleRecord holds the fields of a payment that its sale does not determine. payer is set if payerIndex is lane.NoIndex.
+// saleRecord is a payment without its payee and reference. Payer is set if payerIndex is lane.NoIndex.
 type saleRecord struct {
-	payerIndex          uint32
-	payer               payment.Address
-	sequence, expiresAt uint64
+	payerIndex uint32
+	payment.Payment
+}
+
+func (g *saleGeneration) getOverflowHead(hash, amount uint64) *uint32 {
+	return &g.heads[(hash+amount*(hash|1))>>48%generationBuckets]
 }
 
 func (x *saleIndex) addPayment(hash uint64, added *lane.Payment) {
@@ -49,14 +69,31 @@ func (x *saleIndex) addPayment(hash uint64, added *lane.Payment) {
 		x.startGeneration(added.ExpiresAt)
 	}
 	newest := x.generations[len(x.generations)-1]
-	head, records := &newest.heads[hash%generationBuckets], newest.records
-	previous := *head
-	*head = uint32(len(records)) + 1
-	records = binary.LittleEndian.AppendUint64(records, hash>>32<<32|uint64(previous))
+	head := &newest.heads[hash%generationBuckets]
+	if *head/headCountUnit == maxSharedDepth {
+		head = newest.getOverflowHead(hash, added.Amount)
+	}
+	previous := *head % headCountUnit
+	*head = min(*head/headCountUnit+1, maxSharedDepth)*headCountUnit + uint32(len(newest.records)) + 1
+	newest.records = newest.appendFields(binary.LittleEndian.AppendUint64(newest.records, hash>>32<<32|uint64(previous)), added)
+}
+
+func (g *saleGeneration) appendFields(records []byte, added *lane.Payment) []byte {
+	records = binary.AppendUvarint(records, added.Amount)
 	if records = binary.AppendUvarint(records, uint64(added.PayerIndex+1)); added.PayerIndex == lane.NoIndex {
 		records = append(records, added.Payer[:]...)
 	}
-	newest.records = binary.AppendVarint(binary.AppendUvarint(records, added.Sequence), int64(added.ExpiresAt-newest.baseExpiry))
+	records = binary.AppendVarint(binary.AppendUvarint(records, added.Sequence), int64(added.ExpiresAt-g.baseExpiry))
+	if records = append(records, byte(added.Kind)|byte(added.Replaced.CountKeys())<<4); !added.IsRanged() {
+		return records
+	}
+	g.baseLastEpoch = cmp.Or(g.baseLastEpoch, added.LastEpoch)
+	records = binary.AppendVarint(binary.AppendUvarint(records, added.Sequence-added.MinSequence), int64(added.LastEpoch-g.baseLastEpoch))
+	records = binary.LittleEndian.AppendUint16(records, added.Nonce)
+	for key := range added.Replaced.IterateKeys() {
+		records = binary.AppendUvarint(append(records, key.ID[:]...), key.LastEpoch)
+	}
+	return records
 }
 
 func (x *saleIndex) startGeneration(baseExpiry uint64) {
@@ -68,19 +105,22 @@ func (x *saleIndex) startGeneration(baseExpiry uint64) {
 		x.generations = append(x.generations[:0], x.generations[1:]...)
 		clear(started.heads[:])
 	}
-	started.records, started.baseExpiry = started.records[:0], baseExpiry
+	started.records, started.baseExpiry, started.baseLastEpoch = started.records[:0], baseExpiry, 0
 	x.generations = append(x.generations, started)
 }
 
-// iterateRecords yields the records of a sale, newest first. One in 2^47 records of other sales is among them.
-func (x *saleIndex) iterateRecords(hash uint64) iter.Seq[saleRecord] {
+// iterateRecords yields the records with hash and amount, newest first. One in 2^46 records of other references is among them.
+// The amount 0 selects all amounts, but only up to maxSharedDepth records of each generation.
+func (x *saleIndex) iterateRecords(hash, amount uint64) iter.Seq[saleRecord] {
 	return func(yield func(saleRecord) bool) {
 		for index := len(x.generations) - 1; index >= 0; index-- {
 			generation := x.generations[index]
-			for next := generation.heads[hash%generationBuckets]; next != 0; {
-				record := generation.records[next-1:]
-				header := binary.LittleEndian.Uint64(record)
-				if next = uint32(header); header>>32 == hash>>32 && !yield(generation.decodeRecord(record[recordHeaderSize:])) {
+			heads := [2]uint32{1: generation.heads[hash%generationBuckets]}
+			if amount != 0 && heads[1]/headCountUnit == maxSharedDepth {
+				heads[0] = *generation.getOverflowHead(hash, amount)
+			}
+			for _, head := range heads {
+				if !generation.yieldBucket(head, hash, amount, yield) {
 					return
 				}
 			}
@@ -88,13 +128,45 @@ func (x *saleIndex) iterateRecords(hash uint64) iter.Seq[saleRecord] {
 	}
 }
 
-func (g *saleGeneration) decodeRecord(encoded []byte) (record saleRecord) {
-	payer, length := binary.Uvarint(encoded)
-	if record.payerIndex, encoded = uint32(payer)-1, encoded[length:]; record.payerIndex == lane.NoIndex {
-		encoded = encoded[copy(record.payer[:], encoded):]
+func (g *saleGeneration) yieldBucket(head uint32, hash, amount uint64, yield func(saleRecord) bool) bool {
+	for next := head % headCountUnit; next != 0; {
+		header, fields := binary.LittleEndian.Uint64(g.records[next-1:]), g.records[next-1+recordHeaderSize:]
+		if next = uint32(header); header>>32 != hash>>32 {
+			continue
+		}
+		if recorded, _ := binary.Uvarint(fields); (amount == 0 || recorded == amount) && !yield(g.decodeFields(fields)) {
+			return false
+		}
 	}
-	record.sequence, length = binary.Uvarint(encoded)
-	difference, _ := binary.Varint(encoded[length:])
-	record.expiresAt = g.baseExpiry + uint64(difference)
+	return true
+}
+
+// decodeFields reads what appendFields has written, so no read fails.
+func (g *saleGeneration) decodeFields(encoded []byte) (record saleRecord) {
+	reader := bytes.NewBuffer(encoded)
+	readUnsigned := func() uint64 {
+		value, _ := binary.ReadUvarint(reader)
+		return value
+	}
+	readDifference := func() uint64 {
+		value, _ := binary.ReadVarint(reader)
+		return uint64(value)
+	}
+	record.Amount = readUnsigned()
+	if record.payerIndex = uint32(readUnsigned()) - 1; record.payerIndex == lane.NoIndex {
+		record.Payer = payment.Address(reader.Next(len(record.Payer)))
+	}
+	record.Sequence, record.ExpiresAt = readUnsigned(), g.baseExpiry+readDifference()
+	kind := reader.Next(1)[0]
+	if record.Kind = payment.Kind(kind & 15); !record.IsRanged() {
+		return record
+	}
+	record.MinSequence, record.LastEpoch = record.Sequence-readUnsigned(), g.baseLastEpoch+readDifference()
+	record.Nonce = binary.LittleEndian.Uint16(reader.Next(2))
+	keys := make([]payment.RequestKey, kind>>4)
+	for index := range keys {
+		keys[index] = payment.RequestKey{ID: payment.RequestID(reader.Next(len(payment.RequestID{}))), LastEpoch: readUnsigned()}
+	}
+	record.Replaced = payment.NewReplacedRequests(keys...)
 	return record
 }

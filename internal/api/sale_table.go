@@ -13,18 +13,19 @@ import (
 )
 
 const (
-	// appliedGenerationCount generations take 81 MiB and hold over 4 million payments, or 5 minutes of 15,000 a second.
-	appliedGenerationCount = 72
+	// appliedGenerationCount generations take 108 MiB and hold over 4 million payments, or 5 minutes of 15,000 a second.
+	appliedGenerationCount = 96
 	// finalGenerationCount generations cover the time until a checkpoint applies a final payment.
-	finalGenerationCount = 6
+	finalGenerationCount = 8
 	// maxLiveMatches bounds the payments for which a wait asks the attestors before they are final. A faulty
 	// batcher can fill them with payments that never are, which costs the real one only a round trip.
 	maxLiveMatches = 2
-	// maxFinalMatches leaves a full response beside the known payments.
+	// A wait keeps the newest maxFinalMatches payments, which leaves a full response beside one of known payments.
 	maxFinalMatches = 2 * payment.MaxSalePayments
 )
 
 // sale is what a till waits for. The amount is part of it, so that nobody can hide a payment behind smaller ones.
+// The amount 0 selects the final payments of every amount.
 type sale struct {
 	payee     payment.Address
 	reference payment.Reference
@@ -38,7 +39,7 @@ type saleWait struct {
 	saleMatches
 }
 
-// saleMatches holds the payments of a sale. The slices are only appended to, which closes and replaces changed.
+// saleMatches holds the payments of a sale. No element of the slices is overwritten, and the newest is last. A change closes and replaces changed.
 type saleMatches struct {
 	live, final []payment.Payment
 	changed     chan struct{}
@@ -77,6 +78,7 @@ func (t *saleTable) addWait(awaited sale) *saleWait {
 		t.addIndexedMatches(wait, awaited, &t.finals)
 		t.addIndexedMatches(wait, awaited, &t.applied)
 		t.addIndexedMatches(wait, awaited, &t.restored)
+		slices.Reverse(wait.final)
 	}
 	wait.requestCount++
 	t.waitCount.Add(1)
@@ -84,17 +86,20 @@ func (t *saleTable) addWait(awaited sale) *saleWait {
 }
 
 func (t *saleTable) addIndexedMatches(wait *saleWait, awaited sale, index *saleIndex) {
-	for record := range index.iterateRecords(maphash.Comparable(t.seed, awaited)) {
+	for record := range index.iterateRecords(t.hashReference(awaited), awaited.amount) {
 		if t.keys == nil || len(wait.final) == maxFinalMatches {
 			return
 		}
 		if record.payerIndex != lane.NoIndex {
-			record.payer = t.keys.GetKey(record.payerIndex)
+			record.Payer = t.keys.GetKey(record.payerIndex)
 		}
-		wait.addMatch(&payment.Payment{
-			Payer: record.payer, Sequence: record.sequence, Payee: awaited.payee, Amount: awaited.amount, ExpiresAt: record.expiresAt, Reference: awaited.reference,
-		}, true)
+		record.Payee, record.Reference = awaited.payee, awaited.reference
+		wait.addMatch(&record.Payment, true)
 	}
+}
+
+func (t *saleTable) hashReference(hashed sale) uint64 {
+	return maphash.Comparable(t.seed, sale{payee: hashed.payee, reference: hashed.reference})
 }
 
 func (t *saleTable) removeWait(awaited sale, wait *saleWait) {
@@ -116,10 +121,14 @@ func (w *saleWait) addMatch(fields *payment.Payment, isFinal bool) {
 	matches, limit := &w.live, maxLiveMatches
 	if isFinal {
 		matches, limit = &w.final, maxFinalMatches
+		if index := slices.Index(w.live, *fields); index >= 0 {
+			w.live = slices.Delete(slices.Clone(w.live), index, index+1)
+		}
 	}
-	if len(*matches) < limit && fields.Validate() == nil && !slices.Contains(*matches, *fields) {
+	if (isFinal || len(*matches) < limit) && fields.Validate() == nil && !slices.Contains(*matches, *fields) {
 		close(w.changed)
-		*matches, w.changed = append(*matches, *fields), make(chan struct{})
+		kept := (*matches)[max(len(*matches)+1-limit, 0):]
+		*matches, w.changed = append(kept, *fields), make(chan struct{})
 	}
 }
 
@@ -130,7 +139,10 @@ func (t *saleTable) matchPayment(matched *lane.Payment, index *saleIndex) {
 	}
 	paid := sale{payee: matched.Payee, reference: matched.Reference, amount: matched.Amount}
 	if index != nil {
-		index.addPayment(maphash.Comparable(t.seed, paid), matched)
+		index.addPayment(t.hashReference(paid), matched)
+		if wait := t.waits[sale{payee: paid.payee, reference: paid.reference}]; wait != nil {
+			wait.addMatch(&matched.Payment, true)
+		}
 	}
 	if wait := t.waits[paid]; wait != nil {
 		wait.addMatch(&matched.Payment, index != nil)

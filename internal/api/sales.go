@@ -19,13 +19,20 @@ import (
 // attestationTimeout is how long past wait_ms a request waits for the attestations of a final payment.
 const attestationTimeout = time.Second
 
+// maxCandidateCount bounds the payments that one request examines. Beyond it, the request ends early.
+const maxCandidateCount = 4 * maxFinalMatches
+
 type saleInput struct {
 	Payee      string   `path:"payee" doc:"bech32m with the prefix vlt"`
 	Reference  string   `path:"reference" doc:"32 hex digits, not all zero"`
 	Amount     string   `query:"amount" required:"true" doc:"Minor units"`
-	Known      []string `query:"known" maxItems:"16" doc:"IDs of payments to leave out, separated by commas"`
+	Known      []string `query:"known" maxItems:"64" doc:"IDs of payments to leave out, separated by commas"`
 	Attestors  string   `query:"attestors" doc:"Validators to attest each payment, as in a submission"`
 	WaitMillis int64    `query:"wait_ms" minimum:"0" doc:"Hold the request until a payment is final or this time has passed"`
+	MinEpoch   uint64   `query:"min_epoch" doc:"Leave out the payments of earlier epochs"`
+	Limit      int      `query:"limit" minimum:"1" maximum:"16" default:"16" doc:"The most payments to return; the newest are chosen"`
+
+	HasOtherAmounts bool `query:"other_amounts" doc:"Also return the payments with this payee and reference and another amount"`
 }
 
 // saleQuery is one request for the payments of a sale.
@@ -39,9 +46,13 @@ type saleQuery struct {
 	known     []payment.ID
 	attestors []uint16
 	deadline  time.Time
+	minEpoch  uint64
+	limit     int
 
 	candidates []*saleCandidate
-	replies    chan gateway.Reply
+	// These count the candidates that addMatches has observed as live and as final, and so bound the replies.
+	liveCount, finalCount int
+	replies               chan gateway.Reply
 }
 
 // saleCandidate is a payment of the sale. Its Epoch is set once it is known to be final.
@@ -62,7 +73,9 @@ func (s *Server) registerSaleRoutes() {
 }
 
 func (s *Server) parseSaleQuery(input *saleInput) (query *saleQuery, failure *problem) {
-	query = &saleQuery{server: s, known: make([]payment.ID, len(input.Known)), deadline: time.Now().Add(s.limitWait(input.WaitMillis))}
+	query = &saleQuery{
+		server: s, known: make([]payment.ID, len(input.Known)), deadline: time.Now().Add(s.limitWait(input.WaitMillis)), minEpoch: input.MinEpoch, limit: input.Limit,
+	}
 	var err error
 	if query.sale.payee, err = payment.ParseAddress(input.Payee); err != nil {
 		return nil, newProblem(http.StatusBadRequest, codeMalformed, "payee: %v", err)
@@ -101,10 +114,16 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	defer query.isEnded.Store(true)
 	wait := s.sales.addWait(query.sale)
 	defer s.sales.removeWait(query.sale, wait)
-	query.awaitPayments(ctx, wait)
+	anyAmountWait := &saleWait{}
+	if anyAmount := (sale{payee: query.sale.payee, reference: query.sale.reference}); input.HasOtherAmounts {
+		anyAmountWait = s.sales.addWait(anyAmount)
+		defer s.sales.removeWait(anyAmount, anyAmountWait)
+	}
+	query.awaitPayments(ctx, wait, anyAmountWait)
 	response := payment.SaleResponse{Payments: []payment.SalePayment{}}
 	for _, candidate := range query.candidates {
-		if candidate.Epoch != 0 && len(response.Payments) < payment.MaxSalePayments {
+		if candidate.Epoch != 0 && len(response.Payments) < query.limit {
+			candidate.AgeMillis = s.addPaymentTime(newResponse(newFinalOutcome(candidate.PaymentID, candidate.Epoch))).AgeMillis
 			response.Payments = append(response.Payments, candidate.SalePayment)
 		}
 	}
@@ -115,14 +134,15 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 }
 
 // awaitPayments returns once a payment is final and no final one still awaits its attestations, or at the deadline.
-func (q *saleQuery) awaitPayments(ctx context.Context, wait *saleWait) {
+func (q *saleQuery) awaitPayments(ctx context.Context, wait, anyAmountWait *saleWait) {
 	httplimit.BeginWait(ctx)
 	defer httplimit.EndWait(ctx)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
-		matches := q.server.sales.getMatches(wait)
+	for len(q.candidates) < maxCandidateCount {
+		matches, anyAmountMatches := q.server.sales.getMatches(wait), q.server.sales.getMatches(anyAmountWait)
 		q.addMatches(matches.live, matches.final)
+		q.addMatches(nil, anyAmountMatches.final)
 		end := q.deadline
 		if slices.ContainsFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.Epoch != 0 && candidate.isObserving }) {
 			end = end.Add(attestationTimeout)
@@ -132,6 +152,7 @@ func (q *saleQuery) awaitPayments(ctx context.Context, wait *saleWait) {
 		timer.Reset(time.Until(end))
 		select {
 		case <-matches.changed:
+		case <-anyAmountMatches.changed:
 		case reply := <-q.replies:
 			q.handleReply(&reply)
 		case <-timer.C:
@@ -143,20 +164,22 @@ func (q *saleQuery) awaitPayments(ctx context.Context, wait *saleWait) {
 }
 
 func (q *saleQuery) addMatches(live, final []payment.Payment) {
-	for index := range final {
+	for index := len(final) - 1; index >= 0 && q.finalCount < q.limit; index-- {
 		candidate := q.findCandidate(&final[index])
 		if candidate == nil || candidate.isLookedUp || candidate.Attestations != nil {
 			continue
 		}
 		// The record rules out a collision of hashes, and a payment whose attestations no validator could give any more.
 		candidate.isLookedUp = true
-		if record, _ := q.server.findRecord(candidate.PaymentID); record.Status == payment.StatusFinal {
-			candidate.Epoch = record.Epoch
+		if record, _ := q.server.findRecord(candidate.PaymentID); record.Status == payment.StatusFinal && record.Epoch >= q.minEpoch {
+			q.finalCount++
+			candidate.Epoch, candidate.Sequence = record.Epoch, final[index].Sequence
 			q.observeCandidate(candidate)
 		}
 	}
 	for index := range live {
-		if count := len(q.candidates); q.findCandidate(&live[index]) != nil && len(q.candidates) > count {
+		if count := len(q.candidates); q.liveCount < maxLiveMatches && q.findCandidate(&live[index]) != nil && len(q.candidates) > count {
+			q.liveCount++
 			q.observeCandidate(q.candidates[count])
 		}
 	}
@@ -164,15 +187,17 @@ func (q *saleQuery) addMatches(live, final []payment.Payment) {
 
 // findCandidate adds the candidate of a new payment. It returns nil for a payment that the client knows.
 func (q *saleQuery) findCandidate(fields *payment.Payment) *saleCandidate {
-	if index := slices.IndexFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.fields.Payment == *fields }); index >= 0 {
+	id := fields.ComputeID(q.server.config.NetworkID)
+	if index := slices.IndexFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.PaymentID == id }); index >= 0 {
 		return q.candidates[index]
 	}
-	candidate := &saleCandidate{fields: lane.NewPayment(q.server.config.NetworkID, &payment.Signed{Payment: *fields})}
-	if slices.Contains(q.known, candidate.fields.ID) {
+	if slices.Contains(q.known, id) {
 		return nil
 	}
+	candidate := &saleCandidate{fields: lane.NewPayment(q.server.config.NetworkID, &payment.Signed{Payment: *fields})}
 	candidate.SalePayment = payment.SalePayment{
-		Payer: fields.Payer, Sequence: fields.Sequence, ExpiresAt: payment.FormatTime(fields.ExpiresAt), PaymentID: candidate.fields.ID,
+		Payer: fields.Payer, Sequence: fields.Sequence, ExpiresAt: payment.FormatTime(fields.ExpiresAt), PaymentID: id,
+		Amount: fields.Amount, RangedFields: fields.GetRangedFields(),
 	}
 	q.candidates = append(q.candidates, candidate)
 	return candidate
@@ -191,7 +216,7 @@ func (q *saleQuery) observeCandidate(candidate *saleCandidate) {
 
 func (q *saleQuery) handleReply(reply *gateway.Reply) {
 	candidate := q.candidates[slices.IndexFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.PaymentID == reply.Outcome.ID })]
-	if candidate.isObserving = false; reply.Outcome.Status == payment.StatusFinal {
+	if candidate.isObserving = false; reply.Outcome.Status == payment.StatusFinal && reply.Outcome.Epoch >= q.minEpoch {
 		candidate.Epoch, candidate.Attestations = reply.Outcome.Epoch, payment.EncodeAttestations(reply.Attestations)
 	}
 }

@@ -77,7 +77,7 @@ func TestWaitObservesALivePaymentAndReturnsItsAttestations(t *testing.T) {
 		require.True(t, observed.IsObservation)
 		require.Equal(t, []uint16{3, 1}, observed.Attestors)
 		require.Equal(t, []payment.SalePayment{{
-			Payer: paid.Payer, Sequence: 300, ExpiresAt: payment.FormatTime(paid.ExpiresAt), PaymentID: paid.ID, Epoch: 4, Attestations: payment.EncodeAttestations(attestations),
+			Payer: paid.Payer, Sequence: 300, Amount: 350, ExpiresAt: payment.FormatTime(paid.ExpiresAt), PaymentID: paid.ID, Epoch: 4, Attestations: payment.EncodeAttestations(attestations),
 		}}, decodeBody[payment.SaleResponse](t, <-result, 200).Payments)
 		require.False(t, f.HasSaleWaits())
 		require.Zero(t, f.QueryQuota.Waiting.GetTotal())
@@ -120,12 +120,60 @@ func TestLateWaitFindsFinalAndAppliedPaymentsOfItsSaleOnly(t *testing.T) {
 	require.Len(t, f.listSalePayments(t, testSalePath), payment.MaxSalePayments)
 }
 
+func TestWaitReportsAnotherAmountOnlyOnRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, tipped := newSaleFixture(), testSale
+		tipped.amount = 400
+		exact, anyAmount := f.startRequest("GET", testSalePath+"&wait_ms=5000", nil), f.startRequest("GET", testSalePath+"&wait_ms=5000&other_amounts=true", nil)
+		synctest.Wait()
+		paid := newSalePayment(1, tipped)
+		f.finalizePayments(paid)
+		synctest.Wait()
+		require.Len(t, anyAmount, 1)
+		require.EqualValues(t, 400, decodeBody[payment.SaleResponse](t, <-anyAmount, 200).Payments[0].Amount)
+		require.Equal(t, []payment.ID{paid.ID}, f.listSalePayments(t, testSalePath+"&other_amounts=true"))
+		require.Empty(t, decodeBody[payment.SaleResponse](t, <-exact, 200).Payments)
+	})
+}
+
+func TestPaymentsOfOtherAmountsHideNoPayment(t *testing.T) {
+	f, smaller, paid := newSaleFixture(), testSale, newSalePayment(1, testSale)
+	for index := range uint32(200) {
+		if smaller.amount = 1 + uint64(index%3); index == 100 {
+			f.finalizePayments(paid)
+		}
+		f.finalizePayments(newSalePayment(2+index, smaller))
+	}
+	require.Equal(t, paid.ID, f.listSalePayments(t, testSalePath+"&other_amounts=true")[0])
+}
+
+func TestReusedRequestShowsItsNewestPayments(t *testing.T) {
+	f := newSaleFixture()
+	shared := f.sales.addWait(testSale)
+	for index := range uint32(100) {
+		f.finalizePayments(newSalePayment(index, testSale))
+	}
+	fields := newSalePayment(100, testSale).Payment
+	fields.Kind, fields.LastEpoch, fields.Nonce = payment.KindTransfer, 9, 7
+	newest := lane.NewPayment(testNetwork, &payment.Signed{Payment: fields})
+	f.PublishFinalized([]finality.Finalized{{Payment: &newest, Epoch: 5}})
+	for _, isShared := range []bool{true, false} {
+		require.Equal(t, []payment.ID{newest.ID}, f.listSalePayments(t, testSalePath+"&min_epoch=5"))
+		listed := decodeBody[payment.SaleResponse](t, f.sendRequest("GET", testSalePath+"&limit=1", nil), 200).Payments
+		require.Len(t, listed, 1)
+		require.Equal(t, fields.GetRangedFields(), listed[0].RangedFields)
+		if isShared {
+			f.sales.removeWait(testSale, shared)
+		}
+	}
+}
+
 func TestInvalidWaitsGetProblems(t *testing.T) {
 	f := newSaleFixture()
 	for _, target := range []string{
 		strings.Replace(testSalePath, "vlt", "x", 1), strings.Replace(testSalePath, "/09", "/00", 1), strings.Replace(testSalePath, "=350", "=0", 1),
-		strings.TrimSuffix(testSalePath, "?amount=350"), testSalePath + "&known=1", testSalePath + "&attestors=__8",
-		testSalePath + "&known=" + strings.Repeat(payment.ID{}.String()+",", payment.MaxSalePayments) + payment.ID{}.String(),
+		strings.TrimSuffix(testSalePath, "?amount=350"), testSalePath + "&known=1", testSalePath + "&limit=17", testSalePath + "&attestors=__8",
+		testSalePath + "&known=" + strings.Repeat(payment.ID{}.String()+",", payment.MaxKnownPayments) + payment.ID{}.String(),
 	} {
 		expectProblem(t, f.sendRequest("GET", target, nil), 400, codeMalformed)
 	}
@@ -136,20 +184,25 @@ func TestInvalidWaitsGetProblems(t *testing.T) {
 func TestSaleIndexKeepsTheNewestRecords(t *testing.T) {
 	random, index := rand.New(rand.NewPCG(1, 2)), saleIndex{maxGenerationCount: 3}
 	const count, retainedCount = 200_000, 2 * generationBytes / maxRecordSize
+	drawValue := func() uint64 { return random.Uint64() >> random.IntN(64) }
 	hashes, records := make([]uint64, count), make([]saleRecord, count)
 	for position := range count {
-		record := saleRecord{payerIndex: random.Uint32N(math.MaxUint32), sequence: random.Uint64() >> random.IntN(64), expiresAt: random.Uint64() >> random.IntN(64)}
+		record := saleRecord{payerIndex: random.Uint32N(math.MaxUint32), Payment: payment.Payment{Sequence: drawValue(), Amount: drawValue(), ExpiresAt: drawValue()}}
+		if position%2 == 0 {
+			record.Kind, record.MinSequence, record.LastEpoch, record.Nonce = payment.KindTransfer, drawValue(), drawValue()|1, uint16(position)
+			record.Replaced = payment.NewReplacedRequests(slices.Repeat([]payment.RequestKey{{ID: payment.RequestID{15: 1}, LastEpoch: drawValue()}}, position%5)...)
+		}
 		if position%3 == 0 {
-			record.payerIndex, record.payer = lane.NoIndex, payment.Address{byte(position), 31: 1}
+			record.payerIndex, record.Payer = lane.NoIndex, payment.Address{byte(position), 31: 1}
 		}
 		added := lane.Payment{PayerIndex: record.payerIndex}
-		added.Payer, added.Sequence, added.ExpiresAt = record.payer, record.sequence, record.expiresAt
+		added.Payment = record.Payment
 		hashes[position], records[position] = random.Uint64(), record
 		index.addPayment(hashes[position], &added)
 	}
-	require.Empty(t, slices.Collect(index.iterateRecords(hashes[0])))
+	require.Empty(t, slices.Collect(index.iterateRecords(hashes[0], 0)))
 	for position := count - retainedCount; position < count; position++ {
-		require.Equal(t, records[position:position+1], slices.Collect(index.iterateRecords(hashes[position])))
+		require.Equal(t, records[position:position+1], slices.Collect(index.iterateRecords(hashes[position], records[position].Amount)))
 	}
 }
 
@@ -179,7 +232,8 @@ func BenchmarkSaleTable(b *testing.B) {
 	})
 	b.Run("wait", func(b *testing.B) {
 		for b.Loop() {
-			awaited := sale{amount: random.Uint64()}
+			awaited := sale{amount: 350}
+			binary.LittleEndian.PutUint64(awaited.reference[:], random.Uint64())
 			table.removeWait(awaited, table.addWait(awaited))
 		}
 	})
@@ -190,7 +244,7 @@ func TestRestoredPaymentsGiveWayToNewerOnes(t *testing.T) {
 	f.sales.applied.maxGenerationCount = 2
 	newest, oldest := newSalePayment(1, testSale), newSalePayment(2, testSale)
 	f.storedEpoch[newest.ID], f.storedEpoch[oldest.ID] = 4, 3
-	filler := slices.Repeat([]*lane.Payment{newSalePayment(4, sale{reference: payment.Reference{1}, amount: 1})}, generationBytes/10)
+	filler := slices.Repeat([]*lane.Payment{newSalePayment(4, sale{reference: payment.Reference{1}, amount: 1})}, generationBytes/12)
 	require.True(t, f.RestoreSales(slices.Concat([]*lane.Payment{newest}, filler, []*lane.Payment{oldest})))
 	require.ElementsMatch(t, []payment.ID{newest.ID, oldest.ID}, f.listSalePayments(t, testSalePath))
 	require.False(t, f.RestoreSales(filler))

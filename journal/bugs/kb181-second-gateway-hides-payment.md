@@ -1,5 +1,7 @@
 # KB181: the second of two gateways hid a payment
 
+**Closed** by [waits that claim no completeness](../sale-results.md), which deleted the timers and replaced the tests that this entry describes.
+
 **Found** by a model, from a lead about [KB128](kb128-cached-proof-hides-payment.md). The honest first gateway was 220 ms away, and the second, 80 ms away, proved only one of two payments. `payment wait` and a new TypeScript client each missed the other in 4 of 4 waits.
 
 **Cause.** The only honest gateway was the collecting one. It was asked for a report when the 200 ms for a second gateway had already begun.

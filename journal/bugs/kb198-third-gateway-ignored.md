@@ -1,5 +1,7 @@
 # KB198: a wait dropped a payment that the third gateway had reported
 
+**Closed** by [waits that claim no completeness](../sale-results.md), which deleted the timers and replaced the tests that this entry describes.
+
 **Found** by a model tester. Two honest gateways had synced from an image between two payments of a sale. Both SDKs returned one payment, although the third had reported both.
 
 **Cause.** Two gateways that agreed ended the wait, also while a report awaited its proof.

@@ -1,5 +1,7 @@
 # KB282: a gateway that retracted a report delayed every wait
 
+**Closed** by [waits that claim no completeness](../sale-results.md), which deleted the timers and replaced the tests that this entry describes.
+
 **Found** by a model tester. One of three gateways reported an invented payment, held the request for its proof for 4.7 s, and then answered with only the real payment. Every wait of a kept client was that late, in both SDKs.
 
 **Cause.** Each answer replaced the gateway's report. So no unproven claim remained, and the client never recorded the failure that [KB198](kb198-third-gateway-ignored.md) relies on.

@@ -1,5 +1,7 @@
 # KB48: one gateway hides a second payment
 
+**Closed** by [waits that claim no completeness](../sale-results.md), which deleted the timers and replaced the tests that this entry describes.
+
 **Found by** model testers, in both SDKs. The collecting gateway omitted one of two final payments. With the honest gateways 40 to 50 ms away, nearly every wait returned one payment.
 
 **Cause.** An honest gateway reported the second payment, and was asked for its proof only 120 or 240 ms later. The timer of 200 ms ended the wait first.

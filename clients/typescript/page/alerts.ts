@@ -1,6 +1,6 @@
 import { type Status, getElement, setText } from "./dom.js";
 import { formatSummary } from "./list.js";
-import { countFinalPayments, isRefundOwed } from "./status.js";
+import { computePaidAmount, isRefundOwed } from "./status.js";
 import type { StoredSale } from "./store.js";
 
 /** The notices above the form: every sale with a refund, and the paid sales that the form no longer shows. */
@@ -13,7 +13,7 @@ export class SaleAlerts {
   constructor(private readonly onSettle: (sale: StoredSale) => void) {}
 
   showAlerts(sales: StoredSale[], selectedReference: string | undefined, getStatus: (sale: StoredSale) => Status): void {
-    const paidSales = sales.filter((sale) => countFinalPayments(sale) > 0);
+    const paidSales = sales.filter((sale) => computePaidAmount(sale) > 0n);
     if (this.#selectedReference && this.#selectedReference !== selectedReference) {
       for (const sale of paidSales) this.#coveredReferences.delete(sale.request.reference);
       this.#coveredReferences.add(this.#selectedReference);

@@ -1,10 +1,13 @@
 import { decodeHex } from "../src/bytes.js";
 import { Client, type Genesis, Key, Network, type PaymentRequest, type SignedPayment, createReference } from "../src/index.js";
+import { computeLastEpoch } from "../src/ranged.js";
 import { createSeed } from "./seed.js";
 
 const REQUEST_LIFETIME_SECONDS = 300;
 /** The Date header has whole seconds, and arrives with a delay. */
 const CLOCK_TOLERANCE_MILLIS = 3000;
+/** An older checkpoint would shorten the life of a request. */
+const MAX_CHECKPOINT_AGE_MILLIS = 10_000;
 
 type DevnetGenesis = Genesis & { accounts: { count: number } };
 
@@ -23,6 +26,7 @@ export class Devnet {
   readonly latenciesMillis: number[] = [];
   /** How far this device's clock is behind the devnet's, or 0 if they agree. */
   clockLagMillis = 0;
+  #checkpoint = { number: 0, readAtMillis: -Infinity };
 
   private constructor(genesis: DevnetGenesis) {
     this.network = new Network(genesis);
@@ -59,6 +63,18 @@ export class Devnet {
 
   createRequest(payee: string, amount: bigint, reference = createReference()): PaymentRequest {
     return { payee, amount, reference, expiresAt: Math.floor(this.getTimeMillis() / 1000) + REQUEST_LIFETIME_SECONDS };
+  }
+
+  /** Reads the checkpoint for createSaleRequest. After a failure, the previous one stays. */
+  async refreshCheckpoint(timeoutMillis: number): Promise<void> {
+    const checkpoint = await this.client.getLatestCheckpoint({ timeoutMillis }).catch(() => undefined);
+    if (checkpoint) this.#checkpoint = { number: checkpoint.number, readAtMillis: Date.now() };
+  }
+
+  /** Returns a request that the ledger settles once for each payer, unless the page has no connection. */
+  createSaleRequest(payee: string, amount: bigint, reference: string): PaymentRequest {
+    const isRecent = Math.abs(Date.now() - this.#checkpoint.readAtMillis) < MAX_CHECKPOINT_AGE_MILLIS;
+    return { ...this.createRequest(payee, amount, reference), ...(isRecent && { lastEpoch: computeLastEpoch(this.#checkpoint.number, REQUEST_LIFETIME_SECONDS) }) };
   }
 
   signRequest(payer: Key, sequence: bigint, request: PaymentRequest): Promise<SignedPayment> {

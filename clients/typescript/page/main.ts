@@ -17,6 +17,7 @@ const DOUBLE_SPEND_AMOUNT = 500n;
 async function watchNetwork(devnet: Devnet, store: Store, watcher: Watcher, shopAddress: string): Promise<never> {
   for (; ; await waitMillis(BALANCE_INTERVAL_MILLIS)) {
     await runWithTimeout(BALANCE_TIMEOUT_MILLIS, undefined, (signal) => devnet.synchronizeClock(signal)).catch(() => {}); // The last measurement stays.
+    void devnet.refreshCheckpoint(BALANCE_TIMEOUT_MILLIS);
     const [timeMillis, startMillis] = [devnet.getTimeMillis(), performance.now()];
     const account = await devnet.client.getCertifiedAccount(shopAddress, { timeoutMillis: BALANCE_TIMEOUT_MILLIS }).catch(() => undefined);
     setText(getElement("balance"), account ? formatAmount(account.balance) : "unavailable");
@@ -80,7 +81,8 @@ try {
   const shop = await importKey(await store.getSeed("shop"));
   const faucet = new Faucet(devnet, await importKey(await store.getSeed("faucet")));
   setText(getElement("network"), `Network ${devnet.network.id.slice(0, 8)} · ${devnet.network.validatorCount} validators`);
-  const watcher = new Watcher(devnet.createClient(), store);
+  const watcher = new Watcher(devnet.createClient(), devnet.network.id, store);
+  await devnet.refreshCheckpoint(BALANCE_INTERVAL_MILLIS);
   await new Till(devnet, store, watcher, faucet, shop.address).startTill();
   setUpDoubleSpend(devnet, faucet);
   void watchNetwork(devnet, store, watcher, shop.address);

@@ -1,5 +1,5 @@
 // What the page tells the cashier about a sale. It says "Not paid" only after a verified refusal.
-import type { Notice } from "../src/index.js";
+import { type Notice, formatAmount } from "../src/index.js";
 import type { Status } from "./dom.js";
 import type { StoredSale } from "./store.js";
 
@@ -29,6 +29,7 @@ const CAUSE_TEXTS: Record<string, string> = {
   sequence_too_far: "The customer's wallet is out of step with the network.",
   earlier_payment_pending: "The customer's wallet has an earlier payment that no shop has submitted.",
   conflict: "The customer's wallet spent the same coin elsewhere.",
+  cancelled: "The payment was cancelled.",
   expired: "The payment has expired.",
 };
 const KEEP_GOODS = "Do not hand over the goods.";
@@ -43,11 +44,19 @@ export function isUnresolved(sale: StoredSale): boolean {
 }
 
 export function countFinalPayments(sale: StoredSale): number {
-  return (sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0);
+  return Math.max((sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0), sale.outcome === "duplicate" ? 1 : 0);
+}
+
+export function listOtherAmounts(sale: StoredSale): bigint[] {
+  return Object.values(sale.otherAmounts ?? {});
+}
+
+export function computePaidAmount(sale: StoredSale): bigint {
+  return listOtherAmounts(sale).reduce((sum, amount) => sum + amount, BigInt(countFinalPayments(sale)) * sale.request.amount);
 }
 
 export function isRefundOwed(sale: StoredSale): boolean {
-  return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1));
+  return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1)) || listOtherAmounts(sale).length > (sale.settledOtherCount ?? 0);
 }
 
 function describeCause(cause = ""): string {
@@ -63,7 +72,10 @@ export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }: 
     const headline = latencyMillis === undefined ? "Final" : `Final in ${Math.round(latencyMillis)} ms`;
     return { state: "final", headline, detail: "Verified. The customer has paid, so hand over the goods." };
   }
-  const causeText = isCancelled && cause === "conflict" ? "The sale is cancelled. " : describeCause(cause);
+  if (outcome === "duplicate") {
+    return { state: "final", headline: "Paid earlier", detail: "Verified. This customer had paid this sale already, and is not charged again. Hand over the goods once." };
+  }
+  const causeText = isCancelled && (cause === "conflict" || cause === "cancelled") ? "The sale is cancelled. " : describeCause(cause);
   return { state: "refused", headline: "Not paid", detail: `${causeText}Verified: this payment can never be charged.` };
 }
 
@@ -85,13 +97,21 @@ function describePaidSale(sale: StoredSale): Status {
   const [paidCount, state] = [countFinalPayments(sale), isRefundOwed(sale) ? "refund" : "final"] as const;
   const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
   if (paidCount === 1 && !sale.isCancelled) {
-    const status = describeOutcome(sale.walletCoins ? { outcome: "final" } : sale);
+    const status = describeOutcome(sale.walletCoins && sale.outcome !== "duplicate" ? { outcome: "final" } : sale);
     return { ...status, detail: status.detail + remark };
   }
   const [headline, advice] = paidCount > 1
     ? [`Paid ${paidCount} times`, "Hand over the goods once, and refund the other payments."]
     : ["Paid but cancelled", "Hand over the goods, or refund the payment."];
   return { state, headline, detail: `Verified. ${state === "refund" ? advice : "You have marked it as settled."}${remark}` };
+}
+
+function describeOtherAmounts(sale: StoredSale): Status {
+  const total = computePaidAmount(sale);
+  const headline = `Paid ${formatAmount(total)} for ${formatAmount(sale.request.amount)}`;
+  const advice = isRefundOwed(sale) ? "Do not charge the whole price again. Settle any difference with the customer." : "You have marked it as settled.";
+  const remark = isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "";
+  return { state: isRefundOwed(sale) ? "refund" : "final", headline, detail: `Verified: a payment for this sale has another amount. ${advice}${remark}` };
 }
 
 /** Describes a sale of which the page has seen no payment. A wallet can still have sent one. */
@@ -110,6 +130,7 @@ function describeRequest(sale: StoredSale, check: BalanceCheck, nowMillis: numbe
 }
 
 export function describeSale(sale: StoredSale, progress: Progress, check: BalanceCheck, nowMillis: number): Status {
+  if (sale.otherAmounts) return describeOtherAmounts(sale);
   if (countFinalPayments(sale) > 0) return describePaidSale(sale);
   if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {
     return { state: "unknown", headline: "Cannot check", detail: `${describeOutcome(sale).detail} But the customer's wallet may have sent another. Ask for its receipt before you charge again.` };

@@ -14,14 +14,18 @@ export interface StoredSale {
   cancelledAtMillis?: number;
   /** The number of final payments when the cashier last confirmed that no refund is owed. */
   settledCount?: number;
+  /** The number of otherAmounts at that time. */
+  settledOtherCount?: number;
   /** The code of a decline or the reason of a refusal. It has no proof. */
   cause?: string;
-  /** Verified and irrevocable. */
-  outcome?: "final" | "refused";
+  /** Verified and irrevocable. "duplicate" means that another payment of the same customer has paid the sale. */
+  outcome?: "final" | "refused" | "duplicate";
   /** The time to the outcome, if the first submission got it. */
   latencyMillis?: number;
-  /** The coins of the verified final payments that wallets have submitted themselves. */
+  /** The coins of the verified final payments that wallets have submitted themselves, or the IDs of ranged ones. */
   walletCoins?: string[];
+  /** The verified final payments with the reference of the sale and another amount, by payment ID. */
+  otherAmounts?: Record<string, bigint>;
 }
 
 const DATABASE_VERSION = 1;
@@ -75,8 +79,13 @@ export class Store {
     this.#announceChange();
   }
 
-  async settleSale(reference: string, settledCount: number): Promise<void> {
-    await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, settledCount }));
+  async addOtherAmount(reference: string, paymentId: string, amount: bigint): Promise<void> {
+    await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, otherAmounts: { ...sale!.otherAmounts, [paymentId]: amount } }));
+    this.#announceChange();
+  }
+
+  async settleSale(reference: string, settledCount: number, settledOtherCount: number): Promise<void> {
+    await this.#updateRecord<StoredSale>("sales", reference, (sale) => ({ ...sale!, settledCount, settledOtherCount }));
     this.#announceChange();
   }
 

@@ -6,7 +6,7 @@ import { MessageError, NETWORK_ERROR_TEXT, type Status, describeError, getElemen
 import type { Faucet } from "./faucet.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Resolver } from "./resolver.js";
-import { countFinalPayments, describeSale, isPayable, isUnresolved } from "./status.js";
+import { countFinalPayments, describeSale, isPayable, isUnresolved, listOtherAmounts } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 import type { Watcher } from "./watcher.js";
 
@@ -40,7 +40,7 @@ export class Till {
   readonly #amountInput = getElement<HTMLInputElement>("amount");
   readonly #resolver: Resolver;
   readonly #list: SaleList;
-  readonly #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale))));
+  readonly #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale), listOtherAmounts(sale).length)));
   #sales: StoredSale[] = [];
   /** The sale that the form shows. It is undefined after an edit, until the form is stored as a new sale. */
   #selectedReference: string | undefined;
@@ -126,7 +126,7 @@ export class Till {
   async #createSale(): Promise<StoredSale> {
     this.#selectSale(undefined);
     const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
-    const request = this.devnet.createRequest(this.payee, amount, await deriveReference(secret));
+    const request = this.devnet.createSaleRequest(this.payee, amount, await deriveReference(secret));
     const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
     await this.store.addSale(sale);
     await this.#loadSales();

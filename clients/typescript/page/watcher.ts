@@ -1,6 +1,6 @@
 import { waitMillis } from "../src/http.js";
-import { type Client, NoPaymentError, type Payment, type ReceivedPayment } from "../src/index.js";
-import { type BalanceCheck, countFinalPayments, isUnresolved } from "./status.js";
+import { type Client, NoPaymentError, type ReceivedPayment, encodePayment } from "../src/index.js";
+import { type BalanceCheck, computePaidAmount, isUnresolved } from "./status.js";
 import type { Store, StoredSale } from "./store.js";
 
 /** A browser opens six connections to one host, so one tab at a time keeps this many open, for WATCH_SLICE_MILLIS. */
@@ -14,13 +14,9 @@ const SEARCH_INTERVAL_MILLIS = 10_000;
 const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
 
-function formatCoin({ payer, sequence }: Payment): string {
-  return `${payer}/${sequence}`;
-}
-
 /** Returns the part of balance that no verified payment accounts for. Read balance before sales. */
 export function computeUnverifiedAmount(balance: bigint, sales: StoredSale[]): bigint {
-  return sales.reduce((rest, sale) => rest - BigInt(countFinalPayments(sale)) * sale.request.amount, balance);
+  return sales.reduce((rest, sale) => rest - computePaidAmount(sale), balance);
 }
 
 /** Returns the part of unverifiedAmount that the payments without an outcome cannot account for either. */
@@ -40,7 +36,7 @@ export class Watcher {
   #watched: { reference: string; controller: AbortController } | undefined;
   #search = { balance: -1n, endMillis: 0, isRunning: false };
 
-  constructor(private readonly client: Client, private readonly store: Store) {}
+  constructor(private readonly client: Client, private readonly networkId: string, private readonly store: Store) {}
 
   /** Replaces the watched sale. */
   watchSale(sale: StoredSale | undefined): void {
@@ -51,10 +47,9 @@ export class Watcher {
   }
 
   async #runWatch({ request }: StoredSale, signal: AbortSignal): Promise<void> {
-    const storePayment = (received: ReceivedPayment) => void this.#storePayment(received);
     while (!signal.aborted) {
-      const watchSlice = () => this.client.watchPayments(request, storePayment, { timeoutMillis: WATCH_SLICE_MILLIS, signal, fanout: FANOUT });
-      await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice().catch(ignoreNoPayment), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
+      const watchSlice = () => this.#storePayments(request, WATCH_SLICE_MILLIS, signal);
+      await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice(), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
     }
   }
 
@@ -71,6 +66,7 @@ export class Watcher {
 
   async #runSearch(balance: bigint): Promise<void> {
     const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
+    remainingSales.sort((left, right) => Number(computePaidAmount(left) > 0n) - Number(computePaidAmount(right) > 0n));
     while (remainingSales.length > 0) await navigator.locks.request("retry", () => this.#searchSlice(balance, remainingSales));
   }
 
@@ -78,18 +74,23 @@ export class Watcher {
   async #searchSlice(balance: bigint, remainingSales: StoredSale[]): Promise<void> {
     for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis; ) {
       const { request } = remainingSales.shift()!;
-      if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales())) continue;
-      const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
-      for (const received of await this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT }).catch(ignoreNoPayment)) await this.#storePayment(received);
+      if (computeUnverifiedAmount(balance, await this.store.listSales()) <= 0n) continue;
+      await this.#storePayments(request, SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis);
     }
   }
 
   /** After a failed write, the next watch or search gets the payment again. */
-  async #storePayment({ payment }: ReceivedPayment): Promise<void> {
+  async #storePayments(request: StoredSale["request"], timeoutMillis: number, signal?: AbortSignal): Promise<void> {
+    const onUnmatched = ({ payment, paymentId }: ReceivedPayment) => void this.store.addOtherAmount(payment.reference, paymentId, payment.amount).catch(console.error);
+    const onPayment = (received: ReceivedPayment) => void this.#storePayment(received).catch(console.error);
+    await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout: FANOUT, onUnmatched }).catch(ignoreNoPayment);
+  }
+
+  async #storePayment({ payment, paymentId }: ReceivedPayment): Promise<void> {
     await this.store.addWalletCoin(payment.reference, (sale) => {
       // The resolver stores the outcome of the sale's own payment.
-      const isOwn = sale.payment && formatCoin(sale.payment) === formatCoin(payment) && sale.payment.expiresAt === payment.expiresAt;
-      return isOwn ? undefined : formatCoin(payment);
-    }).catch(console.error);
+      if (sale.payment && `${encodePayment(this.networkId, sale.payment)}` === `${encodePayment(this.networkId, payment)}`) return undefined;
+      return payment.ranged ? paymentId : `${payment.payer}/${payment.sequence}`;
+    });
   }
 }

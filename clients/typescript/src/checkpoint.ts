@@ -1,5 +1,5 @@
 // Reads of certified checkpoints. client/checkpoint.go does the same.
-import { type Checkpoint, type Header, checkCertificate, decodeHeader } from "./header.js";
+import { type Checkpoint, type Header, checkCertificate, decodeHeader, requireThat } from "./header.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type RankedValue, fetchBody, queryPreferred } from "./query.js";
@@ -58,8 +58,8 @@ export class CheckpointReader {
     checkTimeout(timeoutMillis);
   }
 
-  queryGateways<T>(fetchValue: (gateway: string, signal: AbortSignal) => Promise<RankedValue<T>>): Promise<T> {
-    const fallbackMillis = Math.min(this.#getRemainingMillis() / 2, MAX_FALLBACK_MILLIS);
+  queryGateways<T>(fetchValue: (gateway: string, signal: AbortSignal) => Promise<RankedValue<T>>, maxFallbackMillis = MAX_FALLBACK_MILLIS): Promise<T> {
+    const fallbackMillis = Math.min(this.#getRemainingMillis() / 2, maxFallbackMillis);
     return runWithTimeout(this.#getRemainingMillis(), this.signal, (signal) => queryPreferred(this.gateways, fallbackMillis, signal, (gateway) => fetchValue(gateway, signal)));
   }
 
@@ -67,12 +67,14 @@ export class CheckpointReader {
     return this.roots.certifyCheckpoint(gateway, header.checkpoint, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
   }
 
-  getLatestCheckpoint(): Promise<Checkpoint> {
+  /** Returns the verified header of the checkpoint with that number, or of the newest certified one. */
+  getHeader(number?: number): Promise<Header> {
     return this.queryGateways(async (gateway, signal) => {
-      const body = await awaitCertified(`${gateway}/v1/checkpoints/latest/proof?header_only=true`, signal);
+      const body = await (number === undefined ? awaitCertified : fetchBody)(`${gateway}/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`, signal);
       const header = await decodeHeader(this.roots.network, `${body.header}`);
+      requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
       await this.certifyHeader(gateway, header, signal);
-      return { value: header.checkpoint, rank: rankHeader(header) };
+      return { value: header, rank: number === undefined ? rankHeader(header) : Infinity };
     });
   }
 

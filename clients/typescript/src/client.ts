@@ -1,6 +1,7 @@
 import { type Account, queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { drawOrder } from "./attestation.js";
+import { beginSale } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
@@ -9,11 +10,14 @@ import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
 import { type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
+import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
 import type { Receipt } from "./receipt.js";
+import type { SaleStart } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
-import { type ReceivedPayment, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
+import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
+import type { ReceivedPayment } from "./wait_request.js";
 
 export interface ClientOptions {
   network: Network;
@@ -30,8 +34,7 @@ const ORDER_LIFETIME_MILLIS = 3_600_000;
 /** Submits payments through gateways that may stall or lie. Keep one, because it learns which gateways are good. */
 export class Client {
   readonly #context: Omit<SubmissionContext, "order">;
-  readonly #roots: CertifiedRoots;
-  readonly #waitHistory: WaitHistory = {};
+  readonly #waitHistory: WaitHistory = { proofQueues: new Map() };
   #order: number[] = [];
   #orderExpiry = -Infinity;
 
@@ -41,12 +44,11 @@ export class Client {
     }
     network.checkThresholds();
     const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
-    this.#roots = new CertifiedRoots(network);
-    this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, trustGateways: trustGateways === true };
+    this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, roots: new CertifiedRoots(network), trustGateways: trustGateways === true };
   }
 
   /**
-   * Resolves only if the payment matches sale and is verified as final. It throws a SaleMismatchError, an
+   * Resolves only if the payment matches sale and is verified as paid. It throws a SaleMismatchError, a RepeatError, an
    * OutcomeUnknownError, or a RefusedError, which is irrevocable. Submitting one payment again debits it once.
    */
   async submitPayment(signed: SignedPayment, sale: Sale, options: SubmitOptions = {}): Promise<Result> {
@@ -60,7 +62,7 @@ export class Client {
    * that it is cancelled, and a result that it is paid. After an OutcomeUnknownError, call it again.
    * With options.sale, it throws a SaleMismatchError for a payment of another sale.
    */
-  async cancelPayment(signed: SignedPayment, authority: CancelAuthority, options: WaitOptions & { sale?: Sale } = {}): Promise<Result> {
+  async cancelPayment(signed: SignedPayment, authority: CancelAuthority, options: WaitOptions & { sale?: Sale; start?: SaleStart } = {}): Promise<Result> {
     if ("sale" in options) checkSale(signed, options.sale!);
     const paymentId = await computePaymentId(this.#context.network.id, signed);
     const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
@@ -68,16 +70,30 @@ export class Client {
   }
 
   /**
-   * Waits until a payment of sale is final, whoever has submitted it, and returns all that are final by then, verified. More
-   * than one means that the sale was paid repeatedly. The wait can start minutes after the payment. It throws a NoPaymentError.
+   * Returns the lastEpoch for a request that is made now and expires after lifetimeSeconds, or undefined if that is over 6 minutes.
+   * With it, the ledger settles the request once for each payer.
    */
-  async waitForPayments(sale: Sale, options: WatchOptions = {}): Promise<ReceivedPayment[]> {
-    return new SaleWait(this.#getContext(), this.#waitHistory, sale).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
+  async computeLastEpoch(lifetimeSeconds: number, options: WaitOptions = {}): Promise<number | undefined> {
+    if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0)) throw new RangeError("lifetimeSeconds must be a number of at least 0");
+    return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
+  }
+
+  /** Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start. */
+  async beginSale(sale: Sale, options: WaitOptions = {}): Promise<SaleStart> {
+    return beginSale(this.#getContext(), this.#createReader(options), this.#waitHistory.proofQueues, sale);
+  }
+
+  /**
+   * Resolves as soon as a payment of sale is verified as final, whoever has submitted it, with any others of the same answer. A gateway can
+   * leave some out, so use watchPayments to learn of a second payment. The wait can start minutes after the payment. It throws a NoPaymentError.
+   */
+  async waitForPayments(sale: Sale, options: WatchOptions = {}): Promise<PartialPaymentList> {
+    return new SaleWait(this.#getContext(), this.#waitHistory, sale, options).awaitPayments();
   }
 
   /** Is like waitForPayments, but passes each payment to onPayment at once, and goes on until the timeout, the abort or 16 payments. */
-  async watchPayments(sale: Sale, onPayment: (received: ReceivedPayment) => void, options: WatchOptions = {}): Promise<ReceivedPayment[]> {
-    return new SaleWait(this.#getContext(), this.#waitHistory, sale, onPayment).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
+  async watchPayments(sale: Sale, onPayment: (received: ReceivedPayment) => void, options: WatchOptions = {}): Promise<PartialPaymentList> {
+    return new SaleWait(this.#getContext(), this.#waitHistory, sale, options, onPayment).awaitPayments();
   }
 
   /** Waits for the verified receipt of a final payment, which exists a few seconds after finality. It throws an OutcomeUnknownError. */
@@ -88,7 +104,7 @@ export class Client {
   /** Resolves if a receipt proves that the payment is final. A refusal has no proof by ID, so all else is an OutcomeUnknownError. */
   async lookUpPayment(paymentId: string, options: WaitOptions = {}): Promise<Result> {
     const { receipt, gateway } = await this.#awaitReceipt(paymentId, options);
-    return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true };
+    return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true, isRepeat: false, isRepeatVerified: false };
   }
 
   /**
@@ -113,11 +129,11 @@ export class Client {
 
   /** Returns the newest certified checkpoint, verified. */
   async getLatestCheckpoint(options: WaitOptions = {}): Promise<Checkpoint> {
-    return this.#createReader(options).getLatestCheckpoint();
+    return (await this.#createReader(options).getHeader()).checkpoint;
   }
 
   #createReader({ timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions): CheckpointReader {
-    return new CheckpointReader(this.#roots, this.#context.ranking.gateways, timeoutMillis, signal);
+    return new CheckpointReader(this.#context.roots, this.#context.ranking.gateways, timeoutMillis, signal);
   }
 
   async #awaitReceipt(paymentId: string, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }: WaitOptions) {

@@ -1,3 +1,7 @@
+import type { Result } from "./submission.js";
+import { formatAmount } from "./values.js";
+import type { ReceivedPayment } from "./wait_request.js";
+
 /** The payment does not have the payee, amount or reference of the sale. It was not submitted. */
 export class SaleMismatchError extends Error {
   override readonly name = "SaleMismatchError";
@@ -33,12 +37,26 @@ export class OutcomeUnknownError extends Error {
   }
 }
 
-/** No payment of a sale was verified in time. That proves nothing: one can be final all the same. */
+function describeRepeat({ paidAtMillis }: Result): string {
+  return `was made before this sale began${paidAtMillis === undefined ? "" : `, at about ${new Date(paidAtMillis).toISOString()}`}`;
+}
+
+/** The payment is final, but precedes the start of the sale, which it therefore does not pay. */
+export class RepeatError extends Error {
+  override readonly name = "RepeatError";
+
+  constructor(readonly result: Result) {
+    super(`payment ${result.paymentId} ${describeRepeat(result)}`);
+  }
+}
+
+/** No payment of a sale was verified in time. That proves nothing: one can be final all the same. unmatched holds what onUnmatched gets. */
 export class NoPaymentError extends Error {
   override readonly name = "NoPaymentError";
 
-  constructor(detail: string) {
-    super(`no payment of the sale was verified in time${detail && `: ${detail}`}`);
+  constructor(detail: string, readonly unmatched: readonly ReceivedPayment[] = []) {
+    const remarks = unmatched.map((other) => `; a payment of ${formatAmount(other.payment.amount)} with its reference ${other.isRepeatVerified ? describeRepeat(other) : "is final"}`);
+    super(`no payment of the sale was verified in time${detail && `: ${detail}`}${remarks.join("")}`);
   }
 }
 

@@ -1,15 +1,18 @@
 export type { Account } from "./account.js";
 export { decodeAddress, encodeAddress } from "./address.js";
 export { Client, type ClientOptions, type WaitOptions } from "./client.js";
-export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, SaleMismatchError } from "./errors.js";
+export { DeclinedError, InvalidReceiptError, NoPaymentError, OutcomeUnknownError, RefusedError, RepeatError, SaleMismatchError } from "./errors.js";
 export type { Checkpoint } from "./header.js";
 export { type Genesis, Network } from "./network.js";
 export {
-  Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
+  type FieldsToSign, Key, type Payment, type Sale, type SignedPayment, computePaymentId, createReference, encodePayment, formatPayment, parsePayment,
 } from "./payment.js";
+export type { RangedFields } from "./ranged.js";
 export { type Receipt, verifyReceipt } from "./receipt.js";
 export { type PaymentRequest, formatRequest, parseRequest } from "./request.js";
+export type { SaleStart } from "./sale_start.js";
 export type { Notice, Result, SubmitOptions } from "./submission.js";
 export { formatAmount, parseAmount } from "./values.js";
 export { type CancelAuthority, createSecret, deriveReference } from "./void.js";
-export type { ReceivedPayment, WatchOptions } from "./wait.js";
+export type { PartialPaymentList, WatchOptions } from "./wait.js";
+export type { ReceivedPayment } from "./wait_request.js";

@@ -5,7 +5,7 @@ import { verifyByZip215 } from "./zip215.js";
 /** The fields of the genesis file that a client needs. */
 export interface Genesis {
   network_id: string;
-  /** Only receipts need it. */
+  /** Only certificates need it. */
   parameters?: { quorum: number };
   attestation_thresholds: { prefix_length: number; required_count: number }[];
   validators: { public_key: string }[];
@@ -14,12 +14,12 @@ export interface Genesis {
 /** An irrevocable outcome that a gateway claims. */
 export interface Claim {
   paymentId: string;
-  status: "final" | "refused";
+  status: "final" | "refused" | "duplicate";
   epoch: number;
 }
 
 const DOMAIN = encodeText("voltra/attestation/1");
-const STATUS_BYTES = { final: 1, refused: 2 };
+const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
 const MAX_CACHED_ROOT_COUNT = 8192;
 const MAX_FORGERY_PROBABILITY = 2 ** -64;
 

@@ -1,6 +1,7 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { type Bytes, checkBytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { SaleMismatchError } from "./errors.js";
+import { MAX_REPLACED_COUNT, RANGED_FIELD_NAMES, type RangedFields, TRANSFER_KIND, encodeRangedFields, formatSequenceFields, parseSequenceFields } from "./ranged.js";
 import { checkExpiry, checkUint64, formatTime, parseTime, parseUint64 } from "./values.js";
 import { verifyByZip215 } from "./zip215.js";
 
@@ -16,10 +17,16 @@ export interface Sale {
 /** The signed fields of a payment. */
 export interface Payment extends Sale {
   payer: string;
+  /** The coin. In a ranged payment, it is the lowest that validators can choose. */
   sequence: bigint;
   /** Unix seconds. */
   expiresAt: number;
+  /** It is present in a payment of version 2. */
+  ranged?: RangedFields;
 }
+
+/** A request with lastEpoch gives a ranged payment, whose sequence is 0 by default. Any other needs the exact sequence. */
+export type FieldsToSign = Sale & { expiresAt: number; lastEpoch?: number; sequence?: bigint };
 
 export interface SignedPayment extends Payment {
   /** 128 hex digits. */
@@ -27,14 +34,14 @@ export interface SignedPayment extends Payment {
 }
 
 const DOMAIN = encodeText("voltra/payment/1");
+const RANGED_DOMAIN = encodeText("voltra/payment/2");
+const REQUEST_DOMAIN = encodeText("voltra/request/1");
 export const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
-const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"] as const;
+const FIELD_NAMES = ["payer", "payee", "amount", "expires_at", "reference", "signature"];
 
-function encodeFields(payment: Payment, minAmount = 1n): Bytes {
+function encodeRequestFields(payment: Payment, minAmount = 1n): Bytes {
   return concatenateBytes(
-    decodeAddress(payment.payer),
-    encodeUint64(checkUint64(payment.sequence, 0n, "sequence")),
     decodeAddress(payment.payee),
     encodeUint64(checkUint64(payment.amount, minAmount, "amount")),
     encodeUint64(BigInt(checkExpiry(payment.expiresAt))),
@@ -42,9 +49,25 @@ function encodeFields(payment: Payment, minAmount = 1n): Bytes {
   );
 }
 
-/** Returns the 152 signed bytes. It throws a RangeError if a field is invalid. */
+function encodeFields(payment: Payment, minAmount = 1n): Bytes {
+  const sequence = encodeUint64(checkUint64(payment.sequence, 0n, "sequence"));
+  return concatenateBytes(decodeAddress(payment.payer), sequence, encodeRequestFields(payment, minAmount), payment.ranged ? encodeRangedFields(payment.ranged) : []);
+}
+
+function encodeSpend(networkId: string, spend: Payment, minAmount: bigint): Bytes {
+  return concatenateBytes(spend.ranged ? RANGED_DOMAIN : DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(spend, minAmount));
+}
+
+/** Returns the signed bytes. It throws a RangeError if a field is invalid. */
 export function encodePayment(networkId: string, payment: Payment): Bytes {
-  return concatenateBytes(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(payment));
+  return encodeSpend(networkId, payment, 1n);
+}
+
+/** Returns the hex by which a later payment of the same payer replaces a ranged payment. */
+async function computeRequestKey(payment: Payment, { lastEpoch }: RangedFields): Promise<string> {
+  const epochBytes = encodeUint64(BigInt(lastEpoch));
+  const digest = await computeHash(REQUEST_DOMAIN, [TRANSFER_KIND], decodeAddress(payment.payer), encodeRequestFields(payment), epochBytes);
+  return encodeHex(concatenateBytes(digest.subarray(0, 16), epochBytes));
 }
 
 /** Returns the payment ID in hex. */
@@ -52,10 +75,17 @@ export async function computePaymentId(networkId: string, payment: Payment): Pro
   return encodeHex(await computeHash(encodePayment(networkId, payment)));
 }
 
-/** Returns the ID of the payment or void that a response names as the rival of refused. It throws a RangeError if that is malformed. */
+/**
+ * Returns the ID of the payment or void that a response names as the rival of refused. It throws a RangeError if that is malformed.
+ * The ID of a ranged rival does not cover its coin, so the caller must check the sequence of its receipt.
+ */
 export async function computeRivalId(networkId: string, refused: Payment, rival: Record<string, unknown>): Promise<string> {
-  const spend = { ...refused, payee: `${rival.payee}`, amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}` };
-  const rivalId = encodeHex(await computeHash(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(spend, 0n)));
+  if (refused.ranged) throw new RangeError("a rival refuses no ranged payment, which can spend a later coin");
+  const spend = {
+    ...parseSequenceFields({ ...rival, sequence: `${refused.sequence}` }), payer: refused.payer, payee: `${rival.payee}`,
+    amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}`,
+  };
+  const rivalId = encodeHex(await computeHash(encodeSpend(networkId, spend, 0n)));
   if (rivalId === (await computePaymentId(networkId, refused))) throw new RangeError("the rival is the payment itself");
   return rivalId;
 }
@@ -68,20 +98,21 @@ export async function hasValidSignature(networkId: string, signed: SignedPayment
 /** Returns the JSON that the HTTP API accepts. */
 export function formatPayment(signed: SignedPayment): string {
   encodeFields(signed);
-  const { payer, sequence, payee, amount, expiresAt, reference, signature } = signed;
-  return JSON.stringify({ payer, sequence: `${sequence}`, payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
+  const { payer, payee, amount, expiresAt, reference, signature } = signed;
+  return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
 }
 
 /** Parses the JSON of a signed payment. It does not check the signature. */
 export function parsePayment(json: string): SignedPayment {
   const { payment_id: _, ...fields } = JSON.parse(json) ?? {};
-  const unknown = Object.keys(fields).find((name) => !FIELD_NAMES.some((known) => known === name));
+  const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"])];
+  const unknown = Object.keys(fields).find((name) => !names.includes(name));
   if (unknown !== undefined) throw new RangeError(`${JSON.stringify(unknown)} is an unknown field`);
-  const missing = FIELD_NAMES.find((name) => typeof fields[name] !== "string");
+  const missing = names.find((name) => typeof fields[name] !== "string");
   if (missing) throw new RangeError(`${missing} is missing or is not a JSON string`);
   const signed: SignedPayment = {
     payer: encodeAddress(decodeAddress(fields.payer)),
-    sequence: parseUint64(fields.sequence, "sequence"),
+    ...parseSequenceFields(fields),
     payee: encodeAddress(decodeAddress(fields.payee)),
     amount: parseUint64(fields.amount, "amount"),
     expiresAt: parseTime(fields.expires_at),
@@ -128,10 +159,22 @@ export class Key {
     return Key.importSeed(await computeHash(encodeText("voltra-devnet-wallet"), encodeUint64(BigInt(index))));
   }
 
-  /** Signs a payment. Store it before you send it: another payment with its sequence number is a rival. */
-  async signPayment(networkId: string, fields: Omit<Payment, "payer">): Promise<SignedPayment> {
-    const { sequence, payee, amount, expiresAt, reference } = fields;
-    const payment = { payer: this.address, sequence, payee, amount, expiresAt, reference };
+  /**
+   * Signs a payment. The ledger settles a request with lastEpoch once for each payer, so signing it again is safe. When that payment applies,
+   * it cancels the unpaid ones of replaces, up to four ranged payments of this key. Store any other payment before you send it:
+   * another with its sequence number is a rival.
+   */
+  async signPayment(networkId: string, fields: FieldsToSign, { replaces = [] }: { replaces?: readonly Payment[] } = {}): Promise<SignedPayment> {
+    const { sequence, payee, amount, expiresAt, reference, lastEpoch = (fields as Payment).ranged?.lastEpoch } = fields;
+    if (lastEpoch === undefined && (sequence === undefined || replaces.length > 0)) throw new RangeError("a request without lastEpoch requires a sequence, and replaces no payment");
+    if (replaces.length > MAX_REPLACED_COUNT || replaces.some(({ ranged, payer }) => !ranged || payer !== this.address)) {
+      throw new RangeError(`replaces must hold at most ${MAX_REPLACED_COUNT} ranged payments of this key`);
+    }
+    const payment: Payment = { payer: this.address, sequence: sequence ?? 0n, payee, amount, expiresAt, reference };
+    if (lastEpoch !== undefined) {
+      const keys = await Promise.all(replaces.map((replaced) => computeRequestKey(replaced, replaced.ranged!)));
+      payment.ranged = { lastEpoch, nonce: crypto.getRandomValues(new Uint16Array(1))[0]!, replaces: keys.join("") };
+    }
     return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)) };
   }
 

@@ -1,16 +1,19 @@
 // The lasting proof of a final payment. Certificate e+1 signs the root of header e, and a Merkle path
 // leads from the payment ID to that header's payments root. docs/formats has the bytes.
 import { computeRoot } from "./attestation.js";
-import { computeHash, decodeHex, encodeHex } from "./bytes.js";
+import { computeHash, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
 import { InvalidReceiptError } from "./errors.js";
 import { checkCertificate, decodeHeader, requireThat } from "./header.js";
 import type { Network } from "./network.js";
 import { type Payment, type Sale, checkSale, computePaymentId } from "./payment.js";
+import { parseUint64 } from "./values.js";
 
 /** A receipt as the HTTP API and `voltra receipt fetch` write it. */
 export interface Receipt {
   payment_id: string;
   epoch: number;
+  /** The coin that a ranged payment has spent. */
+  sequence?: string;
   header: string;
   certificate: string;
   leaf_index: number;
@@ -24,7 +27,7 @@ async function checkInclusion(network: Network, paymentId: string, receipt: Rece
 
   requireThat(Number.isInteger(receipt.leaf_index) && receipt.leaf_index >= 0, "leaf_index is not an index");
   const path = (receipt.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
-  const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"));
+  const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), receipt.sequence === undefined ? [] : encodeUint64(parseUint64(receipt.sequence, "sequence")));
   const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
   requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
   await checkCertificate(network, header.checkpoint, receipt.certificate);

@@ -1,12 +1,14 @@
 import { type Answer, Attempt } from "./attempt.js";
 import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
-import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
+import type { CertifiedRoots } from "./checkpoint.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
 import { type JsonResponse, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Claim, Network } from "./network.js";
 import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
+import { type SaleStart, checkStart, findClaimedRepeat, findRepeat, selectAttestations } from "./sale_start.js";
 import { formatUnpayableVoid } from "./void.js";
 
 /** A gateway's unproven report about a pending payment. The payment can still become final. */
@@ -16,21 +18,31 @@ export interface SubmitOptions {
   /** Default 10,000. */
   timeoutMillis?: number;
   signal?: AbortSignal;
+  /** From beginSale. A payment that precedes it is a RepeatError. */
+  start?: SaleStart;
   /** Called at most once for each kind. "contested" means that its coin has another payment or a void, which anyone can submit. */
   onNotice?(notice: Notice): void;
   /** @deprecated It has no effect, because no result depends on earlier submissions. */
   wasSent?: boolean;
 }
 
-/** A final payment. */
+/** A paid request. */
 export interface Result {
   paymentId: string;
-  status: "final";
+  /** "duplicate" means that another payment of this payer has paid the request, and that this one moves no money. */
+  status: "final" | "duplicate";
   epoch: number;
   /** The gateway that delivered the outcome. */
   gateway: string;
   /** False only with trustGateways. */
   isVerified: boolean;
+  /** The request was paid before this call, or before its start if it has one. Without isRepeatVerified, that is the gateway's claim. */
+  isRepeat: boolean;
+  isRepeatVerified: boolean;
+  /** The time of the first payment of a repeat, if it is known. Only a start verifies it, to a few seconds. */
+  paidAtMillis?: number;
+  /** The gateway's claim of the payment that has the receipt of a duplicate. */
+  firstPaymentId?: string;
 }
 
 /** What a submission takes from its client. */
@@ -38,11 +50,12 @@ export interface SubmissionContext {
   network: Network;
   networkCheck: NetworkCheck;
   ranking: Ranking;
+  roots: CertifiedRoots;
   trustGateways: boolean;
   order: readonly number[];
 }
 
-type Outcome = Claim & { reason: string; gateway: string };
+type Outcome = Claim & { reason: string; gateway: string } & Pick<Result, "paidAtMillis" | "firstPaymentId">;
 
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 /** After these declines a void turns the decline into a refusal. */
@@ -60,6 +73,7 @@ export class Submission {
   readonly #decliners = new Set<string>();
   /** The gateways that get an unpayable void instead of the payment. */
   readonly #voidRecipients = new Set<string>();
+  readonly #startMillis = Date.now();
   #declineCode = "";
   #clockRemark = "";
   #isContested = false;
@@ -77,10 +91,11 @@ export class Submission {
     private readonly cancellationBody?: string,
   ) {}
 
-  /** Throws a RefusedError or an OutcomeUnknownError unless the payment is final. */
+  /** Throws a RefusedError, a RepeatError or an OutcomeUnknownError unless the sale is paid. */
   async awaitResult(): Promise<Result> {
     const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
     checkTimeout(timeoutMillis);
+    checkStart(this.options.start);
     const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
     if (watch) void this.#pollNotices(watch.signal);
     const verdict = await new Attempt({ ranking, payer: this.signed.payer, paymentId, timeoutMillis, signal, sendRequest: this.#sendRequest.bind(this) }).awaitVerdict();
@@ -92,10 +107,16 @@ export class Submission {
       throw new OutcomeUnknownError(paymentId, verdict.detail + remarks, code || (this.#isBehindGap ? GAP_CODE : ""));
     }
     if (verdict.value === "invalid_signature") throw new OutcomeUnknownError(paymentId, "its signature is invalid, but a copy with a valid one can be final", verdict.value);
-    const { status, reason, epoch, gateway } = verdict.value;
-    if (status === "final") {
+    const { status, reason, ...fields } = verdict.value;
+    if (status !== "refused") {
       for (const decliner of this.#decliners) ranking.demoteGateway(decliner);
-      return { paymentId, status, epoch, gateway, isVerified: !trustGateways };
+      const [isDuplicate, isVerified] = [status === "duplicate", !trustGateways];
+      // With a start, the duplicate of a later payment is this sale's own.
+      const isCertainRepeat = isDuplicate && !this.options.start;
+      const result = { ...fields, status, isVerified, isRepeat: isCertainRepeat || fields.paidAtMillis !== undefined, isRepeatVerified: isCertainRepeat && isVerified };
+      const repeat = await findRepeat(this.context, this.options.start, this.signed, result, signal);
+      if (repeat) throw new RepeatError(repeat);
+      return result;
     }
     const clockRemark = reason === "expired" ? this.#clockRemark : "";
     throw code ? new DeclinedError(paymentId, code, reason, code + clockRemark) : new RefusedError(paymentId, reason, reason + clockRemark);
@@ -201,15 +222,19 @@ export class Submission {
       this.#recordNotices(body);
       return { kind: "pending", detail: "the payment is pending" };
     }
-    if (body.payment_id !== paymentId || (status !== "final" && status !== "refused") || typeof epoch !== "number" || typeof attestations !== "string") {
+    if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || typeof attestations !== "string") {
       return { kind: "failed", detail: "the response is malformed" };
     }
     const value: Outcome = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
+    const { start } = this.options;
+    const paidAtMillis = findClaimedRepeat(body.age_ms, start?.beganAtMillis ?? (status === "duplicate" ? Infinity : this.#startMillis));
+    if (paidAtMillis !== undefined) value.paidAtMillis = paidAtMillis;
+    if (status === "duplicate" && sanitizeCode(body.first_payment_id)) value.firstPaymentId = sanitizeCode(body.first_payment_id);
     if (value.reason === "expired") this.#recordClock(response);
-    if (trustGateways || (await network.verifyAttestations(order, value, parseAttestations(attestations, order.length)))) {
+    if (trustGateways || (await network.verifyAttestations(order, value, selectAttestations(start, epoch, parseAttestations(attestations, order.length))))) {
       return { kind: "verified", value };
     }
-    const proven = attestations ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+    const proven = (attestations && !start) || status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
     return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
   }
 
@@ -221,6 +246,7 @@ export class Submission {
     const { body } = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(`${claim.gateway}/v1/payments/${provenId}/receipt`, lookupSignal));
     const receipt = body as unknown as Receipt;
     await verifyInclusion(network, provenId, receipt);
+    if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence) throw new RangeError("the rival has spent another coin");
     return { ...claim, epoch: receipt.epoch, reason: isFinal ? "" : "conflict" };
   }
 }

@@ -1,6 +1,6 @@
 // A void is a rival that moves no money. Once it is final, its target is refused for ever.
 import { decodeAddress } from "./address.js";
-import { type Bytes, computeHash, decodeHex, encodeHex, encodeText } from "./bytes.js";
+import { computeHash, decodeHex, encodeHex, encodeText } from "./bytes.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { Key, type SignedPayment, VOID_DOMAIN, formatPayment } from "./payment.js";
 import { proveSignature } from "./signature_proof.js";
@@ -21,14 +21,10 @@ export function createSecret(): string {
   return encodeHex(secret);
 }
 
-async function hashReference(domain: Bytes, preimage: Bytes): Promise<string> {
-  return encodeHex((await computeHash(domain, preimage)).subarray(0, 16));
-}
-
 /** Returns the reference of a request that a till can cancel without the payee's key. */
 export async function deriveReference(secret: string): Promise<string> {
   const seed = decodeHex(secret, SECRET_SIZE, "secret");
-  return hashReference(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address));
+  return encodeHex((await computeHash(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address))).subarray(0, 16));
 }
 
 function formatVoid(target: SignedPayment, authority: string, proof?: string, signatureProof?: string): string {

@@ -54,7 +54,7 @@ describe("submitPayment", { concurrency: true }, () => {
     test(`is final through: ${names}`, async (context) => {
       const { client } = await startClient(context, names);
       const { gateway, ...result } = await client.submitPayment(signed, sale);
-      assert.deepEqual(result, { paymentId, status: "final", epoch: 7, isVerified: true });
+      assert.deepEqual(result, { paymentId, status: "final", epoch: 7, isVerified: true, isRepeat: false, isRepeatVerified: false });
       assert.match(gateway, /honest$/);
     });
   }

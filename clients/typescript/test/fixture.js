@@ -17,12 +17,12 @@ export const sale = { payee: (await Key.deriveTestWallet(1)).address, amount: 35
 const computeHash = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
 
 /** Returns a response with the attestations of validators, each over a tree of one leaf. */
-export function attestOutcome(id, status, validators) {
-  const epoch = Buffer.from("0000000000000007", "hex");
-  const leaf = computeHash(Buffer.of(0), Buffer.from(id, "hex"), Buffer.of(status === "final" ? 1 : 2), epoch);
+export function attestOutcome(id, status, validators, epochNumber = 7) {
+  const epoch = Buffer.of(0, 0, 0, 0, 0, 0, 0, epochNumber);
+  const leaf = computeHash(Buffer.of(0), Buffer.from(id, "hex"), Buffer.of({ final: 1, refused: 2, duplicate: 3 }[status]), epoch);
   const digest = computeHash(Buffer.from("voltra/attestation/1"), Buffer.from(network.id, "hex"), leaf);
   const parts = validators.flatMap((index) => [Buffer.of(0, index), epoch, Buffer.of(0, 0, 0, 1, 0), sign(null, digest, keyPairs[index].privateKey)]);
-  return [200, { payment_id: id, status, reason: status === "final" ? undefined : "conflict", epoch: 7, attestations: Buffer.concat(parts).toString("base64") }];
+  return [200, { payment_id: id, status, reason: status === "refused" ? "conflict" : undefined, epoch: epochNumber, attestations: Buffer.concat(parts).toString("base64") }];
 }
 
 /** It is ahead, so that a header stays recent on a busy machine. */
@@ -39,6 +39,14 @@ export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64
   const signatures = keyPairs.slice(0, signerCount).map(({ privateKey }) => sign(null, digest, privateKey));
   const certificate = Buffer.concat([Buffer.of(1, epoch, 0), root, proposalHash, Buffer.of(1, 2 ** signerCount - 1), ...signatures]);
   return { header: header.toString("base64"), certificate: certificate.toString("base64") };
+}
+
+/** Returns the receipt of a ranged payment that is alone in its checkpoint. */
+export function buildReceipt(id, sequence) {
+  const template = Buffer.alloc(341, 2);
+  computeHash(Buffer.of(0), Buffer.from(id, "hex"), Buffer.of(0, 0, 0, 0, 0, 0, 0, sequence)).copy(template, 65);
+  template.writeUInt32BE(1, 169);
+  return { payment_id: id, epoch: 7, sequence: `${sequence}`, leaf_index: 0, path: [], ...certifyHeader({ template: template.toString("base64") }) };
 }
 
 /** Returns the base URL of a loopback gateway for each handler, which maps a URL to a body, or to a status and a body. */

@@ -48,7 +48,7 @@ test("a lookup waits for a valid receipt, past faulty gateways", async (context)
 
   const client = createClient("stall", "forge", "forge", "late");
   const { gateway, ...result } = await client.lookUpPayment(receipt.payment_id.toUpperCase());
-  assert.deepEqual(result, { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, isVerified: true });
+  assert.deepEqual(result, { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, isVerified: true, isRepeat: false, isRepeatVerified: false });
   assert.match(gateway, /late/);
   assert.deepEqual(await createClient("late").fetchReceipt(receipt.payment_id), receipt);
   await assert.rejects(createClient("forge").lookUpPayment(receipt.payment_id, { timeoutMillis: 700 }), { name: "OutcomeUnknownError" });

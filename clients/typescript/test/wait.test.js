@@ -25,8 +25,6 @@ async function startClient(context, names, options) {
     const attestors = [...Buffer.from(searchParams.get("attestors") ?? "", "base64url")].filter((_, index) => index % 2);
     if (attestors.length > 0) proofRequests.push(name);
     if (name === "slowProof" && attestors.length > 0) await sleep(1500);
-    // The report of slowProof must precede the end of the confirmation timeout, also on a busy machine.
-    if (name === "hideSecond" && names.includes("slowProof")) await sleep(500);
     if (name === "distantSlowProof") await sleep(attestors.length > 0 ? 2500 : 300);
     if (name === "withholdProof" && attestors.length > 0) return;
     if (name === "lateHideSecond") await sleep(600);
@@ -65,36 +63,22 @@ test("a wait returns all payments of an answer, and later waits ask one gateway 
   assert.deepEqual([...new Set(proofRequests.slice(earlierCount))], ["honest"]);
 });
 
-test("a wait proves a second payment that the collecting gateway omits", async (context) => {
-  const { client } = await startClient(context, ["hideSecond", "slowProof"]);
-  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2, "a new client asks both for attestations");
-  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
+test("a watch proves a second payment that only a slow gateway reports", async (context) => {
+  for (const names of [["hideSecond", "slowProof"], ["distantSlowProof", "lateHideSecond"], ["hideSecond", "hideSecond", "slowProof"]]) {
+    const [{ client }, controller] = [await startClient(context, names), new AbortController()];
+    const received = await client.watchPayments(sale, ({ payment }) => payment.sequence === 1n && controller.abort(), { signal: controller.signal, timeoutMillis: 60_000 });
+    assert.equal(received.length, 2);
+  }
 });
 
-test("a wait with two gateways asks the collecting one for a report before the other has answered", async (context) => {
-  const { client } = await startClient(context, ["distantSlowProof", "lateHideSecond"]);
-  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
-});
-
-test("a wait proves a payment that only the third gateway reports", async (context) => {
-  const { client } = await startClient(context, ["hideSecond", "hideSecond", "slowProof"]);
-  assert.equal((await client.waitForPayments(sale, { timeoutMillis: 60_000 })).length, 2);
-});
-
-test("a gateway that withholds a proof delays one wait", async (context) => {
-  const { client } = await startClient(context, ["lateHideSecond", "lateHideSecond", "withholdProof"]);
-  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
-  const startMillis = performance.now();
-  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
-  assert.ok(performance.now() - startMillis < 4500);
-});
-
-test("a gateway that retracts a report delays one wait", async (context) => {
-  const { client } = await startClient(context, ["lateHideSecond", "lateHideSecond", "retractSecond"]);
-  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
-  const startMillis = performance.now();
-  await client.waitForPayments(sale, { timeoutMillis: 60_000 });
-  assert.ok(performance.now() - startMillis < 3900);
+test("an unproven claim delays no wait, whose result is marked as not complete", async (context) => {
+  for (const faulty of ["withholdProof", "retractSecond"]) {
+    const { client } = await startClient(context, ["lateHideSecond", "lateHideSecond", faulty]);
+    const startMillis = performance.now();
+    const received = await client.waitForPayments(sale, { timeoutMillis: 60_000 });
+    assert.ok(performance.now() - startMillis < 3900);
+    assert.deepEqual([received.length, received.isComplete], [1, false]);
+  }
 });
 
 test("in a browser, waits hold three connections of a gateway without TLS", async (context) => {

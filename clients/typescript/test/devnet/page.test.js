@@ -161,7 +161,7 @@ test("the QR code holds the request, which the command line can pay", async () =
 
   runVoltra("key", "create", "customer.key", "--test-wallet", "0");
   const paymentText = runVoltra("payment", "sign", "--key", "customer.key", uri);
-  await pastePayment(JSON.stringify({ ...JSON.parse(paymentText), sequence: "9" }));
+  await pastePayment(JSON.stringify({ ...JSON.parse(paymentText), expires_at: "2099-01-01T00:00:00Z" }));
   await waitForText("#sale-error", "invalid signature");
   await pastePayment(paymentText);
   await waitForState("sale-status", "final");
@@ -334,7 +334,7 @@ test("a sale that a wallet pays while the page is closed or shows another resolv
   await waitForRow("Earlier", "final", other);
   await waitForRow("Later", "idle", other);
   assert.ok(await other.isHidden("#unmatched-warning"));
-  runVoltra("payment", "send", "--key", "customer.key", (await other.textContent("#uri")).replace("amount=1.00", "amount=0.50"));
+  runVoltra("payment", "send", "--key", "customer.key", "--payee", parseRequest(uri).payee, "--amount", "0.50");
   await waitForText("#unmatched-warning:visible", /^0.50 of it/, other);
   await waitForRow("Later", "idle", other);
   await context.close();
@@ -363,9 +363,46 @@ test("a sale without an outcome hides neither another sale's payment nor unmatch
   await waitForRow("Small", "final", shop);
   payFromNewWallet(uri);
   await waitForText(getRowSelector("Small"), "Paid 2 times", shop);
-  payFromNewWallet(uri.replace("amount=1.00", "amount=0.50"));
+  payFromNewWallet(uri.replace(/amount=1.00&reference=\w+/, `amount=0.50&reference=${createReference()}`));
   await waitForText("#unmatched-warning:visible", /^0.50 of it/, shop);
 }));
+
+test("a payment with a tip is shown with its sale, also while the page shows another", () => runWithNewShop(async (shop) => {
+  const uri = await shop.textContent("#uri");
+  payFromNewWallet(uri.replace("amount=3.50", "amount=4.00"));
+  await waitForText("#sale-status", /^Paid 4.00 for 3.50.*Do not charge/, shop);
+  await createSale("Next", "20", shop);
+  payFromNewWallet(uri.replace("amount=3.50", "amount=0.25"));
+  await waitForText("#sale-alerts", "Paid 4.25 for 3.50", shop);
+  await waitForText("#balance-proof", "verified in checkpoint", shop);
+  assert.ok(await shop.isHidden("#unmatched-warning"));
+  await shop.click("#sale-alerts button");
+  await waitForRow("Flat white", "final", shop);
+}));
+
+test("a customer who pays with a wallet and shows a second signature is charged once", () => runWithNewShop(async (shop) => {
+  await shop.route("**/v1/sales/**", (route) => route.abort());
+  await waitForText("#balance", "0.00", shop);
+  await createSale("Twice", "2", shop);
+  const [request, payer] = [parseRequest(await shop.textContent("#uri")), await Key.deriveTestWallet(nextWalletIndex++)];
+  const first = await payer.signPayment(network.id, request);
+  const { paymentId, epoch } = await client.submitPayment(first, request);
+  await pastePayment(formatPayment(await payer.signPayment(network.id, { ...request, sequence: 1n })), shop);
+  await waitForText("#sale-status", /^Paid earlier/, shop);
+  await verifyReceipt(network, first, await client.fetchReceipt(paymentId, { timeoutMillis: 30_000 }), request);
+  assert.equal((await client.getCertifiedAccount(request.payee, { minCheckpoint: epoch + 1, timeoutMillis: 30_000 })).balance, 200n);
+}));
+
+test("a printed request sells once for each payment", async () => {
+  const [payer, shop] = await Promise.all([nextWalletIndex++, nextWalletIndex++].map(Key.deriveTestWallet));
+  const request = { payee: shop.address, amount: 350n, reference: createReference(), expiresAt: Math.floor(Date.now() / 1000) + 86_400 };
+  const [first, second] = await Promise.all([0n, 1n].map((sequence) => payer.signPayment(network.id, { ...request, sequence })));
+  await client.submitPayment(first, request, { start: await client.beginSale(request) });
+  const start = await client.beginSale(request);
+  await assert.rejects(client.submitPayment(first, request, { start }), ({ name, result }) => name === "RepeatError" && Date.now() - result.paidAtMillis < 30_000);
+  const received = await client.waitForPayments(request, { start, onUnmatched: () => void client.submitPayment(second, request) });
+  assert.deepEqual(received.map(({ payment }) => payment.sequence), [1n]);
+});
 
 test("the search does not wait for the retries of other sales before each sale", () => runWithNewShop(async (shop) => {
   const uri = await shop.textContent("#uri");

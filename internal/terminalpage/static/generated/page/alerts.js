@@ -1,6 +1,6 @@
 import { getElement, setText } from "./dom.js";
 import { formatSummary } from "./list.js";
-import { countFinalPayments, isRefundOwed } from "./status.js";
+import { computePaidAmount, isRefundOwed } from "./status.js";
 export class SaleAlerts {
     onSettle;
     #coveredReferences = new Set();
@@ -10,7 +10,7 @@ export class SaleAlerts {
         this.onSettle = onSettle;
     }
     showAlerts(sales, selectedReference, getStatus) {
-        const paidSales = sales.filter((sale) => countFinalPayments(sale) > 0);
+        const paidSales = sales.filter((sale) => computePaidAmount(sale) > 0n);
         if (this.#selectedReference && this.#selectedReference !== selectedReference) {
             for (const sale of paidSales)
                 this.#coveredReferences.delete(sale.request.reference);

@@ -1,8 +1,10 @@
 import { decodeHex } from "../src/bytes.js";
 import { Client, Key, Network, createReference } from "../src/index.js";
+import { computeLastEpoch } from "../src/ranged.js";
 import { createSeed } from "./seed.js";
 const REQUEST_LIFETIME_SECONDS = 300;
 const CLOCK_TOLERANCE_MILLIS = 3000;
+const MAX_CHECKPOINT_AGE_MILLIS = 10_000;
 export function importKey(seed = createSeed()) {
     return Key.importSeed(decodeHex(seed, 32, "seed"));
 }
@@ -13,6 +15,7 @@ export class Devnet {
     walletCount;
     latenciesMillis = [];
     clockLagMillis = 0;
+    #checkpoint = { number: 0, readAtMillis: -Infinity };
     constructor(genesis) {
         this.network = new Network(genesis);
         this.gateways = genesis.validators.map((_, index) => new URL(`validators/${index}`, location.href).href);
@@ -40,6 +43,15 @@ export class Devnet {
     }
     createRequest(payee, amount, reference = createReference()) {
         return { payee, amount, reference, expiresAt: Math.floor(this.getTimeMillis() / 1000) + REQUEST_LIFETIME_SECONDS };
+    }
+    async refreshCheckpoint(timeoutMillis) {
+        const checkpoint = await this.client.getLatestCheckpoint({ timeoutMillis }).catch(() => undefined);
+        if (checkpoint)
+            this.#checkpoint = { number: checkpoint.number, readAtMillis: Date.now() };
+    }
+    createSaleRequest(payee, amount, reference) {
+        const isRecent = Math.abs(Date.now() - this.#checkpoint.readAtMillis) < MAX_CHECKPOINT_AGE_MILLIS;
+        return { ...this.createRequest(payee, amount, reference), ...(isRecent && { lastEpoch: computeLastEpoch(this.#checkpoint.number, REQUEST_LIFETIME_SECONDS) }) };
     }
     signRequest(payer, sequence, request) {
         return payer.signPayment(this.network.id, { ...request, sequence });

@@ -59,11 +59,10 @@ export class Resolver {
             this.onProgress();
         };
         try {
-            if (run.isCancellation)
-                await client.cancelPayment(sale.payment, { secret: sale.secret }, { timeoutMillis, signal });
-            else
-                await client.submitPayment(sale.payment, sale.request, { timeoutMillis, signal, onNotice });
-            return { outcome: "final" };
+            const { status } = run.isCancellation
+                ? await client.cancelPayment(sale.payment, { secret: sale.secret }, { timeoutMillis, signal })
+                : await client.submitPayment(sale.payment, sale.request, { timeoutMillis, signal, onNotice });
+            return { outcome: status };
         }
         catch (error) {
             if (error instanceof RefusedError)

@@ -1,3 +1,4 @@
+import { formatAmount } from "../src/index.js";
 const MAX_CHECK_AGE_MILLIS = 10_000;
 const CAUSE_TEXTS = {
     insufficient_funds: "The customer has insufficient funds.",
@@ -7,6 +8,7 @@ const CAUSE_TEXTS = {
     sequence_too_far: "The customer's wallet is out of step with the network.",
     earlier_payment_pending: "The customer's wallet has an earlier payment that no shop has submitted.",
     conflict: "The customer's wallet spent the same coin elsewhere.",
+    cancelled: "The payment was cancelled.",
     expired: "The payment has expired.",
 };
 const KEEP_GOODS = "Do not hand over the goods.";
@@ -17,10 +19,16 @@ export function isUnresolved(sale) {
     return sale.payment !== undefined && !sale.outcome;
 }
 export function countFinalPayments(sale) {
-    return (sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0);
+    return Math.max((sale.walletCoins?.length ?? 0) + (sale.outcome === "final" ? 1 : 0), sale.outcome === "duplicate" ? 1 : 0);
+}
+export function listOtherAmounts(sale) {
+    return Object.values(sale.otherAmounts ?? {});
+}
+export function computePaidAmount(sale) {
+    return listOtherAmounts(sale).reduce((sum, amount) => sum + amount, BigInt(countFinalPayments(sale)) * sale.request.amount);
 }
 export function isRefundOwed(sale) {
-    return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1));
+    return countFinalPayments(sale) > (sale.settledCount ?? (sale.isCancelled ? 0 : 1)) || listOtherAmounts(sale).length > (sale.settledOtherCount ?? 0);
 }
 function describeCause(cause = "") {
     return Object.hasOwn(CAUSE_TEXTS, cause) ? `${CAUSE_TEXTS[cause]} ` : "";
@@ -33,7 +41,10 @@ export function describeOutcome({ outcome, cause, isCancelled, latencyMillis }) 
         const headline = latencyMillis === undefined ? "Final" : `Final in ${Math.round(latencyMillis)} ms`;
         return { state: "final", headline, detail: "Verified. The customer has paid, so hand over the goods." };
     }
-    const causeText = isCancelled && cause === "conflict" ? "The sale is cancelled. " : describeCause(cause);
+    if (outcome === "duplicate") {
+        return { state: "final", headline: "Paid earlier", detail: "Verified. This customer had paid this sale already, and is not charged again. Hand over the goods once." };
+    }
+    const causeText = isCancelled && (cause === "conflict" || cause === "cancelled") ? "The sale is cancelled. " : describeCause(cause);
     return { state: "refused", headline: "Not paid", detail: `${causeText}Verified: this payment can never be charged.` };
 }
 export function describeProgress({ notice, isOverdue }, isCancelled = false) {
@@ -54,13 +65,20 @@ function describePaidSale(sale) {
     const [paidCount, state] = [countFinalPayments(sale), isRefundOwed(sale) ? "refund" : "final"];
     const remark = isUnresolved(sale) ? " A second payment is not confirmed yet, and may be charged as well." : "";
     if (paidCount === 1 && !sale.isCancelled) {
-        const status = describeOutcome(sale.walletCoins ? { outcome: "final" } : sale);
+        const status = describeOutcome(sale.walletCoins && sale.outcome !== "duplicate" ? { outcome: "final" } : sale);
         return { ...status, detail: status.detail + remark };
     }
     const [headline, advice] = paidCount > 1
         ? [`Paid ${paidCount} times`, "Hand over the goods once, and refund the other payments."]
         : ["Paid but cancelled", "Hand over the goods, or refund the payment."];
     return { state, headline, detail: `Verified. ${state === "refund" ? advice : "You have marked it as settled."}${remark}` };
+}
+function describeOtherAmounts(sale) {
+    const total = computePaidAmount(sale);
+    const headline = `Paid ${formatAmount(total)} for ${formatAmount(sale.request.amount)}`;
+    const advice = isRefundOwed(sale) ? "Do not charge the whole price again. Settle any difference with the customer." : "You have marked it as settled.";
+    const remark = isUnresolved(sale) ? " A further payment is not confirmed yet, and may be charged as well." : "";
+    return { state: isRefundOwed(sale) ? "refund" : "final", headline, detail: `Verified: a payment for this sale has another amount. ${advice}${remark}` };
 }
 function describeRequest(sale, check, nowMillis) {
     const caution = `${KEEP_GOODS} The customer may have paid or may still be charged, so take no second payment.`;
@@ -79,6 +97,8 @@ function describeRequest(sale, check, nowMillis) {
     return { state: "closed", headline: sale.isCancelled ? "Withdrawn" : "Request expired", detail: `The balance shows no payment for it so far. ${remark}, and Sales then shows that.` };
 }
 export function describeSale(sale, progress, check, nowMillis) {
+    if (sale.otherAmounts)
+        return describeOtherAmounts(sale);
     if (countFinalPayments(sale) > 0)
         return describePaidSale(sale);
     if (sale.outcome && (check.hasFailed || check.unverifiedAmount >= sale.request.amount)) {

@@ -41,8 +41,12 @@ export class Store {
         });
         this.#announceChange();
     }
-    async settleSale(reference, settledCount) {
-        await this.#updateRecord("sales", reference, (sale) => ({ ...sale, settledCount }));
+    async addOtherAmount(reference, paymentId, amount) {
+        await this.#updateRecord("sales", reference, (sale) => ({ ...sale, otherAmounts: { ...sale.otherAmounts, [paymentId]: amount } }));
+        this.#announceChange();
+    }
+    async settleSale(reference, settledCount, settledOtherCount) {
+        await this.#updateRecord("sales", reference, (sale) => ({ ...sale, settledCount, settledOtherCount }));
         this.#announceChange();
     }
     getSeed(name) {

@@ -4,7 +4,7 @@ import { SaleAlerts } from "./alerts.js";
 import { MessageError, NETWORK_ERROR_TEXT, describeError, getElement, setText, showStatus } from "./dom.js";
 import { SaleList, formatSummary } from "./list.js";
 import { Resolver } from "./resolver.js";
-import { countFinalPayments, describeSale, isPayable, isUnresolved } from "./status.js";
+import { countFinalPayments, describeSale, isPayable, isUnresolved, listOtherAmounts } from "./status.js";
 const RENDER_INTERVAL_MILLIS = 500;
 const DRAFT_STATUS = { state: "idle", headline: "No request yet", detail: "Press New sale to show its code." };
 const PREPARING_STATUS = { state: "pending", headline: "Preparing a test customer", detail: "" };
@@ -37,7 +37,7 @@ export class Till {
     #amountInput = getElement("amount");
     #resolver;
     #list;
-    #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale))));
+    #alerts = new SaleAlerts((sale) => void this.#runAction(() => this.store.settleSale(sale.request.reference, countFinalPayments(sale), listOtherAmounts(sale).length)));
     #sales = [];
     #selectedReference;
     #formVersion = 0;
@@ -121,7 +121,7 @@ export class Till {
     async #createSale() {
         this.#selectSale(undefined);
         const [item, amount, formVersion, secret] = [this.#itemInput.value.trim(), parseTypedAmount(this.#amountInput.value), this.#formVersion, createSecret()];
-        const request = this.devnet.createRequest(this.payee, amount, await deriveReference(secret));
+        const request = this.devnet.createSaleRequest(this.payee, amount, await deriveReference(secret));
         const sale = { item, request, secret, createdAtMillis: this.devnet.getTimeMillis() };
         await this.store.addSale(sale);
         await this.#loadSales();

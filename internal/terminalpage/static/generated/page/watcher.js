@@ -1,6 +1,6 @@
 import { waitMillis } from "../src/http.js";
-import { NoPaymentError } from "../src/index.js";
-import { countFinalPayments, isUnresolved } from "./status.js";
+import { NoPaymentError, encodePayment } from "../src/index.js";
+import { computePaidAmount, isUnresolved } from "./status.js";
 const FANOUT = 2;
 const WATCH_SLICE_MILLIS = 10_000;
 const SEARCH_TIMEOUT_MILLIS = 400;
@@ -8,11 +8,8 @@ const SEARCH_ROUND_TRIPS = 4;
 const SEARCH_INTERVAL_MILLIS = 10_000;
 const SEARCH_SLICE_MILLIS = 10_000;
 const MAX_SEARCHED_SALES = 100;
-function formatCoin({ payer, sequence }) {
-    return `${payer}/${sequence}`;
-}
 export function computeUnverifiedAmount(balance, sales) {
-    return sales.reduce((rest, sale) => rest - BigInt(countFinalPayments(sale)) * sale.request.amount, balance);
+    return sales.reduce((rest, sale) => rest - computePaidAmount(sale), balance);
 }
 export function computeUnmatchedAmount(unverifiedAmount, sales) {
     const candidates = sales.filter((sale) => isUnresolved(sale) && sale.request.amount <= unverifiedAmount);
@@ -25,12 +22,14 @@ function ignoreNoPayment(error) {
 }
 export class Watcher {
     client;
+    networkId;
     store;
     balanceCheck = { timeMillis: 0, durationMillis: 0, unverifiedAmount: 0n, hasFailed: false };
     #watched;
     #search = { balance: -1n, endMillis: 0, isRunning: false };
-    constructor(client, store) {
+    constructor(client, networkId, store) {
         this.client = client;
+        this.networkId = networkId;
         this.store = store;
     }
     watchSale(sale) {
@@ -42,10 +41,9 @@ export class Watcher {
             void this.#runWatch(sale, this.#watched.controller.signal);
     }
     async #runWatch({ request }, signal) {
-        const storePayment = (received) => void this.#storePayment(received);
         while (!signal.aborted) {
-            const watchSlice = () => this.client.watchPayments(request, storePayment, { timeoutMillis: WATCH_SLICE_MILLIS, signal, fanout: FANOUT });
-            await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice().catch(ignoreNoPayment), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
+            const watchSlice = () => this.#storePayments(request, WATCH_SLICE_MILLIS, signal);
+            await navigator.locks.request("watch", { signal }, () => Promise.all([watchSlice(), waitMillis(WATCH_SLICE_MILLIS, signal)])).catch(ignoreNoPayment);
         }
     }
     searchSales(balance) {
@@ -59,23 +57,28 @@ export class Watcher {
     }
     async #runSearch(balance) {
         const remainingSales = (await this.store.listSales()).slice(0, MAX_SEARCHED_SALES);
+        remainingSales.sort((left, right) => Number(computePaidAmount(left) > 0n) - Number(computePaidAmount(right) > 0n));
         while (remainingSales.length > 0)
             await navigator.locks.request("retry", () => this.#searchSlice(balance, remainingSales));
     }
     async #searchSlice(balance, remainingSales) {
         for (const endMillis = performance.now() + SEARCH_SLICE_MILLIS; remainingSales.length > 0 && performance.now() < endMillis;) {
             const { request } = remainingSales.shift();
-            if (request.amount > computeUnverifiedAmount(balance, await this.store.listSales()))
+            if (computeUnverifiedAmount(balance, await this.store.listSales()) <= 0n)
                 continue;
-            const timeoutMillis = SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis;
-            for (const received of await this.client.waitForPayments(request, { timeoutMillis, fanout: FANOUT }).catch(ignoreNoPayment))
-                await this.#storePayment(received);
+            await this.#storePayments(request, SEARCH_TIMEOUT_MILLIS + SEARCH_ROUND_TRIPS * this.balanceCheck.durationMillis);
         }
     }
-    async #storePayment({ payment }) {
+    async #storePayments(request, timeoutMillis, signal) {
+        const onUnmatched = ({ payment, paymentId }) => void this.store.addOtherAmount(payment.reference, paymentId, payment.amount).catch(console.error);
+        const onPayment = (received) => void this.#storePayment(received).catch(console.error);
+        await this.client.watchPayments(request, onPayment, { timeoutMillis, signal, fanout: FANOUT, onUnmatched }).catch(ignoreNoPayment);
+    }
+    async #storePayment({ payment, paymentId }) {
         await this.store.addWalletCoin(payment.reference, (sale) => {
-            const isOwn = sale.payment && formatCoin(sale.payment) === formatCoin(payment) && sale.payment.expiresAt === payment.expiresAt;
-            return isOwn ? undefined : formatCoin(payment);
-        }).catch(console.error);
+            if (sale.payment && `${encodePayment(this.networkId, sale.payment)}` === `${encodePayment(this.networkId, payment)}`)
+                return undefined;
+            return payment.ranged ? paymentId : `${payment.payer}/${payment.sequence}`;
+        });
     }
 }

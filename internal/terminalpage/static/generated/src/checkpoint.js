@@ -1,4 +1,4 @@
-import { checkCertificate, decodeHeader } from "./header.js";
+import { checkCertificate, decodeHeader, requireThat } from "./header.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { fetchBody, queryPreferred } from "./query.js";
 const MAX_CHECKPOINT_AGE_MILLIS = 13_000;
@@ -60,19 +60,20 @@ export class CheckpointReader {
         this.signal = signal;
         checkTimeout(timeoutMillis);
     }
-    queryGateways(fetchValue) {
-        const fallbackMillis = Math.min(this.#getRemainingMillis() / 2, MAX_FALLBACK_MILLIS);
+    queryGateways(fetchValue, maxFallbackMillis = MAX_FALLBACK_MILLIS) {
+        const fallbackMillis = Math.min(this.#getRemainingMillis() / 2, maxFallbackMillis);
         return runWithTimeout(this.#getRemainingMillis(), this.signal, (signal) => queryPreferred(this.gateways, fallbackMillis, signal, (gateway) => fetchValue(gateway, signal)));
     }
     certifyHeader(gateway, header, signal) {
         return this.roots.certifyCheckpoint(gateway, header.checkpoint, Math.min(this.#getRemainingMillis() / 3, MAX_CHECKPOINT_AGE_MILLIS), signal);
     }
-    getLatestCheckpoint() {
+    getHeader(number) {
         return this.queryGateways(async (gateway, signal) => {
-            const body = await awaitCertified(`${gateway}/v1/checkpoints/latest/proof?header_only=true`, signal);
+            const body = await (number === undefined ? awaitCertified : fetchBody)(`${gateway}/v1/checkpoints/${number ?? "latest"}/proof?header_only=true`, signal);
             const header = await decodeHeader(this.roots.network, `${body.header}`);
+            requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
             await this.certifyHeader(gateway, header, signal);
-            return { value: header.checkpoint, rank: rankHeader(header) };
+            return { value: header, rank: number === undefined ? rankHeader(header) : Infinity };
         });
     }
     #getRemainingMillis() {

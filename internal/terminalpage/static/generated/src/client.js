@@ -1,12 +1,14 @@
 import { queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { drawOrder } from "./attestation.js";
+import { beginSale } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { runWithTimeout } from "./http.js";
 import { checkSale, computePaymentId } from "./payment.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
+import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { formatAuthorizedVoid } from "./void.js";
@@ -14,8 +16,7 @@ import { SaleWait } from "./wait.js";
 const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Client {
     #context;
-    #roots;
-    #waitHistory = {};
+    #waitHistory = { proofQueues: new Map() };
     #order = [];
     #orderExpiry = -Infinity;
     constructor({ network, gateways, trustGateways }) {
@@ -24,8 +25,7 @@ export class Client {
         }
         network.checkThresholds();
         const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
-        this.#roots = new CertifiedRoots(network);
-        this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, trustGateways: trustGateways === true };
+        this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, roots: new CertifiedRoots(network), trustGateways: trustGateways === true };
     }
     async submitPayment(signed, sale, options = {}) {
         checkSale(signed, sale);
@@ -39,18 +39,26 @@ export class Client {
         const voidBody = await formatAuthorizedVoid(signed, paymentId, authority);
         return new Submission(this.#getContext(), signed, paymentId, options, voidBody).awaitResult();
     }
+    async computeLastEpoch(lifetimeSeconds, options = {}) {
+        if (typeof lifetimeSeconds !== "number" || !(lifetimeSeconds >= 0))
+            throw new RangeError("lifetimeSeconds must be a number of at least 0");
+        return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
+    }
+    async beginSale(sale, options = {}) {
+        return beginSale(this.#getContext(), this.#createReader(options), this.#waitHistory.proofQueues, sale);
+    }
     async waitForPayments(sale, options = {}) {
-        return new SaleWait(this.#getContext(), this.#waitHistory, sale).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
+        return new SaleWait(this.#getContext(), this.#waitHistory, sale, options).awaitPayments();
     }
     async watchPayments(sale, onPayment, options = {}) {
-        return new SaleWait(this.#getContext(), this.#waitHistory, sale, onPayment).awaitPayments(options.timeoutMillis ?? DEFAULT_TIMEOUT_MILLIS, options);
+        return new SaleWait(this.#getContext(), this.#waitHistory, sale, options, onPayment).awaitPayments();
     }
     async fetchReceipt(paymentId, options = {}) {
         return (await this.#awaitReceipt(paymentId, options)).receipt;
     }
     async lookUpPayment(paymentId, options = {}) {
         const { receipt, gateway } = await this.#awaitReceipt(paymentId, options);
-        return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true };
+        return { paymentId: receipt.payment_id, status: "final", epoch: receipt.epoch, gateway, isVerified: true, isRepeat: false, isRepeatVerified: false };
     }
     async getAccount(address, timeoutMillis = DEFAULT_TIMEOUT_MILLIS) {
         if (this.#context.trustGateways)
@@ -66,10 +74,10 @@ export class Client {
         return queryUnverifiedAccount(this.#createReader(options), this.#context.networkCheck, encodeAddress(decodeAddress(address)));
     }
     async getLatestCheckpoint(options = {}) {
-        return this.#createReader(options).getLatestCheckpoint();
+        return (await this.#createReader(options).getHeader()).checkpoint;
     }
     #createReader({ timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
-        return new CheckpointReader(this.#roots, this.#context.ranking.gateways, timeoutMillis, signal);
+        return new CheckpointReader(this.#context.roots, this.#context.ranking.gateways, timeoutMillis, signal);
     }
     async #awaitReceipt(paymentId, { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal }) {
         const { network, networkCheck, ranking } = this.#context;

@@ -1,3 +1,4 @@
+import { formatAmount } from "./values.js";
 export class SaleMismatchError extends Error {
     name = "SaleMismatchError";
 }
@@ -29,10 +30,24 @@ export class OutcomeUnknownError extends Error {
         this.code = code;
     }
 }
+function describeRepeat({ paidAtMillis }) {
+    return `was made before this sale began${paidAtMillis === undefined ? "" : `, at about ${new Date(paidAtMillis).toISOString()}`}`;
+}
+export class RepeatError extends Error {
+    result;
+    name = "RepeatError";
+    constructor(result) {
+        super(`payment ${result.paymentId} ${describeRepeat(result)}`);
+        this.result = result;
+    }
+}
 export class NoPaymentError extends Error {
+    unmatched;
     name = "NoPaymentError";
-    constructor(detail) {
-        super(`no payment of the sale was verified in time${detail && `: ${detail}`}`);
+    constructor(detail, unmatched = []) {
+        const remarks = unmatched.map((other) => `; a payment of ${formatAmount(other.payment.amount)} with its reference ${other.isRepeatVerified ? describeRepeat(other) : "is final"}`);
+        super(`no payment of the sale was verified in time${detail && `: ${detail}`}${remarks.join("")}`);
+        this.unmatched = unmatched;
     }
 }
 export class InvalidReceiptError extends Error {

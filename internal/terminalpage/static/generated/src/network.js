@@ -2,7 +2,7 @@ import { computeRoot } from "./attestation.js";
 import { computeHash, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/attestation/1");
-const STATUS_BYTES = { final: 1, refused: 2 };
+const STATUS_BYTES = { final: 1, refused: 2, duplicate: 3 };
 const MAX_CACHED_ROOT_COUNT = 8192;
 const MAX_FORGERY_PROBABILITY = 2 ** -64;
 function computeForgeryProbability(validatorCount, prefixLength, requiredCount) {

@@ -1,24 +1,44 @@
 import { decodeAddress, encodeAddress } from "./address.js";
 import { checkBytes, computeHash, concatenateBytes, decodeBase64, decodeHex, encodeHex, encodeText, encodeUint64 } from "./bytes.js";
 import { SaleMismatchError } from "./errors.js";
+import { MAX_REPLACED_COUNT, RANGED_FIELD_NAMES, TRANSFER_KIND, encodeRangedFields, formatSequenceFields, parseSequenceFields } from "./ranged.js";
 import { checkExpiry, checkUint64, formatTime, parseTime, parseUint64 } from "./values.js";
 import { verifyByZip215 } from "./zip215.js";
 const DOMAIN = encodeText("voltra/payment/1");
+const RANGED_DOMAIN = encodeText("voltra/payment/2");
+const REQUEST_DOMAIN = encodeText("voltra/request/1");
 export const VOID_DOMAIN = encodeText("voltra/void/1");
 const PKCS8_PREFIX = decodeHex("302e020100300506032b657004220420", 16, "prefix");
-const FIELD_NAMES = ["payer", "sequence", "payee", "amount", "expires_at", "reference", "signature"];
+const FIELD_NAMES = ["payer", "payee", "amount", "expires_at", "reference", "signature"];
+function encodeRequestFields(payment, minAmount = 1n) {
+    return concatenateBytes(decodeAddress(payment.payee), encodeUint64(checkUint64(payment.amount, minAmount, "amount")), encodeUint64(BigInt(checkExpiry(payment.expiresAt))), decodeHex(payment.reference, 16, "reference"));
+}
 function encodeFields(payment, minAmount = 1n) {
-    return concatenateBytes(decodeAddress(payment.payer), encodeUint64(checkUint64(payment.sequence, 0n, "sequence")), decodeAddress(payment.payee), encodeUint64(checkUint64(payment.amount, minAmount, "amount")), encodeUint64(BigInt(checkExpiry(payment.expiresAt))), decodeHex(payment.reference, 16, "reference"));
+    const sequence = encodeUint64(checkUint64(payment.sequence, 0n, "sequence"));
+    return concatenateBytes(decodeAddress(payment.payer), sequence, encodeRequestFields(payment, minAmount), payment.ranged ? encodeRangedFields(payment.ranged) : []);
+}
+function encodeSpend(networkId, spend, minAmount) {
+    return concatenateBytes(spend.ranged ? RANGED_DOMAIN : DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(spend, minAmount));
 }
 export function encodePayment(networkId, payment) {
-    return concatenateBytes(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(payment));
+    return encodeSpend(networkId, payment, 1n);
+}
+async function computeRequestKey(payment, { lastEpoch }) {
+    const epochBytes = encodeUint64(BigInt(lastEpoch));
+    const digest = await computeHash(REQUEST_DOMAIN, [TRANSFER_KIND], decodeAddress(payment.payer), encodeRequestFields(payment), epochBytes);
+    return encodeHex(concatenateBytes(digest.subarray(0, 16), epochBytes));
 }
 export async function computePaymentId(networkId, payment) {
     return encodeHex(await computeHash(encodePayment(networkId, payment)));
 }
 export async function computeRivalId(networkId, refused, rival) {
-    const spend = { ...refused, payee: `${rival.payee}`, amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}` };
-    const rivalId = encodeHex(await computeHash(DOMAIN, decodeHex(networkId, 32, "networkId"), encodeFields(spend, 0n)));
+    if (refused.ranged)
+        throw new RangeError("a rival refuses no ranged payment, which can spend a later coin");
+    const spend = {
+        ...parseSequenceFields({ ...rival, sequence: `${refused.sequence}` }), payer: refused.payer, payee: `${rival.payee}`,
+        amount: parseUint64(rival.amount, "amount"), expiresAt: parseTime(`${rival.expires_at}`), reference: `${rival.reference}`,
+    };
+    const rivalId = encodeHex(await computeHash(encodeSpend(networkId, spend, 0n)));
     if (rivalId === (await computePaymentId(networkId, refused)))
         throw new RangeError("the rival is the payment itself");
     return rivalId;
@@ -28,20 +48,21 @@ export async function hasValidSignature(networkId, signed) {
 }
 export function formatPayment(signed) {
     encodeFields(signed);
-    const { payer, sequence, payee, amount, expiresAt, reference, signature } = signed;
-    return JSON.stringify({ payer, sequence: `${sequence}`, payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
+    const { payer, payee, amount, expiresAt, reference, signature } = signed;
+    return JSON.stringify({ payer, ...formatSequenceFields(signed), payee, amount: `${amount}`, expires_at: formatTime(expiresAt), reference, signature });
 }
 export function parsePayment(json) {
     const { payment_id: _, ...fields } = JSON.parse(json) ?? {};
-    const unknown = Object.keys(fields).find((name) => !FIELD_NAMES.some((known) => known === name));
+    const names = [...FIELD_NAMES, ...("kind" in fields ? RANGED_FIELD_NAMES.filter((name) => name !== "replaces" || name in fields) : ["sequence"])];
+    const unknown = Object.keys(fields).find((name) => !names.includes(name));
     if (unknown !== undefined)
         throw new RangeError(`${JSON.stringify(unknown)} is an unknown field`);
-    const missing = FIELD_NAMES.find((name) => typeof fields[name] !== "string");
+    const missing = names.find((name) => typeof fields[name] !== "string");
     if (missing)
         throw new RangeError(`${missing} is missing or is not a JSON string`);
     const signed = {
         payer: encodeAddress(decodeAddress(fields.payer)),
-        sequence: parseUint64(fields.sequence, "sequence"),
+        ...parseSequenceFields(fields),
         payee: encodeAddress(decodeAddress(fields.payee)),
         amount: parseUint64(fields.amount, "amount"),
         expiresAt: parseTime(fields.expires_at),
@@ -79,9 +100,18 @@ export class Key {
             throw new RangeError("index must be an integer of at least 0");
         return Key.importSeed(await computeHash(encodeText("voltra-devnet-wallet"), encodeUint64(BigInt(index))));
     }
-    async signPayment(networkId, fields) {
-        const { sequence, payee, amount, expiresAt, reference } = fields;
-        const payment = { payer: this.address, sequence, payee, amount, expiresAt, reference };
+    async signPayment(networkId, fields, { replaces = [] } = {}) {
+        const { sequence, payee, amount, expiresAt, reference, lastEpoch = fields.ranged?.lastEpoch } = fields;
+        if (lastEpoch === undefined && (sequence === undefined || replaces.length > 0))
+            throw new RangeError("a request without lastEpoch requires a sequence, and replaces no payment");
+        if (replaces.length > MAX_REPLACED_COUNT || replaces.some(({ ranged, payer }) => !ranged || payer !== this.address)) {
+            throw new RangeError(`replaces must hold at most ${MAX_REPLACED_COUNT} ranged payments of this key`);
+        }
+        const payment = { payer: this.address, sequence: sequence ?? 0n, payee, amount, expiresAt, reference };
+        if (lastEpoch !== undefined) {
+            const keys = await Promise.all(replaces.map((replaced) => computeRequestKey(replaced, replaced.ranged)));
+            payment.ranged = { lastEpoch, nonce: crypto.getRandomValues(new Uint16Array(1))[0], replaces: keys.join("") };
+        }
         return { ...payment, signature: await this.#signHash(encodePayment(networkId, payment)) };
     }
     async signVoid(paymentId) {

@@ -1,7 +1,7 @@
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
 const QUERY_FANOUT = 3;
-const QUERY_HEDGE_DELAY_MILLIS = 300;
+export const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;

@@ -1,15 +1,16 @@
 import { computeRoot } from "./attestation.js";
-import { computeHash, decodeHex, encodeHex } from "./bytes.js";
+import { computeHash, decodeHex, encodeHex, encodeUint64 } from "./bytes.js";
 import { InvalidReceiptError } from "./errors.js";
 import { checkCertificate, decodeHeader, requireThat } from "./header.js";
 import { checkSale, computePaymentId } from "./payment.js";
+import { parseUint64 } from "./values.js";
 async function checkInclusion(network, paymentId, receipt) {
     requireThat(receipt.payment_id === paymentId, "it names another payment");
     const header = await decodeHeader(network, receipt.header);
     requireThat(header.checkpoint.number === receipt.epoch, `header has the number ${header.checkpoint.number}, which is not the epoch of the receipt`);
     requireThat(Number.isInteger(receipt.leaf_index) && receipt.leaf_index >= 0, "leaf_index is not an index");
     const path = (receipt.path ?? []).map((node) => decodeHex(node, 32, "a node of path"));
-    const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"));
+    const leaf = await computeHash([0], decodeHex(paymentId, 32, "paymentId"), receipt.sequence === undefined ? [] : encodeUint64(parseUint64(receipt.sequence, "sequence")));
     const root = await computeRoot(leaf, { leafIndex: receipt.leaf_index, leafCount: header.paymentCount, path });
     requireThat(root !== undefined && encodeHex(root) === header.paymentsRoot, "path does not lead from the payment to the payments root");
     await checkCertificate(network, header.checkpoint, receipt.certificate);

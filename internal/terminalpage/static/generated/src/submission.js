@@ -1,9 +1,10 @@
 import { Attempt } from "./attempt.js";
 import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
-import { DeclinedError, OutcomeUnknownError, RefusedError } from "./errors.js";
+import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { verifyInclusion } from "./receipt.js";
+import { checkStart, findClaimedRepeat, findRepeat, selectAttestations } from "./sale_start.js";
 import { formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
@@ -21,6 +22,7 @@ export class Submission {
     cancellationBody;
     #decliners = new Set();
     #voidRecipients = new Set();
+    #startMillis = Date.now();
     #declineCode = "";
     #clockRemark = "";
     #isContested = false;
@@ -39,6 +41,7 @@ export class Submission {
     async awaitResult() {
         const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
         checkTimeout(timeoutMillis);
+        checkStart(this.options.start);
         const watch = onNotice && !this.cancellationBody ? new AbortController() : undefined;
         if (watch)
             void this.#pollNotices(watch.signal);
@@ -52,11 +55,17 @@ export class Submission {
         }
         if (verdict.value === "invalid_signature")
             throw new OutcomeUnknownError(paymentId, "its signature is invalid, but a copy with a valid one can be final", verdict.value);
-        const { status, reason, epoch, gateway } = verdict.value;
-        if (status === "final") {
+        const { status, reason, ...fields } = verdict.value;
+        if (status !== "refused") {
             for (const decliner of this.#decliners)
                 ranking.demoteGateway(decliner);
-            return { paymentId, status, epoch, gateway, isVerified: !trustGateways };
+            const [isDuplicate, isVerified] = [status === "duplicate", !trustGateways];
+            const isCertainRepeat = isDuplicate && !this.options.start;
+            const result = { ...fields, status, isVerified, isRepeat: isCertainRepeat || fields.paidAtMillis !== undefined, isRepeatVerified: isCertainRepeat && isVerified };
+            const repeat = await findRepeat(this.context, this.options.start, this.signed, result, signal);
+            if (repeat)
+                throw new RepeatError(repeat);
+            return result;
         }
         const clockRemark = reason === "expired" ? this.#clockRemark : "";
         throw code ? new DeclinedError(paymentId, code, reason, code + clockRemark) : new RefusedError(paymentId, reason, reason + clockRemark);
@@ -157,16 +166,22 @@ export class Submission {
             this.#recordNotices(body);
             return { kind: "pending", detail: "the payment is pending" };
         }
-        if (body.payment_id !== paymentId || (status !== "final" && status !== "refused") || typeof epoch !== "number" || typeof attestations !== "string") {
+        if (body.payment_id !== paymentId || (status !== "final" && status !== "refused" && status !== "duplicate") || typeof epoch !== "number" || typeof attestations !== "string") {
             return { kind: "failed", detail: "the response is malformed" };
         }
         const value = { paymentId, status, epoch, reason: sanitizeCode(body.reason), gateway };
+        const { start } = this.options;
+        const paidAtMillis = findClaimedRepeat(body.age_ms, start?.beganAtMillis ?? (status === "duplicate" ? Infinity : this.#startMillis));
+        if (paidAtMillis !== undefined)
+            value.paidAtMillis = paidAtMillis;
+        if (status === "duplicate" && sanitizeCode(body.first_payment_id))
+            value.firstPaymentId = sanitizeCode(body.first_payment_id);
         if (value.reason === "expired")
             this.#recordClock(response);
-        if (trustGateways || (await network.verifyAttestations(order, value, parseAttestations(attestations, order.length)))) {
+        if (trustGateways || (await network.verifyAttestations(order, value, selectAttestations(start, epoch, parseAttestations(attestations, order.length))))) {
             return { kind: "verified", value };
         }
-        const proven = attestations ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
+        const proven = (attestations && !start) || status === "duplicate" ? undefined : await this.#proveByReceipt(value, body.rival, signal).catch(() => undefined);
         return proven ? { kind: "verified", value: proven } : { kind: "failed", detail: `the claim of status ${status} failed verification` };
     }
     async #proveByReceipt(claim, rival, signal) {
@@ -176,6 +191,8 @@ export class Submission {
         const { body } = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(`${claim.gateway}/v1/payments/${provenId}/receipt`, lookupSignal));
         const receipt = body;
         await verifyInclusion(network, provenId, receipt);
+        if (!isFinal && receipt.sequence !== undefined && BigInt(receipt.sequence) !== this.signed.sequence)
+            throw new RangeError("the rival has spent another coin");
         return { ...claim, epoch: receipt.epoch, reason: isFinal ? "" : "conflict" };
     }
 }

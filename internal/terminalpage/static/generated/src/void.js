@@ -12,12 +12,9 @@ export function createSecret() {
     secret.set(KEY_SECRET_PREFIX);
     return encodeHex(secret);
 }
-async function hashReference(domain, preimage) {
-    return encodeHex((await computeHash(domain, preimage)).subarray(0, 16));
-}
 export async function deriveReference(secret) {
     const seed = decodeHex(secret, SECRET_SIZE, "secret");
-    return hashReference(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address));
+    return encodeHex((await computeHash(REFERENCE_KEY_DOMAIN, decodeAddress((await Key.importSeed(seed)).address))).subarray(0, 16));
 }
 function formatVoid(target, authority, proof, signatureProof) {
     return JSON.stringify({ payment: JSON.parse(formatPayment(target)), authority, proof, signature_proof: signatureProof });

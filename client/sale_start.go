@@ -1,0 +1,117 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/payment"
+)
+
+// ErrRepeat means that a payment is final, but precedes the SaleStart of the sale, which it therefore does not pay.
+var ErrRepeat = errors.New("the payment does not pay this sale")
+
+// SaleStart tells the payments of one sale from earlier payments of the same request. Store it, for example as JSON, to resume the sale.
+type SaleStart struct {
+	// Checkpoint was the newest certified one. Its certificate has closed the next epoch too.
+	Checkpoint uint64 `json:"checkpoint"`
+	// EarlierKeys identifies the payments of later epochs that were final already.
+	EarlierKeys []payment.ID `json:"earlier_keys"`
+	// BeganAt is by the device's clock. It decides nothing that is verified.
+	BeganAt time.Time `json:"began_at"`
+}
+
+// BeginSale begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass
+// the result to Sale.WithStart. No later payment then counts as a repeat, and no gateway can pass off one from over 13 s before as new.
+func (c *Client) BeginSale(ctx context.Context, sale Sale) (SaleStart, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	header, err := c.fetchHeader(ctx, nil)
+	if err != nil {
+		return SaleStart{}, err
+	}
+	if rankHeader(header) != conclusiveRank {
+		age := time.Since(time.UnixMilli(int64(header.TimeMillis))).Round(time.Second)
+		return SaleStart{}, fmt.Errorf("the newest certified checkpoint is %v old by the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
+	}
+	start := SaleStart{Checkpoint: header.Number, BeganAt: time.Now().UTC()}
+	if sale.isIndexed() {
+		sale.start = nil
+		start.EarlierKeys, err = c.listSaleKeys(ctx, sale, start.getFirstEpoch())
+	}
+	return start, err
+}
+
+// listSaleKeys returns the payments of sale from minEpoch on that two gateways can prove now. The second gets queryHedgeDelay.
+func (c *Client) listSaleKeys(ctx context.Context, sale Sale, minEpoch uint64) ([]payment.ID, error) {
+	var mutex sync.Mutex
+	var keys []payment.ID
+	reader, answerCount := saleReader{client: c, sale: sale}, 0
+	return queryPreferred(ctx, c, queryHedgeDelay, func(ctx context.Context, gateway string) ([]payment.ID, uint64, error) {
+		reported, err := reader.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, minEpoch: minEpoch, limit: payment.MaxSalePayments})
+		for index := 0; index < len(reported) && err == nil; index++ {
+			err = reader.verifyPacedClaim(ctx, &reported[index])
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, claim := range reported {
+			if key := c.computeSaleKey(claim.Payment); !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+		if answerCount++; answerCount == 1 {
+			return slices.Clone(keys), 0, nil
+		}
+		return slices.Clone(keys), conclusiveRank, nil
+	})
+}
+
+func (s *SaleStart) getFirstEpoch() uint64 { return s.Checkpoint + 2 }
+
+// computeSaleKey returns the payment ID, without the fields in which the signatures of one ranged request differ.
+func (c *Client) computeSaleKey(fields payment.Payment) payment.ID {
+	fields.MinSequence, fields.Nonce, fields.Replaced = 0, 0, payment.ReplacedRequests{}
+	return fields.ComputeID(c.config.Network.GetID())
+}
+
+// selectAttestations keeps those that also prove on which side of the sale's start claimedEpoch is. Others bound it only from above.
+func (s Sale) selectAttestations(claimedEpoch uint64, attestations []payment.Attestation) []payment.Attestation {
+	if s.start == nil {
+		return attestations
+	}
+	minEpoch := s.start.getFirstEpoch()
+	if claimedEpoch < minEpoch {
+		minEpoch = max(claimedEpoch, 1) - 1 // A payment can have entries in both live epochs.
+	}
+	return slices.DeleteFunc(attestations, func(attestation payment.Attestation) bool { return attestation.Epoch < minEpoch })
+}
+
+// checkRepeat marks result and returns ErrRepeat if its payment precedes the start of sale. Its evidence must have passed selectAttestations.
+func (c *Client) checkRepeat(ctx context.Context, sale Sale, fields *payment.Payment, result *Result) error {
+	start := sale.start
+	if start == nil || result.Epoch >= start.getFirstEpoch() && !slices.Contains(start.EarlierKeys, c.computeSaleKey(*fields)) {
+		return nil
+	}
+	result.IsRepeat, result.IsRepeatVerified, result.PaidAt = true, result.Evidence != EvidenceTrust, time.Time{}
+	ctx, cancel := context.WithTimeout(ctx, failover.WaitSlice)
+	defer cancel()
+	// An epoch is open until the checkpoint before it is applied. The repeat holds without that time too.
+	if header, err := c.fetchHeader(ctx, new(min(max(result.Epoch, 1)-1, start.Checkpoint))); err == nil {
+		result.PaidAt = time.UnixMilli(int64(header.TimeMillis)).UTC()
+	}
+	return fmt.Errorf("%w: it %s", ErrRepeat, describeEarlierPayment(result.PaidAt))
+}
+
+func describeEarlierPayment(paidAt time.Time) string {
+	if paidAt.IsZero() {
+		return "was made before this sale began"
+	}
+	return "was made before this sale began, at about " + paidAt.Format(time.RFC3339)
+}

@@ -1,0 +1,92 @@
+import { decodeAddress, encodeAddress } from "./address.js";
+import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { decodeHex, encodeHex } from "./bytes.js";
+import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
+import { computePaymentId } from "./payment.js";
+import { parseSequenceFields } from "./ranged.js";
+import { verifyInclusion } from "./receipt.js";
+import { findClaimedRepeat, selectAttestations } from "./sale_start.js";
+import { parseTime, parseUint64 } from "./values.js";
+export const MAX_SALE_PAYMENTS = 16;
+const FORGED_PROOF_DELAY_MILLIS = 100;
+export class SaleReader {
+    context;
+    proofQueues;
+    start;
+    sale;
+    #startMillis = Date.now();
+    constructor(context, proofQueues, sale, start) {
+        this.context = context;
+        this.proofQueues = proofQueues;
+        this.start = start;
+        this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
+        if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference))
+            throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+    }
+    verifyPacedClaim(claim, attestations, signal) {
+        const queues = this.proofQueues;
+        const queue = queues.get(claim.gateway);
+        if (!queue) {
+            return this.#verifyClaim(claim, attestations, signal).catch((error) => {
+                if (attestations && !queues.has(claim.gateway))
+                    queues.set(claim.gateway, Promise.resolve());
+                throw error;
+            });
+        }
+        const verification = queue.then(() => (signal.throwIfAborted(), this.#verifyClaim(claim, attestations, signal)));
+        queues.set(claim.gateway, verification.catch((error) => (error === signal.reason ? undefined : waitMillis(FORGED_PROOF_DELAY_MILLIS))));
+        return Promise.race([verification, new Promise((_, reject) => (signal.throwIfAborted(), signal.addEventListener("abort", () => reject(signal.reason))))]);
+    }
+    async #verifyClaim(claim, attestations, signal) {
+        const { network, order, trustGateways } = this.context;
+        if (trustGateways || (await network.verifyAttestations(order, claim, selectAttestations(this.start, claim.epoch, parseAttestations(attestations, order.length)))))
+            return;
+        const { status, body } = await fetchJson(`${claim.gateway}/v1/payments/${claim.paymentId}/receipt`, signal);
+        if (status !== 200)
+            throw new Error("the claim of a final payment failed verification");
+        const receipt = body;
+        await verifyInclusion(network, claim.paymentId, receipt);
+        claim.epoch = receipt.epoch;
+    }
+    async fetchPayments(gateway, query, signal) {
+        const { network, networkCheck, order, trustGateways } = this.context;
+        const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
+        const { payee, reference, amount } = this.sale;
+        let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
+        if (asksForProof && !trustGateways)
+            url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+        if (knownIds.length > 0)
+            url += `&known=${knownIds.join(",")}`;
+        const response = fetchJson(url, signal);
+        const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
+            if (mismatch)
+                throw new Error(mismatch);
+        });
+        const { status, body } = await Promise.race([response, checkedNetwork.then(() => response)]);
+        if (status !== 200 || !Array.isArray(body.payments))
+            throw new Error(`HTTP ${status} ${sanitizeCode(body.code)}`);
+        if (body.payments.length === 0)
+            await checkedNetwork;
+        return Promise.all(body.payments.slice(0, limit).map(async (claim) => {
+            const { payer, expires_at, epoch, attestations = "" } = claim ?? {};
+            if ([payer, expires_at, attestations].some((text) => typeof text !== "string") || !Number.isSafeInteger(epoch))
+                throw new Error("the response is malformed");
+            if (epoch < minEpoch)
+                throw new Error(`the response has a payment of epoch ${epoch}, expected at least ${minEpoch}`);
+            const payment = {
+                payee, reference, amount: hasOtherAmounts ? parseUint64(claim.amount ?? `${amount}`, "amount") : amount,
+                payer: encodeAddress(decodeAddress(payer)), ...parseSequenceFields(claim), expiresAt: parseTime(expires_at),
+            };
+            const paymentId = await computePaymentId(network.id, payment);
+            if (trustGateways && claim.payment_id !== paymentId) {
+                await checkedNetwork;
+                throw new Error(`the response lacks the payment_id ${paymentId}`);
+            }
+            if (knownIds.includes(paymentId))
+                throw new Error(`the response repeats the known payment ${paymentId}`);
+            const paidAtMillis = findClaimedRepeat(claim.age_ms, this.start?.beganAtMillis ?? this.#startMillis);
+            const repeat = paidAtMillis === undefined ? { isRepeat: false } : { isRepeat: true, paidAtMillis };
+            return { paymentId, status: "final", epoch, gateway, isVerified: !trustGateways, ...repeat, isRepeatVerified: false, payment, attestations };
+        }));
+    }
+}
