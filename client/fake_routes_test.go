@@ -39,9 +39,3 @@ func routeRequests(pathPart string, selected, handler http.HandlerFunc) http.Han
 		}
 	}
 }
-
-func serveProblem(status int, code string) http.HandlerFunc {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		writeJSON(writer, status, payment.Problem{Code: code})
-	}
-}

@@ -63,15 +63,6 @@ func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
 	return times[(len(times)-1)/2], true
 }
 
-// getExpiryCutoff returns the device's Unix time, or the latest gateway's if the device is ahead of them all.
-func (g *gatewayChecks) getExpiryCutoff() uint64 {
-	now := time.Now()
-	if times := g.listGatewayTimes(); len(times) > 0 && now.Sub(times[len(times)-1]) > maxClockOffset {
-		now = times[len(times)-1]
-	}
-	return uint64(max(now.Unix(), 0))
-}
-
 // describeClock returns a suffix for an error about an expiry, which is empty unless the device's clock is wrong.
 func (g *gatewayChecks) describeClock() string {
 	gatewayTime, isKnown := g.getGatewayTime()

@@ -41,11 +41,11 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 		if answer.err != nil {
 			continue
 		}
-		claim := walletstate.AccountReadEnded{IsConnected: true, NextSequence: answer.value.NextSequence, IsAgreed: true, IsUnfunded: answer.value == payment.Account{}}
+		claim := walletstate.AccountReadEnded{IsConnected: true, HasClaim: true, NextSequence: answer.value.NextSequence, IsAgreed: true, IsUnfunded: answer.value == payment.Account{}}
 		if claimCounts[claim]++; claimCounts[claim] >= c.countConfirmingGateways() {
 			return claim
 		}
-		if read.NextSequence = max(read.NextSequence, claim.NextSequence); len(claimCounts) == 1 {
+		if read.HasClaim, read.NextSequence = true, max(read.NextSequence, claim.NextSequence); len(claimCounts) == 1 {
 			time.AfterFunc(maxAccountAge/2, cancel)
 		}
 	}

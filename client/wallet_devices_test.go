@@ -23,6 +23,13 @@ func newRangedRequest(amount uint64, reference byte) payment.Request {
 	return request
 }
 
+// openUsedWallet returns a wallet whose file has spent coin 0 on 1 minor unit.
+func (f *fakeNetwork) openUsedWallet(t *testing.T, handlers ...http.HandlerFunc) *Wallet {
+	wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+	requireSend(t, wallet, newRequest(1, 0), "final", 0)
+	return f.reopenWallet(t, wallet, handlers...)
+}
+
 func requirePaid(t *testing.T, wallet *Wallet, request payment.Request, isRepeat bool) Result {
 	t.Helper()
 	_, result, err := wallet.Send(t.Context(), request)
@@ -70,12 +77,19 @@ func TestRangedPurchaseOfASecondPhoneMakesNoQuery(t *testing.T) {
 	})
 }
 
+func TestNewFilePaysARangedRequestWithoutAnAccountAnswer(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		f.spendCoins(3)
+		requirePaid(t, f.openWallet(t, getWalletPath(t), routeRequests("/v1/accounts/", serveNothing, f.serveHonestly)), newRangedRequest(350, 2), false)
+	})
+}
+
 func TestExactPurchaseNeedsNoAccountAnswer(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), serveNothing, routeRequests("/v1/accounts/", serveNothing, f.serveHonestly))
-		requireSign(t, wallet, newRequest(50, 1), 0)
+		wallet := f.openUsedWallet(t, serveNothing, routeRequests("/v1/accounts/", serveNothing, f.serveHonestly))
+		requireSign(t, wallet, newRequest(50, 1), 1)
 		start := time.Now()
-		requireSend(t, wallet, newRequest(350, 2), "final", 1)
+		requireSend(t, wallet, newRequest(350, 2), "final", 2)
 		require.Less(t, time.Since(start), 5*time.Second)
 	})
 }
@@ -83,8 +97,13 @@ func TestExactPurchaseNeedsNoAccountAnswer(t *testing.T) {
 // KB9
 func TestExactRequestNeedsAConfirmationAfterASkippedCoin(t *testing.T) {
 	for name, getGateway := range map[string]func(*fakeNetwork) http.HandlerFunc{
-		"honest":              func(f *fakeNetwork) http.HandlerFunc { return f.serveHonestly },
-		"beyond the history":  (*fakeNetwork).forgetSpentCoins,
+		"honest":             func(f *fakeNetwork) http.HandlerFunc { return f.serveHonestly },
+		"beyond the history": (*fakeNetwork).forgetSpentCoins,
+		"busy for reads": func(f *fakeNetwork) http.HandlerFunc {
+			return routeRequests("/proof", f.serveHonestly, routeRequests("/v1/accounts/", func(writer http.ResponseWriter, _ *http.Request) {
+				writeJSON(writer, http.StatusServiceUnavailable, payment.Problem{Code: "not_ready"})
+			}, f.forgetSpentCoins()))
+		},
 		"low sequence number": func(f *fakeNetwork) http.HandlerFunc { return f.forgeSequence(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -140,7 +159,7 @@ func TestOfflinePurchaseReplacesAbandonedSales(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-				wallet, till := f.openWallet(t, getWalletPath(t), serveBadGateway), f.newClient(t, f.serveHonestly)
+				wallet, till := f.openUsedWallet(t, serveBadGateway), f.newClient(t, f.serveHonestly)
 				var abandoned []payment.Signed
 				for index, newSale := range newAbandoned {
 					abandoned = append(abandoned, requireValue(wallet.Sign(t.Context(), newSale(8000, byte(1+index)))))
@@ -167,9 +186,9 @@ func TestKeptRangedPaymentsBecomeFinalInAnyOrder(t *testing.T) {
 
 func TestRangedPaymentLeavesAKeptFareItsCoin(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet, till := f.openWallet(t, getWalletPath(t), serveBadGateway), f.newClient(t, f.serveHonestly)
+		wallet, till := f.openUsedWallet(t, serveBadGateway), f.newClient(t, f.serveHonestly)
 		setKeepSigned(wallet, true)
-		fare, coffee := requireSign(t, wallet, newLastingRequest(275, 1), 0), requireValue(wallet.Sign(t.Context(), newRangedRequest(350, 2)))
+		fare, coffee := requireSign(t, wallet, newLastingRequest(275, 1), 1), requireValue(wallet.Sign(t.Context(), newRangedRequest(350, 2)))
 		requireSubmit(t, till, coffee, "unknown")
 		requireSubmit(t, till, fare, "final")
 		requireSubmit(t, till, coffee, "final")
@@ -235,12 +254,12 @@ func TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries(t *testing.T) {
 
 func TestExpiredPaymentLeavesNoFillerBeforeAnOfflineSign(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet, request := f.openWallet(t, getWalletPath(t), serveBadGateway), newRequest(350, 1)
+		wallet, request := f.openUsedWallet(t, serveBadGateway), newRequest(350, 1)
 		request.ExpiresAt = uint64(time.Now().Unix() + 2)
-		requireSend(t, wallet, request, "unknown", 0)
+		requireSend(t, wallet, request, "unknown", 1)
 		wallet = f.reopenWallet(t, wallet, f.serveHonestly, serveBadGateway)
-		requireSend(t, wallet, request, "refused", 0)
-		requireSubmit(t, f.newClient(t, f.serveHonestly), requireSign(t, f.reopenWallet(t, wallet, serveBadGateway), newRequest(1, 2), 0), "final")
+		requireSend(t, wallet, request, "refused", 1)
+		requireSubmit(t, f.newClient(t, f.serveHonestly), requireSign(t, f.reopenWallet(t, wallet, serveBadGateway), newRequest(1, 2), 1), "final")
 	})
 }
 
@@ -299,8 +318,8 @@ func TestOfflineExactPaymentDoesNotWaitBehindAnAbandonedSale(t *testing.T) {
 		return
 	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
-		wallet := f.openWallet(t, getWalletPath(t), serveBadGateway)
-		requireSign(t, wallet, newLastingRequest(8000, 1), 0)
+		wallet := f.openUsedWallet(t, serveBadGateway)
+		requireSign(t, wallet, newLastingRequest(8000, 1), 1)
 		requireSubmit(t, f.newClient(t, f.serveHonestly), requireValue(wallet.Sign(t.Context(), newLastingRequest(350, 2))), "final")
 	})
 }

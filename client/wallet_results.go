@@ -55,6 +55,8 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 			payment.FormatTime(reply.ExpiresAt), payment.FormatTime(uint64(time.Now().Unix())), checks.describeClock())
 	case walletstate.FailureUnfunded:
 		return &DeclinedError{Code: "insufficient_funds", Detail: fmt.Sprintf("account %s has never been funded", w.config.Key.GetAddress())}
+	case walletstate.FailureSequenceUnknown:
+		return errors.New("no payment was signed, because the sequence number is unavailable: the wallet file is new, the request has no last_epoch, and no gateway has reported the account")
 	case walletstate.FailureWrongNetwork:
 		return fmt.Errorf("no payment was signed: %w", ErrWrongNetwork)
 	case walletstate.FailureEarlierKept:

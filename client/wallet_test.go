@@ -325,8 +325,8 @@ func TestWalletGuards(t *testing.T) {
 		if _, err := OpenWallet(config); !errors.Is(err, ErrWalletLocked) {
 			t.Errorf("second open: error is %v", err)
 		}
-		for name, request := range map[string]payment.Request{"amount 0": newRequest(0, 1), "last epoch without an expiry": {Amount: 1, LastEpoch: 9}} {
-			if _, _, err := wallet.Send(limitTime(t, time.Second), request); err == nil || len(wallet.ListPending()) > 0 {
+		for name, request := range map[string]payment.Request{"amount 0": newRequest(0, 1), "no sequence number": newRequest(1, 1), "last epoch without an expiry": {Amount: 1, LastEpoch: 9}} {
+			if _, _, err := wallet.Send(t.Context(), request); err == nil || len(wallet.ListPending()) > 0 {
 				t.Errorf("%s: error is %v", name, err)
 			}
 		}

@@ -23,7 +23,8 @@ stop asking. Two stored values are claims and decide no payment: the reason of a
 The confirmation is a callback in `WalletConfig`, so `Send` and `Sign` keep their signatures, and a bank can look each request up in its own records.
 
 The account read remains as a hint. For an exact payment it avoids signing a coin whose outcome is forgotten, which would leave the request unknown for ever.
-For an empty file it keeps the decline of an unfunded account, whose payment the ledger cannot refuse before its expiry.
+My first version let an empty file sign coin 0 without any answer. A standby that starts during an outage would then pipeline payments past the coins of another file, so it signs nothing.
+For an empty file the read also keeps the decline of an unfunded account, whose payment the ledger cannot refuse before its expiry.
 
 ## What the model found
 
@@ -45,7 +46,6 @@ For an empty file it keeps the decline of an unfunded account, whose payment the
 | `wallet_reference_test.go`, `wallet_search_test.go`, `wallet_archive_test.go` | The search is deleted | `wallet_devices_test.go`, `TestModel` |
 | `TestOfflineSignCancelsAnAbandonedSale` | It submitted the abandoned sale first, which no design can refuse | `TestOfflinePurchaseReplacesAbandonedSales`, and KB10's expected failure |
 | `TestNextPurchaseDoesNotSubmitAPaymentThatOneGatewayDeclined`; the case "declined without a refusal" of `TestNextPurchaseNeverChargesAnEarlierSale` | They required a cancellation on a claim. **This is weaker** | KB50's expected failure |
-| The case "no sequence number" of `TestWalletGuards` | A purchase needs no account answer | `TestExactPurchaseNeedsNoAccountAnswer` |
 | Expected sequence numbers in the tests of expired coins, of KB209, of a conflict and of a declined record of version 1 | A free coin needs no filler, a conflict is signed again, and the declined payment is cancelled first | The same tests, two of them renamed |
 
 Tests of a file that skips coins now pass a confirmation. Tests of wrong clocks set the fake validators' clock as well as their `Date` header.

@@ -40,13 +40,14 @@ type demoResult struct {
 	ValidatorCount int         `json:"validator_count"`
 	StartMillis    int64       `json:"start_ms"`
 	Payment        demoSale    `json:"payment"`
+	Repeat         demoSale    `json:"repeat"`
 	DoubleSpend    [2]demoSale `json:"double_spend"`
 }
 
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Make a payment and a double spend on a temporary devnet",
+		Short: "Make a payment, a repeat of it and a double spend on a temporary devnet",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !cli.IsJSON(command) {
@@ -85,22 +86,26 @@ func (r *demoResult) makePayments(ctx context.Context, genesisPath string, gatew
 	if err != nil {
 		return err
 	}
-	newSale := func(shop string, payerIndex, shopIndex, amount uint64) demoSale {
+	expiresAt := uint64(time.Now().Add(3 * demoTimeout).Unix())
+	// Without lastEpoch the payment has sequence number 0.
+	newSale := func(shop string, payerIndex, shopIndex, amount, lastEpoch uint64, nonce uint16) demoSale {
 		sale := demoSale{Shop: shop, Amount: amount}
-		sale.signed, sale.PaymentID = payment.NewKey(genesis.DeriveTestWalletSeed(payerIndex)).Sign(network.GetID(), payment.Payment{
-			Payee:     payment.NewKey(genesis.DeriveTestWalletSeed(shopIndex)).GetAddress(),
-			Amount:    amount,
-			ExpiresAt: uint64(time.Now().Add(2 * demoTimeout).Unix()),
-		})
+		fields := payment.Payment{Payee: payment.NewKey(genesis.DeriveTestWalletSeed(shopIndex)).GetAddress(), Amount: amount, ExpiresAt: expiresAt}
+		if lastEpoch != 0 {
+			fields.Kind, fields.LastEpoch, fields.Nonce = payment.KindTransfer, lastEpoch, nonce
+		}
+		sale.signed, sale.PaymentID = payment.NewKey(genesis.DeriveTestWalletSeed(payerIndex)).Sign(network.GetID(), fields)
 		return sale
 	}
-	r.Payment = newSale("cafe", 0, 2, 350)
-	if err := r.Payment.submitPayment(ctx, network, gateways); err != nil {
-		return err
+	for index, sale := range []*demoSale{&r.Payment, &r.Repeat} {
+		*sale = newSale("cafe", 0, 2, 350, payment.MaxLifetimeEpochs, uint16(index)) // The network has just started at epoch 0.
+		if err := sale.submitPayment(ctx, network, gateways); err != nil {
+			return err
+		}
 	}
 
 	// Each shop has its own gateways, so neither validator sees both rivals arrive.
-	r.DoubleSpend = [2]demoSale{newSale("cafe", 1, 2, genesis.TestWalletBalance), newSale("bookshop", 1, 3, genesis.TestWalletBalance)}
+	r.DoubleSpend = [2]demoSale{newSale("cafe", 1, 2, genesis.TestWalletBalance, 0, 0), newSale("bookshop", 1, 3, genesis.TestWalletBalance, 0, 0)}
 	var failures [2]error
 	var shops sync.WaitGroup
 	shops.Go(func() { failures[0] = r.DoubleSpend[0].submitPayment(ctx, network, gateways[:len(gateways)/2]) })
@@ -130,6 +135,9 @@ func (r *demoResult) checkOutcomes() error {
 	if r.Payment.Status != payment.StatusFinal {
 		return fmt.Errorf("the payment is %s, expected final", r.Payment.Status)
 	}
+	if r.Repeat.Status != payment.StatusDuplicate {
+		return fmt.Errorf("the second payment of the request is %s, expected duplicate", r.Repeat.Status)
+	}
 	if r.DoubleSpend[0].Status == payment.StatusFinal && r.DoubleSpend[1].Status == payment.StatusFinal {
 		return errors.New("both payments of the double spend are final, expected at most one")
 	}
@@ -147,6 +155,8 @@ func (r *demoResult) formatText() string {
 	}
 	fmt.Fprintf(&text, "%d validators were voting after %d ms.\n\nA customer pays for a coffee:\n", r.ValidatorCount, r.StartMillis)
 	addSale(r.Payment)
+	text.WriteString("\nTheir second phone pays the same request, which moves no money:\n")
+	addSale(r.Repeat)
 	text.WriteString("\nAnother spends one coin at two shops at once:\n")
 	addSale(r.DoubleSpend[0])
 	addSale(r.DoubleSpend[1])

@@ -53,11 +53,14 @@ func (m *Machine) proveClosed(open *entry, timeout time.Duration) {
 	}
 }
 
-// proveDoubtfulSequence asks for a certified account if a gateway or an uncounted spend contradicts the lower bound.
+func (m *Machine) isEmpty() bool { return m.counters == Counters{} && len(m.unresolved) == 0 }
+
+// proveDoubtfulSequence asks for a certified account if a gateway or an uncounted spend contradicts the lower bound,
+// or if the read does not support it. An empty file needs the support of two gateways.
 func (m *Machine) proveDoubtfulSequence() {
 	read := m.account.latestRead
 	sequence, _ := m.findFreeSequence()
-	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() {
+	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() && (read.IsAgreed || read.HasClaim && !m.isEmpty()) {
 		return
 	}
 	if read.IsAgreed {

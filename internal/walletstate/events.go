@@ -66,6 +66,7 @@ type PaymentTaskEnded struct {
 // AccountReadEnded is the result of TaskReadAccount. It has no proof.
 type AccountReadEnded struct {
 	IsConnected  bool // A gateway has answered, if only with an error.
+	HasClaim     bool // A gateway has reported the account.
 	NextSequence uint64
 	// IsAgreed means that two gateways, or the only one, report NextSequence.
 	IsAgreed bool
@@ -154,6 +155,7 @@ const (
 	FailureWrite
 	FailureRequestExpired
 	FailureUnfunded
+	FailureSequenceUnknown // The file is empty, and no gateway has reported the account.
 	FailureWrongNetwork
 	FailureEarlierKept        // An earlier payment is kept for a shop that has not submitted it.
 	FailureEarlierUncancelled // The cancellation of an earlier payment has no outcome.

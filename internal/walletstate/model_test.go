@@ -189,10 +189,10 @@ func (m *model) runAccountTask(task Task) Event {
 	count := uint64(len(m.spends))
 	switch isFaulty := m.drawFault(); {
 	case task.Kind == TaskReadAccount && isFaulty:
-		lie := AccountReadEnded{IsConnected: true, NextSequence: chooseElement(m.random, 0, count+1, 5000), IsAgreed: true, IsUnfunded: m.random.IntN(2) == 0}
+		lie := AccountReadEnded{IsConnected: true, HasClaim: true, NextSequence: chooseElement(m.random, 0, count+1, 5000), IsAgreed: true, IsUnfunded: m.random.IntN(2) == 0}
 		return chooseElement(m.random, AccountReadEnded{}, lie)
 	case task.Kind == TaskReadAccount:
-		return AccountReadEnded{IsConnected: true, NextSequence: count, IsAgreed: true}
+		return AccountReadEnded{IsConnected: true, HasClaim: true, NextSequence: count, IsAgreed: true}
 	case isFaulty:
 		return chooseElement(m.random, AccountProofEnded{}, m.proveAccount(1+m.random.Uint64N(m.getEpoch()-1)))
 	}

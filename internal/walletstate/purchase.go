@@ -153,6 +153,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 	switch {
 	case isExpired(m.now, p.Request.ExpiresAt):
 		return Reply{IsDone: true, Failure: FailureRequestExpired, ExpiresAt: p.Request.ExpiresAt}
+	case !p.isRanged() && m.isEmpty() && !m.account.latestRead.HasClaim: // The outcome of a payment of a long-spent coin would stay unknown.
+		return Reply{IsDone: true, Failure: FailureSequenceUnknown}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
 	case sequence-max(m.counters.SpentCount, m.counters.AssumedCount) >= MaxPendingCount:
