@@ -42,6 +42,12 @@ The earlier readings were dated by their arrival. With a correction in both dire
 Seven of the eight expected failures pass. The thresholds of 5 s and 3 s and the delay of 15 minutes are gone. Dates now follow a wrong majority at once, where the filter held them for 15 minutes if over a fifth of the clocks were right.
 [KB330](bugs/kb330-false-lock-after-outage.md) remains of the faulty batcher's fault.
 
+## On real processes
+
+These are single runs of `voltra-lab promises` with 10 validators on 4 shared cores, at 300 payments/s. `clocks` and `kill-all` passed.
+So did a variant that restarted all validators with clocks a day ahead, and 20 s later with right ones. No payment was final for 20.9 s, none was refused without a cause, and the p99 then returned to 0.3 s.
+The period of 24 hours is tested only in virtual time.
+
 ## Replaced tests
 
 | Test | Reason | Replacement |

@@ -27,12 +27,15 @@ Both named one payment, and by the order of their hosts' logs both were honest. 
 A defect in the code could give the same message, so these parts were read against the argument, and none was found: the lock budget and `FitLane` (no lock is omitted, and no vote is added), the forms of a section, the recount,
 omitted and truncated exceptions of statuses, the tallies of patterns, R2 across both epochs and the freeze, `CloseRivals`, and the audit with its cache. A model did that reading, and it is no proof.
 
+A search without a script found nothing. It had 60 simulator runs of 583932b with 30 or 130 validators, a lying fifth, 1 to 15% double spends, loss, reordering and slow checkpoint jobs.
+Every honest validator compared its view's proposal with its final payments in each tick. Of 599 proposals, 23 had provisional entries, and none reversed a payment. The runs were overloaded on purpose, and 56 missed their 5 s for convergence.
+
 ## What this shows about the logged run
 
 - **It does not show which case occurred, or that one of them did.** The proposal was not kept, and the message had neither the payment's epoch nor its rival.
 - Both validators later applied checkpoint 28. They check a certified checkpoint against the same final payments and stop at a reversal, so the certified one kept that payment. The run's checker found no violation either.
 - The second case fits better. Checkpoint jobs took 1.5 s on average while rounds took 140 ms, so a validator could follow the rounds with a proposal and a certificate still in its queue.
-  The liars, whose reports add to every entry's votes, became honest during that checkpoint, so the views counted different votes. The phase's checkpoint left out 14 contested coins.
+  The liars, whose reports add to every entry's votes, became honest during that checkpoint, so the views can have counted different votes. The phase's checkpoint left out 14 contested coins.
 - The first guess was the first case. It fits worse: the liars' locks make nearly all losing rivals provisional at once, and the leader must then have no lock on any of their winners.
 
 ## Options

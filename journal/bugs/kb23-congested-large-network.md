@@ -30,7 +30,7 @@ Each quota is a fixed rate, and no quota falls when the statuses are late. That 
 
 **Cost.** For a minute after a congestion, a peer catches up at no more than twice the peak load.
 
-**Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks`. At 400 payments/s, three seeds had a p99 of 2.7 s, 6.6 s and over 8 s. At 200/s one had 1.7 s.
+**Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks`. At 400 payments/s, three seeds had a p99 of 2.7 s, 6.6 s and over 8 s. At 200/s, seeds 1 to 8 had 1.7 to 7.3 s, and three were under 2 s. With 6 more bytes in each report (54149e8) they had 2.4 to 6.0 s.
 
 These attempts were built, and not kept. The runs have 400 payments/s for 100 s, with seeds 1 to 3:
 
