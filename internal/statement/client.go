@@ -52,10 +52,9 @@ func (e *ResponseError) Error() string {
 
 // Client is the PeriodSource behind the HTTP API of a validator in archive mode.
 type Client struct {
-	baseURL         string
-	httpClient      *http.Client
-	credential      Credential
-	isRetryDisabled bool
+	baseURL    string
+	httpClient *http.Client
+	credential Credential
 }
 
 // NewClient returns a client of the validator at baseURL. The requests about an account need credential.
@@ -65,9 +64,6 @@ func NewClient(baseURL string, credential Credential) *Client {
 
 // SetHTTPClient replaces the default HTTP client. Call it before the first request.
 func (c *Client) SetHTTPClient(httpClient *http.Client) { c.httpClient = httpClient }
-
-// DisableRetries makes status 429 and 503 an error at once, for a caller with its own schedule. Call it before the first request.
-func (c *Client) DisableRetries() { c.isRetryDisabled = true }
 
 // GetCoverage returns the checkpoints that the archive covers.
 func (c *Client) GetCoverage(ctx context.Context) (*Coverage, error) {
@@ -118,7 +114,7 @@ func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Val
 				return nil, fmt.Errorf("GET %s: %w", location, err)
 			}
 			return result, nil
-		case attempt == maxAttempts || c.isRetryDisabled || status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable:
+		case attempt == maxAttempts || status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable:
 			failure := &ResponseError{URL: location}
 			_ = json.Unmarshal(body, &failure.Problem) // a body that is not a problem document leaves only the status
 			failure.Problem.Status = status

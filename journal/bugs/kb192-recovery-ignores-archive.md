@@ -5,11 +5,8 @@ Every status showed 3. After the steps for stale disks, a rival of an archived p
 
 **Cause.** Approvals and the diagnosis knew only the data directory.
 
-**Fix.** A validator whose archive is at least two checkpoints ahead withholds its approval, and its vote if it is vouched for. Its diagnosis is `archive_ahead`.
-One checkpoint does not count, because a leader can archive a certificate that nobody else has seen, and the survivors then form it again.
+**First fix.** A validator whose archive was at least two checkpoints ahead withheld its approval, with the diagnosis `archive_ahead`. One checkpoint did not count,
+because a leader can archive a certificate that nobody else has seen, and the survivors then form it again. A model reviewer showed on processes that such a checkpoint could be replaced.
+The archive had no bundles, so it could only block: the operators had to set it aside, and its later payments were lost.
 
-**Limit.** The archive does not restore those checkpoints: it has no signatures or batches, so no bundles. Without a data directory that has them, the operators export its statements and set it aside, and its later payments are lost.
-
-**Cost.** A recovery with lost votes waits until each running archive has opened or failed.
-
-**Tests.** `TestRecoveryDoesNotReplaceArchivedCheckpoints`, `TestDiagnosisNamesAnArchiveThatIsAheadOfAStalledNetwork`. `TestRecoveryDoesNotReplaceOneArchivedCheckpoint` is expected to fail; a model reviewer showed that case on processes.
+**Fix.** The invariant is that no recovery forms a checkpoint that a running archive holds, and that the archive supplies it instead. [archive-restore.md](../archive-restore.md) has the design and the tests.
