@@ -16,7 +16,7 @@ import (
 
 // These limits bound the memory and the processor time that a faulty gateway can use. The TypeScript SDK has the first three too.
 const (
-	// maxElementCount exceeds the 113 elements of a full sale response. A decoded element can be 50 times as large as its JSON.
+	// maxElementCount exceeds the 225 elements of a full sale response. A decoded element can be 50 times as large as its JSON.
 	maxElementCount = 1024
 	// unthrottledBytes exceeds an outcome with the longest attestations of all named attestors.
 	unthrottledBytes = 128 << 10

@@ -28,6 +28,26 @@ type SaleStart struct {
 // BeginSale begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass
 // the result to Sale.WithStart. No later payment then counts as a repeat, and no gateway can pass off one from over 13 s before as new.
 func (c *Client) BeginSale(ctx context.Context, sale Sale) (SaleStart, error) {
+	if !sale.isIndexed() {
+		return SaleStart{}, errUnindexedSale
+	}
+	reader := saleReader{client: c, sale: sale}
+	return c.beginSale(ctx, func(ctx context.Context, gateway string, minEpoch uint64) ([]reportedPayment, error) {
+		return reader.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, minEpoch: minEpoch, limit: payment.MaxSalePayments})
+	})
+}
+
+// BeginSaleFor is BeginSale for a payment that the customer has just handed over. It does not send the signature, and the reference can be zero.
+func (c *Client) BeginSaleFor(ctx context.Context, presented *payment.Payment) (SaleStart, error) {
+	return c.beginSale(ctx, func(ctx context.Context, gateway string, _ uint64) ([]reportedPayment, error) {
+		return c.fetchPaidClaim(ctx, gateway, presented)
+	})
+}
+
+// claimSource returns the earlier payments that gateway claims. It can omit those before minEpoch.
+type claimSource func(ctx context.Context, gateway string, minEpoch uint64) ([]reportedPayment, error)
+
+func (c *Client) beginSale(ctx context.Context, fetchClaims claimSource) (SaleStart, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
 	header, err := c.fetchHeader(ctx, nil)
@@ -39,20 +59,17 @@ func (c *Client) BeginSale(ctx context.Context, sale Sale) (SaleStart, error) {
 		return SaleStart{}, fmt.Errorf("the newest certified checkpoint is %v old by the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
 	}
 	start := SaleStart{Checkpoint: header.Number, BeganAt: time.Now().UTC()}
-	if sale.isIndexed() {
-		sale.start = nil
-		start.EarlierKeys, err = c.listSaleKeys(ctx, sale, start.getFirstEpoch())
-	}
+	start.EarlierKeys, err = c.listSaleKeys(ctx, fetchClaims, start.getFirstEpoch())
 	return start, err
 }
 
-// listSaleKeys returns the payments of sale from minEpoch on that two gateways can prove now. The second gets queryHedgeDelay.
-func (c *Client) listSaleKeys(ctx context.Context, sale Sale, minEpoch uint64) ([]payment.ID, error) {
+// listSaleKeys returns the payments that two gateways can prove now. The second gets queryHedgeDelay.
+func (c *Client) listSaleKeys(ctx context.Context, fetchClaims claimSource, minEpoch uint64) ([]payment.ID, error) {
 	var mutex sync.Mutex
 	var keys []payment.ID
-	reader, answerCount := saleReader{client: c, sale: sale}, 0
+	reader, answerCount := saleReader{client: c}, 0
 	return queryPreferred(ctx, c, queryHedgeDelay, func(ctx context.Context, gateway string) ([]payment.ID, uint64, error) {
-		reported, err := reader.fetchPayments(ctx, gateway, saleQuery{asksForProof: true, minEpoch: minEpoch, limit: payment.MaxSalePayments})
+		reported, err := fetchClaims(ctx, gateway, minEpoch)
 		for index := 0; index < len(reported) && err == nil; index++ {
 			err = reader.verifyPacedClaim(ctx, &reported[index])
 		}
@@ -71,6 +88,23 @@ func (c *Client) listSaleKeys(ctx context.Context, sale Sale, minEpoch uint64) (
 		}
 		return slices.Clone(keys), conclusiveRank, nil
 	})
+}
+
+// fetchPaidClaim returns the claim of gateway that fields is paid, if it makes one. Only the attestations of that claim get a wait.
+func (c *Client) fetchPaidClaim(ctx context.Context, gateway string, fields *payment.Payment) ([]reportedPayment, error) {
+	order, attestors := c.getAttestorsParameter()
+	var response payment.Response
+	for _, parameters := range []string{"wait_ms=0", fmt.Sprintf("wait_ms=%d%s", failover.WaitSlice.Milliseconds(), attestors)} {
+		content, err := c.sendRequest(ctx, gateway+"/v1/outcomes?"+parameters, (&payment.Signed{Payment: *fields}).AppendJSON(nil))
+		if err == nil {
+			response, err = decodeResponse(content)
+		}
+		if err != nil || !response.Status.IsPaid() {
+			return nil, err
+		}
+	}
+	result := Result{PaymentID: fields.ComputeID(c.config.Network.GetID()), Status: response.Status, Epoch: response.Epoch, Gateway: gateway}
+	return []reportedPayment{{ReceivedPayment{result, *fields}, response.Attestations, order}}, nil
 }
 
 func (s *SaleStart) getFirstEpoch() uint64 { return s.Checkpoint + 2 }

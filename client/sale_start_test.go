@@ -125,3 +125,14 @@ func TestLateWaitMarksAnUnverifiedRepeat(t *testing.T) {
 		require.Equal(t, time.Minute, time.Since(received.PaidAt))
 	})
 }
+
+func TestPresentedPaymentWithoutAReferencePaysOneSale(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		fare, _ := payerKey.Sign(f.GetID(), payment.Payment{Payee: shop, Amount: 200, ExpiresAt: 4e9})
+		c := f.newClient(t, routeRequests("/v1/checkpoints/", f.buildSnapshot(fakeEpoch-3, f.getAccount(), f.quorum).serveProofs(0), f.serveHonestly))
+		for _, expected := range []error{nil, ErrRepeat} {
+			_, err := c.Submit(t.Context(), &fare, ExpectRequest(fare.GetRequest()).WithStart(requireValue(c.BeginSaleFor(t.Context(), &fare.Payment))))
+			require.ErrorIs(t, err, expected)
+		}
+	})
+}

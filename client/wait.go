@@ -22,6 +22,8 @@ const forgedProofDelay = 100 * time.Millisecond
 // ErrNoPayment means that no payment of a sale was verified in time. That proves nothing: one can be final all the same.
 var ErrNoPayment = errors.New("no payment of the sale was verified in time")
 
+var errUnindexedSale = errors.New("client: this call requires a sale with an amount and a reference that are not zero")
+
 // ReceivedPayment is a final payment with the payee and the reference of a sale. Batches do not keep whole signatures, so it has none.
 // The Sequence of a ranged payment is its MinSequence, because only a receipt proves the coin.
 type ReceivedPayment struct {
@@ -62,7 +64,7 @@ func (c *Client) WatchPayments(ctx context.Context, sale Sale, onPayment func(Re
 // runWait runs until it has awaitedCount payments or ctx ends.
 func (c *Client) runWait(ctx context.Context, sale Sale, awaitedCount int, onPayment func(ReceivedPayment)) ([]ReceivedPayment, error) {
 	if !sale.isIndexed() {
-		return nil, errors.New("client: a wait requires a sale with an amount and a reference that are not zero")
+		return nil, errUnindexedSale
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

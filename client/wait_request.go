@@ -80,7 +80,7 @@ func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) er
 	}
 	attestations, err := payment.DecodeAttestations(claim.attestations)
 	if err == nil {
-		outcome := payment.Outcome{ID: claim.PaymentID, Status: payment.StatusFinal, Epoch: claim.Epoch}
+		outcome := payment.Outcome{ID: claim.PaymentID, Status: claim.Status, Epoch: claim.Epoch}
 		err = failover.VerifyAttestations(&c.config.Network.verifier, claim.order, outcome, r.sale.selectAttestations(claim.Epoch, attestations))
 	}
 	if claim.Evidence = EvidenceAttestations; err == nil {
@@ -95,14 +95,11 @@ func (r *saleReader) verifyClaim(ctx context.Context, claim *reportedPayment) er
 
 func (r *saleReader) fetchPayments(ctx context.Context, baseURL string, query saleQuery) (reported []reportedPayment, err error) {
 	c := r.client
-	c.mutex.Lock()
-	order := c.terminal.GetOrder(time.Now())
-	c.mutex.Unlock()
+	order, attestors := c.getAttestorsParameter()
 	target := fmt.Sprintf("%s/v1/sales/%s/%s?amount=%d&wait_ms=%d&other_amounts=%t&min_epoch=%d&limit=%d",
 		baseURL, r.sale.payee, r.sale.reference, r.sale.amount, query.wait.Milliseconds(), query.hasOtherAmounts, query.minEpoch, query.limit)
-	if query.asksForProof && !c.config.TrustGateways {
-		_, attestorCount := params.ChooseAttestorCount(c.config.Network.validatorCount)
-		target += "&attestors=" + payment.EncodeAttestors(order.GetPrefix(attestorCount))
+	if query.asksForProof {
+		target += attestors
 	}
 	if len(query.knownIDs) > 0 {
 		target += "&known=" + strings.Join(query.knownIDs, ",")
@@ -160,4 +157,16 @@ func (r *saleReader) decodeFields(claim *payment.SalePayment, query *saleQuery) 
 		fields.Sequence = fields.MinSequence
 	}
 	return fields, err
+}
+
+// getAttestorsParameter returns the client's order, and the suffix of a query string that names its attestors, which is empty with Config.TrustGateways.
+func (c *Client) getAttestorsParameter() (order *failover.Order, suffix string) {
+	c.mutex.Lock()
+	order = c.terminal.GetOrder(time.Now())
+	c.mutex.Unlock()
+	if c.config.TrustGateways {
+		return order, ""
+	}
+	_, attestorCount := params.ChooseAttestorCount(c.config.Network.validatorCount)
+	return order, "&attestors=" + payment.EncodeAttestors(order.GetPrefix(attestorCount))
 }

@@ -33,6 +33,19 @@ The first version let any gateway end that wait, so a hedge to a liar overruled 
 An old checkpoint and an absent account are marked results, not errors. An error would fail every read of a device whose clock is ahead, and every new shop before its first sale.
 Absence has no short proof, because keys are in the order of their creation.
 
+## Cost
+
+All figures are from three cores of a heavily loaded machine with SHA extensions. Old and new ran alternately.
+
+| Measurement | Without | With |
+|---|---|---|
+| `Prepare` of 30,000 payments at 40 million accounts, without and with the undo log (`BenchmarkCheckpoint`) | 30.5, 33.2, 34.6 ms | 40.9, 31.3, 36.9 ms |
+| One proof of a random account behind two such checkpoints, with 1 and 40 million accounts (`BenchmarkProveAccount`, one run) | | 10 µs, 19 µs |
+| Processor time of a validator for each HTTP/1.1 read, without and with a proof. Five real validators without payments, 2,000 reads/s of one account | 150, 193, 222 µs | 205, 266, 241 µs |
+| Body of that response | 54 bytes | 8,097 bytes |
+
+On that network, `voltra account balance` took 40 ms for an idle account, and about 3 s from a payment of the account (one run each).
+
 ## Replaced tests
 
 The tests of medians and confirmations in `client/account_test.go` and `client.test.js` asserted how many gateways outvote a liar. Their replacements require the true balance beside any number of liars, and an error with liars alone.

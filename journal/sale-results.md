@@ -45,6 +45,9 @@ The clock only bounds how old a liar's checkpoint can be. Nothing else can: a re
 A wrong first assumption was that the attested epoch could be compared as it is. A verifier accepts attestations of any epoch up to the claimed one, so a gateway could claim a new epoch for an old payment.
 With a start, only attestations from n+2 on count for such a claim. If faulty attestors sign lower epochs and the rest miss the threshold, the receipt decides, a few seconds later.
 
+The first version listed recent payments only by reference. On five real validators, a fare with the zero reference then passed a second time within the same epoch.
+`BeginSaleFor` asks for the outcome of that payment instead. It omits the signature, so no gateway can cause the repeat that it reports.
+
 A start is not the default, because a late wait and a repeated submission are documented to succeed.
 
 ## Replaced tests

@@ -18,6 +18,9 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// repeatStatus is the status of a payment that precedes the start of its sale.
+const repeatStatus = "repeat"
+
 // outcomeReport is the result of a command that submits or looks up a payment.
 type outcomeReport struct {
 	client.Result
@@ -44,7 +47,7 @@ func newOutcomeReport(signed *payment.Signed, result client.Result, err error, s
 	} else if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 		report.Code = refused.Code
 	} else if errors.Is(err, client.ErrRepeat) {
-		report.Status = "repeat"
+		report.Status = repeatStatus
 	}
 	report.UnverifiedFields = report.listUnverifiedFields()
 	return report, report.Status != payment.StatusPending.String()
@@ -53,6 +56,7 @@ func newOutcomeReport(signed *payment.Signed, result client.Result, err error, s
 func (r *outcomeReport) listUnverifiedFields() (names []string) {
 	for name, isSet := range map[string]bool{
 		"reason": r.Reason != payment.ReasonNone, "code": r.Code != "", "contested_at": !r.ContestedAt.IsZero(), "first_payment_id": r.FirstPaymentID != payment.ID{},
+		"repeat": r.IsRepeat && !r.IsRepeatVerified, "paid_at": !r.PaidAt.IsZero() && r.Status != repeatStatus,
 	} {
 		if isSet && r.IsVerified {
 			names = append(names, name)
@@ -66,7 +70,7 @@ func (r *outcomeReport) formatText() string {
 	text := r.Status
 	if cause := cmp.Or(r.Code, r.Reason.String()); cause != "" {
 		text += " (" + cause + ")"
-	} else if r.IsRepeat {
+	} else if r.IsRepeat && r.Status != repeatStatus {
 		text += " (repeat)"
 	}
 	if r.Payment != nil {

@@ -148,10 +148,8 @@ func newPaymentSubmitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				if expected == client.ExpectAnySale() {
-					expected = client.ExpectRequest(signed.GetRequest())
-				}
-				if expected, err = saleStart.beginSale(command, session, expected); err != nil {
+				fetchStart := func() (client.SaleStart, error) { return session.BeginSaleFor(session.ctx, &signed.Payment) }
+				if expected, err = saleStart.beginSale(command, expected, fetchStart); err != nil {
 					return err
 				}
 				start := time.Now()

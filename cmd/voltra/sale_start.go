@@ -25,7 +25,7 @@ func (f *saleStartFlags) addFlags(command *cobra.Command) {
 }
 
 // beginSale returns sale with the start that the flags select, if any.
-func (f *saleStartFlags) beginSale(command *cobra.Command, session clientSession, sale client.Sale) (client.Sale, error) {
+func (f *saleStartFlags) beginSale(command *cobra.Command, sale client.Sale, fetchStart func() (client.SaleStart, error)) (client.Sale, error) {
 	var start client.SaleStart
 	switch {
 	case f.isNew && f.path != "":
@@ -44,7 +44,7 @@ func (f *saleStartFlags) beginSale(command *cobra.Command, session clientSession
 	case !f.isNew:
 		return sale, nil
 	}
-	start, err := session.BeginSale(session.ctx, sale)
+	start, err := fetchStart()
 	if err == nil && f.path != "" {
 		err = writeJSONFile(f.path, start)
 	}

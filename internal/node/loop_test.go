@@ -33,8 +33,9 @@ type loopFixture struct {
 	result      chan error
 	stop        context.CancelFunc
 
-	output, taken replica.Output // event loop only
-	wasSuspended  atomic.Bool
+	output, taken     replica.Output // event loop only
+	wasSuspended      atomic.Bool
+	hasCheckedAccount atomic.Bool
 
 	mutex   sync.Mutex
 	events  []string
@@ -113,10 +114,14 @@ func (f *loopFixture) TakeOutput() *replica.Output {
 	return &f.taken
 }
 
-func (f *loopFixture) Submit(time.Time, gateway.Submission)             { f.addEvent("submit") }
-func (f *loopFixture) GetStatus() replica.Status                        { return replica.Status{IsReady: true} }
-func (f *loopFixture) IsAccountCurrent(time.Time, payment.Address) bool { return true }
-func (f *loopFixture) IsCheckpointCurrent(time.Time) bool               { return true }
+func (f *loopFixture) Submit(time.Time, gateway.Submission) { f.addEvent("submit") }
+func (f *loopFixture) GetStatus() replica.Status            { return replica.Status{IsReady: true} }
+func (f *loopFixture) IsAccountCurrent(time.Time, payment.Address) bool {
+	f.hasCheckedAccount.Store(true)
+	return true
+}
+
+func (f *loopFixture) IsCheckpointCurrent(time.Time) bool { return true }
 func (f *loopFixture) GetAccount(payment.Address) (ledger.Account, bool) {
 	return ledger.Account{Balance: 5}, true
 }
@@ -313,5 +318,19 @@ func TestOutputMovesTheNextTick(t *testing.T) {
 		f.expectEvents()
 		time.Sleep(time.Millisecond)
 		f.expectEvents("tick")
+	})
+}
+
+// Only IsAccountCurrent starts a read poll for an account.
+func TestQueryForAProofStartsNoReadPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLoopFixture(t)
+		for _, isForProof := range []bool{true, false} {
+			query := api.AccountQuery{IsForProof: isForProof, Result: make(chan *api.Account, 1)}
+			f.queries <- query
+			if account := <-query.Result; account.Balance != 5 || f.hasCheckedAccount.Load() == isForProof {
+				t.Errorf("IsForProof is %t: account is %+v, and hasCheckedAccount is %t", isForProof, account, f.hasCheckedAccount.Load())
+			}
+		}
 	})
 }

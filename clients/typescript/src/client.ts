@@ -1,14 +1,14 @@
 import { type Account, queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { drawOrder } from "./attestation.js";
-import { beginSale } from "./begin_sale.js";
+import { type ClaimSource, beginSale, fetchPaidClaim } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import type { Checkpoint } from "./header.js";
 import { runWithTimeout } from "./http.js";
 import type { Network } from "./network.js";
-import { type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
+import { type Payment, type Sale, type SignedPayment, checkSale, computePaymentId } from "./payment.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
@@ -17,7 +17,7 @@ import type { SaleStart } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
 import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
-import type { ReceivedPayment } from "./wait_request.js";
+import { ClaimVerifier, type ReceivedPayment, SaleReader } from "./wait_request.js";
 
 export interface ClientOptions {
   network: Network;
@@ -80,7 +80,18 @@ export class Client {
 
   /** Begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass the result as the option start. */
   async beginSale(sale: Sale, options: WaitOptions = {}): Promise<SaleStart> {
-    return beginSale(this.#getContext(), this.#createReader(options), this.#waitHistory.proofQueues, sale);
+    const reader = new SaleReader(this.#getContext(), sale);
+    return this.#beginSale(options, (gateway, minEpoch, signal) => reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch }, signal));
+  }
+
+  /** Is beginSale for a payment that the customer has just handed over. It does not send the signature, and the reference can be zero. */
+  async beginSaleFor(presented: Payment, options: WaitOptions = {}): Promise<SaleStart> {
+    const context = this.#getContext();
+    return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(context, gateway, presented, signal));
+  }
+
+  #beginSale(options: WaitOptions, fetchClaims: ClaimSource): Promise<SaleStart> {
+    return beginSale(this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
   }
 
   /**

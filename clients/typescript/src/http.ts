@@ -1,5 +1,5 @@
 const MAX_RESPONSE_BYTES = 2 << 20;
-/** Exceeds the 113 elements of a full sale response. A parsed element is much larger than its JSON. */
+/** Exceeds the 225 elements of a full sale response. A parsed element is much larger than its JSON. */
 const MAX_ELEMENT_COUNT = 1024;
 /** Exceeds an outcome with the longest attestations of all named attestors. */
 const UNTHROTTLED_BYTES = 128 << 10;

@@ -1,5 +1,5 @@
 import { type Answer, Attempt } from "./attempt.js";
-import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import type { CertifiedRoots } from "./checkpoint.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
 import { type JsonResponse, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
@@ -161,8 +161,7 @@ export class Submission {
   }
 
   async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal): Promise<Answer<Outcome | "invalid_signature">> {
-    const { order, trustGateways } = this.context;
-    const attestors = trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+    const attestors = formatAttestorsParameter(this.context);
     const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
     this.#lastGateway = gateway;
     try {

@@ -9,7 +9,7 @@ const REFERENCE_KEY_DOMAIN = encodeText("voltra/reference/2");
 /** Starts each result of createSecret. It carries the format version. */
 const KEY_SECRET_PREFIX = encodeText("voltra/2");
 const SECRET_SIZE = 32;
-const ZERO_SIGNATURE = "0".repeat(128);
+export const ZERO_SIGNATURE = "0".repeat(128);
 
 /** The key of the payer or of the payee, or the secret of the reference. */
 export type CancelAuthority = Key | { secret: string };

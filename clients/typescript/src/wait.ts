@@ -5,7 +5,7 @@ import { runWithTimeout, waitMillis } from "./http.js";
 import type { Sale } from "./payment.js";
 import { type SaleStart, checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type SubmissionContext } from "./submission.js";
-import { MAX_SALE_PAYMENTS, type ReceivedPayment, type SaleQuery, SaleReader } from "./wait_request.js";
+import { ClaimVerifier, MAX_SALE_PAYMENTS, type ReceivedPayment, SLICE_MILLIS, type SaleQuery, SaleReader } from "./wait_request.js";
 
 /** Verified payments of a sale. Nothing proves that there is no further one. */
 export type PartialPaymentList = ReceivedPayment[] & { readonly isComplete: false };
@@ -34,8 +34,6 @@ const DEFAULT_FANOUT = 3;
 /** A request lists these and up to MAX_SALE_PAYMENTS received payments as known. */
 const MAX_UNMATCHED_COUNT = 3 * MAX_SALE_PAYMENTS;
 const PROOF_DELAY_MILLIS = 120;
-/** Each request waits this long, after which an unused gateway replaces a reporting one. */
-const SLICE_MILLIS = 3000;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
 /** Without TLS, a browser has six connections to an origin. Waits hold this many, and poll beyond that, so that payments get the others. */
@@ -56,6 +54,7 @@ async function runWithWaitLimit<T>(gateway: string, sendRequest: (maxWaitMillis:
 /** One wait for the payments of a sale. With onPayment it runs until it is aborted, and otherwise until the first result. */
 export class SaleWait {
   readonly #reader: SaleReader;
+  readonly #verifier: ClaimVerifier;
   readonly #received: ReceivedPayment[] = [];
   readonly #unmatched: ReceivedPayment[] = [];
   readonly #knownIds = new Set<string>();
@@ -71,7 +70,8 @@ export class SaleWait {
     private readonly onPayment?: (received: ReceivedPayment) => void,
   ) {
     checkStart(options.start);
-    this.#reader = new SaleReader(context, history.proofQueues, sale, options.start);
+    this.#reader = new SaleReader(context, sale, options.start);
+    this.#verifier = new ClaimVerifier(context, history.proofQueues, options.start);
   }
 
   async awaitPayments(): Promise<PartialPaymentList> {
@@ -135,7 +135,7 @@ export class SaleWait {
         if (this.#knownIds.has(claim.paymentId)) continue;
         // Once the wait has its result, a further claim gets neither a request for its receipt nor one for its time.
         const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
-        await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#reader.verifyPacedClaim(claim, attestations, requestSignal));
+        await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
         const repeat = await findRepeat(this.context, this.options.start, claim.payment, claim, claimSignal);
         if (!signal.aborted) this.#addPayment(repeat ?? claim, !repeat && claim.payment.amount === this.#reader.sale.amount);
       }

@@ -1,6 +1,6 @@
 // The requests for the payments of one sale, and the verification of their answers. client/wait_request.go does the same.
 import { decodeAddress, encodeAddress } from "./address.js";
-import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
 import { type Payment, type Sale, computePaymentId } from "./payment.js";
@@ -31,16 +31,12 @@ export interface SaleQuery {
 export const MAX_SALE_PAYMENTS = 16;
 /** Limits the rate at which all waits check the invalid attestations of one gateway. */
 const FORGED_PROOF_DELAY_MILLIS = 100;
+/** Each request waits this long, after which an unused gateway replaces a reporting one. */
+export const SLICE_MILLIS = 3000;
 
-export class SaleReader {
-  readonly sale: Sale;
-  readonly #startMillis = Date.now();
-
+export class ClaimVerifier {
   /** proofQueues holds the end of the queued verifications of each gateway that has sent invalid attestations. */
-  constructor(private readonly context: SubmissionContext, private readonly proofQueues: Map<string, Promise<void>>, sale: Sale, private readonly start?: SaleStart) {
-    this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
-    if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference)) throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
-  }
+  constructor(private readonly context: SubmissionContext, private readonly proofQueues: Map<string, Promise<void>>, private readonly start?: SaleStart) {}
 
   /** Once a gateway has sent invalid attestations, all waits check its claims one at a time, and pause after a failure. */
   verifyPacedClaim(claim: ReceivedPayment, attestations: string, signal: AbortSignal): Promise<void> {
@@ -67,13 +63,23 @@ export class SaleReader {
     await verifyInclusion(network, claim.paymentId, receipt);
     claim.epoch = receipt.epoch;
   }
+}
+
+export class SaleReader {
+  readonly sale: Sale;
+  readonly #startMillis = Date.now();
+
+  constructor(private readonly context: SubmissionContext, sale: Sale, private readonly start?: SaleStart) {
+    this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
+    if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference)) throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+  }
 
   async fetchPayments(gateway: string, query: SaleQuery, signal: AbortSignal): Promise<ReportedPayment[]> {
-    const { network, networkCheck, order, trustGateways } = this.context;
+    const { network, networkCheck, trustGateways } = this.context;
     const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
     const { payee, reference, amount } = this.sale;
     let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
-    if (asksForProof && !trustGateways) url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+    if (asksForProof) url += formatAttestorsParameter(this.context);
     if (knownIds.length > 0) url += `&known=${knownIds.join(",")}`;
     const response = fetchJson(url, signal);
     // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.

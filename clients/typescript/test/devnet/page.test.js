@@ -402,6 +402,10 @@ test("a printed request sells once for each payment", async () => {
   await assert.rejects(client.submitPayment(first, request, { start }), ({ name, result }) => name === "RepeatError" && Date.now() - result.paidAtMillis < 30_000);
   const received = await client.waitForPayments(request, { start, onUnmatched: () => void client.submitPayment(second, request) });
   assert.deepEqual(received.map(({ payment }) => payment.sequence), [1n]);
+
+  const fare = await payer.signPayment(network.id, { ...request, reference: "0".repeat(32), sequence: 2n });
+  await client.submitPayment(fare, fare, { start: await client.beginSaleFor(fare) });
+  await assert.rejects(client.submitPayment(fare, fare, { start: await client.beginSaleFor(fare) }), { name: "RepeatError" });
 });
 
 test("the search does not wait for the retries of other sales before each sale", () => runWithNewShop(async (shop) => {

@@ -1,21 +1,36 @@
+import { formatAttestorsParameter } from "./attestation.js";
 import { rankHeader } from "./checkpoint.js";
+import { fetchJson, sanitizeCode } from "./http.js";
+import { computePaymentId, formatPayment } from "./payment.js";
 import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import { computeSaleKey, getFirstEpoch } from "./sale_start.js";
-import { SaleReader } from "./wait_request.js";
-export async function beginSale(context, reader, proofQueues, sale) {
+import { ZERO_SIGNATURE } from "./void.js";
+import { SLICE_MILLIS } from "./wait_request.js";
+export async function fetchPaidClaim(context, gateway, payment, signal) {
+    const paymentId = await computePaymentId(context.network.id, payment);
+    const fetchClaim = async (parameters) => {
+        const response = await fetchJson(`${gateway}/v1/outcomes?${parameters}`, signal, formatPayment({ ...payment, signature: ZERO_SIGNATURE }));
+        const { status, epoch, attestations = "", code } = response.body;
+        if (response.status !== 200 && response.status !== 202)
+            throw new Error(`HTTP ${response.status} ${sanitizeCode(code)}`);
+        if (status !== "final" && status !== "duplicate")
+            return [];
+        return [{ paymentId, status, epoch: Number(epoch), gateway, isVerified: false, isRepeat: true, isRepeatVerified: false, payment, attestations: `${attestations}` }];
+    };
+    return (await fetchClaim("wait_ms=0")).length === 0 ? [] : fetchClaim(`wait_ms=${SLICE_MILLIS}${formatAttestorsParameter(context)}`);
+}
+export async function beginSale(reader, verifier, fetchClaims) {
     const header = await reader.getHeader();
     if (rankHeader(header) < Infinity) {
         throw new Error(`the newest certified checkpoint is ${Math.round((Date.now() - header.timeMillis) / 1000)} s old by the clock of this device, so it cannot begin a sale`);
     }
     const start = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };
-    if (/^0+$/.test(sale.reference))
-        return start;
-    const [saleReader, earlierKeys] = [new SaleReader(context, proofQueues, sale), new Set()];
+    const earlierKeys = new Set();
     let answerCount = 0;
     await reader.queryGateways(async (gateway, signal) => {
-        for (const { attestations, ...claim } of await saleReader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch: getFirstEpoch(start) }, signal)) {
-            await saleReader.verifyPacedClaim(claim, attestations, signal);
-            earlierKeys.add(await computeSaleKey(context.network.id, claim.payment));
+        for (const { attestations, ...claim } of await fetchClaims(gateway, getFirstEpoch(start), signal)) {
+            await verifier.verifyPacedClaim(claim, attestations, signal);
+            earlierKeys.add(await computeSaleKey(reader.roots.network.id, claim.payment));
         }
         return { value: undefined, rank: ++answerCount > 1 ? Infinity : 0 };
     }, QUERY_HEDGE_DELAY_MILLIS);

@@ -1,7 +1,7 @@
 import { queryAccount, queryCertifiedAccount, queryUnverifiedAccount } from "./account.js";
 import { decodeAddress, encodeAddress } from "./address.js";
 import { drawOrder } from "./attestation.js";
-import { beginSale } from "./begin_sale.js";
+import { beginSale, fetchPaidClaim } from "./begin_sale.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
@@ -13,6 +13,7 @@ import { Ranking } from "./ranking.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { formatAuthorizedVoid } from "./void.js";
 import { SaleWait } from "./wait.js";
+import { ClaimVerifier, SaleReader } from "./wait_request.js";
 const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Client {
     #context;
@@ -45,7 +46,15 @@ export class Client {
         return lifetimeSeconds > MAX_RANGED_LIFETIME_SECONDS ? undefined : computeLastEpoch((await this.getLatestCheckpoint(options)).number, lifetimeSeconds);
     }
     async beginSale(sale, options = {}) {
-        return beginSale(this.#getContext(), this.#createReader(options), this.#waitHistory.proofQueues, sale);
+        const reader = new SaleReader(this.#getContext(), sale);
+        return this.#beginSale(options, (gateway, minEpoch, signal) => reader.fetchPayments(gateway, { asksForProof: true, maxWaitMillis: 0, minEpoch }, signal));
+    }
+    async beginSaleFor(presented, options = {}) {
+        const context = this.#getContext();
+        return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(context, gateway, presented, signal));
+    }
+    #beginSale(options, fetchClaims) {
+        return beginSale(this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
     }
     async waitForPayments(sale, options = {}) {
         return new SaleWait(this.#getContext(), this.#waitHistory, sale, options).awaitPayments();

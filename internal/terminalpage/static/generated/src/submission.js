@@ -1,5 +1,5 @@
 import { Attempt } from "./attempt.js";
-import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
 import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
@@ -106,8 +106,7 @@ export class Submission {
         }
     }
     async #sendRequest(gateway, maxWaitMillis, signal) {
-        const { order, trustGateways } = this.context;
-        const attestors = trustGateways ? "" : `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+        const attestors = formatAttestorsParameter(this.context);
         const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
         this.#lastGateway = gateway;
         try {

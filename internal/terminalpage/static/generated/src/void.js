@@ -6,7 +6,7 @@ import { proveSignature } from "./signature_proof.js";
 const REFERENCE_KEY_DOMAIN = encodeText("voltra/reference/2");
 const KEY_SECRET_PREFIX = encodeText("voltra/2");
 const SECRET_SIZE = 32;
-const ZERO_SIGNATURE = "0".repeat(128);
+export const ZERO_SIGNATURE = "0".repeat(128);
 export function createSecret() {
     const secret = crypto.getRandomValues(new Uint8Array(SECRET_SIZE));
     secret.set(KEY_SECRET_PREFIX);

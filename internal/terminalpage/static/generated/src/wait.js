@@ -2,11 +2,10 @@ import { NoPaymentError } from "./errors.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import { checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
-import { MAX_SALE_PAYMENTS, SaleReader } from "./wait_request.js";
+import { ClaimVerifier, MAX_SALE_PAYMENTS, SLICE_MILLIS, SaleReader } from "./wait_request.js";
 const DEFAULT_FANOUT = 3;
 const MAX_UNMATCHED_COUNT = 3 * MAX_SALE_PAYMENTS;
 const PROOF_DELAY_MILLIS = 120;
-const SLICE_MILLIS = 3000;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
 const MAX_HELD_CONNECTION_COUNT = 3;
@@ -25,6 +24,7 @@ export class SaleWait {
     options;
     onPayment;
     #reader;
+    #verifier;
     #received = [];
     #unmatched = [];
     #knownIds = new Set();
@@ -37,7 +37,8 @@ export class SaleWait {
         this.options = options;
         this.onPayment = onPayment;
         checkStart(options.start);
-        this.#reader = new SaleReader(context, history.proofQueues, sale, options.start);
+        this.#reader = new SaleReader(context, sale, options.start);
+        this.#verifier = new ClaimVerifier(context, history.proofQueues, options.start);
     }
     async awaitPayments() {
         const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = DEFAULT_FANOUT } = this.options;
@@ -96,7 +97,7 @@ export class SaleWait {
                 if (this.#knownIds.has(claim.paymentId))
                     continue;
                 const claimSignal = this.#hasResult() ? AbortSignal.abort() : signal;
-                await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#reader.verifyPacedClaim(claim, attestations, requestSignal));
+                await runWithTimeout(SLICE_TIMEOUT_MILLIS, claimSignal, (requestSignal) => this.#verifier.verifyPacedClaim(claim, attestations, requestSignal));
                 const repeat = await findRepeat(this.context, this.options.start, claim.payment, claim, claimSignal);
                 if (!signal.aborted)
                     this.#addPayment(repeat ?? claim, !repeat && claim.payment.amount === this.#reader.sale.amount);

@@ -1,5 +1,5 @@
 import { decodeAddress, encodeAddress } from "./address.js";
-import { chooseAttestorCounts, encodeAttestors, parseAttestations } from "./attestation.js";
+import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { decodeHex, encodeHex } from "./bytes.js";
 import { fetchJson, sanitizeCode, waitMillis } from "./http.js";
 import { computePaymentId } from "./payment.js";
@@ -9,19 +9,15 @@ import { findClaimedRepeat, selectAttestations } from "./sale_start.js";
 import { parseTime, parseUint64 } from "./values.js";
 export const MAX_SALE_PAYMENTS = 16;
 const FORGED_PROOF_DELAY_MILLIS = 100;
-export class SaleReader {
+export const SLICE_MILLIS = 3000;
+export class ClaimVerifier {
     context;
     proofQueues;
     start;
-    sale;
-    #startMillis = Date.now();
-    constructor(context, proofQueues, sale, start) {
+    constructor(context, proofQueues, start) {
         this.context = context;
         this.proofQueues = proofQueues;
         this.start = start;
-        this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
-        if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference))
-            throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
     }
     verifyPacedClaim(claim, attestations, signal) {
         const queues = this.proofQueues;
@@ -48,13 +44,26 @@ export class SaleReader {
         await verifyInclusion(network, claim.paymentId, receipt);
         claim.epoch = receipt.epoch;
     }
+}
+export class SaleReader {
+    context;
+    start;
+    sale;
+    #startMillis = Date.now();
+    constructor(context, sale, start) {
+        this.context = context;
+        this.start = start;
+        this.sale = { payee: encodeAddress(decodeAddress(sale.payee)), amount: sale.amount, reference: encodeHex(decodeHex(sale.reference, 16, "reference")) };
+        if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference))
+            throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
+    }
     async fetchPayments(gateway, query, signal) {
-        const { network, networkCheck, order, trustGateways } = this.context;
+        const { network, networkCheck, trustGateways } = this.context;
         const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
         const { payee, reference, amount } = this.sale;
         let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
-        if (asksForProof && !trustGateways)
-            url += `&attestors=${encodeAttestors(order.slice(0, chooseAttestorCounts(order.length)[1]))}`;
+        if (asksForProof)
+            url += formatAttestorsParameter(this.context);
         if (knownIds.length > 0)
             url += `&known=${knownIds.join(",")}`;
         const response = fetchJson(url, signal);
