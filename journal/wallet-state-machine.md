@@ -38,6 +38,27 @@ For an empty file the read also keeps the decline of an unfunded account, whose 
 
 30,000 seeds then passed. A file that the release of version 2 wrote showed a fourth fault: after a rewrite its records are not in sequence order, which the first migration took for skipped coins.
 
+Real validators showed a fifth: they called the void entry of a replaced request forgotten, and the wallet reserved a coin for it. Both sides were fixed.
+
+## Measurements
+
+Five real validators on loopback, without faults, shared 4 cores of a busy machine with the client. The bulk runs alternate, with 1,000 concurrent calls of `Send` by one wallet (a closed loop).
+
+| Payments | 583932b | Exact | Ranged |
+|---|---|---|---|
+| 1,000 | 438, 473, 493 ms | 413, 455, 642 ms | 426, 455, 419 ms |
+| 20,000 | 6.00, 5.85, 5.89 s | 5.43, 5.70, 5.74 s | 5.41, 5.55, 5.00 s |
+
+| Purchase: succeeded, slowest | Ranged, with no account read | Exact, with confirmations |
+|---|---|---|
+| `Send` right after another phone has paid | 20 of 20, 0.22 s | 6 of 6, 4.5 s, for the certified account |
+| The same with `Sign` and a till | 20 of 20, 0.21 s | 6 of 6, 4.5 s |
+| A newly opened wallet whose first of two or three gateways is silent | 20 of 20, 0.21 s | 20 of 20, 0.71 s |
+| The same right after an abandoned sale | 10 of 10, 1.2 s | 10 of 10, 1.6 s |
+
+The first version scanned all pending payments several times for each purchase. With 16,383 in flight, `BenchmarkPurchase` took 500 µs (exact) and 784 µs (ranged) under the wallet's mutex.
+Skipping the scans while all payments are in flight gives 110 and 91 µs, of which the signature takes 16. Before that change, and under a higher load, 20,000 exact payments took 6.70 to 7.46 s against 6.50 to 6.91 s of 583932b.
+
 ## Replaced tests
 
 | Tests | Reason | Replacement |
