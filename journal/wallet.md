@@ -1,5 +1,7 @@
 # The wallet: retries, declines and abandoned sales
 
+[The state machine](wallet-state-machine.md) has replaced the implementation that this entry describes.
+
 ## Problems
 
 | Symptom | Cause |

@@ -23,7 +23,7 @@ func TestAnyUninterpretedTextIsAnAmbiguity(t *testing.T) {
 		"Address,Balance,,,\n@1,10.00,,@2,30.00\n":                   "in a column without a title",
 		"address,balance,\n@1,3\n@2,3,50\n":                          `line 3 has "50" in a column without a title`,
 		"address,,balance\n@1,,10.00\n@2,-,35.00\n":                  `line 3 has "-" in a column without a title`,
-		"\nSaldos en céntimos\naddress,balance\n@1,10\n":           `line 2 has the title row "Saldos en céntimos"`,
+		"\nSaldos en céntimos\naddress,balance\n@1,10\n":             `line 2 has the title row "Saldos en céntimos"`,
 		"@2,77.00\naddress,balance\n@1,1.00\n":                       "line 1 has the title row",
 		"address;Balance (cents)\n@1;350\n":                          `line 1 has the title "Balance (cents)"`,
 		"address,Balance (¢)\n@1,350\n":                              `line 1 has the title "Balance (¢)"`,
