@@ -16,6 +16,19 @@ Two coins for one request are worse: the second entry is decided, never applies,
 | Priority | Each counts as following its payer's pending payments | By its coin: all of a flood would have the priority of the first |
 | An entry that only the batchers hold | It holds no coin | A faulty batcher could block a payer with an abandoned payment |
 
+## The ordinary payment
+
+Seven real validators on loopback shared 4 cores of a busy machine, with 30,000 wallets and no faults. Each run had 2,000 payments/s of different payers for 10 s, open loop,
+until the attested answer. The three rows ran alternately, six times, and every payment was final.
+
+| Validators and payments | p50, ms | p99, ms | CPU seconds |
+|---|---|---|---|
+| 583932b, exact | 195 to 202 | 224 to 239 | 11.8 to 17.3 |
+| This design, exact | 196 to 200 | 226 to 234, and once 418 | 12.2 to 14.1 |
+| This design, ranged | 196 to 207 | 228 to 250 | 12.4 to 18.5 |
+
+The medians of the CPU time are 12.3, 13.4 and 14.1 s, but other load varied it by more than that. In virtual time both kinds take the same ticks, with 5 and 130 replicas.
+
 ## A busy payer
 
 The first version kept the routing of exact payments. It passed every scenario with up to ten payments, and on 7 real validators one payer at 200/s over all gateways

@@ -29,3 +29,5 @@ A validator that is no archive sends its proof only after `wait_ms`, so a timeou
 **Floods of proofs.** A model that read the code saw that one liar can empty an attestor's shared budget. The fixed share of an honest archive then admitted 2 of 600 proofs in 10 minutes at 2,000 validators.
 That half of the budget is now divided among the peers that use it, and all 600 are admitted (`TestFewLiarsDelayNoLargeSpendProof`). Against 400 liars an equal share is still only 5.
 Excluding senders of invalid proofs would not help, because liars can send valid ones. Expected failure: `TestFaultyFifthDelaysALargeSpendProofUnderAMinute`.
+
+A ranged payment has the same limit at an archive too. That finds a payment by its ID or its coin, and has no index by request, so it can show only that the payment itself is final.
