@@ -9,6 +9,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -18,11 +19,12 @@ type backend struct {
 	httplimit.TestBackend
 }
 
-func (b backend) IsReady() bool                             { return b.GetReadiness() }
-func (b backend) GetStatus() api.Status                     { return api.Status{IsReady: b.IsReady()} }
-func (b backend) Submit(submission gateway.Submission) bool { return b.QueueSubmission(submission) }
-func (backend) FindPayment(payment.ID) (uint64, bool)       { return 0, false }
-func (backend) GetLatestCertifiedNumber() (uint64, bool)    { return 0, false }
+func (b backend) IsReady() bool                                          { return b.GetReadiness() }
+func (b backend) GetStatus() api.Status                                  { return api.Status{IsReady: b.IsReady()} }
+func (b backend) Submit(submission gateway.Submission) bool              { return b.QueueSubmission(submission) }
+func (backend) FindPayment(payment.ID) (uint64, bool)                    { return 0, false }
+func (backend) GetLatestCertifiedNumber() (uint64, bool)                 { return 0, false }
+func (backend) GetCertifiedHeader(uint64) (*ledger.Header, []byte, bool) { return nil, nil, false }
 
 // The estimates of memory must hold for the real routes. Package api imports httplimit, so only an external test can import it.
 func init() {
