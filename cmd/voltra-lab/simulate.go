@@ -58,7 +58,7 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags, config := command.Flags(), &options.config
 	config.AddFlags(flags)
 	flags.StringArrayVar(&options.faults, "fault", nil, "add a `FAULT`; repeatable")
-	flags.IntVar(&options.randomFaultCount, "random-faults", 0, "add this many faults, drawn from the seed")
+	flags.IntVar(&options.randomFaultCount, "random-faults", 0, "add this many faults, drawn from the seed; ranged payments and repeats are then on by default")
 	flags.IntVar(&options.seedCount, "seeds", 1, "run this many consecutive seeds in parallel and list those that fail")
 	flags.BoolVar(&config.UsesEd25519, "ed25519", false, "use real validator signatures and VRFs in place of a keyed hash")
 	flags.BoolVar(&config.DefersStatuses, "defer-statuses", false, "deliver statuses just before the receiver's next tick: faster, slightly less exact")
@@ -81,6 +81,7 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 	flags.Float64Var(&config.Processor.Slowdown, "slowdown", config.Processor.Slowdown, "factor of the processor costs on the median machine")
 	flags.Float64Var(&config.Processor.SlowdownSigma, "slowdown-sigma", config.Processor.SlowdownSigma, "standard deviation of the logarithm of that factor over the machines")
 	flags.StringVar(&options.costsPath, "measure-costs", "", "time the replicas' code on this machine, and write the costs of --processor with the new values to `FILE`")
+	flags.Float64Var(&config.RepeatPercent, "repeat-percent", 0, "share of the ranged payments that their payer repeats, signs on a second device, cancels or replaces")
 	flags.BoolVar(&config.TrustsGateways, "trust-gateways", false, "terminals accept the answer of an honest gateway without attestations")
 	flags.Float64Var(&config.ReadPercent, "read-percent", 0, "share of the payers that first read their account at three gateways")
 	flags.DurationVar(&config.ConvergenceTimeout, "convergence-timeout", config.ConvergenceTimeout, "virtual time allowed for convergence after the faults end")
@@ -100,6 +101,10 @@ A fault is KIND[,at=D][,for=D][,targets=T][,every=D,repeat=N][,amount=X][,delay=
 func (o *simulateOptions) runCommand(command *cobra.Command) error {
 	if o.isReduced {
 		o.applyReducedDefaults(command.Flags())
+	}
+	if flags := command.Flags(); o.randomFaultCount > 0 && !flags.Changed("ranged-percent") {
+		o.config.RangedPercent = simulator.MixedRangedPercent
+		applyDefault(flags, "repeat-percent", &o.config.RepeatPercent, simulator.MixedRepeatPercent)
 	}
 	for _, text := range o.faults {
 		fault, err := simulator.ParseFault(text)

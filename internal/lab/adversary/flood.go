@@ -36,8 +36,7 @@ func (l *Liar) signUnfundedPayment(sequence uint64) payment.Signed {
 // half of the entries rivals of those in the previous epoch and in other flooding lanes: the most that a status must list.
 func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
 	limit := l.members.MaxBatchPayments
-	// The budget counts typical payments. An unfunded one names its payer by key, and has 1.4 times that size.
-	for affordableCount := l.lane.budget.CountPayments(l.now) * 2 / 3; len(payments) < min(limit, affordableCount); {
+	for affordableCount := l.countAffordablePayments(); len(payments) < affordableCount; {
 		// The lanes agree on which entries are rivals, and the pattern has no runs to compress.
 		sequence := uint64(l.lane.tip.Height*limit + len(payments))
 		if sequence*0x9e3779b97f4a7c15>>63 == 0 {
@@ -47,6 +46,11 @@ func (l *Liar) appendUnfundedPayments(payments []lane.Payment) []lane.Payment {
 		payments = append(payments, lane.NewPayment(l.members.NetworkID, &signed))
 	}
 	return payments
+}
+
+// countAffordablePayments allows for an unfunded payment, which names its payer by key, having 1.4 times the size of a typical one.
+func (l *Liar) countAffordablePayments() int {
+	return min(l.members.MaxBatchPayments, l.lane.budget.CountPayments(l.now)*2/3)
 }
 
 func (l *Liar) drawUnusedSequence() uint64 { return rivalSequenceCount + l.random.Uint64()>>24 }

@@ -21,6 +21,9 @@ type stalledRequest struct {
 // Submit implements replica.Machine. By rank, a liar stalls, forges an outcome, forges a decline, or stalls now and then.
 func (l *Liar) Submit(now time.Time, submission gateway.Submission) {
 	const behaviorCount = 4
+	if submission.Void == nil && !submission.IsObservation && !submission.IsFollowUp {
+		l.rememberPayment(submission.Payment)
+	}
 	reply := gateway.Reply{RequestID: submission.RequestID, Outcome: payment.Outcome{ID: submission.Payment.ID}}
 	switch behavior := l.rank % behaviorCount; {
 	case !l.isLying() || (behavior == 3 && l.random.IntN(intermittentStallDivisor) > 0):

@@ -34,7 +34,8 @@ type laneDriver struct {
 	tip, forkTip lane.Header // of the next batch
 	isForked     bool
 	isAttacked   bool // attackLane has run in this epoch
-	accountCount uint32
+	rules        lane.Rules
+	known        []lane.Payment // for appendReplays
 	queue        []lane.Payment
 	isPacked     map[payment.Coin]bool // in this epoch
 	rivals       []scheduledRival
@@ -84,8 +85,8 @@ func (l *Liar) driveLane(now time.Time) {
 	}
 	if l.IsBatchingOpenEpoch() && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
-		driver.isForked, driver.isAttacked, driver.accountCount = false, false, applied.AccountCount
-		driver.budget = checkpoint.GetLaneRules(l.members, applied, 1).NewBudget(driver.openedAt.Add(-budgetLead))
+		driver.isForked, driver.isAttacked, driver.rules = false, false, checkpoint.GetLaneRules(l.members, applied, 1)
+		driver.budget = driver.rules.NewBudget(driver.openedAt.Add(-budgetLead))
 		clear(driver.isPacked)
 	}
 	if driver.tip.Lane < 0 || driver.tip.Epoch < driver.firstEpoch || driver.tip.Height+2 >= l.members.MaxEpochBatches {
@@ -105,12 +106,11 @@ func (l *Liar) driveLane(now time.Time) {
 	}
 	var payments []lane.Payment
 	for ; len(driver.queue) > 0 && len(payments) < l.members.MaxBatchPayments; driver.queue = driver.queue[1:] {
-		if driver.reserveCoin(&driver.queue[0]) {
-			payments = append(payments, driver.queue[0])
-		}
+		payments = l.appendEntry(payments, driver.queue[0])
+		l.rememberPayment(&driver.queue[0])
 	}
 	if l.mode == scenario.FaultyFlood {
-		payments = l.appendUnfundedPayments(payments)
+		payments = l.appendUnfundedPayments(l.appendReplays(payments))
 	}
 	if l.mode == scenario.FaultyFalseVoids && len(payments) > 0 {
 		l.sealFalseVoids(payments)
@@ -141,7 +141,7 @@ func (l *Liar) sealFork(payments []lane.Payment) {
 // sealBatch seals the batch at tip, and advances tip.
 func (l *Liar) sealBatch(tip *lane.Header, payments []lane.Payment) *lane.Batch {
 	for index := range payments {
-		payments[index].ResolveIndexes(l.config.Ledger, l.lane.accountCount)
+		payments[index].ResolveIndexes(l.config.Ledger, l.lane.rules.AccountCount)
 	}
 	return l.advanceTip(tip, lane.Seal(l.members.NetworkID, l.config.Keyring, *tip, payments))
 }

@@ -118,6 +118,7 @@ func (h *loadHost) sendPhase(ctx context.Context, phase ScheduledPhase, laterCou
 	sent, err := load.Run(ctx, load.Config{
 		Network: h.network, Genesis: h.Genesis, GetAddress: h.wallets.GetKey, GatewayURLs: h.chooseGatewayURLs(config), AccompliceURL: h.chooseAccompliceURL(phase), Links: phase.Links,
 		Source: source, Tills: phase.getTills(), Start: phase.GetStart(), Timeout: faults.ConvertSeconds(phase.TimeoutSeconds),
+		Checkpoint: monitor.FetchHighestNumber(ctx, h.listAuditTargets(), load.SigningLead),
 	})
 	if err != nil {
 		return nil, err
@@ -144,7 +145,7 @@ func (h *loadHost) buildWorkload(phase ScheduledPhase) workload.RetailConfig {
 	config := workload.RetailConfig{
 		Seed: h.Seed, WalletCount: h.WalletCount, Rate: (phase.Rate - phase.BusyPayerRate) / float64(h.count), EndRate: phase.EndRate / float64(h.count),
 		WarmUp: faults.ConvertSeconds(phase.WarmUpSeconds), Duration: faults.ConvertSeconds(phase.Seconds),
-		DoubleSpendPercent: phase.DoubleSpendPercent, BusyPayeePercent: phase.BusyPayeePercent, SiteCount: len(phase.Links.Sites),
+		DoubleSpendPercent: phase.DoubleSpendPercent, BusyPayeePercent: phase.BusyPayeePercent, RangedPercent: phase.getRangedPercent(), SiteCount: len(phase.Links.Sites),
 	}
 	config.TerminalCount = max(2*config.SiteCount, (workload.CountTerminals(max(phase.Rate, phase.EndRate))+h.count-1)/h.count)
 	if h.rank == 0 {

@@ -200,7 +200,7 @@ func summarizePhase(records []*record, checkpoints []history.Checkpoint, lastNum
 		Options: scenario.Options{
 			ValidatorCount: network.ValidatorCount, WalletCount: network.WalletCount, Seed: network.Seed, LaneCount: network.LaneCount,
 			MaxDatagramBytes: network.MaxDatagramBytes, Rate: phase.Rate, EndRate: phase.EndRate, Seconds: phase.Seconds,
-			DoubleSpendPercent: phase.DoubleSpendPercent, BusyPayerRate: phase.BusyPayerRate, BusyPayeePercent: phase.BusyPayeePercent,
+			DoubleSpendPercent: phase.DoubleSpendPercent, BusyPayerRate: phase.BusyPayerRate, BusyPayeePercent: phase.BusyPayeePercent, RangedPercent: phase.getRangedPercent(),
 			Tills: phase.getTills(), Faulty: phase.Faulty, Split: phase.Split, Tick: faultPlan.Conditions.Tick, BatchInterval: faultPlan.Conditions.BatchInterval,
 		},
 	}

@@ -116,6 +116,13 @@ func (p *Phase) validate(network Network) error {
 	return errors.Join(p.Faulty.Validate(), p.Split.Validate(), p.getTills().Validate(), p.Validate(network.ValidatorCount, faults.ConvertSeconds(p.Seconds)))
 }
 
+func (p *Phase) getRangedPercent() float64 {
+	if p.IsCheckout {
+		return 100
+	}
+	return 0
+}
+
 func (p *Phase) getTills() workload.Tills {
 	return workload.Tills{Percent: p.TillPercent, Start: faults.ConvertSeconds(p.TillStartMillis / 1000), IsCheckout: p.IsCheckout}
 }

@@ -16,6 +16,7 @@ type Promise string
 const (
 	PromiseDurability Promise = "durability" // a final payment stays final
 	PromiseUniqueness Promise = "uniqueness" // no two rivals are final, and nothing is both final and refused
+	PromisePayOnce    Promise = "pay-once"   // a payer pays a request at most once, and never after its refusal
 	PromiseSnapshot   Promise = "snapshot"   // identical roots, constant supply, no overdraft, no final payment missing
 )
 
@@ -138,8 +139,9 @@ func compareCoins(a, b *Payment) int {
 }
 
 // checkCoins relies on the reference of a payment being unique, so that two records are two payments.
+// The coin of a ranged payment is not recorded, so checkBalances counts those.
 func (h *History) checkCoins(verdict *Verdict) {
-	finals := h.selectByCoin((*Payment).isFinal)
+	finals := h.selectByCoin(func(record *Payment) bool { return record.isFinal() && !record.IsRanged })
 	for index := 1; index < len(finals); index++ {
 		if compareCoins(finals[index-1], finals[index]) == 0 {
 			verdict.AddViolation(PromiseUniqueness, "%s and its rival, payment %d, are both final", finals[index].formatName(), finals[index-1].Index)
@@ -151,22 +153,30 @@ func (h *History) checkCoins(verdict *Verdict) {
 type flow struct {
 	finalCredits, openCredits uint64
 	finalDebits, openDebits   uint64
-	// The account's next sequence number is between these two.
+	// The exact payments put the account's next sequence number between these two.
 	minNextSequence, maxNextSequence uint64
+	// Each paid sale has a coin of its own. At most maxRangedCount ranged payments and voids have one.
+	paidCount, maxRangedCount uint64
 }
 
-func (h *History) sumFlows() map[uint32]flow {
+func (h *History) sumFlows(verdict *Verdict) map[uint32]flow {
 	flows := make(map[uint32]flow)
-	for index := range h.Payments {
-		payment := &h.Payments[index]
-		isFinal := payment.isFinal()
-		if !isFinal && payment.isRefused() {
-			continue
-		}
+	for _, payment := range h.groupSales(verdict) {
+		isFinal := payment.isPaid()
 		amount := min(payment.Amount, h.TotalSupply+1) // the sums cannot overflow
+		if !isFinal && payment.refused != nil {
+			if amount = 0; !payment.isCancelled {
+				continue
+			}
+		}
 		payer := flows[payment.Payer]
-		payer.maxNextSequence = max(payer.maxNextSequence, payment.Sequence+1)
+		if payment.IsRanged {
+			payer.maxRangedCount++
+		} else {
+			payer.maxNextSequence = max(payer.maxNextSequence, payment.Sequence+1)
+		}
 		if isFinal {
+			payer.paidCount++
 			payer.finalDebits += amount
 			payer.minNextSequence = max(payer.minNextSequence, payment.Sequence+1)
 		} else {
@@ -185,7 +195,7 @@ func (h *History) sumFlows() map[uint32]flow {
 }
 
 func (h *History) checkBalances(verdict *Verdict) {
-	flows := h.sumFlows()
+	flows := h.sumFlows(verdict)
 	var overdrawn []uint32
 	for wallet, sums := range flows {
 		if sums.finalDebits > workload.WalletBalance+sums.finalCredits+sums.openCredits {
@@ -201,6 +211,9 @@ func (h *History) checkBalances(verdict *Verdict) {
 	verdict.AccountCheckedCount = len(h.Accounts)
 	for _, account := range h.Accounts {
 		sums := flows[account.Wallet]
+		if sums.maxRangedCount > 0 {
+			sums.minNextSequence, sums.maxNextSequence = max(sums.minNextSequence, sums.paidCount), sums.maxNextSequence+sums.maxRangedCount
+		}
 		expected := int64(workload.WalletBalance + sums.finalCredits - sums.finalDebits)
 		lowest, highest := expected-int64(sums.openDebits), expected+int64(sums.openCredits)
 		if account.NextSequence < sums.minNextSequence {

@@ -115,7 +115,7 @@ func (p *Payment) setColumn(column int, value int64, previousEpoch uint32) (isVa
 	switch column {
 	case columnResult:
 		p.Result = workload.Result(value)
-		return 0 <= value && value <= int64(workload.ResultDeclined)
+		return 0 <= value && value <= int64(workload.ResultDuplicate)
 	case columnAudit:
 		p.Audit = Audit(value)
 		return 0 <= value && value <= int64(AuditNotFinal)

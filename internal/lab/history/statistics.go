@@ -99,6 +99,8 @@ type Statistics struct {
 	RefusedCount   int `json:"refused_count"`
 	DeclinedCount  int `json:"declined_count"`
 	UnknownCount   int `json:"unknown_count"`
+	// DuplicateCount payments repeated a request that another signature had paid.
+	DuplicateCount int `json:"duplicate_count,omitempty"`
 	// UnfundedCount of the submitted payments were trace rows that were not valid.
 	UnfundedCount int `json:"unfunded_count"`
 	// FinalPerSecond divides by the measured period, or by the longer one over which the outcomes arrived.
@@ -123,6 +125,7 @@ func (h *History) ComputeStatistics() Statistics {
 	counts := [...]*int{
 		workload.ResultUnknown: &statistics.UnknownCount, workload.ResultFinal: &statistics.FinalCount,
 		workload.ResultRefused: &statistics.RefusedCount, workload.ResultDeclined: &statistics.DeclinedCount,
+		workload.ResultDuplicate: &statistics.DuplicateCount,
 	}
 	for index := range h.Payments {
 		payment := &h.Payments[index]

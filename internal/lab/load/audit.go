@@ -156,7 +156,7 @@ func (a *auditor) auditPayment(ctx context.Context, record *history.Payment, id 
 	isFound, err := a.fetchFromAny(ctx, first, 1, path, &response)
 	if !isFound {
 		if err == nil {
-			// A validator that has caught up has spent the coin, even if it has forgotten the payment.
+			// A validator that has caught up has spent the coin, or for a ranged payment any, even if it has forgotten the payment.
 			if account, err := a.fetchAccount(ctx, first, record.Payer); err == nil && account.NextSequence <= record.Sequence {
 				record.Audit = history.AuditNotFinal
 				return nil

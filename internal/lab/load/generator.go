@@ -55,7 +55,9 @@ type Config struct {
 	AccompliceURL string
 	Links         *geography.Geography
 	Source        workload.Source
-	Tills         workload.Tills
+	// Checkpoint is a recent checkpoint number, for the last epochs of the first ranged payments.
+	Checkpoint uint64
+	Tills      workload.Tills
 	// Start is the wall-clock time of offset 0.
 	Start   time.Time
 	Timeout time.Duration
@@ -151,6 +153,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	defer g.link.close()
 	g.result.signer = workload.NewSigner(config.Network.GetID(), config.Start, genesis.DeriveTestWalletSeed)
+	g.result.signer.RaiseCheckpoint(config.Checkpoint)
 	if config.GetAddress != nil {
 		g.result.signer.UseAddresses(config.GetAddress)
 	}
@@ -309,9 +312,6 @@ func (g *generator) submitPayment(current *submission) *completion {
 	recordWait := func(*history.Payment) {}
 	if g.Tills.IsAwaited(&item) {
 		recordWait = g.startTill(current)
-		if g.Tills.IsCheckout { // The workload knows the sequence number, like a wallet whose query has failed.
-			_, _ = g.terminals[item.Terminal].GetUnverifiedAccount(ctx, current.signed.Payer)
-		}
 	}
 	outcome, err := g.terminals[item.Terminal].Submit(ctx, &current.signed, client.ExpectAnySale())
 	scheduledTime := g.Start.Add(item.Offset)
@@ -327,6 +327,7 @@ func (g *generator) collectCompletions() {
 	for current := range g.completions {
 		<-g.slots
 		record := &current.record
+		result.signer.RaiseCheckpoint(max(uint64(record.Epoch), 2) - 2) // An outcome names at most the open epoch.
 		var errorCode string
 		record.Result, errorCode = classifyError(current.err)
 		for len(result.Payments) <= int(record.Index) {

@@ -21,13 +21,9 @@ func (g *generator) startTill(current *submission) (recordWait func(*history.Pay
 		ctx, cancel := context.WithTimeout(context.Background(), g.Timeout)
 		defer cancel()
 		startTime = time.Now()
-		// Its error only means that the callback was not called.
-		_ = till.WatchPayments(ctx, client.ExpectSale(fields.Payee, fields.Amount, fields.Reference), func(received client.ReceivedPayment) {
-			if received.PaymentID == current.id {
-				endTime = time.Now()
-				cancel()
-			}
-		})
+		if received, err := till.WaitForPayments(ctx, client.ExpectRequest(fields.GetRequest())); err == nil && received[0].PaymentID == current.id {
+			endTime = time.Now()
+		}
 	}()
 	return func(record *history.Payment) {
 		<-ended

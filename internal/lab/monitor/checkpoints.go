@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -37,6 +38,22 @@ func FetchLatestNumber(ctx context.Context, httpClient *http.Client, target Targ
 	var latest payment.Checkpoint
 	isFound, _ := FetchJSON(ctx, httpClient, target.APIURL+"/v1/checkpoints/latest", &latest) // A validator can be down.
 	return latest.Number, isFound
+}
+
+// FetchHighestNumber returns the highest applied checkpoint of the targets that answer within timeout, or 0.
+func FetchHighestNumber(ctx context.Context, targets []Target, timeout time.Duration) uint64 {
+	const maxAskedCount = 16
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	httpClient := NewHTTPClient()
+	defer httpClient.CloseIdleConnections()
+	numbers := make([]uint64, maxAskedCount)
+	VisitTargets(targets[:min(len(targets), maxAskedCount)], func(position int, target Target) {
+		var status payment.ValidatorStatus
+		_, _ = FetchJSON(ctx, httpClient, target.APIURL+"/v1/status", &status) // A validator can be down.
+		numbers[position] = status.Checkpoint
+	})
+	return slices.Max(numbers)
 }
 
 // CollectPeriodically calls Collect until ctx ends, so that a later crash or pruning hides no checkpoint.

@@ -25,6 +25,7 @@ type archivedPayment struct {
 	Amount    uint64            `json:"amount,string"`
 	ExpiresAt uint64            `json:"expires_at_seconds,string"`
 	Reference payment.Reference `json:"reference"`
+	payment.RangedFields
 }
 
 // CheckArchive checks the promises of the archive at validator against the record. It follows Finish.
@@ -61,7 +62,7 @@ func (r *Recorder) CheckArchive(ctx context.Context, validator int, report *Repo
 		for _, index := range byPayee[payee] {
 			result := r.record.summarizeAnswers(r.record.Payments[index])
 			switch entries := listed[result.id]; {
-			case result.firstFinal != nil && len(entries) != 1, result.refusal != nil && len(entries) > 0:
+			case result.firstFinal != nil && len(entries) != 1, (result.refusal != nil || result.duplicate != nil) && len(entries) > 0:
 				addViolation(PromiseArchive, "%s is listed %d times", &result, len(entries))
 			case result.firstFinal != nil && index%proofStride == 0:
 				if err := r.checkArchivedProof(ctx, validator, index, &entries[0], roots); err != nil {
@@ -160,9 +161,13 @@ func (r *Recorder) listArchivedPayments(ctx context.Context, validator int, wall
 // checkArchivedProof requires that a lookup and a resubmission of a final payment say final, and that its receipt verifies.
 func (r *Recorder) checkArchivedProof(ctx context.Context, validator, paymentIndex int, entry *archivedPayment, roots map[uint64][32]byte) error {
 	key := deriveKey(r.record.Payments[paymentIndex].Payer)
-	signed, id := key.Sign(r.record.NetworkID, payment.Payment{
+	fields := payment.Payment{
 		Payer: key.GetAddress(), Sequence: entry.Sequence, Payee: entry.Payee, Amount: entry.Amount, ExpiresAt: entry.ExpiresAt, Reference: entry.Reference,
-	})
+	}
+	if err := fields.SetRangedFields(entry.RangedFields); err != nil {
+		return err
+	}
+	signed, id := key.Sign(r.record.NetworkID, fields)
 	if id != entry.PaymentID {
 		return fmt.Errorf("its listed fields have ID %s", id)
 	}

@@ -30,8 +30,8 @@ type Expectations struct {
 // outcome is what the evidence says about one payment.
 type outcome struct {
 	*Payment
-	// firstFinal and refusal are nil without such an answer. audited is the audit's final answer.
-	firstFinal, refusal, audited *Answer
+	// firstFinal, duplicate and refusal are nil without such an answer. audited is the audit's final answer.
+	firstFinal, duplicate, refusal, audited *Answer
 	// attestedAt is the time at which the terminal had a verified final answer, or never.
 	attestedAt Millis
 	// claimedEpoch is the lowest epoch that a final answer named.
@@ -40,6 +40,9 @@ type outcome struct {
 
 // String implements fmt.Stringer.
 func (o *outcome) String() string {
+	if o.Request != 0 {
+		return fmt.Sprintf("payment of wallet %d, request %d, device %d, to %d, scheduled at %s", o.Payer, o.Request, o.Device, o.Payee, o.ScheduledAt)
+	}
 	return fmt.Sprintf("payment of wallet %d, sequence %d, to %d, scheduled at %s", o.Payer, o.Sequence, o.Payee, o.ScheduledAt)
 }
 
@@ -66,6 +69,7 @@ func Check(record *Record, expectations Expectations, others ...*Record) *Report
 		c.AnswerCount += len(spend.Answers)
 	}
 	c.checkOutcomes()
+	c.checkRequests()
 	c.checkSnapshots(others)
 	c.checkCutoffs()
 	c.checkAccounts()
@@ -85,6 +89,8 @@ func (r *Record) summarizeAnswers(spend *Payment) outcome {
 		case !r.isEvidence(*answer):
 		case answer.Status == payment.StatusRefused:
 			result.refusal = answer
+		case answer.Status == payment.StatusDuplicate && (result.duplicate == nil || answer.Epoch < result.duplicate.Epoch):
+			result.duplicate = answer
 		case answer.Status == payment.StatusFinal:
 			if result.firstFinal == nil || answer.ReceivedAt < result.firstFinal.ReceivedAt {
 				result.firstFinal = answer
@@ -119,6 +125,9 @@ func (c *checker) checkOutcomes() {
 		}
 		if current.refusal != nil {
 			c.AddViolation(PromiseOneOutcome, "%s: final on validator %d and refused on validator %d", current, current.firstFinal.Validator, current.refusal.Validator)
+		}
+		if current.Request != 0 {
+			continue
 		}
 		key := coin{current.Payer, current.Sequence}
 		if rival := spenders[key]; rival != nil {

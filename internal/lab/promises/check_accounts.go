@@ -55,7 +55,11 @@ func (c *checker) buildWalletHistories() map[uint32]*walletHistory {
 	for _, current := range c.outcomes {
 		payer, payee, amount := getHistory(current.Payer), getHistory(current.Payee), int64(current.Amount)
 		if current.firstFinal != nil {
-			payer.debitsBySequence = append(payer.debitsBySequence, keyedAmount{int64(current.Sequence), amount})
+			sequence := int64(current.Sequence)
+			if current.Request != 0 { // The amounts are equal, so the order does not matter.
+				sequence = int64(len(payer.debitsBySequence))
+			}
+			payer.debitsBySequence = append(payer.debitsBySequence, keyedAmount{sequence, amount})
 			payer.debitsByEpoch = append(payer.debitsByEpoch, keyedAmount{int64(current.claimedEpoch), amount})
 			payee.creditsByEpoch = append(payee.creditsByEpoch, keyedAmount{int64(current.claimedEpoch), amount})
 			payee.creditsByTime = append(payee.creditsByTime, keyedAmount{int64(current.ScheduledAt), amount})

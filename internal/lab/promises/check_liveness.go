@@ -76,6 +76,9 @@ func (c *checker) checkProgress() {
 		if current.Kind == KindRival && !isSettled(current.Payment) {
 			c.AddViolation(PromiseRivalProgress, "%s: a rival without an attested outcome among %d answers", current, len(current.Answers))
 		}
+		if current.Kind == KindRepeat && !isSettled(current.Payment) {
+			c.AddViolation(PromiseProgress, "%s: a repeat without an attested outcome among %d answers", current, len(current.Answers))
+		}
 		if current.Kind == KindOverdraft && current.Sequence == 0 && !isSettled(current.Payment) {
 			c.AddViolation(PromiseProgress, "%s: the funded payment of an overdraft has no attested outcome among %d answers", current, len(current.Answers))
 		}

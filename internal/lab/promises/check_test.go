@@ -72,6 +72,16 @@ func addRead(record *Record, sentAt Millis, wallet uint32, balance uint64) {
 	record.Accounts = append(record.Accounts, AccountRead{Validator: 1, SentAt: sentAt, ReceivedAt: sentAt + 500, Wallet: wallet, Balance: balance})
 }
 
+// addSecondDevice makes payment 7 a ranged one, and adds another signature of its request whose answers have status.
+func addSecondDevice(record *Record, status payment.Status) *Payment {
+	record.Payments[7].Request = 1
+	second := *record.Payments[7]
+	second.Kind, second.Device, second.Answers = KindRepeat, 1, slices.Clone(second.Answers)
+	second.Answers[0].Status, second.Answers[1].Status = status, status
+	record.Payments = append(record.Payments, &second)
+	return &second
+}
+
 func delayAnswers(record *Record, firstIndex, count int, delay Millis) {
 	for _, spend := range record.Payments[firstIndex:][:count] {
 		spend.Answers[0].ReceivedAt += delay
@@ -104,6 +114,20 @@ func TestCheckFindsEachDoctoredRecord(t *testing.T) {
 			r.Payments[7].Answers[2].IsAttested = true
 		}, []Promise{PromiseOneOutcome}},
 		{"refusal without a final rival", func(r *Record, _ *Expectations) { r.Payments[rivalIndex].Sequence = 1 }, []Promise{PromiseOneOutcome}},
+		{"second device gets duplicate", func(r *Record, _ *Expectations) { addSecondDevice(r, payment.StatusDuplicate) }, nil},
+		{"second device pays again", func(r *Record, _ *Expectations) {
+			addSecondDevice(r, payment.StatusFinal)
+			r.Accounts[7].Balance, r.Accounts[7].NextSequence, r.Accounts[validCount].Balance = openingBalance-20, 2, r.Accounts[validCount].Balance+10
+		}, []Promise{PromisePayOnce}},
+		{"one ranged payment applied twice", func(r *Record, _ *Expectations) {
+			r.Payments[7].Request, r.Accounts[7].Balance, r.Accounts[7].NextSequence = 1, openingBalance-20, 2
+		}, []Promise{PromiseBalances}},
+		{"second device is refused", func(r *Record, _ *Expectations) { addSecondDevice(r, payment.StatusRefused) }, []Promise{PromiseOneOutcome}},
+		{"duplicate of an unpaid request", func(r *Record, _ *Expectations) { addSecondDevice(r, payment.StatusDuplicate).Request = 2 }, []Promise{PromisePayOnce}},
+		{"duplicate before the first payment", func(r *Record, _ *Expectations) { addSecondDevice(r, payment.StatusDuplicate).Answers[0].Epoch-- }, []Promise{PromiseCutoff}},
+		{"payment that is final and a duplicate", func(r *Record, _ *Expectations) {
+			addAnswer(r, 7, addSecondDevice(r, payment.StatusDuplicate).Answers[0])
+		}, []Promise{PromisePayOnce}},
 		{"differing root", func(r *Record, _ *Expectations) { r.Checkpoints[9].Root[5]++ }, []Promise{PromiseSameSnapshot}},
 		{"receipt of another snapshot", func(r *Record, _ *Expectations) { r.Receipts[0].Root[5]++ }, []Promise{PromiseSameSnapshot}},
 		{"invalid receipt", func(r *Record, _ *Expectations) { r.Receipts[0].IsPathValid = false }, []Promise{PromiseCutoff}},

@@ -109,7 +109,11 @@ func decodeReceipt(paymentIndex int, id payment.ID, receipt *payment.Receipt) Re
 	for index := range path {
 		path[index] = receipt.Path[index]
 	}
-	root, isValid := computeMerkleRoot(id[:], int(receipt.LeafIndex), int(binary.BigEndian.Uint32(header[paymentCountOffset:])), path)
+	leaf := id[:]
+	if receipt.Sequence != nil {
+		leaf = binary.BigEndian.AppendUint64(leaf, *receipt.Sequence)
+	}
+	root, isValid := computeMerkleRoot(leaf, int(receipt.LeafIndex), int(binary.BigEndian.Uint32(header[paymentCountOffset:])), path)
 	read.Number, read.IsPathValid = binary.BigEndian.Uint64(header[numberOffset:]), isValid && root == [32]byte(header[paymentsRootOffset:])
 	return read
 }

@@ -23,7 +23,7 @@ const (
 // observeValidator reads an account, every checkpoint and the memory use of one validator until ctx ends.
 func (r *Recorder) observeValidator(ctx context.Context, validator int) {
 	interval := max(minProbeInterval, time.Duration(len(r.honest))*probeSpacing)
-	wallets := [...]uint32{r.getFrequentPayer(0), r.getShop(0)}
+	wallets := [...]uint32{r.getFrequentPayer(0), r.getFrequentPayer(1), r.getShop(0)}
 	var nextNumber uint64
 	var isMeasured, wasRejectionSlow bool
 	for probeIndex := rand.IntN(probesPerMetrics); SleepFor(ctx, addJitter(interval)); probeIndex++ {
@@ -72,7 +72,9 @@ func (r *Recorder) readCheckpoint(ctx context.Context, validator int, name strin
 		Validator: validator, SentAt: sentAt, ReceivedAt: r.GetElapsed(), IsLatest: name == "latest", Number: checkpoint.Number,
 		TotalSupply: checkpoint.TotalSupply, Cutoff: ConvertToMillis(checkpoint.Cutoff.Sub(r.record.Start)), Root: checkpoint.SnapshotRoot,
 	}
-	r.editRecord(func(record *Record) { record.Checkpoints = append(record.Checkpoints, read) })
+	r.editRecord(func(record *Record) {
+		record.Checkpoints, r.highestCheckpoint = append(record.Checkpoints, read), max(r.highestCheckpoint, read.Number)
+	})
 	return checkpoint.Number, status
 }
 

@@ -49,6 +49,8 @@ const (
 	KindExpiring
 	// KindSurge is excess load, which is submitted once.
 	KindSurge
+	// KindRepeat is one of two devices' signatures of a request.
+	KindRepeat
 )
 
 // Answer is the result of one request about a payment.
@@ -72,8 +74,14 @@ type Payment struct {
 	Sequence, Amount uint64
 	ScheduledAt      Millis
 	Answers          []Answer
+	// Request is 0 for version 1. Otherwise Sequence is 0, and Device tells the signatures of the request apart.
+	// All ranged payments of one payer have the same amount, so that its accounts can be checked without their sequence numbers.
+	Request uint32
+	Device  uint16
 
-	id payment.ID // not stored
+	// These fields are not stored.
+	id                   payment.ID
+	expiresAt, lastEpoch uint64
 }
 
 // AccountRead is a successful GET /v1/accounts/{address}.

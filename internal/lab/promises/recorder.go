@@ -64,8 +64,9 @@ type Recorder struct {
 	generator, terminals, observers        sync.WaitGroup
 	generatorError                         error
 
-	mutex  sync.Mutex
-	record Record
+	mutex             sync.Mutex
+	record            Record
+	highestCheckpoint uint64
 	// answerMutexes guard Payment.Answers while the terminals run, by the first byte of the payment's ID.
 	answerMutexes [256]sync.Mutex
 }
@@ -96,7 +97,11 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, err
 	}
 	presigned := r.presignSurge()
-	r.record.Start = time.Now()
+	queryValidators(r.honest, 0, func(validator int) bool { // The first requests need a recent checkpoint.
+		_, status := r.readCheckpoint(ctx, validator, "latest")
+		return status == http.StatusOK || status == http.StatusNotFound
+	})
+	r.record.Start, r.record.Checkpoints = time.Now(), nil
 	var loadContext, terminalContext, observerContext context.Context
 	loadContext, r.stopLoad = context.WithCancel(ctx)
 	terminalContext, r.stopTerminals = context.WithCancel(ctx)

@@ -81,6 +81,7 @@ type Report struct {
 	PaymentCount        int `json:"payment_count"`
 	FinalCount          int `json:"final_count"`
 	RefusedCount        int `json:"refused_count"`
+	DuplicateCount      int `json:"duplicate_count"`
 	AnswerCount         int `json:"answer_count"`
 	AccountReadCount    int `json:"account_read_count"`
 	CheckpointReadCount int `json:"checkpoint_read_count"`
@@ -134,8 +135,8 @@ func (r *Report) FormatText(title string) string {
 		windows = append(windows, text)
 	}
 	lines := []string{
-		fmt.Sprintf("%s %s: %d payments, %d final, %d refused; %d answers (%d overloaded), %d account reads, %d checkpoint reads, %d receipts",
-			verdict, title, r.PaymentCount, r.FinalCount, r.RefusedCount, r.AnswerCount, r.OverloadedCount, r.AccountReadCount, r.CheckpointReadCount, r.ReceiptCount),
+		fmt.Sprintf("%s %s: %d payments, %d final, %d duplicate, %d refused; %d answers (%d overloaded), %d account reads, %d checkpoint reads, %d receipts",
+			verdict, title, r.PaymentCount, r.FinalCount, r.DuplicateCount, r.RefusedCount, r.AnswerCount, r.OverloadedCount, r.AccountReadCount, r.CheckpointReadCount, r.ReceiptCount),
 		"  p99 by window (exempt in parentheses): " + strings.Join(windows, " "),
 		fmt.Sprintf("  longest gap %s, recovery times %v, resident memory up to %d MiB", r.LongestGap, r.RecoveryTimes, r.MaxResidentBytes>>20),
 	}

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -20,6 +21,8 @@ const (
 	maxFrequentAmount = 3
 	paymentLifetime   = time.Hour
 	maxRivalDelay     = 8 * time.Second
+	// One in repeatDivisor of the ranged payments is repeated.
+	repeatDivisor = 10
 )
 
 // deriveKey returns the key of a test wallet.
@@ -42,11 +45,11 @@ func (r *Recorder) drawPayment(random *rand.Rand, shops *rand.Zipf, payer uint32
 // workload draws the payments. Only the generator goroutine uses it.
 type workload struct {
 	*Recorder
-	random    *rand.Rand
-	shops     *rand.Zipf
-	nextPayer uint32
-	presigned []presignedPayment // not yet scheduled
-	frequent  [frequentPayerCount]struct{ nextSequence, spentAmount uint64 }
+	random                  *rand.Rand
+	shops                   *rand.Zipf
+	nextPayer, requestCount uint32
+	presigned               []presignedPayment // not yet scheduled
+	frequent                [frequentPayerCount]struct{ nextSequence, spentAmount uint64 }
 }
 
 // generateLoad schedules payments in an open loop until loadContext ends. Their terminals run until ctx ends.
@@ -109,12 +112,21 @@ func (w *workload) schedulePayments(ctx context.Context, now Millis, isSurge boo
 	case percentile > 100-min(20, 100*maxFrequentRate/w.config.Rate):
 		w.assignFrequentPayer(first)
 	}
+	if first.Kind == KindValid && isRangedPayer(first.Payer) {
+		if w.assignRequest(first); w.random.IntN(repeatDivisor) == 0 {
+			w.scheduleRepeats(ctx, first)
+			return
+		}
+	}
 	w.terminals.Go(func() { w.submitPayment(ctx, first, w.signPayment(first)) })
 }
 
 // assignFrequentPayer gives the payment to a payer that does not wait for its earlier payments.
 func (w *workload) assignFrequentPayer(spend *Payment) {
 	rank, amount := w.random.IntN(frequentPayerCount), 1+w.random.Uint64N(maxFrequentAmount)
+	if isRangedPayer(w.getFrequentPayer(rank)) {
+		amount = maxFrequentAmount
+	}
 	if payer := &w.frequent[rank]; payer.spentAmount+amount <= openingBalance {
 		spend.Payer, spend.Sequence, spend.Amount = w.getFrequentPayer(rank), payer.nextSequence, amount
 		payer.nextSequence, payer.spentAmount = payer.nextSequence+1, payer.spentAmount+amount
@@ -149,8 +161,9 @@ func (r *Recorder) addPayment(spend *Payment) {
 
 // signWithLifetime also sets the ID of spend.
 func (r *Recorder) signWithLifetime(spend *Payment, lifetime time.Duration) (signed payment.Signed) {
-	signed, spend.id = deriveKey(spend.Payer).Sign(r.config.Genesis.NetworkID, payment.Payment{
-		Sequence: spend.Sequence, Payee: deriveKey(spend.Payee).GetAddress(), Amount: spend.Amount, ExpiresAt: uint64(time.Now().Add(lifetime).Unix()),
-	})
+	spend.expiresAt = cmp.Or(spend.expiresAt, uint64(time.Now().Add(lifetime).Unix()))
+	fields := payment.Payment{Sequence: spend.Sequence, Payee: deriveKey(spend.Payee).GetAddress(), Amount: spend.Amount, ExpiresAt: spend.expiresAt}
+	spend.setRangedFields(&fields)
+	signed, spend.id = deriveKey(spend.Payer).Sign(r.config.Genesis.NetworkID, fields)
 	return signed
 }

@@ -99,11 +99,14 @@ type Options struct {
 	DoubleSpendPercent float64
 	BusyPayerRate      float64
 	BusyPayeePercent   float64
-	Tills              workload.Tills
-	Split              Split
-	TracePath          string
-	Geography          string
-	Faulty             FaultyMode
+	RangedPercent      float64
+	// RepeatPercent has a flag only in the simulator, whose terminals can cancel.
+	RepeatPercent float64
+	Tills         workload.Tills
+	Split         Split
+	TracePath     string
+	Geography     string
+	Faulty        FaultyMode
 	// Timeout is how long a terminal waits for an outcome.
 	Timeout time.Duration
 
@@ -139,6 +142,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.DoubleSpendPercent, "double-spend-percent", o.DoubleSpendPercent, "share of the payments that get a rival at another shop")
 	flags.Float64Var(&o.BusyPayerRate, "busy-payer-rate", o.BusyPayerRate, "payments per second, out of --rate, that come from one payer")
 	flags.Float64Var(&o.BusyPayeePercent, "busy-payee-percent", o.BusyPayeePercent, "share of the payments that go to one payee")
+	flags.Float64Var(&o.RangedPercent, "ranged-percent", o.RangedPercent, "share of the payers that sign payment version 2 (with --checkout: all)")
 	flags.BoolVar(&o.Tills.IsCheckout, "checkout", o.Tills.IsCheckout, "each payment makes the requests of a newly opened wallet, and a till waits for it")
 	flags.Float64Var(&o.Tills.Percent, "till-percent", o.Tills.Percent, "share of the payments for which a till also waits, at other gateways")
 	flags.DurationVar(&o.Tills.Start, "till-start", o.Tills.Start, "time from a payment to the start of its till's wait")

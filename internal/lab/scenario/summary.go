@@ -32,6 +32,8 @@ type Conditions struct {
 	DoubleSpendPercent float64        `json:"double_spend_percent"`
 	BusyPayerRate      float64        `json:"busy_payer_rate,omitempty"`
 	BusyPayeePercent   float64        `json:"busy_payee_percent,omitempty"`
+	RangedPercent      float64        `json:"ranged_percent,omitempty"`
+	RepeatPercent      float64        `json:"repeat_percent,omitempty"`
 	IsCheckout         bool           `json:"checkout,omitempty"`
 	TillPercent        float64        `json:"till_percent,omitempty"`
 	TillStart          history.Millis `json:"till_start_ms,omitempty"`
@@ -60,6 +62,7 @@ func (p *Plan) Summarize(runner string, record *history.History) Summary {
 			Runner: runner, ValidatorCount: p.ValidatorCount, WalletCount: p.WalletCount, Faulty: p.Faulty, FaultyCount: len(p.FaultyValidators),
 			Split: p.Split, Geography: p.Links.Name, Rate: p.Rate, EndRate: p.EndRate, Seconds: p.Seconds, Seed: p.Seed,
 			DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent, Trace: p.TracePath,
+			RangedPercent: p.RangedPercent, RepeatPercent: p.RepeatPercent,
 			IsCheckout: p.Tills.IsCheckout, TillPercent: p.Tills.Percent, TillStart: history.ConvertToMillis(p.Tills.Start),
 			TerminalCount: p.TerminalCount, DatagramBytes: p.MaxDatagramBytes, CoreCount: runtime.NumCPU(),
 			Tick: history.ConvertToMillis(p.Tick), BatchInterval: history.ConvertToMillis(p.BatchInterval), LaneCount: p.LaneCount,
@@ -95,6 +98,9 @@ func (s *Summary) FormatText() string {
 		s.SubmittedCount, s.FinalCount, s.RefusedCount, s.DeclinedCount, s.UnknownCount, s.FinalPerSecond)
 	fmt.Fprintf(&text, "latency     p50 %v, p90 %v, p99 %v, max %v; p99 of the worst 10 s window %v\n",
 		s.Latency.P50, s.Latency.P90, s.Latency.P99, s.Latency.Max, s.Latency.WorstWindowP99)
+	if s.RepeatPercent > 0 {
+		fmt.Fprintf(&text, "repeats     %g%% of the requests of %g%% of the payers; %d payments were attested as duplicate\n", s.RepeatPercent, s.RangedPercent, s.DuplicateCount)
+	}
 	if s.ConflictLatency.Count > 0 {
 		fmt.Fprintf(&text, "conflicts   %d double spends settled at p50 %v, p99 %v\n", s.ConflictLatency.Count, s.ConflictLatency.P50, s.ConflictLatency.P99)
 	}

@@ -7,7 +7,7 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// These are the values of client.GetNextSequence, and of the event loop of a node.
+// A read asks readFanout gateways at once, and another after each failure and each readHedgeDelay. maxQueryWait is that of a node.
 const (
 	readFanout     = 3
 	readHedgeDelay = 300 * time.Millisecond
@@ -15,7 +15,7 @@ const (
 	maxQueryWait   = 600 * time.Millisecond
 )
 
-// accountRead models the account query of a newly opened wallet. It runs on the shard of its sale.
+// accountRead models an unproven read of the sequence number at several gateways. It runs on the shard of its sale.
 type accountRead struct {
 	sale *sale
 	// unusedGateways holds indexes into the gateways of the terminal, the best first.

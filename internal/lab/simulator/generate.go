@@ -9,6 +9,9 @@ import (
 	"voltra.dev/voltra/internal/lab/scenario"
 )
 
+// MixedRangedPercent and MixedRepeatPercent give a workload with both payment versions, repeats and second devices.
+const MixedRangedPercent, MixedRepeatPercent = 60, 50
+
 // GenerateFaults returns count faults that config.Seed determines, spread over config.Seconds.
 // Any number of validators can crash or be cut off. A lost or rolled-back disk can count toward the
 // faulty fifth (R13), so those faults affect only that fifth, and only if it has no other faulty mode.

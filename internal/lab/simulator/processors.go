@@ -38,7 +38,7 @@ type ProcessorModel struct {
 
 // GetDefaultProcessorModel returns no costs, on the machines of GetDefaultMachineModel.
 func GetDefaultProcessorModel() ProcessorModel {
-	return ProcessorModel{Costs: NoProcessor, CoreCount: 6.2, Slowdown: 1.4, SlowdownSigma: 0.22}
+	return ProcessorModel{Costs: NoProcessor, CoreCount: 6, Slowdown: 1.6, SlowdownSigma: 0.3}
 }
 
 // loadCosts returns nil for NoProcessor.

@@ -18,6 +18,7 @@ import (
 	"voltra.dev/voltra/internal/lab/workload"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
 )
 
 // Peaks holds the highest values of any honest validator, sampled once per virtual second.
@@ -178,7 +179,7 @@ func (s *simulation) completeHistory(isConverged bool) {
 			record.Audit = history.AuditFinal
 		case record.Result == workload.ResultFinal && int(record.Epoch) <= len(s.checker.roots):
 			record.Audit, record.AppliedEpoch = history.AuditNotFinal, history.NotInSnapshot
-		case facts.isRefused:
+		case facts.hasStatus[payment.StatusRefused]:
 			record.Audit = history.AuditRefused
 		}
 		for _, wallet := range [...]uint32{record.Payer, record.Payee} {

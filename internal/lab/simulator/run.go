@@ -201,6 +201,7 @@ func (s *simulation) runStep() error {
 		}
 	}
 	if s.isLoaded {
+		s.signer.RaiseCheckpoint(uint64(len(s.checker.roots)))
 		s.dueItems = s.plan.Source.TakeDue(s.GetOffset(), s.dueItems[:0])
 		for _, item := range s.dueItems {
 			s.history.Payments, s.paymentIDs = append(s.history.Payments, history.Payment{Item: item}), append(s.paymentIDs, payment.ID{})

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -17,6 +18,8 @@ type observedOutcome struct {
 	epoch   uint32
 	source  protocol.ValidatorIndex
 	status  payment.Status
+	// hasCoin means that the outcome is final, and payment.Sequence is the spent one.
+	hasCoin bool
 }
 
 type observedTransition struct {
@@ -32,11 +35,19 @@ type observer struct {
 	recent []observedOutcome
 }
 
+// observeOutcome takes the outcome of a payment as its payer signed it.
 func (s *shard) observeOutcome(source protocol.ValidatorIndex, observed *lane.Payment, status payment.Status, epoch uint64) {
-	if status == payment.StatusPending {
-		return
+	if status != payment.StatusPending {
+		s.queueOutcome(source, observedOutcome{payment: observed, epoch: uint32(epoch), status: status, hasCoin: status == payment.StatusFinal && !observed.IsRanged()})
 	}
-	outcome := observedOutcome{payment: observed, epoch: uint32(epoch), status: status}
+}
+
+func (s *shard) observeFinalEntry(source protocol.ValidatorIndex, entry *lane.Payment, epoch uint64) {
+	s.queueOutcome(source, observedOutcome{payment: entry, epoch: uint32(epoch), status: payment.StatusFinal, hasCoin: true})
+}
+
+func (s *shard) queueOutcome(source protocol.ValidatorIndex, outcome observedOutcome) {
+	observed := outcome.payment
 	slot := &s.observer.recent[int(binary.LittleEndian.Uint16(observed.ID[:]))&(len(s.observer.recent)-1)]
 	if *slot == outcome {
 		return
@@ -54,15 +65,15 @@ func (s *shard) observeTransition(source protocol.ValidatorIndex, transition *le
 
 // paymentFacts is what is known about one payment.
 type paymentFacts struct {
-	finalEpoch, appliedEpoch uint32 // the lowest that any source named, and the checkpoint that holds it or 0
-	isFinal, isRefused       bool
+	paidEpoch, appliedEpoch uint32 // the lowest that any source named, and the checkpoint that holds it or 0
+	hasStatus               [payment.StatusDuplicate + 1]bool
+	hasCoin                 bool
+	sequence                uint64
 }
 
 func (f paymentFacts) impliesOutcome(outcome observedOutcome) bool {
-	if outcome.status == payment.StatusRefused {
-		return f.isRefused
-	}
-	return f.isFinal && f.finalEpoch <= outcome.epoch
+	isCoinKnown := !outcome.hasCoin || f.hasCoin && f.sequence == outcome.payment.Sequence
+	return f.hasStatus[outcome.status] && isCoinKnown && (!outcome.status.IsPaid() || f.paidEpoch <= outcome.epoch)
 }
 
 // checker compares, after every step, everything that honest validators have finalized, replied and applied.
@@ -72,7 +83,8 @@ type checker struct {
 
 	payments map[payment.ID]paymentFacts
 	spenders map[payment.Coin]payment.ID
-	// unapplied holds the final outcomes whose epoch has no snapshot yet.
+	requests map[requestKey]requestFacts
+	// unapplied holds the final and duplicate outcomes whose epoch has no snapshot yet.
 	unapplied         map[uint32][]observedOutcome
 	roots             []protocol.Hash // by checkpoint number, starting at 1
 	highestFinalEpoch uint32
@@ -80,7 +92,7 @@ type checker struct {
 
 func newChecker(record *history.History, reportViolation func(history.Promise, string)) *checker {
 	return &checker{history: record, reportViolation: reportViolation, payments: map[payment.ID]paymentFacts{},
-		spenders: map[payment.Coin]payment.ID{}, unapplied: map[uint32][]observedOutcome{}}
+		spenders: map[payment.Coin]payment.ID{}, requests: map[requestKey]requestFacts{}, unapplied: map[uint32][]observedOutcome{}}
 }
 
 func (c *checker) checkObservations(seen *observer) {
@@ -99,30 +111,40 @@ func (c *checker) reportOutcome(promise history.Promise, outcome observedOutcome
 		outcome.source, outcome.payment.ID[:4], outcome.payment.Sequence, outcome.status, outcome.epoch, problem))
 }
 
+// checkCoin records the coin of a final payment.
+func (c *checker) checkCoin(outcome observedOutcome, facts *paymentFacts) {
+	spend := outcome.payment
+	if rival, isSpent := c.spenders[spend.GetCoin()]; isSpent && rival != spend.ID {
+		c.reportOutcome(history.PromiseUniqueness, outcome, fmt.Sprintf("its rival %x is final", rival[:4]))
+	}
+	if facts.hasCoin && facts.sequence != spend.Sequence {
+		c.reportOutcome(history.PromisePayOnce, outcome, fmt.Sprintf("it is final with the sequence number %d", facts.sequence))
+	}
+	c.spenders[spend.GetCoin()], facts.hasCoin, facts.sequence = spend.ID, true, spend.Sequence
+}
+
 func (c *checker) checkOutcome(outcome observedOutcome) {
-	id := outcome.payment.ID
-	facts := c.payments[id]
+	facts := c.payments[outcome.payment.ID]
 	if facts.impliesOutcome(outcome) {
 		return
 	}
-	if outcome.status == payment.StatusRefused {
-		if facts.isRefused = true; facts.isFinal {
-			c.reportOutcome(history.PromiseUniqueness, outcome, "it is final")
+	for status, isKnown := range facts.hasStatus {
+		if isKnown && !facts.hasStatus[outcome.status] {
+			c.reportOutcome(history.PromiseUniqueness, outcome, fmt.Sprint("it is ", payment.Status(status)))
 		}
-		c.payments[id] = facts
+	}
+	if facts.hasStatus[outcome.status] = true; outcome.hasCoin {
+		c.checkCoin(outcome, &facts)
+	}
+	if outcome.status.IsPaid() {
+		facts.paidEpoch = min(cmp.Or(facts.paidEpoch, outcome.epoch), outcome.epoch)
+	}
+	if c.payments[outcome.payment.ID] = facts; outcome.payment.IsRanged() {
+		c.checkRequest(outcome)
+	}
+	if !outcome.status.IsPaid() {
 		return
 	}
-	if !facts.isFinal {
-		if facts.isRefused {
-			c.reportOutcome(history.PromiseUniqueness, outcome, "it is refused")
-		}
-		if rival, isSpent := c.spenders[outcome.payment.GetCoin()]; isSpent {
-			c.reportOutcome(history.PromiseUniqueness, outcome, fmt.Sprintf("its rival %x is final", rival[:4]))
-		}
-		c.spenders[outcome.payment.GetCoin()] = id
-	}
-	facts.isFinal, facts.finalEpoch = true, outcome.epoch
-	c.payments[id] = facts
 	c.highestFinalEpoch = max(c.highestFinalEpoch, outcome.epoch)
 	if int(outcome.epoch) > len(c.roots) {
 		c.unapplied[outcome.epoch] = append(c.unapplied[outcome.epoch], outcome)
@@ -132,7 +154,7 @@ func (c *checker) checkOutcome(outcome observedOutcome) {
 }
 
 func (c *checker) checkInclusion(outcome observedOutcome) {
-	if applied := c.payments[outcome.payment.ID].appliedEpoch; applied == 0 || applied > outcome.epoch {
+	if applied := c.findAppliedEpoch(outcome); applied == 0 || applied > outcome.epoch {
 		c.reportOutcome(history.PromiseSnapshot, outcome, "that snapshot does not hold it")
 	}
 }
@@ -148,8 +170,12 @@ func (c *checker) checkTransition(applied observedTransition) {
 	}
 	number := uint32(header.Number)
 	for _, spend := range applied.transition.Applied {
-		c.checkOutcome(observedOutcome{payment: spend, epoch: number, source: applied.source, status: payment.StatusFinal})
+		outcome := observedOutcome{payment: spend, epoch: number, source: applied.source, status: payment.StatusFinal, hasCoin: true}
+		c.checkOutcome(outcome)
 		facts := c.payments[spend.ID]
+		if facts.appliedEpoch != 0 {
+			c.reportOutcome(history.PromisePayOnce, outcome, fmt.Sprintf("checkpoint %d has applied it already", facts.appliedEpoch))
+		}
 		facts.appliedEpoch = number
 		c.payments[spend.ID] = facts
 	}

@@ -6,6 +6,7 @@ import (
 
 	"voltra.dev/voltra/internal/failover"
 	"voltra.dev/voltra/internal/gateway"
+	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lab/history"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
@@ -32,6 +33,7 @@ type sale struct {
 	isDeclined bool
 	terminal   *terminal
 	payment    *lane.Payment
+	void       *payment.Void // nil unless the item is a cancellation
 	record     history.Payment
 	deadline   time.Time
 	attempt    *failover.Attempt
@@ -67,11 +69,15 @@ func (s *shard) startSale(item workload.Item) {
 	signed, _ := s.signer.Sign(item)
 	spend := lane.NewPayment(s.genesis.NetworkID, &signed)
 	started := &sale{terminal: owner, payment: &spend, record: history.Payment{Item: item}, deadline: s.getTime().Add(item.LimitTimeout(s.plan.Timeout))}
+	if item.IsCancellation {
+		void, _ := payment.NewKey(genesis.DeriveTestWalletSeed(uint64(item.Payer))).SignVoid(s.genesis.NetworkID, &signed) // The key is the payer's.
+		started.void = &void
+	}
 	started.isAttested = s.isAttested(&item)
 	if started.isAttested && item.Index != probeIndex && s.plan.Tills.IsAwaited(&item) {
 		started.scheduleTill()
 	}
-	if started.isAttested && (started.till != nil && s.plan.Tills.IsCheckout || item.IsInShare(s.config.ReadPercent)) {
+	if started.isAttested && item.IsInShare(s.config.ReadPercent) {
 		started.startAccountRead()
 	} else {
 		started.startSubmission()
@@ -139,6 +145,8 @@ func (s *sale) reportResult(verdict failover.Verdict) {
 		s.record.Result, name = workload.ResultDeclined, "declined"
 	case verdict == failover.VerdictVerified && s.outcome.Status == payment.StatusFinal:
 		s.record.Result, name = workload.ResultFinal, "final"
+	case verdict == failover.VerdictVerified && s.outcome.Status == payment.StatusDuplicate:
+		s.record.Result, name = workload.ResultDuplicate, "duplicate"
 	case verdict == failover.VerdictVerified:
 		s.record.Result, name = workload.ResultRefused, "refused"
 	}

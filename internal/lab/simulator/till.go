@@ -124,7 +124,8 @@ func (v *validator) receiveTillRequest(request *tillRequest) {
 	if running.tills.byPayment == nil {
 		running.tills = tillRequests{byPayment: map[payment.ID][]*tillRequest{}, byRequestID: map[uint64]*tillRequest{}}
 	}
-	if payer, _ := running.machine.GetAccount(awaited.Payer); payer.NextSequence > awaited.Sequence {
+	facts := v.shard.checker.payments[awaited.ID] // It has the coin that a final payment has taken.
+	if payer, _ := running.machine.GetAccount(awaited.Payer); facts.hasCoin && payer.NextSequence > facts.sequence {
 		v.serveTillRequest(request)
 	} else {
 		running.tills.byPayment[awaited.ID] = append(running.tills.byPayment[awaited.ID], request)

@@ -28,7 +28,7 @@ func TestTillVerifiesWithin300MillisOfTheCustomer(t *testing.T) {
 	}
 }
 
-func TestCheckoutLatencyCoversAccountReadAndTill(t *testing.T) {
+func TestCheckoutLatencyCoversTillAndOptionalAccountRead(t *testing.T) {
 	t.Parallel()
 	config := GetSmallConfig(1, 10)
 	config.DoubleSpendPercent = 0
@@ -37,5 +37,8 @@ func TestCheckoutLatencyCoversAccountReadAndTill(t *testing.T) {
 	checkout := runSuccessfully(t, config)
 	require.Equal(t, checkout.SubmittedCount, checkout.TillDelay.Count)
 	require.Zero(t, checkout.Latency.InfiniteCount)
-	require.Greater(t, checkout.Latency.P50, plain.Latency.P50+30, "an account read takes a round trip of the terminal link")
+	require.GreaterOrEqual(t, checkout.Latency.P50, plain.Latency.P50)
+	require.True(t, checkout.History.Payments[0].IsRanged)
+	config.ReadPercent = 100
+	require.Greater(t, runSuccessfully(t, config).Latency.P50, checkout.Latency.P50+20, "an account read takes a round trip of the terminal link")
 }

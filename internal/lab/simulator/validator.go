@@ -271,7 +271,7 @@ func (v *validator) receiveRequest(request *terminalRequest) {
 		now := v.getClock()
 		running.machine.Submit(now, gateway.Submission{
 			RequestID: running.lastRequestID, Payment: request.sale.payment, Attestors: request.Attestors, Deadline: now.Add(request.Wait),
-			HasBacklog: running.hasBacklog,
+			Void: request.sale.void, HasBacklog: running.hasBacklog,
 		})
 	}
 }

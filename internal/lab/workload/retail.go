@@ -50,6 +50,9 @@ type RetailConfig struct {
 	// BusyPayerRate of the payments/s come from one payer, and BusyPayeePercent go to one payee.
 	BusyPayerRate    float64 `json:"busy_payer_rate,omitempty"`
 	BusyPayeePercent float64 `json:"busy_payee_percent,omitempty"`
+	// RangedPercent of the payers sign payment version 2, double spenders excluded. RepeatPercent of their payments are ClassRepeated.
+	RangedPercent float64 `json:"ranged_percent,omitempty"`
+	RepeatPercent float64 `json:"repeat_percent,omitempty"`
 
 	TerminalCount int `json:"terminal_count"`
 	SiteCount     int `json:"site_count"`
@@ -81,6 +84,8 @@ func (c *RetailConfig) validate() error {
 		return fmt.Errorf("%d wallets cannot fund %.0f payments; use more wallets", c.PayerCount, count)
 	case !(c.DoubleSpendPercent >= 0 && c.DoubleSpendPercent <= 100 && c.BusyPayeePercent >= 0 && c.BusyPayeePercent <= 100):
 		return fmt.Errorf("double-spend percent %g and busy-payee percent %g: expected 0 to 100", c.DoubleSpendPercent, c.BusyPayeePercent)
+	case !(c.RangedPercent >= 0 && c.RangedPercent <= 100 && c.RepeatPercent >= 0 && c.RepeatPercent <= 100) || c.RepeatPercent > 0 && c.RangedPercent == 0:
+		return fmt.Errorf("ranged percent %g and repeat percent %g: expected 0 to 100, and repeats only with ranged payments", c.RangedPercent, c.RepeatPercent)
 	case !(c.BusyPayerRate >= 0 && c.BusyPayerRate <= min(c.Rate, MaxBusyPayerRate)):
 		return fmt.Errorf("busy-payer rate %g: expected 0 to %g", c.BusyPayerRate, min(c.Rate, MaxBusyPayerRate))
 	case c.TerminalCount < 2 || c.SiteCount < 1:
@@ -105,6 +110,7 @@ type Retail struct {
 	payers            map[uint32]payerState // by position in the payer range
 
 	nextOffset time.Duration
+	repeats    []Item // by offset, without an index
 	itemCount  uint32
 	groupCount uint32
 }
@@ -148,6 +154,9 @@ func findStride(walletCount int) uint64 {
 
 // GetNextOffset implements Source.
 func (r *Retail) GetNextOffset() (time.Duration, bool) {
+	if r.isRepeatNext() {
+		return r.repeats[0].Offset, true
+	}
 	return r.nextOffset, r.nextOffset < r.config.Duration
 }
 
@@ -159,7 +168,11 @@ func (r *Retail) NeedsResults() bool { return false }
 
 // TakeDue implements Source. Rivals have the same offset.
 func (r *Retail) TakeDue(now time.Duration, items []Item) []Item {
-	for r.nextOffset <= now && r.nextOffset < r.config.Duration {
+	for offset, hasNext := r.GetNextOffset(); hasNext && offset <= now; offset, hasNext = r.GetNextOffset() {
+		if r.isRepeatNext() {
+			items = append(items, r.takeRepeat())
+			continue
+		}
 		item := Item{Offset: r.nextOffset, Terminal: uint32(r.random.IntN(r.config.TerminalCount)), Payee: r.drawPayee()}
 		switch {
 		case r.needsTopUp():
@@ -231,6 +244,10 @@ func (r *Retail) appendSpend(items []Item, item Item, position int, amount uint6
 	item.Index, item.Payer, item.Sequence, item.Amount = r.itemCount, r.getWallet(r.config.FirstPayer+position), uint64(state.nextSequence), amount
 	r.itemCount++
 	r.payers[uint32(position)] = payerState{spent: state.spent + int32(amount), nextSequence: state.nextSequence + 1}
+	if r.isRangedPayer(position) {
+		item.IsRanged, item.Sequence, item.Request = true, 0, Request{Index: item.Index, Offset: item.Offset}
+		r.scheduleRepeats(&item, position)
+	}
 	return append(items, item)
 }
 

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,10 @@ type Signer struct {
 	// ReferencePrefix starts each reference. With a random one, the sales of different runs differ.
 	ReferencePrefix uint64
 	addresses       [keyCacheSize]atomic.Pointer[cachedAddress] // direct-mapped
+
+	checkpoint atomic.Uint64
+	// requestCheckpoints maps a second of the run to the checkpoint from which the last epochs of its requests count.
+	requestCheckpoints sync.Map
 }
 
 type cachedAddress struct {
@@ -56,14 +61,43 @@ func (s *Signer) deriveAddress(wallet uint32) payment.Address {
 // GetAddress returns the address of a test wallet.
 func (s *Signer) GetAddress(wallet uint32) payment.Address { return s.getAddress(wallet) }
 
-// BuildPayment returns the fields of an item's payment. Its reference is the item's index, so rivals always differ.
+// RaiseCheckpoint tells the signer a checkpoint number that the network has reached, for the last epochs of new requests.
+func (s *Signer) RaiseCheckpoint(number uint64) {
+	for known := s.checkpoint.Load(); number > known && !s.checkpoint.CompareAndSwap(known, number); {
+		known = s.checkpoint.Load()
+	}
+}
+
+// getLastEpoch returns the same value in every call for one request.
+func (s *Signer) getLastEpoch(request Request) uint64 {
+	second := request.Offset.Round(time.Second)
+	checkpoint, isKnown := s.requestCheckpoints.Load(second)
+	if !isKnown {
+		checkpoint, _ = s.requestCheckpoints.LoadOrStore(second, s.checkpoint.Load())
+	}
+	if request.EpochCount > 0 {
+		return checkpoint.(uint64) + request.EpochCount
+	}
+	return payment.ComputeLastEpoch(checkpoint.(uint64), Lifetime)
+}
+
+// BuildPayment returns the fields of an item's payment. Its reference is the index of the item or its request, so rivals always differ.
 func (s *Signer) BuildPayment(item Item) payment.Payment {
+	if item.IsRanged {
+		item.Index, item.Offset = item.Request.Index, item.Request.Offset
+	}
 	fields := payment.Payment{
 		Payer: s.GetAddress(item.Payer), Sequence: item.Sequence, Payee: s.GetAddress(item.Payee), Amount: item.Amount,
 		ExpiresAt: uint64(s.start.Add(item.Offset + Lifetime).Unix()),
 	}
 	binary.BigEndian.PutUint64(fields.Reference[:], s.ReferencePrefix)
 	binary.BigEndian.PutUint32(fields.Reference[12:], item.Index)
+	if item.IsRanged {
+		fields.Kind, fields.Nonce, fields.LastEpoch = payment.KindTransfer, item.Nonce, s.getLastEpoch(item.Request)
+	}
+	if item.Replaced != nil {
+		fields.Replaced = payment.NewReplacedRequests(new(s.BuildPayment(*item.Replaced)).GetRequestKey())
+	}
 	return fields
 }
 

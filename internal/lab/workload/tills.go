@@ -13,8 +13,8 @@ type Tills struct {
 	Percent float64
 	// Start is the time from the schedule of a payment to the start of its wait.
 	Start time.Duration
-	// IsCheckout replaces both. A till waits for every valid payment from its schedule on, and the payer makes the
-	// requests of a newly opened wallet. The latency then runs until both have verified the outcome.
+	// IsCheckout replaces both. A till waits for every valid payment from its schedule on, and the payer does what a newly
+	// opened wallet does: it submits a ranged payment, and reads nothing. The latency then runs until both have verified the outcome.
 	IsCheckout bool
 }
 
@@ -41,6 +41,10 @@ func (t Tills) Validate() error {
 func (t Tills) IsAwaited(item *Item) bool { return item.IsInShare(t.GetPercent()) }
 
 // IsInShare selects percent of the valid payments, evenly spaced by their index.
-func (i Item) IsInShare(percent float64) bool {
-	return i.Class == ClassValid && math.Floor((float64(i.Index)+1)*percent/100) > math.Floor(float64(i.Index)*percent/100)
+func (i *Item) IsInShare(percent float64) bool {
+	return i.Class == ClassValid && isInShare(i.Index, percent)
+}
+
+func isInShare(index uint32, percent float64) bool {
+	return math.Floor((float64(index)+1)*percent/100) > math.Floor(float64(index)*percent/100)
 }

@@ -16,23 +16,25 @@ const (
 	ClassValid    Class = iota // funded and without a rival; counts toward latency_ms
 	ClassRival                 // part of a double spend; counts toward conflict_latency_ms
 	ClassUnfunded              // a trace row that earlier final payments do not fund
+	ClassRepeated              // a ranged payment, or what its payer sends to repeat, cancel, replace or compete with it
 )
 
 // Result is what a terminal learned about a payment.
 type Result uint8
 
-// Results. ResultFinal and ResultRefused are verified outcomes.
+// Results. ResultFinal, ResultRefused and ResultDuplicate are verified outcomes.
 const (
 	ResultUnknown Result = iota
 	ResultFinal
 	ResultRefused
 	ResultDeclined
+	ResultDuplicate
 )
 
 // Item is one scheduled payment between test wallets.
 type Item struct {
 	Offset   time.Duration // scheduled time
-	Sequence uint64
+	Sequence uint64        // 0 if IsRanged
 	Amount   uint64
 	Index    uint32 // dense from 0 within a Source, in the order of TakeDue
 	Payer    uint32
@@ -40,6 +42,15 @@ type Item struct {
 	Terminal uint32 // terminal t is at site t modulo the site count
 	Group    uint32 // shared by the rivals of one double spend, else 0
 	Class    Class
+
+	// IsRanged selects payment version 2, to which the following fields apply. Items with equal Payer, Request and Nonce are the same payment.
+	IsRanged bool
+	// IsCancellation makes the terminal send the payer's void of the payment.
+	IsCancellation bool
+	Nonce          uint16
+	Request        Request
+	// Replaced is nil, or an item whose request this payment replaces.
+	Replaced *Item
 }
 
 // maxUnfundedTimeout covers the time for which a gateway holds an unfunded payment, plus finality.
