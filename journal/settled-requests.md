@@ -68,3 +68,5 @@ The earlier command still submits and verifies payments, but cannot decode the h
 - A replacement first cancelled any request without a record. But the record of a paid request is dropped 32 epochs after its last one, and a validator would then have attested it as refused.
 - The keys of the history had no checksum, because a miss only meant "unknown". A miss now means "unpaid", so entries with ranged payments have one.
 - An ID used to imply a coin. The witness of a void, the eligibility check of R15 and the reading of applied payments all relied on that.
+- The [review](review-ranged-payments.md) found three more. The history took the checkpoint of a downloaded image, which has no rows, for an empty one (KB400). That entry now has a flag, and a request that the set holds as paid is never refused.
+  The upgrade made a batch valid that a locked proposal accused (KB401), so a lock now stands for the checks of its proposal. Replays of settled requests made accounts uncertain (KB402).

@@ -147,11 +147,21 @@ func (c *Coordinator) verifyEnvelope(encoded []byte) (*Envelope, *Proposal) {
 	if lock := envelope.Lock; lock != nil && (lock.View >= envelope.View || !c.verifyQuorum(agreement.PhasePrepare, lock)) {
 		return nil, nil
 	}
-	proposal, err := VerifyProposal(c.config.Members, c.config.Keyring, c.config.Cache, c.config.Previous, c.config.Keys, envelope.Proposal)
+	proposal, err := c.verifyEnvelopeProposal(envelope)
 	if err != nil || proposal.countProvisionalPayments() > getMaxProvisionalPayments(c.config.Members, envelope.View) {
 		return nil, nil
 	}
 	return envelope, proposal
+}
+
+// verifyEnvelopeProposal requires that any lock of envelope is verified. A lock on the proposal shows that honest validators
+// have verified it. They can have had the batch rules of an earlier release, and R9 then permits no other proposal.
+func (c *Coordinator) verifyEnvelopeProposal(envelope *Envelope) (*Proposal, error) {
+	config := &c.config
+	if envelope.Lock != nil && envelope.Lock.ProposalHash == ComputeProposalHash(config.Members.NetworkID, envelope.Proposal) {
+		return DecodeProposal(config.Members, config.Cache, envelope.Proposal)
+	}
+	return VerifyProposal(config.Members, config.Keyring, config.Cache, config.Previous, config.Keys, envelope.Proposal)
 }
 
 // verifyQuorum runs in a job. It reports whether certificate is a quorum of votes of phase for this checkpoint.

@@ -7,7 +7,6 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -16,9 +15,6 @@ import (
 // A batch with a ranged payment is malformed for 583932b, so its validators can lock a proposal that accuses that batch.
 // After the upgrade, R9 permits no other proposal.
 func TestUpgradeKeepsALockedProposalValid(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB401", "the locked proposal is invalid") {
-		return
-	}
 	f := newEvidenceFixture(t)
 	draft, _ := f.buildValidDraft()
 	draft.InvalidBatch = f.sealOnePayment(accusedLane, testEpoch, 30, func(packed *lane.Payment) {
@@ -35,4 +31,8 @@ func TestUpgradeKeepsALockedProposalValid(t *testing.T) {
 	coordinator := newTestNetwork(t, f, 1).addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
 	_, proposal := coordinator.verifyEnvelope(envelope.Encode())
 	require.NotNil(t, proposal, "the locked proposal is invalid")
+
+	envelope.Lock = f.signQuorum(agreement.PhasePrepare, 0, protocol.Hash{1}, quorum)
+	_, proposal = coordinator.verifyEnvelope(envelope.Encode())
+	require.Nil(t, proposal, "the lock of another proposal replaces the check of the evidence")
 }

@@ -29,7 +29,7 @@ func (t *Tracker) FindUncertainAccounts(open iter.Seq[*lane.Payment]) map[paymen
 		spend := pending[0]
 		debit, funding, deposit := accountChange{spend.Payer, false}, accountChange{spend.Payer, true}, accountChange{spend.Payee, true}
 		switch violations := t.CheckPayment(spend); {
-		case violations.HasAny(accounting.CoinSpent): // No entry of a final coin changes an account.
+		case violations.HasAny(accounting.CoinSpent | accounting.RequestSettled): // No entry of a final coin or a settled request changes an account.
 		case violations.HasAny(accounting.SequenceGap) && !isPossible[debit]:
 			dependents[debit] = append(dependents[debit], spend)
 		case violations.HasAny(accounting.InsufficientFunds) && !isPossible[funding]:

@@ -96,16 +96,17 @@ func (w *Watcher) checkAppliedRequest(watch *Watch, applied *ledger.Header) {
 	}
 }
 
-// lookUpRequest runs inside a job, for a request that is settled or past its last epoch in snapshot appliedNumber.
+// lookUpRequest runs inside a job. state is that of the request in snapshot appliedNumber.
 // The status is pending if the history lacks a checkpoint that can have settled the request.
-func (w *Watcher) lookUpRequest(watched *lane.Payment, appliedNumber uint64) (payment.Outcome, ledger.Settlement) {
+func (w *Watcher) lookUpRequest(watched *lane.Payment, state ledger.RequestState, appliedNumber uint64) (payment.Outcome, ledger.Settlement) {
 	settlement, isKnown := w.history.FindSettlement(watched.GetRequestKey(), min(watched.LastEpoch, appliedNumber))
 	switch {
-	case !isKnown:
+	case isKnown && settlement.State != ledger.RequestUnsettled:
+	case !isKnown || state == ledger.RequestPaid:
 		return payment.Outcome{ID: watched.ID}, ledger.Settlement{}
-	case settlement.State == ledger.RequestUnsettled && appliedNumber < watched.LastEpoch: // The history has no row for a replaced request.
-		settlement = ledger.Settlement{State: ledger.RequestCancelled, Epoch: appliedNumber}
-	case settlement.State == ledger.RequestUnsettled:
+	case state == ledger.RequestCancelled: // The history has no row for a replaced request.
+		settlement = ledger.Settlement{State: state, Epoch: appliedNumber}
+	default:
 		return newExpiredOutcome(watched, watched.LastEpoch), settlement
 	}
 	return deriveRequestOutcome(watched, settlement), settlement

@@ -300,12 +300,16 @@ func (w *Watcher) startLookup() {
 	}
 	watches, appliedNumber := slices.Clone(w.lookups[:count]), w.tracker.state.GetHeader().Number
 	w.lookups, w.isLookingUp = slices.Delete(w.lookups, 0, count), true
+	states := make([]ledger.RequestState, count)
+	for index, watch := range watches {
+		states[index] = w.getAppliedState(watch.Payment)
+	}
 	w.actions.StartJob(protocol.JobService, func() protocol.Completion {
 		outcomes, settlements := make([]payment.Outcome, count), make([]ledger.Settlement, count)
 		for index, watch := range watches {
 			outcomes[index].ID = watch.Payment.ID
 			if watch.Payment.IsRanged() {
-				outcomes[index], settlements[index] = w.lookUpRequest(watch.Payment, appliedNumber)
+				outcomes[index], settlements[index] = w.lookUpRequest(watch.Payment, states[index], appliedNumber)
 			} else if spender, epoch, isKnown := w.history.FindSpend(watch.Payment.GetCoin()); isKnown {
 				outcomes[index] = deriveOutcome(watch.Payment, spender, epoch)
 			}

@@ -16,9 +16,6 @@ import (
 
 // Every validator opposes the entry of the paid request, and the other payment gives its batch a lock.
 func TestReplayOfASettledRequestFailsNoRead(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB402", "the payer's account is not current") {
-		return
-	}
 	n := startTestNetwork(t, 5, 2)
 	reader, purchase := n.replicas[4], n.signPurchase(1)
 	n.submitPayment(4, purchase)

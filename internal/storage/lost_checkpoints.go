@@ -15,5 +15,5 @@ func (o *opener) discardHistoryAhead() error {
 
 func (o *opener) appendRecoveredHeader() error {
 	header := o.recovery.State.GetHeader()
-	return o.history.Append(header.Number, history.Summary{Header: header.Encode(), Certificate: o.recovery.Certificate}, nil)
+	return o.history.AppendSummary(header.Number, history.Summary{Header: header.Encode(), Certificate: o.recovery.Certificate})
 }

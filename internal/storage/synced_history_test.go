@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/finality"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -40,9 +39,6 @@ func installImage(t *testing.T, options storage.Options, state *ledger.State) {
 
 // The history has only the header of the image's checkpoint, which is the first one that can apply the payment.
 func TestStateSyncRefusesNoPaymentOfTheImageCheckpoint(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB400", "an applied payment is refused") {
-		return
-	}
 	const imageNumber = 4
 	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 200, ImageInterval: imageNumber, PaymentCount: 10}, imageNumber-1)
 	paid := lane.NewPayment(chain.Genesis.NetworkID, &payment.Signed{Payment: payment.Payment{

@@ -25,6 +25,8 @@ const (
 	keySize        = 4
 	// rangedFlag is set in the summary size of an entry with a ranged payment. It has longer rows, a third key, and a checksum of the keys.
 	rangedFlag = 1 << 31
+	// summaryOnlyFlag is set there for a checkpoint whose payments this validator has not seen.
+	summaryOnlyFlag = 1 << 30
 )
 
 // keyKind selects one of the lookups.
@@ -76,7 +78,7 @@ func verifyChecksum(part []byte, number uint64) ([]byte, error) {
 // layout is the content of the prefix.
 type layout struct {
 	paymentCount, summarySize int
-	isRanged                  bool
+	isRanged, isSummaryOnly   bool
 }
 
 func (l layout) countKeyKinds() int {
@@ -112,7 +114,10 @@ func decodeLayout(prefix []byte, number uint64) (layout, error) {
 		return layout{}, err
 	}
 	summarySize := binary.LittleEndian.Uint32(fields[4:])
-	return layout{paymentCount: int(binary.LittleEndian.Uint32(fields)), summarySize: int(summarySize &^ rangedFlag), isRanged: summarySize&rangedFlag != 0}, nil
+	return layout{
+		paymentCount: int(binary.LittleEndian.Uint32(fields)), summarySize: int(summarySize &^ (rangedFlag | summaryOnlyFlag)),
+		isRanged: summarySize&rangedFlag != 0, isSummaryOnly: summarySize&summaryOnlyFlag != 0,
+	}, nil
 }
 
 // Summary holds the encoded header of a snapshot and the encoded certificate with the same number.
@@ -132,6 +137,9 @@ func (l layout) appendPrefix(buffer []byte, number uint64) []byte {
 	summarySize := uint32(l.summarySize)
 	if l.isRanged {
 		summarySize |= rangedFlag
+	}
+	if l.isSummaryOnly {
+		summarySize |= summaryOnlyFlag
 	}
 	return appendChecksum(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(l.paymentCount)), summarySize), 0, number)
 }

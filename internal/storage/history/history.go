@@ -109,7 +109,9 @@ func (h *History) indexEntry(number uint64, sizes layout, keys []byte, readRow f
 	if number != h.indexed.next {
 		h.indexed.first = number
 	}
-	h.indexed.next = number + 1
+	if h.indexed.next = number + 1; sizes.isSummaryOnly {
+		h.indexed.first = h.indexed.next
+	}
 	h.index.insertKeys(number, sizes, keys, func(index int) []byte {
 		row := readRow(index)
 		if row == nil {
@@ -155,11 +157,21 @@ func (h *History) GetFirstIndexedNumber() uint64 {
 
 // Append durably adds checkpoint number. It has no effect if that or a later checkpoint is stored.
 func (h *History) Append(number uint64, summary Summary, applied []*lane.Payment) error {
+	return h.appendEntry(number, summary, applied, false)
+}
+
+// AppendSummary is Append for a checkpoint whose payments are unknown, such as that of a downloaded image.
+func (h *History) AppendSummary(number uint64, summary Summary) error {
+	return h.appendEntry(number, summary, nil, true)
+}
+
+func (h *History) appendEntry(number uint64, summary Summary, applied []*lane.Payment, isSummaryOnly bool) error {
 	if number < h.log.GetNextNumber() {
 		return nil
 	}
 	entry, sizes := encodeEntry(h.entryBuffer, number, summary, applied)
-	h.entryBuffer = entry
+	h.entryBuffer, sizes.isSummaryOnly = entry, isSummaryOnly
+	sizes.appendPrefix(entry[:0], number)
 	if err := h.log.Append(number, entry); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -79,6 +80,10 @@ func TestIncompleteHistoryShowsNoRequestAsUnpaid(t *testing.T) {
 	}
 
 	files := vfs.NewMem()
+	synced := openHistory(t, files, "/synced", smallIndexBytes)
+	require.NoError(t, errors.Join(synced.Append(1, Summary{}, nil), synced.AppendSummary(2, Summary{}), synced.Append(3, Summary{}, nil)))
+	checkRequest(openHistory(t, files, "/synced", smallIndexBytes), "a restart after a state sync")
+
 	history := openHistory(t, files, "/history", smallIndexBytes)
 	for index, payments := range [][]*lane.Payment{nil, {paid}, drawMixedPayments(2, 2*history.index.generationPayments)} {
 		require.NoError(t, history.Append(uint64(index+1), Summary{}, payments))
