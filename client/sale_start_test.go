@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -113,6 +114,21 @@ func TestOldCheckpointBeginsNoSale(t *testing.T) {
 		_, err := f.newClient(t, replay).BeginSale(t.Context(), waitedSale)
 		require.ErrorContains(t, err, "1m0s old")
 		require.EqualValues(t, fakeEpoch+30, requireValue(f.newClient(t, replay, f.serveListedSale()).BeginSale(t.Context(), waitedSale)).Checkpoint)
+	})
+}
+
+// A gateway replays a checkpoint that formed an hour ago, while the validators' clocks were a day ahead. The second gateway is honest.
+func TestCheckpointOfAClockFaultBeginsNoLaterSale(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB421", "the sale begins at the replayed checkpoint") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		replayed := f.getSnapshot("latest")
+		replayed.header.TimeMillis = uint64(time.Now().Add(24 * time.Hour).UnixMilli())
+		replayed.certificate = f.buildCertificate(&replayed.header, f.quorum)
+		time.Sleep(time.Hour)
+		c := f.newClient(t, routeRequests("/v1/checkpoints/", replayed.serveProofs(0), f.serveListedSale()), f.serveListedSale())
+		require.Greater(t, requireValue(c.BeginSale(t.Context(), waitedSale)).Checkpoint, replayed.header.Number, "the sale begins at the replayed checkpoint")
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/recovery"
 )
 
@@ -75,4 +76,27 @@ func TestVouchedValidatorRequestsTheImageOfARestoredPeer(t *testing.T) {
 			require.True(t, n.replicas[1].downloader.IsAwaitingImage())
 		})
 	}
+}
+
+// All data directories are rolled back undetected, and every quorum needs validator 0, whose archive is not.
+// The test ends before the 10 s after which the host restores a data directory.
+func TestValidatorBehindItsArchiveSignsNoOtherCheckpoint(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB422", "an archived checkpoint is replaced") {
+		return
+	}
+	n := startSettledNetwork(t, 5)
+	var images []*testDisk
+	for _, disk := range n.disks {
+		images = append(images, disk.copyAfterPowerLoss())
+	}
+	number := n.replicas[0].header.Number
+	n.waitForCheckpoint(0, number+10)
+	clear(n.replicas)
+	copy(n.disks, images)
+	n.startValidator(0, func(config *Config) { config.GetArchivedNumber = func() uint64 { return number + 10 } })
+	for index := 1; index < n.genesis.Parameters.Quorum; index++ {
+		n.startValidator(index)
+	}
+	n.runFor(5 * time.Second)
+	require.Equal(t, number, n.replicas[0].header.Number, "an archived checkpoint is replaced")
 }

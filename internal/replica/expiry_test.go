@@ -18,9 +18,13 @@ func (n *testNetwork) getFloorLead() time.Duration {
 	return time.UnixMilli(int64(n.replicas[0].header.GetTimeFloorMillis(1))).Sub(n.now)
 }
 
-// completeConfirmationPeriod gives each steady clock the observations of a whole period at its present network clock, and skips that time.
 func (n *testNetwork) completeConfirmationPeriod() {
-	for end := n.now.Add(networktime.ConfirmationPeriod); n.now.Before(end); n.now = n.now.Add(maxMeasuredEpochDuration) {
+	n.skipObservedTime(networktime.ConfirmationPeriod)
+}
+
+// skipObservedTime gives each steady clock the observations of duration at its present network clock, and skips that time.
+func (n *testNetwork) skipObservedTime(duration time.Duration) {
+	for end := n.now.Add(duration); n.now.Before(end); n.now = n.now.Add(maxMeasuredEpochDuration) {
 		for index, machine := range n.replicas {
 			machine.steadyClock.ObserveClock(n.getClock(index), machine.networkClock.ReadMillis(n.getClock(index)))
 		}

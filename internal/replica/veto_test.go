@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -151,4 +152,22 @@ func TestVetoOfOmittedPaymentIsBeyondFaultBound(t *testing.T) {
 	expected := Veto{Checkpoint: 4, PaymentCount: 1, FirstPaymentID: spend.ID}
 	n.requireVeto(holder, expected)
 	require.False(t, expected.IsWithinFaultBound(true))
+}
+
+// Both payments are funded by the genesis, so the reversal of one does not explain that of the other.
+func TestProvisionalRivalExplainsNoOtherReversal(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB424", "the veto of an omitted payment is permitted") {
+		return
+	}
+	n := startSettledNetwork(t, 5)
+	spend, rival := n.createRivals()
+	omitted, machine := n.createPayment(2, 10), n.replicas[0]
+	n.deliverBatchTo(listRange(0, 5), n.sealBatch(machine, 4, 0, *omitted, *spend))
+	n.waitUntilFinal(0, spend)
+	batch := n.sealBatch(machine, 4, 1, *rival)
+	proposal := &checkpoint.Proposal{Epoch: 4}
+	proposal.Eligible = append(proposal.Eligible, checkpoint.EligibleBatch{ProvisionalIndexes: []int{0}})
+	veto := newVeto(proposal, []*lane.Batch{batch}, machine.tracker.NewAudit([]*lane.Payment{rival}).ListReversals())
+	require.Equal(t, 2, veto.PaymentCount)
+	require.False(t, veto.IsWithinFaultBound(false), "the veto of an omitted payment is permitted")
 }
