@@ -15,12 +15,18 @@ All five are within the fault bound.
 | KB403 | One withheld payment delayed its payer by 1.7 to 1.8 s in 5 of 5 epochs (5 replicas, virtual time) | R18 accepted an entry in the closing epoch whose previous coin is final only in the open one. It is decided, never applies, and stays unsettled | `TestWithheldPurchaseInTheClosingEpochHoldsNoCoin` |
 | KB404 | A duplicate ends no waiting lookup | `recordOutcome` treated it like a forgotten payment | `TestDuplicateEndsAWaitingLookup` |
 
+The review has checked the fixes of KB400 to KB402 in 0e0972b. That of KB401 adds to R9 that a lock proves its proposal valid.
+This holds, because the lock is verified for the same epoch, previous root and proposal hash, and the honest signers of the first one have verified the proposal.
+
+A trial change of one line made each of the other two tests pass. For KB403, R18 also opposes an entry for which `IsBehindEarlierSpend` holds, and `TestBusyPayerStaysFastUnderFaults` still passes.
+For KB404, `recordOutcome` treats a duplicate like a refusal.
+
 ## Verdicts
 
 | Rule | Verdict |
 |---|---|
 | R5, R10, R12 | No counterexample. Whether a coin finds its request settled depends only on the payer's lower coins, also if validators finalize a payment in different epochs. Restarts, images and dropped buckets give the same set |
-| R6 | Broken by KB400. Step 4 of the argument is right, but the code did not meet its condition. Pruning, damage, spend proofs and a rival's receipt in both SDKs gave no counterexample |
+| R6 | Holds with the fix of KB400. Step 4 of the argument is right, but the code did not meet its condition. Pruning, damage, spend proofs and a rival's receipt in both SDKs gave no counterexample |
 | R14 | No counterexample to the stated promise, which is weaker than that of version 1: a later payment can take an earlier coin and the funds, and a void of an unfunded signature cancels a later funded one. A ranged void can take the coin of a funded exact payment (KB11) |
 | R15, R16 | No counterexample. Locks, eligibility and the audit identify an entry by its coin and its ID |
 | R17 | No counterexample to one settlement for each payer and request. The upgrade had KB401. No input was found that makes an honest batcher seal an invalid batch |
