@@ -57,3 +57,5 @@ A number in the forward, like a ballot, would order any number of lanes, but the
   so they then disagree about the next coin. Without the check, the column of delays had a p99 of 0.4 s.
 - That the batcher can avoid this by waiting for a lock on its last entry before it changes the epoch. That added 100 ms to the p99 without faults, and 4% were still declined.
 - That a batcher should drop a payment whose coin is contested, instead of numbering it again at once. The last column stayed at 0.45 to 14 s.
+- That any entry at the previous coin is a predecessor. One in a later epoch, or of the same request, cannot apply first, and a faulty batcher could renew such an entry in each epoch.
+  `TestReplayGuardOpposesEntriesThatCannotApply` alternated the epochs of a run, and so accepted one. Its runs now have each predecessor in no later epoch, and `TestReplayGuardNeedsAPredecessorThatCanApplyFirst` has the other order.

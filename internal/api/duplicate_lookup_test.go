@@ -9,14 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/gateway"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
 func TestDuplicateEndsAWaitingLookup(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB404", "the lookup has waited beyond the outcome") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		f, startedAt := newFixture(nil), time.Now()
 		body, id := signRangedPayment(2)

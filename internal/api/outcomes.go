@@ -143,7 +143,7 @@ func (t *outcomeTable) recordOutcome(outcome knownOutcome) {
 	case payment.StatusFinal:
 		earlier, _ := t.finals.getValue(outcome.ID)
 		t.finals.setValue(outcome.ID, recentFinal{epoch: outcome.Epoch, finalTime: earlier.finalTime})
-	case payment.StatusRefused:
+	case payment.StatusRefused, payment.StatusDuplicate:
 		t.refusals.setValue(outcome.ID, outcome)
 	default:
 		if _, isKnown := t.refusals.getValue(outcome.ID); !isKnown { // R6: a refusal is never replaced.

@@ -262,7 +262,7 @@ func (b *Batcher) selectPayments(now time.Time, target Target, limit int) {
 			} else {
 				b.releasePayment(next)
 			}
-		case recordCount+next.CountRecords() > target.Rules.MaxBatchRecords:
+		case recordCount+next.CountRecords() > target.Rules.MaxBatchRecords, next.IsRanged() && chain.Epoch > target.Epoch: // R18
 			b.requeuePayment(next)
 		case !chain.CanEnter(&next.Payment) || !b.config.Accounts.IsDepositAllowed(&next.Payment):
 			b.blocked = append(b.blocked, next)

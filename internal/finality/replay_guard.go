@@ -69,7 +69,7 @@ func (g *ReplayGuard) acceptEntry(epoch *guardedEpoch, entry *lane.Payment) (isA
 		spender, isFinal := g.tracker.FindSpender(entry)
 		return isFinal && spender.Payment.ID == entry.ID
 	}
-	if violations&^accounting.SequenceGap != 0 {
+	if violations&^accounting.SequenceGap != 0 || g.tracker.IsBehindEarlierSpend(entry, epoch.number) { // R5
 		return false
 	}
 	// An entry that has overtaken its predecessor must not cost the payer's later entries their votes too.
@@ -99,7 +99,9 @@ func (g *ReplayGuard) canFollowLiveEntries(entry *lane.Payment, entryEpoch uint6
 		if other != nil && other.entry.Sequence != entry.Sequence && other.entry.Sequence >= nextSequence {
 			return false
 		}
-		hasPredecessor = hasPredecessor || epoch.coins.findSpender(&previous) != nil
+		if predecessor := epoch.coins.findSpender(&previous); predecessor != nil && epoch.number <= entryEpoch && !predecessor.HasSameRequest(entry) {
+			hasPredecessor = true
+		}
 	}
 	return hasPredecessor
 }

@@ -315,7 +315,7 @@ func TestSecondDecidedEntryOfAPurchaseHoldsNoCoin(t *testing.T) {
 		return
 	}
 	n := startTestNetwork(t, 5, 3)
-	n.packAtCoin(0, n.signPurchase(1), 1, fiveValidators...)
+	n.packAtCoin(0, n.signPurchase(100), 1, fiveValidators...)
 	n.packAtCoin(0, n.signPurchase(1), 2, fiveValidators...)
 	for amount := range uint64(3) {
 		purchase := n.signPurchase(1 + amount)

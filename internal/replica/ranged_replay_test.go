@@ -8,7 +8,6 @@ import (
 
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/fastpath"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -34,9 +33,6 @@ func TestReplayOfASettledRequestFailsNoRead(t *testing.T) {
 // In each epoch, the faulty batcher packs one withheld purchase at the payer's next coin, in the closing epoch.
 // The previous coin is final only in the open epoch, so the entry never applies (R5), and its request stays unsettled.
 func TestWithheldPurchaseInTheClosingEpochHoldsNoCoin(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB403", "purchases have waited for a checkpoint") {
-		return
-	}
 	const epochCount = 5
 	n := startTestNetwork(t, 5, 3)
 	machine, withheld := n.replicas[4], *n.signPurchase(1000)
