@@ -25,6 +25,14 @@ A proof that took over 5 s was omitted ([KB285](bugs/kb285-slow-proofs.md)), and
 
 So a query for an amount finds every such payment, and the notice of other amounts finds the first 16 of a generation. With the fields of version 2 a record has about 24 bytes, by calculation, and the index grew from 88 to 117 MiB.
 
+| `BenchmarkSaleTable`, three alternating runs on a busy machine | One payment | The search of a new wait |
+|---|---|---|
+| By amount only | 161, 189, 160 ns | 16, 17, 18 µs |
+| With other amounts | 245, 299, 279 ns | 53, 68, 63 µs |
+| With a Bloom filter of 6 bits in each head | 260, 264, 282 ns | 27, 29, 28 µs |
+
+A profile put 80% of the search in cache misses on the records of other references, which the filter skips. A request with `other_amounts` searches twice.
+
 An open wait kept its first 32 payments, so a printed code that was watched without a break went blind after them. It keeps the newest now.
 
 ## Repeats

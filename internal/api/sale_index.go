@@ -34,8 +34,11 @@ const (
 	generationBuckets = 1 << 15
 	recordHeaderSize  = 8
 	maxRecordSize     = recordHeaderSize + payment.MaxEncodedSize
-	// A head holds 1 plus the offset of the bucket's newest record below headCountUnit, and its record count, up to maxSharedDepth, above.
-	headCountUnit = 1 << 24
+	// From its low bits up, a head holds 1 plus the offset of the bucket's newest record, a Bloom filter of its tags,
+	// and its record count up to maxSharedDepth. The filter saves a query most cache misses in the records.
+	headFilterUnit = 2 * generationBytes
+	headFilterBits = 6
+	headCountUnit  = headFilterUnit << headFilterBits
 	// A record is in the bucket of its reference, or in that of its reference and amount once the former has maxSharedDepth
 	// records. So payments of other amounts can neither hide a payment nor slow its query.
 	maxSharedDepth = 16
@@ -60,6 +63,8 @@ type saleRecord struct {
 	payment.Payment
 }
 
+func getFilterBit(hash uint64) uint32 { return headFilterUnit << (hash >> 32 % headFilterBits) }
+
 func (g *saleGeneration) getOverflowHead(hash, amount uint64) *uint32 {
 	return &g.heads[(hash+amount*(hash|1))>>48%generationBuckets]
 }
@@ -73,8 +78,8 @@ func (x *saleIndex) addPayment(hash uint64, added *lane.Payment) {
 	if *head/headCountUnit == maxSharedDepth {
 		head = newest.getOverflowHead(hash, added.Amount)
 	}
-	previous := *head % headCountUnit
-	*head = min(*head/headCountUnit+1, maxSharedDepth)*headCountUnit + uint32(len(newest.records)) + 1
+	previous, filter := *head%headFilterUnit, *head&(headCountUnit-headFilterUnit)|getFilterBit(hash)
+	*head = min(*head/headCountUnit+1, maxSharedDepth)*headCountUnit + filter + uint32(len(newest.records)) + 1
 	newest.records = newest.appendFields(binary.LittleEndian.AppendUint64(newest.records, hash>>32<<32|uint64(previous)), added)
 }
 
@@ -120,7 +125,7 @@ func (x *saleIndex) iterateRecords(hash, amount uint64) iter.Seq[saleRecord] {
 				heads[0] = *generation.getOverflowHead(hash, amount)
 			}
 			for _, head := range heads {
-				if !generation.yieldBucket(head, hash, amount, yield) {
+				if head&getFilterBit(hash) != 0 && !generation.yieldBucket(head, hash, amount, yield) {
 					return
 				}
 			}
@@ -129,7 +134,7 @@ func (x *saleIndex) iterateRecords(hash, amount uint64) iter.Seq[saleRecord] {
 }
 
 func (g *saleGeneration) yieldBucket(head uint32, hash, amount uint64, yield func(saleRecord) bool) bool {
-	for next := head % headCountUnit; next != 0; {
+	for next := head % headFilterUnit; next != 0; {
 		header, fields := binary.LittleEndian.Uint64(g.records[next-1:]), g.records[next-1+recordHeaderSize:]
 		if next = uint32(header); header>>32 != hash>>32 {
 			continue
