@@ -20,7 +20,7 @@ type Account struct {
 	// The zero values of an address without an account are never verified, because absence has no proof.
 	IsVerified bool               `json:"verified"`
 	Checkpoint payment.Checkpoint `json:"checkpoint,omitzero"`
-	// IsOutdated means that the gateway claims later payments, or that the checkpoint is over 13 s old by the device's clock.
+	// IsOutdated means that the gateway claims later payments, or that the checkpoint is over 13 s away from the device's clock.
 	IsOutdated bool `json:"outdated"`
 	// PendingCheckpoint, unless it is 0, will hold those later payments. It is the gateway's claim.
 	PendingCheckpoint uint64 `json:"pending_checkpoint,omitempty"`

@@ -58,6 +58,15 @@ func TestReplayedAccountProofIsReplacedOrMarked(t *testing.T) {
 	})
 }
 
+func TestCheckpointWithATimeInTheFutureIsNotCurrent(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		ahead := f.buildSnapshot(fakeEpoch-1, payment.Account{Balance: 1}, f.quorum)
+		ahead.header.TimeMillis += uint64(time.Hour.Milliseconds())
+		ahead.certificate = f.buildCertificate(&ahead.header, f.quorum)
+		f.requireProvenAccount(t, f.newClient(t, ahead.serveProofs(0), f.serveHonestly))
+	})
+}
+
 func TestAccountReadsOfOneClientNeverGoBack(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		c := f.newClient(t, f.getSnapshot("latest").serveProofs(0), f.serveHonestly)

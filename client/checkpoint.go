@@ -62,7 +62,7 @@ func (r *certifiedRoots) getHighestNumber() uint64 {
 }
 
 // GetLatestCheckpoint returns the newest certified checkpoint, verified. The open epoch is at least its number plus 3.
-// If it is over 13 s old by the device's clock, no gateway has proven a newer one within half of the timeout.
+// If it is over 13 s away from the device's clock, no gateway has proven a newer one within half of the timeout.
 func (c *Client) GetLatestCheckpoint(ctx context.Context) (payment.Checkpoint, error) {
 	header, err := c.fetchHeader(ctx, nil)
 	if err != nil {
@@ -95,8 +95,9 @@ func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Heade
 	})
 }
 
+// rankHeader distrusts a time in the future too: a gateway could otherwise replay a checkpoint of wrong clocks until that time.
 func rankHeader(header *ledger.Header) uint64 {
-	if time.Since(time.UnixMilli(int64(header.TimeMillis))) <= maxCheckpointAge {
+	if time.Since(time.UnixMilli(int64(header.TimeMillis))).Abs() <= maxCheckpointAge {
 		return conclusiveRank
 	}
 	return oldCheckpointRank + header.Number

@@ -55,8 +55,8 @@ func (c *Client) beginSale(ctx context.Context, fetchClaims claimSource) (SaleSt
 		return SaleStart{}, err
 	}
 	if rankHeader(header) != conclusiveRank {
-		age := time.Since(time.UnixMilli(int64(header.TimeMillis))).Round(time.Second)
-		return SaleStart{}, fmt.Errorf("the newest certified checkpoint is %v old by the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
+		age := time.Since(time.UnixMilli(int64(header.TimeMillis))).Abs().Round(time.Second)
+		return SaleStart{}, fmt.Errorf("the newest certified checkpoint is %v away from the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
 	}
 	start := SaleStart{Checkpoint: header.Number, BeganAt: time.Now().UTC()}
 	start.EarlierKeys, err = c.listSaleKeys(ctx, fetchClaims, start.getFirstEpoch())

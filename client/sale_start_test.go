@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -112,16 +111,13 @@ func TestOldCheckpointBeginsNoSale(t *testing.T) {
 		replay := routeRequests("/v1/checkpoints/", f.getSnapshot("latest").serveProofs(0), f.serveListedSale())
 		time.Sleep(time.Minute)
 		_, err := f.newClient(t, replay).BeginSale(t.Context(), waitedSale)
-		require.ErrorContains(t, err, "1m0s old")
+		require.ErrorContains(t, err, "1m0s away")
 		require.EqualValues(t, fakeEpoch+30, requireValue(f.newClient(t, replay, f.serveListedSale()).BeginSale(t.Context(), waitedSale)).Checkpoint)
 	})
 }
 
 // A gateway replays a checkpoint that formed an hour ago, while the validators' clocks were a day ahead. The second gateway is honest.
 func TestCheckpointOfAClockFaultBeginsNoLaterSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB421", "the sale begins at the replayed checkpoint") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		replayed := f.getSnapshot("latest")
 		replayed.header.TimeMillis = uint64(time.Now().Add(24 * time.Hour).UnixMilli())

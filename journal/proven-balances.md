@@ -30,6 +30,8 @@ A certified checkpoint is 4 to 6 s old, and programs read a balance right after 
 
 The first version let any gateway end that wait, so a hedge to a liar overruled an honest first gateway. Only the gateway that has made the claim can withdraw it now.
 
+It also took any time in the future as recent. Checkpoint times follow wrong clocks and can decrease again, so a liar could have replayed one such checkpoint for a day. The limit applies in both directions now.
+
 An old checkpoint and an absent account are marked results, not errors. An error would fail every read of a device whose clock is ahead, and every new shop before its first sale.
 Absence has no short proof, because keys are in the order of their creation.
 

@@ -13,7 +13,7 @@ export interface Account {
   /** The values are proven to be those of checkpoint. Otherwise they are a gateway's claim, as the zeros of an address without an account always are. */
   isVerified: boolean;
   checkpoint?: Checkpoint;
-  /** The gateway claims later payments, or the checkpoint is over 13 s old by the device's clock. */
+  /** The gateway claims later payments, or the checkpoint is over 13 s away from the device's clock. */
   isOutdated: boolean;
   /** The checkpoint that will hold those later payments, or 0. It is the gateway's claim. */
   pendingCheckpoint: number;

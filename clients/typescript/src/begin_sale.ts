@@ -28,7 +28,7 @@ export async function fetchPaidClaim(context: SubmissionContext, gateway: string
 export async function beginSale(reader: CheckpointReader, verifier: ClaimVerifier, fetchClaims: ClaimSource): Promise<SaleStart> {
   const header = await reader.getHeader();
   if (rankHeader(header) < Infinity) {
-    throw new Error(`the newest certified checkpoint is ${Math.round((Date.now() - header.timeMillis) / 1000)} s old by the clock of this device, so it cannot begin a sale`);
+    throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
   }
   const start: SaleStart = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };
   const earlierKeys = new Set<string>();

@@ -37,7 +37,7 @@ export class CertifiedRoots {
 }
 
 export function rankHeader({ timeMillis, checkpoint }: Header): number {
-  return Date.now() - timeMillis <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+  return Math.abs(Date.now() - timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
 }
 
 /** Polls url while its checkpoint is not certified yet. */

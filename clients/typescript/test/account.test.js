@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Network } from "../dist/index.js";
-import { certifyHeader, network, startGateways } from "./fixture.js";
+import { HEADER_TIME_MILLIS, certifyHeader, network, startGateways } from "./fixture.js";
+
+mock.method(Date, "now", () => HEADER_TIME_MILLIS);
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8"));
 const [{ address, account: { balance }, response }] = vectors.accounts;
@@ -43,7 +45,7 @@ test("no gateway can choose the balance", async (context) => {
 
 test("an old proof or a claim of no account is replaced or marked", async (context) => {
   const [replay, deny] = [serveProof({ timeMillis: Date.now() - 60_000 }), serveProof({}, { proof: undefined })];
-  assert.equal((await (await startClient(context, replay, deny, serveLate)).getAccount(address)).checkpoint.number, 8);
+  assert.equal((await (await startClient(context, replay, serveProof({ timeMillis: Date.now() + 60_000 }), deny, serveLate)).getAccount(address)).checkpoint.number, 8);
   const old = await (await startClient(context, deny, replay)).getAccount(address);
   assert.deepEqual([old.isVerified, old.isOutdated], [true, true]);
   const missing = await (await startClient(context, deny, serveNothing)).getAccount(address, 4000);

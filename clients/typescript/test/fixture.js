@@ -25,8 +25,8 @@ export function attestOutcome(id, status, validators, epochNumber = 7) {
   return [200, { payment_id: id, status, reason: status === "refused" ? "conflict" : undefined, epoch: epochNumber, attestations: Buffer.concat(parts).toString("base64") }];
 }
 
-/** It is ahead, so that a header stays recent on a busy machine. */
-export const HEADER_TIME_MILLIS = Date.now() + 600_000;
+/** Tests stop Date.now at this time, so that a header stays recent on a busy machine. */
+export const HEADER_TIME_MILLIS = Date.now();
 
 /** Returns a header with the roots and counts of template, and its certificate. number must be below 127. */
 export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64"), number = 7, timeMillis = HEADER_TIME_MILLIS, signerCount = 7 }) {

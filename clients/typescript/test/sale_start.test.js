@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { Client, computePaymentId, formatPayment } from "../dist/index.js";
 import { HEADER_TIME_MILLIS, attestOutcome, certifyHeader, network, payer, sale, startGateways } from "./fixture.js";
+
+mock.method(Date, "now", () => HEADER_TIME_MILLIS);
 
 const LATEST_NUMBER = 20;
 const signPayment = (fields) => payer.signPayment(network.id, { ...sale, expiresAt: 4e9, ...fields });
@@ -56,7 +58,7 @@ test("no gateway can pass an old payment off as a new one", async (context) => {
   claims.push(await createClaim(old, LATEST_NUMBER + 1, { epoch: LATEST_NUMBER + 2 }));
   await assert.rejects(client.waitForPayments(sale, { start, timeoutMillis: 2000 }), { name: "NoPaymentError" });
   await assert.rejects(client.submitPayment(old, sale, { start, timeoutMillis: 2000 }), { name: "OutcomeUnknownError" });
-  await assert.rejects((await startClient(context, [], Date.now() - 60_000)).beginSale(sale), /s old by the clock of this device/);
+  await assert.rejects((await startClient(context, [], Date.now() - 60_000)).beginSale(sale), /s away from the clock of this device/);
 });
 
 test("without a start, only a duplicate is a verified repeat", async (context) => {

@@ -22,7 +22,7 @@ export async function fetchPaidClaim(context, gateway, payment, signal) {
 export async function beginSale(reader, verifier, fetchClaims) {
     const header = await reader.getHeader();
     if (rankHeader(header) < Infinity) {
-        throw new Error(`the newest certified checkpoint is ${Math.round((Date.now() - header.timeMillis) / 1000)} s old by the clock of this device, so it cannot begin a sale`);
+        throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
     }
     const start = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };
     const earlierKeys = new Set();

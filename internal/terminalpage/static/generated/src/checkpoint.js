@@ -34,7 +34,7 @@ export class CertifiedRoots {
     }
 }
 export function rankHeader({ timeMillis, checkpoint }) {
-    return Date.now() - timeMillis <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+    return Math.abs(Date.now() - timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
 }
 export async function awaitCertified(url, signal) {
     for (;;) {
