@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
@@ -54,16 +55,20 @@ func (c *Client) GetCertifiedAccount(ctx context.Context, address payment.Addres
 
 // GetUnverifiedAccount returns the first gateway's claim of the current account. An honest one counts every payment that was final 1 s earlier.
 func (c *Client) GetUnverifiedAccount(ctx context.Context, address payment.Address) (Account, error) {
-	return queryPreferred(ctx, c, maxFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
+	return queryPreferred(ctx, c, getAccountFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
 		claim, err := c.fetchAccount(ctx, gateway, address)
 		return Account{Account: claim, Gateway: gateway}, conclusiveRank, err
 	})
 }
 
+func getAccountFallbackWait(account Account) time.Duration {
+	return selectFallbackWait(account.IsVerified && !account.IsOutdated)
+}
+
 // queryAccountProof also waits for earlier.PendingCheckpoint, unless the gateway that has claimed it withdraws the claim.
 func (c *Client) queryAccountProof(ctx context.Context, address payment.Address, minCheckpoint uint64, earlier Account) (Account, error) {
 	minCheckpoint, awaitedCheckpoint := max(minCheckpoint, c.certified.getHighestNumber()), earlier.PendingCheckpoint
-	return queryPreferred(ctx, c, maxFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
+	return queryPreferred(ctx, c, getAccountFallbackWait, func(ctx context.Context, gateway string) (Account, uint64, error) {
 		number := minCheckpoint
 		if gateway != earlier.Gateway {
 			number = max(number, awaitedCheckpoint)
@@ -96,7 +101,7 @@ func (c *Client) verifyAccountProof(ctx context.Context, gateway string, address
 	}
 	rank, isPending := rankHeader(header), response.PendingCheckpoint != 0
 	account := Account{
-		IsOutdated: isPending || rank != conclusiveRank, PendingCheckpoint: min(response.PendingCheckpoint, header.Number+maxPendingDistance), Gateway: gateway,
+		IsOutdated: isPending || !isRecent(header), PendingCheckpoint: min(response.PendingCheckpoint, header.Number+maxPendingDistance), Gateway: gateway,
 	}
 	if len(response.Proof) == 0 && isPending {
 		return account, pendingAccountRank, nil

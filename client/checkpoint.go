@@ -19,6 +19,8 @@ const (
 	maxCheckpointAge = DefaultTimeout + maxClockOffset
 	// maxFallbackWait limits the wait for a newer checkpoint, or for the proof of an account that a gateway denies.
 	maxFallbackWait = DefaultTimeout / 2
+	// recentFallbackWait replaces maxFallbackWait after a checkpoint that is recent only by its time, so that three more gateways are asked.
+	recentFallbackWait = 3 * queryHedgeDelay
 	// maxCachedRootCount bounds the memory of certifiedRoots.
 	maxCachedRootCount = 1024
 )
@@ -77,7 +79,8 @@ func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Heade
 	if number != nil {
 		name, fetchProof = strconv.FormatUint(*number, 10), fetchJSON[payment.CheckpointProof]
 	}
-	return queryPreferred(ctx, c, maxFallbackWait, func(ctx context.Context, gateway string) (*ledger.Header, uint64, error) {
+	getMaxWait := func(header *ledger.Header) time.Duration { return selectFallbackWait(isRecent(header)) }
+	return queryPreferred(ctx, c, getMaxWait, func(ctx context.Context, gateway string) (*ledger.Header, uint64, error) {
 		response, err := fetchProof(ctx, c, gateway+"/v1/checkpoints/"+name+"/proof?header_only=true")
 		if err != nil {
 			return nil, 0, err
@@ -95,9 +98,25 @@ func (c *Client) fetchHeader(ctx context.Context, number *uint64) (*ledger.Heade
 	})
 }
 
-// rankHeader distrusts a time in the future too: a gateway could otherwise replay a checkpoint of wrong clocks until that time.
+func measureAge(unixMillis uint64) time.Duration {
+	return time.Since(time.UnixMilli(int64(unixMillis)))
+}
+
+// isRecent reports whether header counts as current if no gateway proves a later one. The time floor lags after an outage.
+func isRecent(header *ledger.Header) bool {
+	return rankHeader(header) == conclusiveRank || measureAge(header.TimeMillis).Abs() <= maxCheckpointAge
+}
+
+func selectFallbackWait(hasRecentProof bool) time.Duration {
+	if hasRecentProof {
+		return recentFallbackWait
+	}
+	return maxFallbackWait
+}
+
+// rankHeader uses the time floor, because an old checkpoint whose clocks were ahead can have any time (R11).
 func rankHeader(header *ledger.Header) uint64 {
-	if time.Since(time.UnixMilli(int64(header.TimeMillis))).Abs() <= maxCheckpointAge {
+	if measureAge(header.GetTimeFloorMillis(1)).Abs() <= maxCheckpointAge {
 		return conclusiveRank
 	}
 	return oldCheckpointRank + header.Number
@@ -145,8 +164,8 @@ func (c *Client) certifyHeader(ctx context.Context, gateway string, header *ledg
 }
 
 // queryPreferred asks one gateway after another, and returns the first answer with conclusiveRank. After an answer with a
-// lower rank, the other gateways get half of the remaining time, up to maxWait, and the answer with the highest rank is the result.
-func queryPreferred[T any](ctx context.Context, c *Client, maxWait time.Duration, fetch func(ctx context.Context, gateway string) (value T, rank uint64, err error)) (T, error) {
+// lower rank, the other gateways get half of the remaining time, up to getMaxWait of it, and the answer with the highest rank is the result.
+func queryPreferred[T any](ctx context.Context, c *Client, getMaxWait func(T) time.Duration, fetch func(ctx context.Context, gateway string) (value T, rank uint64, err error)) (T, error) {
 	type rankedValue struct {
 		value T
 		rank  uint64
@@ -169,11 +188,9 @@ func queryPreferred[T any](ctx context.Context, c *Client, maxWait time.Duration
 			return answer.value.value, nil
 		case answer.value == nil:
 			failure = chooseCause(failure, answer.err)
-		case best == nil:
+		case best == nil || answer.value.rank > best.rank:
 			deadline, _ := ctx.Deadline()
-			time.AfterFunc(min(time.Until(deadline)/2, maxWait), cancel)
-			best = answer.value
-		case answer.value.rank > best.rank:
+			time.AfterFunc(min(time.Until(deadline)/2, getMaxWait(answer.value.value)), cancel)
 			best = answer.value
 		}
 	}

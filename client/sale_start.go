@@ -54,7 +54,7 @@ func (c *Client) beginSale(ctx context.Context, fetchClaims claimSource) (SaleSt
 	if err != nil {
 		return SaleStart{}, err
 	}
-	if rankHeader(header) != conclusiveRank {
+	if !isRecent(header) {
 		age := time.Since(time.UnixMilli(int64(header.TimeMillis))).Abs().Round(time.Second)
 		return SaleStart{}, fmt.Errorf("the newest certified checkpoint is %v away from the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
 	}
@@ -68,7 +68,8 @@ func (c *Client) listSaleKeys(ctx context.Context, fetchClaims claimSource, minE
 	var mutex sync.Mutex
 	var keys []payment.ID
 	reader, answerCount := saleReader{client: c}, 0
-	return queryPreferred(ctx, c, queryHedgeDelay, func(ctx context.Context, gateway string) ([]payment.ID, uint64, error) {
+	getMaxWait := func([]payment.ID) time.Duration { return queryHedgeDelay }
+	return queryPreferred(ctx, c, getMaxWait, func(ctx context.Context, gateway string) ([]payment.ID, uint64, error) {
 		reported, err := fetchClaims(ctx, gateway, minEpoch)
 		for index := 0; index < len(reported) && err == nil; index++ {
 			err = reader.verifyPacedClaim(ctx, &reported[index])

@@ -120,11 +120,18 @@ func TestOldCheckpointBeginsNoSale(t *testing.T) {
 func TestCheckpointOfAClockFaultBeginsNoLaterSale(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		replayed := f.getSnapshot("latest")
+		replayed.header.UpgradeNumber, replayed.header.TimeFloorMillis = 1, replayed.header.TimeMillis
 		replayed.header.TimeMillis = uint64(time.Now().Add(24 * time.Hour).UnixMilli())
 		replayed.certificate = f.buildCertificate(&replayed.header, f.quorum)
+		replay := routeRequests("/v1/checkpoints/", replayed.serveProofs(0), f.serveListedSale())
 		time.Sleep(time.Hour)
-		c := f.newClient(t, routeRequests("/v1/checkpoints/", replayed.serveProofs(0), f.serveListedSale()), f.serveListedSale())
-		require.Greater(t, requireValue(c.BeginSale(t.Context(), waitedSale)).Checkpoint, replayed.header.Number, "the sale begins at the replayed checkpoint")
+		_, err := f.newClient(t, replay).BeginSale(t.Context(), waitedSale)
+		require.ErrorContains(t, err, "23h0m0s away")
+		for _, delay := range []time.Duration{0, 23 * time.Hour} { // After the second delay, the replayed time equals the real time.
+			time.Sleep(delay)
+			c := f.newClient(t, replay, f.serveListedSale())
+			require.Greater(t, requireValue(c.BeginSale(t.Context(), waitedSale)).Checkpoint, replayed.header.Number, "the sale begins at the replayed checkpoint")
+		}
 	})
 }
 
@@ -146,5 +153,17 @@ func TestPresentedPaymentWithoutAReferencePaysOneSale(t *testing.T) {
 			_, err := c.Submit(t.Context(), &fare, ExpectRequest(fare.GetRequest()).WithStart(requireValue(c.BeginSaleFor(t.Context(), &fare.Payment))))
 			require.ErrorIs(t, err, expected)
 		}
+	})
+}
+
+func TestSilentGatewayDelaysACheckpointBrieflyAfterAnOutage(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		latest, startTime := f.getSnapshot("latest"), time.Now()
+		latest.header.UpgradeNumber, latest.header.TimeFloorMillis = 1, uint64(startTime.Add(-time.Hour).UnixMilli())
+		latest.certificate = f.buildCertificate(&latest.header, f.quorum)
+		c := f.newClient(t, routeRequests("/v1/checkpoints/", latest.serveProofs(0), f.serveListedSale()),
+			func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		require.Equal(t, latest.header.Number, requireValue(c.GetLatestCheckpoint(t.Context())).Number)
+		require.Equal(t, recentFallbackWait, time.Since(startTime))
 	})
 }

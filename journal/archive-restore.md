@@ -28,6 +28,9 @@ whenever an operator empties a data directory and keeps its archive ([KB126](bug
 - **That vouch would then still hold.** The restored checkpoints contain those validators' own votes, which marks their disks stale again (R13). That is right, so the procedure says to repeat the command.
 - **An archive of format 2 could restore all that it holds.** Its last checkpoint has no proof ([argument](../docs/safety.md#restores-from-an-archive)). Dropping it automatically would be a silent loss, so `archive discard-unproven` exports its payments first.
   The remaining image is between the intervals. State sync tries such an image once, and only without another offer, because a liar can hold one that nobody else has.
+- **The approvals would guard the archive until the restore.** The [review](review-vetoes-clocks-restore.md) showed two gaps. Without the mark of lost votes, the validator resumed before the restore (KB422).
+  The start now waits for the archive, which also makes a vouch ineffective. A stale mark at that moment was not needed, since the restore sets it. The command `vouch` cannot decide this, because peers can still supply the checkpoints.
+  And only a replica answered requests (KB423), so the host now answers whenever none runs. The cost is that a validator with an archive votes only once that has opened or failed.
 
 ## Measurements
 
@@ -58,7 +61,6 @@ The added bytes are the bundles, which are pruned. The restart times follow the 
 ## Limits
 
 - A validator serves a peer at most 16 GiB / n, so a large network copies the image as a file. No restore with over 20 validators was run.
-- A validator answers no approval request while it restores. A quorum that is vouched for and started within that time, against step 2, takes it for offline after 10 s.
 - Restored validators know only the outcomes after the image, as after a state sync. A second signature of a request that was settled before it is not paid, and stays `pending`.
 
 ## Tests

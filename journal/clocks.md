@@ -48,6 +48,24 @@ These are single runs of `voltra-lab promises` with 10 validators on 4 shared co
 So did a variant that restarted all validators with clocks a day ahead, and 20 s later with right ones. No payment was final for 20.9 s, none was refused without a cause, and the p99 then returned to 0.3 s.
 The period of 24 hours is tested only in virtual time.
 
+## Corrections after the review
+
+The [review](review-vetoes-clocks-restore.md) found three results that still relied on a revocable time. The options that were not chosen were compared by reasoning, and not built.
+
+| Bug | Option | Verdict |
+|---|---|---|
+| KB420, statements | Divide periods by the floor | One header for each bound. But with all clocks right, a day's statement after an outage of an hour would lack its first hour |
+| | Probe later headers at doubling distances | Few requests, but a second fault or an outage can cover the probes |
+| | **The last passage of the time, verified until the floor reaches it** | Each instant has one bound, and dates stay right after an outage. It costs a request for each checkpoint of the lag, 1,800 for an hour (calculated), and a period closes late by the lag |
+| KB421, recent checkpoints | Reject only a future time | One lying gateway still succeeds when the real time passes it |
+| | Require a recent floor | No sale could begin for a day after an outage |
+| | **Only the floor is conclusive, and a recent time shortens the wait for others to 0.9 s** | With the usual wait, a silent gateway would have cost each request 5 s for that day |
+| KB426, paused hosts | Forget the members' clocks at a step | A minority whose clocks step would then report its wrong time |
+| | **Only votes ignore the clocks from before a step** | Such a minority withholds votes until a report has compared new clocks, normally the second |
+
+KB425 stays open: both proposed fixes need a new command or stored state. The command would also end KB34 for wall clocks, but refusals would then lag after every outage until most operators act.
+For KB330, the review proposes the second option of [its entry](bugs/kb330-false-lock-after-outage.md), which would lose final payments after undetected rollbacks that are kept today.
+
 ## Replaced tests
 
 | Test | Reason | Replacement |
@@ -57,3 +75,5 @@ The period of 24 hours is tested only in virtual time.
 | `TestExpiredPaymentIsNotFinalWhileAJumpIsDelayed` | The same | `TestFaultyBatcherChargesNoExpiredPaymentAfterAnOutage`, with the same clocks and a batcher in place of the gateway |
 | `TestRestartedValidatorOpposesAnExpiredPaymentButNotItsVoid` | The same | That test, whose first batches precede any report, and `TestOutageDelaysARefusalAsExpiredButNoCancellation` |
 | `TestReplacedReportOmitsAContradictedJump` | It had a wrong majority | `TestReplacedReportHasTheNetworkClock`, with a minority that is most of the reports |
+| `TestFaultyBatcherChargesNoExpiredPaymentAfterAPauseOfAllGuests` | Its idle replicas skipped the tick, and got the batch without any time after the pause | It runs that tick. A mutation shows that it fails without the fix |
+| `TestWrongClocksMoveNoOtherDate`, and the chains of `storagetest` | Their times preceded the genesis, or their floor never advanced | The same expectations, with the floors of running validators |

@@ -1,7 +1,7 @@
 # Review of the vetoes, the clocks, the restore and the phases
 
 A model that wrote none of this code reviewed 583932b..99e8600. The verdicts and tests are model-labelled. Each finding has a test that is expected to fail.
-"Holds" means that reading the code against the argument found no counterexample. None of the proposed fixes was built.
+"Holds" means that reading the code against the argument found no counterexample. None of the proposed fixes was built for the review. [clocks.md](clocks.md#corrections-after-the-review) and [archive-restore.md](archive-restore.md#wrong-guesses) have the later ones.
 
 | Item | Verdict |
 |---|---|

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,6 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/recovery"
 )
@@ -36,11 +36,9 @@ func (b *restoreBlocker) Write(line []byte) (int, error) {
 }
 
 func TestVouchDuringARestoreReplacesNoArchivedCheckpoint(t *testing.T) {
-	t.Setenv(runMainVariable, "")
-	if knownbug.ExpectFailure(t, "KB423", "an archived checkpoint is replaced") {
-		return
-	}
-	t.Setenv(runMainVariable, "1") // Without it, each validator process would run all tests.
+	// A validator process ends with the thread that has started it, and node.Run ends a thread. So this test is not parallel either.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	f, all := startArchiveFixture(t), []int{0, 1, 2, 3, 4}
 	f.waitUntilArchived(3)
 	f.KillValidators(all...)

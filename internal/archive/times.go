@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
+	"slices"
 	"sort"
 	"time"
 
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -25,30 +26,38 @@ func (a *Archive) readTime(number uint64) (time.Time, error) {
 	return convertMillis(binary.BigEndian.Uint64(value)), nil
 }
 
-// FindCheckpoint returns the covered checkpoint at which the time reaches instant. Wrong clocks can make that happen repeatedly (R11).
-// It then returns the one that leaves the fewest checkpoints on the wrong side of instant, so a past error of the clocks moves no other date.
-func (a *Archive) FindCheckpoint(instant time.Time) (number uint64, err error) {
-	return runGuarded(a.lifetime, a, func() (uint64, error) { return a.searchTimes(instant) })
+func (a *Archive) readHeader(number uint64) (*ledger.Header, error) {
+	row, err := a.readSnapshotRow(number)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := ledger.DecodeManifest(a.options.Genesis, a.options.Accounts, row.manifest)
+	if err != nil {
+		return nil, err
+	}
+	return manifest.GetHeader(), nil
 }
 
-func (a *Archive) searchTimes(instant time.Time) (number uint64, err error) {
+// FindCheckpoint returns the covered checkpoint that follows the last one before instant, by statement.GetCheckpointTime.
+// The result is final once the time floor has reached instant (R11).
+func (a *Archive) FindCheckpoint(instant time.Time) (number uint64, err error) {
 	coverage := a.GetCoverage()
-	sortedRanges, err := a.splitAtTimeDecreases(coverage.Ranges)
-	// The score of a checkpoint is the number of earlier ones with a time before instant, minus that of the other earlier ones.
-	score, bestScore := 0, math.MinInt
-	for _, sorted := range sortedRanges {
+	sortedRanges, err := runGuarded(a.lifetime, a, func() ([]statement.Range, error) { return a.splitAtTimeDecreases(coverage.Ranges) })
+	for _, sorted := range slices.Backward(sortedRanges) {
 		count := int(sorted.LastCheckpoint - sorted.FirstCheckpoint + 1)
 		offset := sort.Search(count, func(offset int) bool {
-			checkpointTime, readErr := a.readTime(sorted.FirstCheckpoint + uint64(offset))
+			header, readErr := a.readHeader(sorted.FirstCheckpoint + uint64(offset))
 			err = cmp.Or(err, readErr)
-			return !checkpointTime.Before(instant)
+			return readErr == nil && !statement.GetCheckpointTime(header).Before(instant)
 		})
-		if offset < count && score+offset > bestScore {
-			number, bestScore = sorted.FirstCheckpoint+uint64(offset), score+offset
+		if offset < count {
+			number = sorted.FirstCheckpoint + uint64(offset)
 		}
-		score += offset - (count - offset)
+		if offset > 0 {
+			break
+		}
 	}
-	if err == nil && bestScore < score {
+	if err == nil && number == 0 {
 		return 0, fmt.Errorf("%w: their time has not reached %s; %s", statement.ErrNotCovered, instant.Format(time.RFC3339), coverage)
 	}
 	return number, err

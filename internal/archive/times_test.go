@@ -14,7 +14,7 @@ import (
 func TestWrongClocksMoveNoOtherDate(t *testing.T) {
 	for name, test := range map[string]struct {
 		timesSeconds    []uint64
-		expectedNumbers map[int64]uint64 // The keys are Unix seconds. The value 0 stands for statement.ErrNotCovered.
+		expectedNumbers map[int64]uint64 // The keys are seconds since the genesis. The value 0 stands for statement.ErrNotCovered.
 	}{
 		"repeated": {[]uint64{10, 20, 20, 20, 50}, map[int64]uint64{20: 2, 21: 5, 51: 0}},
 		"ahead":    {[]uint64{10, 20, 30, 40, 900, 60, 70, 80, 90}, map[int64]uint64{15: 2, 45: 5, 75: 8, 85: 9, 500: 0}},
@@ -23,11 +23,14 @@ func TestWrongClocksMoveNoOtherDate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			archive := openArchive(t, newSmallChain(t, 0), vfs.NewMem(), "/archive")
 			archive.archiveThrough(t, 0)
-			for _, timeSeconds := range append(test.timesSeconds, 0) { // The last checkpoint is not covered.
-				archive.applyInput(t, ledger.Input{TimeMillis: 1000 * timeSeconds})
+			genesisMillis := archive.chain.Genesis.TimeMillis
+			var floorMillis uint64
+			for index, timeSeconds := range append(test.timesSeconds, 0) { // The last checkpoint is not covered.
+				floorMillis = max(floorMillis, 1000*min(timeSeconds, 10*uint64(index+1)))
+				archive.applyInput(t, ledger.Input{TimeMillis: genesisMillis + 1000*timeSeconds, TimeFloorMillis: genesisMillis + floorMillis, UpgradesHeader: true})
 			}
 			for seconds, expected := range test.expectedNumbers {
-				number, err := archive.FindCheckpoint(time.Unix(seconds, 0))
+				number, err := archive.FindCheckpoint(time.UnixMilli(int64(genesisMillis) + 1000*seconds))
 				require.Equal(t, expected, number, "second %d: %v", seconds, err)
 				if expected == 0 {
 					require.ErrorIs(t, err, statement.ErrNotCovered)

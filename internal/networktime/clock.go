@@ -31,9 +31,22 @@ type Clock struct {
 	timeline
 	// toleratedCount members of a sample can be faulty, so their clocks alone correct nothing.
 	toleratedCount int
-	peerOrigins    map[protocol.ValidatorIndex]originRange
+	peerClocks     map[protocol.ValidatorIndex]peerClock
 	permitted      originRange
+	// permittedSinceStep ignores the peers' clocks that were requested before steppedAt.
+	permittedSinceStep originRange
+	// wallOrigin is the origin of the wall clock at the last CompareWithPeers, and steppedAt is the last such call after a forward step.
+	wallOrigin int64
+	steppedAt  time.Time
 }
+
+type peerClock struct {
+	originRange
+	requestedAt time.Time
+}
+
+// maxDriftMillis is the largest advance of the wall clock's origin that is no step. It is the resolution of expires_at.
+const maxDriftMillis = 1000
 
 // originRange contains the origin of a clock, whatever the delays of the messages.
 type originRange struct{ earliest, latest int64 }
@@ -42,38 +55,70 @@ var unboundedRange = originRange{math.MinInt64, math.MaxInt64}
 
 // NewClock returns a Clock without the clocks of peers.
 func NewClock(now time.Time, parameters *params.Parameters) *Clock {
-	return &Clock{timeline{now}, parameters.SampleSize - parameters.Alpha, map[protocol.ValidatorIndex]originRange{}, unboundedRange}
+	return &Clock{
+		timeline: timeline{now}, wallOrigin: now.UnixMilli(), toleratedCount: parameters.SampleSize - parameters.Alpha,
+		peerClocks: map[protocol.ValidatorIndex]peerClock{}, permitted: unboundedRange, permittedSinceStep: unboundedRange,
+	}
+}
+
+func (c *Clock) computeWallOrigin(now time.Time) int64 {
+	return c.computeOrigin(now, now.UnixMilli())
 }
 
 // RecordPeerClock records that peer has read unixMillis from its wall clock between requestedAt and now.
 func (c *Clock) RecordPeerClock(now time.Time, peer protocol.ValidatorIndex, requestedAt time.Time, unixMillis int64) {
-	c.peerOrigins[peer] = originRange{earliest: c.computeOrigin(now, unixMillis), latest: c.computeOrigin(requestedAt, unixMillis)}
+	origins := originRange{earliest: c.computeOrigin(now, unixMillis), latest: c.computeOrigin(requestedAt, unixMillis)}
+	c.peerClocks[peer] = peerClock{origins, requestedAt}
 }
 
 // ForgetPeerClocks must follow a suspend of the host, during which the monotonic clock has stopped.
 func (c *Clock) ForgetPeerClocks() {
-	clear(c.peerOrigins)
-	c.permitted = unboundedRange
+	clear(c.peerClocks)
+	c.permitted, c.permittedSinceStep = unboundedRange, unboundedRange
 }
 
 // CompareWithPeers limits the clock to the times that no majority is entirely before or after. The majority is among
 // this validator and those of peers with a recorded clock, and must exceed toleratedCount.
-func (c *Clock) CompareWithPeers(peers []protocol.ValidatorIndex) {
+func (c *Clock) CompareWithPeers(now time.Time, peers []protocol.ValidatorIndex) {
+	if c.hasNewStep(now) {
+		c.steppedAt = now
+	}
+	c.wallOrigin = c.computeWallOrigin(now)
+	c.permitted, c.permittedSinceStep = c.computeLimits(peers, time.Time{}), c.computeLimits(peers, c.steppedAt)
+}
+
+func (c *Clock) hasNewStep(now time.Time) bool {
+	return c.computeWallOrigin(now)-c.wallOrigin > maxDriftMillis
+}
+
+// computeLimits ignores the clocks that were requested before minRequestTime.
+func (c *Clock) computeLimits(peers []protocol.ValidatorIndex, minRequestTime time.Time) originRange {
 	var earliest, latest []int64
 	for _, peer := range peers {
-		if origins, isKnown := c.peerOrigins[peer]; isKnown {
-			earliest, latest = append(earliest, origins.earliest), append(latest, origins.latest)
+		if clock, isKnown := c.peerClocks[peer]; isKnown && !clock.requestedAt.Before(minRequestTime) {
+			earliest, latest = append(earliest, clock.earliest), append(latest, clock.latest)
 		}
 	}
-	c.permitted = unboundedRange
-	if minorityCount := max(c.toleratedCount, (len(latest)+1)/2); minorityCount < len(latest) {
-		slices.Sort(earliest)
-		slices.Sort(latest)
-		c.permitted = originRange{earliest: earliest[len(earliest)-1-minorityCount], latest: latest[minorityCount]}
+	minorityCount := max(c.toleratedCount, (len(latest)+1)/2)
+	if minorityCount >= len(latest) {
+		return unboundedRange
 	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return originRange{earliest: earliest[len(earliest)-1-minorityCount], latest: latest[minorityCount]}
 }
 
 // ReadMillis returns the Unix time that is nearest to the wall clock within the limits of the last CompareWithPeers.
 func (c *Clock) ReadMillis(now time.Time) uint64 {
-	return c.computeReading(now, min(max(c.computeOrigin(now, now.UnixMilli()), c.permitted.earliest), c.permitted.latest))
+	return c.computeReading(now, min(max(c.computeWallOrigin(now), c.permitted.earliest), c.permitted.latest))
+}
+
+// ReadLatestMillis is ReadMillis, except that a forward step of the wall clock holds until later clocks of peers contradict it.
+// Such a step can be the end of a pause of the monotonic clock, which the earlier clocks of peers then lack.
+func (c *Clock) ReadLatestMillis(now time.Time) uint64 {
+	origin := c.computeWallOrigin(now)
+	if !c.hasNewStep(now) {
+		origin = min(origin, c.permittedSinceStep.latest)
+	}
+	return max(c.ReadMillis(now), c.computeReading(now, origin))
 }

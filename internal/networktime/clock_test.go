@@ -33,7 +33,7 @@ func newClockWithPeers(peerLeads []time.Duration, replyDelay time.Duration) *Clo
 	for peer, lead := range peerLeads {
 		clock.RecordPeerClock(startTime.Add(replyDelay), protocol.ValidatorIndex(peer), startTime, startTime.Add(lead).UnixMilli())
 	}
-	clock.CompareWithPeers(slices.Collect(maps.Keys(clock.peerOrigins)))
+	clock.CompareWithPeers(startTime, slices.Collect(maps.Keys(clock.peerClocks)))
 	return clock
 }
 

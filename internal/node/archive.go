@@ -23,7 +23,7 @@ import (
 // maxArchiveLag is the number of checkpoints, about a minute, by which a healthy archive can trail its validator.
 const maxArchiveLag = 30
 
-// openArchive opens and serves the archive if the validator runs in archive mode. Voting does not wait for it.
+// openArchive opens and serves the archive if the validator runs in archive mode. Voting starts once it has opened or failed (R16).
 func (n *node) openArchive(accounts *ledger.GenesisAccounts) (closeArchive func() error, err error) {
 	directory := n.options.Config.Storage.ArchiveDirectory
 	if directory == "" {

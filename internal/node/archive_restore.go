@@ -8,11 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/storage"
 )
 
@@ -29,10 +29,15 @@ func (n *node) getArchivedNumber() uint64 {
 	if n.archive == nil {
 		return 0
 	}
-	if n.archive.CheckAvailable() != nil {
-		return math.MaxUint64
+	isAvailable := n.archive.CheckAvailable() == nil
+	switch health := n.archive.GetHealth(); {
+	case isAvailable:
+		return health.LastCheckpoint
+	case health.Failure != nil:
+		return recovery.ArchiveFailed
+	default:
+		return recovery.ArchiveOpening
 	}
-	return n.archive.GetHealth().LastCheckpoint
 }
 
 // watchArchive returns a context that also ends once the data directory needs restoreFromArchive.

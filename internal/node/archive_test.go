@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,6 +9,7 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
+	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
@@ -27,7 +27,7 @@ func TestDiagnosisNamesAnArchiveThatBlocksARecovery(t *testing.T) {
 func TestUnavailableArchiveCanHoldAnyCheckpoint(t *testing.T) {
 	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 1, WalletCount: 1}, 0)
 	n := &node{archive: archive.New(archive.Options{Directory: "/archive", Genesis: chain.Genesis, FS: errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected)})}
-	require.Equal(t, uint64(math.MaxUint64), n.getArchivedNumber(), "while it opens")
+	require.Equal(t, recovery.ArchiveOpening, n.getArchivedNumber(), "while it opens")
 	require.Error(t, n.archive.Open())
-	require.Equal(t, uint64(math.MaxUint64), n.getArchivedNumber(), "after a failure")
+	require.Equal(t, recovery.ArchiveFailed, n.getArchivedNumber(), "after a failure")
 }

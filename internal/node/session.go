@@ -37,6 +37,11 @@ type session struct {
 // runSessions runs one session, and another after each state sync or restore from the archive.
 func (n *node) runSessions(ctx context.Context) (err error) {
 	configuration := n.options.Config
+	if configuration.Storage.ArchiveDirectory != "" {
+		n.approvals.transport = n.transport
+	}
+	n.approvals.startReading()
+	defer n.approvals.stopReading()
 	accounts, err := accountfile.Open(n.Genesis, configuration.GenesisPath, configuration.Storage.CacheDirectory, n.getProgressOutput())
 	if err != nil {
 		return fmt.Errorf("load the genesis accounts: %w", err)
@@ -115,7 +120,9 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		wal:       startWALWriter(s.store, n.observeSync),
 		delays:    n.metrics.delays,
 	}
+	n.approvals.stopReading()
 	err = loop.run(ctx)
+	n.approvals.startReading()
 	n.threads.restoreMaxCount()
 	n.health.setUnavailable("the replica has stopped")
 	s.publisher.stop()
@@ -178,11 +185,14 @@ func (s *session) syncState(ctx context.Context) error {
 	client := statesync.NewClient(statesync.ClientConfig{
 		Store: s.store, Genesis: n.Genesis, Self: n.Self, Keyring: n.keyring, Send: n.transport.Send, Logger: n.logger,
 	})
+	n.approvals.stopReading()
+	defer n.approvals.startReading()
 	result := make(chan error, 1)
 	go func() { result <- client.Run(ctx) }()
 	for {
 		select {
 		case batch := <-n.transport.Receive():
+			n.approvals.answerRequests(batch)
 			now := time.Now()
 			for _, received := range batch {
 				if isForReplica := s.routeMessage(now, received); !isForReplica {

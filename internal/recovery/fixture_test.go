@@ -70,6 +70,7 @@ func (f *fixture) startMachine(config Config) {
 	config.Random, config.Reservations = rand.New(rand.NewPCG(uint64(f.now.UnixNano()), 0)), f.store.reservations
 	var err error
 	f.Machine, err = New(f.now, config, Env{
+		GetArchivedNumber:     func() uint64 { return 0 },
 		GetTime:               func() time.Time { return f.now },
 		GetHeader:             func() *ledger.Header { return &f.header },
 		GetHighestCertificate: func() HighestCertificate { return f.highest },

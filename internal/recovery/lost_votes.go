@@ -117,9 +117,19 @@ func (m *Machine) requestApprovals(now time.Time) {
 	}
 }
 
+func decodeApprovalRequest(message []byte) (epoch uint64, isValid bool) {
+	reader := wire.NewReader(message)
+	kind, epoch := wire.Kind(reader.ReadUint8()), reader.ReadUvarint()
+	return epoch, kind == checkpoint.KindApprovalRequest && reader.Finish() == nil
+}
+
+func encodeApproval(epoch uint64, answer Approval) []byte {
+	message := wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), answer.IsRequired), answer.CanExpire)
+	return append(message, answer.ProposalHash[:]...)
+}
+
 func (m *Machine) handleApprovalRequest(from protocol.ValidatorIndex, message []byte) {
-	reader := wire.NewReader(message[1:])
-	if epoch := reader.ReadUvarint(); reader.Finish() == nil {
+	if epoch, isValid := decodeApprovalRequest(message); isValid {
 		m.lostVotes.requestedEpochs[from] = epoch
 	}
 }
@@ -141,16 +151,9 @@ func (m *Machine) answerApprovalRequests(now time.Time) {
 		epoch := requestedEpochs[peer]
 		// A second certificate of an epoch would fork the chain.
 		isRequired := epoch <= m.getHighestNumber() || m.isArchived(epoch) || (isSurvivor && epoch <= m.getOpenEpoch())
-		answer := wire.AppendBool(wire.AppendBool(wire.NewMessage(checkpoint.KindApproval, epoch), isRequired), canExpire)
-		m.config.Actions.Send(append(answer, proposalHash[:]...), peer)
+		m.config.Actions.Send(encodeApproval(epoch, Approval{IsRequired: isRequired, CanExpire: canExpire, ProposalHash: proposalHash}), peer)
 	}
 	clear(requestedEpochs)
-}
-
-// isArchived reports whether this validator's archive, which can outlast its data directory, can have the checkpoint of epoch.
-// The host restores such a checkpoint, so no recovery may form another one.
-func (m *Machine) isArchived(epoch uint64) bool {
-	return epoch <= m.env.GetArchivedNumber()
 }
 
 func (m *Machine) handleApproval(now time.Time, from protocol.ValidatorIndex, message []byte) {

@@ -47,6 +47,9 @@ func (m *Machine) tickFollower(now time.Time) {
 	if !m.canStore() || m.isWritingMark() {
 		return
 	}
+	if m.isBehindArchive() {
+		return
+	}
 	m.tickCosigning(now)
 	if m.resumeNumber == 0 && m.counts.votingCount >= m.countNormalPathReplies() {
 		m.resumeNumber = m.counts.highestVoting + BindingEpochCount
@@ -136,6 +139,8 @@ func (m *Machine) DescribeWait() string {
 	switch {
 	case m.isVoting():
 		return ""
+	case m.isBehindArchive():
+		return m.describeArchiveWait()
 	case m.isTestOpen() && (m.resumeNumber == 0 || m.isCertificateOverdue(m.env.GetTime())):
 		return m.describeStaleTest()
 	case m.hasPassed() && !m.IsReserved(m.getHighestNumber()):

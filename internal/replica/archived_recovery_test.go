@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/recovery"
 )
 
@@ -38,6 +37,10 @@ func TestOnlyVouchedValidatorDoesNotReplaceArchivedCheckpoints(t *testing.T) {
 		number := n.replicas[1].header.Number
 		archivedNumber := number + 2
 		n.replicas[0].config.GetArchivedNumber = func() uint64 { return archivedNumber }
+		n.runFor(40 * time.Second)
+		require.Equal(t, number, n.replicas[1].header.Number)
+
+		archivedNumber = recovery.ArchiveFailed
 		n.runFor(40 * time.Second)
 		require.Equal(t, number, n.replicas[1].header.Number)
 
@@ -81,9 +84,6 @@ func TestVouchedValidatorRequestsTheImageOfARestoredPeer(t *testing.T) {
 // All data directories are rolled back undetected, and every quorum needs validator 0, whose archive is not.
 // The test ends before the 10 s after which the host restores a data directory.
 func TestValidatorBehindItsArchiveSignsNoOtherCheckpoint(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB422", "an archived checkpoint is replaced") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	var images []*testDisk
 	for _, disk := range n.disks {
@@ -99,4 +99,21 @@ func TestValidatorBehindItsArchiveSignsNoOtherCheckpoint(t *testing.T) {
 	}
 	n.runFor(5 * time.Second)
 	require.Equal(t, number, n.replicas[0].header.Number, "an archived checkpoint is replaced")
+}
+
+func TestVouchSkipsNoRestoreFromAnArchive(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	clear(n.replicas[n.genesis.Parameters.Quorum:])
+	archivedNumber := recovery.ArchiveOpening
+	n.startValidator(0, markVouched, func(config *Config) { config.GetArchivedNumber = func() uint64 { return archivedNumber } })
+	machine := n.replicas[0]
+	n.runFor(2 * recovery.StalledNetworkTimeout)
+	require.Contains(t, machine.recovery.DescribeWait(), "the archive is opening")
+
+	archivedNumber = machine.header.Number + 1
+	n.runFor(2 * recovery.StalledNetworkTimeout)
+	require.Contains(t, machine.recovery.DescribeWait(), "the vouch is refused")
+
+	archivedNumber = recovery.ArchiveFailed
+	n.waitForCheckpoint(0, machine.header.Number+recovery.BindingEpochCount)
 }

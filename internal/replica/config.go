@@ -98,7 +98,7 @@ type Config struct {
 	FollowsStateSync bool
 	// IsArchive means that an image would leave a gap, so the replica asks for one only if the peers have pruned their logs.
 	IsArchive bool
-	// GetArchivedNumber, if not nil, returns the newest checkpoint of the archive, or math.MaxUint64 while that opens or has failed. It must not block.
+	// GetArchivedNumber, if not nil, returns the newest checkpoint of the archive, recovery.ArchiveOpening or recovery.ArchiveFailed. It must not block.
 	GetArchivedNumber func() uint64
 	// Conflict is the Status.Conflict of an earlier start, or nil.
 	Conflict *Conflict

@@ -12,7 +12,7 @@ import (
 // buildTimedReport returns the report of the closing epoch with its two clocks (R11).
 func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 	members := r.leases.GetSample(r.getClosingEpoch().GetNumber()).Members
-	r.networkClock.CompareWithPeers(slices.DeleteFunc(slices.Clone(members), func(member protocol.ValidatorIndex) bool { return member == r.config.Self }))
+	r.networkClock.CompareWithPeers(now, slices.DeleteFunc(slices.Clone(members), func(member protocol.ValidatorIndex) bool { return member == r.config.Self }))
 	networkTime := time.UnixMilli(int64(r.networkClock.ReadMillis(now)))
 	// The members' clocks can have stepped too since their lease acks. A second is the resolution of expires_at.
 	if networkTime.Sub(now).Abs() > time.Second {
@@ -29,7 +29,7 @@ func (r *Replica) buildTimedReport(now time.Time) checkpoint.Report {
 // listExpiredEntries returns the indexes of the payments of batch that have expired by the network clock, and so get no vote (R11).
 // A void is not among them, because it gives such a payment its refusal.
 func (r *Replica) listExpiredEntries(batch *lane.Batch) (indexes []int) {
-	nowMillis := r.networkClock.ReadMillis(r.now)
+	nowMillis := r.networkClock.ReadLatestMillis(r.now)
 	for index := range batch.Payments {
 		if entry := &batch.Payments[index]; lane.IsExpired(entry.ExpiresAt, nowMillis) && !entry.IsVoid() {
 			indexes = append(indexes, index)

@@ -9,6 +9,8 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/networktime"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -48,15 +50,30 @@ func TestTimeFloorRecoversFromAnOutageDespiteRestarts(t *testing.T) {
 
 // A hypervisor stops the monotonic clocks of all validators for an hour, and sets their wall clocks before they continue.
 func TestFaultyBatcherChargesNoExpiredPaymentAfterAPauseOfAllGuests(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB426", "the expired payment is final") {
-		return
-	}
 	n := startNetworkWithMonotonicClock(t, 5)
 	n.runFor(500 * time.Millisecond)
 	expired := n.createPayment(1, 10)
 	n.now = stepWallClock(t, n.now, time.Hour)
+	n.runsEveryTick = true // packInLiveEpochs bypasses HandleMessage, so only a tick gives an idle replica the time.
 	n.runTick()
 	require.Positive(t, n.packInLiveEpochs(expired))
 	n.runCheckpointCount(0, 3)
 	require.False(t, n.replicas[0].tracker.IsSpent(expired), "the expired payment is final")
+}
+
+func TestForwardStepHoldsUntilLaterClocksContradictIt(t *testing.T) {
+	before, peers := time.Now(), []protocol.ValidatorIndex{1, 2, 3, 4}
+	clock, stepped := networktime.NewClock(before, &params.Parameters{SampleSize: 5, Alpha: 4}), stepWallClock(t, before.Add(time.Second), time.Hour)
+	compareClocks := func(now time.Time) {
+		for _, peer := range peers {
+			clock.RecordPeerClock(now, peer, now, before.Add(now.Sub(before)).UnixMilli())
+		}
+		clock.CompareWithPeers(now, peers)
+	}
+	compareClocks(before)
+	require.EqualValues(t, stepped.UnixMilli(), clock.ReadLatestMillis(stepped))
+	clock.CompareWithPeers(stepped, peers)
+	require.EqualValues(t, stepped.UnixMilli(), clock.ReadLatestMillis(stepped))
+	compareClocks(stepped)
+	require.EqualValues(t, before.Add(time.Second).UnixMilli(), clock.ReadLatestMillis(stepped))
 }

@@ -20,27 +20,35 @@ type Veto struct {
 	ProvisionalRivalCount int
 	// OpenEpochCount of them are final in the open epoch.
 	OpenEpochCount int
+	// UnexplainedCounts of them, in the closing and in the open epoch, have no provisional rival and share no account with an earlier reversal.
+	UnexplainedCounts [2]int
 }
 
 // newVeto requires at least one reversal. batches is by index in Proposal.Eligible, and can have nil elements.
 func newVeto(proposal *checkpoint.Proposal, batches []*lane.Batch, reversals []finality.Reversal) *Veto {
 	veto := &Veto{Checkpoint: proposal.Epoch, PaymentCount: len(reversals), FirstPaymentID: reversals[0].Payment.ID}
-	reversedIDs := map[payment.Coin]payment.ID{}
-	for _, reversal := range reversals {
-		if reversedIDs[reversal.Payment.GetCoin()] = reversal.Payment.ID; reversal.Epoch > proposal.Epoch {
-			veto.OpenEpochCount++
-		}
-	}
+	isProvisional := map[payment.ID]bool{}
 	for position, eligible := range proposal.Eligible {
 		if batches[position] == nil {
 			continue
 		}
 		for _, index := range eligible.ProvisionalIndexes {
-			entry := &batches[position].Payments[index]
-			if id, isReversed := reversedIDs[entry.GetCoin()]; isReversed && id != entry.ID {
-				delete(reversedIDs, entry.GetCoin())
-				veto.ProvisionalRivalCount++
-			}
+			isProvisional[batches[position].Payments[index].ID] = true
+		}
+	}
+	isAffected := map[payment.Address]bool{}
+	for _, reversal := range reversals {
+		reversed, rival, epochOffset := reversal.Payment, reversal.Rival, 0
+		if reversal.Epoch > proposal.Epoch {
+			veto.OpenEpochCount, epochOffset = veto.OpenEpochCount+1, 1
+		}
+		if rival != nil && isProvisional[rival.ID] {
+			veto.ProvisionalRivalCount++
+		} else if !isAffected[reversed.Payer] && !isAffected[reversed.Payee] {
+			veto.UnexplainedCounts[epochOffset]++
+		}
+		if isAffected[reversed.Payer], isAffected[reversed.Payee] = true, true; rival != nil {
+			isAffected[rival.Payee] = true
 		}
 	}
 	return veto
@@ -55,5 +63,5 @@ func (v *Veto) Error() string {
 // IsWithinFaultBound reports whether the veto can occur with at most f faulty validators.
 // isCheckpointApplied tells whether another validator has already applied v.Checkpoint.
 func (v *Veto) IsWithinFaultBound(isCheckpointApplied bool) bool {
-	return v.ProvisionalRivalCount > 0 || (v.OpenEpochCount == v.PaymentCount && isCheckpointApplied)
+	return v.UnexplainedCounts[0] == 0 && (v.UnexplainedCounts[1] == 0 || isCheckpointApplied)
 }

@@ -10,7 +10,6 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/keyring/keyringtest"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -130,7 +129,7 @@ func TestVetoAfterReleasedVotesConcernsSupersededProposal(t *testing.T) {
 
 		n.replicas[observer].HandleMessage(n.now, leaders[0], envelope)
 		n.drainOutput(observer)
-		expected := Veto{Checkpoint: 4, PaymentCount: 1, FirstPaymentID: spend.ID, OpenEpochCount: 1}
+		expected := Veto{Checkpoint: 4, PaymentCount: 1, FirstPaymentID: spend.ID, OpenEpochCount: 1, UnexplainedCounts: [2]int{0, 1}}
 		n.requireVeto(observer, expected)
 		require.True(t, expected.IsWithinFaultBound(true))
 		require.False(t, expected.IsWithinFaultBound(false))
@@ -149,16 +148,13 @@ func TestVetoOfOmittedPaymentIsBeyondFaultBound(t *testing.T) {
 	n.isLost = func(message delivery) bool {
 		return (int(message.from) == holder && isKind(checkpoint.KindReport)(message)) || isVoteMessage(message, agreement.PhaseCommit)
 	}
-	expected := Veto{Checkpoint: 4, PaymentCount: 1, FirstPaymentID: spend.ID}
+	expected := Veto{Checkpoint: 4, PaymentCount: 1, FirstPaymentID: spend.ID, UnexplainedCounts: [2]int{1, 0}}
 	n.requireVeto(holder, expected)
 	require.False(t, expected.IsWithinFaultBound(true))
 }
 
 // Both payments are funded by the genesis, so the reversal of one does not explain that of the other.
 func TestProvisionalRivalExplainsNoOtherReversal(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB424", "the veto of an omitted payment is permitted") {
-		return
-	}
 	n := startSettledNetwork(t, 5)
 	spend, rival := n.createRivals()
 	omitted, machine := n.createPayment(2, 10), n.replicas[0]

@@ -71,12 +71,14 @@ type periodResolver struct {
 	source   PeriodSource
 	address  payment.Address
 	coverage *Coverage
+	// lastNumber is the latest checkpoint, or the end of the period if that is a checkpoint number.
+	lastNumber uint64
 }
 
 func formatInstant(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
 
 // ResolvePeriod returns the checkpoints between two bounds, and verifies each time against a certified header. The default start
-// is checkpoint 1. It waits for a checkpoint at or after the end, or at or after now if the period has not ended.
+// is checkpoint 1. It waits until the time floor has reached the end, or for a checkpoint of now if the period has not ended.
 func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodSource, address payment.Address, from, to Bound) (Period, error) {
 	if to.Number != 0 && from.Number > to.Number || !to.Time.IsZero() && from.Time.After(to.Time) || to.isEndOfDay && from.Time.Equal(to.Time) {
 		return Period{}, fmt.Errorf("%w: the period starts after its end", ErrNotCovered)
@@ -84,7 +86,7 @@ func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodS
 	if genesisTime := convertMillis(network.TimeMillis); !to.Time.IsZero() && !to.Time.After(genesisTime) {
 		return Period{}, fmt.Errorf("%w: the period ends before the genesis, which is of %s", ErrNotCovered, formatInstant(genesisTime))
 	}
-	resolver := &periodResolver{headers: newHeaderVerifier(network), source: source, address: address}
+	resolver := &periodResolver{headers: newHeaderVerifier(network), source: source, address: address, lastNumber: to.Number}
 	period := Period{Range: Range{FirstCheckpoint: max(from.Number, 1), LastCheckpoint: to.Number}}
 	var err error
 	if to.Number == 0 {
@@ -104,8 +106,16 @@ func ResolvePeriod(ctx context.Context, network *genesis.Genesis, source PeriodS
 	return period, nil
 }
 
-// findFirstCheckpoint returns a checkpoint at or after instant whose predecessor is before instant; its header has both times.
-// There are several only if wrong clocks have moved the checkpoint time back across instant (R11).
+// GetCheckpointTime returns the time that assigns a checkpoint to a period. A time before the floor is from slow clocks (R11).
+func GetCheckpointTime(header *ledger.Header) time.Time {
+	return convertMillis(max(header.TimeMillis, header.TimeFloorMillis))
+}
+
+func getTimeFloor(header *ledger.Header) time.Time {
+	return convertMillis(header.GetTimeFloorMillis(1))
+}
+
+// findFirstCheckpoint returns the successor of the last checkpoint before instant.
 func (r *periodResolver) findFirstCheckpoint(ctx context.Context, instant time.Time) (uint64, error) {
 	number, err := r.source.FindCheckpoint(ctx, instant)
 	if err != nil {
@@ -115,7 +125,7 @@ func (r *periodResolver) findFirstCheckpoint(ctx context.Context, instant time.T
 	if err != nil {
 		return 0, err
 	}
-	checkpointTime, previousTime := convertMillis(header.TimeMillis), convertMillis(header.PreviousTimeMillis)
+	checkpointTime, previousTime := GetCheckpointTime(header), convertMillis(max(header.PreviousTimeMillis, header.PreviousTimeFloorMillis))
 	isLate := number > 1 && !previousTime.Before(instant)
 	if isLate && slices.ContainsFunc(r.coverage.Ranges, func(covered Range) bool { return covered.FirstCheckpoint == number }) {
 		return 0, fmt.Errorf("%w: %s is in a gap; %s", ErrNotCovered, formatInstant(instant), r.coverage)
@@ -124,28 +134,45 @@ func (r *periodResolver) findFirstCheckpoint(ctx context.Context, instant time.T
 		return 0, newVerificationError("checkpoint %d is not the first at or after %s: its time is %s, and that of the previous one is %s",
 			number, formatInstant(instant), formatInstant(checkpointTime), formatInstant(previousTime))
 	}
-	return number, nil
+	return number, r.verifyLaterTimes(ctx, header, instant)
+}
+
+// verifyLaterTimes verifies that no checkpoint after first is before instant, as after a correction of clocks that were ahead.
+// A time floor proves that for all later checkpoints, so the header count is proportional to the floor's lag.
+func (r *periodResolver) verifyLaterTimes(ctx context.Context, first *ledger.Header, instant time.Time) (err error) {
+	for header := first; getTimeFloor(header).Before(instant) && header.Number < r.lastNumber; {
+		if header, _, err = r.headers.fetchSnapshot(ctx, r.source, r.address, header.Number+1); err != nil {
+			return err
+		}
+		if laterTime := GetCheckpointTime(header); laterTime.Before(instant) {
+			return newVerificationError("checkpoint %d is not the first at or after %s: the later checkpoint %d has the time %s",
+				first.Number, formatInstant(instant), header.Number, formatInstant(laterTime))
+		}
+	}
+	return nil
 }
 
 // findLastCheckpoint returns the last checkpoint before end, or the latest one if end is zero or in the future.
 func (r *periodResolver) findLastCheckpoint(ctx context.Context, end time.Time) (number uint64, isOpen bool, err error) {
 	minTime := time.Now()
-	if !end.IsZero() && end.Before(minTime) {
+	hasEnded := !end.IsZero() && end.Before(minTime)
+	if hasEnded {
 		minTime = end
 	}
-	latest, err := r.waitForCheckpoint(ctx, minTime)
+	latest, err := r.waitForCheckpoint(ctx, minTime, hasEnded)
 	if err != nil {
 		return 0, false, err
 	}
-	if end.IsZero() || convertMillis(latest.TimeMillis).Before(end) {
+	if r.lastNumber = latest.Number; end.IsZero() || getTimeFloor(latest).Before(end) {
 		return latest.Number, true, nil
 	}
 	next, err := r.findFirstCheckpoint(ctx, end)
 	return next - 1, false, err
 }
 
-// waitForCheckpoint returns the header of the latest covered checkpoint, once its time is not before minTime.
-func (r *periodResolver) waitForCheckpoint(ctx context.Context, minTime time.Time) (latest *ledger.Header, err error) {
+// waitForCheckpoint returns the header of the latest covered checkpoint, once its time floor is not before minTime.
+// Unless requiresFloor is set, its time suffices, if that is at most closingTimeout ahead of this device.
+func (r *periodResolver) waitForCheckpoint(ctx context.Context, minTime time.Time, requiresFloor bool) (latest *ledger.Header, err error) {
 	for {
 		if r.coverage, err = r.source.GetCoverage(ctx); err != nil {
 			return nil, err
@@ -155,10 +182,15 @@ func (r *periodResolver) waitForCheckpoint(ctx context.Context, minTime time.Tim
 			if latest, _, err = r.headers.fetchSnapshot(ctx, r.source, r.address, r.coverage.Ranges[count-1].LastCheckpoint); err != nil {
 				return nil, err
 			}
-			if !convertMillis(latest.TimeMillis).Before(minTime) {
+			latestTime, floor := GetCheckpointTime(latest), getTimeFloor(latest)
+			isCurrent := !latestTime.Before(minTime) && time.Until(latestTime) <= closingTimeout
+			if !floor.Before(minTime) || isCurrent && !requiresFloor {
 				return latest, nil
 			}
-			progress = fmt.Sprintf("it ends with checkpoint %d of %s", latest.Number, formatInstant(convertMillis(latest.TimeMillis)))
+			progress = fmt.Sprintf("it ends with checkpoint %d of %s", latest.Number, formatInstant(latestTime))
+			if !latestTime.Before(minTime) {
+				progress += fmt.Sprintf(", whose time floor is only %s, as after an outage or with wrong clocks", formatInstant(floor))
+			}
 		}
 		if time.Since(minTime) >= closingTimeout {
 			return nil, fmt.Errorf("%w: the statement must reach %s, but %s; try later, use another archive, check this device's clock, or end the period at a checkpoint",

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/agreement"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/storage/storagetest"
 	"voltra.dev/voltra/payment"
@@ -54,9 +53,6 @@ func (s *headerSource) FindCheckpoint(context.Context, time.Time) (uint64, error
 
 // The clocks were wrong for one checkpoint, a month before the period. A faulty archive names that checkpoint for both bounds.
 func TestPastClockFaultLetsNoArchiveShortenAStatement(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB420", "checkpoints of the verified period") {
-		return
-	}
 	const day = 24 * time.Hour
 	source, now := newHeaderSource(t), time.Now()
 	source.appendCheckpoint(now.Add(-31*day), 0)
@@ -71,12 +67,31 @@ func TestPastClockFaultLetsNoArchiveShortenAStatement(t *testing.T) {
 
 // The archive is honest, and the clock of the device is right.
 func TestClocksAheadCloseNoPeriodBeforeItsEnd(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB420", "the period is closed an hour before its end") {
-		return
-	}
 	source, now := newHeaderSource(t), time.Now()
 	source.appendCheckpoint(now.Add(-time.Hour), 0)
 	source.foundNumber = source.appendCheckpoint(now, 24*time.Hour)
+	source.appendCheckpoint(now.Add(time.Minute), 24*time.Hour) // The export waits for a checkpoint after its start.
 	period, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{}, Bound{Time: now.Add(time.Hour)})
-	require.True(t, err != nil || period.IsOpen, "the period is closed an hour before its end")
+	require.NoError(t, err)
+	require.True(t, period.IsOpen, "the period is closed an hour before its end")
+}
+
+// The archive withholds all checkpoints after one whose clocks were ahead. The real time has since passed that checkpoint's time.
+func TestTruncatedCoverageClosesNoPeriod(t *testing.T) {
+	source, now := newHeaderSource(t), time.Now()
+	source.appendCheckpoint(now.Add(-11*time.Hour), 0)
+	source.foundNumber = source.appendCheckpoint(now.Add(-10*time.Hour), 9*time.Hour)
+	_, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{}, Bound{Time: now.Add(-2 * time.Hour)})
+	require.ErrorIs(t, err, ErrNotCovered)
+	require.ErrorContains(t, err, "time floor")
+}
+
+// The archive names the successor of a checkpoint whose clocks were behind, which is hours after the start of the period.
+func TestSlowClocksLetNoArchiveDelayTheStartOfAPeriod(t *testing.T) {
+	source, now := newHeaderSource(t), time.Now()
+	source.appendCheckpoint(now.Add(-3*time.Hour), 0)
+	source.appendCheckpoint(now.Add(-2*time.Hour), -24*time.Hour)
+	source.foundNumber = source.appendCheckpoint(now.Add(-time.Hour), 0)
+	_, err := ResolvePeriod(t.Context(), source.chain.Genesis, source, payment.Address{}, Bound{Time: now.Add(-5 * time.Hour)}, Bound{Number: source.foundNumber})
+	require.ErrorContains(t, err, "is not the first at or after")
 }

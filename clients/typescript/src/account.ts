@@ -1,7 +1,7 @@
 // Account reads and their proofs. client/account.go does the same, and docs/formats/snapshot.md has the bytes.
 import { decodeAddress } from "./address.js";
 import { type Bytes, computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
-import { type CheckpointReader, POLL_INTERVAL_MILLIS, awaitCertified, rankHeader } from "./checkpoint.js";
+import { type CheckpointReader, POLL_INTERVAL_MILLIS, awaitCertified, isRecent, rankHeader } from "./checkpoint.js";
 import { type Checkpoint, type Header, decodeHeader, requireThat } from "./header.js";
 import { waitMillis } from "./http.js";
 import { type NetworkCheck, fetchBody } from "./query.js";
@@ -70,11 +70,11 @@ export function queryCertifiedAccount(reader: CheckpointReader, address: string,
         continue;
       }
       const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
-      const claims = { isOutdated: pendingCheckpoint > 0 || rank < Infinity, pendingCheckpoint, gateway };
+      const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
       if (!body.proof) return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
       const values = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
       await reader.certifyHeader(gateway, header, signal);
-      return { value: { ...values, isVerified: true, checkpoint, ...claims }, rank };
+      return { value: { ...values, isVerified: true, checkpoint, ...claims }, rank, isRecent: !claims.isOutdated };
     }
   });
 }

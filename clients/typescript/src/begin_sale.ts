@@ -1,5 +1,5 @@
 import { formatAttestorsParameter } from "./attestation.js";
-import { type CheckpointReader, rankHeader } from "./checkpoint.js";
+import { type CheckpointReader, isRecent } from "./checkpoint.js";
 import { fetchJson, sanitizeCode } from "./http.js";
 import { type Payment, computePaymentId, formatPayment } from "./payment.js";
 import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
@@ -27,7 +27,7 @@ export async function fetchPaidClaim(context: SubmissionContext, gateway: string
 /** Returns the newest certified checkpoint, and the later payments that two gateways can prove already. */
 export async function beginSale(reader: CheckpointReader, verifier: ClaimVerifier, fetchClaims: ClaimSource): Promise<SaleStart> {
   const header = await reader.getHeader();
-  if (rankHeader(header) < Infinity) {
+  if (!isRecent(header)) {
     throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
   }
   const start: SaleStart = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };

@@ -36,8 +36,14 @@ export class CertifiedRoots {
   }
 }
 
-export function rankHeader({ timeMillis, checkpoint }: Header): number {
-  return Math.abs(Date.now() - timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+/** Uses the time floor, because an old checkpoint whose clocks were ahead can have any time. */
+export function rankHeader({ timeFloorMillis, checkpoint }: Header): number {
+  return Math.abs(Date.now() - timeFloorMillis) <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+}
+
+/** Reports whether header counts as current if no gateway proves a later one. The time floor lags after an outage. */
+export function isRecent(header: Header): boolean {
+  return rankHeader(header) === Infinity || Math.abs(Date.now() - header.timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS;
 }
 
 /** Polls url while its checkpoint is not certified yet. */
@@ -74,7 +80,7 @@ export class CheckpointReader {
       const header = await decodeHeader(this.roots.network, `${body.header}`);
       requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
       await this.certifyHeader(gateway, header, signal);
-      return { value: header, rank: number === undefined ? rankHeader(header) : Infinity };
+      return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
     });
   }
 

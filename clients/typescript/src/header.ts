@@ -12,6 +12,8 @@ export interface Checkpoint {
 export interface Header {
   checkpoint: Checkpoint;
   timeMillis: number;
+  /** This time has passed even if the validators' wall clocks are wrong. */
+  timeFloorMillis: number;
   accountsRoot: string;
   accountCount: number;
   paymentsRoot: string;
@@ -23,6 +25,8 @@ const VOTE_DOMAIN = encodeText("voltra/checkpoint-vote/1");
 const HEADER_VERSIONS = [1, 2];
 /** Both versions have these fields at the same offsets. */
 const OFFSETS = { networkId: 1, accountsRoot: 33, paymentsRoot: 65, number: 129, time: 137, previousTime: 145, accountCount: 161, paymentCount: 169 };
+/** In version 1, the time is the time floor. */
+const VERSION_2_TIME_FLOOR_OFFSET = 309;
 const CERTIFICATE_VERSION = 1;
 const COMMIT_PHASE = 2;
 const SIGNATURE_SIZE = 64;
@@ -68,6 +72,7 @@ export async function decodeHeader(network: Network, text: string): Promise<Head
   return {
     checkpoint: { number: getNumber(OFFSETS.number), cutoffMillis: getNumber(OFFSETS.previousTime), snapshotRoot: encodeHex(await computeHash(SNAPSHOT_DOMAIN, encoded)) },
     timeMillis: getNumber(OFFSETS.time),
+    timeFloorMillis: getNumber(encoded[0] === 1 ? OFFSETS.time : VERSION_2_TIME_FLOOR_OFFSET),
     accountsRoot: getHash(OFFSETS.accountsRoot),
     accountCount: fields.getUint32(OFFSETS.accountCount),
     paymentsRoot: getHash(OFFSETS.paymentsRoot),

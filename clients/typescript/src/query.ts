@@ -5,6 +5,7 @@ import { type Receipt, verifyInclusion } from "./receipt.js";
 
 const QUERY_FANOUT = 3;
 export const QUERY_HEDGE_DELAY_MILLIS = 300;
+const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -52,6 +53,8 @@ export async function fetchBody(url: string, signal: AbortSignal): Promise<Recor
 export interface RankedValue<T> {
   value: T;
   rank: number;
+  /** The value is proven by a checkpoint that is recent by its time, so the other gateways get only RECENT_FALLBACK_MILLIS. */
+  isRecent?: boolean;
 }
 
 /**
@@ -71,8 +74,10 @@ export function queryPreferred<T>(gateways: readonly string[], fallbackMillis: n
       try {
         const answer = await fetchValue(gateway);
         if (answer.rank === Infinity) return resolve(answer.value);
-        if (!best) void waitMillis(fallbackMillis, signal).then(settleQuery);
-        if (!best || answer.rank > best.rank) best = answer;
+        if (!best || answer.rank > best.rank) {
+          best = answer;
+          void waitMillis(answer.isRecent ? Math.min(fallbackMillis, RECENT_FALLBACK_MILLIS) : fallbackMillis, signal).then(settleQuery);
+        }
       } catch (error) {
         failures.push(new Error(`gateway ${gateway}: ${(error as Error).message}`, { cause: error }));
       }

@@ -29,11 +29,12 @@ export function attestOutcome(id, status, validators, epochNumber = 7) {
 export const HEADER_TIME_MILLIS = Date.now();
 
 /** Returns a header with the roots and counts of template, and its certificate. number must be below 127. */
-export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64"), number = 7, timeMillis = HEADER_TIME_MILLIS, signerCount = 7 }) {
+export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64"), number = 7, timeMillis = HEADER_TIME_MILLIS, timeFloorMillis = timeMillis, signerCount = 7 }) {
   const [header, epoch, proposalHash] = [Buffer.from(template, "base64"), number + 1, Buffer.alloc(32)];
   header.write(network.id, 1, "hex");
   header.writeBigUInt64BE(BigInt(number), 129);
   header.writeBigUInt64BE(BigInt(timeMillis), 137);
+  if (header[0] === 2) header.writeBigUInt64BE(BigInt(timeFloorMillis), 309);
   const root = computeHash(Buffer.from("voltra/snapshot/1"), header);
   const digest = computeHash(Buffer.from("voltra/checkpoint-vote/1"), Buffer.from(network.id, "hex"), Buffer.of(2, 0, 0, 0, 0, 0, 0, 0, epoch, 0, 0, 0, 0), root, proposalHash);
   const signatures = keyPairs.slice(0, signerCount).map(({ privateKey }) => sign(null, digest, privateKey));

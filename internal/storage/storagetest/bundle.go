@@ -26,6 +26,9 @@ func (c *Chain) encodeBundle(t testing.TB, payments []lane.Payment) []byte {
 		bundle.Batches = append(bundle.Batches, batch.Sealed)
 	}
 	report := checkpoint.Report{ClockMillis: previous.TimeMillis + 2000, Lanes: []checkpoint.LaneReport{locked}}
+	if draft.UpgradesHeader = previous.IsVersion2(); draft.UpgradesHeader {
+		report.SteadyClockMillis = report.ClockMillis
+	}
 	quorum := c.Keyrings[:c.Genesis.Parameters.Quorum]
 	for signer, signerKeyring := range quorum {
 		draft.Reports = append(draft.Reports, checkpoint.SignReport(c.members, signerKeyring, protocol.ValidatorIndex(signer), draft.Epoch, report))

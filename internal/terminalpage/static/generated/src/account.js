@@ -1,6 +1,6 @@
 import { decodeAddress } from "./address.js";
 import { computeHash, decodeBase64, encodeHex, encodeText } from "./bytes.js";
-import { POLL_INTERVAL_MILLIS, awaitCertified, rankHeader } from "./checkpoint.js";
+import { POLL_INTERVAL_MILLIS, awaitCertified, isRecent, rankHeader } from "./checkpoint.js";
 import { decodeHeader, requireThat } from "./header.js";
 import { waitMillis } from "./http.js";
 import { fetchBody } from "./query.js";
@@ -49,12 +49,12 @@ export function queryCertifiedAccount(reader, address, minCheckpoint, earlier) {
                 continue;
             }
             const [pendingCheckpoint, rank] = [earlier ? 0 : Math.min(claimedNumber, checkpoint.number + MAX_PENDING_DISTANCE), rankHeader(header)];
-            const claims = { isOutdated: pendingCheckpoint > 0 || rank < Infinity, pendingCheckpoint, gateway };
+            const claims = { isOutdated: pendingCheckpoint > 0 || !isRecent(header), pendingCheckpoint, gateway };
             if (!body.proof)
                 return { value: { balance: 0n, nextSequence: 0n, isVerified: false, ...claims }, rank: pendingCheckpoint > 0 ? PENDING_ACCOUNT_RANK : MISSING_ACCOUNT_RANK };
             const values = await verifyAccountProof(header, address, decodeBase64(`${body.proof}`));
             await reader.certifyHeader(gateway, header, signal);
-            return { value: { ...values, isVerified: true, checkpoint, ...claims }, rank };
+            return { value: { ...values, isVerified: true, checkpoint, ...claims }, rank, isRecent: !claims.isOutdated };
         }
     });
 }

@@ -1,5 +1,5 @@
 import { formatAttestorsParameter } from "./attestation.js";
-import { rankHeader } from "./checkpoint.js";
+import { isRecent } from "./checkpoint.js";
 import { fetchJson, sanitizeCode } from "./http.js";
 import { computePaymentId, formatPayment } from "./payment.js";
 import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
@@ -21,7 +21,7 @@ export async function fetchPaidClaim(context, gateway, payment, signal) {
 }
 export async function beginSale(reader, verifier, fetchClaims) {
     const header = await reader.getHeader();
-    if (rankHeader(header) < Infinity) {
+    if (!isRecent(header)) {
         throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
     }
     const start = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };

@@ -33,8 +33,11 @@ export class CertifiedRoots {
         return fetched;
     }
 }
-export function rankHeader({ timeMillis, checkpoint }) {
-    return Math.abs(Date.now() - timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+export function rankHeader({ timeFloorMillis, checkpoint }) {
+    return Math.abs(Date.now() - timeFloorMillis) <= MAX_CHECKPOINT_AGE_MILLIS ? Infinity : checkpoint.number;
+}
+export function isRecent(header) {
+    return rankHeader(header) === Infinity || Math.abs(Date.now() - header.timeMillis) <= MAX_CHECKPOINT_AGE_MILLIS;
 }
 export async function awaitCertified(url, signal) {
     for (;;) {
@@ -73,7 +76,7 @@ export class CheckpointReader {
             const header = await decodeHeader(this.roots.network, `${body.header}`);
             requireThat(number === undefined || header.checkpoint.number === number, `header has the number ${header.checkpoint.number}, expected ${number}`);
             await this.certifyHeader(gateway, header, signal);
-            return { value: header, rank: number === undefined ? rankHeader(header) : Infinity };
+            return { value: header, rank: number === undefined ? rankHeader(header) : Infinity, isRecent: isRecent(header) };
         });
     }
     #getRemainingMillis() {

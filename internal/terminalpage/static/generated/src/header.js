@@ -3,6 +3,7 @@ const SNAPSHOT_DOMAIN = encodeText("voltra/snapshot/1");
 const VOTE_DOMAIN = encodeText("voltra/checkpoint-vote/1");
 const HEADER_VERSIONS = [1, 2];
 const OFFSETS = { networkId: 1, accountsRoot: 33, paymentsRoot: 65, number: 129, time: 137, previousTime: 145, accountCount: 161, paymentCount: 169 };
+const VERSION_2_TIME_FLOOR_OFFSET = 309;
 const CERTIFICATE_VERSION = 1;
 const COMMIT_PHASE = 2;
 const SIGNATURE_SIZE = 64;
@@ -47,6 +48,7 @@ export async function decodeHeader(network, text) {
     return {
         checkpoint: { number: getNumber(OFFSETS.number), cutoffMillis: getNumber(OFFSETS.previousTime), snapshotRoot: encodeHex(await computeHash(SNAPSHOT_DOMAIN, encoded)) },
         timeMillis: getNumber(OFFSETS.time),
+        timeFloorMillis: getNumber(encoded[0] === 1 ? OFFSETS.time : VERSION_2_TIME_FLOOR_OFFSET),
         accountsRoot: getHash(OFFSETS.accountsRoot),
         accountCount: fields.getUint32(OFFSETS.accountCount),
         paymentsRoot: getHash(OFFSETS.paymentsRoot),

@@ -2,6 +2,7 @@ import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
 const QUERY_FANOUT = 3;
 export const QUERY_HEDGE_DELAY_MILLIS = 300;
+const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
@@ -56,10 +57,10 @@ export function queryPreferred(gateways, fallbackMillis, signal, fetchValue) {
                 const answer = await fetchValue(gateway);
                 if (answer.rank === Infinity)
                     return resolve(answer.value);
-                if (!best)
-                    void waitMillis(fallbackMillis, signal).then(settleQuery);
-                if (!best || answer.rank > best.rank)
+                if (!best || answer.rank > best.rank) {
                     best = answer;
+                    void waitMillis(answer.isRecent ? Math.min(fallbackMillis, RECENT_FALLBACK_MILLIS) : fallbackMillis, signal).then(settleQuery);
+                }
             }
             catch (error) {
                 failures.push(new Error(`gateway ${gateway}: ${error.message}`, { cause: error }));

@@ -1,0 +1,47 @@
+package recovery
+
+import (
+	"fmt"
+	"math"
+)
+
+// R16. A validator's archive can outlast its data directory. The host restores the archived checkpoints, so no recovery may form others.
+
+// These results of Env.GetArchivedNumber stand for an archive that can hold any checkpoint.
+const (
+	ArchiveOpening uint64 = math.MaxUint64 - 1
+	ArchiveFailed  uint64 = math.MaxUint64
+)
+
+// isArchived reports whether this validator's archive can have the checkpoint of epoch.
+func (m *Machine) isArchived(epoch uint64) bool {
+	return epoch <= m.env.GetArchivedNumber()
+}
+
+// isBehindArchive reports whether the start must wait for the archive, also after a vouch.
+// A failed archive blocks only a recovery with lost votes, because its failure can be permanent.
+func (m *Machine) isBehindArchive() bool {
+	number := m.env.GetArchivedNumber()
+	return number > m.getAppliedNumber() && number != ArchiveFailed
+}
+
+func (m *Machine) describeArchiveWait() string {
+	number := m.env.GetArchivedNumber()
+	if number >= ArchiveOpening {
+		return "the archive is opening, and can hold checkpoints that the data directory lacks"
+	}
+	description := fmt.Sprintf("the archive has checkpoint %d and the data directory only %d, so the validator first catches up or restores the directory", number, m.getAppliedNumber())
+	if m.config.IsVouched {
+		description = "the vouch is refused for this checkpoint: " + description + "; vouch again after a restore"
+	}
+	return description + `; see "Restore from an archive" in docs/operations.md`
+}
+
+// WithholdApproval returns the answer of a validator that has an archive and runs no replica, or nil unless message requests an approval.
+func WithholdApproval(message []byte) []byte {
+	epoch, isValid := decodeApprovalRequest(message)
+	if !isValid {
+		return nil
+	}
+	return encodeApproval(epoch, Approval{IsRequired: true})
+}
