@@ -20,6 +20,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Set up, run and inspect a validator"}
 	command.AddCommand(newNodeInitCommand())
 	command.AddCommand(newNodeFormatCommand())
+	command.AddCommand(newNodeRegisterCommand())
 	command.AddCommand(newNodeRunCommand())
 	command.AddCommand(newNodeStatusCommand())
 	command.AddCommand(newNodeVouchCommand())
@@ -113,7 +114,10 @@ for the next three checkpoints; above 128 validators, its replies to the others'
 tests do so for n/8 + 24. First run every validator until all show the same
 checkpoint. Then use this flag on only as many validators as a quorum lacks.
 Until those checkpoints have formed, this validator votes only for one that keeps
-the final payments of every running validator.`,
+the final payments of every running validator.
+
+Neither flag overrides a fencing register: a directory that is behind its register
+is refused, or is marked stale again by the next start.`,
 		Args: cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)
@@ -135,8 +139,12 @@ the final payments of every running validator.`,
 		if err := vouchForDirectory(directory); err != nil {
 			return err
 		}
+		condition := ""
+		if configuration.Fencing.IsEnabled() {
+			condition = ", unless it is behind its fencing register"
+		}
 		return cli.Print(command, map[string]any{"data_directory": directory, "vouched": true},
-			fmt.Sprintf("The next start treats %s as current.", directory))
+			fmt.Sprintf("The next start treats %s as current%s.", directory, condition))
 	}
 	return command
 }

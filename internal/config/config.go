@@ -29,6 +29,7 @@ type Config struct {
 	KeyPath     string `toml:"key_path" comment:"The validator's private key. Only its owner may have access to it."`
 
 	Storage   Storage   `toml:"storage"`
+	Fencing   Fencing   `toml:"fencing"`
 	Transport Transport `toml:"transport"`
 	Timing    Timing    `toml:"timing"`
 	API       API       `toml:"api"`
@@ -93,6 +94,7 @@ func GetDefault() *Config {
 		GenesisPath: "genesis.json",
 		KeyPath:     "validator.key",
 		Storage:     Storage{DataDirectory: "data", DiskCapMiB: 8192},
+		Fencing:     Fencing{Endpoints: []string{}, KeyPrefix: "/voltra/"},
 		Transport:   Transport{MaxDatagramBytes: 1472},
 		API: API{
 			ListenAddress:      "127.0.0.1:7400",
@@ -128,6 +130,7 @@ func Load(path string) (*Config, error) {
 	for _, field := range []*string{
 		&config.GenesisPath, &config.KeyPath, &config.Storage.DataDirectory, &config.Storage.CacheDirectory, &config.Storage.ArchiveDirectory,
 		&config.API.TLSCertificatePath, &config.API.TLSKeyPath,
+		&config.Fencing.TLSAuthorityPath, &config.Fencing.TLSCertificatePath, &config.Fencing.TLSKeyPath, &config.Fencing.PasswordPath,
 	} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
@@ -181,6 +184,7 @@ func (c *Config) Validate() error {
 	require(c.KeyPath != "", "key_path", c.KeyPath, "a path")
 	require(c.Storage.DataDirectory != "", "storage.data_directory", c.Storage.DataDirectory, "a path")
 	requireRange("storage.disk_cap_mib", int(c.Storage.DiskCapMiB), 1, 1<<30)
+	c.Fencing.validateKeys(require)
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")
 	requireRange("transport.max_datagram_bytes", c.Transport.MaxDatagramBytes, 1200, 60000)

@@ -22,18 +22,22 @@ func TestEncodedDefaultsDecodeToDefaults(t *testing.T) {
 
 func TestDecodeNamesTheInvalidKey(t *testing.T) {
 	for text, expected := range map[string]string{
-		"genesis = 'x'":                               "line 1: unknown key genesis",
-		"\n[api]\nlisten_port = 'x'":                  "line 3: unknown key api.listen_port",
-		"[api]\nmax_wait_ms = 'long'":                 "line 2",
-		"[api":                                        "line 1",
-		"[api]\nlisten_address = '7400'":              `api.listen_address is "7400"`,
-		"[api]\ntls_certificate_path = 'a.pem'":       "api.tls_key_path",
-		"[api]\nclient_share_percent = 0":             "api.client_share_percent is 0, expected 1 to 100",
-		"[api]\nlisten_address = ':99999'":            `api.listen_address is ":99999"`,
-		"[transport]\nlisten_address = ':7400'":       "another port than transport.listen_address",
-		"[runtime]\npprof_address = '127.0.0.1:7400'": "another port than api.listen_address",
-		"[log]\nlevel = 'loud'":                       "log.level",
-		"[runtime]\npprof_address = '0.0.0.0:6060'":   "expected a loopback address",
+		"genesis = 'x'":                                            "line 1: unknown key genesis",
+		"\n[api]\nlisten_port = 'x'":                               "line 3: unknown key api.listen_port",
+		"[api]\nmax_wait_ms = 'long'":                              "line 2",
+		"[api":                                                     "line 1",
+		"[api]\nlisten_address = '7400'":                           `api.listen_address is "7400"`,
+		"[api]\ntls_certificate_path = 'a.pem'":                    "api.tls_key_path",
+		"[api]\nclient_share_percent = 0":                          "api.client_share_percent is 0, expected 1 to 100",
+		"[api]\nlisten_address = ':99999'":                         `api.listen_address is ":99999"`,
+		"[transport]\nlisten_address = ':7400'":                    "another port than transport.listen_address",
+		"[runtime]\npprof_address = '127.0.0.1:7400'":              "another port than api.listen_address",
+		"[fencing]\nendpoints = ['etcd:2379']":                     "expected https://host:port",
+		"[fencing]\nendpoints = ['https://a:1', 'http://b:1']":     "one scheme for all",
+		"[fencing]\nendpoints = ['http://a:1']\ntls_ca_path = 'a'": "expected https, because",
+		"[fencing]\nusername = 'a'":                                "fencing.password_path",
+		"[log]\nlevel = 'loud'":                                    "log.level",
+		"[runtime]\npprof_address = '0.0.0.0:6060'":                "expected a loopback address",
 	} {
 		if _, err := Decode([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Decode(%q) returned %v, expected %q", text, err, expected)

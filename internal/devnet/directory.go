@@ -107,7 +107,27 @@ func (d *Devnet) createNetwork(options *Options) error {
 		options.EditGenesis(created)
 		created.Seal()
 	}
-	return created.Save(d.getGenesisPath())
+	if err := created.Save(d.getGenesisPath()); err != nil {
+		return err
+	}
+	if err := d.initializeRegisters(validatorCount); err != nil {
+		return errors.Join(err, os.Remove(d.getGenesisPath()))
+	}
+	return nil
+}
+
+// initializeRegisters creates the fencing registers that Options.EditConfig has configured.
+func (d *Devnet) initializeRegisters(validatorCount int) error {
+	for index := range validatorCount {
+		configuration, err := config.Load(d.getValidatorPath(index, config.FileName))
+		if err == nil && configuration.Fencing.IsEnabled() {
+			err = node.InitializeRegister(configuration)
+		}
+		if err != nil {
+			return fmt.Errorf("validator %d: %w", index, err)
+		}
+	}
+	return nil
 }
 
 // createValidatorFiles writes the configuration, and a new key unless there is one.

@@ -41,7 +41,7 @@ type certificateStore struct {
 
 // loadCertificate keeps the current certificate if it fails.
 func (s *certificateStore) loadCertificate() error {
-	certificate, err := s.readKeyPair()
+	certificate, err := readKeyPair(s.settings.TLSCertificatePath, s.settings.TLSKeyPath)
 	if err != nil {
 		return fmt.Errorf("api.tls_certificate_path and api.tls_key_path: %w", err)
 	}
@@ -49,12 +49,12 @@ func (s *certificateStore) loadCertificate() error {
 	return nil
 }
 
-func (s *certificateStore) readKeyPair() (tls.Certificate, error) {
-	chain, err := readPEMFile(s.settings.TLSCertificatePath)
+func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	chain, err := readPEMFile(certificatePath)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	key, err := readPEMFile(s.settings.TLSKeyPath)
+	key, err := readPEMFile(keyPath)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -64,17 +64,17 @@ func (s *certificateStore) readKeyPair() (tls.Certificate, error) {
 	}
 	if blockCount := len(certificateStartPattern.FindAllIndex(chain, -1)); blockCount > len(certificate.Certificate) {
 		return tls.Certificate{}, fmt.Errorf("%s has %d certificates, of which only %d are valid PEM blocks of type CERTIFICATE; is one truncated or indented?",
-			s.settings.TLSCertificatePath, blockCount, len(certificate.Certificate))
+			certificatePath, blockCount, len(certificate.Certificate))
 	}
 	for index, encoded := range certificate.Certificate {
 		if _, err := x509.ParseCertificate(encoded); err != nil {
-			return tls.Certificate{}, fmt.Errorf("certificate %d of %s: %w", index+1, s.settings.TLSCertificatePath, err)
+			return tls.Certificate{}, fmt.Errorf("certificate %d of %s: %w", index+1, certificatePath, err)
 		}
 	}
 	for _, match := range chainContentPattern.FindAllSubmatchIndex(chain, -1) {
 		if offset := match[2]; offset >= 0 {
 			return tls.Certificate{}, fmt.Errorf("line %d of %s has data that is not a PEM block of type CERTIFICATE, such as DER, PKCS #7, UTF-16 or a part of a block; convert or remove it",
-				bytes.Count(chain[:offset], []byte("\n"))+1, s.settings.TLSCertificatePath)
+				bytes.Count(chain[:offset], []byte("\n"))+1, certificatePath)
 		}
 	}
 	return certificate, nil

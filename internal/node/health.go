@@ -42,8 +42,12 @@ type health struct {
 	archive atomic.Pointer[archive.Archive] // nil unless the validator runs in archive mode
 	// restoreFailure is the error of a restore from the archive, which is not repeated until the next start.
 	restoreFailure atomic.Pointer[error]
-	writes         pendingWrites
-	lastSync       atomic.Int64 // a time.Duration
+	// registerFailure is nil unless the fencing register is unreachable or has another owner.
+	registerFailure atomic.Pointer[error]
+	// missingVoteEpoch is that of the latest replica.Config.
+	missingVoteEpoch atomic.Uint64
+	writes           pendingWrites
+	lastSync         atomic.Int64 // a time.Duration
 	// The following are offsets from startTime, as time.Duration. replicaOffset is 0 while the
 	// store is being opened, and a peer that was never heard has 0.
 	replicaOffset    atomic.Int64
@@ -134,7 +138,7 @@ func (h *health) setStatus(now time.Time, status replica.Status) {
 func (h *health) isReady(now time.Time) bool {
 	age := now.Sub(h.startTime) - time.Duration(h.statusOffset.Load())
 	status := h.status.Load()
-	return status.IsReady && age < status.ContactDuration
+	return status.IsReady && age < status.ContactDuration && h.getRegisterFailure() == nil
 }
 
 func (h *health) isHeard(index int, uptime, window time.Duration) bool {
@@ -193,6 +197,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 		}
 		status.Diagnosis = diagnoseLostCheckpoints(&status, archiveHealth, h.restoreFailure.Load())
 	}
+	status.Diagnosis = h.diagnoseRegister(&status)
 	switch {
 	case isStarting:
 	case current.State == replica.StateSyncing: // It gets no statuses, so it discounts only itself.

@@ -221,6 +221,9 @@ func (l *eventLoop) dispatchOutput() error {
 	if len(rejections) > 0 {
 		l.host.publishOutcomes(rejections, nil)
 	}
+	if l.wal.hasRegister() {
+		holdAnswers(&output.Actions)
+	}
 	needsSync := len(output.SyncedMessages)+len(replies)+len(output.Finalized)+len(l.accounts) > 0
 	position := l.wal.appendRecords(output.Records, needsSync)
 	if needsSync {
@@ -276,7 +279,7 @@ func (l *eventLoop) runJob(job protocol.Job) {
 	}
 }
 
-// releaseDurableOutput enforces R4: it is the only path for statuses, votes, outcomes and balances.
+// releaseDurableOutput enforces R4 and R19: it is the only path for statuses, votes, outcomes and balances.
 func (l *eventLoop) releaseDurableOutput() error {
 	durablePosition, err := l.wal.getDurablePosition()
 	if err != nil {

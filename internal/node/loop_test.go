@@ -42,14 +42,16 @@ type loopFixture struct {
 	scripts []func(*replica.Output) // each message "script" runs the first
 }
 
-func startLoopFixture(t *testing.T) *loopFixture {
+func startLoopFixture(t *testing.T) *loopFixture { return startGuardedLoopFixture(t, nil) }
+
+func startGuardedLoopFixture(t *testing.T, confirmOwnership func() error) *loopFixture {
 	f := &loopFixture{
 		t: t, received: make(chan []transport.Received, 8), submissions: make(chan gateway.Submission, 2*maxIterationSubmissions),
 		queries: make(chan api.AccountQuery, 1), syncResults: make(chan error), result: make(chan error, 1),
 	}
 	loop := &eventLoop{
 		loopInput: loopInput{received: f.received, submissions: f.submissions, queries: f.queries},
-		host:      f, machine: f, self: selfIndex, wal: startWALWriter(f, func(time.Duration) {}), delays: newDelayMetrics(nil),
+		host:      f, machine: f, self: selfIndex, wal: startWALWriter(f, confirmOwnership), delays: newDelayMetrics(nil),
 	}
 	var ctx context.Context
 	ctx, f.stop = context.WithCancel(t.Context())

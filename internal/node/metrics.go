@@ -19,6 +19,8 @@ type nodeMetrics struct {
 	registry          *prometheus.Registry
 	delays            *delayMetrics
 	syncSeconds       prometheus.Histogram
+	registerSeconds   *prometheus.HistogramVec
+	registerFailures  prometheus.Counter
 	finalizedPayments prometheus.Counter
 	appliedPayments   prometheus.Counter
 }
@@ -32,14 +34,30 @@ func newNodeMetrics(n *node) *nodeMetrics {
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "voltra_fsync_seconds", Help: "Duration of an fsync of the write-ahead log.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),
+		registerSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "voltra_register_seconds", Help: "Duration of a successful request to the fencing register.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 12),
+		}, []string{"operation"}),
+		registerFailures:  factory.NewCounter(prometheus.CounterOpts{Name: "voltra_register_failures_total", Help: "Requests to the fencing register that have failed."}),
 		finalizedPayments: factory.NewCounter(prometheus.CounterOpts{Name: "voltra_round_final_payments_total", Help: "Payments that became final by rounds."}),
 		appliedPayments:   factory.NewCounter(prometheus.CounterOpts{Name: "voltra_applied_payments_total", Help: "Payments that checkpoints applied."}),
 	}
 }
 
-func (n *node) observeSync(duration time.Duration) {
-	n.metrics.syncSeconds.Observe(duration.Seconds())
-	n.health.lastSync.Store(int64(duration))
+// timedStore measures the syncs of the write-ahead log, without the requests to a fencing register.
+type timedStore struct {
+	*storage.Store
+	node *node
+}
+
+func (s *session) getTimedStore() timedStore { return timedStore{s.store, s.node} }
+
+func (s timedStore) SyncRecords() error {
+	startTime := time.Now()
+	err := s.Store.SyncRecords()
+	duration := time.Since(startTime)
+	s.node.metrics.syncSeconds.Observe(duration.Seconds())
+	s.node.health.lastSync.Store(int64(duration))
+	return err
 }
 
 // scrapeCollector reads the status, the store and the transport on each scrape.
@@ -52,9 +70,11 @@ func (scrapeCollector) Describe(chan<- *prometheus.Desc) {}
 func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 	output := metricOutput(channel)
 	status, current := c.node.GetStatus(), c.node.health.status.Load()
-	output.addFlag("ready", "1 if the validator answers terminals.", current.IsReady)
-	output.addFlag("voting", "1 if the validator votes.", current.State == replica.StateVoting)
+	hasRegisterAccess := c.node.health.getRegisterFailure() == nil
+	output.addFlag("ready", "1 if the validator answers terminals.", current.IsReady && hasRegisterAccess)
+	output.addFlag("voting", "1 if the validator votes.", current.State == replica.StateVoting && hasRegisterAccess)
 	output.addFlag("stale", "1 if the disk is marked stale.", current.IsStale)
+	output.addRegister(c.node.health, current.Checkpoint)
 	output.addGauge("checkpoint", "Number of the last applied checkpoint.", float64(current.Checkpoint))
 	output.addGauge("checkpoint_lag", "Agreed checkpoints that are not applied yet.", float64(max(current.HighestCertificate, current.Checkpoint)-current.Checkpoint))
 	output.addGauge("checkpoint_age_seconds", "Time since a checkpoint was applied.", float64(status.CheckpointAgeMillis)/1000)

@@ -3,7 +3,7 @@
 // Goroutines, besides those of the transport, the store and the HTTP server:
 //
 //	event loop   the only caller of the replica; never waits for the disk or the network
-//	WAL writer   appends records, with one fsync for all output that waits
+//	WAL writer   appends records, with one fsync and one request to the fencing register for all output that waits
 //	job workers  one for each protocol.JobClass
 //	publisher    passes outcomes to the API
 package node
@@ -23,6 +23,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/inputfile"
@@ -66,6 +67,9 @@ type node struct {
 	suspends  *suspendDetector
 	stderr    *logQueue
 	archive   *archive.Archive // nil unless the validator runs in archive mode
+	guard     *fencing.Guard   // nil unless the validator has a fencing register
+	// closeTransport closes transport at its first call.
+	closeTransport func() error
 	// checkpoints fills the gaps of archive, and is nil if that is.
 	checkpoints *statesync.CheckpointFetcher
 
@@ -109,7 +113,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.transport, err = n.listenForValidators(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.transport.Close()) }()
+	n.closeTransport = sync.OnceValue(n.transport.Close)
+	defer func() { err = errors.Join(err, n.closeTransport()) }()
 	n.health.getReport = n.transport.GetReport
 
 	ctx, fail := context.WithCancelCause(ctx)

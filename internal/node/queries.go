@@ -37,7 +37,11 @@ func (l *eventLoop) answerQuery(query api.AccountQuery, canWait bool) (isAnswere
 	case l.isReady && query.IsForProof:
 		query.Result <- l.readAccount(query)
 	case l.isReady && query.IsForCheckpoint && l.machine.IsCheckpointCurrent(query.RequestedAt): // R13
-		query.Result <- &api.Account{}
+		if l.wal.hasRegister() { // R19: this validator is among those that confirm the checkpoint.
+			l.accounts = append(l.accounts, accountAnswer{result: query.Result, account: &api.Account{}})
+		} else {
+			query.Result <- &api.Account{}
+		}
 	case l.isReady && !query.IsForCheckpoint && l.machine.IsAccountCurrent(query.RequestedAt, query.Address): // R13
 		l.accounts = append(l.accounts, accountAnswer{result: query.Result, account: l.readAccount(query)})
 	case l.isReady && canWait:

@@ -11,6 +11,7 @@ import (
 
 	"voltra.dev/voltra/internal/accountfile"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -42,6 +43,11 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 	}
 	n.approvals.startReading()
 	defer n.approvals.stopReading()
+	closeRegister, err := n.openGuard()
+	if err != nil {
+		return err
+	}
+	defer closeRegister()
 	accounts, err := accountfile.Open(n.Genesis, configuration.GenesisPath, configuration.Storage.CacheDirectory, n.getProgressOutput())
 	if err != nil {
 		return fmt.Errorf("load the genesis accounts: %w", err)
@@ -66,9 +72,13 @@ func (n *node) runSessions(ctx context.Context) (err error) {
 	for {
 		sessionContext, cancel := n.watchArchive(ctx)
 		for err == nil && sessionContext.Err() == nil {
-			err = n.runSession(sessionContext, options)
+			err = n.runGuardedSession(sessionContext, options)
 		}
-		if cancel(); err != nil || ctx.Err() != nil {
+		if cancel(); errors.Is(err, fencing.ErrFenced) {
+			n.waitAsFenced(ctx, err)
+			return nil
+		}
+		if err != nil || ctx.Err() != nil {
 			return err
 		}
 		n.restoreFromArchive(ctx, options)
@@ -100,13 +110,17 @@ func (n *node) runSession(ctx context.Context, options storage.Options) (err err
 // runReplica consumes recovery, so that nothing refers to the accounts once it returns.
 func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) error {
 	n := s.node
+	missingVoteEpoch, err := s.acquireRegister(recovery)
+	if err != nil {
+		return err
+	}
 	s.state = recovery.State
 	defer func() { s.state = nil }()
 	n.server.SetAccountKeys(s.state)
 	defer n.server.SetAccountKeys(nil)
 	defer s.startSaleRestore(ctx)()
 	n.health.recordReplicaStart(time.Now(), s.state.GetHeader())
-	machine, err := s.newMachine(recovery)
+	machine, err := s.newMachine(recovery, missingVoteEpoch)
 	*recovery = storage.Recovery{}
 	if err != nil {
 		return fmt.Errorf("restore the replica: %w", err)
@@ -117,7 +131,7 @@ func (s *session) runReplica(ctx context.Context, recovery *storage.Recovery) er
 		host:      s,
 		machine:   machine,
 		self:      n.Self,
-		wal:       startWALWriter(s.store, n.observeSync),
+		wal:       s.startWALWriter(),
 		delays:    n.metrics.delays,
 	}
 	n.approvals.stopReading()
@@ -135,7 +149,7 @@ func buildTiming(configured config.Timing, sampleSize int) replica.Timing {
 		time.Duration(configured.TickMillis)*time.Millisecond, time.Duration(configured.BatchIntervalMillis)*time.Millisecond)
 }
 
-func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error) {
+func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64) (replica.Machine, error) {
 	n := s.node
 	conflict, err := readConflict(n.options.Config.Storage.DataDirectory)
 	if err != nil {
@@ -155,6 +169,7 @@ func (s *session) newMachine(recovery *storage.Recovery) (replica.Machine, error
 		IsStale:           recovery.IsStale,
 		IsVouched:         n.vouch.recordOpen(recovery),
 		HasLostVotes:      recovery.HasLostVotes,
+		MissingVoteEpoch:  missingVoteEpoch,
 		RecoveredNumber:   recovery.RecoveredNumber,
 		Reservations:      recovery.Reservations,
 		HasStoppedCleanly: recovery.HasStoppedCleanly,

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"sync"
-	"time"
 
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -23,11 +22,17 @@ type recordLog interface {
 // been queued since its last pass and then calls fsync once if anything waits for it (group commit).
 // A position in the log is the count of records that precede it.
 //
+// With a fencing register, each output that waits also takes one position. That position becomes durable only after
+// a request to the register that began later, even if no record is unsynced (R19).
+//
 // After a failed write or fsync the content of the file is unknown, so the writer stops permanently
 // and the durable position never advances again (R4).
 type walWriter struct {
-	log         recordLog
-	observeSync func(time.Duration)
+	log recordLog
+	// confirmOwnership is nil without a fencing register. Otherwise log.SyncRecords implies it.
+	confirmOwnership func() error
+	// hasUnsyncedRecords belongs to the goroutine of the writer.
+	hasUnsyncedRecords bool
 	// progress is notified when the durable position advances or the writer fails.
 	progress chan struct{}
 	stopped  chan struct{}
@@ -44,12 +49,14 @@ type walWriter struct {
 	failure         error
 }
 
-func startWALWriter(log recordLog, observeSync func(time.Duration)) *walWriter {
-	w := &walWriter{log: log, observeSync: observeSync, progress: make(chan struct{}, 1), stopped: make(chan struct{})}
+func startWALWriter(log recordLog, confirmOwnership func() error) *walWriter {
+	w := &walWriter{log: log, confirmOwnership: confirmOwnership, progress: make(chan struct{}, 1), stopped: make(chan struct{})}
 	w.changed.L = &w.mutex
 	go w.run()
 	return w
 }
+
+func (w *walWriter) hasRegister() bool { return w.confirmOwnership != nil }
 
 // appendRecords queues a copy of records and returns the position after them. If needsSync is set,
 // the writer makes that position durable.
@@ -65,6 +72,9 @@ func (w *walWriter) appendRecords(records []protocol.Record, needsSync bool) uin
 	}
 	w.queuedPosition += uint64(len(records))
 	if needsSync {
+		if w.hasRegister() {
+			w.queuedPosition++
+		}
 		w.syncPosition = w.queuedPosition
 	}
 	if w.hasWork() {
@@ -135,16 +145,15 @@ func (w *walWriter) run() {
 // writeGroup writes the records that end at position.
 func (w *walWriter) writeGroup(records []protocol.Record, position uint64, needsSync bool, dropEpoch uint64) error {
 	if len(records) > 0 {
+		w.hasUnsyncedRecords = true
 		if err := w.log.AppendRecords(records); err != nil {
 			return err
 		}
 	}
 	if needsSync {
-		start := time.Now()
-		if err := w.log.SyncRecords(); err != nil {
+		if err := w.commitGroup(); err != nil {
 			return err
 		}
-		w.observeSync(time.Since(start))
 		w.mutex.Lock()
 		w.durablePosition = position
 		w.mutex.Unlock()
@@ -154,4 +163,13 @@ func (w *walWriter) writeGroup(records []protocol.Record, position uint64, needs
 		return w.log.DropRecordsThrough(dropEpoch)
 	}
 	return nil
+}
+
+// commitGroup syncs the log, or only confirms the ownership of the register if no record is unsynced.
+func (w *walWriter) commitGroup() error {
+	if w.hasRegister() && !w.hasUnsyncedRecords {
+		return w.confirmOwnership()
+	}
+	w.hasUnsyncedRecords = false
+	return w.log.SyncRecords()
 }

@@ -47,6 +47,8 @@ type Config struct {
 	HasLostVotes bool
 	// FollowsStateSync means that a state sync has just ended.
 	FollowsStateSync bool
+	// MissingVoteEpoch is the last epoch in which the fencing register shows votes that the disk lacks, or 0. Unless it is 0, IsStale is set (R19).
+	MissingVoteEpoch uint64
 	// RecoveredNumber is the checkpoint at which the disk was last migrated or cleared of a stale mark.
 	RecoveredNumber uint64
 	// Reservations is the argument of the last Store.SaveReservations.

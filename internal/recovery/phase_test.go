@@ -67,3 +67,16 @@ func TestVoterWithLostVotesLacksLiveVotesAfterTheNormalPath(t *testing.T) {
 		require.Equal(t, !hasLostVotes, f.GetPermissions().HasAllLiveVotes)
 	}
 }
+
+func TestNormalPathWaitsForTheRegisteredEpoch(t *testing.T) {
+	const missingVoteEpoch = testStartNumber + 2*BindingEpochCount
+	f := newFixture(t, 7, Config{IsStale: true, MissingVoteEpoch: missingVoteEpoch})
+	f.sendReplies(1, 6, Progress{HighestNumber: testStartNumber, IsVoting: true})
+	f.TickRestart(f.now)
+	f.applyCheckpoint(missingVoteEpoch - 1)
+	f.runFor(2 * StalledNetworkTimeout)
+	f.requirePhase(PhaseStale, true)
+	f.applyCheckpoint(missingVoteEpoch)
+	f.TickRestart(f.now)
+	f.requirePhase(PhaseClearingMark, true)
+}

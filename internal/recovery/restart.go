@@ -52,7 +52,7 @@ func (m *Machine) tickFollower(now time.Time) {
 	}
 	m.tickCosigning(now)
 	if m.resumeNumber == 0 && m.counts.votingCount >= m.countNormalPathReplies() {
-		m.resumeNumber = m.counts.highestVoting + BindingEpochCount
+		m.resumeNumber = max(m.counts.highestVoting+BindingEpochCount, m.config.MissingVoteEpoch) // R19
 	}
 	m.hasVotingQuorum = m.hasVotingQuorum || m.counts.votingCount >= m.parameters.Quorum
 	isNormalPathDone := m.IsNormalPathDone()
@@ -149,6 +149,8 @@ func (m *Machine) DescribeWait() string {
 		return fmt.Sprintf("voting resumes after checkpoint %d, or %s after the last certificate", m.resumeNumber, StalledNetworkTimeout)
 	case m.resumeNumber != 0:
 		return fmt.Sprintf("voting resumes after checkpoint %d", m.resumeNumber)
+	case m.getAppliedNumber() < m.config.MissingVoteEpoch:
+		return fmt.Sprintf("the data directory is behind its fencing register, so the other validators must form checkpoint %d", m.config.MissingVoteEpoch)
 	case m.isStale():
 		return fmt.Sprintf("the data directory was erased, damaged, copied or restored, and only %d of the %d voting validators that it needs have replied", m.counts.votingCount, m.countNormalPathReplies())
 	default:

@@ -89,6 +89,8 @@ type Config struct {
 	IsVouched bool
 	// HasLostVotes means that the operator has vouched for the disk although it can lack votes, also before an earlier start (R16).
 	HasLostVotes bool
+	// MissingVoteEpoch is the last epoch in which the fencing register shows votes that the disk lacks, or 0. Unless it is 0, IsStale is set (R19).
+	MissingVoteEpoch uint64
 	// RecoveredNumber is the checkpoint at which the disk was last migrated or cleared of a stale mark.
 	RecoveredNumber uint64
 	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that the same start then ended without a crash.

@@ -58,11 +58,11 @@ func checkIncompleteMark(fileSystem vfs.FS, directory string) error {
 }
 
 // removeMark durably removes the file name from the data directory, if it exists.
-func (s *Store) removeMark(name string) error {
-	if err := s.options.FS.Remove(s.options.FS.PathJoin(s.options.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func removeMark(fileSystem vfs.FS, directory, name string) error {
+	if err := fileSystem.Remove(fileSystem.PathJoin(directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return disk.SyncDirectory(s.options.FS, s.options.Directory)
+	return disk.SyncDirectory(fileSystem, directory)
 }
 
 // clearIncompleteMark has no effect while the directory is stale.
@@ -70,5 +70,5 @@ func (s *Store) clearIncompleteMark() error {
 	if s.metadata.isStale || checkIncompleteMark(s.options.FS, s.options.Directory) == nil {
 		return nil
 	}
-	return s.removeMark(incompleteName)
+	return removeMark(s.options.FS, s.options.Directory, incompleteName)
 }

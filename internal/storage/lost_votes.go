@@ -21,5 +21,5 @@ func (o *opener) readLostVotes() error {
 
 // ClearLostVotes durably clears Recovery.HasLostVotes.
 func (s *Store) ClearLostVotes() error {
-	return s.runWrite(func() error { return s.removeMark(lostVotesName) })
+	return s.runWrite(func() error { return removeMark(s.options.FS, s.options.Directory, lostVotesName) })
 }

@@ -201,6 +201,9 @@ func vouchForDirectory(directory string, hasLostVotes bool) (err error) {
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	vouched, err := readMetadata(fileSystem, directory)
+	if err == nil {
+		err = checkRegisterMark(directory, vouched.storedNumber)
+	}
 	if err != nil {
 		return fmt.Errorf("vouch for %s: %w", directory, err)
 	}

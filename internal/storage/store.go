@@ -5,6 +5,7 @@
 //	*.seal     a file whose identity shows that the directory is not a copy
 //	*.position a file whose modification time is the end of the write-ahead log
 //	reservations   the state of R13 that outlives the records of the write-ahead log
+//	register.json  present if the validator has a fencing register (R19)
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
 //	history/   headers, certificates and payment IDs, for lookups

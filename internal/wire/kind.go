@@ -75,6 +75,8 @@ const (
 	RecordReservation
 	RecordProvisional
 	RecordEarlierReply
+	// RecordStamp holds a value of the fencing register (R19).
+	RecordStamp
 )
 
 // Records of one checkpoint, which package checkpoint assigns.

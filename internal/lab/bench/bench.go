@@ -43,6 +43,8 @@ type Options struct {
 	GeneratorProfilePath string
 	AuditLimit           int
 	UsesSDK              bool
+	// EtcdEndpoints, unless it is empty, gives each validator a fencing register in that cluster.
+	EtcdEndpoints []string
 }
 
 // GetDefaultOptions returns the default of every flag.
@@ -58,6 +60,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.ProfilePath, "cpu-profile", o.ProfilePath, "write a CPU profile of one honest validator to `FILE`, and its heap profile to FILE.heap")
 	flags.StringVar(&o.GeneratorProfilePath, "generator-profile", o.GeneratorProfilePath, "write the same profiles of the load generator to `FILE`")
 	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it costs several times the CPU")
+	flags.StringSliceVar(&o.EtcdEndpoints, "etcd", o.EtcdEndpoints, "give each validator a fencing register in the etcd cluster at these `URLs`")
 	flags.IntVar(&o.AuditLimit, "audit-limit", o.AuditLimit, "ordinary final payments to look up after the run; more are sampled")
 }
 
@@ -76,6 +79,7 @@ func New(options Options, logger *slog.Logger) (*Benchmark, error) {
 	}
 	configuration := config.GetDefault()
 	labnode.EditConfig(configuration, plan.MaxDatagramBytes)
+	configuration.Fencing.Endpoints = options.EtcdEndpoints
 	if err := errors.Join(options.Events.Validate(plan.ValidatorCount, plan.Duration), configuration.Validate()); err != nil {
 		return nil, err
 	}
@@ -127,8 +131,11 @@ func (b *Benchmark) startValidators(ctx context.Context, executable, directory, 
 	defer cancel()
 	return devnet.Start(ctx, devnet.Options{
 		Directory: directory, ValidatorCount: b.plan.ValidatorCount, WalletCount: b.plan.GenesisWalletCount, Logger: b.logger,
-		Genesis:    genesis.Options{PeakRate: b.plan.PeakRate, LaneCount: b.plan.LaneCount},
-		EditConfig: func(_ int, configuration *config.Config) { labnode.EditConfig(configuration, b.plan.MaxDatagramBytes) },
+		Genesis: genesis.Options{PeakRate: b.plan.PeakRate, LaneCount: b.plan.LaneCount},
+		EditConfig: func(_ int, configuration *config.Config) {
+			labnode.EditConfig(configuration, b.plan.MaxDatagramBytes)
+			configuration.Fencing.Endpoints = b.options.EtcdEndpoints
+		},
 		GetCommand: func(index int, configPath string) []string {
 			options := labnode.Options{ConfigPath: configPath, ConditionsPath: conditionsPath}
 			if index == profiled {
