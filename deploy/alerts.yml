@@ -71,6 +71,11 @@ groups:
         for: 5m
         labels: {severity: warning, fault: network}
         annotations: {summary: "{{ $labels.instance }} has {{ $value }} open conflicts."}
+      - alert: VoltraRegisterBlocksVotes
+        expr: voltra_register_unreachable == 1 or voltra_fenced == 1
+        for: 1m
+        labels: {severity: critical, fault: validator}
+        annotations: {summary: "{{ $labels.instance }} is fenced, or cannot reach its fencing register."}
       - alert: VoltraArchiveIncomplete
         expr: voltra_archive_missing_checkpoints > 0 or voltra_archive_lag > 30 or voltra_archive_stopped == 1
         for: 5m

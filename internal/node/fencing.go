@@ -73,7 +73,7 @@ func (n *node) waitAsFenced(ctx context.Context, cause error) {
 	n.health.registerFailure.Store(&cause)
 	n.health.setUnavailable(fencing.ErrFenced.Error())
 	n.logger.Error("this process is fenced, and stays silent until it is restarted", "error", cause)
-	_ = n.closeTransport() // Run returns the error. Peers try another address of this validator only if this one is silent.
+	_ = n.transport.Close() // Run returns the error. Peers try another address of this validator only if this one is silent.
 	<-ctx.Done()
 }
 

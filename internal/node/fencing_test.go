@@ -34,7 +34,11 @@ func TestEachAnswerWaitsForALaterConfirmation(t *testing.T) {
 		f.expectEvents()
 		confirmations <- nil
 		f.expectEvents("send first") // The request began before the second status.
-		f.syncResults <- nil
+		select {
+		case f.syncResults <- nil:
+		default:
+			t.Fatal("the writer does not sync the vote")
+		}
 		f.expectEvents("send second", "send vote")
 	})
 }

@@ -68,8 +68,6 @@ type node struct {
 	stderr    *logQueue
 	archive   *archive.Archive // nil unless the validator runs in archive mode
 	guard     *fencing.Guard   // nil unless the validator has a fencing register
-	// closeTransport closes transport at its first call.
-	closeTransport func() error
 	// checkpoints fills the gaps of archive, and is nil if that is.
 	checkpoints *statesync.CheckpointFetcher
 
@@ -113,8 +111,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.transport, err = n.listenForValidators(); err != nil {
 		return err
 	}
-	n.closeTransport = sync.OnceValue(n.transport.Close)
-	defer func() { err = errors.Join(err, n.closeTransport()) }()
+	defer func() { err = errors.Join(err, n.transport.Close()) }()
 	n.health.getReport = n.transport.GetReport
 
 	ctx, fail := context.WithCancelCause(ctx)

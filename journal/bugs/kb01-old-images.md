@@ -16,3 +16,5 @@ The fault is detected once both histories meet. The side that is behind gets a c
 reports `conflicting_checkpoint`.
 
 **Tests.** `TestForkedChainStopsValidatorsWithEvidence` and `TestValidatorAppliesItsLiveEpochsBeforeAnImage`. `TestOldDisksWithoutSurvivorKeepFinalPayment` is expected to fail.
+
+**With a register.** A [fencing register](../fencing-register.md) closes this for the validators that have one. The bug stays open for the others.

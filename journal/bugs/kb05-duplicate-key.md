@@ -17,3 +17,5 @@ The first side of B cannot tell it from a crash of the three, which it must surv
 **Detection.** When the partition ends, the side that is behind stops with the evidence, as in [KB1](kb01-old-images.md).
 
 **Tests.** `TestForkedChainStopsValidatorsWithEvidence`. `TestStandbysInPartitionFinalizeNoRival` is expected to fail.
+
+**With a register.** A [fencing register](../fencing-register.md) closes this for the validators that have one. The bug stays open for the others.

@@ -11,3 +11,5 @@ It takes more than f images and liars together.
 **What changed.** An image is now also marked by its own signature in any later checkpoint that it fetches, so it stops answering as soon as one survivor is reachable, whatever reservations were lost.
 
 **Tests.** `TestOwnSignatureInALaterCheckpointMakesADiskStale`. `TestOldImagesDoNotConfirmEachOther` is expected to fail.
+
+**With a register.** A [fencing register](../fencing-register.md) closes this for the validators that have one. The bug stays open for the others.
