@@ -1,6 +1,6 @@
 // Package client is the Go SDK of Voltra. A Client submits payments through gateways that may stall
 // or lie, and verifies each outcome against the validator keys of the genesis. A Wallet signs
-// payments and keeps their sequence numbers across crashes. docs/terminals.md is the guide.
+// payments and keeps their sequence numbers across crashes. docs/integration.md is the guide.
 package client
 
 import (

@@ -1,6 +1,6 @@
 # Catch-up from the log
 
-Code: `providers.go`, `download.go` and `serve.go` in `internal/replica`. The rules are in [docs/storage.md](../docs/storage.md#catch-up-from-the-log).
+Code: `providers.go`, `download.go` and `serve.go` in `internal/replica`. The rules are in [storage.md](../docs/reference/storage.md#catch-up-from-the-log).
 Each figure is one deterministic run, of a unit test in virtual time or of the simulator. None is from real processes at 2,000 validators.
 
 ## Large bundles never arrived

@@ -9,7 +9,7 @@ payees, and a valid payment that never becomes final counts as infinitely slow. 
 ## 96 and 288 validator processes
 
 48 machines for validators and 8 for load, each with 8 virtual Zen 5 cores. Continental geography, 16 million wallets, 4,400-byte datagrams, default timing, commit 083f66d.
-The commands are those for [many hosts](../docs/lab.md#many-hosts), from `voltra-lab fleet prepare --validators N --wallets 16000000 --datagram-bytes 4400 --peak-rate R`,
+The commands are those for [many hosts](../docs/reference/lab.md#many-hosts), from `voltra-lab fleet prepare --validators N --wallets 16000000 --datagram-bytes 4400 --peak-rate R`,
 with R of 20,000 for [`schedule-machines-15000.json`](../results/earlier/before-fast-path/schedule-machines-15000.json) and 60,000 for [`schedule-machines-60000.json`](../results/earlier/before-fast-path/schedule-machines-60000.json).
 Each machine first wrote to 10 GiB of its memory, because the first write to a page of a new virtual machine took about 20 us.
 The 288 validators ran only `mixed`, at commit fb8235b and without that step. `mixed` means that a fifth lies, and 1% are evenly split double spends. Cores and traffic are the mean of the honest validators.
@@ -25,12 +25,12 @@ The 288 validators ran only `mixed`, at commit fb8235b and without that step. `m
 | 96 | 60,000 | `mixed` | 20 s | 380 ms | 906 ms | 1,472 ms | 1.23 | 17.5 |
 
 - **No run had a safety violation.** Double spends had a p99 of 751, 667 and 791 ms in the three `mixed` runs. The mean resident memory stayed under 1.6 GiB.
-- **In the `mixed` runs 5, 138 and 11 valid payments did not become final,** of 0.2, 0.3 and 1.2 million. Two lying gateways can [decline a terminal's payment](../docs/terminals.md#failover), and the payer's later ones then wait behind it.
+- **In the `mixed` runs 5, 138 and 11 valid payments did not become final,** of 0.2, 0.3 and 1.2 million. Two lying gateways can [decline a terminal's payment](../docs/reference/clients.md#failover), and the payer's later ones then wait behind it.
   That was the cause with 288 validators, before the SDKs limited it to two in a row. Four of the 11 were declined; the others were not traced.
 - **CPU time depends on the machine.** The busiest validator of a run used up to 1.5 times the mean. In a run of 64 validators, one to a machine, it ranged from about 0.2 to 0.6 core at 15,000/s, and hosts withheld up to 38% of the processor time.
   Some runs with less processor per validator missed a p99 of 1 s at 60,000/s; [the journal](cpu.md#third-pass) has them all.
 
-**Size the genesis caps for the machines.** Gateways answer 429 when the lanes are full or their [processors are saturated](../docs/api.md#saturated-processors). A rejection still costs
+**Size the genesis caps for the machines.** Gateways answer 429 when the lanes are full or their [processors are saturated](../docs/reference/api.md#saturated-processors). A rejection still costs
 processor time, so at twice the processors' capacity terminals' retries can take all of it.
 
 ## 2,000 simulated validators

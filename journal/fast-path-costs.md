@@ -134,7 +134,7 @@ than with e5cc682, although [blocked payments](admission.md#saturated-processors
 ## After the new round pacing
 
 Three alternating runs of the [real cases](#real-processes) with 8f14f22 and 95d6cdc. The host disturbed the second pass of each, and the table omits it: the old version then had a p50 of 5 s or more in three cases, and the new one in one.
-[The manual](../docs/benchmarks.md#smaller-networks-and-uneven-load) has all the new figures.
+[The manual](../docs/reference/benchmarks.md#smaller-networks-and-uneven-load) has all the new figures.
 
 | Case | p99, ms, old | New | Cores, old | New |
 |---|---|---|---|---|

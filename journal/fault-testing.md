@@ -278,6 +278,6 @@ did not stall: one seed had a p99 of 3.3 s, and a second kept finalizing until i
 
 | Change | Finding |
 |---|---|
-| 94edaff, the claim of lost acks | No defect. Each ack is saved in one file with the own reservation and the claim, and its three mutations are detected. The second limit in [safety.md](../docs/safety.md#long-reservations) names a start, but a renewal has the same short interval before a quorum holds it |
+| 94edaff, the claim of lost acks | No defect. Each ack is saved in one file with the own reservation and the claim, and its three mutations are detected. The second limit in [restarts.md](../docs/restarts.md#long-reservations) names a start, but a renewal has the same short interval before a quorum holds it |
 | `TestExceptionsOfAClosedBatchAreRepeatedOnceAndThenWithBackoff` | As strict: the claim still ends after `exceptionRepeatTicks`, and the test now also requires when the section ends |
 | ee800ce and its tests | No defect. Two tests wait longer because the rule changed: a gateway whose lanes are not full declines after 0.75 to 6 s instead of 0.4 s |

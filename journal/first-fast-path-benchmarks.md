@@ -1,6 +1,6 @@
 # Benchmarks of the first fast path
 
-These were the manual's figures at 8f14f22, with a tick of 90 ms, on the [same layout](../docs/benchmarks.md#2000-validator-processes). "The previous release" is e5cc682.
+These were the manual's figures at 8f14f22, with a tick of 90 ms, on the [same layout](../docs/reference/benchmarks.md#2000-validator-processes). "The previous release" is e5cc682.
 The summaries and schedules are in [`results/earlier/first-fast-path/`](../results/earlier/first-fast-path).
 
 ## 2,000 validator processes
@@ -16,7 +16,7 @@ liars in the first seconds of a new network caused a p99 of 4 s or more.
 | [`worldwide`](../results/earlier/first-fast-path/worldwide.json) | `--seed 1 --peak-rate 20000`, and `fleet start --geography worldwide` | `mixed-worldwide` |
 | [`liars`](../results/earlier/first-fast-path/liars.json), with the previous release | `--seed 1 --peak-rate 20000` | `mixed-released` |
 
-In [`mixed-basic`](../docs/adversaries.md), 400 validators lie, stall and censor. In `mixed` they also run six attacks on the network.
+In [`mixed-basic`](../docs/reference/adversaries.md), 400 validators lie, stall and censor. In `mixed` they also run six attacks on the network.
 Cores and traffic are what one honest validator uses and sends. Echo is a UDP round trip between two machines, without Voltra's protocol or the emulated delay.
 Times are in ms.
 

@@ -182,7 +182,7 @@ No faulty batcher held a lane in the five phases whose logs we read.
 | `mixed-basic` at 80 ms | 784 / 961 |
 | 400 crash | 967 / 1,957 |
 
-The final run was of 8b93da2. [The manual](../docs/benchmarks.md#2000-validator-processes) has all of it. The predictions were made before it, with other seeds and so other batchers.
+The final run was of 8b93da2. [The manual](../docs/reference/benchmarks.md#2000-validator-processes) has all of it. The predictions were made before it, with other seeds and so other batchers.
 
 | Run | Reduced simulator | Real | [Fourth attempt](first-fast-path-benchmarks.md) |
 |---|---|---|---|

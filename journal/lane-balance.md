@@ -1,6 +1,6 @@
 # Replacing the batchers of unbalanced lanes
 
-Code: `internal/checkpoint/balance.go`. The figures are single [reduced runs](../docs/simulator.md#reduced-runs) at 15,000 payments/s.
+Code: `internal/checkpoint/balance.go`. The figures are single [reduced runs](../docs/reference/simulator.md#reduced-runs) at 15,000 payments/s.
 
 ## Problem
 

@@ -196,7 +196,7 @@ The two cases of section 5, in the same way:
 | 5 on 5 cores, 35,000/s | 244,240 unanswered, 650 MiB; 197,177 final | 0.35 s, 421 MiB; 425,201 final |
 
 **The cost.** The first of these finalizes a quarter less, because the limit now starts earlier. At 15,000 requests a second per core, the rejections alone take most of the processors, so the two scenarios are at the edge of the promise:
-the last row above misses it, and the [manual](../docs/promises.md#results) has the runs on a less busy machine. No safety promise is checked by runs without an audit.
+the last row above misses it, and the [manual](../docs/reference/promises.md#results) has the runs on a less busy machine. No safety promise is checked by runs without an audit.
 
 ## 7. Rejections before the HTTP/2 server
 

@@ -129,7 +129,7 @@ The next table has the median and the largest time from the customer's verified 
 | Starts 20 ms after the customer's outcome | 23 / 27 ms | 25 / 30 ms | 29 / 39 ms | 34 / 81 ms |
 | The collecting gateway turns silent | | 145 / 148 ms | 146 / 157 ms | |
 
-The last table is from the [reduced simulation](../docs/simulator.md) of 2,000 validators at 15,000 payments/s, continental, with links that are 87% busy without any wait.
+The last table is from the [reduced simulation](../docs/reference/simulator.md) of 2,000 validators at 15,000 payments/s, continental, with links that are 87% busy without any wait.
 Each row is one run of `voltra-lab simulate --reduced` with the given flags. The target is 300 ms.
 
 | Waits | Flags | p50 / p99 of the till's delay | More datagrams |

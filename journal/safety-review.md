@@ -169,7 +169,7 @@ E1 to E5, and 2^-66.94 in all. The thresholds 1,059, 455 and 1,128 follow. Each 
 |---|---|---|
 | The recorder no longer cancelled requests at `DrainTimeout`, and `progress` has no limit of its own. Its 60 s had become 64 s | `TestResponseAfterTheDeadlineDoesNotCount` failed | A later response counts as none |
 | 2,048 retry slots reduced the retries at 300 payments/s after 20 s without answers. Scenarios have faults of 16 and 32 s | `TestRetrySlotsDoNotLimitTheLongestScenario` failed | 4,096 slots; 32 s need about 2,800. Not run at 6,000 payments/s, where the slots still reduce the retries |
-| `freshness` does not hold in a sampled network if liars confirm to a cut-off minority | With 200 replicas, 79 cut off and 40 that vote with the majority and confirm to the minority, a validator was ready at checkpoint 2 over 5 s after others had 5 | Fixed later ([restart.md](restart.md#freshness-in-a-sampled-network)). The minority sees 59.5% of the validators, and a sample cannot tell that from a quorum. The earlier rule also accepted half of a sample. docs/promises.md states the limit, and now describes the present rule |
+| `freshness` does not hold in a sampled network if liars confirm to a cut-off minority | With 200 replicas, 79 cut off and 40 that vote with the majority and confirm to the minority, a validator was ready at checkpoint 2 over 5 s after others had 5 | Fixed later ([restart.md](restart.md#freshness-in-a-sampled-network)). The minority sees 59.5% of the validators, and a sample cannot tell that from a quorum. The earlier rule also accepted half of a sample. docs/reference/promises.md states the limit, and now describes the present rule |
 
 ## Changed tests
 
@@ -199,7 +199,7 @@ A model reviewer that wrote none of the code read the changes from bb41aa9 to 8e
 
 | Finding | Evidence | Action |
 |---|---|---|
-| "Under 0.3% of a minority" assumed a cut that ignores the samples, which the adversary may learn | A local search at n = 2,000 found cuts of 799 that keep up to 55 validators confirmed for a second timeout. In 13 searches it found none for a third | docs/promises.md gives the limits that E1 to E3 prove |
+| "Under 0.3% of a minority" assumed a cut that ignores the samples, which the adversary may learn | A local search at n = 2,000 found cuts of 799 that keep up to 55 validators confirmed for a second timeout. In 13 searches it found none for a third | docs/reference/promises.md gives the limits that E1 to E3 prove |
 | The freshness rule had no test for a follower's reply, a reply that counts as confirmed, a status that always sets `IsConfirmed`, or alpha - 1 | All four mutations survived the tests of `replica` | `TestOnlyAConfirmedSampleOrACoveringPollConfirms` detects them |
 | `TestLayoutsAreValidAndFit` had become weaker | It used the shortest header, and the size function of the code under test | It uses the longest header and a separate size |
 | No test sent an invalid codeword any more | Its test went with the re-encoding | `TestInvalidCodewordHarmsOnlyItsOwnPayload` |

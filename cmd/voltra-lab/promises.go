@@ -36,7 +36,7 @@ func newPromisesCommand() *cobra.Command {
 		Use:   "promises",
 		Short: "Check every promise while validator processes fail under load",
 		Long: "Injects faults into validator processes on this machine, records what clients send and receive, and checks the record.\n" +
-			"Exits 5 if a safety promise fails, and 1 if another one does. docs/promises.md lists the promises and the scenarios.",
+			"Exits 5 if a safety promise fails, and 1 if another one does. docs/reference/promises.md lists the promises and the scenarios.",
 		Example: "  voltra-lab promises\n  voltra-lab promises --long --parallel 4\n  voltra-lab promises --scenario random --seed 7 --dir run-7",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return flags.runScenarios(command) },

@@ -10,7 +10,7 @@ import (
 	"voltra.dev/voltra/internal/config"
 )
 
-// KB125: step 4 of "Conflicting checkpoints" in docs/operations.md. A single validator would never resume if the step made its disk stale.
+// KB125: step 4 of "Conflicting checkpoints" in docs/reference/recovery.md. A single validator would never resume if the step made its disk stale.
 func TestValidatorResumesOnceItsConflictFileIsMovedAway(t *testing.T) {
 	t.Parallel()
 	files := initializeNode(t)

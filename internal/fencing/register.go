@@ -1,5 +1,5 @@
 // Package fencing implements R19: a register outside the data directory names the one process that may speak for a
-// validator key, and the end of that key's write-ahead log. docs/safety.md has the argument.
+// validator key, and the end of that key's write-ahead log. docs/restarts.md has the argument.
 //
 // No decision depends on a clock. Timeouts only select when a request is repeated or reported as failed.
 package fencing

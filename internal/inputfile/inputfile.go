@@ -1,4 +1,4 @@
-// Package inputfile reads the files that a user names, up to a size limit. docs/operations.md lists the limits.
+// Package inputfile reads the files that a user names, up to a size limit. docs/reference/limits.md lists the limits.
 package inputfile
 
 import (

@@ -15,7 +15,7 @@ import (
 // maxRoundInterval excludes the refreshes of an idle validator from the stage "round".
 const maxRoundInterval = 300 * time.Millisecond
 
-// delayMetrics measures the delays that this process adds to a round. docs/operations.md defines the stages.
+// delayMetrics measures the delays that this process adds to a round. docs/reference/monitoring.md defines the stages.
 // The trigger of a status is the scheduled time of its tick, or the arrival of the datagrams that completed its round.
 type delayMetrics struct {
 	receive, build, sync, send, status, round prometheus.Observer

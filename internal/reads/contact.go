@@ -16,7 +16,7 @@ import (
 //
 // Confirmations from Parameters.CountCoveringReplies validators prove it. Asking that many is costly, so alpha of the sample
 // suffice if each is confirmed itself. Liars and a cut-off minority fill alpha of few samples, and those
-// validators fill still fewer, so the confirmations end within three steps; docs/promises.md has the limits.
+// validators fill still fewer, so the confirmations end within three steps; docs/safety.md has the limits.
 //
 // A certificate proves it too if its proposal holds this validator's report: a quorum has then voted on the next
 // checkpoint since that report was signed. So a majority whose samples are too small to confirm needs no poll.

@@ -67,7 +67,7 @@ func TestProvisionalBatchIsVerifiedByRulesOfClosingEpoch(t *testing.T) {
 	})
 }
 
-// KB125: the steps of docs/operations.md for the side that has detected the fork. startValidator restores no Conflict.
+// KB125: the steps of docs/reference/recovery.md for the side that has detected the fork. startValidator restores no Conflict.
 func TestKeptHistoryResumesWithoutItsEvidence(t *testing.T) {
 	n, spend := forkFromOldDisks(t)
 	kept, discarded := listRange(4, 7), []int{0, 1, 2, 3, 7, 8, 9}

@@ -20,7 +20,7 @@ import (
 // The tests of whole networks expect these intervals of package reads.
 const pollInterval, readPollInterval = 1500 * time.Millisecond, 700 * time.Millisecond
 
-// freshnessTimeout is the time that docs/promises.md gives a validator to notice that it is behind.
+// freshnessTimeout is the time that docs/safety.md gives a validator to notice that it is behind.
 const freshnessTimeout = 5 * time.Second
 
 // runAndCheckFreshness requires that validator index falls behind validator 0, and is never ready

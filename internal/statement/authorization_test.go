@@ -22,7 +22,7 @@ func TestOnlyTheAccountAndTheOperatorAreAuthorized(t *testing.T) {
 	}
 	sign := func(now time.Time) string { return getHeader(NewAccountCredential(network, seed), now, target) }
 	address, withoutKey := payment.NewKey(seed).GetAddress(), sign(now)[:len(sign(now))-65]
-	// signText follows docs/statements.md.
+	// signText follows docs/reference/archive.md.
 	signText := func(version int, suffix string) string {
 		text := fmt.Appendf(nil, "voltra/history/%d %s %s 1800000100%s", version, network, address, suffix)
 		return fmt.Sprintf("Voltra 1800000100.%x", ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), text))

@@ -8,6 +8,6 @@
 Raising `fenceNumber` at the first vote would not do: the validator logs reservations while its test is open, acks them at the pass, and resets that number at each start.
 
 **Cost.** A reservation from one certificate earlier can lack its quorum in a stalled network. It is then replaced, after about 7 s.
-An image from a clean stop still has [the documented limit](../../docs/safety.md#long-reservations).
+An image from a clean stop still has [the documented limit](../../docs/restarts.md#long-reservations).
 
 **Tests.** `TestImageAcksNoReservationThatItHadFenced` (7 and 10 validators), `TestReservationBehindLostFencesIsReplaced`, and two mutations of R13.

@@ -4,6 +4,6 @@
 
 **Cause.** The step did not say that all stop first. An empty validator cannot know which history the operators keep.
 
-**Fix.** The [step](../../docs/operations.md#conflicting-checkpoints) now says so. The program is unchanged.
+**Fix.** The [step](../../docs/reference/recovery.md#conflicting-checkpoints) now says so. The program is unchanged.
 
 **Test.** `TestKeptHistoryResumesWithoutItsEvidence` has that order.

@@ -6,7 +6,7 @@
 
 Liars drew 8 MiB/s from each validator without end. All peers took turns, so an honest client's request also waited behind one reply for each liar, far beyond its timeouts.
 
-**Fix.** Each peer has a [quota](../../docs/storage.md#state-sync), and the one that has used the least goes first. A fifth gets the full rate for 7 to 14 minutes at up to 2,000 validators, and then 0.4 MiB/s.
+**Fix.** Each peer has a [quota](../../docs/reference/storage.md#state-sync), and the one that has used the least goes first. A fifth gets the full rate for 7 to 14 minutes at up to 2,000 validators, and then 0.4 MiB/s.
 **Cost:** at 2,000 validators, a client changes its server after 16 MiB, which takes a timeout. **Tests:** `statesync/repeated_chunks_test.go`. `TestServerLimitsEachPeerAndTheTotal` now requests different chunks.
 
 An archive serves checkpoints beyond the quota, because a new archive can need the whole history from that one server. That now ends after three copies for each peer, counted in ranges of 1,024 checkpoints.

@@ -21,7 +21,7 @@ The exception is off if it would cover over half of the lanes, so that a slow ne
 
 A proposal cannot tell a flooding batcher from payers who flood an honest lane. [lane-balance.md](../lane-balance.md) has the earlier options.
 
-**Failed attempt.** Payments cannot lower the batch count of a busy lane. So a patched build replaced a batcher only if both its entries and its batches were under 2/3 of the median. These are single [reduced runs](../../docs/simulator.md#reduced-runs), without and with that patch:
+**Failed attempt.** Payments cannot lower the batch count of a busy lane. So a patched build replaced a batcher only if both its entries and its batches were under 2/3 of the median. These are single [reduced runs](../../docs/reference/simulator.md#reduced-runs), without and with that patch:
 
 | Run | p50, ms | p99, ms | MB/s of a validator |
 |---|---|---|---|

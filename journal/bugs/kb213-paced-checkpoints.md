@@ -6,7 +6,7 @@
 
 **Cause.** A restarted validator votes after three checkpoints, or 10 s after the last one (R13). Liars that complete a quorum once in under 10 s keep it waiting for up to 30 s. The lab's liars do so whenever one of them leads a view.
 
-**Fix.** While it waits, a validator whose disk has passed [cosigns](../../docs/safety.md#cosigning), as one with an open test already did. That is safe whatever the disk has lost, and forms the three checkpoints without the liars.
+**Fix.** While it waits, a validator whose disk has passed [cosigns](../../docs/restarts.md#cosigning), as one with an open test already did. That is safe whatever the disk has lost, and forms the three checkpoints without the liars.
 
 | Start of the cosigning | Simulator seeds with that p99 over 2 s, for the faults of that run at 15 or 30 payments/s |
 |---|---|

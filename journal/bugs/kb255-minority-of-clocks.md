@@ -10,7 +10,7 @@ The network clock has since replaced the fix below; [clocks.md](../clocks.md) ha
 One wrong clock and a lying leader did the same.
 
 **Cause.** The fix of [KB34](kb34-clocks-ahead.md) let a validator report its own clock after 15 minutes, whatever the others showed. The median is over one proposal's reports, of which a minority of all clocks can be most:
-four of ten among seven, as at 78884e1, or two of five among the three that [cosigning](../../docs/safety.md#cosigning) permits.
+four of ten among seven, as at 78884e1, or two of five among the three that [cosigning](../../docs/restarts.md#cosigning) permits.
 
 **Fix.** A report omits a jump that most known clocks lack, and the 15 minutes then start again.
 

@@ -20,6 +20,6 @@ A clean stop stores the end in the metadata. Two more files could be restored al
 And a rebuilt log starts at its first segment again, so a backup from before a recovery ended beyond the position. The seal is constant again, each log has a random ID, and the metadata names a checkpoint.
 The review then found that an upgrade which a full disk interrupted looked like a restore. A closed seal is now migrated before the log is written.
 
-**Cost.** One `utimensat` for each sync. It is not synced itself, so a power loss can lower the position; docs/storage.md lists what only the stale test finds.
+**Cost.** One `utimensat` for each sync. It is not synced itself, so a power loss can lower the position; docs/reference/storage.md lists what only the stale test finds.
 
 **Tests.** `TestRestoreOfTheWriteAheadLogIsStale` and the rest of `seal_restore_test.go`. It replaces a test that restored identical bytes under a running validator, which loses nothing and now passes like `touch`.

@@ -4,7 +4,7 @@
 
 **Cause.** The only limit was the size of one response. The SDKs decoded all elements before they checked any, and each open wait repeated that four times a second.
 
-**Fix.** Both SDKs have [limits](../../docs/terminals.md#limits-on-responses) on the elements of a response, on the rate of large responses, and on the rate of forged attestations.
+**Fix.** Both SDKs have [limits](../../docs/reference/clients.md#limits-on-responses) on the elements of a response, on the rate of large responses, and on the rate of forged attestations.
 TypeScript also bounds the length of attestations and of a certificate's fields. Go's own transport accepts 64 KiB of headers instead of 10 MiB.
 
 | With 30 open waits, in single runs | Before | After |

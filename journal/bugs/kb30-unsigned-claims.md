@@ -36,7 +36,7 @@ that an open test ended without a claim, and that a truthful vouch erased earlie
 A second review found no unsafe run within f, five surviving mutations, which now have tests, and [KB144](kb144-lost-fence.md).
 
 **Cosigning.** An unconfirmed disk cannot be told from an image, but that does not force a wait. Where n+f is even, the rest of a quorum shares an honest member with every earlier quorum.
-So one such validator now [adds its signature](../../docs/safety.md#cosigning) to the checkpoint votes of all the others, and states nothing of its own. The disk does not pass, which is the difference from the fixes that were undone.
+So one such validator now [adds its signature](../../docs/restarts.md#cosigning) to the checkpoint votes of all the others, and states nothing of its own. The disk does not pass, which is the difference from the fixes that were undone.
 The upgrade of five validator processes with one lagging disk then resumed. The review's run with three images among nine still waited, and lost none of 40 payments.
 A model reviewer then stalled an intact quorum with two liars and a restart of two cosigners: each took its own new reservation for a lost one. The replies from before it are now logged.
 The reviewer found no unsafe run within f. Beyond f, cosigning lost payments ([KB173](kb173-cosigner-with-images.md)), so it now needs peers that have not just restarted, and that upgrade waits again.

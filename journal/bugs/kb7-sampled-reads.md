@@ -21,7 +21,7 @@ A decline waits up to 600 ms for the poll, as a read does.
 |---|---|---|---|---|
 | 200, a fifth silent, 5% loss | 3 s | 0, 0 of 1,120 | 1,604, 1,700 | 643, 678 |
 | 200, a fifth silent, worldwide | 200 ms | 39, 0 of about 17,000 | 686, 1,147 | 1,405, 1,438 |
-| [Reduced](../../docs/simulator.md#reduced-runs) 2,000, at 15,000 payments/s | 200 ms | 0, 0 of about 9,600 | 3,270, 3,848 | 941, 1,014 |
+| [Reduced](../../docs/reference/simulator.md#reduced-runs) 2,000, at 15,000 payments/s | 200 ms | 0, 0 of about 9,600 | 3,270, 3,848 | 941, 1,014 |
 
 The reduced run polls only the validators that it simulates. With a fifth of 2,000 down, a poll asks 760, so constant reads at every validator would add up to 1,600 datagrams a second. That was not run.
 

@@ -10,6 +10,6 @@ So every row is true and distinct. The sequence numbers then prove that the debi
 A receipt per row would have needed no new parameter, but it repeats the certificate for each row.
 
 **Cost.** For each checkpoint with a row, the archive rebuilds the payment tree and the command verifies a certificate.
-[Statements](../../docs/statements.md#costs) has the figure. An archive of format version 1 serves statements only after its migration.
+[Statements](../../docs/reference/benchmarks.md#archive) has the figure. An archive of format version 1 serves statements only after its migration.
 
 **Tests.** `TestExportRejectsFalseRowsThatBalance`, `TestExportRejectsLyingArchive` and `TestPageWithProofsHasBoundedSize` in `internal/archive`.

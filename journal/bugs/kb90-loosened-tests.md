@@ -13,7 +13,7 @@
 | The attestation flood had 750 validators | `TestFaultyFifthOf2000ValidatorsGetsNoAnswerToNames` has 2,000 again. It allows the liars no answer, and requires the same 40 for an honest gateway, which at that size sends payments instead of names |
 | The tests of load shedding waited 0.75 to 6 s | As strict for full lanes. For lanes with room the rule itself changed, and the old test is the negation of `TestSlowEntriesBelowThePeakLoadCauseNoDecline`, so it was not restored. `TestLoadSheddingStartsAtTheDocumentedTime` fixes both times to one tick |
 | `TestPromisesShortForm` discarded latency violations | It still does, because it shares its cores. `.ci/run promises` runs the scenario alone, and asserts them |
-| Five gaps of the checker | Reviewed. Archived receipts still had no check of their certificate, and now do. The [remaining limits](../../docs/promises.md#results) concern the 503 of submissions, and gaps in the memory metric |
+| Five gaps of the checker | Reviewed. Archived receipts still had no check of their certificate, and now do. The [remaining limits](../../docs/reference/promises.md#results) concern the 503 of submissions, and gaps in the memory metric |
 | No scenario had over 10 validators, liars with disk faults, or false voids | `large-outages`, `large-liars`, `liars-and-disks`, and the mode `false-voids` in `liars` |
 
 ## Runs

@@ -1,6 +1,6 @@
 // Package adversary implements the lying --faulty modes. A Liar wraps an honest replica, which gives
 // it a view of the network, and rewrites what that replica sends. The same code runs in the simulator
-// and in `voltra-lab node`. docs/adversaries.md lists what each mode does.
+// and in `voltra-lab node`. docs/reference/adversaries.md lists what each mode does.
 package adversary
 
 import (

@@ -1,4 +1,4 @@
-// Package layout checks the dependency rules of docs/architecture.md. It has only tests.
+// Package layout checks the dependency rules of docs/reference/packages.md. It has only tests.
 package layout
 
 import (

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// readLayoutRows returns the row of each directory in the package table of docs/architecture.md.
+// readLayoutRows returns the row of each directory in the package table of docs/reference/packages.md.
 func readLayoutRows(t *testing.T) map[string]int {
-	page, err := os.ReadFile(path.Join(moduleRoot, "docs/architecture.md"))
+	page, err := os.ReadFile(path.Join(moduleRoot, "docs/reference/packages.md"))
 	require.NoError(t, err)
 	_, table, _ := strings.Cut(string(page), "| Package | Job |\n|---|---|\n")
 	table, _, _ = strings.Cut(table, "\n\n")
@@ -41,7 +41,7 @@ func TestImportsFollowTheLayoutTable(t *testing.T) {
 				return row
 			}
 		}
-		t.Fatalf("the table in docs/architecture.md has no row for %s", directory)
+		t.Fatalf("the table in docs/reference/packages.md has no row for %s", directory)
 		return 0
 	}
 	visitSources(t, func(filePath string, source []byte) {

@@ -101,7 +101,7 @@ func getHistoryTarget(wallet uint32, route string) string {
 	return "/v1/archive/accounts/" + deriveKey(wallet).GetAddress().String() + route
 }
 
-// signHistoryRequest follows docs/statements.md.
+// signHistoryRequest follows docs/reference/archive.md.
 func (r *Recorder) signHistoryRequest(signer, wallet uint32, route string) string {
 	seed, expiresAt, responseKey := genesis.DeriveTestWalletSeed(uint64(signer)), time.Now().Add(5*time.Minute).Unix(), getResponseKey().PublicKey().Bytes()
 	text := fmt.Appendf(nil, "voltra/history/2 %s %s %d %x %s", r.record.NetworkID, deriveKey(wallet).GetAddress(), expiresAt, responseKey, getHistoryTarget(wallet, route))

@@ -1,5 +1,5 @@
 // Package promises records what clients send and receive through the public HTTP API, and checks the
-// record against each promise in docs/promises.md. It shares no verification code with the SDK or with
+// record against each promise in docs/reference/promises.md. It shares no verification code with the SDK or with
 // package history, so that one defect cannot hide another.
 package promises
 

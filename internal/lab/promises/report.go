@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Promise names one row of the table in docs/promises.md.
+// Promise names one row of the table in docs/reference/promises.md.
 type Promise string
 
 // Safety promises.

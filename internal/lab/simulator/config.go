@@ -5,7 +5,7 @@
 //	result, err := simulator.Run(ctx, config) // then result.GetError()
 //
 // A run starts the validators, applies the load and the faults, ends all faults, and requires
-// convergence. The Config determines the Result, whatever the core count. docs/simulator.md describes the model.
+// convergence. The Config determines the Result, whatever the core count. docs/reference/simulator.md describes the model.
 package simulator
 
 import (

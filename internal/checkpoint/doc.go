@@ -1,0 +1,25 @@
+// Package checkpoint settles an epoch in the steps below.
+//
+// # Steps
+//
+//   - Each validator freezes the closing epoch, and sends a report of its votes and locks to the leader.
+//   - The leader broadcasts a proposal of at least a quorum of reports, less that of a cosigner. Every validator counts
+//     them, which gives the same entries everywhere, among them every decided one (R8). An entry that the counts leave
+//     open is provisional, and each voter checks that it has locked no rival of it (R15). No validator votes to reverse
+//     a payment that it holds as final (R16).
+//   - Two phases of quorum votes give a certificate (R9). If the leader fails, the next view has another leader and a
+//     longer timeout. Validators with lost votes reset a long timeout when another validator returns.
+//   - Each validator applies the entries to its accounts, off the voting path. In a large, busy network it first waits
+//     for up to 450 ms, so that few validators do so at once. The next certificate covers the root of that snapshot
+//     (R12).
+//
+// # Replacement of batchers
+//
+// A batcher's term is 32 epochs. A checkpoint replaces a batcher whose lane was empty, and bans one that has forked its
+// chain or signed an invalid batch.
+//
+// Above 128 validators, a checkpoint also replaces the batcher of an unbalanced lane. A lane is unbalanced if its
+// eligible entries are under 2/3 or over 3/2 of the median lane's, and the median lane has at least 1,000. That removes
+// batchers that gateways avoid, that flood, or that stopped during the epoch. Anyone can unbalance a lane with
+// payments, so each term has only two substitutes (balance.go).
+package checkpoint

@@ -1,0 +1,81 @@
+// Package fastpath follows the timing rules below. They affect latency only, because no safety rule depends on a clock.
+//
+// # Ticks
+//
+// Each tick permits one round. In a round, a validator raises its confidences, and appends them and the new batches to
+// its write-ahead log. After one sync, it releases its status, attestations and replies (R4). The default tick grows
+// with the sample, which limits the statuses that a validator receives in a second; docs/reference/settings.md lists
+// the values.
+//
+// Ticks are aligned to the wall clock, so all validators send at once, and a round takes one tick if the delay to most
+// of the sample is below that. A wrong clock costs a little speed. An idle validator skips ticks. A submission, a batch
+// or a peer's request brings back the next aligned tick, so the first payment takes no longer.
+//
+// # Rounds
+//
+// Four rules adapt the rounds to the real delay (rounds.go, round_pacing.go and snow/readiness.go):
+//
+//   - A round waits after its tick until every batch that rose in the last round can rise again. It ends the wait 22 ms
+//     after half of them can, or once so many statuses have arrived that more would not help. The reason is that a
+//     batch which some validators leave behind lacks their answers next, and soon loses a whole round. A congested
+//     network also carries fewer statuses this way.
+//   - The wait has a timeout of two ticks, so that faulty batchers cannot delay the rounds without limit. Above 128
+//     validators, the timeout is at least 160 ms, or 320 ms while the sample is distant. A smaller network with a
+//     distant sample never waits. A sample is near from the time that most of it answers a lease within a continental
+//     round trip. It stays near until the validator restarts, because congestion passes and the geography does not.
+//   - Between two rounds, a validator decides the batches whose last answers have arrived, and releases their outcomes
+//     after a second sync, because only statuses need a tick. Contested entries wait for the next round.
+//   - Above 32 validators, rounds and batches that are not full slow down, to at most 400 ms, while the statuses of a
+//     third of the sample wait in queues. Their traffic would otherwise sustain the congestion. This also holds for
+//     stalled rounds.
+//
+// # Sealing
+//
+// Up to 128 validators, a batcher seals a batch in each tick. In a larger network it seals in each round, and also in
+// each tick while its batches are full. Sealing once a round gives a relay one shard for each status, however long the
+// round takes. If a batch would be slightly too large for those datagrams, its newest payments wait for the next batch
+// (relay.go). Voids get batches of their own. Above 128 validators, a void without a proof needs the closing epoch, and
+// so takes up to about 2 s (voids.go).
+//
+// # The end of an epoch
+//
+// With checkpoint a applied, two epochs are live. Epoch a+1 is closing, and epoch a+2 is open and carries the traffic.
+//
+//	apply a                          freeze a+1             certificate a+1,  apply a+1
+//	   |------- grace period, 1.5 s -------|------ agreement, 0.5 s ------|
+//	a+1: last batches, voids and rounds    | reports, proposal, two votes |
+//	a+2:   batches and rounds ------------------------------------------------------>
+//
+// Batchers move to the open epoch shortly after they apply a, or later while much of their sample has not applied it.
+// In a large network, a new batcher takes over its lane only then. After the grace period, each validator freezes the
+// closing epoch, which stops its rounds there. The pace adapts as follows (closing.go and silence.go):
+//
+//   - While confidences in the closing epoch still change, the grace period extends, up to 4 s. A batch that much later
+//     ones have overtaken does not count.
+//   - If only a coin with divided votes is left, the grace period ends early, because only the checkpoint can settle
+//     that coin.
+//   - The rounds stall if fewer than alpha members answer, or if nothing is decided for 2 s. With a quarter of the
+//     sample silent, that time is 1.2 s, or 400 ms at the start of the silence. Then no round waits, batchers move at
+//     once, and checkpoints run back to back and finalize all payments.
+//   - If no batch arrives for about 550 ms while payments wait or nearly all batchers are silent, the grace period ends
+//     at once, until new batchers seal. A silent scheduled leader is then skipped, as it is with stalled rounds.
+//   - If a sixth of a partial sample is silent, the rounds stall after twice the usual time of a decision. A batch of
+//     the closing epoch that has stopped rising halves the grace period, and a silent scheduled leader is then skipped.
+//   - If about a quarter of the sample is silent, a validator waits half as long for a proposal. It skips the first
+//     leader if the last proposal has a report of the second leader and none of the first. If the rounds stall too,
+//     batchers pack no second entry of a payment, unless the lane of the first entry has a batch that at most half of
+//     the sample has received.
+//
+// # Faulty lanes
+//
+// A faulty batcher can delay payments, but never changes an outcome. Package gateway describes how gateways avoid its
+// lane. Every validator also applies these rules (lanes.go):
+//
+//   - If a batcher forks its chain, validators keep the first chain, and the checkpoint bans the batcher.
+//   - Validators relay and verify a lane at a limited rate, so that a batcher cannot flood them. This is pacing and not
+//     validity: they still pull up to the chain length that over 30% of their sample claims.
+//   - A batch with a bad signature or an expired payment is dropped, and the next checkpoint that holds it as evidence
+//     bans the batcher. Until it restarts, a validator verifies that batcher's batches singly, and pulls nothing from
+//     it.
+//   - If a batcher packs two rivals in its own chain, the lane ends for the epoch after that batch.
+package fastpath

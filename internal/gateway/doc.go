@@ -1,0 +1,43 @@
+// Package gateway routes and admits payments by the rules below. docs/reference/limits.md lists the limits of its
+// tables.
+//
+// # Routing
+//
+// A gateway forwards a payment to the payer's home lane, which follows from the payer's key. If a checkpoint leaves out
+// all rivals of a coin, each gateway forwards its own again, and the batcher of the home lane packs the first. If a
+// rival takes the coin of a ranged payment, the gateway forwards that payment again (entries.go). It forwards a void to
+// one lane after another, and a void behind a sequence gap only when that gap shrinks (voids.go).
+//
+// # Faulty batchers
+//
+// A gateway avoids a lane in these cases (router.go and retry.go):
+//
+//   - The lane is silent, or its batcher's statuses stop. An honest batcher seals empty batches while the other lanes
+//     are busy, so silence is a fault.
+//   - The batcher censors or stalls an entry. The gateway retries in two other lanes after a timeout that follows its
+//     measured delays, and that doubles while whole rounds are late. If the retry wins, the gateway avoids that batcher
+//     for about a term, as long as the other lanes can carry the load. Retries that lose use up a budget, so a slow
+//     network gets few duplicate entries.
+//   - The batcher forks its chain, or gives a batch to too few validators. The gateway avoids the lane once a later
+//     batch is three rounds ahead.
+//   - The batcher packs many rivals of other chains, or spent coins, so that its batches wait for space in the
+//     statuses. The gateway avoids the lane as long as half of the lanes remain. Retries and the checkpoint settle the
+//     entries of those batches.
+//
+// # Admission
+//
+// One controller limits the payments that wait for an entry (controller.go). It admits a new payment while fewer than
+// the limit have that payment's priority or a higher one. Each blocked payment also admits one earlier payment of its
+// payer. The limit falls while there is a queue delay, and rises otherwise. There are three kinds of queue delay:
+//
+//   - The lanes are delayed if over a quarter of the pending payments have had no entry for three retry timeouts, or
+//     for 400 ms while the lanes or links are full. The limit can then fall to 2.
+//   - The links are delayed if the statuses of a tenth of the sample stay late while more payments become final than
+//     the peak rate of the genesis. From half of that rate in entries, a third must be late, which the faulty
+//     validators cannot cause (reads/congestion.go). The limit can then fall to 2.
+//   - The processors are delayed if ticks, verifications or the Go scheduler stay late, or if the event loop has more
+//     input than an iteration takes. The limit can then fall to 16.
+//
+// Blocked payments and slow rounds do not count as a queue delay. While the lanes have spare capacity, neither does a
+// payment that waits for an earlier one of its payer.
+package gateway
