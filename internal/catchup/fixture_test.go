@@ -7,6 +7,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
@@ -47,13 +48,12 @@ func newFixture(t testing.TB, network *genesis.Genesis, keyring protocol.Keyring
 		OnBundle:            func(*checkpoint.Bundle, bool) {},
 		RequestImage:        func() {},
 	})
-	f.server = NewServer(ServerConfig{Members: f.members, Actions: &f.actions}, ServerEnv{
+	f.server = NewServer(ServerConfig{Members: f.members, Actions: &f.actions, Egress: egress.NewScheduler()}, ServerEnv{
 		GetHeader:             getHeader,
 		GetHighestCertificate: f.downloader.GetHighestCertificate,
 		GetCertificateMessage: f.downloader.GetCertificateMessage,
 		ReadCheckpoint:        func(uint64) ([]byte, bool) { return f.storedBundle, true },
 		IsSubscriber:          func(protocol.ValidatorIndex) bool { return false },
-		AreLinksCongested:     func(time.Time) bool { return false },
 	})
 	return f
 }

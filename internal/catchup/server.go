@@ -4,21 +4,21 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
-	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/wire"
 )
 
 const (
-	// Liars can make every validator serve at its limit with requests of a few bytes. So each limit but that
-	// of a provider is a validator's share of a rate for the network, and at most peerbudget.MaxUploadBytesPerSecond.
+	// Liars can order answers from every validator with requests of a few bytes. So the requests that no quota of a
+	// single peer covers share a validator's part of a quota for the network.
 	networkServedBytesPerSecond   = 256 << 20
 	networkBackupBytesPerSecond   = 128 << 20
 	networkUnleasedBytesPerSecond = 4 << 20
-	// After an idle period, the upload of servedBurstDuration can be served at once, up to peerbudget.MaxBurstBytes.
+	// After an idle period, such a quota holds the bytes of servedBurstDuration, up to egress.MaxBurstBytes.
 	servedBurstDuration = 16 * time.Second
 	// minServedBytes is the charge for one request, and the least charge for one answer.
 	minServedBytes = 32 << 10
@@ -35,6 +35,7 @@ type ServerConfig struct {
 	Members *membership.Configuration
 	Self    protocol.ValidatorIndex
 	Actions *protocol.Actions
+	Egress  *egress.Scheduler
 }
 
 // ServerEnv holds the functions that a Server needs from the rest of the validator.
@@ -47,8 +48,6 @@ type ServerEnv struct {
 	ReadCheckpoint func(number uint64) (bundle []byte, isStored bool)
 	// IsSubscriber reports whether a peer has this validator in the sample of a live epoch.
 	IsSubscriber func(protocol.ValidatorIndex) bool
-	// AreLinksCongested reports whether more statuses are late than the faulty validators can cause.
-	AreLinksCongested func(now time.Time) bool
 }
 
 // Server answers requests for certificates and stored checkpoints. It is not safe for concurrent use.
@@ -62,9 +61,8 @@ type Server struct {
 	// providedBundles serves peers within their quota. backupBundles serves them beyond it, and as a backup.
 	providedBundles, backupBundles *servingQueue
 	// lastBundles and usedBytes hold the latest bundle and the used quota of each peer that this validator is a provider of.
-	lastBundles   map[protocol.ValidatorIndex]servedBundle
-	usedBytes     map[protocol.ValidatorIndex]int
-	laneRateQuota laneRateQuota
+	lastBundles map[protocol.ValidatorIndex]servedBundle
+	usedBytes   map[protocol.ValidatorIndex]int
 }
 
 type servedBundle struct {
@@ -73,26 +71,25 @@ type servedBundle struct {
 }
 
 // servingQueue holds the checkpoint numbers that peers ask for while they catch up. See journal/safety-review.md.
-type servingQueue = peerbudget.Queue[uint64]
+type servingQueue = egress.Queue[uint64]
 
 // NewServer returns a Server with full quotas.
 func NewServer(config ServerConfig, env ServerEnv) *Server {
-	validatorCount := config.Members.CountBudgetedValidators()
-	newQueue := func(bytesPerSecond int) *servingQueue {
-		return peerbudget.NewQueue[uint64](peerbudget.QueueLimits{
-			BytesPerSecond: bytesPerSecond, BurstBytes: min(peerbudget.MaxBurstBytes, bytesPerSecond*int(servedBurstDuration/time.Second)),
-			RequestBytes: minServedBytes, MaxPeerRequests: bundleWindow + 1, Lifetime: requestLifetime,
+	newQueue := func(class egress.Class, networkBytesPerSecond int) *servingQueue {
+		bytesPerSecond := egress.DivideNetworkQuota(networkBytesPerSecond, config.Members.CountBudgetedValidators())
+		return egress.NewQueue[uint64](config.Egress, egress.QueueLimits{
+			Class: class, RequestBytes: minServedBytes, MaxPeerRequests: bundleWindow + 1, Lifetime: requestLifetime,
+			SharedQuota: egress.SharedQuota{BytesPerSecond: bytesPerSecond, BurstBytes: min(egress.MaxBurstBytes, bytesPerSecond*int(servedBurstDuration/time.Second))},
 		})
 	}
 	return &Server{
 		config: config, env: env, assignment: newAssignment(config.Members),
-		certificates:         newQueue(peerbudget.GetUploadShare(networkServedBytesPerSecond, validatorCount)),
-		unleasedCertificates: newQueue(peerbudget.GetUploadShare(networkUnleasedBytesPerSecond, validatorCount)),
-		providedBundles:      newQueue(peerbudget.MaxUploadBytesPerSecond),
-		backupBundles:        newQueue(peerbudget.GetUploadShare(networkBackupBytesPerSecond, validatorCount)),
+		certificates:         newQueue(egress.ClassRepair, networkServedBytesPerSecond),
+		unleasedCertificates: newQueue(egress.ClassCatchUp, networkUnleasedBytesPerSecond),
+		providedBundles:      newQueue(egress.ClassCatchUp, 0),
+		backupBundles:        newQueue(egress.ClassCatchUp, networkBackupBytesPerSecond),
 		lastBundles:          map[protocol.ValidatorIndex]servedBundle{},
 		usedBytes:            map[protocol.ValidatorIndex]int{},
-		laneRateQuota:        newLaneRateQuota(config.Members),
 	}
 }
 
@@ -120,7 +117,6 @@ func (s *Server) HandleBundleRequest(now time.Time, from protocol.ValidatorIndex
 		return
 	}
 	switch isProvider := s.isProviderOf(from); {
-	case s.isBundleOverQuota(now, from, number):
 	case isProvider && number <= s.env.GetHeader().Number && s.usedBytes[from] < providerBurstBytes:
 		s.providedBundles.AddRequest(now, from, number, 0)
 	case isProvider || s.isBackupOf(now, from):
@@ -137,7 +133,6 @@ func (s *Server) HasRequests() bool {
 
 // Tick answers the queued requests that the rates permit.
 func (s *Server) Tick(now time.Time) {
-	s.tickLaneRateQuota(now)
 	s.serveCertificates(now, s.certificates)
 	s.serveCertificates(now, s.unleasedCertificates)
 	s.serveBundle(now, s.providedBundles)
@@ -167,9 +162,6 @@ func (s *Server) serveBundle(now time.Time, queue *servingQueue) {
 					s.config.Actions.Send(wire.NewMessage(wire.KindBundleNotice, number, uint64(size)), peer)
 				}
 				s.config.Actions.Send(message, peer)
-				if s.isBundleMetered(now, number) {
-					s.laneRateQuota.usedBytes.Charge(peer, len(message))
-				}
 				if chargedBytes := queue.ChargeAnswer(now, len(message)); queue == s.providedBundles {
 					s.usedBytes[peer] += chargedBytes
 					s.lastBundles[peer] = servedBundle{number, now}
@@ -193,7 +185,11 @@ func (s *Server) isBackupOf(now time.Time, peer protocol.ValidatorIndex) bool {
 }
 
 // RefillQuotas gives each peer one copy of an applied bundle, divided among its providers.
+// It also sets the least upload, with which the providers together send one peer at least minCatchUpFactor times as much
+// as the log grows, and a third of all peers as much as it grows.
 func (s *Server) RefillQuotas(bundleBytes int) {
+	const minCatchUpFactor = 2
+	s.config.Egress.RecordRequiredBytes(max(bundleBytes/3, minCatchUpFactor*bundleBytes/max(len(s.assignment.offsets.Members), 1)))
 	for peer, usedBytes := range s.usedBytes {
 		s.usedBytes[peer] = max(0, usedBytes-max(bundleBytes, minServedBytes)/len(s.assignment.offsets.Members))
 	}

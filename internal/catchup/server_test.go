@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/genesis"
-	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -41,7 +41,7 @@ func TestFloodOfBundleRequestsLeavesCapacityForAValidatorThatCatchesUp(t *testin
 					t.Fatalf("validator %d has no bundle %v after its request, and %d others have one", honest, bundleHedgeDelay, len(s.servedBytes))
 				}
 			}
-			if limit := int(s.now.Sub(startTime).Seconds())*peerbudget.GetUploadShare(networkServedBytesPerSecond, len(s.members.Validators)) + peerbudget.MaxBurstBytes + 2*peakBundleBytes; servedBytes > limit {
+			if limit := int(s.now.Sub(startTime).Seconds())*egress.DivideNetworkQuota(networkServedBytesPerSecond, len(s.members.Validators)) + egress.MaxBurstBytes + 2*peakBundleBytes; servedBytes > limit {
 				t.Fatalf("%d bytes were served, expected at most %d", servedBytes, limit)
 			}
 		})
@@ -59,6 +59,7 @@ const peakBundleBytes, peakCertificateBytes = 3 << 20, 77 << 10
 func newServerScript(t *testing.T) *serverScript {
 	network := &genesis.Genesis{Validators: make([]genesis.Validator, 2000), LaneCount: 2, MaxBatchPayments: 512}
 	s := &serverScript{fixture: newFixture(t, network, nil), servedBytes: map[protocol.ValidatorIndex]int{}}
+	s.serveFor(time.Minute, func() {}) // The initial rates follow the growth of the log.
 	s.storedBundle = make([]byte, peakBundleBytes)
 	s.header.Number, s.downloader.highest.Number, s.downloader.highestMessage = 1, 1, make([]byte, peakCertificateBytes)
 	return s
@@ -66,6 +67,7 @@ func newServerScript(t *testing.T) *serverScript {
 
 // tickServer returns the bytes that one tick sends.
 func (s *serverScript) tickServer() (totalBytes int) {
+	s.server.config.Egress.AdjustRates(s.now, egress.LinkState{ResponseTime: 400 * time.Millisecond})
 	s.server.Tick(s.now)
 	for _, message := range s.takeMessages() {
 		s.servedBytes[message.To[0]] += len(message.Payload)
@@ -179,6 +181,6 @@ func TestCertificateRequestWithinTheLimitNeedsNoTick(t *testing.T) {
 		s.sendRequests(wire.KindCertificateRequest, 0, provided[0])
 	}
 	messages := s.takeMessages()
-	require.Len(t, messages, 1+peerbudget.MaxBurstBytes/peakCertificateBytes)
+	require.Len(t, messages, 1+egress.MaxBurstBytes/peakCertificateBytes)
 	require.Len(t, messages[0].Payload, peakCertificateBytes)
 }

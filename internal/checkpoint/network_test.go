@@ -12,6 +12,7 @@ import (
 
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -133,7 +134,7 @@ func (node *testNode) restoreCoordinator(actions *protocol.Actions) *Coordinator
 	n := node.network
 	coordinator := NewCoordinator(Config{
 		Members: n.members, Self: node.self, Keyring: getKeyring(int(node.self)), Actions: actions, Previous: n.previous, Keys: getTestAccounts(),
-		Requests: NewRequestQueue(len(n.members.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
+		Requests: NewRequestQueue(egress.NewScheduler(), len(n.members.Validators)), Lanes: &node.lanes, ViewTimeout: testViewTimeout, OnCertificate: node.checkCertificate, OnBundle: node.checkBundle,
 		Sample: testSample{}, Reviewer: &node.reviewer,
 		EncodeBroadcast: func(topic broadcast.Topic, payload []byte, _ float64) []protocol.Message {
 			others := slices.Delete(listValidators(len(n.members.Validators)), int(node.self), int(node.self)+1)

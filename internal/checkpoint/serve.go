@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
@@ -14,13 +15,12 @@ import (
 )
 
 const (
-	// A validator answers at most servedBytesPerSecond, and gives each peer an equal share of that over
+	// Each peer has an equal share of a quota of servedBytesPerSecond over
 	// sharePeriod. A share is small in a large network, where a validator has as many more peers to ask.
 	servedBytesPerSecond = 4 << 20
-	servedBurstBytes     = 1 << 20
 	sharePeriod          = time.Minute
 	// Liars can make all validators answer at once, and the answers compete with the statuses. So the ordinary
-	// requests get a validator's part of networkBytesPerSecond, and at least minOrdinaryBytesPerSecond (23 datagrams).
+	// requests share a validator's part of networkBytesPerSecond, and at least minOrdinaryBytesPerSecond (23 datagrams).
 	networkBytesPerSecond     = 32 << 20
 	minOrdinaryBytesPerSecond = 32 << 10
 	// From urgentView on every request is urgent: a faulty batcher can leave half of the validators without megabytes of eligible batches.
@@ -44,23 +44,23 @@ type request struct {
 // RequestQueue holds the requests of peers and their charges. It passes from one Coordinator to the next,
 // so that a new epoch does not renew the peers' shares.
 type RequestQueue struct {
-	urgent, ordinary *peerbudget.Queue[request]
+	urgent, ordinary *egress.Queue[request]
 	shares           *peerbudget.Budget
 	// unanswered limits the bytes of this validator's own batch requests that get no answer, which use up its shares at the holders.
 	unanswered *rate.Limiter
 }
 
 // NewRequestQueue returns an empty RequestQueue.
-func NewRequestQueue(validatorCount int) *RequestQueue {
-	newQueue := func(bytesPerSecond int) *peerbudget.Queue[request] {
-		return peerbudget.NewQueue[request](peerbudget.QueueLimits{
-			BytesPerSecond: bytesPerSecond, BurstBytes: min(bytesPerSecond, servedBurstBytes), RequestBytes: requestCostBytes,
-			MaxPeerRequests: maxBatchRequests * maxRequestBatches, Lifetime: requestLifetime,
+func NewRequestQueue(scheduler *egress.Scheduler, validatorCount int) *RequestQueue {
+	newQueue := func(class egress.Class, quota egress.SharedQuota) *egress.Queue[request] {
+		return egress.NewQueue[request](scheduler, egress.QueueLimits{
+			Class: class, SharedQuota: quota, RequestBytes: requestCostBytes, MaxPeerRequests: maxBatchRequests * maxRequestBatches, Lifetime: requestLifetime,
 		})
 	}
+	ordinaryRate := max(egress.DivideNetworkQuota(networkBytesPerSecond, validatorCount), minOrdinaryBytesPerSecond)
 	return &RequestQueue{
-		urgent:   newQueue(servedBytesPerSecond),
-		ordinary: newQueue(min(max(networkBytesPerSecond/validatorCount, minOrdinaryBytesPerSecond), servedBytesPerSecond)),
+		urgent:   newQueue(egress.ClassAgreement, egress.SharedQuota{}),
+		ordinary: newQueue(egress.ClassRepair, egress.SharedQuota{BytesPerSecond: ordinaryRate, BurstBytes: min(ordinaryRate, egress.MaxBurstBytes)}),
 		shares:   peerbudget.New(peerbudget.Limits{Reserved: servedBytesPerSecond * int(sharePeriod/time.Second) / validatorCount, Period: sharePeriod}),
 
 		unanswered: rate.NewLimiter(unansweredBytesPerSecond, unansweredBurstBytes),
@@ -74,7 +74,7 @@ func (q *RequestQueue) CountWaiting() int {
 
 // selectQueue returns nil for a request that is not served. Batches go only to subscribers unless the request is
 // urgent. Many validators lack batches after a fork or in an outage, and only the liars among the subscribers then get the full rate too.
-func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, next request) *peerbudget.Queue[request] {
+func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, next request) *egress.Queue[request] {
 	switch isForBatch := next.kind == KindEligibleRequest; {
 	case c.isUrgent(from, next):
 		return c.config.Requests.urgent
@@ -152,7 +152,7 @@ func (c *Coordinator) serveRequests(now time.Time) {
 	c.serveQueue(now, c.config.Requests.ordinary)
 }
 
-func (c *Coordinator) serveQueue(now time.Time, queue *peerbudget.Queue[request]) {
+func (c *Coordinator) serveQueue(now time.Time, queue *egress.Queue[request]) {
 	shares := c.config.Requests.shares
 	for peer, next, isFound := queue.TakeRequest(now); isFound; peer, next, isFound = queue.TakeRequest(now) {
 		var message []byte

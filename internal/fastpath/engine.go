@@ -16,6 +16,7 @@ import (
 
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
@@ -62,6 +63,7 @@ type Config struct {
 	Cache   protocol.Cache
 	Ledger  lane.KeySource
 	Actions *protocol.Actions
+	Egress  *egress.Scheduler
 	// Random has a secret seed.
 	Random *rand.Rand
 	// MaxMessageBytes is the size of the largest message that fits one datagram.
@@ -95,8 +97,6 @@ type Env struct {
 	CountMembersAt func(number uint64) int
 	// AreLinksCongested reports whether more statuses have waited for minQueueDelay than the faulty validators can cause.
 	AreLinksCongested func(now time.Time, minQueueDelay time.Duration) bool
-	// AcquireBatch reports whether the quota of peer permits a pull of batch, and if so charges it.
-	AcquireBatch func(now time.Time, peer protocol.ValidatorIndex, batch *lane.Batch) bool
 	// EncodeBroadcast returns the first hop of a batch that does not travel inside statuses.
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte) []protocol.Message
 

@@ -8,6 +8,7 @@ import (
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/broadcast"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
@@ -35,6 +36,7 @@ func newFixture(t *testing.T) *fixture {
 	header.Schedule.Batchers = [2][]protocol.ValidatorIndex{{0, 1, 2, 3}, {0, 1, 2, 3}}
 	payments := batcher.New(batcher.Config{Members: f.Members, Actions: &f.Actions, Ledger: f.Ledger, Accounts: f.Tracker, Entries: f.Voter, Activity: activity})
 	f.Engine = New(f.Now, Config{
+		Egress:  egress.NewScheduler(),
 		Members: f.Members, Keyring: f.Keyrings[0], Ledger: f.Ledger, Actions: &f.Actions, Random: rand.New(rand.NewPCG(1, 1)), MaxMessageBytes: 1400,
 		Voter: f.Voter, Leases: snow.NewLeases(f.Now, snow.LeaseConfig{Parameters: &f.Members.Parameters, Keyring: f.Keyrings[0], Actions: &f.Actions}, 0),
 		Batcher: payments, VoidBatcher: batcher.NewVoidBatcher(payments, nil),
@@ -59,7 +61,6 @@ func newFixture(t *testing.T) *fixture {
 			}
 			return 0
 		},
-		AcquireBatch: func(time.Time, protocol.ValidatorIndex, *lane.Batch) bool { return true },
 		EncodeBroadcast: func(_ broadcast.Topic, payload []byte) []protocol.Message {
 			return []protocol.Message{{Payload: payload}}
 		},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/peerbudget"
 	"voltra.dev/voltra/internal/protocol"
@@ -17,37 +18,37 @@ const (
 	maxPulledBatches = 8
 	// minPulledBytes is the charge for a pull, and the least charge for its answer.
 	minPulledBytes = 512
-	// networkPulledBytesPerSecond is the rate of all validators together beyond the shares, with a complete sample.
+	// networkPulledBytesPerSecond is the quota of all validators together beyond the shares, with a complete sample.
 	networkPulledBytesPerSecond = 32 << 20
 	// pullPeriod is the period of a subscriber's share, and the time for which a pull stays queued.
 	pullPeriod = 500 * time.Millisecond
-	// With a partial sample the answers compete with the statuses. They then get these parts of one lane's byte rate.
+	// With a partial sample the answers compete with the statuses. Their quotas are then these parts of one lane's byte rate.
 	withinSharePercent, beyondSharePercent = 200, 40
 )
 
-// pullQueues serves the batches that subscribers pull. Each subscriber has an equal share of the rate of withinShare, so
-// the liars have a fifth of it. beyondShare lets a subscriber close a longer gap at once, unless liars use it up.
+// pullQueues serves the batches that subscribers pull. Each subscriber has an equal share, so
+// the liars have a fifth of withinShare. beyondShare lets a subscriber close a longer gap at once, unless liars use it up.
 type pullQueues struct {
 	shares                   *peerbudget.Budget
-	withinShare, beyondShare *peerbudget.Queue[*lane.Batch]
+	withinShare, beyondShare *egress.Queue[*lane.Batch]
 }
 
 func (e *Engine) newPullQueues() pullQueues {
 	rules, sampleSize := e.epochs[0].rules, e.config.Members.Parameters.SampleSize
-	withinRate, beyondRate := peerbudget.MaxUploadBytesPerSecond, peerbudget.GetUploadShare(networkPulledBytesPerSecond, e.config.Members.CountBudgetedValidators())
+	withinRate, beyondRate := egress.MaxBytesPerSecond, egress.DivideNetworkQuota(networkPulledBytesPerSecond, e.config.Members.CountBudgetedValidators())
 	if laneRate := rules.GetBudgetBytes() * int(time.Second/lane.BudgetInterval); sampleSize < len(e.config.Members.Validators) {
 		withinRate, beyondRate = laneRate*withinSharePercent/100, laneRate*beyondSharePercent/100
 	}
 	getPeriodBytes := func(bytesPerSecond int) int { return bytesPerSecond / int(time.Second/pullPeriod) }
-	newQueue := func(bytesPerSecond int) *peerbudget.Queue[*lane.Batch] {
-		return peerbudget.NewQueue[*lane.Batch](peerbudget.QueueLimits{
-			BytesPerSecond: bytesPerSecond, BurstBytes: min(getPeriodBytes(bytesPerSecond), peerbudget.MaxBurstBytes),
-			RequestBytes: minPulledBytes, MaxPeerRequests: maxPulledBatches * e.config.Members.LaneCount, Lifetime: pullPeriod,
+	newQueue := func(class egress.Class, quota egress.SharedQuota) *egress.Queue[*lane.Batch] {
+		return egress.NewQueue[*lane.Batch](e.config.Egress, egress.QueueLimits{
+			Class: class, SharedQuota: quota, RequestBytes: minPulledBytes, MaxPeerRequests: maxPulledBatches * e.config.Members.LaneCount, Lifetime: pullPeriod,
 		})
 	}
 	return pullQueues{
 		shares:      peerbudget.New(peerbudget.Limits{Reserved: min(getPeriodBytes(withinRate)/sampleSize, 2*rules.GetMaxBatchSize()), Period: pullPeriod}),
-		withinShare: newQueue(withinRate), beyondShare: newQueue(beyondRate),
+		withinShare: newQueue(egress.ClassRepair, egress.SharedQuota{}),
+		beyondShare: newQueue(egress.ClassCatchUp, egress.SharedQuota{BytesPerSecond: beyondRate, BurstBytes: min(getPeriodBytes(beyondRate), egress.MaxBurstBytes)}),
 	}
 }
 
@@ -88,9 +89,6 @@ func (e *Engine) handleBatchRequest(from protocol.ValidatorIndex, message []byte
 	batches, pulls := epoch.lanes[laneIndex].chain.GetBatches(), &e.pulls
 	pulls.shares.Renew(e.env.GetTime())
 	for _, batch := range batches[min(height, len(batches)):min(height+count, len(batches))] {
-		if !e.env.AcquireBatch(e.env.GetTime(), from, batch) {
-			return
-		}
 		queue := pulls.beyondShare
 		if pulls.shares.GetAvailable(from) > 0 {
 			pulls.shares.Charge(from, max(len(batch.Encoded), minPulledBytes))
@@ -103,7 +101,7 @@ func (e *Engine) handleBatchRequest(from protocol.ValidatorIndex, message []byte
 	}
 }
 
-func (e *Engine) serveQueue(now time.Time, queue *peerbudget.Queue[*lane.Batch]) {
+func (e *Engine) serveQueue(now time.Time, queue *egress.Queue[*lane.Batch]) {
 	for peer, batch, isFound := queue.TakeRequest(now); isFound; peer, batch, isFound = queue.TakeRequest(now) {
 		queue.ChargeAnswer(now, len(batch.Encoded))
 		e.config.Actions.Send(append([]byte{byte(wire.KindBatch)}, batch.Encoded...), peer)

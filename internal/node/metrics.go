@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/transport"
@@ -101,6 +102,11 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 		output.addArchive(opened.GetHealth(), current.Checkpoint)
 	}
 
+	for class, state := range current.Egress {
+		labels := prometheus.Labels{"class": egress.Class(class).String()}
+		output.addLabelledGauge("egress_queue_delay_seconds", "Queue delay of the link, plus the wait of the class for its rate.", state.QueueDelay.Seconds(), labels)
+		output.addLabelledGauge("egress_limit_bytes_per_second", "Current upload limit of the class, or 0 without one.", float64(state.BytesPerSecond), labels)
+	}
 	stats := c.node.transport.GetStats()
 	output.addTraffic("sent", stats.SentDatagrams, stats.SentStreamBytes, stats.SentByKind)
 	output.addTraffic("received", stats.ReceivedDatagrams, stats.ReceivedStreamBytes, stats.ReceivedByKind)
@@ -115,7 +121,11 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 type metricOutput chan<- prometheus.Metric
 
 func (o metricOutput) addGauge(name, help string, value float64) {
-	o <- prometheus.MustNewConstMetric(prometheus.NewDesc("voltra_"+name, help, nil, nil), prometheus.GaugeValue, value)
+	o.addLabelledGauge(name, help, value, nil)
+}
+
+func (o metricOutput) addLabelledGauge(name, help string, value float64, labels prometheus.Labels) {
+	o <- prometheus.MustNewConstMetric(prometheus.NewDesc("voltra_"+name, help, nil, labels), prometheus.GaugeValue, value)
 }
 
 func (o metricOutput) addFlag(name, help string, isSet bool) {

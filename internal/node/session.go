@@ -11,6 +11,7 @@ import (
 
 	"voltra.dev/voltra/internal/accountfile"
 	"voltra.dev/voltra/internal/config"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/fencing"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
@@ -29,6 +30,7 @@ type session struct {
 	node       *node
 	store      *storage.Store
 	state      *ledger.State
+	scheduler  *egress.Scheduler
 	syncServer *statesync.Server
 	publisher  *worker
 
@@ -92,7 +94,8 @@ func (n *node) runSession(ctx context.Context, options storage.Options) (err err
 	if err != nil {
 		return err
 	}
-	s := &session{node: n, store: store, syncServer: statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Genesis.Validators), n.archive != nil, n.transport.Send)}
+	s := &session{node: n, store: store, scheduler: egress.NewScheduler()}
+	s.syncServer = statesync.NewServer(syncSource{Store: store, archive: n.archive}, len(n.Genesis.Validators), n.archive != nil, s.scheduler, n.transport.Send)
 	n.setStore(store, recovery.State)
 	defer func() {
 		s.syncServer.Close()
@@ -163,6 +166,7 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		Keyring:           n.keyring,
 		Ledger:            recovery.State,
 		Store:             s.store,
+		Egress:            s.scheduler,
 		Timing:            buildTiming(n.options.Config.Timing, n.Genesis.Parameters.SampleSize),
 		MaxMessageBytes:   transport.GetMaxMessageBytes(n.options.Config.Transport.MaxDatagramBytes),
 		Certificate:       recovery.Certificate,
@@ -212,6 +216,8 @@ func (s *session) syncState(ctx context.Context) error {
 			for _, received := range batch {
 				if isForReplica := s.routeMessage(now, received); !isForReplica {
 					client.HandleMessage(received.From, received.Payload)
+				} else if len(received.Payload) > 0 && wire.Kind(received.Payload[0]) == wire.KindEchoRequest {
+					s.sendMessages([]protocol.Message{egress.BuildEcho(received.From, received.Payload)})
 				}
 			}
 		case err := <-result:

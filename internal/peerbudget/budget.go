@@ -1,6 +1,5 @@
 // Package peerbudget divides a validator's resources among its peers, so that faulty peers cannot take the
-// share of an honest one. A Budget admits or refuses work at once. A Queue orders answers that are too
-// large for every peer to get one at the same time.
+// share of an honest one. A Budget admits or refuses work at once.
 package peerbudget
 
 import (

@@ -37,7 +37,7 @@ func (r *Replica) newDownloader(now time.Time) *catchup.Downloader {
 }
 
 func (r *Replica) newServer() *catchup.Server {
-	return catchup.NewServer(catchup.ServerConfig{Members: r.members, Self: r.config.Self, Actions: &r.output.Actions}, catchup.ServerEnv{
+	return catchup.NewServer(catchup.ServerConfig{Members: r.members, Self: r.config.Self, Actions: &r.output.Actions, Egress: r.config.Egress}, catchup.ServerEnv{
 		GetHeader:             r.getHeader,
 		GetHighestCertificate: r.downloader.GetHighestCertificate,
 		GetCertificateMessage: r.downloader.GetCertificateMessage,
@@ -46,7 +46,6 @@ func (r *Replica) newServer() *catchup.Server {
 			_, isSubscriber := slices.BinarySearch(r.leases.GetLessees(r.getClosingEpoch().GetNumber(), r.getOpenEpoch().GetNumber()), peer)
 			return isSubscriber
 		},
-		AreLinksCongested: func(now time.Time) bool { return r.areLinksCongested(now, 0) },
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
@@ -75,6 +76,8 @@ type Config struct {
 	Ledger ledger.Ledger
 	Store  Store
 	Timing Timing
+	// Egress is a new Scheduler. A host that sends no answers of its own can leave it nil.
+	Egress *egress.Scheduler
 	// Preference is the rule for rivals. A share of zero selects that of snow.GetDefaultPreference.
 	Preference snow.PreferenceRule
 	// MaxMessageBytes is the size of the largest message that fits one datagram.

@@ -22,7 +22,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 	})
 	return fastpath.New(now, fastpath.Config{
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Cache: config.Cache, Ledger: config.Ledger, Actions: actions,
-		Random: r.random, MaxMessageBytes: config.MaxMessageBytes, Voter: r.voter, Leases: r.leases,
+		Egress: config.Egress, Random: r.random, MaxMessageBytes: config.MaxMessageBytes, Voter: r.voter, Leases: r.leases,
 		Batcher: payments, VoidBatcher: batcher.NewVoidBatcher(payments, r.voidGuard), Gateway: r.gateway, Attestor: r.attestor,
 	}, fastpath.Env{
 		GetTime:            r.getTime,
@@ -38,7 +38,6 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		IsOutage:          func() bool { return r.coordinator.IsOutage() },
 		CountMembersAt:    r.countMembersAt,
 		AreLinksCongested: r.areLinksCongested,
-		AcquireBatch:      r.server.AcquireBatch,
 		EncodeBroadcast:   r.broadcaster.Encode,
 		BuildStatusHeader: r.buildStatusHeader,
 		OmitsStatuses:     r.recovery.OmitsStatuses,

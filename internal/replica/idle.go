@@ -31,7 +31,7 @@ type idleState struct {
 // recordActivity takes the kind of each message. The effects of the kinds that it ignores are visible to isIdle.
 func (s *idleState) recordActivity(now time.Time, kind wire.Kind) {
 	if kind != wire.KindStatus && !isShard(kind) && kind != wire.KindLease && kind != wire.KindLeaseAck && !kind.IsCheckpoint() &&
-		kind != wire.KindReservation && kind != wire.KindReservationAck && kind != wire.KindReadPoll {
+		kind != wire.KindReservation && kind != wire.KindReservationAck && kind != wire.KindReadPoll && kind != wire.KindEchoRequest && kind != wire.KindEcho {
 		s.recordRequest(now)
 	}
 }

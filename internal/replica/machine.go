@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
@@ -113,4 +114,5 @@ type Status struct {
 	SampleResponseRate float64
 	// ClockOffset is the clock in this validator's last report less the time of that checkpoint.
 	ClockOffset time.Duration
+	Egress      [egress.ClassCount]egress.ClassStatus
 }

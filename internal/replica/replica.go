@@ -13,6 +13,7 @@ import (
 	"voltra.dev/voltra/internal/broadcast"
 	"voltra.dev/voltra/internal/catchup"
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/fastpath"
 	"voltra.dev/voltra/internal/finality"
 	"voltra.dev/voltra/internal/gateway"
@@ -48,6 +49,7 @@ type Replica struct {
 	recovery    *recovery.Machine
 	downloader  *catchup.Downloader
 	server      *catchup.Server
+	prober      *egress.Prober
 	reads       *reads.Monitor
 	leases      *snow.Leases
 	voter       *snow.Voter
@@ -106,6 +108,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	config.Preference.VotedPercent = cmp.Or(config.Preference.VotedPercent, defaults.VotedPercent)
 	config.Preference.PreferredPercent = cmp.Or(config.Preference.PreferredPercent, defaults.PreferredPercent)
 	config.MaxMessageBytes = min(config.MaxMessageBytes, MaxShardBytes)
+	if config.Egress == nil {
+		config.Egress = egress.NewScheduler()
+	}
 	records := config.Records
 	config.Records = nil
 	members := config.Membership.GetConfiguration(config.Ledger.GetHeader().Number + 1)
@@ -113,7 +118,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		config: config, members: members, now: now, random: rand.New(rand.NewChaCha8(config.Seed)),
 		header: config.Ledger.GetHeader(), peers: make([]peerState, len(members.Validators)), conflict: config.Conflict,
 	}
-	r.checkpointParts = checkpoint.NewRequestQueue(r.members.CountBudgetedValidators())
+	r.checkpointParts = checkpoint.NewRequestQueue(config.Egress, r.members.CountBudgetedValidators())
 	r.networkClock = networktime.NewClock(now, &members.Parameters)
 	r.steadyClock = networktime.NewSteadyClock(now, r.header.GetTimeFloorMillis(1), maxMeasuredEpochDuration)
 	var err error
@@ -123,6 +128,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r.config.Reservations = nil
 	r.downloader = r.newDownloader(now)
 	r.server = r.newServer()
+	r.prober = egress.NewProber(now, config.Egress, r.downloader.ListProviders(), &r.output.Actions)
 	r.composePackages(now)
 	r.startCheckpoint(now, nil)
 	if err := r.fastPath.RestoreRecords(records, r.restoreRecord); err != nil {
@@ -221,6 +227,10 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.reads.HandlePollRequest(now, from, message)
 	case wire.KindReadPollReply:
 		r.reads.HandlePollReply(from, message)
+	case wire.KindEchoRequest:
+		r.output.Messages = append(r.output.Messages, egress.BuildEcho(from, message))
+	case wire.KindEcho:
+		r.prober.HandleEcho(now, from, message)
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:
@@ -260,6 +270,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.gateway.ExpireRequests(now)
 		return now.Add(fastpath.RefreshInterval)
 	}
+	r.prober.Tick(now, r.config.Timing.Tick)
 	r.recordOutageVoids(now)
 	r.recovery.TickRestart(now)
 	r.reads.Tick(now)
@@ -344,7 +355,7 @@ func (r *Replica) GetStatus() Status {
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.fastPath.GetHealth().StatusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
 		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
-		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(),
+		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(), Egress: r.config.Egress.GetStatus(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 	}
 	switch {

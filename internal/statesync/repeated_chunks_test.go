@@ -17,7 +17,7 @@ func TestPeerCannotDrawAnImageWithoutEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const imageBytes = 1 << 20
 		sentBytes := 0
-		server := NewServer(&image{number: 1, chunks: [][]byte{make([]byte, imageBytes)}}, validatorCount, false, func(messages []protocol.Message) {
+		server := NewServer(&image{number: 1, chunks: [][]byte{make([]byte, imageBytes)}}, validatorCount, false, newFastScheduler(), func(messages []protocol.Message) {
 			sentBytes += len(messages[0].Payload)
 		})
 		for range 600 {
@@ -44,7 +44,7 @@ type floodedServer struct {
 func newFloodedServer(validatorCount, liarCount int, isArchive bool) *floodedServer {
 	f := &floodedServer{liarCount: liarCount}
 	source := &floodSource{image{number: 1, chunks: slices.Repeat([][]byte{make([]byte, 1<<20)}, 4000)}}
-	f.Server = NewServer(source, validatorCount, isArchive, func(messages []protocol.Message) {
+	f.Server = NewServer(source, validatorCount, isArchive, newFastScheduler(), func(messages []protocol.Message) {
 		if f.sentBytes.Add(int64(len(messages[0].Payload))); messages[0].To[0] == 0 {
 			f.honestReplyCount.Add(1)
 		}

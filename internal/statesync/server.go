@@ -5,14 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
 
-// Limits of a Server. The total is under twice the bandwidth that voting takes at peak load.
+// Limits of a Server.
 const (
-	totalBytesPerSecond = 8 << 20
-	peerBytesPerSecond  = 4 << 20
 	// minReplyCostBytes is charged for a smaller reply, which bounds the request rate.
 	minReplyCostBytes = 32 << 10
 	// droppedRequestDelay paces the requests that the quota refuses.
@@ -36,6 +35,7 @@ type Server struct {
 	source ImageSource
 	send   func([]protocol.Message)
 	quota  quota
+	flow   *egress.Flow
 	ctx    context.Context
 	cancel context.CancelFunc
 	wakeUp chan struct{} // has capacity 1
@@ -47,17 +47,17 @@ type Server struct {
 
 type servedPeer struct {
 	requests []message
-	// Only the worker uses the following fields. The peer's rate permits its next reply at readyAt.
+	// Only the worker uses the following fields. After a refused request, the next one waits until readyAt.
 	readyAt time.Time
 	usage   peerUsage
 }
 
 // NewServer returns a server that replies through send, which must not block. isArchive tells that source keeps every checkpoint.
-func NewServer(source ImageSource, validatorCount int, isArchive bool, send func([]protocol.Message)) *Server {
+func NewServer(source ImageSource, validatorCount int, isArchive bool, scheduler *egress.Scheduler, send func([]protocol.Message)) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{
 		source: source, send: send, quota: quota{validatorCount: validatorCount, isArchive: isArchive}, ctx: ctx, cancel: cancel,
-		wakeUp: make(chan struct{}, 1), peers: make([]servedPeer, validatorCount),
+		flow: scheduler.NewFlow(egress.ClassCatchUp), wakeUp: make(chan struct{}, 1), peers: make([]servedPeer, validatorCount),
 	}
 	s.worker.Go(s.serveRequests)
 	return s
@@ -105,6 +105,10 @@ func (s *Server) takeRequest(now time.Time) (from protocol.ValidatorIndex, reque
 func (s *Server) serveRequests() {
 	for s.ctx.Err() == nil {
 		now := time.Now()
+		if delay := s.flow.GetDelay(now); delay > 0 {
+			s.waitFor(min(delay, schedulePeriod), nil) // The rate can rise meanwhile.
+			continue
+		}
 		from, request, delay := s.takeRequest(now)
 		if peer := &s.peers[from]; delay > 0 {
 			s.waitFor(delay, s.wakeUp)
@@ -116,8 +120,7 @@ func (s *Server) serveRequests() {
 			s.send([]protocol.Message{{To: []protocol.ValidatorIndex{from}, Payload: encoded}})
 			costBytes := max(len(encoded), minReplyCostBytes)
 			s.quota.chargeReply(now, &peer.usage, request, reply, costBytes)
-			peer.readyAt = time.Now().Add(time.Duration(costBytes) * time.Second / peerBytesPerSecond)
-			s.waitFor(time.Duration(costBytes)*time.Second/totalBytesPerSecond, nil)
+			s.flow.ChargeBytes(time.Now(), costBytes)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage"
@@ -96,7 +97,7 @@ func (f *fixture) runClient(ctx context.Context, store *storage.Store, peers []p
 		}
 	}})
 	for position, serving := range peers {
-		servers[position+1] = NewServer(serving.source, validatorCount, false, func(messages []protocol.Message) {
+		servers[position+1] = NewServer(serving.source, validatorCount, false, newFastScheduler(), func(messages []protocol.Message) {
 			reply, _ := decodeMessage(slices.Clone(messages[0].Payload))
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -266,12 +267,25 @@ func TestClient(t *testing.T) {
 	})
 }
 
-func TestServerLimitsEachPeerAndTheTotal(t *testing.T) {
+// newFastScheduler returns a Scheduler whose rate for catch-up has grown to the limit, as on a fast link.
+func newFastScheduler() *egress.Scheduler {
+	scheduler := egress.NewScheduler()
+	flow := scheduler.NewFlow(egress.ClassCatchUp)
+	for now := time.Now().Add(-time.Minute); scheduler.GetStatus()[egress.ClassCatchUp].BytesPerSecond < egress.MaxBytesPerSecond; now = now.Add(100 * time.Millisecond) {
+		for flow.GetDelay(now) == 0 {
+			flow.ChargeBytes(now, minReplyCostBytes)
+		}
+		scheduler.AdjustRates(now, egress.LinkState{ResponseTime: 100 * time.Millisecond})
+	}
+	return scheduler
+}
+
+func TestServerDividesItsRateEquallyAmongThePeers(t *testing.T) {
 	const chunkBytes, seconds = 256 << 10, 10
 	for _, peerCount := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {
 			sentBytes := make([]int, peerCount)
-			server := NewServer(&image{number: 1, chunks: slices.Repeat([][]byte{make([]byte, chunkBytes)}, seconds*100)}, validatorCount, false, func(messages []protocol.Message) {
+			server := NewServer(&image{number: 1, chunks: slices.Repeat([][]byte{make([]byte, chunkBytes)}, seconds*100)}, validatorCount, false, newFastScheduler(), func(messages []protocol.Message) {
 				sentBytes[messages[0].To[0]] += len(messages[0].Payload)
 			})
 			for chunkIndex := range seconds * 100 {
@@ -283,7 +297,7 @@ func TestServerLimitsEachPeerAndTheTotal(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 			}
 			server.Close()
-			expected := seconds * min(peerBytesPerSecond, totalBytesPerSecond/peerCount)
+			expected := seconds*egress.MaxBytesPerSecond/peerCount + egress.MaxBurstBytes/peerCount
 			if slices.Min(sentBytes) < expected-2*chunkBytes || slices.Max(sentBytes) > expected+2*chunkBytes {
 				t.Errorf("the peers received %v bytes, expected about %d each", sentBytes, expected)
 			}

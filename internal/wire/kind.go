@@ -24,6 +24,8 @@ const (
 	KindSpendProof
 	KindReadPoll
 	KindReadPollReply
+	KindEchoRequest
+	KindEcho
 )
 
 // Messages that form one checkpoint. The epoch follows the kind, as a uvarint.

@@ -53,6 +53,8 @@ var kindSpecs = [256]KindSpec{
 	KindSpendProof:              {"spend_proof", maxCertificateBytes, CarrierAny, 0},
 	KindReadPoll:                {"read_poll", maxControlBytes, CarrierDatagram, 0},
 	KindReadPollReply:           {"read_poll_reply", 1 << 10, CarrierDatagram, 0},
+	KindEchoRequest:             {"echo_request", 16, CarrierDatagram, 0},
+	KindEcho:                    {"echo", 16, CarrierDatagram, 0},
 
 	KindFirstCheckpoint + 0:  {"", maxBroadcastBytes, CarrierAny, 0},                         // report
 	KindFirstCheckpoint + 1:  {"", maxControlBytes, CarrierDatagram, 0},                      // vote

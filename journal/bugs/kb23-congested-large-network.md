@@ -43,5 +43,7 @@ These attempts were built, and not kept. The runs have 400 payments/s for 100 s,
 
 The slow start broke `progress`. After 60 to 220 s of downtime at the peak rate or above, an honest validator converged after 48 s, 68 s and twice not in 90 s, against 4 to 18 s. The permanent quota is stricter still.
 
+**Second fix.** The [egress scheduler](../egress.md) replaced that quota and its cost. Old bundles then gave 0.7 to 1.2 s at 200 payments/s, and 0.6 to 3.2 s at 400/s, which stays open.
+
 **What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.
 Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolates nothing. Liars from the start gave 0.32 s with 40 validators. So those two parts have no test.

@@ -55,11 +55,13 @@ func TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks(t *testing.T) {
 		return
 	}
 	config := getLatencyConfig(10, 400, 80)
-	config.Seed = 2
 	limitLinks(&config, 200*time.Microsecond, 16)
-	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, "control without requests")
-	config.Adversary = &bundleRequester{}
-	requirePromisedLatency(t, config)
+	for config.Seed = 1; config.Seed <= 8; config.Seed++ {
+		config.Adversary = nil
+		require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, "control without requests")
+		config.Adversary = &bundleRequester{}
+		requirePromisedLatency(t, config)
+	}
 }
 
 // The links carry 300 payments/s, and the load passes that after 4 s.

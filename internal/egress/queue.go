@@ -1,4 +1,4 @@
-package peerbudget
+package egress
 
 import (
 	"slices"
@@ -7,11 +7,22 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
+// SharedQuota bounds what faulty peers can draw without end, also from a link with unused capacity.
+type SharedQuota struct {
+	BytesPerSecond, BurstBytes int
+}
+
+// DivideNetworkQuota returns one validator's part of a quota for the whole network, in bytes per second.
+func DivideNetworkQuota(networkBytesPerSecond, validatorCount int) int {
+	return min(MaxBytesPerSecond, networkBytesPerSecond/validatorCount)
+}
+
 // QueueLimits configures a Queue.
 type QueueLimits struct {
-	// BytesPerSecond limits the answers to all peers. After an idle period, BurstBytes can be sent at once.
-	BytesPerSecond, BurstBytes int
-	// RequestBytes is the charge for one request, and the least charge for one answer.
+	Class Class
+	// SharedQuota is for a Queue whose requests no quota of a single peer covers. The zero value sets no limit.
+	SharedQuota SharedQuota
+	// RequestBytes is the charge for one request, and the least charge for one answer. The Scheduler counts only the bytes that are sent.
 	RequestBytes int
 	// MaxPeerRequests is the number of queued requests of one peer. Further ones are dropped.
 	MaxPeerRequests int
@@ -19,13 +30,14 @@ type QueueLimits struct {
 	Lifetime time.Duration
 }
 
-// Queue paces answers to peers. Requests and answers are both charged, and the peer whose charge will be
-// lowest after its next answer goes first, so a flood of requests delays only its senders.
+// Queue orders the answers of one Flow. Requests and answers are both charged, and the peer whose charge will be
+// lowest after its next answer goes first, so a flood of requests delays only its senders. It is not safe for concurrent use.
 type Queue[Request comparable] struct {
 	limits     QueueLimits
+	flow       *Flow
 	requesters map[protocol.ValidatorIndex]*requester[Request]
 	waiting    []*requester[Request] // in order of arrival
-	// paidAt is when the bytes served so far are paid off.
+	// paidAt is when the SharedQuota has regained the bytes served so far.
 	paidAt time.Time
 	// takenAt is the time of the last TakeRequest, which shows a clock that has stepped back.
 	takenAt         time.Time
@@ -48,8 +60,8 @@ type queuedRequest[Request comparable] struct {
 }
 
 // NewQueue returns an empty Queue.
-func NewQueue[Request comparable](limits QueueLimits) *Queue[Request] {
-	return &Queue[Request]{limits: limits, requesters: map[protocol.ValidatorIndex]*requester[Request]{}}
+func NewQueue[Request comparable](scheduler *Scheduler, limits QueueLimits) *Queue[Request] {
+	return &Queue[Request]{limits: limits, flow: scheduler.NewFlow(limits.Class), requesters: map[protocol.ValidatorIndex]*requester[Request]{}}
 }
 
 // CountWaiting returns the number of peers with a queued request.
@@ -57,7 +69,7 @@ func (q *Queue[Request]) CountWaiting() int { return len(q.waiting) }
 
 // chargeRequest ends all charges first if the upload is idle and no request has been ignored lately.
 func (q *Queue[Request]) chargeRequest(now time.Time, from protocol.ValidatorIndex) *requester[Request] {
-	if len(q.waiting) == 0 && q.answering == nil && q.paidAt.Before(now) && now.Sub(q.ignoredAt) > q.limits.Lifetime {
+	if len(q.waiting) == 0 && q.answering == nil && q.paidAt.Before(now) && now.Sub(q.ignoredAt) > q.limits.Lifetime && q.flow.GetDelay(now) == 0 {
 		clear(q.requesters)
 	}
 	sender := q.requesters[from]
@@ -87,7 +99,7 @@ func (q *Queue[Request]) AddRequest(now time.Time, from protocol.ValidatorIndex,
 	sender.requestedAt = now
 }
 
-// TakeRequest removes the next request, if one waits and the rate allows an answer.
+// TakeRequest removes the next request, if one waits and the Scheduler and the SharedQuota allow an answer.
 // The caller then calls ChargeAnswer, and no further request is returned until it has.
 func (q *Queue[Request]) TakeRequest(now time.Time) (peer protocol.ValidatorIndex, request Request, isFound bool) {
 	if now.Before(q.takenAt) {
@@ -98,12 +110,12 @@ func (q *Queue[Request]) TakeRequest(now time.Time) (peer protocol.ValidatorInde
 	if next == nil || q.answering != nil {
 		return peer, request, false
 	}
-	// A first request does not wait until the last answer is paid off, which can take longer than Lifetime.
-	allowedBytes := q.limits.BurstBytes
+	// A first request does not wait until the SharedQuota has regained the last answer, which can take longer than Lifetime.
+	toleratedBytes := 0
 	if next.chargedBytes == q.limits.RequestBytes {
-		allowedBytes += q.lastAnswerBytes
+		toleratedBytes = q.lastAnswerBytes
 	}
-	if q.paidAt.Sub(now) > q.getUploadDuration(allowedBytes) {
+	if q.paidAt.Sub(now) > q.getRefillDuration(q.limits.SharedQuota.BurstBytes+toleratedBytes) || q.flow.GetDelay(now) > 0 {
 		return peer, request, false
 	}
 	if request, next.requests = next.requests[0].request, next.requests[1:]; len(next.requests) == 0 {
@@ -135,13 +147,17 @@ func (q *Queue[Request]) ChargeAnswer(now time.Time, answerBytes int) int {
 	q.lastAnswerBytes = max(answerBytes, q.limits.RequestBytes)
 	q.answering.chargedBytes += q.lastAnswerBytes
 	q.answering = nil
+	q.flow.ChargeBytes(now, answerBytes)
 	if q.paidAt.Before(now) {
 		q.paidAt = now
 	}
-	q.paidAt = q.paidAt.Add(q.getUploadDuration(q.lastAnswerBytes))
+	q.paidAt = q.paidAt.Add(q.getRefillDuration(q.lastAnswerBytes))
 	return q.lastAnswerBytes
 }
 
-func (q *Queue[Request]) getUploadDuration(byteCount int) time.Duration {
-	return time.Duration(byteCount) * time.Second / time.Duration(q.limits.BytesPerSecond)
+func (q *Queue[Request]) getRefillDuration(byteCount int) time.Duration {
+	if q.limits.SharedQuota.BytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(byteCount) * time.Second / time.Duration(q.limits.SharedQuota.BytesPerSecond)
 }

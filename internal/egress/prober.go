@@ -1,0 +1,129 @@
+package egress
+
+import (
+	"slices"
+	"time"
+
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+)
+
+// An echo request holds the sender's time in milliseconds, and the echo repeats it. A queue at this validator's link delays
+// the echoes of all peers. The age of a status would show only the inbound direction.
+const (
+	// The queue delay is the median of the sampleCount peers that were probed last, so a few faulty or distant ones do not move it.
+	sampleCount = 7
+	// A busy validator probes one peer in each tick, and less often the longer the queue is. Any other one does so every maxProbeInterval.
+	maxProbeInterval = 800 * time.Millisecond
+	// A peer without an echo for echoTimeout counts as down. Until then, its missing echo counts as delayed.
+	echoTimeout = 4 * maxProbeInterval
+	// The round trip without a queue is the least one of the current and the previous pathPeriod.
+	pathPeriod = 30 * time.Second
+)
+
+// LinkState is a measurement of this validator's link.
+type LinkState struct {
+	// QueueDelay is the part of a round trip that is spent in queues. It is 0 if no peer answers.
+	QueueDelay time.Duration
+	// ResponseTime is the time after which QueueDelay shows the effect of a new rate. It is positive.
+	ResponseTime time.Duration
+}
+
+// Prober measures the LinkState for a Scheduler. It is not safe for concurrent use.
+type Prober struct {
+	scheduler *Scheduler
+	actions   *protocol.Actions
+	origin    time.Time
+	// paths starts with the peer that was probed last.
+	paths      []*path
+	probedAt   time.Time
+	probeCount int
+}
+
+type path struct {
+	peer protocol.ValidatorIndex
+	// awaitedSince is the time of the first request after the latest echo, or zero without one.
+	awaitedSince time.Time
+	// periodStart is zero before the first echo.
+	periodStart                                   time.Time
+	roundTrip, minRoundTrip, previousMinRoundTrip time.Duration
+}
+
+// NewProber returns a Prober that probes peers in turn.
+func NewProber(now time.Time, scheduler *Scheduler, peers []protocol.ValidatorIndex, actions *protocol.Actions) *Prober {
+	p := &Prober{scheduler: scheduler, actions: actions, origin: now}
+	for _, peer := range peers {
+		p.paths = append(p.paths, &path{peer: peer})
+	}
+	return p
+}
+
+// BuildEcho returns the answer to a wire.KindEchoRequest, which has the same size.
+func BuildEcho(from protocol.ValidatorIndex, request []byte) protocol.Message {
+	return protocol.Message{To: []protocol.ValidatorIndex{from}, Payload: append([]byte{byte(wire.KindEcho)}, request[1:]...)}
+}
+
+// HandleEcho processes a wire.KindEcho. A false time changes only the measurement of its sender.
+func (p *Prober) HandleEcho(now time.Time, from protocol.ValidatorIndex, message []byte) {
+	reader, uptime := wire.NewReader(message[1:]), now.Sub(p.origin)
+	sentMillis := reader.ReadUvarint()
+	index := slices.IndexFunc(p.paths, func(candidate *path) bool { return candidate.peer == from })
+	if reader.Finish() == nil && index >= 0 && uptime >= 0 && sentMillis <= uint64(uptime.Milliseconds()) {
+		p.paths[index].recordRoundTrip(now, uptime-time.Duration(sentMillis)*time.Millisecond)
+	}
+}
+
+func (p *path) recordRoundTrip(now time.Time, roundTrip time.Duration) {
+	if p.periodStart.IsZero() {
+		p.minRoundTrip = roundTrip
+	}
+	if now.Sub(p.periodStart).Abs() >= pathPeriod {
+		p.periodStart, p.previousMinRoundTrip, p.minRoundTrip = now, p.minRoundTrip, roundTrip
+	}
+	p.roundTrip, p.minRoundTrip, p.awaitedSince = roundTrip, min(p.minRoundTrip, roundTrip), time.Time{}
+}
+
+// Tick passes the LinkState to the Scheduler, and sends an echo request if one is due.
+func (p *Prober) Tick(now time.Time, tickInterval time.Duration) {
+	if now.Before(p.origin) {
+		p.origin = now
+	}
+	link, interval := p.measureLink(now, tickInterval), maxProbeInterval
+	if isBusy := p.scheduler.AdjustRates(now, link); isBusy || p.probeCount < len(p.paths) {
+		interval = min(link.QueueDelay/2, maxProbeInterval)
+	}
+	if len(p.paths) == 0 || now.Sub(p.probedAt).Abs() < interval-tickInterval/2 {
+		return
+	}
+	next := p.paths[len(p.paths)-1]
+	copy(p.paths[1:], p.paths)
+	p.paths[0], p.probedAt, p.probeCount = next, now, p.probeCount+1
+	if next.awaitedSince.IsZero() {
+		next.awaitedSince = now
+	}
+	p.actions.Send(wire.NewMessage(wire.KindEchoRequest, uint64(now.Sub(p.origin).Milliseconds())), next.peer)
+}
+
+func (p *Prober) measureLink(now time.Time, tickInterval time.Duration) LinkState {
+	queueDelays, pathDelays := make([]time.Duration, 0, sampleCount), make([]time.Duration, 0, sampleCount)
+	for _, probed := range p.paths {
+		var waitTime time.Duration
+		if !probed.awaitedSince.IsZero() {
+			waitTime = now.Sub(probed.awaitedSince)
+		}
+		if !probed.periodStart.IsZero() && waitTime < echoTimeout && len(queueDelays) < sampleCount {
+			pathDelay := min(probed.minRoundTrip, probed.previousMinRoundTrip)
+			queueDelays, pathDelays = append(queueDelays, max(probed.roundTrip, waitTime)-pathDelay), append(pathDelays, pathDelay)
+		}
+	}
+	return LinkState{QueueDelay: findLowerMedian(queueDelays), ResponseTime: findLowerMedian(pathDelays) + tickInterval*sampleCount}
+}
+
+// findLowerMedian sorts values, and returns 0 if there are none.
+func findLowerMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,32 @@
+# One scheduler for the upload
+
+Code: `internal/egress`. The rules are in [limits.md](../docs/reference/limits.md#upload). Written by a model.
+
+## Problem
+
+Eleven fixed rates limited the answers to peers. Nothing bounded their sum, and none followed the link. The one reaction, a quota for a minute after a third of the statuses were late, came after the queue had formed ([KB23](bugs/kb23-congested-large-network.md)).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Priority queues in the transport | Not built. The queue forms in a router, a hypervisor or a shared tunnel, so the socket never pushes back |
+| A configured link rate | Not built. The default would be wrong on exactly the links that matter |
+| Steer by the age of statuses | Not built. It shows only the inbound direction, and a validator that fills its own uplink sees nothing |
+| **One rate for each class, steered by the round trip of echoes, with a lower delay limit for a lower class** | Chosen. It also orders the classes of different validators in one shared queue |
+
+## Tuning
+
+Simulator, 10 validators, five to a link of 5 MB/s, continental. "Old bundles": a fifth requests the whole log from 80 s on. Each cell is the range of the worst window's p99 over seeds 1 to 8, in seconds. The rows are cumulative.
+
+| Variant | Old bundles, 200 payments/s | The same, 400/s (control 0.5 to 1.3) | A flooding fifth, 100/s |
+|---|---|---|---|
+| Fixed rates | 2.3 to 4.8 | All over 8 | 0.5 to 1.0 |
+| Doubling in 0.2 s, limits of 100 and 200 ms, base rate 32 KiB/s | 0.8 to 2.1 | 1.5 to 3.2 | 0.9 to 1.3 |
+| Doubling in 0.4 s, base rate 16 KiB/s | 0.6 to 1.9 | 1.3 to 2.9 | 0.8 to 1.2 |
+| A peer's first request waits for the link too (three seeds) | 0.7 to 1.8 | 1.9 to 2.5 | Not run |
+| **Limits of 50 and 100 ms** | 0.7 to 1.2 | 0.6 to 3.2 | 0.6 to 0.8 |
+
+The first guess took half of the median's window as the delay of the measurement. Rates then reached 8 MB/s on a link of 5 before any fell.
+
+At 400 payments/s, traces show every server at its least rate within 2 s. The first bundle or two of all servers at once form a queue of 200 ms, and it keeps growing for 2 s without them.
