@@ -64,7 +64,7 @@ The [review](review-vetoes-clocks-restore.md) found three results that still rel
 | | **Only votes ignore the clocks from before a step** | Such a minority withholds votes until a report has compared new clocks, normally the second |
 
 KB425 stays open: both proposed fixes need a new command or stored state. The command would also end KB34 for wall clocks, but refusals would then lag after every outage until most operators act.
-For KB330, the review proposes the second option of [its entry](bugs/kb330-false-lock-after-outage.md), which would lose final payments after undetected rollbacks that are kept today.
+Statements by date would close late for as long. [KB330](bugs/kb330-false-lock-after-outage.md) is narrower.
 
 ## Replaced tests
 

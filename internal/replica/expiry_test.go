@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,18 +68,41 @@ func TestFaultyBatcherChargesNoExpiredPaymentAfterAnOutage(t *testing.T) {
 	}
 }
 
-// The batcher also reports a lock on its entry, which leaders retain after a restart of all validators.
+// isChargedByFalseLock lets liar report a lock on a payment that has expired during a restart of all validators.
+func (n *testNetwork) isChargedByFalseLock(liar int) bool {
+	expired := n.createPayment(1, 10)
+	n.logConfidence([]int{liar}, n.sealBatch(n.replicas[0], 4, 0, *expired), n.genesis.Parameters.LockConfidence)
+	n.stopValidators()
+	n.restartWithOffsets(time.Hour, len(n.replicas), 0, 0)
+	n.runCheckpointCount(0, 3)
+	return n.replicas[0].tracker.IsSpent(expired)
+}
+
 func TestFalseLockChargesNoExpiredPaymentAfterAnOutage(t *testing.T) {
+	for offset := 1; offset < 5; offset++ {
+		n := startSettledNetwork(t, 5)
+		liar := (int(n.replicas[0].header.Schedule.Leaders[0]) + offset) % 5
+		require.False(t, n.isChargedByFalseLock(liar), "the lock of validator %d", liar)
+	}
+}
+
+func TestFaultyLeaderChargesNoExpiredPaymentAfterAnOutage(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB330", "the expired payment is final") {
 		return
 	}
 	n := startSettledNetwork(t, 5)
-	expired, liar := n.createPayment(1, 10), int(n.replicas[0].header.Schedule.Batchers[0][0])
-	n.logConfidence([]int{liar}, n.sealBatch(n.replicas[0], 4, 0, *expired), n.genesis.Parameters.LockConfidence)
+	require.False(t, n.isChargedByFalseLock(int(n.replicas[0].header.Schedule.Leaders[0])), "the expired payment is final")
+}
+
+// Only one validator keeps its disk, with a lock on a payment that can have been final on the lost ones.
+func TestRecoveryWithLostVotesKeepsAnExpiredLock(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	spend, survivor := n.createPayment(1, 10), (int(n.replicas[0].header.Schedule.Leaders[0])+1)%5
+	n.logConfidence([]int{survivor}, n.sealBatch(n.replicas[0], 4, 0, *spend), n.genesis.Parameters.LockConfidence)
 	n.stopValidators()
 	n.restartWithOffsets(time.Hour, 5, 0, 0)
-	n.runCheckpointCount(0, 3)
-	require.False(t, n.replicas[0].tracker.IsSpent(expired), "the expired payment is final")
+	n.vouchWithLostVotes(slices.Delete(listRange(0, 5), survivor, survivor+1))
+	n.requireSpender(listRange(0, 5), 5, spend)
 }
 
 // Only the validators that stay down have decided the payment, and too few of the others have locked it to make it eligible.
