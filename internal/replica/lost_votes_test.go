@@ -319,10 +319,13 @@ func TestVouchedQuorumResumesDespiteLiar(t *testing.T) {
 	require.Greater(t, n.replicas[3].header.Number, uint64(3), n.replicas[3].GetStatus().BlockReason)
 }
 
+// With a failed archive the survivor still reports, so the proposals keep its payment and only the archive blocks them.
 func TestSurvivorWithLaterArchiveApprovesNothing(t *testing.T) {
-	n := startSettledNetwork(t, 5)
-	n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
-	n.replicas[0].config.GetArchivedNumber = func() uint64 { return 5 }
-	n.runFor(30 * time.Second)
-	require.EqualValues(t, 3, n.replicas[1].header.Number)
+	for _, archivedNumber := range []uint64{5, recovery.ArchiveFailed} {
+		n := startSettledNetwork(t, 5)
+		n.loseAllOtherDisks(4, n.genesis.Parameters.Beta)
+		n.replicas[0].config.GetArchivedNumber = func() uint64 { return archivedNumber }
+		n.runFor(30 * time.Second)
+		require.EqualValues(t, 3, n.replicas[1].header.Number)
+	}
 }
