@@ -39,9 +39,10 @@ The validators, the load and one etcd cluster shared 4 cores and one disk of a b
 | Round robin, 24 to 41; tests shared the cores in the last runs | 280 / 513, 267 / 303, 264 / 299 | 269 / 308, 271 / 309, 285 / 344 | 277 / 325, 278 / 330, 292 / 381 |
 | Final, 21 to 55; the machine ran out of process IDs before the last two runs | 269 / 310, 266 / 302, 267 / 303 | 273 / 320, 285 / 337 | 286 / 343, 294 / 348 |
 | Final, 53 to 135 | 276 / 550, 272 / 312, 284 / 785 | 284 / 334, 292 / 387, 282 / 329 | 599 / 4,459, 298 / 359, 308 / 386 |
+| Final, 22 to 47 | 269 / 307, 268 / 304, 271 / 308 | 277 / 324, 277 / 314, 285 / 342 | 285 / 367, 291 / 357, 306 / 468 |
 
-In the second row, one member adds 4 to 19 ms to the p50 and 10 to 35 ms to the p99, and three add 17 to 28 and 33 to 46 ms. The estimate had been 5 to 12 ms.
-The load average rose from 71 to 131 during the run with a p99 of 4.5 s, and its p99 of a sync was 376 ms. That run was not repeated, so the cause is not established.
+In the last row, one member adds 8 to 14 ms to the p50 and 10 to 34 ms to the p99, and three add 16 to 35 and 53 to 160 ms. The estimate had been 5 to 12 ms.
+The load average rose from 71 to 131 during the run with a p99 of 4.5 s, and its p99 of a sync was 376 ms. The same binary and seed gave 343 and 367 ms at a lower load.
 
 In the first row, each validator made about 45 writes and 60 to 90 reads a second. etcd's database grew by 470 bytes a write, which is 1.8 GB a day without compaction.
 Large networks, peak load, TLS and etcd on other hosts are not measured.
