@@ -24,7 +24,7 @@ const (
 	maxRoundInterval  = 300 * time.Millisecond
 )
 
-// ProcessorModel describes the processors of the shared machines. journal/processor-model.md has the calibration.
+// ProcessorModel describes the processors of the shared machines.
 type ProcessorModel struct {
 	// Costs is NoProcessor or an argument of processor.LoadCosts.
 	Costs string
