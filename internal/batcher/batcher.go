@@ -208,7 +208,7 @@ func (b *Batcher) PackPayments(now time.Time, target Target, limit int, seal fun
 		b.deferNewest(target.FitCount(len(b.selected)))
 	}
 	b.isVerifying = true
-	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
+	b.config.Actions.StartJob(protocol.JobPacking, func() protocol.Completion {
 		forgers := b.findForgers()
 		payments := make([]lane.Payment, 0, len(b.selected))
 		for _, selected := range b.selected {

@@ -137,7 +137,7 @@ func (b *VoidBatcher) PackVoids(target Target, seal func(now time.Time, voids []
 		return
 	}
 	b.isVerifying = true
-	b.config.Actions.StartJob(protocol.JobVoting, func() protocol.Completion {
+	b.config.Actions.StartJob(protocol.JobPacking, func() protocol.Completion {
 		var forgers []protocol.ValidatorIndex
 		for _, queued := range selected {
 			if !slices.Contains(forgers, queued.gateway) && queued.Verify(b.config.Members.NetworkID) != nil {

@@ -171,10 +171,13 @@ func (b *Broadcaster) deliverPayload(now time.Time, header shardHeader, root *si
 			}
 		}
 	}
-	if header.layout.payloadSize <= maxInlineDecodeBytes {
+	switch {
+	case header.layout.payloadSize <= maxInlineDecodeBytes:
 		decode()(now)
-	} else {
+	case header.channel.getTopic().Kind == TopicBatch:
 		b.config.Actions.StartJob(protocol.JobVoting, decode)
+	default:
+		b.config.Actions.StartJob(protocol.JobAgreement, decode)
 	}
 }
 

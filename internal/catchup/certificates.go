@@ -85,7 +85,7 @@ func (d *Downloader) handlePulledCertificate(from protocol.ValidatorIndex, messa
 	if err != nil || certificate.Epoch <= d.highest.Number {
 		return
 	}
-	d.config.Actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+	d.config.Actions.StartJob(protocol.JobAgreement, func() protocol.Completion {
 		isValid := d.verifyCertificate(certificate)
 		return func(now time.Time) {
 			if !isValid {

@@ -346,7 +346,7 @@ func (c *Coordinator) deliverBundle(now time.Time) {
 
 // startJob runs a function off the event loop, then its completion, then advance.
 func (c *Coordinator) startJob(run func() protocol.Completion) {
-	c.config.Actions.StartJob(protocol.JobCheckpoint, func() protocol.Completion {
+	c.config.Actions.StartJob(protocol.JobAgreement, func() protocol.Completion {
 		complete := run()
 		return func(now time.Time) {
 			complete(now)

@@ -174,7 +174,6 @@ func (c *Coordinator) completePhase(now time.Time, lead *leadership, phase agree
 		c.broadcastCertificate(TopicLock, certificate)
 		c.acceptLock(now, certificate)
 	case agreement.PhaseCommit:
-		// The broadcast job precedes the execution job that HandleCertificate leads to.
 		c.broadcastCertificate(TopicCertificate, certificate)
 		c.HandleCertificate(now, c.config.Self, certificate)
 	}

@@ -38,7 +38,9 @@ func newDelayMetrics(registry prometheus.Registerer) *delayMetrics {
 	get := stages.WithLabelValues
 	return &delayMetrics{
 		receive: get("receive"), build: get("build"), sync: get("sync"), send: get("send"), status: get("status"), round: get("round"),
-		jobs: [protocol.JobClassCount]prometheus.Observer{protocol.JobVoting: get("verify"), protocol.JobCheckpoint: get("checkpoint")},
+		jobs: [protocol.JobClassCount]prometheus.Observer{
+			protocol.JobVoting: get("verify"), protocol.JobPacking: get("pack"), protocol.JobAgreement: get("agreement"), protocol.JobCheckpoint: get("checkpoint"),
+		},
 	}
 }
 

@@ -36,7 +36,7 @@ func TestDelayStagesOfAStatusAddUp(t *testing.T) {
 		for _, metric := range families[0].GetMetric() {
 			sumMillis[metric.GetLabel()[0].GetValue()] = 1000 * metric.GetHistogram().GetSampleSum()
 		}
-		expected := map[string]float64{"build": 3, "sync": 6, "send": 9, "status": 18, "round": 70, "verify": 7, "checkpoint": 0, "receive": 0}
+		expected := map[string]float64{"build": 3, "sync": 6, "send": 9, "status": 18, "round": 70, "verify": 7, "pack": 0, "agreement": 0, "checkpoint": 0, "receive": 0}
 		require.InDeltaMapValues(t, expected, sumMillis, 0.001)
 	})
 }

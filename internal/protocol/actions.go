@@ -24,10 +24,12 @@ type Record struct {
 // JobClass selects the worker of a Job. Jobs of one class run one at a time, in order.
 type JobClass uint8
 
-// Job classes, most urgent first.
+// Job classes. A job that the whole network waits for never shares a class with work that grows with the load.
 const (
-	JobVoting     JobClass = iota // batch verification
-	JobCheckpoint                 // proposals, certificates and execution
+	JobVoting     JobClass = iota // verification of other validators' batches
+	JobPacking                    // verification of this validator's next batch
+	JobAgreement                  // reports, proposals, votes and certificates
+	JobCheckpoint                 // execution of checkpoints, and other writes to the store; it has a lower processor priority
 	JobService                    // reads on behalf of peers and terminals
 	JobClassCount
 )

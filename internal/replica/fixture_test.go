@@ -125,6 +125,8 @@ type testNetwork struct {
 	tickCount     int // of all replicas
 	// hasLongReservations gives a small network the reservations of a sampled one.
 	hasLongReservations bool
+	// blockedJobClasses have a worker that runs no job.
+	blockedJobClasses []protocol.JobClass
 	// clockOffsets holds the lead of validators' clocks. A change requires a start of the validator.
 	clockOffsets map[int]time.Duration
 }
@@ -237,6 +239,9 @@ func (n *testNetwork) drainOutput(index int) {
 		}
 		jobs := slices.Clone(output.Jobs)
 		for _, job := range jobs {
+			if slices.Contains(n.blockedJobClasses, job.Class) {
+				continue
+			}
 			if complete := job.Run(); complete != nil {
 				complete(n.getClock(index))
 			}

@@ -86,7 +86,7 @@ func (s *Stages) FormatText() string {
 // Delays holds the delays inside the honest validators' processes, by the stages of voltra_delay_seconds.
 type Delays map[string]StageLatency
 
-var delayStages = []string{"round", "status", "build", "sync", "send", "receive", "verify", "checkpoint"}
+var delayStages = []string{"round", "status", "build", "sync", "send", "receive", "verify", "pack", "agreement", "checkpoint"}
 
 func (u *Usage) computeDelays() Delays {
 	delays := Delays{}

@@ -77,7 +77,7 @@ func (m *Meter) computeTime(counted *work) (total time.Duration) {
 // RunJob returns the completion of job, and the processor time of the job.
 func (m *Meter) RunJob(job protocol.Job) (protocol.Completion, time.Duration) {
 	var complete protocol.Completion
-	m.isInJob, m.isCheckpointJob = true, job.Class == protocol.JobCheckpoint
+	m.isInJob, m.isCheckpointJob = true, job.Class == protocol.JobAgreement || job.Class == protocol.JobCheckpoint
 	ended := m.runSeparately(func() { complete = job.Run() })
 	if m.isInJob, m.isCheckpointJob = false, false; complete == nil {
 		return nil, m.computeTime(&ended.work)

@@ -83,7 +83,7 @@ const (
 	threadCount = firstWorkerThread + int(protocol.JobClassCount)
 )
 
-var threadNames = [threadCount]string{"loop", "transport", "api", "verify", "checkpoint", "service"}
+var threadNames = [threadCount]string{"loop", "transport", "api", "verify", "pack", "agreement", "checkpoint", "service"}
 
 func (v *validator) createThreads() {
 	for index := range v.threads {
