@@ -26,6 +26,8 @@ type Account struct {
 	// PendingCheckpoint, unless it is 0, will hold those later payments. It is the gateway's claim.
 	PendingCheckpoint uint64 `json:"pending_checkpoint,omitempty"`
 	Gateway           string `json:"gateway"`
+
+	hasCurrentCheckpoint bool
 }
 
 // GetAccount returns the proven balance and next sequence number of an account. One gateway suffices. If that claims
@@ -113,6 +115,7 @@ func (c *Client) verifyAccountProof(ctx context.Context, gateway string, address
 		return Account{}, 0, fmt.Errorf("%w: %w", ErrUnproven, err)
 	}
 	account.Account, account.IsVerified, account.Checkpoint = payment.Account(proven), true, receipt.DescribeCheckpoint(header)
+	account.hasCurrentCheckpoint = rank == conclusiveRank
 	return account, rank, c.certifyHeader(ctx, gateway, header)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
@@ -40,6 +41,33 @@ func (c *Client) FetchReceipt(ctx context.Context, id payment.ID) (payment.Recei
 		return payment.Receipt{}, &OutcomeUnknownError{PaymentID: id, Cause: err}
 	}
 	return proof, nil
+}
+
+// FetchRequestReceipt is FetchReceipt for the payment that has paid the request of fields, which it also returns. For a
+// duplicate, that is the first payment. Finding it needs a non-zero reference, and a gateway that lists the sale.
+func (c *Client) FetchRequestReceipt(ctx context.Context, fields *payment.Payment) (payment.Payment, payment.Receipt, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	searchContext, endSearch := context.WithCancel(ctx)
+	paid := *fields
+	var search sync.WaitGroup
+	if fields.IsRanged() {
+		search.Go(func() {
+			// An empty result leaves the error of FetchReceipt.
+			_ = c.WatchPayments(searchContext, ExpectRequest(fields.GetRequest()), func(received ReceivedPayment) {
+				if received.Payment != *fields && received.Payment.GetRequestKey() == fields.GetRequestKey() {
+					paid = received.Payment
+					endSearch()
+				}
+			})
+		})
+	}
+	proof, err := c.FetchReceipt(searchContext, fields.ComputeID(c.config.Network.GetID()))
+	endSearch()
+	if search.Wait(); paid != *fields {
+		proof, err = c.FetchReceipt(ctx, paid.ComputeID(c.config.Network.GetID()))
+	}
+	return paid, proof, err
 }
 
 // awaitReceipt polls one gateway at a decreasing rate, until it returns a receipt or turns out to serve another network.

@@ -44,6 +44,9 @@ type Result struct {
 
 	// voidStatus is the outcome of the payment's void entry, if the receipt of a rival shows it.
 	voidStatus payment.Status
+	// isForgotten means that a gateway claims to have forgotten the outcome, and none reports the payment as pending.
+	isForgotten bool
+	isDeclined  bool // by any gateway
 }
 
 var (

@@ -18,6 +18,9 @@ const (
 	DefaultLifetime = walletstate.DefaultLifetime
 	// DefaultRetention is the default and the minimum of WalletConfig.Retention.
 	DefaultRetention = 31 * 24 * time.Hour
+	// maxRangedExpiryDistance bounds the time for which a payment with a distant last epoch, which no void can cancel yet,
+	// stays chargeable. It exceeds payment.MaxRangedLifetime by the error of a clock that is set to another time zone.
+	maxRangedExpiryDistance = 27 * time.Hour
 )
 
 // ErrWalletLocked means that another Wallet, in any process, has the file open.
@@ -116,6 +119,7 @@ func (w *Wallet) Close() error {
 //
 // Send also resubmits the earlier payments that it sent with an unknown outcome, and cancels those that no shop has
 // submitted. If a payment without a LastEpoch would have to wait behind one of the latter, it returns a *DeclinedError.
+// With a reference, it also does if none of the former gets an outcome in time.
 func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Signed, Result, error) {
 	reply, settlements, err := w.runPurchase(ctx, walletstate.StartPurchase{Request: request})
 	if err != nil {
@@ -123,7 +127,7 @@ func (w *Wallet) Send(ctx context.Context, request payment.Request) (payment.Sig
 	}
 	settlement := w.describeRecord(&reply.Record, settlements)
 	settlement.Result.IsRepeat = settlement.Err == nil && (settlement.Result.IsRepeat || reply.IsRepeat)
-	settlement.Result.IsRepeatVerified = settlement.Result.IsRepeat && (settlement.Result.IsRepeatVerified || reply.IsRepeat)
+	settlement.Result.IsRepeatVerified = settlement.Result.IsRepeat && (settlement.Result.IsRepeatVerified || reply.IsRepeat && reply.Record.IsVerified)
 	if settlement.Result.PaidAt = (time.Time{}); settlement.Result.IsRepeat {
 		settlement.Result.PaidAt = getPaidTime(&reply.Record)
 	}
@@ -178,6 +182,9 @@ func validateRequest(request payment.Request) error {
 		if fields = request.NewRangedPayment(); request.ExpiresAt == 0 { // A default would make it another request on each device.
 			return &payment.FieldError{Field: "expires_at", Err: errors.New("is 0, but a request with last_epoch needs an expiry")}
 		}
+		if request.ExpiresAt > uint64(time.Now().Add(maxRangedExpiryDistance).Unix()) {
+			return &payment.FieldError{Field: "expires_at", Err: fmt.Errorf("is over %v ahead of this device's clock, which is too far for a request with last_epoch", maxRangedExpiryDistance)}
+		}
 	}
 	return fields.Validate()
 }
@@ -191,7 +198,8 @@ func (w *Wallet) findSale(request payment.Request) (record walletstate.Record, i
 	return w.log.FindSale(key)
 }
 
-// FindPaid returns what Send would return for a request that this file has recorded as paid. It sends nothing.
+// FindPaid returns what Send would return for a request that this file has recorded as paid. It sends nothing,
+// so it finds an unverified record only with Config.TrustGateways.
 func (w *Wallet) FindPaid(request payment.Request) (paid Settlement, isFound bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -199,11 +207,11 @@ func (w *Wallet) FindPaid(request payment.Request) (paid Settlement, isFound boo
 		return Settlement{}, false, ErrWalletClosed
 	}
 	record, _, err := w.findSale(request)
-	if !record.GetStatus().IsPaid() {
+	if !record.GetStatus().IsPaid() || !w.acceptsRecord(&record) {
 		return Settlement{}, false, err
 	}
 	paid = w.describeRecord(&record, nil)
-	paid.Result.IsRepeat, paid.Result.IsRepeatVerified, paid.Result.PaidAt = true, true, getPaidTime(&record)
+	paid.Result.IsRepeat, paid.Result.IsRepeatVerified, paid.Result.PaidAt = true, record.IsVerified, getPaidTime(&record)
 	return paid, true, nil
 }
 
@@ -225,7 +233,7 @@ func (w *Wallet) listPayments(includesHandedOver bool) (payments []payment.Signe
 }
 
 // Resume submits every pending payment again, including those from Sign, and returns the outcomes by
-// sequence number. It cancels instead a payment that Cancel has named.
+// sequence number. It cancels instead a payment that Cancel has named, or that a later purchase has begun to cancel or replace.
 func (w *Wallet) Resume(ctx context.Context) ([]Settlement, error) {
 	_, settlements, err := w.runCall(ctx, func(id walletstate.CallID) (walletstate.Event, error) { return walletstate.StartResume{Call: id}, nil })
 	return settlements, err

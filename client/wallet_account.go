@@ -61,7 +61,10 @@ func (w *Wallet) proveAccount(ctx context.Context, minSequence uint64) (proven w
 		if err != nil || !account.IsVerified && !c.config.TrustGateways {
 			continue
 		}
-		if proven = (walletstate.AccountProofEnded{NextSequence: account.NextSequence, Checkpoint: account.Checkpoint.Number}); proven.NextSequence >= minSequence {
+		proven = walletstate.AccountProofEnded{
+			NextSequence: account.NextSequence, Checkpoint: account.Checkpoint.Number, IsCurrent: account.hasCurrentCheckpoint,
+		}
+		if proven.NextSequence >= minSequence {
 			break
 		}
 	}

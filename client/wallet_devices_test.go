@@ -247,6 +247,7 @@ func TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries(t *testing.T) {
 			}
 			wallet = f.reopenWallet(t, wallet, routeRequests("/v1/accounts/", f.forgeSequence(0), honest), honest)
 			setKeepSigned(wallet, true)
+			wallet.config.ConfirmUnpaid = func(payment.Request) bool { return isForgotten }
 			requireSend(t, wallet, newRequest(1, 3), "final", 2)
 		})
 	}
@@ -300,9 +301,6 @@ func TestForgedDuplicateIsNoPayment(t *testing.T) {
 
 // The file cannot tell the other file's payment from its own, which a shop may have submitted.
 func TestForgottenSaleHidesNoExactPaymentOfAnotherFile(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB9", "debit is 700") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
 		requireSign(t, wallet, newRequest(50, 1), 0)
@@ -324,15 +322,16 @@ func TestOfflineExactPaymentDoesNotWaitBehindAnAbandonedSale(t *testing.T) {
 	})
 }
 
+// KB50
 func TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB50", "outcome is final .*expected refused") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline))
 		declined := requireSend(t, wallet, newRequest(unfundedAmount, 1), "unknown", 0)
 		f.addFunds(350)
 		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 2), "declined", 0)
+		require.Empty(t, f.applied)
+		requireValue(wallet.Cancel(t.Context(), declined.ComputeID(f.GetID())))
 		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 		requireSubmit(t, wallet.config.Client, declined, "refused")
 	})

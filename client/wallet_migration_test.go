@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -84,8 +85,13 @@ func TestWalletFilesOfReleasesOpenWhole(t *testing.T) {
 			directory := t.TempDir()
 			require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/released")))
 			f.Network = requireValue(LoadNetwork(filepath.Join(directory, "genesis.json")))
+			gateway := routeRequests("/v1/payments", func(writer http.ResponseWriter, request *http.Request) {
+				require.EqualValues(t, 1, version, "a verified record is submitted")
+				signed, _ := readPayment(request)
+				writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: signed.ComputeID(f.GetID()), IsForgotten: true})
+			}, serveBadGateway)
 			config := WalletConfig{
-				Client: f.newClient(t, serveBadGateway), Key: payment.NewKey(genesis.DeriveTestWalletSeed(version)), Path: filepath.Join(directory, fmt.Sprintf("version%d.wallet", version)),
+				Client: f.newClient(t, gateway), Key: payment.NewKey(genesis.DeriveTestWalletSeed(version)), Path: filepath.Join(directory, fmt.Sprintf("version%d.wallet", version)),
 			}
 			newSale := func(amount uint64, reference byte) payment.Request {
 				return payment.Request{Payee: payerKey.GetAddress(), Amount: amount, Reference: payment.Reference{reference}}

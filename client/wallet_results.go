@@ -10,14 +10,21 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+func (w *Wallet) acceptsRecord(record *walletstate.Record) bool {
+	return record.IsVerified || w.config.Client.config.TrustGateways
+}
+
 // describeRecord returns the result of the call's task for the payment of record, unless the record knows more.
 func (w *Wallet) describeRecord(record *walletstate.Record, settlements []Settlement) Settlement {
 	result := Result{PaymentID: w.computeID(&record.Signed), Status: record.GetStatus()}
-	if len(settlements) > 0 && settlements[0].Payment == record.Signed && settlements[0].Result.Status == result.Status {
-		return settlements[0]
+	answer := Settlement{record.Signed, Result{PaymentID: result.PaymentID}, &OutcomeUnknownError{PaymentID: result.PaymentID, Cause: errNoAnswer}}
+	if len(settlements) > 0 && settlements[0].Payment == record.Signed {
+		answer = settlements[0]
 	}
-	if result.Status == payment.StatusPending {
-		return Settlement{record.Signed, result, &OutcomeUnknownError{PaymentID: result.PaymentID, Cause: errNoAnswer}}
+	// Without an archive, nothing could ever verify an old outcome in a file of version 1.
+	isAccepted := w.acceptsRecord(record) || record.IsFromVersion1() && answer.Result.isForgotten
+	if !isAccepted || result.Status == payment.StatusPending || answer.Result.Status == result.Status {
+		return answer
 	}
 	if result.Epoch, result.Reason, result.Evidence = record.Epoch, record.Reason, EvidenceWallet; !record.IsVerified {
 		result.Evidence = EvidenceTrust
@@ -60,9 +67,14 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureWrongNetwork:
 		return fmt.Errorf("no payment was signed: %w", ErrWrongNetwork)
 	case walletstate.FailureEarlierKept:
+		if reply.Record.IsSuspended {
+			return newBlockedError("was declined and has no verified outcome; resume or cancel it")
+		}
 		return newBlockedError("is signed for a shop that has not submitted it")
 	case walletstate.FailureEarlierUncancelled:
 		return newBlockedError("is not cancelled yet")
+	case walletstate.FailureEarlierUnknown:
+		return &DeclinedError{Code: codeEarlierPending, Detail: "an earlier payment has no verified outcome yet, and the request has no last_epoch" + checks.describeClock()}
 	case walletstate.FailureUnconfirmed:
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
 	case walletstate.FailureOutcomeUnknown:

@@ -340,7 +340,10 @@ func TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveDecline), serveBadGateway, serveBadGateway)
 		requireSend(t, wallet, newRequest(350, 1), "unknown", 0)
-		requireSend(t, f.reopenWallet(t, wallet, f.serveHonestly), newRequest(1, 2), "final", 1)
+		wallet = f.reopenWallet(t, wallet, f.serveHonestly)
+		requireSend(t, wallet, newRequest(1, 2), "declined", 0)
+		requireOutcome(t, requireValue(wallet.Resume(t.Context()))[0].Err, "final")
+		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 		f.requireDebit(t, 351)
 	})
 }

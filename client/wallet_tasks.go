@@ -39,7 +39,7 @@ func (w *Wallet) runPaymentTask(ctx context.Context, task *walletstate.Task) Set
 	}
 	ended := walletstate.PaymentTaskEnded{
 		Task: task.ID, Status: result.Status, IsVerified: result.Evidence != EvidenceTrust, Epoch: result.Epoch,
-		VoidStatus: result.voidStatus, Reason: result.Reason, IsForgotten: errors.Is(settlement.Err, errForgotten),
+		VoidStatus: result.voidStatus, Reason: result.Reason, IsForgotten: errors.Is(settlement.Err, errForgotten), IsDeclined: result.isDeclined,
 	}
 	if result.Status.IsPaid() {
 		ended.PaidAtMillis = cmp.Or(result.PaidAt, time.Now()).UnixMilli()
@@ -77,7 +77,13 @@ func (w *Wallet) sendTask(ctx context.Context, task *walletstate.Task) (Result, 
 	if s.endsAt |= claimForgotten; task.Call == 0 && task.Kind != walletstate.TaskSubmit {
 		s.endsAt |= claimUnreachable
 	}
-	return s.runUntilOutcome(ctx, ExpectAnySale())
+	result, err := s.runUntilOutcome(ctx, ExpectAnySale())
+	if result.Status == payment.StatusPending {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		result.isForgotten, result.isDeclined = errors.Is(err, errForgotten) && s.countClaims(claimPending) == 0, s.decline != nil
+	}
+	return result, err
 }
 
 func (w *Wallet) signVoid(target *payment.Signed) *payment.Void {

@@ -218,7 +218,8 @@ func TestWalletKeepsCoinOfUnknownPayment(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveNothing))
 		first := requireSend(t, wallet, newRequest(1, 1), "unknown", 0)
-		requireSend(t, wallet, newRequest(1, 2), "unknown", 1)
+		requireSend(t, wallet, newRequest(1, 2), "declined", 0)
+		requireSend(t, wallet, newRequest(1, 0), "unknown", 1)
 		if err := wallet.Discard(t.Context(), first.ComputeID(f.GetID())); err == nil {
 			t.Error("a payment of an unspent coin was discarded")
 		}

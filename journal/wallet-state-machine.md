@@ -10,7 +10,7 @@ and each fix had added an estimate or a timer. A second phone's purchase was ref
 
 `internal/walletstate` takes events and returns writes, tasks and a reply. `client/wallet_host.go` runs them.
 **Invariant: only the caller's requests and verified evidence change the durable state.** A claim can make the wallet wait, decline, ask for evidence or
-stop asking. Two stored values are claims and decide no payment: the reason of a refusal and the time of a payment.
+stop asking. Three stored values are claims, and neither charge nor cancel anything: the reason of a refusal, the time of a payment, and a decline.
 
 | Question | Evidence | Rejected |
 |---|---|---|
@@ -70,3 +70,28 @@ Skipping the scans while all payments are in flight gives 110 and 91 µs, of whi
 | Expected sequence numbers in the tests of expired coins, of KB209, of a conflict and of a declined record of version 1 | A free coin needs no filler, a conflict is signed again, and the declined payment is cancelled first | The same tests, two of them renamed |
 
 Tests of a file that skips coins now pass a confirmation. Tests of wrong clocks set the fake validators' clock as well as their `Date` header.
+
+## Findings of the independent check
+
+[The check](check-of-wallets-and-sdks.md) found seven bugs, and their entries name the invariants. `TestModel` had missed them: it never ran concurrent calls without faults, and every request had a reference and a valid last epoch.
+It now also draws batches, copied files, zero references, distant last epochs and declines. It detects the mutations for KB50, KB440, KB441, KB443 and KB445, and tests of the client detect the others. 12,000 seeds pass.
+
+| Problem | Chosen | Rejected without being built |
+|---|---|---|
+| Concurrent exact payments pass another file's coin (KB440) | The first payment of a run goes alone, and its verified spend opens the pipeline. Ranged payments wait up to 2 s for it to be signed | Declining at an unproven higher sequence number lets one liar block purchases, and misses an open wallet that reads nothing. Sequential payments allow one for each round trip |
+| A distant last epoch (KB443) | A stored flag, from a current checkpoint | A check before signing needs a read for each purchase, and cannot work offline |
+| A forgotten outcome hides another file's payment (KB9) | A confirmation, except for `Sign` of a short sale. **Cost:** a single file without an archive needs it too, once a shop's submission is forgotten | Without the exception, most customers of a till without `last_epoch` would confirm every sale |
+| A decline without an outcome (KB50) | Neither submit nor cancel. **Cost:** after a false decline that no honest gateway has corrected, exact purchases are declined until `Resume` or the expiry | |
+| An offline exact payment waits behind an abandoned one (KB10) | Still open | Attaching the payer's void changes the payment's JSON, which released tills reject. Every other connected till can use `last_epoch` |
+
+Three of my designs for KB443 failed in the model. Clearing the flag during a purchase made that purchase fail, in about 50 of 6,000 seeds, so only the start of one clears it.
+A cancellation behind the freed coin was not repeated, in about 40 of 16,000. And a deferred void of a replaced sale could lie below a later filler, in 1 of 16,000, so a void is deferred only without exact payments.
+
+A false `final` of a trusted gateway still raises the lower bound. A verifying `Send` of that request repairs that only before the payment expires.
+
+| Changed test | Reason |
+|---|---|
+| `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`, `TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome` | The next purchase is declined until `Resume` or `Cancel`. The charges are the same |
+| `TestWalletKeepsCoinOfUnknownPayment` | A request with a reference is not signed behind an unknown outcome. One without still takes the next coin |
+| `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries` | Its case with forgotten outcomes passes a confirmation |
+| `TestWalletFilesOfReleasesOpenWhole` | The gateway of the file of version 1 has forgotten the payments, instead of being unreachable |

@@ -173,7 +173,7 @@ func checkTwoDevices(f *payerFixture) {
 	request, otherWallet := createRangedRequest(), "--wallet="+f.getPath("other.wallet")
 	f.requireOutput(cli.ExitSuccess, `"last_epoch"`, "payment", "send", request, "--key", f.key, "-o", f.getPath("first.json"))
 	f.requireOutput(cli.ExitSuccess, `"paid_at"`, "payment", "send", request, "--key", f.key)
-	f.requireOutput(cli.ExitSuccess, `"duplicate"`, "payment", "send", request, "--key", f.key, otherWallet)
+	f.requireOutput(cli.ExitSuccess, `"duplicate"`, "payment", "send", request, "--key", f.key, otherWallet, "-o", f.getPath("second.json"))
 	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "send", createRangedRequest(), "--key", f.key, otherWallet)
 
 	offline := "--gateway=" + f.startGateway(func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
@@ -183,6 +183,8 @@ func checkTwoDevices(f *payerFixture) {
 	f.requireOutput(cli.ExitSuccess, `"final"`, "payment", "submit", f.signPayment("offline.json", createRangedRequest(), offline))
 	f.requireOutput(cli.ExitRefused, `"refused"`, "payment", "submit", abandoned)
 	f.requireOutput(cli.ExitSuccess, "", "receipt", "fetch", f.getPath("first.json"), "--request", request)
+	f.requireExit(cli.ExitSuccess, "receipt", "fetch", f.getPath("second.json"), "-o", f.getPath("receipt.json"), "--devnet", filepath.Dir(f.network.GetManifestPath()))
+	f.requireExit(cli.ExitSuccess, "receipt", "verify", f.getPath("receipt.json"), "--request", request, "--devnet", filepath.Dir(f.network.GetManifestPath()))
 	f.requireOutput(cli.ExitSuccess, `"repeat": true`, "payment", "submit", f.getPath("first.json"))
 	f.requireShopBalance(300)
 }

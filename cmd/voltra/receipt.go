@@ -16,7 +16,8 @@ import (
 // receiptTimeout covers the checkpoints between finality and the receipt.
 const receiptTimeout = 20 * time.Second
 
-// receiptFile holds what an offline verifier needs besides the genesis.
+// receiptFile holds what an offline verifier needs besides the genesis. Validators keep no whole signature,
+// so that of the first payment of a duplicate is zero. The receipt proves all other fields.
 type receiptFile struct {
 	Payment *payment.Signed  `json:"payment"`
 	Receipt *payment.Receipt `json:"receipt"`
@@ -53,7 +54,11 @@ func newReceiptFetchCommand() *cobra.Command {
 				return err
 			}
 			return flags.runPaymentSession(command, arguments[0], func(session clientSession, signed payment.Signed) error {
-				proof, err := session.FetchReceipt(session.ctx, signed.ComputeID(session.network.GetID()))
+				paid, proof, err := session.FetchRequestReceipt(session.ctx, &signed.Payment)
+				if paid != signed.Payment {
+					command.PrintErrf("duplicate: payment %s has paid the request, and has the receipt\n", paid.ComputeID(session.network.GetID()))
+					signed = payment.Signed{Payment: paid}
+				}
 				if err == nil {
 					_, err = session.network.VerifyReceipt(&signed.Payment, &proof, expected)
 				}
@@ -95,7 +100,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 			if err != nil {
 				return cli.ExitError{Code: cli.ExitVerificationFailed, Err: fmt.Errorf("%s: %w", arguments[0], err)}
 			}
-			if _, err := file.Payment.Verify(network.GetID()); err != nil {
+			if _, err := file.Payment.Verify(network.GetID()); err != nil && file.Payment.Signature != (payment.Signature{}) {
 				return addExitCode(err)
 			}
 			checkpoint, err := network.VerifyReceipt(&file.Payment.Payment, file.Receipt, expected)

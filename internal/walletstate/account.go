@@ -75,6 +75,9 @@ func (e AccountProofEnded) applyTo(m *Machine) {
 	m.account.isProving = false
 	c.raiseSpentCount(e.NextSequence)
 	c.ProvenCheckpoint = max(c.ProvenCheckpoint, e.Checkpoint)
+	if e.IsCurrent {
+		m.markPremature(e.Checkpoint)
+	}
 	if m.discardForgotten(); e.Checkpoint > 0 {
 		c.AssumedCount = 0
 	}

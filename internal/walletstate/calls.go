@@ -35,8 +35,8 @@ func (m *Machine) findWaitEnd(isSelected func(*entry) bool) (end time.Time, isWa
 	return end, end.After(m.now)
 }
 
-// awaitAccountTask returns the reply of a call that waits for a task which has its own timeout.
-func (m *Machine) awaitAccountTask() Reply { return Reply{WaitUntil: m.now.Add(certificationTimeout)} }
+// awaitTask returns the reply of a call that waits for a task which has its own timeout.
+func (m *Machine) awaitTask() Reply { return Reply{WaitUntil: m.now.Add(certificationTimeout)} }
 
 // idleWait ends a call once the background tasks have ended, because the process can end right after the call.
 type idleWait struct{}
@@ -45,7 +45,7 @@ func (idleWait) advance(m *Machine, isInterrupted bool) Reply {
 	if end, isWaiting := m.findWaitEnd(func(*entry) bool { return true }); isWaiting && !isInterrupted {
 		return Reply{WaitUntil: end}
 	} else if m.account.isProving && !isInterrupted {
-		return m.awaitAccountTask()
+		return m.awaitTask()
 	}
 	return Reply{IsDone: true}
 }
@@ -115,10 +115,10 @@ func (d discard) advance(m *Machine, isInterrupted bool) Reply {
 	case d.entry.State == StateDiscarded:
 	case d.entry.State != StatePending:
 		return Reply{IsDone: true, Failure: FailureNotPending, PaymentID: d.entry.Signed.ComputeID(m.config.Network)}
-	case m.isClosed(d.entry):
+	case m.isClosed(d.entry), d.entry.IsPremature && isExpired(m.now, d.entry.Signed.ExpiresAt):
 		m.discardEntry(d.entry)
 	case m.account.isProving && !isInterrupted:
-		return m.awaitAccountTask()
+		return m.awaitTask()
 	default:
 		return Reply{IsDone: true, Failure: FailureStillPayable, Record: d.entry.Record}
 	}

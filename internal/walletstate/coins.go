@@ -36,6 +36,13 @@ func (c *Counters) countOwnSpend(minSequence uint64) {
 	c.ExplainedCount++
 }
 
+// hasSharedVoid reports whether an unresolved payment has the same void entry as a resolved one. The last of them counts its spend.
+func (m *Machine) hasSharedVoid(resolved *entry) bool {
+	return slices.ContainsFunc(m.unresolved, func(open *entry) bool {
+		return open.getMinSequence() == resolved.getMinSequence() && open.Signed.GetVoidEntry() == resolved.Signed.GetVoidEntry()
+	})
+}
+
 // mayBeTooLow reports whether this file can have spent coins that SpentCount lacks, beyond its unresolved payments.
 func (c *Counters) mayBeTooLow() bool { return max(c.ExplainedCount, c.AssumedCount) > c.SpentCount }
 
@@ -48,13 +55,15 @@ func (m *Machine) recordSkippedCoins() {
 	if c.SpentCount <= c.ExplainedCount {
 		return
 	}
-	if openCount := uint64(m.countUnresolvedUpTo(c.SpentCount - 1)); c.SpentCount > c.ExplainedCount+openCount {
+	openCount := uint64(m.countUnresolvedUpTo(c.SpentCount - 1))
+	for open := range m.unattended {
+		if m.isStillPremature(open) && open.getMinSequence() < c.SpentCount {
+			openCount--
+		}
+	}
+	if c.SpentCount > c.ExplainedCount+openCount {
 		c.ExplainedCount, c.SkippedAtMillis = c.SpentCount-openCount, max(c.SkippedAtMillis, m.now.UnixMilli(), 1)
 	}
-}
-
-func (m *Machine) hasRecentSkip() bool {
-	return m.counters.SkippedAtMillis != 0 && m.now.UnixMilli() < m.counters.SkippedAtMillis+m.config.Retention.Milliseconds()
 }
 
 // isClosed reports whether evidence shows that neither the payment nor its void can spend a further coin.
@@ -65,6 +74,8 @@ func (m *Machine) isClosed(candidate *entry) bool {
 	return candidate.Signed.Sequence < m.counters.SpentCount
 }
 
+func (m *Machine) canSpendCoin(open *entry) bool { return !m.isClosed(open) && !open.IsPremature }
+
 // findFreeSequence returns the first coin that stays unspent if each unresolved payment spends one, and the payments behind it.
 func (m *Machine) findFreeSequence() (sequence uint64, behindGap []*entry) {
 	sequence = max(m.counters.SpentCount, m.counters.AssumedCount)
@@ -72,7 +83,7 @@ func (m *Machine) findFreeSequence() (sequence uint64, behindGap []*entry) {
 		isProbablyReplaced := open.IsVoidUnknown && open.Signed.IsRanged() // A replacement spends no coin of its own.
 		if minSequence := open.getMinSequence(); minSequence > sequence {
 			return sequence, m.unresolved[index:]
-		} else if minSequence >= max(m.counters.BaseCount, m.counters.AssumedCount) && !m.isClosed(open) && !isProbablyReplaced {
+		} else if minSequence >= max(m.counters.BaseCount, m.counters.AssumedCount) && m.canSpendCoin(open) && !isProbablyReplaced {
 			sequence++
 		}
 	}
@@ -95,6 +106,11 @@ func (m *Machine) fillGaps() {
 		}
 		fields := payment.Payment{Sequence: sequence, Payee: m.config.Key.GetAddress(), Amount: 1, ExpiresAt: expiresAt}
 		m.startBackgroundTask(m.signPayment(fields, Record{IsFiller: true}), TaskSubmit)
+		for _, open := range m.unresolved[m.countUnresolvedUpTo(sequence):] {
+			if open.State == StatePending && open.isBeingCancelled() && !open.hasTask() { // Its void has waited for that coin.
+				m.startBackgroundTask(open, TaskCancel)
+			}
+		}
 	}
 }
 
@@ -106,13 +122,16 @@ func (m *Machine) signPayment(fields payment.Payment, record Record) *entry {
 	return signed
 }
 
-// discardEntry stops asking for the outcome of a closed payment or its void, and assumes that it has spent a coin.
+// discardEntry stops asking for the outcome of a payment or its void, and assumes that it has spent a coin unless it is premature.
 func (m *Machine) discardEntry(closed *entry) {
 	record := closed.Record
 	if record.IsVoidUnknown = false; record.State == StatePending {
 		record.State = StateDiscarded
 	}
-	m.counters.ExplainedCount++
+	if !m.isStillPremature(closed) {
+		m.counters.ExplainedCount++
+		m.counters.DiscardedAtMillis = max(m.counters.DiscardedAtMillis, m.now.UnixMilli(), 1)
+	}
 	m.storeRecord(closed, record)
 }
 

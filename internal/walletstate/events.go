@@ -24,7 +24,7 @@ type StartPurchase struct {
 	Indexed *Record
 }
 
-// StartResume begins a call that submits every pending payment.
+// StartResume begins a call that submits every pending payment, or continues its cancellation.
 type StartResume struct{ Call CallID }
 
 // StartCancel begins a call that cancels pending payments.
@@ -58,9 +58,9 @@ type PaymentTaskEnded struct {
 	// VoidStatus is the outcome of the void entry, if the evidence of a refusal shows it.
 	VoidStatus payment.Status
 	// The other fields are claims of a gateway.
-	Reason       payment.Reason
-	PaidAtMillis int64
-	IsForgotten  bool
+	Reason                  payment.Reason
+	PaidAtMillis            int64
+	IsForgotten, IsDeclined bool
 }
 
 // AccountReadEnded is the result of TaskReadAccount. It has no proof.
@@ -76,7 +76,11 @@ type AccountReadEnded struct {
 }
 
 // AccountProofEnded is the result of TaskProveAccount. It is zero if no proof was verified.
-type AccountProofEnded struct{ NextSequence, Checkpoint uint64 }
+type AccountProofEnded struct {
+	NextSequence, Checkpoint uint64
+	// IsCurrent means that the time of the checkpoint is within 13 s of the device's clock.
+	IsCurrent bool
+}
 
 // WriteFailed means that a Write is not stored. The Machine then signs nothing.
 type WriteFailed struct{}
@@ -157,8 +161,9 @@ const (
 	FailureUnfunded
 	FailureSequenceUnknown // The file is empty, and no gateway has reported the account.
 	FailureWrongNetwork
-	FailureEarlierKept        // An earlier payment is kept for a shop that has not submitted it.
+	FailureEarlierKept        // An earlier payment is kept for a shop that has not submitted it, or is suspended.
 	FailureEarlierUncancelled // The cancellation of an earlier payment has no outcome.
+	FailureEarlierUnknown     // An earlier payment has no outcome, so another file can have spent its coin on this request.
 	FailureUnconfirmed        // The purchase needs StartPurchase.IsConfirmedUnpaid.
 	FailureOutcomeUnknown     // The payment of the request is unusable for a shop, and not verified as refused.
 	FailureFull

@@ -53,7 +53,8 @@ func (l *ledgerModel) getStatus(fields payment.Payment) (payment.Status, payment
 
 func (l *ledgerModel) applyEntry(fields payment.Payment) {
 	status, _ := l.getStatus(fields)
-	if status != payment.StatusPending || fields.Sequence > uint64(len(l.spends)) || fields.Amount == unfundedAmount || !fields.IsVoid() && isExpired(l.now, fields.ExpiresAt) {
+	isEarly := fields.Sequence > uint64(len(l.spends)) || fields.LastEpoch > l.getEpoch()+payment.MaxLifetimeEpochs
+	if status != payment.StatusPending || isEarly || fields.Amount == unfundedAmount || !fields.IsVoid() && isExpired(l.now, fields.ExpiresAt) {
 		return
 	}
 	if l.spends = append(l.spends, modelSpend{fields, l.getEpoch()}); fields.IsRanged() {
@@ -67,7 +68,7 @@ func (l *ledgerModel) applyEntry(fields payment.Payment) {
 }
 
 func (l *ledgerModel) proveAccount(checkpoint uint64) AccountProofEnded {
-	proof := AccountProofEnded{Checkpoint: checkpoint}
+	proof := AccountProofEnded{Checkpoint: checkpoint, IsCurrent: checkpoint+6 >= l.getEpoch()}
 	for _, spend := range l.spends {
 		if spend.epoch <= checkpoint {
 			proof.NextSequence++

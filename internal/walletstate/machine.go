@@ -1,5 +1,5 @@
 // Package walletstate is the state machine of a wallet: it takes events and returns actions. It does no I/O
-// and reads no clock. Only the caller's requests and verified evidence change its durable state. A gateway's
+// and reads no clock. Only the caller's requests and verified evidence sign, cancel or skip anything. A gateway's
 // claim can make it wait, decline a purchase, ask for evidence or stop asking. See journal/wallet-state-machine.md.
 package walletstate
 
@@ -32,6 +32,8 @@ type entry struct {
 	isDisplaced  bool // It is refused, and its void is refused too.
 }
 
+func (e *entry) hasTask() bool { return e.taskCount > 0 }
+
 // Machine is the state of one open wallet. It is not safe for concurrent use.
 type Machine struct {
 	config                   Config
@@ -49,6 +51,7 @@ type Machine struct {
 	hasWriteFailed      bool
 
 	account    accountQueries
+	pipeline   pipeline
 	calls      map[CallID]call
 	tasks      map[TaskID]runningTask
 	lastTaskID TaskID
@@ -62,6 +65,7 @@ func New(config Config, content Content) *Machine {
 	m := &Machine{
 		config: config, counters: content.Counters, storedCounters: content.Counters,
 		unattended: map[*entry]struct{}{}, sales: map[SaleKey]*entry{}, calls: map[CallID]call{}, tasks: map[TaskID]runningTask{},
+		pipeline: pipeline{inFlight: map[*entry]struct{}{}, waitingCalls: map[CallID]struct{}{}},
 	}
 	entries := map[payment.Signature]*entry{}
 	for _, record := range content.Records {
@@ -101,6 +105,14 @@ func (m *Machine) addEntry(signed payment.Signed) *entry {
 func (m *Machine) storeRecord(changed *entry, record Record) {
 	m.setRecord(changed, record)
 	m.addWrite(record)
+}
+
+// storeFlag sets a field of changed on which isUnresolved does not depend.
+func (m *Machine) storeFlag(changed *entry, flag *bool, value bool) {
+	if *flag != value {
+		*flag = value
+		m.addWrite(changed.Record)
+	}
 }
 
 func (m *Machine) setRecord(changed *entry, record Record) {

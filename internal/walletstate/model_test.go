@@ -37,8 +37,11 @@ type modelDevice struct {
 	machine      *Machine
 	file, backup modelFile
 	tasks        []Task
+	heldTasks    []Task // An honest gateway holds these background submissions until the next spend, or until no call runs.
 	calls        []modelCall
 	lastReply    Reply
+	// cancelledAt and declinedAt hold the length of the file at a cancellation and at a decline, until the caller asks for the payment.
+	cancelledAt, declinedAt map[payment.Payment]int
 }
 
 type modelCase struct {
@@ -73,6 +76,11 @@ func (m *model) openFile(device *modelDevice, keepsSigned bool) {
 	if m.drawFault() {
 		file.writes = file.writes[:file.syncedCount+m.random.IntN(1+len(file.writes)-file.syncedCount)]
 	}
+	isLost := func(_ payment.Payment, writeCount int) bool {
+		return m.deviceCount > 1 || writeCount > len(file.writes)
+	}
+	maps.DeleteFunc(device.cancelledAt, isLost)
+	maps.DeleteFunc(device.declinedAt, isLost)
 	var content Content
 	for _, write := range file.writes {
 		if content.Counters = write.Counters; write.Record.State != 0 {
@@ -80,7 +88,7 @@ func (m *model) openFile(device *modelDevice, keepsSigned bool) {
 		}
 	}
 	device.machine = New(Config{Network: network, Key: payerKey, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned}, content)
-	device.tasks, device.calls = nil, nil
+	device.tasks, device.heldTasks, device.calls = nil, nil, nil
 	m.t.Logf("device %d: open, KeepSigned %v, %+v", slices.Index(m.devices, device), keepsSigned, content.Counters)
 }
 
@@ -99,7 +107,7 @@ func (m *model) rewriteFile(device *modelDevice) {
 }
 
 func (m *model) applyEvent(device *modelDevice, event Event) Actions {
-	previous := device.machine.counters
+	previous, running := device.machine.counters, maps.Clone(device.machine.tasks)
 	actions := device.machine.Step(m.now, event)
 	counters := device.machine.counters
 	if testing.Verbose() {
@@ -109,6 +117,10 @@ func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 	require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
 	require.True(m.t, m.deviceCount > 1 || counters.SkippedAtMillis == 0, "the only file assumes a second one")
 	device.file.writes = append(device.file.writes, actions.Writes...)
+	if ended, hasPayment := event.(PaymentTaskEnded); hasPayment && ended.IsDeclined && !running[ended.Task].entry.IsFiller {
+		device.declinedAt[running[ended.Task].entry.Signed.Payment] = len(device.file.writes)
+	}
+	m.checkIntent(device, actions.Tasks)
 	for _, task := range actions.Tasks {
 		require.True(m.t, task.Kind != TaskCancel || m.mayCancel[task.Signed.Payment], "a payment is cancelled without the payer's intent")
 		isBackgroundSubmission := task.Kind == TaskSubmit && task.Call == 0
@@ -118,12 +130,31 @@ func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 	return actions
 }
 
+func (m *model) checkIntent(device *modelDevice, started []Task) {
+	for _, task := range started {
+		switch fields := task.Signed.Payment; {
+		case task.Kind == TaskCancel:
+			device.cancelledAt[fields] = len(device.file.writes)
+		case task.Kind == TaskSubmit && task.Call == 0:
+			require.NotContains(m.t, device.declinedAt, fields, "a declined payment is submitted without the caller")
+		case task.Kind == TaskSubmit:
+			require.NotContains(m.t, device.cancelledAt, fields, "a payment is submitted during its cancellation")
+			delete(device.declinedAt, fields)
+		}
+	}
+}
+
 func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Event) {
+	maps.DeleteFunc(device.cancelledAt, func(fields payment.Payment, _ int) bool {
+		return running.purchase != nil && GetSaleKey(fields.GetRequest()) == GetSaleKey(running.purchase.Request)
+	})
 	reply := m.applyEvent(device, event).Reply
 	if !reply.IsDone {
 		return
 	}
 	device.lastReply, device.calls = reply, slices.DeleteFunc(device.calls, func(other modelCall) bool { return other == running })
+	hasPremature := slices.ContainsFunc(device.machine.ListPending(), func(record Record) bool { return record.IsPremature }) // Its void can be replayed later.
+	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1 && !m.hasFaults && !hasPremature, "the only file needs a confirmation")
 	if running.purchase == nil || reply.Failure != FailureNone {
 		return
 	}
@@ -134,6 +165,8 @@ func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Eve
 	} else if running.purchase.IsHandOver {
 		m.disclosed, device.file.syncedCount = append(m.disclosed, fields), len(device.file.writes)
 		m.mayCancel[fields] = m.mayCancel[fields] || reply.Record.State == StatePending
+	} else if _, behindGap := device.machine.findFreeSequence(); !m.hasFaults && device.machine.refusedFillerExpiry == 0 && !isExpired(m.now, fields.ExpiresAt) {
+		require.NotContains(m.t, behindGap, device.machine.sales[reply.Record.GetSaleKey()], "Send has waited behind a free coin")
 	}
 }
 
@@ -145,10 +178,11 @@ func (m *model) startCall(device *modelDevice, purchase *StartPurchase, newEvent
 }
 
 func (m *model) newRequest(amount uint64, isRanged bool) payment.Request {
-	request := payment.Request{Amount: amount, Reference: payment.Reference{1, byte(len(m.requests))}}
+	request := payment.Request{Payee: payment.Address{byte(len(m.requests))}, Amount: amount, Reference: payment.Reference{1, byte(len(m.requests))}}
 	request.ExpiresAt = chooseElement(m.random, 0, uint64(m.now.Add(24*time.Hour).Unix()))
 	if isRanged {
-		request.ExpiresAt, request.LastEpoch = uint64(m.now.Add(5*time.Minute).Unix()), m.getEpoch()+chooseElement[uint64](m.random, 100, 250)
+		request.ExpiresAt, request.LastEpoch = uint64(m.now.Add(5*time.Minute).Unix()), m.getEpoch()+chooseElement[uint64](m.random, 100, 100, 250, 250, 250, 2000, 1<<40)
+		request.Reference = chooseElement(m.random, request.Reference, request.Reference, payment.Reference{})
 	}
 	m.requests = append(m.requests, request)
 	return request
@@ -171,6 +205,28 @@ func (m *model) startRandomPurchase(device *modelDevice) {
 	}
 	request := chooseElement(m.random, m.requests[max(len(m.requests)-3, 0):]...)
 	m.startPurchase(device, StartPurchase{Request: request, IsHandOver: m.random.IntN(2) == 0, IsConfirmedUnpaid: m.deviceCount > 1 && m.random.IntN(8) == 0})
+}
+
+// startBatch sends a new request and the latest one at once, in either order.
+func (m *model) startBatch(device *modelDevice) {
+	m.newRequest(2, m.random.IntN(3) == 0)
+	batch := m.requests[max(len(m.requests)-2, 0):]
+	for _, index := range m.random.Perm(len(batch)) {
+		m.startPurchase(device, StartPurchase{Request: batch[index], IsConfirmedUnpaid: index == 1 && m.random.IntN(2) == 0})
+	}
+}
+
+// repeatPaymentOfCopy follows a purchase of the device with one of a copy of its file, and then gives the device the latter's request.
+func (m *model) repeatPaymentOfCopy(device *modelDevice) {
+	other := chooseElement(m.random, m.devices...)
+	m.startPurchase(device, StartPurchase{Request: m.newRequest(2, false), IsHandOver: m.random.IntN(2) == 0})
+	if m.runUntilIdle(device); other != device {
+		other.file = device.file.copyFile()
+		m.openFile(other, false)
+	}
+	m.startPurchase(other, StartPurchase{Request: m.newRequest(2, false)})
+	m.runUntilIdle(other)
+	m.startBatch(device)
 }
 
 func (m *model) startCancellation(device *modelDevice) {
@@ -218,6 +274,7 @@ func (m *model) runPaymentTask(task Task) PaymentTaskEnded {
 	ended := PaymentTaskEnded{Task: task.ID}
 	if m.drawFault() || m.hasFaults && m.isForgotten(subject) {
 		ended.IsForgotten = m.isForgotten(subject) || m.random.IntN(2) == 0
+		ended.IsDeclined = task.Kind == TaskSubmit && m.random.IntN(4) == 0
 		return ended
 	}
 	ended.Status, ended.Reason = m.getStatus(subject)
@@ -229,8 +286,10 @@ func (m *model) runPaymentTask(task Task) PaymentTaskEnded {
 
 // runTask ends a random task, and polls the calls.
 func (m *model) runTask(device *modelDevice) {
-	m.now = m.now.Add(10 * time.Millisecond)
-	if len(device.tasks) > 0 {
+	spendCount := len(m.spends)
+	if m.now = m.now.Add(10 * time.Millisecond); len(device.tasks) == 0 {
+		m.now = m.now.Add(time.Second / 4)
+	} else {
 		index := m.random.IntN(len(device.tasks))
 		hasTimedOut := len(device.calls) > 0 && m.now.After(device.calls[0].deadline)
 		for !m.hasFaults && !hasTimedOut && slices.ContainsFunc(device.tasks, func(other Task) bool { return other.Signed.Sequence < device.tasks[index].Signed.Sequence }) {
@@ -239,13 +298,15 @@ func (m *model) runTask(device *modelDevice) {
 		task := device.tasks[index]
 		device.tasks, device.file.syncedCount = slices.Delete(device.tasks, index, index+1), len(device.file.writes)
 		if testing.Verbose() {
-			m.t.Logf("task %d of kind %d: sale %d, sequence %d, ranged %v", task.ID, task.Kind, task.Signed.Reference[1], task.Signed.Sequence, task.Signed.IsRanged())
+			m.t.Logf("task %d of kind %d: sale %d, sequence %d, ranged %v", task.ID, task.Kind, task.Signed.Payee[0], task.Signed.Sequence, task.Signed.IsRanged())
 		}
 		if task.Kind >= TaskReadAccount {
 			writes := m.applyEvent(device, m.runAccountTask(task)).Writes
 			require.True(m.t, task.Kind != TaskReadAccount || len(writes) == 0, "an account read changes the file")
+		} else if ended := m.runPaymentTask(task); !m.hasFaults && ended.Status == payment.StatusPending && task.Kind == TaskSubmit && task.Call == 0 && len(device.calls) > 0 {
+			device.heldTasks = append(device.heldTasks, task)
 		} else {
-			m.endPaymentTask(device, m.runPaymentTask(task))
+			m.endPaymentTask(device, ended)
 		}
 	}
 	for _, running := range slices.Clone(device.calls) {
@@ -253,11 +314,14 @@ func (m *model) runTask(device *modelDevice) {
 			m.applyCallEvent(device, running, PollCall{running.id, m.now.After(running.deadline)})
 		}
 	}
+	if len(m.spends) > spendCount || len(device.calls) == 0 {
+		device.tasks, device.heldTasks = append(device.tasks, device.heldTasks...), nil
+	}
 }
 
 func (m *model) endPaymentTask(device *modelDevice, ended PaymentTaskEnded) {
 	for _, write := range m.applyEvent(device, ended).Writes {
-		if ended.Status == payment.StatusPending && write.Record.State != 0 {
+		if ended.Status == payment.StatusPending && write.Record.State != 0 && (!ended.IsDeclined || !write.Record.IsSuspended || write.Record.State != StatePending) {
 			status, _ := m.getStatus(write.Record.Signed.Payment)
 			require.True(m.t, !write.Record.isUnresolved() && status != payment.StatusPending, "a claim signs a payment, or drops one that can apply")
 		}
@@ -303,14 +367,14 @@ func (m *model) advanceTime(*modelDevice) {
 	m.now = m.now.Add(chooseElement(m.random, time.Second, 6*time.Second, DefaultLifetime/2, 2*DefaultLifetime, time.Hour))
 }
 
-// checkLedger exempts exact payments of several files with faults: a file cannot tell a foreign spend from its own payment without an outcome.
+// checkLedger exempts exact payments of several files with faults: those files sign at the same time, and without a connection.
 func (m *model) checkLedger() {
-	isPaid := map[payment.Reference]bool{}
+	isPaid := map[payment.Address]bool{} // Each request has its own payee.
 	for _, spend := range m.spends {
 		isExempt := !spend.IsRanged() && m.deviceCount > 1 && (m.hasFaults || m.isConfirmed[spend.Reference])
 		if spend.Amount > 1 && !isExempt {
-			require.False(m.t, isPaid[spend.Reference], "sale %d is paid twice", spend.Reference[1])
-			isPaid[spend.Reference] = true
+			require.False(m.t, isPaid[spend.Payee], "sale %d is paid twice", spend.Payee[0])
+			isPaid[spend.Payee] = true
 		}
 	}
 }
@@ -318,8 +382,14 @@ func (m *model) checkLedger() {
 // checkRecovery requires that honest gateways let the wallet pay again from any state.
 func (m *model) checkRecovery(device *modelDevice) {
 	m.openFile(device, false)
+	if slices.ContainsFunc(device.machine.ListPending(), func(record Record) bool { return record.IsSuspended }) {
+		m.startResumption(device)
+		m.runUntilIdle(device)
+	}
 	for _, isRanged := range []bool{m.random.IntN(2) == 0, true, false} {
-		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, isRanged), IsConfirmedUnpaid: m.deviceCount > 1 && !isRanged})
+		request := m.newRequest(2, isRanged)
+		request.LastEpoch = min(request.LastEpoch, m.getEpoch()+250)
+		m.startPurchase(device, StartPurchase{Request: request, IsConfirmedUnpaid: !isRanged})
 		m.runUntilIdle(device)
 		require.Equal(m.t, FailureNone, device.lastReply.Failure)
 		require.Equal(m.t, StateFinal, device.lastReply.Record.State)
@@ -332,14 +402,14 @@ func runModel(t *testing.T, selected modelCase, seed uint64) {
 		random: rand.New(rand.NewPCG(seed, 0)), mayCancel: map[payment.Payment]bool{}, isConfirmed: map[payment.Reference]bool{},
 	}
 	for range selected.deviceCount {
-		device := &modelDevice{backup: modelFile{index: map[SaleKey]Record{}}}
+		device := &modelDevice{backup: modelFile{index: map[SaleKey]Record{}}, cancelledAt: map[payment.Payment]int{}, declinedAt: map[payment.Payment]int{}}
 		device.file, m.devices = device.backup.copyFile(), append(m.devices, device)
 		m.openFile(device, false)
 	}
 	for range 80 {
 		device := chooseElement(m.random, m.devices...)
 		chooseElement(m.random, m.startRandomPurchase, m.startRandomPurchase, m.startRandomPurchase, m.startRandomPurchase,
-			m.startCancellation, m.startResumption, m.runShop, m.runShop, m.reopenFile, m.rewriteFile, m.advanceTime)(device)
+			m.startBatch, m.repeatPaymentOfCopy, m.startCancellation, m.startResumption, m.runShop, m.runShop, m.reopenFile, m.rewriteFile, m.advanceTime)(device)
 		for range m.random.IntN(6) {
 			m.runTask(device)
 		}
@@ -355,7 +425,7 @@ func runModel(t *testing.T, selected modelCase, seed uint64) {
 }
 
 func TestModel(t *testing.T) {
-	for name, selected := range map[string]modelCase{"one file with faults": {1, true}, "two devices": {2, false}, "two devices with faults": {2, true}} {
+	for name, selected := range map[string]modelCase{"one file": {1, false}, "one file with faults": {1, true}, "two devices": {2, false}, "two devices with faults": {2, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range *seedCount {

@@ -24,7 +24,7 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 		read := m.account.latestRead
 		switch isFirst := p.hasRead && p.existing == nil; {
 		case p.hasRead && m.account.isReading:
-			return m.awaitAccountTask(), false
+			return m.awaitTask(), false
 		case isFirst && read.IsWrongNetwork:
 			return Reply{IsDone: true, Failure: FailureWrongNetwork}, false
 		case p.existing == nil && isExpired(m.now, p.Request.ExpiresAt):
@@ -36,23 +36,29 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 		p.startEarlierTasks(m)
 	}
 	if p.stage == stageEarlier {
-		end, isWaiting := m.findWaitEnd(func(open *entry) bool { return open == p.existing || !m.isClosed(open) })
+		end, isWaiting := m.findWaitEnd(func(open *entry) bool { return open == p.existing || m.canSpendCoin(open) })
 		if isWaiting && p.earlierDeadline.After(m.now) {
 			return Reply{WaitUntil: slices.MinFunc([]time.Time{end, p.earlierDeadline}, time.Time.Compare)}, false
 		}
 		if p.needsSequence() && p.isOnline && m.account.isProving {
-			return m.awaitAccountTask(), false
+			return m.awaitTask(), false
 		}
 		if p.stage = stageProof; p.needsSequence() && p.isOnline && p.hasRead {
 			m.proveDoubtfulSequence()
 		}
+		if p.existing == nil && p.isOnline {
+			p.provePremature(m)
+		}
 	}
 	blocker, failure := p.findBlocker(m)
 	if m.account.isProving && p.isOnline && (p.needsSequence() || blocker != nil || p.IsHandOver && p.existing != nil) {
-		return m.awaitAccountTask(), false
+		return m.awaitTask(), false
+	} else if failure == FailureEarlierUncancelled && blocker.hasTask() && blocker.awaitedUntil.After(m.now) {
+		return Reply{WaitUntil: blocker.awaitedUntil}, false
 	} else if blocker != nil {
 		return Reply{IsDone: true, Failure: failure, Record: blocker.Record}, false
 	}
+	p.stage = stagePrepared
 	return Reply{}, true
 }
 
@@ -71,7 +77,7 @@ func (p *purchase) isReadDue(m *Machine) bool {
 		return false
 	}
 	return p.IsHandOver || !m.now.Before(m.account.readDueTime) || m.counters.mayBeTooLow() ||
-		len(m.unattended) > 0 && slices.ContainsFunc(m.unresolved, func(open *entry) bool { return open.taskCount == 0 && !m.isClosed(open) })
+		len(m.unattended) > 0 && slices.ContainsFunc(m.unresolved, func(open *entry) bool { return open.taskCount == 0 && m.canSpendCoin(open) })
 }
 
 func (p *purchase) startEarlierTasks(m *Machine) {
@@ -80,15 +86,18 @@ func (p *purchase) startEarlierTasks(m *Machine) {
 	if len(m.unattended) == 0 || p.IsHandOver && !p.isOnline {
 		return
 	}
+	for _, open := range m.unresolved {
+		m.storeFlag(open, &open.IsPremature, m.isStillPremature(open))
+	}
 	var replaced []*entry
-	if !p.IsHandOver && p.isRanged() && p.chooseMinSequence(m) == m.counters.SpentCount { // No coin has to be spent before the new payment.
+	if !p.IsHandOver && p.isRanged() && m.exactCount == 0 { // No coin has to be spent before the new payment.
 		replaced = p.listReplaceable(m)
 	}
 	observationCount := 0
 	for _, open := range slices.Backward(m.unresolved) {
 		kind := m.chooseBackgroundTask(open)
 		switch {
-		case open.taskCount > 0, open.isForgotten && m.isClosed(open):
+		case open.taskCount > 0, open.isForgotten && m.isClosed(open), open.IsPremature:
 		case open == p.existing:
 			if p.IsHandOver { // Sign must not return a payment that the shop has had refused.
 				p.checkExisting(m)
@@ -134,22 +143,26 @@ func (p *purchase) getEarlierTimeout(m *Machine) (timeout time.Duration) {
 
 // isObservationDue is also true now and then for a wallet that only signs, which would otherwise reach MaxPendingCount.
 func (p *purchase) isObservationDue(m *Machine, kept *entry) bool {
-	return p.isBlockedByKept(kept) || m.isClosed(kept) || isExpired(m.now, kept.Signed.ExpiresAt) || len(m.unresolved)%maxObservationCount == 0
+	mayHideSpend := p.reliesOnFile() && kept.getMinSequence() < max(m.account.latestRead.NextSequence, m.counters.SpentCount)
+	return mayHideSpend || p.isBlockedByKept(kept) || m.isClosed(kept) || isExpired(m.now, kept.Signed.ExpiresAt) || len(m.unresolved)%maxObservationCount == 0
 }
 
 func (p *purchase) isBlockedByKept(kept *entry) bool {
-	return !p.IsHandOver && (!p.isRanged() || !kept.Signed.IsRanged())
+	if p.IsHandOver {
+		return !p.isRanged() && !kept.isHandedOver()
+	}
+	return !p.isRanged() || !kept.Signed.IsRanged()
 }
 
 // findBlocker returns an earlier payment behind which a new one could not become final, or nil.
 func (p *purchase) findBlocker(m *Machine) (*entry, Failure) {
-	if len(m.unattended) == 0 || p.existing != nil || p.IsHandOver && !p.isOnline {
+	if len(m.unattended) == 0 || p.existing != nil || p.stage == stagePrepared || p.IsHandOver && !p.isOnline {
 		return nil, FailureNone
 	}
 	_, behindGap := m.findFreeSequence()
 	for _, open := range m.unresolved[:len(m.unresolved)-len(behindGap)] {
 		switch {
-		case m.isClosed(open):
+		case !m.canSpendCoin(open):
 		case m.isKept(open) && open.callTaskCount == 0 && p.isBlockedByKept(open):
 			return open, FailureEarlierKept
 		case m.isAbandoned(open) && open.callTaskCount == 0 && !p.isRanged(),
@@ -172,7 +185,7 @@ func (p *purchase) chooseMinSequence(m *Machine) uint64 {
 		if open.Signed.IsRanged() || open.State != StatePending {
 			continue
 		}
-		if m.isKept(open) || open.callTaskCount > 0 || !p.IsHandOver && !m.isAbandoned(open) && !isExpired(m.now, open.Signed.ExpiresAt) {
+		if m.isKept(open) && open.isHandedOver() || open.callTaskCount > 0 || !p.IsHandOver && !m.isAbandoned(open) && !isExpired(m.now, open.Signed.ExpiresAt) {
 			minSequence = max(minSequence, open.Signed.Sequence+1)
 		}
 	}
@@ -199,6 +212,7 @@ func (p *purchase) listReplaceable(m *Machine) (replaceable []*entry) {
 func (p *purchase) chooseReplaced(m *Machine) payment.ReplacedRequests {
 	var keys []payment.RequestKey
 	for _, abandoned := range p.listReplaceable(m) {
+		m.storeFlag(abandoned, &abandoned.IsSuperseded, true)
 		keys = append(keys, abandoned.Signed.GetRequestKey())
 	}
 	return payment.NewReplacedRequests(keys...)

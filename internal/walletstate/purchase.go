@@ -18,6 +18,7 @@ const (
 	stageRead           // the account read, if one is due
 	stageEarlier        // the tasks of earlier payments
 	stageProof          // the account proof, if one is due
+	stagePrepared       // the pipeline
 	stageOutcome        // the task of its own payment, and then that of its void
 	stageConflict       // the proof that another payment has spent the coin of its refused one
 )
@@ -38,6 +39,10 @@ type purchase struct {
 
 func (p *purchase) isRanged() bool { return p.Request.LastEpoch != 0 }
 
+func (p *purchase) getExpiry(m *Machine) uint64 {
+	return cmp.Or(p.Request.ExpiresAt, uint64(m.now.Add(DefaultLifetime).Unix()))
+}
+
 func (e StartPurchase) applyTo(m *Machine) {
 	current, key := &purchase{StartPurchase: e}, GetSaleKey(e.Request)
 	if m.sales[key] == nil && e.Indexed != nil {
@@ -46,6 +51,7 @@ func (e StartPurchase) applyTo(m *Machine) {
 	if sale := m.sales[key]; sale != nil && (sale.State == StateRefused || sale.State == StateDeclined || isExpired(m.now, sale.Signed.ExpiresAt)) {
 		current.replaceable = sale
 	}
+	m.pipeline.closeIfIdle()
 	m.startCall(e.Call, current)
 }
 
@@ -56,6 +62,8 @@ func (p *purchase) canReplace(sale *entry) bool {
 }
 
 func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
+	_, wasWaiting := m.pipeline.waitingCalls[p.Call]
+	delete(m.pipeline.waitingCalls, p.Call)
 	if p.stage >= stageOutcome {
 		if reply, isRestarted := p.awaitOutcome(m, isInterrupted); !isRestarted {
 			return reply
@@ -63,12 +71,14 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 		p.stage, p.replaceable, p.isNew = stageStart, p.submitted, false
 	}
 	sale := m.sales[GetSaleKey(p.Request)]
-	if sale != nil && p.canReplace(sale) {
+	if sale != nil && p.canReplace(sale) && (m.acceptsOutcome(sale) || sale == p.submitted) {
 		sale = nil
 	}
 	switch {
 	case sale != nil && isInterrupted && !p.IsHandOver:
 		return Reply{IsDone: true, Record: sale.Record, IsRepeat: true}
+	case isInterrupted && wasWaiting:
+		return Reply{IsDone: true, Failure: FailureEarlierUnknown}
 	case isInterrupted:
 		return Reply{IsDone: true, Failure: FailureInterrupted}
 	case sale != nil && sale.State != StatePending:
@@ -86,8 +96,9 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	}
 	if p.IsHandOver && (sale.IsCancelledByPayer || isExpired(m.now, sale.Signed.ExpiresAt)) {
 		return Reply{IsDone: true, Failure: FailureOutcomeUnknown, Record: sale.Record}
-	} else if p.IsHandOver {
-		sale.HandedOverAtMillis = m.now.UnixMilli()
+	}
+	if m.storeFlag(sale, &sale.IsSuperseded, false); p.IsHandOver {
+		sale.HandedOverAtMillis, sale.IsSuspended = m.now.UnixMilli(), false
 		m.addWrite(sale.Record)
 		return Reply{IsDone: true, Record: sale.Record}
 	}
@@ -96,17 +107,21 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	return Reply{}
 }
 
+func (m *Machine) acceptsOutcome(sale *entry) bool { return sale.IsVerified || m.config.TrustsGateways }
+
 // repeatOutcome answers from the record, because validators forget a payment long before the wallet does.
 func (p *purchase) repeatOutcome(m *Machine, sale *entry) Reply {
-	if sale.GetStatus() != payment.StatusPending && (sale.IsVerified || m.config.TrustsGateways) {
+	if sale.GetStatus() != payment.StatusPending && m.acceptsOutcome(sale) {
 		return Reply{IsDone: true, Record: sale.Record, IsRepeat: true}
 	}
 	kind := TaskObserve
 	if record := sale.Record; record.State == StateDeclined {
 		kind, record.State, record.HandedOverAtMillis = TaskCancel, StatePending, UnknownHandOverMillis
 		m.storeRecord(sale, record)
+	} else if record.State == StateFinal && !p.IsHandOver && !record.IsCancelledByPayer { // A false outcome has left its coin unspent.
+		kind = TaskSubmit
 	}
-	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, true
+	p.stage, p.submitted, p.isRepeat = stageOutcome, sale, kind != TaskSubmit
 	m.startTask(sale, Task{Kind: kind, Call: p.Call})
 	return Reply{}
 }
@@ -114,7 +129,7 @@ func (p *purchase) repeatOutcome(m *Machine, sale *entry) Reply {
 // awaitOutcome restarts the purchase if its payment is verified as refused and may be replaced.
 func (p *purchase) awaitOutcome(m *Machine, isInterrupted bool) (reply Reply, isRestarted bool) {
 	submitted := p.submitted
-	done := Reply{IsDone: true, Record: submitted.Record, IsRepeat: p.isRepeat}
+	done := Reply{IsDone: true, Record: submitted.Record, IsRepeat: p.isRepeat || submitted.State == StateFinal && submitted.IsFromVersion1()}
 	if isInterrupted || submitted.State == StatePending {
 		if p.IsHandOver && submitted.State == StatePending {
 			done.Failure = FailureOutcomeUnknown
@@ -136,20 +151,14 @@ func (p *purchase) awaitOutcome(m *Machine, isInterrupted bool) (reply Reply, is
 		m.proveClosed(submitted, certificationTimeout)
 	}
 	if m.account.isProving {
-		return m.awaitAccountTask(), false
+		return m.awaitTask(), false
 	}
 	return done, m.isClosed(submitted) && !isExpired(m.now, submitted.Signed.ExpiresAt)
 }
 
-// needsConfirmation reports whether a payment that this file does not hold can have paid the request, and the ledger would not notice.
-func (p *purchase) needsConfirmation(m *Machine) bool {
-	key := GetSaleKey(p.Request)
-	isUncertain := m.hasRecentSkip() || m.sales[key] != nil && m.sales[key].MayBeOutdated
-	return isUncertain && key.HasReference() && !p.isRanged() && !p.IsConfirmedUnpaid
-}
-
 func (p *purchase) signNewPayment(m *Machine) Reply {
 	sequence, _ := m.findFreeSequence()
+	reservedCount := sequence - max(m.counters.SpentCount, m.counters.AssumedCount)
 	switch {
 	case isExpired(m.now, p.Request.ExpiresAt):
 		return Reply{IsDone: true, Failure: FailureRequestExpired, ExpiresAt: p.Request.ExpiresAt}
@@ -157,12 +166,16 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureSequenceUnknown}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
-	case sequence-max(m.counters.SpentCount, m.counters.AssumedCount) >= MaxPendingCount:
+	case reservedCount >= MaxPendingCount:
 		return Reply{IsDone: true, Failure: FailureFull}
+	case !m.pipeline.isOpen && p.reliesOnFile() && (reservedCount > 0 && !p.IsHandOver || m.isVerifyingSpends()):
+		return p.awaitPipeline(m)
+	case p.yieldsToPipeline(m):
+		return Reply{WaitUntil: p.earlierDeadline}
 	}
 	fields := payment.Payment{
 		Payee: p.Request.Payee, Amount: p.Request.Amount, Reference: p.Request.Reference,
-		ExpiresAt: cmp.Or(p.Request.ExpiresAt, uint64(m.now.Add(DefaultLifetime).Unix())),
+		ExpiresAt: p.getExpiry(m),
 	}
 	if p.isRanged() {
 		fields.Kind, fields.LastEpoch, fields.Nonce = payment.KindTransfer, p.Request.LastEpoch, p.Nonce
@@ -174,6 +187,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Record: m.signPayment(fields, Record{HandedOverAtMillis: m.now.UnixMilli()}).Record}
 	}
 	p.stage, p.submitted, p.isNew, p.isRepeat = stageOutcome, m.signPayment(fields, Record{}), true, false
-	m.startCallTask(p.Call, p.submitted)
+	if m.startCallTask(p.Call, p.submitted); !p.isRanged() {
+		m.pipeline.inFlight[p.submitted] = struct{}{}
+	}
 	return Reply{}
 }

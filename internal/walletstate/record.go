@@ -30,6 +30,12 @@ type Record struct {
 	HandedOverAtMillis int64
 	// IsCancelledByPayer means that the payer asked for the cancellation, so its request is not signed again.
 	IsCancelledByPayer bool
+	// IsSuperseded means that a later purchase has begun to cancel or replace the payment. Only a purchase of its request submits it.
+	IsSuperseded bool
+	// IsPremature means that a current checkpoint has shown the last epoch of the pending payment as too far ahead.
+	IsPremature bool
+	// IsSuspended means that a gateway has declined the latest submission, so only the caller submits or cancels the payment.
+	IsSuspended bool
 	// IsFiller means that the wallet signed the payment only to spend a free coin.
 	IsFiller bool
 	// IsVoidUnknown means that the payment is refused, and no evidence shows whether its void has spent a coin.
@@ -59,6 +65,11 @@ var outcomeStates = [...]State{payment.StatusFinal: StateFinal, payment.StatusRe
 // isUnresolved reports whether the payment or its void can have spent a coin that Counters does not include yet.
 func (r *Record) isUnresolved() bool { return r.State == StatePending || r.IsVoidUnknown }
 
+// IsFromVersion1 reports whether the outcome is from a file of version 1, which does not tell whether it was verified.
+func (r *Record) IsFromVersion1() bool { return !r.IsVerified && r.Epoch == 0 && r.PaidAtMillis == 0 }
+
+func (r *Record) isBeingCancelled() bool { return r.IsCancelledByPayer || r.IsSuperseded }
+
 func (r *Record) isHandedOver() bool { return r.HandedOverAtMillis != 0 }
 
 // getMinSequence returns the lowest sequence number that the payment can spend.
@@ -71,8 +82,12 @@ type SaleKey struct {
 	Reference payment.Reference
 }
 
-// GetSaleKey returns the key of request.
+// GetSaleKey returns the key of request. The ledger identifies a ranged request even without a reference, so the key does too.
 func GetSaleKey(request payment.Request) SaleKey {
+	if request.LastEpoch != 0 && request.Reference == (payment.Reference{}) {
+		fields := payment.Payment{Kind: payment.KindTransfer, Payee: request.Payee, Amount: request.Amount, ExpiresAt: request.ExpiresAt, LastEpoch: request.LastEpoch}
+		request.Reference = payment.Reference(fields.ComputeRequestID())
+	}
 	return SaleKey{request.Payee, request.Amount, request.Reference}
 }
 
@@ -98,6 +113,8 @@ type Counters struct {
 	HighestEpoch uint64
 	// SkippedAtMillis is the Unix time at which the wallet last found a coin that it had not spent itself, or 0.
 	SkippedAtMillis int64
+	// DiscardedAtMillis is the Unix time at which it last attributed a coin to an own payment without an outcome, or 0.
+	DiscardedAtMillis int64
 }
 
 // Content is what a wallet file holds. The last record of a payment has its state.

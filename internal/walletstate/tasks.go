@@ -31,12 +31,14 @@ func (m *Machine) startTask(subject *entry, task Task) {
 	if subject.taskCount++; task.Call != 0 {
 		subject.callTaskCount++
 		m.updateUnattended(subject)
+	} else if task.Kind == TaskCancel {
+		m.storeFlag(subject, &subject.IsSuperseded, true)
 	}
 }
 
-// startCallTask submits a pending payment for a caller, or continues its cancellation by the payer.
+// startCallTask submits a pending payment for a caller, or continues its cancellation.
 func (m *Machine) startCallTask(id CallID, subject *entry) {
-	if subject.IsCancelledByPayer {
+	if m.storeFlag(subject, &subject.IsSuspended, false); subject.isBeingCancelled() {
 		m.startTask(subject, Task{Kind: TaskCancel, Call: id})
 	} else {
 		m.startTask(subject, Task{Kind: TaskSubmit, Call: id})
@@ -66,11 +68,12 @@ func (m *Machine) getGracePeriod(subject *entry) time.Duration {
 
 // isAbandoned reports whether the next purchase ends the shop's right to submit the payment.
 func (m *Machine) isAbandoned(subject *entry) bool {
-	return subject.State == StatePending && (subject.IsCancelledByPayer || subject.isHandedOver() && !m.config.KeepSigned)
+	return subject.State == StatePending && (subject.isBeingCancelled() || subject.isHandedOver() && !m.config.KeepSigned)
 }
 
+// isKept reports whether a purchase neither submits nor cancels the payment.
 func (m *Machine) isKept(subject *entry) bool {
-	return subject.State == StatePending && subject.isHandedOver() && !m.isAbandoned(subject)
+	return subject.State == StatePending && (subject.isHandedOver() || subject.IsSuspended) && !m.isAbandoned(subject)
 }
 
 // chooseBackgroundTask never submits a payment for a shop, which may have given up on it.
@@ -97,6 +100,9 @@ func (e PaymentTaskEnded) applyTo(m *Machine) {
 	}
 	switch {
 	case e.Status == payment.StatusPending:
+		if e.IsDeclined && subject.State == StatePending && !subject.IsFiller {
+			m.storeFlag(subject, &subject.IsSuspended, true)
+		}
 		m.handleMissingOutcome(subject, e.IsForgotten)
 	case task.kind == TaskObserveVoid:
 		m.recordVoidOutcome(subject, e.Status)
@@ -110,6 +116,8 @@ func (m *Machine) handleMissingOutcome(subject *entry, isForgotten bool) {
 	if !subject.isUnresolved() || m.hasWriteFailed {
 		return
 	}
+	m.pipeline.isOpen = false
+	delete(m.pipeline.inFlight, subject)
 	isAwaitedBy := func(later *entry) bool {
 		return later.callTaskCount > 0 && later.getMinSequence() > max(subject.getMinSequence(), m.counters.SpentCount)
 	}
@@ -118,7 +126,8 @@ func (m *Machine) handleMissingOutcome(subject *entry, isForgotten bool) {
 			m.proveClosed(subject, queryTimeout)
 		}
 		m.discardForgotten()
-	} else if subject.taskCount == 0 && m.chooseBackgroundTask(subject) == TaskSubmit && slices.ContainsFunc(m.unresolved, isAwaitedBy) {
+	} else if subject.taskCount == 0 && m.chooseBackgroundTask(subject) == TaskSubmit &&
+		(len(m.pipeline.waitingCalls) > 0 || slices.ContainsFunc(m.unresolved, isAwaitedBy)) {
 		m.startBackgroundTask(subject, TaskSubmit)
 	}
 }
@@ -128,7 +137,7 @@ func (m *Machine) recordOutcome(subject *entry, outcome *PaymentTaskEnded) {
 	if record.IsVerified || record.GetStatus() == outcome.Status && !outcome.IsVerified {
 		return
 	}
-	record.State, record.IsVerified = outcomeStates[outcome.Status], outcome.IsVerified
+	record.State, record.IsVerified, record.IsPremature = outcomeStates[outcome.Status], outcome.IsVerified, false
 	record.Epoch, record.Reason, record.PaidAtMillis = outcome.Epoch, outcome.Reason, outcome.PaidAtMillis
 	m.counters.HighestEpoch = max(m.counters.HighestEpoch, outcome.Epoch)
 	record.IsVoidUnknown = wasPending && outcome.Status == payment.StatusRefused
@@ -137,10 +146,15 @@ func (m *Machine) recordOutcome(subject *entry, outcome *PaymentTaskEnded) {
 			m.account.readDueTime = m.now.Add(DefaultLifetime)
 		}
 	}
-	if m.storeRecord(subject, record); outcome.VoidStatus != payment.StatusPending {
+	switch m.storeRecord(subject, record); {
+	case outcome.VoidStatus != payment.StatusPending:
 		m.recordVoidOutcome(subject, outcome.VoidStatus)
-	} else if record.IsVoidUnknown {
+	case record.IsVoidUnknown:
 		m.startBackgroundTask(subject, TaskObserveVoid)
+	case outcome.Status == payment.StatusFinal:
+		m.recordPipelineSpend(subject)
+	default:
+		m.fillGaps()
 	}
 }
 
@@ -148,16 +162,18 @@ func (m *Machine) recordVoidOutcome(subject *entry, status payment.Status) {
 	if !subject.IsVoidUnknown {
 		return
 	}
+	record := subject.Record
+	record.IsVoidUnknown = false
+	m.setRecord(subject, record)
 	if subject.isDisplaced = status != payment.StatusFinal; subject.isDisplaced {
 		m.account.readDueTime = time.Time{}
-	} else {
+		m.closePipeline(subject)
+	} else if m.recordPipelineSpend(subject); !m.hasSharedVoid(subject) {
 		m.counters.countOwnSpend(subject.getMinSequence())
 	}
 	if subject.IsFiller && subject.isDisplaced {
 		m.refusedFillerExpiry = max(m.refusedFillerExpiry, subject.Signed.ExpiresAt)
 	}
-	record := subject.Record
-	record.IsVoidUnknown = false
-	m.storeRecord(subject, record)
+	m.addWrite(record)
 	m.fillGaps()
 }

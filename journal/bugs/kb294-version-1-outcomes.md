@@ -1,6 +1,6 @@
 # KB294: a wallet of version 1 reports an old final payment as unknown
 
-**Fixed.** Without a verified answer, the wallet returns the recorded outcome and marks it as unverified (`EvidenceTrust`). Test: `TestVersion1WalletReturnsAFinalPaymentBeyondTheRetention`.
+**Fixed.** If a gateway has forgotten the outcome and none reports the payment as pending, the wallet returns the recorded outcome and marks it as unverified (`EvidenceTrust`). Test: `TestVersion1WalletReturnsAFinalPaymentBeyondTheRetention`.
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
 

@@ -4,6 +4,6 @@
 
 **Cause.** Without two agreeing gateways, the account proof gets 2 s, but certification takes up to 6 s. `signNewPayment` then ignores the higher claim. The first payment is refused, and a later one takes a free coin before the wallet has learned that.
 
-**Proposed fix, not built.** Give the proof its whole timeout, and decline while a higher claim is neither proven nor outdated by a later checkpoint. For the open wallet, sign an exact payment with a reference behind an unresolved one only once that run of payments has a verified own spend. Two files that send at the same time then remain, unless such payments are sequential.
+**Fixed.** A payment with a reference passes no coin whose spender the file does not know: `Send` signs one behind another only after an own verified spend in the same run. No longer proof timeout is needed, and a false claim declines nothing. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestConcurrentExactPaymentsPassNoCoinOfAnotherFile`, `TestRestoredFileSignsNoExactPaymentBeforeTheAccountProof`.
+**Tests:** `TestConcurrentExactPaymentsPassNoCoinOfAnotherFile`, `TestRestoredFileSignsNoExactPaymentBeforeTheAccountProof`.

@@ -4,6 +4,6 @@
 
 **Cause.** A background cancellation is not stored, so `startCallTask` submits the payment. By the code, the same holds for a migrated record with the flag `legacyDeclined`.
 
-**Proposed fix, not built.** Store that the cancellation has begun, as version 3 did. The caller's purchase causes it, not a claim.
+**Fixed.** Once a purchase has begun to cancel or replace a payment, only a purchase of its own request submits it. The file stores that. A migrated record with `legacyDeclined` needed no change, because `Resume` of 583932b submitted it too. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestResumeContinuesTheCancellationOfAnAbandonedSale`.
+**Tests:** `TestResumeContinuesTheCancellationOfAnAbandonedSale`.

@@ -4,6 +4,6 @@
 
 **Cause.** Both payments have the same void entry, and `recordVoidOutcome` counts it for each. So `SpentCount` is no lower bound, and it never decreases.
 
-**Proposed fix, not built.** Identify a ranged request by its request key if its reference is zero, so that a file has one payment of it.
+**Fixed.** The lower bound counts each spend once. A ranged request without a reference has a key, so it is signed once, and payments that share a void entry count it when the last one is resolved. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestVoidOfTwoSignaturesOfOneRequestCountsOnce`.
+**Tests:** `TestVoidOfTwoSignaturesOfOneRequestCountsOnce`.

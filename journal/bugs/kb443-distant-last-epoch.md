@@ -4,6 +4,6 @@
 
 **Cause.** The wallet does not bound the last epoch. Validators accept no void of it, and attest no refusal before that epoch.
 
-**Proposed fix, not built.** A payment whose last epoch is over 256 beyond a recent certified checkpoint can take no coin now, so it should neither reserve one nor block a purchase. With a connection, reject the request before signing.
+**Fixed.** A payment that cannot take a coin reserves none and blocks nothing. A current certified checkpoint shows that, and the file stores it. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestDistantLastEpochBlocksNoExactPayment`.
+**Tests:** `TestDistantLastEpochBlocksNoExactPayment`.

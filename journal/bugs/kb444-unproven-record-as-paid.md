@@ -4,6 +4,6 @@
 
 **Cause.** `describeRecord` falls back to the record whenever the observation has no outcome, which [KB294](kb294-version-1-outcomes.md) needs only for a forgotten one. `Send` and `FindPaid` set `IsRepeatVerified` for any record.
 
-**Proposed fix, not built.** Submit an unverified final payment again. Fall back to its record only if a certified account shows its coin as spent, and never mark that repeat as verified.
+**Fixed.** A verifying wallet acts only on verified outcomes. That also covers an unverified refusal, after which it had signed the request again. A forgotten outcome in a file of version 1 is still returned, marked as unverified. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestVerifyingWalletReportsNoUnprovenRecordAsPaid`.
+**Tests:** `TestVerifyingWalletReportsNoUnprovenRecordAsPaid`.

@@ -4,6 +4,6 @@
 
 **Cause.** The wallet reserves a coin for the ranged payment, a duplicate spends none, and `recordOutcome` does not fill the gap.
 
-**Proposed fix, not built.** Call `fillGaps` after a duplicate.
+**Fixed.** Each reserved coin that turns out free gets a filler. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestExactPaymentDoesNotWaitBehindADuplicate`.
+**Tests:** `TestExactPaymentDoesNotWaitBehindADuplicate`.

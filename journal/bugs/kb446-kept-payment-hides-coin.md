@@ -4,6 +4,6 @@
 
 **Cause.** `isObservationDue` is false for `Sign`, so the kept payment explains the coin, although every gateway can prove its refusal.
 
-**Proposed fix, not built.** Before an exact payment with a reference, observe each unresolved payment below the reported sequence number, and require the confirmation if one has no outcome.
+**Fixed.** Before an exact payment with a reference, the wallet asks for the outcome of each kept payment whose coin a gateway reports as spent. See [the options](../wallet-state-machine.md#findings-of-the-independent-check).
 
-**Expected to fail:** `TestKeptPaymentHidesNoPaymentOfAnotherFile`.
+**Tests:** `TestKeptPaymentHidesNoPaymentOfAnotherFile`.

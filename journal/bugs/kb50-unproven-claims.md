@@ -1,6 +1,6 @@
 # KB50: one gateway's claim blocked the wallet or cancelled a payment
 
-**A decline changes nothing in the wallet,** so a lie equals silence. The cost stays open: a true decline without a verified refusal also equals silence, so the next purchase submits that payment again. The wallet sees the same answers in both cases. Tests: `TestTwoFalseDeclinesDoNotMakeResumeCancel`, `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`. Expected failure: `TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome`.
+**Fixed.** After a decline, the wallet neither submits nor cancels the payment until the caller does. So a false decline can only delay or decline later purchases, until `Resume` or the expiry. Tests: `TestTwoFalseDeclinesDoNotMakeResumeCancel`, `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`, `TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome`.
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
 

@@ -1,12 +1,17 @@
 package client
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/internal/walletstate"
 	"voltra.dev/voltra/payment"
 )
 
@@ -23,9 +28,6 @@ func sendConcurrently(t *testing.T, wallet *Wallet, requests ...payment.Request)
 }
 
 func TestConcurrentExactPaymentsPassNoCoinOfAnotherFile(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB440", "outcome is final .*expected declined") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, topUp := f.openWallet(t, getWalletPath(t), f.serveHonestly), newLastingRequest(5000, 1)
 		requirePaid(t, wallet, newLastingRequest(1, 2), false)
@@ -37,9 +39,6 @@ func TestConcurrentExactPaymentsPassNoCoinOfAnotherFile(t *testing.T) {
 }
 
 func TestRestoredFileSignsNoExactPaymentBeforeTheAccountProof(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB440", "debit is 10001") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		gateway := routeRequests("/proof", delayRequests(4*time.Second, f.serveHonestly), f.serveHonestly)
 		restored, paid := f.openUsedWallet(t, gateway, serveBadGateway), f.signPayment(1, 5000)
@@ -56,9 +55,6 @@ func TestRestoredFileSignsNoExactPaymentBeforeTheAccountProof(t *testing.T) {
 }
 
 func TestResumeContinuesTheCancellationOfAnAbandonedSale(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB441", "debit is 8000") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(serveBadGateway))
 		requireSign(t, wallet, newLastingRequest(8000, 1), 0)
@@ -70,9 +66,6 @@ func TestResumeContinuesTheCancellationOfAnAbandonedSale(t *testing.T) {
 }
 
 func TestVoidOfTwoSignaturesOfOneRequestCountsOnce(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB442", "outcome is unknown .*expected final") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, request := f.openUsedWallet(t, serveBadGateway), newRangedRequest(350, 0)
 		first, second := requireValue(wallet.Sign(t.Context(), request)), requireValue(wallet.Sign(t.Context(), request))
@@ -83,9 +76,6 @@ func TestVoidOfTwoSignaturesOfOneRequestCountsOnce(t *testing.T) {
 }
 
 func TestDistantLastEpochBlocksNoExactPayment(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB443", "is not cancelled yet") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		// Validators keep the void of such a payment pending, also after its expiry.
 		wallet := f.openUsedWallet(t, routeRequests("/voids", func(writer http.ResponseWriter, request *http.Request) {
@@ -94,16 +84,20 @@ func TestDistantLastEpochBlocksNoExactPayment(t *testing.T) {
 		}, f.serveHonestly))
 		distant := newRangedRequest(350, 1)
 		distant.LastEpoch = 99999999
-		_, _ = wallet.Sign(t.Context(), distant) // A fix can reject the request.
+		signed := requireSign(t, wallet, distant, 1)
 		time.Sleep(time.Hour)
 		requireSend(t, wallet, newRequest(1, 2), "final", 1)
+		wallet, start := f.reopenWallet(t, wallet, routeRequests("/voids", serveNothing, f.serveHonestly)), time.Now()
+		requireSend(t, wallet, newRequest(1, 3), "final", 2)
+		require.Less(t, time.Since(start), time.Second)
+		require.NoError(t, wallet.Discard(t.Context(), signed.ComputeID(f.GetID())))
+		distant.ExpiresAt = 4e9
+		_, err := wallet.Sign(t.Context(), distant)
+		require.ErrorContains(t, err, "too far for a request with last_epoch")
 	})
 }
 
 func TestVerifyingWalletReportsNoUnprovenRecordAsPaid(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB444", "debit is 0, expected 350") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, request := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(f.forgeOutcome(payment.StatusFinal))), newLastingRequest(350, 1)
 		wallet.config.Client.config.TrustGateways = true
@@ -115,9 +109,6 @@ func TestVerifyingWalletReportsNoUnprovenRecordAsPaid(t *testing.T) {
 }
 
 func TestExactPaymentDoesNotWaitBehindADuplicate(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB445", "outcome is unknown .*expected final") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		paid := newRangedRequest(350, 1)
 		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), paid, false)
@@ -153,8 +144,78 @@ func TestPendingPaymentHidesNoPaymentOfAnotherFile(t *testing.T) {
 }
 
 func TestKeptPaymentHidesNoPaymentOfAnotherFile(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB446", "debit is 701") {
+	checkSignOfAPaidRequest(t, true, 0, signForShop)
+}
+
+func TestVerifyingWalletSignsNoPaymentAfterAnUnprovenRefusal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, paid := f.openWallet(t, getWalletPath(t), serveBadGateway), f.signPayment(0, 350)
+		f.applyPayment(paid)
+		require.NoError(t, wallet.log.Append(&walletstate.Write{
+			Counters: walletstate.Counters{SpentCount: 1, ExplainedCount: 1}, Record: walletstate.Record{State: walletstate.StateRefused, Signed: *paid, Epoch: fakeEpoch},
+		}))
+		wallet = f.reopenWallet(t, wallet, f.forgetSpentCoins())
+		requireSend(t, wallet, paid.GetRequest(), "declined", 0)
+		requirePaid(t, f.reopenWallet(t, wallet, f.serveHonestly), paid.GetRequest(), true)
+		f.requireDebit(t, 350)
+	})
+}
+
+func TestForgottenOutcomeOfATrustedGatewayStaysUnknown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openWallet(t, getWalletPath(t), f.serveQueriesOnly(f.forgeOutcome(payment.StatusFinal))), newLastingRequest(350, 1)
+		wallet.config.Client.config.TrustGateways = true
+		setKeepSigned(wallet, false) // The machine reads TrustGateways once.
+		requirePaid(t, wallet, request, false)
+		require.False(t, requirePaid(t, wallet, request, true).IsRepeatVerified)
+		f.spendCoins(1)
+		wallet = f.reopenWallet(t, wallet, f.forgetSpentCoins())
+		requireSend(t, wallet, request, "unknown", 0)
+		_, err := wallet.Sign(t.Context(), request)
+		requireOutcome(t, err, "unknown")
+		_, isFound, _ := wallet.FindPaid(request)
+		require.False(t, isFound)
+	})
+}
+
+func TestStreamOfRangedPaymentsStarvesNoExactOne(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openUsedWallet(t, f.serveHonestly)
+		var requests []payment.Request
+		for index := range byte(100) {
+			requests = append(requests, newRangedRequest(1, 1+index))
+		}
+		requests[20] = newRequest(350, 1)
+		require.NoError(t, errors.Join(sendConcurrently(t, wallet, requests...)...))
+		require.Less(t, slices.IndexFunc(f.applied, func(signed payment.Signed) bool { return signed.Amount == 350 }), 50)
+	})
+}
+
+func TestForgottenSaleHidesNoShortSaleOfAnotherFile(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB9", "debit is 700") {
 		return
 	}
-	checkSignOfAPaidRequest(t, true, 0, signForShop)
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		requireSign(t, wallet, newRequest(50, 1), 0)
+		requirePaid(t, f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(350, 2), false)
+		time.Sleep(time.Hour)
+		if signed, err := f.reopenWallet(t, wallet, f.forgetSpentCoins()).Sign(t.Context(), newRequest(350, 2)); err == nil {
+			f.applyPayment(&signed)
+		}
+		f.requireDebit(t, 350)
+	})
+}
+
+// The wallet knows only the latest payment of a sale, so it signs the first request again after a renewed one.
+func TestVoidOfARenewedRequestCountsOnce(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, first := f.openUsedWallet(t, routeRequests("/v1/outcomes", serveBadGateway, f.serveHonestly)), newRangedRequest(unfundedAmount, 1)
+		renewed := first
+		renewed.LastEpoch++
+		for _, request := range []payment.Request{first, renewed, first} {
+			requireSend(t, wallet, request, "refused", 1)
+		}
+		requireSend(t, f.reopenWallet(t, wallet, f.serveHonestly), newRequest(1, 2), "final", 3)
+	})
 }
