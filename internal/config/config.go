@@ -26,7 +26,7 @@ const maxFileBytes = 1 << 20
 // The comment tags are the documentation that Encode writes into the file.
 type Config struct {
 	GenesisPath string `toml:"genesis_path" comment:"Relative paths start at the directory of this file.\nThe genesis file of the network."`
-	KeyPath     string `toml:"key_path" comment:"The validator's private key. Only its owner may have access to it."`
+	KeyPath     string `toml:"key_path" comment:"The validator's private key. It needs mode 0600, or the owner root and mode 0440."`
 
 	Storage   Storage   `toml:"storage"`
 	Fencing   Fencing   `toml:"fencing"`

@@ -39,7 +39,13 @@ func Write(path string, seed [32]byte) error {
 	return err
 }
 
-// Load returns the seed at path. It refuses a file that the group or other users can access.
+// isModeAllowed permits access by the owner alone, or a read-only file that root has granted to one group.
+// Kubernetes mounts a Secret with fsGroup in the latter form, and the process cannot change it.
+func isModeAllowed(mode fs.FileMode, isRootOwner bool) bool {
+	return mode&0o077 == 0 || isRootOwner && mode == 0o440
+}
+
+// Load returns the seed at path. It refuses a file that the group or other users can access, unless root owns it with mode 0440.
 // No error quotes the content of the file.
 func Load(path string) ([32]byte, error) {
 	file, err := os.Open(path)
@@ -51,8 +57,8 @@ func Load(path string) ([32]byte, error) {
 	if err != nil {
 		return [32]byte{}, fmt.Errorf("read key file: %w", err)
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && !info.IsDir() && runtime.GOOS != "windows" {
-		return [32]byte{}, fmt.Errorf("key file %s has mode %04o, so other users can access it; run chmod 600 %s", path, mode, path)
+	if mode := info.Mode().Perm(); !isModeAllowed(mode, isOwnedByRoot(info)) && !info.IsDir() && runtime.GOOS != "windows" {
+		return [32]byte{}, fmt.Errorf("key file %s has mode %04o, so other users can access it; run chmod 600 %s, or mount a Kubernetes Secret with defaultMode 0400", path, mode, path)
 	}
 	content, err := inputfile.ReadStream(file, path, maxFileSize)
 	if err == nil {

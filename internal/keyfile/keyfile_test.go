@@ -29,6 +29,21 @@ func TestKeyIsPrivateAndNeverOverwritten(t *testing.T) {
 	}
 }
 
+func TestOnlyRootCanGrantAKeyToAGroup(t *testing.T) {
+	for mode, isAllowedForRoot := range map[fs.FileMode]bool{0o440: true, 0o460: false, 0o444: false, 0o640: false, 0o644: false} {
+		if isModeAllowed(mode, true) != isAllowedForRoot || isModeAllowed(mode, false) {
+			t.Errorf("mode %04o: expected %t with the owner root, and false with another", mode, isAllowedForRoot)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "key")
+	if err := errors.Join(Write(path, [32]byte{1}), os.Chmod(path, 0o440)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(path); (err == nil) != (os.Geteuid() == 0) {
+		t.Errorf("mode 0440 and owner %d: error is %v", os.Geteuid(), err)
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	for _, content := range []string{"", prefix + strings.Repeat("ab", 32) + "\r\n", prefix + strings.Repeat("ab", 31), strings.Repeat("ab", 32)} {
 		f.Add(content)
