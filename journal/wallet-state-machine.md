@@ -87,6 +87,14 @@ It now also draws batches, copied files, zero references, distant last epochs an
 Three of my designs for KB443 failed in the model. Clearing the flag during a purchase made that purchase fail, in about 50 of 6,000 seeds, so only the start of one clears it.
 A cancellation behind the freed coin was not repeated, in about 40 of 16,000. And a deferred void of a replaced sale could lie below a later filler, in 1 of 16,000, so a void is deferred only without exact payments.
 
+The fixes slow a burst of exact payments with references. Five real validators on loopback, without faults, shared 4 cores of a heavily loaded machine with one wallet that had 1,000 concurrent calls (a closed loop). The runs alternate.
+The first payment's round trip explains about 0.2 s. The rest of the difference was not separated from noise.
+
+| Payments | Before | After |
+|---|---|---|
+| 1,000 | 638, 570, 775 ms | 750, 771, 926 ms |
+| 10,000 | 5.08, 3.95, 4.73 s | 5.35, 4.89, 5.51 s |
+
 A false `final` of a trusted gateway still raises the lower bound. A verifying `Send` of that request repairs that only before the payment expires.
 
 | Changed test | Reason |
