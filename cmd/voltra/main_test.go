@@ -22,7 +22,7 @@ const testTimeout = 90 * time.Second
 func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" {
 		root := newRootCommand()
-		root.AddCommand(newFastNodeCommand())
+		root.AddCommand(newFastNodeCommand(), newCutNodeCommand())
 		os.Exit(cli.Execute(root))
 	}
 	if err := os.Setenv(runMainVariable, "1"); err != nil {

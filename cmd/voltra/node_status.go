@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"voltra.dev/voltra/internal/cli"
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/linksurvey"
 	"voltra.dev/voltra/internal/node"
 )
 
@@ -25,18 +27,21 @@ type nodeStatusResult struct {
 	*api.Status
 	APIURL    string        `json:"api_url"`
 	Diagnosis api.Diagnosis `json:"diagnosis"`
+	// StopCheck is nil without --safe-to-stop.
+	StopCheck *api.StopCheck `json:"safe_to_stop,omitempty"`
 }
 
 func newNodeStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether a validator is healthy, and if not, whether it or the network is at fault",
-		Long:  "Show whether a validator is healthy, and if not, whether it or the network is at fault.\nThe exit code is 0 only if it is healthy.",
+		Long:  "Show whether a validator is healthy, and if not, whether it or the network is at fault.\nThe exit code is 0 only if it is healthy, or with --safe-to-stop, only if the network tolerates its stop.",
 		Args:  cobra.NoArgs,
 	}
 	configPath := addConfigFlag(command)
 	apiURL := command.Flags().String("api", "", "the validator's API `URL`, instead of --config")
 	peerURLs := command.Flags().StringArray("peer", nil, "the API `URL` of another validator to compare with; repeatable")
+	checksStop := command.Flags().Bool("safe-to-stop", false, "ask all other validators whether enough of them vote and reach each other without this one")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, remoteClient := command.Context(), &http.Client{Timeout: statusTimeout}
 		result, ownClient := nodeStatusResult{APIURL: *apiURL}, remoteClient
@@ -60,12 +65,30 @@ func newNodeStatusCommand() *cobra.Command {
 		} else {
 			result.Diagnosis = node.CompareWithPeers(result.Status, fetchPeerStatuses(command, remoteClient, *peerURLs))
 		}
-		if err := cli.Print(command, result, formatNodeStatus(&result)); err != nil || result.Diagnosis.Fault == api.FaultNone {
+		isSuccess := result.Diagnosis.Fault == api.FaultNone
+		if *checksStop {
+			result.StopCheck = fetchStopCheck(ctx, *ownClient, &result)
+			isSuccess = result.StopCheck.IsSafe
+		}
+		if err := cli.Print(command, result, formatNodeStatus(&result)); err != nil || isSuccess {
 			return err
 		}
 		return cli.ExitError{Code: cli.ExitFailure}
 	}
 	return command
+}
+
+// fetchStopCheck reports a stop as not safe if the validator gives no answer.
+func fetchStopCheck(ctx context.Context, httpClient http.Client, result *nodeStatusResult) *api.StopCheck {
+	if result.Status == nil {
+		return &api.StopCheck{Message: "the state of the others is unknown, because the validator does not answer"}
+	}
+	httpClient.Timeout += linksurvey.MaxWait
+	check, err := api.FetchStopCheck(ctx, &httpClient, result.APIURL)
+	if err != nil {
+		return &api.StopCheck{Message: fmt.Sprintf("the state of the others is unknown: %v", err)}
+	}
+	return check
 }
 
 // checkStatusIdentity returns an error if status is not that of the configured validator.
@@ -141,5 +164,10 @@ func formatNodeStatus(result *nodeStatusResult) string {
 		addRow("Machine", "fsync %.1f ms; clock offset %+d ms", status.FsyncMillis, status.ClockOffsetMillis)
 	}
 	addRow("Fault", "%s (%s): %s", result.Diagnosis.Fault, result.Diagnosis.Code, result.Diagnosis.Message)
+	if check := result.StopCheck; check != nil && check.IsSafe {
+		addRow("Stop", "safe: %s", check.Message)
+	} else if check != nil {
+		addRow("Stop", "not safe: %s", check.Message)
+	}
 	return text.String()
 }

@@ -1,9 +1,12 @@
 package api
 
+import "slices"
+
 // Connectivity describes the paths from a validator to the others.
 type Connectivity struct {
 	FaultMargin        int     `json:"fault_margin" doc:"How many more validators can fail before checkpoints stop; negative without a quorum"`
 	Missing            PeerSet `json:"missing" doc:"Peers that are not heard and do not answer probes"`
+	Disconnected       PeerSet `json:"disconnected" doc:"One end of each cut link between two other validators; only with up to 128 validators"`
 	InboundOnly        PeerSet `json:"inbound_only" doc:"Peers that are heard but do not answer probes, so UDP to them is lost"`
 	WithoutTCP         PeerSet `json:"without_tcp" doc:"Peers that answer over UDP, and to which the last TCP connection failed"`
 	BlackHoles         PeerSet `json:"black_holes" doc:"Peers to which large datagrams are lost and small ones pass, until the size is lowered"`
@@ -22,6 +25,11 @@ const maxListedPeers = 16
 type PeerSet struct {
 	Count   int   `json:"count"`
 	Indexes []int `json:"indexes,omitempty" doc:"The first 16"`
+}
+
+// NewPeerSet returns the set of the validators with indexes.
+func NewPeerSet(indexes []int) PeerSet {
+	return PeerSet{Count: len(indexes), Indexes: slices.Clone(indexes[:min(len(indexes), maxListedPeers)])}
 }
 
 // AddPeer adds the validator with index.

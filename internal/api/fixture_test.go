@@ -46,6 +46,12 @@ func newFixture(editLimits func(*config.API)) *fixture {
 func (f *fixture) IsReady() bool     { return f.isReady.Load() }
 func (f *fixture) GetStatus() Status { return Status{IsReady: f.IsReady()} }
 
+func (f *fixture) StartStopCheck() (<-chan struct{}, func() StopCheck) {
+	done := make(chan struct{})
+	close(done)
+	return done, func() StopCheck { return StopCheck{} }
+}
+
 func (f *fixture) Submit(submission gateway.Submission) bool {
 	select {
 	case f.submissions <- submission:

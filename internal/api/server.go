@@ -45,6 +45,8 @@ type Backend interface {
 	// IsReady reports whether the validator may answer terminals (R13).
 	IsReady() bool
 	GetStatus() Status
+	// StartStopCheck asks the other validators without blocking. getResult is valid once done is closed.
+	StartStopCheck() (done <-chan struct{}, getResult func() StopCheck)
 	// Submit queues a submission without blocking, and reports whether there was room.
 	// Its reply arrives through Server.PublishReplies.
 	Submit(gateway.Submission) bool
@@ -123,6 +125,7 @@ func NewServer(configuration Config) *Server {
 	s.registerSaleRoutes()
 	s.registerLedgerRoutes()
 	s.registerStatusRoutes()
+	s.registerStopCheckRoute()
 	s.registerArchiveRoutes()
 	s.mux.Handle("GET /metrics", s.limitScrapes(promhttp.HandlerFor(configuration.Registry, promhttp.HandlerOpts{})))
 	s.mux.HandleFunc("/", s.rejectRoute)

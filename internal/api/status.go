@@ -83,8 +83,13 @@ func (s *Server) registerStatusRoutes() {
 
 // FetchStatus requests the status of the validator whose API is at apiURL.
 func FetchStatus(ctx context.Context, httpClient *http.Client, apiURL string) (*Status, error) {
-	const maxStatusBytes = 64 << 10
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(apiURL, "/")+"/v1/status", nil)
+	return fetchJSON(ctx, httpClient, apiURL, "/v1/status", Status{WireVersion: 1}) // Validators of wire version 1 omit the field.
+}
+
+// fetchJSON decodes the response into body, which holds the defaults of omitted fields.
+func fetchJSON[T any](ctx context.Context, httpClient *http.Client, apiURL, path string, body T) (*T, error) {
+	const maxBodyBytes = 64 << 10
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(apiURL, "/")+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -96,9 +101,8 @@ func FetchStatus(ctx context.Context, httpClient *http.Client, apiURL string) (*
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("GET %s: status is %s, expected 200", request.URL, response.Status)
 	}
-	status := Status{WireVersion: 1} // Validators of wire version 1 omit the field.
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status); err != nil {
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxBodyBytes)).Decode(&body); err != nil {
 		return nil, fmt.Errorf("GET %s: %w", request.URL, err)
 	}
-	return &status, nil
+	return &body, nil
 }

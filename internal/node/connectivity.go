@@ -14,6 +14,8 @@ import (
 // recentWindow is shorter than an unanswered check, so a peer that has stopped is not taken for one that is heard.
 const recentWindow = 3 * time.Second
 
+const disconnectedDescription = "links to other validators are cut at peers"
+
 // assessConnectivity combines the transport's probes with isHeard, which reports a message within recentWindow.
 func assessConnectivity(report transport.Report, self, quorum int, isHeard func(index int) bool) api.Connectivity {
 	result := api.Connectivity{MinDatagramBytes: report.MaxDatagramBytes, LacksInboundTCP: report.IsInboundStreamMissing, ReceiveBufferBytes: report.ReceiveBufferBytes}
@@ -51,6 +53,20 @@ func limitFaultMargin(status *api.Status, parameters params.Parameters) {
 	}
 }
 
+// discountCutLinks lowers the fault margin by the peers that the last periodic survey has found disconnected.
+// It skips a peer that sends no statuses, which limitFaultMargin discounts.
+func (h *health) discountCutLinks(paths *api.Connectivity, uptime time.Duration) {
+	if h.surveyor == nil || !h.identity.Genesis.Parameters.IsSampleComplete() {
+		return
+	}
+	for _, index := range h.surveyor.GetLastResult().Disconnected {
+		if isRecent(&h.peerStatusOffsets[index], uptime, recentWindow) {
+			paths.Disconnected.AddPeer(index)
+			paths.FaultMargin--
+		}
+	}
+}
+
 // diagnoseConnectivity finds traffic that passes only in part. The peers concerned must outnumber those that
 // the network tolerates, so that faulty peers cannot make a validator blame itself, or be the random ones of a stream check.
 func diagnoseConnectivity(status *api.Status, quorum int) (diagnosis api.Diagnosis, hasFault bool) {
@@ -79,16 +95,9 @@ func diagnoseConnectivity(status *api.Status, quorum int) (diagnosis api.Diagnos
 func describeConnectivity(paths *api.Connectivity) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "; the fault margin is %d", paths.FaultMargin)
-	addPeers := func(description string, peers api.PeerSet) {
-		if peers.Count == 0 {
-			return
-		}
-		fmt.Fprintf(&text, "; %s: %s", description, strings.ReplaceAll(strings.Trim(fmt.Sprint(peers.Indexes), "[]"), " ", ", "))
-		if peers.Count > len(peers.Indexes) {
-			fmt.Fprintf(&text, " and %d more", peers.Count-len(peers.Indexes))
-		}
-	}
+	addPeers := func(description string, peers api.PeerSet) { text.WriteString(describePeers(description, peers)) }
 	addPeers("missing peers", paths.Missing)
+	addPeers(disconnectedDescription, paths.Disconnected)
 	addPeers("outbound UDP is lost to peers", paths.InboundOnly)
 	addPeers("large datagrams are lost to peers", paths.BlackHoles)
 	addPeers("outbound TCP fails to peers", paths.WithoutTCP)
@@ -97,6 +106,18 @@ func describeConnectivity(paths *api.Connectivity) string {
 		text.WriteString("; " + description)
 	}
 	return text.String()
+}
+
+// describePeers returns a clause that starts with a semicolon, or nothing for an empty set.
+func describePeers(description string, peers api.PeerSet) string {
+	if peers.Count == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("; %s: %s", description, strings.ReplaceAll(strings.Trim(fmt.Sprint(peers.Indexes), "[]"), " ", ", "))
+	if peers.Count > len(peers.Indexes) {
+		text += fmt.Sprintf(" and %d more", peers.Count-len(peers.Indexes))
+	}
+	return text
 }
 
 // describeBuffers names a socket buffer that the system has capped, and the remedy.

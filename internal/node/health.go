@@ -10,7 +10,7 @@ import (
 	"voltra.dev/voltra/internal/archive"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/ledger"
-	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/linksurvey"
 	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
 	"voltra.dev/voltra/internal/wire"
@@ -35,6 +35,8 @@ type health struct {
 	startTime time.Time
 	// getReport is set before the first call of getStatus.
 	getReport func() transport.Report
+	// surveyor is set before the API listens.
+	surveyor *linksurvey.Surveyor
 
 	certificates atomic.Pointer[certificateStore] // nil until the API listens
 
@@ -54,6 +56,8 @@ type health struct {
 	checkpointOffset atomic.Int64
 	statusOffset     atomic.Int64
 	heardOffsets     []atomic.Int64
+	// peerStatusOffsets are those of each peer's last status.
+	peerStatusOffsets []atomic.Int64
 	// overloadOffsets are those of the last decline, by gateway.Overload.
 	overloadOffsets [len(overloadDiagnoses)]atomic.Int64
 
@@ -64,16 +68,21 @@ type health struct {
 func newHealth(now time.Time, identity *Identity, logger *slog.Logger) *health {
 	h := &health{
 		identity: identity, logger: logger, startTime: now,
-		heardOffsets:  make([]atomic.Int64, len(identity.Genesis.Validators)),
-		nextDiagnosis: now.Add(diagnosisInterval), loggedCode: codeHealthy,
+		heardOffsets:      make([]atomic.Int64, len(identity.Genesis.Validators)),
+		peerStatusOffsets: make([]atomic.Int64, len(identity.Genesis.Validators)),
+		nextDiagnosis:     now.Add(diagnosisInterval), loggedCode: codeHealthy,
 	}
 	h.status.Store(&replica.Status{})
 	h.recordLoading()
 	return h
 }
 
-func (h *health) recordMessage(now time.Time, from protocol.ValidatorIndex) {
-	h.heardOffsets[from].Store(int64(now.Sub(h.startTime)))
+func (h *health) recordMessage(now time.Time, received transport.Received) {
+	offset := int64(now.Sub(h.startTime))
+	h.heardOffsets[received.From].Store(offset)
+	if len(received.Payload) > 0 && wire.Kind(received.Payload[0]) == wire.KindStatus {
+		h.peerStatusOffsets[received.From].Store(offset)
+	}
 }
 
 func (h *health) recordReplies(now time.Time, replies []gateway.Reply) {
@@ -141,8 +150,8 @@ func (h *health) isReady(now time.Time) bool {
 	return status.IsReady && age < status.ContactDuration && h.getRegisterFailure() == nil
 }
 
-func (h *health) isHeard(index int, uptime, window time.Duration) bool {
-	offset := time.Duration(h.heardOffsets[index].Load())
+func isRecent(eventOffset *atomic.Int64, uptime, window time.Duration) bool {
+	offset := time.Duration(eventOffset.Load())
 	return offset != 0 && uptime-offset < window
 }
 
@@ -167,12 +176,12 @@ func (h *health) getStatus(now time.Time) api.Status {
 	}
 	status.NetworkID, status.State, status.Checkpoint = h.identity.Genesis.NetworkID, current.State.String(), current.Checkpoint
 	for index := range h.heardOffsets {
-		if h.isHeard(index, uptime, heardWindow) {
+		if isRecent(&h.heardOffsets[index], uptime, heardWindow) {
 			status.HeardPeerCount++
 		}
 	}
 	status.Connectivity = assessConnectivity(h.getReport(), status.ValidatorIndex, h.identity.Genesis.Parameters.Quorum,
-		func(index int) bool { return h.isHeard(index, uptime, recentWindow) })
+		func(index int) bool { return isRecent(&h.heardOffsets[index], uptime, recentWindow) })
 	replicaOffset := time.Duration(h.replicaOffset.Load())
 	isStarting := replicaOffset == 0 || uptime-replicaOffset < startDuration
 	status.Diagnosis = diagnoseStatus(&status, h.identity.Genesis.Parameters, isStarting)
@@ -204,6 +213,7 @@ func (h *health) getStatus(now time.Time) api.Status {
 		status.Connectivity.FaultMargin--
 	default:
 		limitFaultMargin(&status, h.identity.Genesis.Parameters)
+		h.discountCutLinks(&status.Connectivity, uptime)
 	}
 	status.Diagnosis.Message += describeConnectivity(&status.Connectivity)
 	return status

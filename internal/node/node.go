@@ -6,6 +6,7 @@
 //	WAL writer   appends records, with one fsync and one request to the fencing register for all output that waits
 //	job workers  one for each protocol.JobClass
 //	publisher    passes outcomes to the API
+//	surveyor     asks the peers for their links
 package node
 
 import (
@@ -116,6 +117,8 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	n.health.surveyor = n.newSurveyor()
+	go n.health.surveyor.Run(ctx)
 	stopServers, err := n.startServers(fail)
 	if err != nil {
 		return err

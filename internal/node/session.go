@@ -234,9 +234,13 @@ func (s *session) syncState(ctx context.Context) error {
 func (s *session) sendMessages(messages []protocol.Message) { s.node.transport.Send(messages) }
 
 func (s *session) routeMessage(now time.Time, received transport.Received) bool {
-	s.node.health.recordMessage(now, received.From)
+	s.node.health.recordMessage(now, received)
 	if len(received.Payload) > 0 {
-		if kind := wire.Kind(received.Payload[0]); kind.IsStateSync() {
+		switch kind := wire.Kind(received.Payload[0]); {
+		case kind == wire.KindSurveyRequest, kind == wire.KindSurveyReply:
+			s.node.health.surveyor.HandleMessage(now, received.From, received.Payload)
+			return false
+		case kind.IsStateSync():
 			s.syncServer.HandleMessage(received.From, received.Payload)
 			if s.node.checkpoints != nil {
 				s.node.checkpoints.HandleMessage(received.From, received.Payload)

@@ -56,6 +56,12 @@ const (
 	KindLastStateSync  Kind = 111
 )
 
+// Messages of package linksurvey, which the replica never sees.
+const (
+	KindSurveyRequest Kind = 112 + iota
+	KindSurveyReply
+)
+
 // KindLab carries the messages between the faulty validators of an experiment. Honest validators ignore it.
 const KindLab Kind = 200
 

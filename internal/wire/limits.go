@@ -95,6 +95,9 @@ var kindSpecs = [256]KindSpec{
 	KindFirstStateSync + 4: {"", maxControlBytes, CarrierStream, 0},                          // checkpoint request
 	KindFirstStateSync + 5: {"", MaxMessageBytes, CarrierStream, KindFirstStateSync + 4},     // checkpoint
 
+	KindSurveyRequest: {"survey_request", 16, CarrierDatagram, 0},
+	KindSurveyReply:   {"survey_reply", 2 << 10, CarrierDatagram, 0},
+
 	KindLab: {"", maxControlBytes, CarrierDatagram, 0},
 }
 

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"voltra.dev/voltra/internal/api"
+	"voltra.dev/voltra/internal/linksurvey"
+	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/replica"
+)
+
+// Periodic surveys ask at most 5 peers a second, which is the rate of the transport's probes.
+const (
+	surveyPeriodPerPeer = 200 * time.Millisecond
+	minSurveyPeriod     = 5 * time.Second
+)
+
+// newSurveyor surveys periodically only with a complete sample. In a larger network, the period would be minutes.
+func (n *node) newSurveyor() *linksurvey.Surveyor {
+	configuration := linksurvey.Config{ValidatorCount: len(n.Genesis.Validators), Self: n.Self, Send: n.transport.Send, ListLinks: n.health.listLinks}
+	if n.Genesis.Parameters.IsSampleComplete() {
+		configuration.Period = max(time.Duration(configuration.ValidatorCount)*surveyPeriodPerPeer, minSurveyPeriod)
+	}
+	return linksurvey.New(configuration)
+}
+
+// listLinks implements linksurvey.Config.ListLinks. With a complete sample, every voting peer sends statuses,
+// so a link also needs a recent one. A peer that only claims to vote then has no links.
+func (h *health) listLinks(now time.Time) []bool {
+	if current := h.status.Load(); current.State != replica.StateVoting || current.HasLostVotes || !h.isReady(now) {
+		return nil
+	}
+	paths, needsStatus := h.getReport().Paths, h.identity.Genesis.Parameters.IsSampleComplete()
+	links := make([]bool, len(paths))
+	for index, path := range paths {
+		links[index] = path.IsAnswering && (!needsStatus || isRecent(&h.peerStatusOffsets[index], now.Sub(h.startTime), recentWindow))
+	}
+	return links
+}
+
+// StartStopCheck implements api.Backend.
+func (n *node) StartStopCheck() (done <-chan struct{}, getResult func() api.StopCheck) {
+	survey := n.health.surveyor.RequestSurvey()
+	return survey.Done, func() api.StopCheck { return buildStopCheck(&survey.Result, n.Genesis.Parameters) }
+}
+
+// buildStopCheck permits a stop if at most FaultyCount validators are absent afterwards. A mere quorum would not keep the rounds running.
+func buildStopCheck(result *linksurvey.Result, parameters params.Parameters) api.StopCheck {
+	check := api.StopCheck{
+		ConnectedCount: result.ConnectedCount, RequiredCount: parameters.ValidatorCount - parameters.FaultyCount,
+		Silent: api.NewPeerSet(result.Silent), NotVoting: api.NewPeerSet(result.NotVoting), Disconnected: api.NewPeerSet(result.Disconnected),
+	}
+	if !parameters.IsSampleComplete() {
+		check.RequiredCount++ // No status confirms a claim to vote, so one claim may be false.
+	}
+	check.IsSafe = check.ConnectedCount >= check.RequiredCount
+	check.Message = fmt.Sprintf("%d other validators vote and reach each other, and a stop needs %d", check.ConnectedCount, check.RequiredCount) +
+		describePeers("no reply from peers", check.Silent) + describePeers("peers that do not vote", check.NotVoting) + describePeers(disconnectedDescription, check.Disconnected)
+	if parameters.FaultyCount == 0 {
+		check.Message += "; a network of this size tolerates no faulty validator"
+	}
+	return check
+}
