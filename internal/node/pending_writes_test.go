@@ -3,6 +3,7 @@ package node
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/replica"
 	"voltra.dev/voltra/internal/transport"
 )
 
@@ -26,4 +28,26 @@ func TestHungWriteIsAFaultOfTheValidator(t *testing.T) {
 	require.Contains(t, diagnosis.Message, "1.log")
 	endWrite()
 	require.Equal(t, "stalled", h.getStatus(now.Add(time.Hour)).Diagnosis.Code)
+}
+
+func TestLagBehindSlowWritesIsDiagnosedAsASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHealth(time.Now().Add(-time.Minute), &Identity{Genesis: &genesis.Genesis{}}, slog.New(slog.DiscardHandler))
+		h.getReport = func() transport.Report { return transport.Report{Paths: make([]transport.PathReport, 1)} }
+		h.recordReplicaStart(time.Now().Add(-startDuration), &ledger.Header{})
+		h.setStatus(time.Now(), replica.Status{State: replica.StateSyncing, Checkpoint: 15, HighestCertificate: 36})
+		diagnoseAfterWrites := func(writeCount int, duration time.Duration) string {
+			for range writeCount {
+				endLogWrite, endImageWrite := h.writes.observeWrite("1.log"), h.writes.observeWrite("1.image")
+				time.Sleep(duration)
+				endLogWrite()
+				endImageWrite()
+			}
+			return h.getStatus(time.Now()).Diagnosis.Code
+		}
+		require.Equal(t, "catching_up", diagnoseAfterWrites(2, 2*time.Second), "concurrent writes count once")
+		require.Equal(t, "slow_disk", diagnoseAfterWrites(20, 900*time.Millisecond))
+		h.lastSync.Store(int64(2 * time.Second)) // A validator that catches up does not sync its write-ahead log again.
+		require.Equal(t, "catching_up", diagnoseAfterWrites(700, 10*time.Millisecond), "the disk has recovered")
+	})
 }
