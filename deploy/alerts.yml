@@ -43,6 +43,32 @@ groups:
         for: 10m
         labels: {severity: warning, fault: validator}
         annotations: {summary: "{{ $labels.instance }} answers {{ $value | humanize }} requests per second with 429."}
+      - alert: VoltraRegisterBlocksVotes
+        expr: voltra_register_unreachable == 1 or voltra_fenced == 1
+        for: 1m
+        labels: {severity: critical, fault: validator}
+        annotations: {summary: "{{ $labels.instance }} is fenced, or cannot reach its fencing register."}
+      - alert: VoltraArchiveIncomplete
+        expr: voltra_archive_missing_checkpoints > 0 or voltra_archive_lag > 30 or voltra_archive_stopped == 1
+        for: 5m
+        labels: {severity: warning, fault: validator}
+        annotations: {summary: "The archive of {{ $labels.instance }} lacks checkpoints or has stopped."}
+      # The code is left out, so that a change of the code does not restart the timer. One client can cause request_limit.
+      - alert: VoltraValidatorUnhealthy
+        expr: max without (code) (voltra_diagnosis{fault="validator", code!="request_limit"}) == 1
+        for: 5m
+        labels: {severity: warning, fault: validator}
+        annotations: {summary: "{{ $labels.instance }} diagnoses a fault of its own. Run 'voltra node status'."}
+      - alert: VoltraCertificateExpiresSoon
+        expr: voltra_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400 > 0
+        for: 5m
+        labels: {severity: warning, fault: validator}
+        annotations: {summary: "The TLS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Renew it, and send SIGHUP."}
+      - alert: VoltraCertificateExpired
+        expr: voltra_tls_certificate_expiry_timestamp_seconds <= time()
+        for: 1m
+        labels: {severity: critical, fault: validator}
+        annotations: {summary: "The TLS certificate of {{ $labels.instance }} has expired. Renew it, and send SIGHUP."}
 
   - name: voltra-network
     rules:
@@ -71,13 +97,28 @@ groups:
         for: 5m
         labels: {severity: warning, fault: network}
         annotations: {summary: "{{ $labels.instance }} has {{ $value }} open conflicts."}
-      - alert: VoltraRegisterBlocksVotes
-        expr: voltra_register_unreachable == 1 or voltra_fenced == 1
-        for: 1m
-        labels: {severity: critical, fault: validator}
-        annotations: {summary: "{{ $labels.instance }} is fenced, or cannot reach its fencing register."}
-      - alert: VoltraArchiveIncomplete
-        expr: voltra_archive_missing_checkpoints > 0 or voltra_archive_lag > 30 or voltra_archive_stopped == 1
+      - alert: VoltraNetworkUnhealthy
+        expr: max without (code) (voltra_diagnosis{fault="network"}) == 1
         for: 5m
-        labels: {severity: warning, fault: validator}
-        annotations: {summary: "The archive of {{ $labels.instance }} lacks checkpoints or has stopped."}
+        labels: {severity: warning, fault: network}
+        annotations: {summary: "{{ $labels.instance }} diagnoses a fault of the network. Run 'voltra node status'."}
+      - alert: VoltraNoFaultMargin
+        expr: voltra_fault_margin == 0 and voltra_voting == 1
+        for: 5m
+        labels: {severity: warning, fault: network}
+        annotations: {summary: "{{ $labels.instance }} reports that one more failure stops the checkpoints. Stop no validator."}
+      - alert: VoltraNoQuorum
+        expr: voltra_fault_margin < 0 and voltra_voting == 1 and voltra_heard_peers > 0
+        for: 1m
+        labels: {severity: critical, fault: network}
+        annotations: {summary: "The fault margin at {{ $labels.instance }} is {{ $value }}. Start the absent validators, or repair their links."}
+      - alert: VoltraWireVersionMismatch
+        expr: count by (job) (count by (job, wire_version) (voltra_build_info)) > 1
+        for: 1m
+        labels: {severity: critical, fault: network}
+        annotations: {summary: "The validators have {{ $value }} wire versions, which cannot connect to each other."}
+      - alert: VoltraVersionMismatch
+        expr: count by (job) (count by (job, version) (voltra_build_info)) > 1
+        for: 1d
+        labels: {severity: warning, fault: network}
+        annotations: {summary: "The validators have run {{ $value }} versions for a day. Finish the upgrade."}

@@ -30,3 +30,31 @@ The threshold is n - f, not the quorum: at 2,000 validators the rounds stall lon
 | A million draws | 45 ms | 15 |
 
 Two limits remain. Above 128 validators a reply is only as fresh as the probes, which visit five peers a second. And no network of that size has run a survey on real processes.
+
+## A slow disk
+
+With 900 ms added to each fsync of one of five processes, 15 of 15 samples said `catching_up`, whose remedy is to wait. The invariant is that a diagnosis names the cause before its symptom.
+Testing the last sync of the write-ahead log first was not enough. A validator that catches up does not sync that log, so the value is absent after a restart, and stays high after the disk recovers.
+The diagnosis now adds up the recent slow writes to any file. The same experiment gave `slow_disk` in 15 of 15 samples.
+
+## A key from a Kubernetes Secret
+
+A Secret with `fsGroup` is read-only, owned by root and has mode 0440, so the advice to run `chmod` could not be followed. A setting that skips the check would also admit a world-readable key.
+Exactly that owner and mode are accepted, which only root can produce. This was tested with a read-only bind mount and an unprivileged process, not in a cluster.
+
+## Metrics, rules and the dashboard
+
+The monitoring listener has a limiter of its own. `/v1/status` stays on the terminals' listener too, because the SDKs read it.
+
+Prometheus 2.34 scraped five processes each second, one of them on its API address. All 23 rules evaluated, and all 27 queries of the dashboard returned values. No Grafana has rendered the dashboard.
+A copy of the rules had `for: 5s`. The steps are cumulative:
+
+| Step | New rules that began to fire | `--safe-to-stop`, with the start of the command |
+|---|---|---|
+| Ten payments | No rule fired | Yes, in 37 ms |
+| A certificate for 3 days, and SIGHUP | `CertificateExpiresSoon` | Yes, in 44 ms |
+| An expired certificate | `CertificateExpired`, `ValidatorUnhealthy` | Yes, in 45 ms |
+| One validator with another wire version | `WireVersionMismatch`, `NoFaultMargin` | No, in 2.1 s |
+| Another one stopped | `NoQuorum`, `NetworkUnhealthy` | No, in 2.1 s |
+
+`VersionMismatch` was not triggered, because both builds had the version `(devel)`.

@@ -51,10 +51,12 @@ func newNodeStatusCommand() *cobra.Command {
 			if configuration, err = config.Load(*configPath); err != nil {
 				return fmt.Errorf("%w; pass --config or --api", err)
 			}
-			if ownClient, err = newLocalClient(command, &configuration.API); err != nil {
+			result.APIURL = configuration.API.GetLocalURL()
+			if configuration.Monitoring.ListenAddress != "" {
+				result.APIURL, ownClient = configuration.Monitoring.GetLocalURL(), &http.Client{Timeout: statusTimeout, Transport: &http.Transport{}}
+			} else if ownClient, err = newLocalClient(command, &configuration.API); err != nil {
 				return err
 			}
-			result.APIURL = configuration.API.GetLocalURL()
 		}
 		if result.Status, err = api.FetchStatus(ctx, ownClient, result.APIURL); err == nil && configuration != nil {
 			err = checkStatusIdentity(result.Status, configuration)

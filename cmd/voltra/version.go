@@ -2,16 +2,15 @@ package main
 
 import (
 	"fmt"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"voltra.dev/voltra/internal/cli"
+	"voltra.dev/voltra/internal/node"
 	"voltra.dev/voltra/internal/wire"
 )
 
 type versionResult struct {
-	// Version is the module version, which names the commit if the binary was built in a Git clone.
 	Version     string `json:"version"`
 	WireVersion int    `json:"wire_version"`
 }
@@ -22,10 +21,7 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version of this binary and of its messages between validators",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result := versionResult{Version: "unknown", WireVersion: wire.Version}
-			if build, isAvailable := debug.ReadBuildInfo(); isAvailable {
-				result.Version = build.Main.Version
-			}
+			result := versionResult{Version: node.GetBuildVersion(), WireVersion: wire.Version}
 			return cli.Print(command, result, fmt.Sprintf("voltra %s, wire version %d", result.Version, result.WireVersion))
 		},
 	}

@@ -14,8 +14,8 @@ type limitRejection struct {
 	rejectedAt time.Time
 }
 
-// getStatus is Backend.GetStatus, with a fault while requests fail at a limit.
-func (s *Server) getStatus() Status {
+// GetDiagnosedStatus is Backend.GetStatus, with a fault while requests fail at a limit.
+func (s *Server) GetDiagnosedStatus() Status {
 	status, last := s.config.Backend.GetStatus(), s.metrics.lastRejection.Load()
 	if status.Diagnosis.Fault == FaultNone && last != nil && time.Since(last.rejectedAt) < limitDiagnosisWindow {
 		status.Diagnosis = Diagnosis{Fault: FaultValidator, Code: "request_limit", Message: fmt.Sprintf(

@@ -10,10 +10,10 @@ import (
 	"voltra.dev/voltra/internal/httplimit/h2filter"
 )
 
-func (s *Server) newLimiter() *httplimit.Limiter {
+func (s *Server) newLimiter(serveAdmitted http.HandlerFunc) *httplimit.Limiter {
 	return httplimit.New(httplimit.Config{
 		Limits: s.config.Limits, Logger: s.config.Logger, ReplyTimeout: replyTimeout, SubmissionPath: submitPath, SharedBodyPath: genesisPath,
-		ServeAdmitted: s.routeRequest, RejectRequest: s.rejectForMemory, RejectSubmission: s.chooseFilterResponse,
+		ServeAdmitted: serveAdmitted, RejectRequest: s.rejectForMemory, RejectSubmission: s.chooseFilterResponse,
 		OnAbort: func() { s.metrics.countProblem(errMemoryLimit) },
 	})
 }

@@ -75,6 +75,8 @@ type Config struct {
 	// Registry is served at /metrics, and receives the metrics of the API.
 	Registry *prometheus.Registry
 	Logger   *slog.Logger
+	// HasMonitoringListener leaves the operators' routes to NewMonitoringServer.
+	HasMonitoringListener bool
 }
 
 // Server is the http.Handler of the API.
@@ -115,7 +117,7 @@ func NewServer(configuration Config) *Server {
 		receipts:       httplimit.NewClientQueue(maxConcurrentReceipts),
 		spendProofs:    newSpendProofQueue(),
 	}
-	s.Limiter = s.newLimiter()
+	s.Limiter = s.newLimiter(s.routeRequest)
 	s.archive.proofClients, s.archive.pages = httplimit.NewClientQueue(maxProofsPerAccount), httplimit.NewClientQueue(maxConcurrentPages)
 	s.metrics = newServerMetrics(configuration.Registry, s.Limiter)
 	humaConfig := newHumaConfig()
@@ -145,6 +147,10 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 	}
 	if isPreflight := s.applyCORS(writer, request); isPreflight {
 		writer.WriteHeader(http.StatusNoContent)
+		return
+	}
+	if s.config.HasMonitoringListener && slices.Contains(operatorPaths, request.URL.Path) {
+		s.writeProblem(writer, errOperatorRoute)
 		return
 	}
 	if limit := s.findQuota(request); limit != nil && !limit.AdmitRequest(httplimit.GetClient(request.Context())) {

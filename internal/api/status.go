@@ -64,7 +64,7 @@ func (s *Server) registerStatusRoutes() {
 		OperationID: "get-status", Method: http.MethodGet, Path: "/v1/status",
 		Summary: "Get the state and health of the validator",
 	}, func(context.Context, *struct{}) (*bodyOutput[Status], *problem) {
-		return &bodyOutput[Status]{s.getStatus()}, nil
+		return &bodyOutput[Status]{s.GetDiagnosedStatus()}, nil
 	})
 	registerRoute(s, huma.Operation{
 		OperationID: "probe-liveness", Method: http.MethodGet, Path: "/livez",

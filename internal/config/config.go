@@ -28,13 +28,14 @@ type Config struct {
 	GenesisPath string `toml:"genesis_path" comment:"Relative paths start at the directory of this file.\nThe genesis file of the network."`
 	KeyPath     string `toml:"key_path" comment:"The validator's private key. It needs mode 0600, or the owner root and mode 0440."`
 
-	Storage   Storage   `toml:"storage"`
-	Fencing   Fencing   `toml:"fencing"`
-	Transport Transport `toml:"transport"`
-	Timing    Timing    `toml:"timing"`
-	API       API       `toml:"api"`
-	Log       Log       `toml:"log"`
-	Runtime   Runtime   `toml:"runtime"`
+	Storage    Storage    `toml:"storage"`
+	Fencing    Fencing    `toml:"fencing"`
+	Transport  Transport  `toml:"transport"`
+	Timing     Timing     `toml:"timing"`
+	API        API        `toml:"api"`
+	Monitoring Monitoring `toml:"monitoring"`
+	Log        Log        `toml:"log"`
+	Runtime    Runtime    `toml:"runtime"`
 }
 
 // Storage configures the use of the disk.
@@ -60,7 +61,7 @@ type Timing struct {
 
 // API configures the HTTP server for terminals.
 type API struct {
-	ListenAddress      string   `toml:"listen_address" comment:"The HTTP address for terminals, probes and metrics."`
+	ListenAddress      string   `toml:"listen_address" comment:"The HTTP address for terminals and probes, and for metrics unless monitoring.listen_address is set."`
 	TLSCertificatePath string   `toml:"tls_certificate_path" comment:"PEM files. Set both to serve HTTPS instead of HTTP."`
 	TLSKeyPath         string   `toml:"tls_key_path"`
 	AllowedOrigins     []string `toml:"allowed_origins" comment:"Origins of browser terminals (CORS). '*' allows all, and [] none."`
@@ -74,6 +75,11 @@ type API struct {
 	MaxClientMemoryMiB int      `toml:"max_client_memory_mib" comment:"The estimated memory of the connections and open requests of one such client. It does not apply if client_share_percent is 100."`
 
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Reverse proxies, such as ['127.0.0.1/32']. Their requests count for the client in X-Forwarded-For."`
+}
+
+// Monitoring configures the HTTP server for operators.
+type Monitoring struct {
+	ListenAddress string `toml:"listen_address" comment:"A private address, such as 127.0.0.1:7402, that takes over /metrics and /v1/safe-to-stop from api.listen_address.\nIt also serves the status and the probes, without TLS or authentication. Empty disables it."`
 }
 
 // Log configures the log, which goes to stderr.
@@ -213,19 +219,31 @@ func (c *Config) Validate() error {
 	require(!isSamePort(c.API.ListenAddress, c.Transport.ListenAddress), "api.listen_address", c.API.ListenAddress, "another port than transport.listen_address")
 	require(!isSamePort(c.Runtime.PprofAddress, c.API.ListenAddress) && !isSamePort(c.Runtime.PprofAddress, c.Transport.ListenAddress),
 		"runtime.pprof_address", c.Runtime.PprofAddress, "another port than api.listen_address and transport.listen_address")
+	monitoringAddress := c.Monitoring.ListenAddress
+	require(monitoringAddress == "" || isHostPort(monitoringAddress), "monitoring.listen_address", monitoringAddress, "host:port")
+	for _, address := range []string{c.API.ListenAddress, c.Transport.ListenAddress, c.Runtime.PprofAddress} {
+		require(!isSamePort(monitoringAddress, address), "monitoring.listen_address", monitoringAddress, "another port than the listener at "+address)
+	}
 	return errors.Join(failures...)
 }
 
 // GetLocalURL returns the URL at which a process on the same machine reaches the API.
 func (a *API) GetLocalURL() string {
-	host, port, _ := net.SplitHostPort(a.ListenAddress) // Validate has checked the syntax.
+	if a.TLSCertificatePath != "" {
+		return "https://" + getLocalAddress(a.ListenAddress)
+	}
+	return "http://" + getLocalAddress(a.ListenAddress)
+}
+
+// GetLocalURL returns the URL at which a process on the same machine reaches ListenAddress, which must be set.
+func (m *Monitoring) GetLocalURL() string { return "http://" + getLocalAddress(m.ListenAddress) }
+
+func getLocalAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress) // Validate has checked the syntax.
 	if isWildcard(host) {
 		host = "127.0.0.1"
 	}
-	if a.TLSCertificatePath != "" {
-		return "https://" + net.JoinHostPort(host, port)
-	}
-	return "http://" + net.JoinHostPort(host, port)
+	return net.JoinHostPort(host, port)
 }
 
 func isHostPort(address string) bool {

@@ -8,6 +8,14 @@ import (
 	"testing"
 )
 
+func TestMonitoringListenerNeedsItsOwnPort(t *testing.T) {
+	for address, isValid := range map[string]bool{"": true, ":7402": true, ":7400": false, "7402": false} {
+		if _, err := Decode([]byte("monitoring.listen_address = '" + address + "'")); (err == nil) != isValid {
+			t.Errorf("monitoring.listen_address %q: error is %v", address, err)
+		}
+	}
+}
+
 func TestEncodedDefaultsDecodeToDefaults(t *testing.T) {
 	encoded, err := GetDefault().Encode()
 	if err != nil {

@@ -121,6 +121,14 @@ func (s *certificateStore) diagnoseExpiry(now time.Time, diagnosis api.Diagnosis
 		"this validator votes, but %s %s renew the file of api.tls_certificate_path, and send SIGHUP", name, cause)}
 }
 
+// findExpiryTime returns the time after which diagnoseExpiry reports chain as expired.
+func findExpiryTime(chain *tls.Certificate) time.Time {
+	if issuer := findInvalidIssuer(chain, chain.Leaf.NotAfter); issuer != nil && issuer.NotAfter.Before(chain.Leaf.NotAfter) {
+		return issuer.NotAfter
+	}
+	return chain.Leaf.NotAfter
+}
+
 func isValidAt(certificate *x509.Certificate, now time.Time) bool {
 	return !now.Before(certificate.NotBefore) && !now.After(certificate.NotAfter)
 }
@@ -134,7 +142,7 @@ func findInvalidIssuer(chain *tls.Certificate, now time.Time) (invalid *x509.Cer
 		case err != nil || !bytes.Equal(issuer.RawSubject, chain.Leaf.RawIssuer):
 		case isValidAt(issuer, now):
 			return nil
-		case !bytes.Equal(issuer.RawSubject, issuer.RawIssuer):
+		case !bytes.Equal(issuer.RawSubject, issuer.RawIssuer) && (invalid == nil || issuer.NotAfter.After(invalid.NotAfter)):
 			invalid = issuer
 		}
 	}

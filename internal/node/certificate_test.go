@@ -88,6 +88,7 @@ func TestDiagnosisCoversTheValidityOfTheCertificateAndItsIssuer(t *testing.T) {
 			diagnosis := store.diagnoseExpiry(now, api.Diagnosis{Fault: api.FaultNone})
 			require.Equal(t, test.expectedMessage != "", diagnosis.Code == "certificate_expired")
 			require.Contains(t, diagnosis.Message, test.expectedMessage)
+			require.Equal(t, strings.Contains(test.expectedMessage, "expired at"), findExpiryTime(store.current.Load()).Before(now))
 		})
 	}
 }

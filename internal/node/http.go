@@ -25,7 +25,7 @@ const (
 
 var errServerFailed = errors.New("HTTP server failed")
 
-// startServers starts the API and, if it is configured, pprof. A later failure of either is passed to fail.
+// startServers starts the API and, if they are configured, the monitoring listener and pprof. A later failure of one is passed to fail.
 func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err error) {
 	var handler http.Handler = n.server
 	if n.options.WrapHandler != nil {
@@ -40,21 +40,34 @@ func (n *node) startServers(fail context.CancelCauseFunc) (stop func(), err erro
 	stopReloading := certificates.reloadOnHangup()
 	stopServing := serveHTTP(n.server.NewHTTPServer(handler), listener, fail)
 	runningServer.Store(n.server)
-	stopAPI := func() { stopServing(); stopReloading(); runningServer.Store(nil) }
-	address := n.options.Config.Runtime.PprofAddress
-	if address == "" {
-		return stopAPI, nil
+	stop = func() { stopServing(); stopReloading(); runningServer.Store(nil) }
+	for _, optional := range []struct {
+		key, address string
+		newServer    func(net.Listener) (*http.Server, net.Listener)
+	}{
+		{"monitoring.listen_address", n.options.Config.Monitoring.ListenAddress, n.server.NewMonitoringServer},
+		{"runtime.pprof_address", n.options.Config.Runtime.PprofAddress, newPprofServer},
+	} {
+		if optional.address == "" {
+			continue
+		}
+		if listener, err = net.Listen("tcp", optional.address); err != nil {
+			stop()
+			return nil, explainListenError(optional.key, err)
+		}
+		server, limited := optional.newServer(listener)
+		stopEarlier, stopServer := stop, serveHTTP(server, limited, fail)
+		stop = func() { stopEarlier(); stopServer() }
 	}
-	if listener, err = net.Listen("tcp", address); err != nil {
-		stopAPI()
-		return nil, explainListenError("runtime.pprof_address", err)
-	}
+	return stop, nil
+}
+
+func newPprofServer(listener net.Listener) (*http.Server, net.Listener) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	stopPprof := serveHTTP(&http.Server{Handler: mux, ReadHeaderTimeout: pprofHeaderTimeout}, listener, fail)
-	return func() { stopAPI(); stopPprof() }, nil
+	return &http.Server{Handler: mux, ReadHeaderTimeout: pprofHeaderTimeout}, listener
 }
 
 func (n *node) listenForTerminals(certificates *certificateStore) (net.Listener, error) {

@@ -70,11 +70,17 @@ func (scrapeCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 	output := metricOutput(channel)
-	status, current := c.node.GetStatus(), c.node.health.status.Load()
+	status, current := c.node.server.GetDiagnosedStatus(), c.node.health.status.Load()
 	hasRegisterAccess := c.node.health.getRegisterFailure() == nil
 	output.addFlag("ready", "1 if the validator answers terminals.", current.IsReady && hasRegisterAccess)
 	output.addFlag("voting", "1 if the validator votes.", current.State == replica.StateVoting && hasRegisterAccess)
 	output.addFlag("stale", "1 if the disk is marked stale.", current.IsStale)
+	output.addGauge("fault_margin", "Further validators that can fail before checkpoints stop.", float64(status.Connectivity.FaultMargin))
+	output.addLabelledGauge("diagnosis", "1, with the current diagnosis as labels.", 1, prometheus.Labels{"fault": string(status.Diagnosis.Fault), "code": status.Diagnosis.Code})
+	output.addLabelledGauge("build_info", "1, with the versions as labels.", 1, prometheus.Labels{"version": GetBuildVersion(), "wire_version": strconv.Itoa(wire.Version)})
+	if certificates := c.node.health.certificates.Load(); certificates != nil && certificates.current.Load() != nil {
+		output.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the served TLS certificate or its issuer expires.", float64(findExpiryTime(certificates.current.Load()).Unix()))
+	}
 	output.addRegister(c.node.health, current.Checkpoint)
 	output.addGauge("checkpoint", "Number of the last applied checkpoint.", float64(current.Checkpoint))
 	output.addGauge("checkpoint_lag", "Agreed checkpoints that are not applied yet.", float64(max(current.HighestCertificate, current.Checkpoint)-current.Checkpoint))

@@ -180,6 +180,8 @@ func newNode(options Options, identity *Identity) (*node, error) {
 		Backend:        n,
 		Registry:       n.metrics.registry,
 		Logger:         n.logger,
+
+		HasMonitoringListener: options.Config.Monitoring.ListenAddress != "",
 	})
 	return n, nil
 }
