@@ -50,6 +50,7 @@ type datagramSocket struct {
 		time   unix.Timespec
 	}
 
+	neighbors    neighborFilter
 	writeHeaders [maxBatchDatagrams]multiMessageHeader
 	writeVectors [maxBatchDatagrams]unix.Iovec
 }
@@ -156,7 +157,15 @@ func (s *datagramSocket) getArrivalNanos() int64 { return s.arrival.time.Nano() 
 
 // writeBatch sends a prefix of at most maxBatchDatagrams datagrams. An error belongs to datagrams[sentCount].
 func (s *datagramSocket) writeBatch(datagrams []datagram) (sentCount int, err error) {
+	if s.checkNeighbors(); s.isUnresolved(datagrams[0].address) {
+		s.dropDatagram(datagrams[0].address)
+		return 0, unix.EHOSTUNREACH
+	}
 	for index, outbound := range datagrams {
+		if s.isUnresolved(outbound.address) {
+			datagrams = datagrams[:index]
+			break
+		}
 		s.writeVectors[index].Base = &outbound.data[0]
 		s.writeVectors[index].SetLen(len(outbound.data))
 		header := &s.writeHeaders[index].header
