@@ -45,6 +45,8 @@ type bufferedConnection struct {
 	reader *bufio.Reader
 	// Only with isHTTP2 are writes coalesced, because there Close never marks the end of a response.
 	isHTTP2 atomic.Bool
+	// isWritingUnbuffered is set during a write that has begun without isHTTP2.
+	isWritingUnbuffered atomic.Bool
 	// requestCount counts the running handlers.
 	requestCount atomic.Int64
 	memory       connectionMemory
@@ -161,6 +163,8 @@ func (c *bufferedConnection) SetWriteDeadline(deadline time.Time) error {
 // Write implements net.Conn.
 func (c *bufferedConnection) Write(data []byte) (int, error) {
 	if !c.isHTTP2.Load() {
+		c.isWritingUnbuffered.Store(true)
+		defer c.isWritingUnbuffered.Store(false)
 		return c.Conn.Write(data)
 	}
 	c.mutex.Lock()
@@ -198,9 +202,21 @@ func (c *bufferedConnection) writeDirectly(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// isOutputBlocked reports whether a write would wait for the client.
+func (c *bufferedConnection) isOutputBlocked() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.hasOutputCapacity() || c.isWritingUnbuffered.Load()
+}
+
+// hasOutputCapacity requires the mutex.
+func (c *bufferedConnection) hasOutputCapacity() bool {
+	return !c.isWritingDirectly && (c.writeError != nil || c.pending == nil || len(*c.pending) < maxPendingBytes)
+}
+
 // waitForOutputCapacity requires the mutex.
 func (c *bufferedConnection) waitForOutputCapacity() {
-	for c.isWritingDirectly || c.writeError == nil && c.pending != nil && len(*c.pending) >= maxPendingBytes {
+	for !c.hasOutputCapacity() {
 		c.flushed.Wait()
 	}
 }

@@ -89,13 +89,19 @@ func (l *Limiter) serveWithinMemoryLimit(writer http.ResponseWriter, request *ht
 		defer l.clientMemory.releaseBytes(open.memory.client, class, clientBytes)
 		isAdmitted = open.reserveBytes(requestBytes)
 	}
+	hasMemory := isAdmitted
 	if !isAdmitted {
-		if open.memory.limit = l.rejectionMemory; !open.reserveBytes(requestBytes) {
-			open.closeConnection() // The client does not read its rejections.
-		}
+		open.memory.limit = l.rejectionMemory
+		hasMemory = open.reserveBytes(requestBytes)
 	}
-	if open.connection != nil {
+	switch {
+	case open.connection == nil:
+	case hasMemory:
 		open.connection.dispatched.recordHandlerStart()
+	default:
+		// The server decodes a burst faster than it writes the rejections. This one stays in the dispatchBacklog, which pauses the decoding.
+		defer open.connection.dispatched.recordHandlerStart()
+		open.closeIfUnread()
 	}
 	if isAdmitted {
 		l.config.ServeAdmitted(open, request.WithContext(context.WithValue(ctx, openRequestKey{}, open)))
@@ -105,7 +111,7 @@ func (l *Limiter) serveWithinMemoryLimit(writer http.ResponseWriter, request *ht
 		writer.Header().Set("Connection", "close") // The server would otherwise wait for the request body.
 	}
 	// A body could wait for the client's flow control window, behind the other bodies of this connection.
-	l.config.RejectRequest(open, request, open.connection == nil || len(open.connection.writePermits) == 0)
+	l.config.RejectRequest(open, request, open.connection == nil || (hasMemory && len(open.connection.writePermits) == 0))
 }
 
 // getOpenRequest requires the context of a request that has passed ServeHTTP.
@@ -198,6 +204,21 @@ func (r *openRequest) abortRequest() {
 	_ = controller.SetWriteDeadline(past)
 	_ = controller.SetReadDeadline(past)
 	r.cancel(nil)
+}
+
+// closeIfUnread checks after each abortTimeout, until the request ends, that the client reads its responses.
+func (r *openRequest) closeIfUnread() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFinished {
+		return
+	}
+	r.abortTimer = time.AfterFunc(abortTimeout, func() {
+		if r.connection.isOutputBlocked() {
+			r.closeConnection()
+		}
+		r.closeIfUnread()
+	})
 }
 
 // closeConnection spares the connection of a trusted proxy, which carries the requests of other clients too.
