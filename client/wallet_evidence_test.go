@@ -219,3 +219,24 @@ func TestVoidOfARenewedRequestCountsOnce(t *testing.T) {
 		requireSend(t, f.reopenWallet(t, wallet, f.serveHonestly), newRequest(1, 2), "final", 3)
 	})
 }
+
+func TestDailyRepeatOfATopUpIsPaidOnceFor31Days(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, topUp := f.openWallet(t, getWalletPath(t), f.serveHonestly), newRequest(5000, 1)
+		requirePaid(t, wallet, topUp, false)
+		for day := range byte(31) {
+			time.Sleep(24 * time.Hour)
+			gateway := f.forgetSpentCoins()
+			wallet = f.reopenWallet(t, wallet, func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set("Date", time.Now().UTC().Format(http.TimeFormat))
+				gateway(writer, request)
+			})
+			requirePaid(t, wallet, newRequest(1, 2+day), false)
+			wallet.running.Wait()
+			require.NotZero(t, wallet.computeRetentionCutoff())
+			require.NoError(t, wallet.rewriteLog())
+			requirePaid(t, wallet, topUp, true)
+		}
+		f.requireDebit(t, 5031)
+	})
+}

@@ -61,3 +61,42 @@ Of eleven deleted wallet tests that were read, three had a promise that stands a
 | `TestPendingPaymentHidesNoPaymentOfAnotherFile` | The same name. Its case with `KeepSigned` fails (KB446) |
 | `TestExpiredCoinsHideNoSecondFile` | The same name; passes |
 | `TestOneGatewayCannotMakeAWalletDiscardAnUnspentPayment` | `TestClaimedSequenceNumberDiscardsNoPayment`; passes |
+
+## Second check
+
+Another model that wrote none of the code repeated the check after the fixes of 1bff9ff, so these verdicts are model-labelled too. It used five validator processes on loopback, on 4 shared cores, and judged no latency.
+The control was the commands of 583932b at the same validators. To exceed the retention, each validator in turn synced from an image.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| A top-up is paid once for 31 days | Repeats beyond the retention, also with `--confirm-unpaid` and from a file of 583932b. In virtual time, 31 daily repeats with a rewrite before each | Holds |
+| A daily fare needs no confirmation | Fares from `Sign`, with ranged purchases between them | **Fails** (KB540) |
+| No claim does lasting harm | A false decline, then `Resume` or the expiry | Holds. Until then it also blocks a ranged `Send`. A ranged `Sign` takes the coin, which refuses the declined payment |
+| | A false `forgotten` | **Fails** (KB541) |
+| | A false `final` of a trusted gateway | Holds if a verifying `Send` precedes the expiry. Otherwise it **fails** (KB542) |
+| An abandoned sale is not charged | `Resume` after a failed cancellation (KB441) | Holds |
+| | A `last_epoch` 270 or 296 epochs ahead | **Fails** (KB543). Purchases go on (KB443), except for an exact one at 270 |
+| A second file pays no exact request again | The three reproductions of KB440 and KB446 | Holds |
+| A receipt with a zero signature proves no less | Nine changed values, a wrong signature, the fields of the duplicate, and another payer of the request | Holds: the ID covers every other field, and the parser rejects a void's amount of 0 |
+| The examples of the integration guide work | The Go and TypeScript ones in new projects, the request and the statement | Holds |
+
+Not tried on processes: KB442, KB445, and a wallet that lists an archive.
+
+| Bug | Observed | Cause | Proposed fix, not built |
+|---|---|---|---|
+| KB540 | The second fare gets `confirmation_required`, as do an offline fare and a short exact `Send`. 583932b pays all three. An abandoned ranged sale that spent no coin has the same effect on a fare | `discardEntry` sets `DiscardedAtMillis`, and each forgotten fare renews it | Delete that counter and `isShortSale` |
+| KB541 | The same after one false claim while two gateways were down. 583932b recovers at honest gateways | The claim discards the payment, and its verified outcome does not clear the counter | The same |
+| KB542 | Later payments wait behind the unspent coin, even after the wallet has verified the refusal. 583932b does too | `recordOutcome` counts an unverified outcome in `SpentCount`, which never decreases | Count it in `AssumedCount`, which a certified account resets, and fetch that account before a verifying ranged purchase too |
+| KB543 | The shop charged 80.00 after later purchases with a connection. At 296, the file then took that coin for another file's | No void applies yet, and no new payment can replace it | With a connection, verify a checkpoint before signing if the last known epoch and the elapsed time cannot justify `last_epoch`. Offline, it is a case of KB10 |
+
+**On KB540.** The confirmation is meant for a file that has skipped coins, and this file has signed a payment for every spent coin. A rider who must confirm daily will always confirm, which also disables the check for real skips.
+The first check proposed this rule, and underestimated its cost. Deleting it reopens one case of KB9: a second file spends the coin of an abandoned sale, and the first gets that request beyond the retention, without an archive.
+583932b has that gap too, and it needs two files, whereas KB540 needs only ordinary use.
+
+| Changed test | Verdict |
+|---|---|
+| `TestOneFalseDeclineDoesNotMakeTheNextPurchaseCancel`, `TestNextPurchaseDoesNotChargeADeclinedPaymentWithoutAnOutcome` | As strict on charges. They give up progress without the caller, as the manual says |
+| `TestWalletKeepsCoinOfUnknownPayment` | As strict |
+| `TestWalletFilesOfReleasesOpenWhole` | As strict on the data, and it also forbids submitting a verified record. A repeat from a file of version 1 now needs a connection |
+| `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries` | **Weaker:** its confirmation hides KB540 |
+| `checkRecovery` of `TestModel`, which the author's list omits | **Weaker:** it confirms for a single file too, and the new assertion against that excludes the runs in which outcomes are forgotten |
