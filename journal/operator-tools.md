@@ -29,7 +29,10 @@ The threshold is n - f, not the quorum: at 2,000 validators the rounds stall lon
 | 500 | 7.7 to 9.0 ms | 1,641 |
 | A million draws | 45 ms | 15 |
 
-Two limits remain. Above 128 validators a reply is only as fresh as the probes, which visit five peers a second. And no network of that size has run a survey on real processes.
+An idle devnet of 130 processes on four cores, which requires 105, answered yes in 40 and 110 ms. It answered yes right after 24 were killed, and no right after the 25th, in 2.3 to 3.3 s.
+With the periodic survey, an idle validator of 20 used 1.14, 1.28 and 1.22% of a core, against 1.19, 1.17 and 1.07% in alternating runs without it. The load average was about 200.
+
+Two limits remain. Above 128 validators a reply is only as fresh as the probes, which visit five peers a second. And 2,000 validators have run a survey only inside one test process.
 
 ## A slow disk
 
