@@ -116,3 +116,50 @@ a p99 of 371, 380, 367, 446 and 385 ms, in the order of the table, and every val
 `encoding/json` read only 100 bytes of each response, but its call stack made every request's goroutine grow. The SDK now parses the usual form directly. Against 6 validators at
 4,000/s, both versions at once, the generator took 149, 161 and 177 us per payment before, and 140, 154 and 168 after. Nothing else in the profile was an easy gain: socket writes
 and the scheduler take a quarter, the Merkle paths 7%, and allocation 12%.
+
+## Event loops for plain submissions
+
+**Problem.** `voltra-lab bench --validators 5 --wallets 2000000 --rate 45000 --timeout 8s` finalized under 3%, with a third or more of the cores idle and a lag of 4 to 8 s.
+So it measured the generator. All figures here are from real processes on 32 otherwise idle AMD EPYC cores with AVX2, continental, with 1,472-byte datagrams, in three alternating runs.
+
+| Generator | Final of 449,588 | Lag p99, ms | CPU per payment, us |
+|---|---|---|---|
+| 583932b | 3,373; 0; 12,429 | 7,748; 5,239; 4,364 | 297, 391, 383 |
+| 1707332: the heap is committed in huge pages before the load | 11,501; 0; 44,361 | 5,348; 4,549; 3,791 | 432, 418, 358 |
+| 1707332, second series | 80; 0; 56,311 | 7,605; 4,976; 3,946 | 310, 421, 345 |
+| **c5a5c14: event loops** | 305,102; 449,588; 252,016 | 11; 6; 6 | 153, 90, 162 |
+
+**Wrong guess: page faults.** A quarter of the first profile was the first touch of new memory. Committing the heap removed most of that, and its lag stayed within the old range. Only the first run on a
+new virtual machine has such slow faults. The code stays because a fleet's machines are always new, but no gain is established for it.
+
+The cause was the size of an overload: two goroutines, three timers and two contexts for each of 250,000 payments in flight. The dispatcher and the transport's tick loop each needed under a sixth of a core,
+so we infer that they waited behind the other goroutines. That cap on the payments in flight also gives a lag of 2.4 s by itself once all of them time out.
+
+Now the tick loop of a transport drives `failover.Attempt` for 500 terminals, and a fixed pool verifies the attestations. A payment in flight has no goroutine, so the cap is 2 million.
+The first section rejected this because it would not measure the SDK. At 20,000/s both give the same latency, so it does:
+
+| Generator | p50 / p99, ms | Requests per payment | CPU per payment, us |
+|---|---|---|---|
+| SDK | 278 / 315, 276 / 314, 277 / 317 | 1.06 | 129, 114, 116 |
+| Event loops | 277 / 314, 275 / 311, 276 / 314 | 1.06 | 88, 82, 83 |
+
+About 7 us of that gain is signing with AVX2, below. The validators are now the limit at 45,000/s. In one run they had a p99 of 440 ms. In the other two they answered 429, 17% and 20% of the entries were duplicates,
+and the goodput fell below 20,000/s.
+
+Tills and traces still use the SDK, because a copy of its wait would drift from it. A checkout of c5a5c14 made 8.2 requests and cost 520 to 582 us at 5,000/s, with a lag of 3 ms. It was not measured in an overload.
+
+**Not built.** Against 2,000 mock validators with AVX2 (`-bench Generator/rate=2500 -sdk -mock-validators 2000`), a payment cost 643 us, half of it in the attestations' signatures. The lab knows the validators'
+seeds, so it could check a signature with two hashes. That needs a hook in the SDK's trust anchor, and would save about ten load hosts of 260 machines.
+
+## Preparing a fleet
+
+`fleet prepare` took 2 minutes on machines without AVX-512 IFMA, because only that had the vector path for deriving test wallets. The AVX2 kernels lacked only SHA-512, which the standard library now supplies.
+A block of 64 keys also shares one inversion. The least of 40 runs of `go test ./internal/edverify -run - -bench 'ConvertPublicSeeds/default|Sign128/vector' -cpu 1` on Zen 5, in microseconds:
+
+| | Key, before | Key, after | Signature, before | Signature, after |
+|---|---|---|---|---|
+| AVX2, with both changes | 9.6 | 4.1 | 11.9 | 5.3 |
+| IFMA, which gains only the shared inversion | 0.94 | 0.65 | 1.8 | 1.5 |
+
+With 40 million wallets on 8 idle cores with AVX2, `prepare` fell from 76.5, 68.8 and 67.5 s to 25.4, 25.4 and 26.2 s, in alternating runs. Nearly all of the rest is 31 point additions for each key.
+A table of 16-bit windows would halve them, but takes 168 MB; it was not tried.

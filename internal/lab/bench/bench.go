@@ -59,7 +59,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Directory, "dir", o.Directory, "keep the validators' logs and data in this new or empty `DIR`")
 	flags.StringVar(&o.ProfilePath, "cpu-profile", o.ProfilePath, "write a CPU profile of one honest validator to `FILE`, and its heap profile to FILE.heap")
 	flags.StringVar(&o.GeneratorProfilePath, "generator-profile", o.GeneratorProfilePath, "write the same profiles of the load generator to `FILE`")
-	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it costs several times the CPU")
+	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it falls behind in an overload")
 	flags.StringSliceVar(&o.EtcdEndpoints, "etcd", o.EtcdEndpoints, "give each validator a fencing register in the etcd cluster at these `URLs`")
 	flags.IntVar(&o.AuditLimit, "audit-limit", o.AuditLimit, "ordinary final payments to look up after the run; more are sampled")
 }

@@ -1,5 +1,6 @@
 // Package processor gives the simulator processor time. A Meter counts a validator's work in units, Costs converts
 // units to time, and a Host shares its cores between threads. No result depends on a real clock, except those of a Regression.
+// journal/processor-model.md has the calibration.
 package processor
 
 import (

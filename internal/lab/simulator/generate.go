@@ -10,7 +10,10 @@ import (
 )
 
 // MixedRangedPercent and MixedRepeatPercent give a workload with both payment versions, repeats and second devices.
-const MixedRangedPercent, MixedRepeatPercent = 60, 50
+const (
+	MixedRangedPercent = 60
+	MixedRepeatPercent = 50
+)
 
 // GenerateFaults returns count faults that config.Seed determines, spread over config.Seconds.
 // Any number of validators can crash or be cut off. A lost or rolled-back disk can count toward the

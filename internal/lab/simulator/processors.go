@@ -24,7 +24,7 @@ const (
 	maxRoundInterval  = 300 * time.Millisecond
 )
 
-// ProcessorModel describes the processors of the shared machines.
+// ProcessorModel describes the processors of the shared machines. journal/processor-model.md has the calibration.
 type ProcessorModel struct {
 	// Costs is NoProcessor or an argument of processor.LoadCosts.
 	Costs string
@@ -38,7 +38,7 @@ type ProcessorModel struct {
 
 // GetDefaultProcessorModel returns no costs, on the machines of GetDefaultMachineModel.
 func GetDefaultProcessorModel() ProcessorModel {
-	return ProcessorModel{Costs: NoProcessor, CoreCount: 6, Slowdown: 1.6, SlowdownSigma: 0.3}
+	return ProcessorModel{Costs: NoProcessor, CoreCount: 6, Slowdown: 1.5, SlowdownSigma: 0.3}
 }
 
 // loadCosts returns nil for NoProcessor.
