@@ -53,8 +53,8 @@ func (w *Wallet) collectAccountClaims(ctx context.Context) (read walletstate.Acc
 	return read
 }
 
-// proveAccount returns the newest verified account once its next sequence number is at least minSequence, or when ctx ends.
-func (w *Wallet) proveAccount(ctx context.Context, minSequence uint64) (proven walletstate.AccountProofEnded) {
+// proveAccount returns the newest verified account once it has reached task.MinSequence and task.MinCheckpoint, or when ctx ends.
+func (w *Wallet) proveAccount(ctx context.Context, task *walletstate.Task) (proven walletstate.AccountProofEnded) {
 	c := w.config.Client
 	for ; ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		account, err := c.GetCertifiedAccount(ctx, w.config.Key.GetAddress(), proven.Checkpoint+1)
@@ -64,7 +64,7 @@ func (w *Wallet) proveAccount(ctx context.Context, minSequence uint64) (proven w
 		proven = walletstate.AccountProofEnded{
 			NextSequence: account.NextSequence, Checkpoint: account.Checkpoint.Number, IsCurrent: account.hasCurrentCheckpoint,
 		}
-		if proven.NextSequence >= minSequence {
+		if proven.NextSequence >= task.MinSequence && proven.Checkpoint >= task.MinCheckpoint {
 			break
 		}
 	}

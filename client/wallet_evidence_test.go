@@ -78,14 +78,15 @@ func TestVoidOfTwoSignaturesOfOneRequestCountsOnce(t *testing.T) {
 func TestDistantLastEpochBlocksNoExactPayment(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		// Validators keep the void of such a payment pending, also after its expiry.
-		wallet := f.openUsedWallet(t, routeRequests("/voids", func(writer http.ResponseWriter, request *http.Request) {
+		gateway := routeRequests("/voids", func(writer http.ResponseWriter, request *http.Request) {
 			signed, _ := readPayment(request)
 			writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: signed.ComputeID(f.GetID())})
-		}, f.serveHonestly))
-		distant := newRangedRequest(350, 1)
+		}, f.serveHonestly)
+		wallet, distant := f.openUsedWallet(t, serveBadGateway), newRangedRequest(350, 1)
 		distant.LastEpoch = 99999999
 		signed := requireSign(t, wallet, distant, 1)
 		time.Sleep(time.Hour)
+		wallet = f.reopenWallet(t, wallet, gateway)
 		requireSend(t, wallet, newRequest(1, 2), "final", 1)
 		wallet, start := f.reopenWallet(t, wallet, routeRequests("/voids", serveNothing, f.serveHonestly)), time.Now()
 		requireSend(t, wallet, newRequest(1, 3), "final", 2)

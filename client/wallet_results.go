@@ -79,6 +79,8 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 		return &DeclinedError{Code: CodeConfirmationRequired, Detail: "the account can have payments that this wallet file lacks, and the request has no last_epoch, so the ledger would not detect a second payment of it"}
 	case walletstate.FailureOutcomeUnknown:
 		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it has expired or is being cancelled, and its refusal is not verified yet")}
+	case walletstate.FailureDistantLastEpoch:
+		return fmt.Errorf("no payment was signed: last_epoch of the request is over %d epochs after the current checkpoint, so the payment could not be cancelled", payment.MaxLifetimeEpochs)
 	case walletstate.FailureFull:
 		return fmt.Errorf("%w: %d payments are pending", ErrWalletFull, walletstate.MaxPendingCount)
 	case walletstate.FailureNotPending:

@@ -18,7 +18,7 @@ func (w *Wallet) runBackgroundTask(task *walletstate.Task) {
 	case walletstate.TaskReadAccount:
 		w.endTask(w.readAccount(ctx))
 	case walletstate.TaskProveAccount:
-		w.endTask(w.proveAccount(ctx, task.MinSequence))
+		w.endTask(w.proveAccount(ctx, task))
 	default:
 		if settlement := w.runPaymentTask(ctx, task); task.IsReported && w.config.OnSettle != nil && settlement.Result.Status != payment.StatusPending {
 			w.config.OnSettle(settlement)

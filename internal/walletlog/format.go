@@ -3,7 +3,7 @@ package walletlog
 // The log is a header followed by writes. Each part ends with its big-endian CRC-32C. docs/formats/payment.md has the fields.
 //
 //	header: "voltra/wallet/4\n" | network_id 32 | payer 32 | index_generation u64 | synced_size u64 | crc
-//	write:  record length u16 | 8 counters u64 | record, or nothing | crc
+//	write:  record length u16 | 9 counters u64 | record, or nothing | crc
 //	record: 0x80 + state u8 | payment | signature 64 | handed_over_at u64 | epoch u64 | paid_at u64 | reason u8 | flags u8
 //
 // The header is updated in place, which is atomic within one sector. synced_size is written after the
@@ -27,7 +27,7 @@ const (
 	ownerSize      = 32 + 32
 	headerSize     = len(magic) + ownerSize + 8 + 8 + crc32.Size
 	// writePrefixSize is the number of bytes before the record of a write.
-	writePrefixSize = 2 + 8*8
+	writePrefixSize = 2 + 9*8
 	// recordSuffixSize is the number of bytes after the payment of a record.
 	recordSuffixSize = len(payment.Signature{}) + 3*8 + 2
 	// recordMarker tells a record from one of an earlier version, which the index can hold too.
@@ -123,7 +123,7 @@ func appendWrite(buffer []byte, write *walletstate.Write) []byte {
 	buffer = append(buffer, 0, 0)
 	for _, value := range [...]uint64{
 		counters.SpentCount, counters.BaseCount, counters.ExplainedCount, counters.ProvenCheckpoint, uint64(counters.SkippedAtMillis), counters.AssumedCount, counters.HighestEpoch,
-		uint64(counters.DiscardedAtMillis),
+		counters.TrustedSpendCount, counters.TrustedCheckpointCount,
 	} {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
@@ -151,7 +151,7 @@ func decodeWrite(encoded []byte) (write walletstate.Write, size int) {
 	write.Counters = walletstate.Counters{
 		SpentCount: readCounter(0), BaseCount: readCounter(1), ExplainedCount: readCounter(2),
 		ProvenCheckpoint: readCounter(3), SkippedAtMillis: int64(readCounter(4)), AssumedCount: readCounter(5), HighestEpoch: readCounter(6),
-		DiscardedAtMillis: int64(readCounter(7)),
+		TrustedSpendCount: readCounter(7), TrustedCheckpointCount: readCounter(8),
 	}
 	return write, recordEnd + crc32.Size
 }

@@ -17,7 +17,7 @@ import (
 var (
 	network  = payment.NetworkID{1}
 	payer    = payment.Address{2}
-	counters = walletstate.Counters{SpentCount: 5, BaseCount: 4, ExplainedCount: 3, ProvenCheckpoint: 2, SkippedAtMillis: 1, AssumedCount: 6, HighestEpoch: 7}
+	counters = walletstate.Counters{SpentCount: 5, BaseCount: 4, ExplainedCount: 3, ProvenCheckpoint: 2, SkippedAtMillis: 1, AssumedCount: 6, HighestEpoch: 7, TrustedSpendCount: 8, TrustedCheckpointCount: 9}
 	// writeSize is that of each of records, and startSize that of a file without them.
 	writeSize, startSize = len(appendWrite(nil, newWrite(records[0]))), headerSize + len(appendWrite(nil, &walletstate.Write{}))
 	records              = []walletstate.Record{

@@ -19,6 +19,8 @@ type accountQueries struct {
 	latestRead           AccountReadEnded
 	// readDueTime is when the sequence number is too old for an exact payment from Send.
 	readDueTime time.Time
+	// currentProofCount counts the proofs with AccountProofEnded.IsCurrent.
+	currentProofCount int
 }
 
 func (m *Machine) startAccountRead() {
@@ -36,9 +38,13 @@ func (e AccountReadEnded) applyTo(m *Machine) {
 }
 
 func (m *Machine) startAccountProof(minSequence uint64, timeout time.Duration) {
+	m.startProofTask(Task{Timeout: timeout, MinSequence: minSequence})
+}
+
+func (m *Machine) startProofTask(task Task) {
 	if !m.account.isProving {
-		m.account.isProving = true
-		m.actions.Tasks = append(m.actions.Tasks, Task{Kind: TaskProveAccount, Timeout: timeout, MinSequence: minSequence})
+		m.account.isProving, task.Kind = true, TaskProveAccount
+		m.actions.Tasks = append(m.actions.Tasks, task)
 	}
 }
 
@@ -76,10 +82,12 @@ func (e AccountProofEnded) applyTo(m *Machine) {
 	c.raiseSpentCount(e.NextSequence)
 	c.ProvenCheckpoint = max(c.ProvenCheckpoint, e.Checkpoint)
 	if e.IsCurrent {
+		m.account.currentProofCount++
 		m.markPremature(e.Checkpoint)
 	}
-	if m.discardForgotten(); e.Checkpoint > 0 {
+	if m.discardForgotten(); e.Checkpoint > 0 && c.AssumedCount > 0 {
 		c.AssumedCount = 0
+		m.fillGaps()
 	}
 	if e.Checkpoint > 0 && e.Checkpoint >= max(c.HighestEpoch, c.ProvenCheckpoint) { // The account reflects every resolved payment.
 		c.ExplainedCount = min(c.ExplainedCount, c.SpentCount)

@@ -67,6 +67,7 @@ func (m *Machine) resolveCoins() {
 			m.startBackgroundTask(open, m.chooseBackgroundTask(open))
 		}
 	}
+	m.proveAssumedCoins()
 	m.fillGaps()
 }
 

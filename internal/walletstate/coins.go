@@ -130,7 +130,6 @@ func (m *Machine) discardEntry(closed *entry) {
 	}
 	if !m.isStillPremature(closed) {
 		m.counters.ExplainedCount++
-		m.counters.DiscardedAtMillis = max(m.counters.DiscardedAtMillis, m.now.UnixMilli(), 1)
 	}
 	m.storeRecord(closed, record)
 }

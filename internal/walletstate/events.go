@@ -131,8 +131,8 @@ type Task struct {
 	IsExpired bool
 	// IsReported means that the user is to be notified of the outcome.
 	IsReported bool
-	// MinSequence is the next sequence number for which TaskProveAccount waits.
-	MinSequence uint64
+	// MinSequence and MinCheckpoint are the next sequence number and the checkpoint for which TaskProveAccount waits.
+	MinSequence, MinCheckpoint uint64
 }
 
 // Reply is the state of a call.
@@ -166,6 +166,7 @@ const (
 	FailureEarlierUnknown     // An earlier payment has no outcome, so another file can have spent its coin on this request.
 	FailureUnconfirmed        // The purchase needs StartPurchase.IsConfirmedUnpaid.
 	FailureOutcomeUnknown     // The payment of the request is unusable for a shop, and not verified as refused.
+	FailureDistantLastEpoch   // No void could cancel the payment yet.
 	FailureFull
 	FailureNotPending
 	FailureStillPayable

@@ -62,6 +62,9 @@ type Machine struct {
 
 // New returns the Machine of a wallet file.
 func New(config Config, content Content) *Machine {
+	if !config.TrustsGateways {
+		content.withdrawTrust()
+	}
 	m := &Machine{
 		config: config, counters: content.Counters, storedCounters: content.Counters,
 		unattended: map[*entry]struct{}{}, sales: map[SaleKey]*entry{}, calls: map[CallID]call{}, tasks: map[TaskID]runningTask{},
@@ -90,6 +93,9 @@ func (m *Machine) Step(now time.Time, event Event) Actions {
 func (WriteFailed) applyTo(m *Machine) { m.hasWriteFailed = true }
 
 func (m *Machine) addWrite(record Record) {
+	if m.config.TrustsGateways {
+		m.counters.recordTrust(m.storedCounters)
+	}
 	m.actions.Writes, m.storedCounters = append(m.actions.Writes, Write{m.counters, record}), m.counters
 }
 

@@ -40,6 +40,8 @@ type modelDevice struct {
 	heldTasks    []Task // An honest gateway holds these background submissions until the next spend, or until no call runs.
 	calls        []modelCall
 	lastReply    Reply
+	// trustsGateways applies from the next openFile on. forgesFinal makes the gateway drop the next submission of a call, and report it as final.
+	trustsGateways, forgesFinal bool
 	// cancelledAt and declinedAt hold the length of the file at a cancellation and at a decline, until the caller asks for the payment.
 	cancelledAt, declinedAt map[payment.Payment]int
 }
@@ -87,7 +89,7 @@ func (m *model) openFile(device *modelDevice, keepsSigned bool) {
 			content.Records = append(content.Records, write.Record)
 		}
 	}
-	device.machine = New(Config{Network: network, Key: payerKey, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned}, content)
+	device.machine = New(Config{Network: network, Key: payerKey, Retention: 31 * 24 * time.Hour, KeepSigned: keepsSigned, TrustsGateways: device.trustsGateways}, content)
 	device.tasks, device.heldTasks, device.calls = nil, nil, nil
 	m.t.Logf("device %d: open, KeepSigned %v, %+v", slices.Index(m.devices, device), keepsSigned, content.Counters)
 }
@@ -108,12 +110,13 @@ func (m *model) rewriteFile(device *modelDevice) {
 
 func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 	previous, running := device.machine.counters, maps.Clone(device.machine.tasks)
+	pending := device.machine.ListPending()
 	actions := device.machine.Step(m.now, event)
 	counters := device.machine.counters
 	if testing.Verbose() {
 		m.t.Logf("%v device %d: %T%.150s: %+v, ledger %d, reply %v/%d", m.now.Sub(startTime), slices.Index(m.devices, device), event, fmt.Sprint(event), counters, len(m.spends), actions.Reply.IsDone, actions.Reply.Failure)
 	}
-	require.LessOrEqual(m.t, counters.SpentCount, uint64(len(m.spends)), "SpentCount is no lower bound")
+	require.LessOrEqual(m.t, counters.SpentCount-counters.TrustedSpendCount, uint64(len(m.spends)), "SpentCount is no lower bound")
 	require.GreaterOrEqual(m.t, counters.SpentCount, previous.SpentCount)
 	require.True(m.t, m.deviceCount > 1 || counters.SkippedAtMillis == 0, "the only file assumes a second one")
 	device.file.writes = append(device.file.writes, actions.Writes...)
@@ -121,6 +124,10 @@ func (m *model) applyEvent(device *modelDevice, event Event) Actions {
 		device.declinedAt[running[ended.Task].entry.Signed.Payment] = len(device.file.writes)
 	}
 	m.checkIntent(device, actions.Tasks)
+	if record := actions.Reply.Record; !m.hasFaults && record.State == StatePending && record.isHandedOver() &&
+		!slices.ContainsFunc(pending, func(earlier Record) bool { return earlier.Signed == record.Signed }) {
+		require.LessOrEqual(m.t, record.Signed.LastEpoch, m.getEpoch()+payment.MaxLifetimeEpochs, "a shop gets a new payment that no void can cancel")
+	}
 	for _, task := range actions.Tasks {
 		require.True(m.t, task.Kind != TaskCancel || m.mayCancel[task.Signed.Payment], "a payment is cancelled without the payer's intent")
 		isBackgroundSubmission := task.Kind == TaskSubmit && task.Call == 0
@@ -153,15 +160,14 @@ func (m *model) applyCallEvent(device *modelDevice, running modelCall, event Eve
 		return
 	}
 	device.lastReply, device.calls = reply, slices.DeleteFunc(device.calls, func(other modelCall) bool { return other == running })
-	hasPremature := slices.ContainsFunc(device.machine.ListPending(), func(record Record) bool { return record.IsPremature }) // Its void can be replayed later.
-	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1 && !m.hasFaults && !hasPremature, "the only file needs a confirmation")
+	require.False(m.t, reply.Failure == FailureUnconfirmed && m.deviceCount == 1, "the only file needs a confirmation")
 	if running.purchase == nil || reply.Failure != FailureNone {
 		return
 	}
 	fields := reply.Record.Signed.Payment
 	require.Equal(m.t, GetSaleKey(running.purchase.Request), reply.Record.GetSaleKey())
 	if status, _ := m.getStatus(fields); reply.Record.GetStatus() != payment.StatusPending {
-		require.Equal(m.t, status, reply.Record.GetStatus())
+		require.True(m.t, status == reply.Record.GetStatus() || device.trustsGateways, "the reply has status %v, expected %v", reply.Record.GetStatus(), status)
 	} else if running.purchase.IsHandOver {
 		m.disclosed, device.file.syncedCount = append(m.disclosed, fields), len(device.file.writes)
 		m.mayCancel[fields] = m.mayCancel[fields] || reply.Record.State == StatePending
@@ -181,7 +187,7 @@ func (m *model) newRequest(amount uint64, isRanged bool) payment.Request {
 	request := payment.Request{Payee: payment.Address{byte(len(m.requests))}, Amount: amount, Reference: payment.Reference{1, byte(len(m.requests))}}
 	request.ExpiresAt = chooseElement(m.random, 0, uint64(m.now.Add(24*time.Hour).Unix()))
 	if isRanged {
-		request.ExpiresAt, request.LastEpoch = uint64(m.now.Add(5*time.Minute).Unix()), m.getEpoch()+chooseElement[uint64](m.random, 100, 100, 250, 250, 250, 2000, 1<<40)
+		request.ExpiresAt, request.LastEpoch = uint64(m.now.Add(5*time.Minute).Unix()), m.getEpoch()+chooseElement[uint64](m.random, 100, 100, 250, 250, 254, 296, 2000, 1<<40)
 		request.Reference = chooseElement(m.random, request.Reference, request.Reference, payment.Reference{})
 	}
 	m.requests = append(m.requests, request)
@@ -253,7 +259,7 @@ func (m *model) runAccountTask(task Task) Event {
 		return chooseElement(m.random, AccountProofEnded{}, m.proveAccount(1+m.random.Uint64N(m.getEpoch()-1)))
 	}
 	for range 2 {
-		if m.proveAccount(m.getEpoch()-2).NextSequence < task.MinSequence {
+		if m.proveAccount(m.getEpoch()-2).NextSequence < task.MinSequence || m.getEpoch()-2 < task.MinCheckpoint {
 			m.now = m.now.Add(epochDuration)
 		}
 	}
@@ -303,6 +309,9 @@ func (m *model) runTask(device *modelDevice) {
 		if task.Kind >= TaskReadAccount {
 			writes := m.applyEvent(device, m.runAccountTask(task)).Writes
 			require.True(m.t, task.Kind != TaskReadAccount || len(writes) == 0, "an account read changes the file")
+		} else if device.forgesFinal && task.Call != 0 {
+			device.forgesFinal = false
+			m.endPaymentTask(device, PaymentTaskEnded{Task: task.ID, Status: payment.StatusFinal, Epoch: m.getEpoch()})
 		} else if ended := m.runPaymentTask(task); !m.hasFaults && ended.Status == payment.StatusPending && task.Kind == TaskSubmit && task.Call == 0 && len(device.calls) > 0 {
 			device.heldTasks = append(device.heldTasks, task)
 		} else {
@@ -379,21 +388,45 @@ func (m *model) checkLedger() {
 	}
 }
 
+// awaitNearEpochs waits while a pending payment is too early for the ledger, by less than a checkpoint can show (KB545).
+func (m *model) awaitNearEpochs(device *modelDevice) {
+	for slices.ContainsFunc(device.machine.ListPending(), func(record Record) bool {
+		return record.Signed.LastEpoch > m.getEpoch()+payment.MaxLifetimeEpochs && !record.isPrematureAt(m.getEpoch())
+	}) {
+		m.now = m.now.Add(epochDuration)
+	}
+}
+
 // checkRecovery requires that honest gateways let the wallet pay again from any state.
 func (m *model) checkRecovery(device *modelDevice) {
 	m.openFile(device, false)
-	if slices.ContainsFunc(device.machine.ListPending(), func(record Record) bool { return record.IsSuspended }) {
-		m.startResumption(device)
-		m.runUntilIdle(device)
-	}
 	for _, isRanged := range []bool{m.random.IntN(2) == 0, true, false} {
+		m.awaitNearEpochs(device)
 		request := m.newRequest(2, isRanged)
 		request.LastEpoch = min(request.LastEpoch, m.getEpoch()+250)
-		m.startPurchase(device, StartPurchase{Request: request, IsConfirmedUnpaid: !isRanged})
-		m.runUntilIdle(device)
+		purchase := StartPurchase{Request: request, IsConfirmedUnpaid: m.deviceCount > 1 && !isRanged}
+		m.startPurchase(device, purchase)
+		if m.runUntilIdle(device); device.lastReply.Failure == FailureEarlierKept && device.lastReply.Record.IsSuspended { // KB544
+			m.startResumption(device)
+			m.runUntilIdle(device)
+			m.startPurchase(device, purchase)
+			m.runUntilIdle(device)
+		}
 		require.Equal(m.t, FailureNone, device.lastReply.Failure)
 		require.Equal(m.t, StateFinal, device.lastReply.Record.State)
 	}
+}
+
+// acceptForgedFinal can also leave a pending payment behind the unspent coin.
+func (m *model) acceptForgedFinal(device *modelDevice) {
+	device.trustsGateways, device.forgesFinal = true, true
+	m.openFile(device, false)
+	for range 1 + m.random.IntN(2) {
+		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
+		m.runUntilIdle(device)
+	}
+	device.trustsGateways = false
+	m.advanceTime(device)
 }
 
 func runModel(t *testing.T, selected modelCase, seed uint64) {
@@ -420,6 +453,8 @@ func runModel(t *testing.T, selected modelCase, seed uint64) {
 	}
 	m.hasFaults = false
 	for _, device := range m.devices {
+		m.checkRecovery(device)
+		m.acceptForgedFinal(device)
 		m.checkRecovery(device)
 	}
 }

@@ -1,7 +1,7 @@
 package walletstate
 
-// Neither a ranged payment nor its void can apply earlier than payment.MaxLifetimeEpochs before its last epoch. A wallet signs
-// without knowing the epoch, so it can hold such a premature payment. That one reserves no coin, explains none, and delays no purchase.
+// Neither a ranged payment nor its void can apply earlier than payment.MaxLifetimeEpochs before its last epoch. Send and an offline Sign
+// do not know the epoch, so a wallet can hold such a premature payment. That one reserves no coin, explains none, and delays no purchase.
 
 import (
 	"slices"
@@ -18,8 +18,12 @@ func (r *Record) isPrematureAt(epoch uint64) bool {
 
 // provePremature asks for a current checkpoint if that can explain why an earlier payment has no outcome.
 func (p *purchase) provePremature(m *Machine) {
+	epoch := m.counters.ProvenCheckpoint
+	if m.exactCount == 0 { // No payment depends on the answer, so an estimate can save the proof.
+		epoch = max(epoch, p.Request.LastEpoch)
+	}
 	for open := range m.unattended {
-		if !open.IsPremature && open.isPrematureAt(max(m.counters.ProvenCheckpoint, p.Request.LastEpoch)) {
+		if !open.IsPremature && open.isPrematureAt(epoch) {
 			m.startAccountProof(0, queryTimeout)
 		}
 	}
@@ -38,4 +42,16 @@ func (m *Machine) markPremature(checkpoint uint64) {
 // isStillPremature also takes the epochs of outcomes. One that a gateway overstates only causes further account proofs.
 func (m *Machine) isStillPremature(open *entry) bool {
 	return open.IsPremature && open.isPrematureAt(max(m.counters.ProvenCheckpoint, m.counters.HighestEpoch))
+}
+
+// needsCheckpoint reports whether a shop would get a payment that no certified checkpoint shows as cancellable.
+// Elapsed time is no substitute, because epochs can stall, and HighestEpoch is none, because a gateway can overstate it.
+func (p *purchase) needsCheckpoint(m *Machine) bool {
+	return p.IsHandOver && p.existing == nil && p.Request.LastEpoch > m.counters.ProvenCheckpoint+payment.MaxLifetimeEpochs
+}
+
+func (p *purchase) proveCancellable(m *Machine) {
+	if p.needsCheckpoint(m) {
+		m.startProofTask(Task{Timeout: queryTimeout, MinCheckpoint: p.Request.LastEpoch - payment.MaxLifetimeEpochs})
+	}
 }

@@ -40,18 +40,20 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 		if isWaiting && p.earlierDeadline.After(m.now) {
 			return Reply{WaitUntil: slices.MinFunc([]time.Time{end, p.earlierDeadline}, time.Time.Compare)}, false
 		}
-		if p.needsSequence() && p.isOnline && m.account.isProving {
+		if p.needsProof(m) && p.isOnline && m.account.isProving {
 			return m.awaitTask(), false
 		}
 		if p.stage = stageProof; p.needsSequence() && p.isOnline && p.hasRead {
 			m.proveDoubtfulSequence()
 		}
 		if p.existing == nil && p.isOnline {
+			p.proveCancellable(m)
 			p.provePremature(m)
+			m.proveAssumedCoins()
 		}
 	}
 	blocker, failure := p.findBlocker(m)
-	if m.account.isProving && p.isOnline && (p.needsSequence() || blocker != nil || p.IsHandOver && p.existing != nil) {
+	if m.account.isProving && p.isOnline && (p.needsProof(m) || blocker != nil || p.IsHandOver && p.existing != nil) {
 		return m.awaitTask(), false
 	} else if failure == FailureEarlierUncancelled && blocker.hasTask() && blocker.awaitedUntil.After(m.now) {
 		return Reply{WaitUntil: blocker.awaitedUntil}, false
@@ -64,6 +66,8 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 
 func (p *purchase) needsSequence() bool { return p.existing == nil && !p.isRanged() }
 
+func (p *purchase) needsProof(m *Machine) bool { return p.needsSequence() || p.needsCheckpoint(m) }
+
 // isReadDue reports whether the purchase tries an account read. It goes on without an answer.
 func (p *purchase) isReadDue(m *Machine) bool {
 	switch {
@@ -73,8 +77,8 @@ func (p *purchase) isReadDue(m *Machine) bool {
 		return true
 	case isExpired(m.now, p.Request.ExpiresAt): // The answers show whether the device's clock is wrong.
 		return true
-	case p.isRanged():
-		return false
+	case p.isRanged(): // The read detects a missing connection sooner than a proof does.
+		return p.needsCheckpoint(m)
 	}
 	return p.IsHandOver || !m.now.Before(m.account.readDueTime) || m.counters.mayBeTooLow() ||
 		len(m.unattended) > 0 && slices.ContainsFunc(m.unresolved, func(open *entry) bool { return open.taskCount == 0 && m.canSpendCoin(open) })
@@ -198,7 +202,7 @@ func (p *purchase) listReplaceable(m *Machine) (replaceable []*entry) {
 		return nil
 	}
 	// A later last epoch could make the new payment invalid.
-	maxLastEpoch := max(p.Request.LastEpoch, min(m.counters.HighestEpoch, p.Request.LastEpoch)+payment.MaxLifetimeEpochs)
+	maxLastEpoch := max(p.Request.LastEpoch, min(max(m.counters.HighestEpoch, m.counters.ProvenCheckpoint), p.Request.LastEpoch)+payment.MaxLifetimeEpochs)
 	for _, open := range slices.Backward(m.unresolved) {
 		lastEpoch := open.Signed.LastEpoch
 		if m.isAbandoned(open) && open.callTaskCount == 0 && open.Signed.IsRanged() && len(replaceable) < payment.MaxReplacedRequests &&

@@ -35,6 +35,8 @@ type purchase struct {
 	isNew, isRepeat   bool // of submitted
 	hasRead, isOnline bool
 	earlierDeadline   time.Time
+	// initialProofCount is accountQueries.currentProofCount at the start of the call.
+	initialProofCount int
 }
 
 func (p *purchase) isRanged() bool { return p.Request.LastEpoch != 0 }
@@ -44,7 +46,7 @@ func (p *purchase) getExpiry(m *Machine) uint64 {
 }
 
 func (e StartPurchase) applyTo(m *Machine) {
-	current, key := &purchase{StartPurchase: e}, GetSaleKey(e.Request)
+	current, key := &purchase{StartPurchase: e, initialProofCount: m.account.currentProofCount}, GetSaleKey(e.Request)
 	if m.sales[key] == nil && e.Indexed != nil {
 		m.setRecord(m.addEntry(e.Indexed.Signed), *e.Indexed)
 	}
@@ -88,6 +90,9 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	case sale != p.existing: // A replacement follows the later payments too.
 		p.stage, p.existing = stageStart, sale
 	}
+	if sale != nil && !p.IsHandOver { // Otherwise fillGaps could cancel the payment that this step submits.
+		m.storeFlag(sale, &sale.IsSuperseded, false)
+	}
 	if reply, isPrepared := p.prepare(m); !isPrepared {
 		return reply
 	}
@@ -97,8 +102,8 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	if p.IsHandOver && (sale.IsCancelledByPayer || isExpired(m.now, sale.Signed.ExpiresAt)) {
 		return Reply{IsDone: true, Failure: FailureOutcomeUnknown, Record: sale.Record}
 	}
-	if m.storeFlag(sale, &sale.IsSuperseded, false); p.IsHandOver {
-		sale.HandedOverAtMillis, sale.IsSuspended = m.now.UnixMilli(), false
+	if p.IsHandOver {
+		sale.HandedOverAtMillis, sale.IsSuspended, sale.IsSuperseded = m.now.UnixMilli(), false, false
 		m.addWrite(sale.Record)
 		return Reply{IsDone: true, Record: sale.Record}
 	}
@@ -164,6 +169,8 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureRequestExpired, ExpiresAt: p.Request.ExpiresAt}
 	case !p.isRanged() && m.isEmpty() && !m.account.latestRead.HasClaim: // The outcome of a payment of a long-spent coin would stay unknown.
 		return Reply{IsDone: true, Failure: FailureSequenceUnknown}
+	case p.needsCheckpoint(m) && m.account.currentProofCount > p.initialProofCount:
+		return Reply{IsDone: true, Failure: FailureDistantLastEpoch}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
 	case reservedCount >= MaxPendingCount:

@@ -99,13 +99,13 @@ func (k SaleKey) HasReference() bool { return k.Reference != payment.Reference{}
 
 // Counters is the durable state of the account. coins.go states the invariants.
 type Counters struct {
-	// SpentCount is the verified lower bound of the account's next sequence number. It never decreases.
+	// SpentCount is the verified lower bound of the account's next sequence number. Only withdrawTrust lowers it.
 	SpentCount uint64
 	// BaseCount is the value that SpentCount had when evidence last raised it to a sequence number, instead of by one spend.
 	BaseCount uint64
 	// ExplainedCount is the number of coins that this file attributes to its resolved payments or has recorded as skipped.
 	ExplainedCount uint64
-	// AssumedCount is the unverified sequence number from a file of version 1 to 3. The first verified account resets it to 0.
+	// AssumedCount is the unverified sequence number from a file of version 1 to 3 or from withdrawTrust. The first verified account resets it to 0.
 	AssumedCount uint64
 	// ProvenCheckpoint is the checkpoint of the newest verified account.
 	ProvenCheckpoint uint64
@@ -113,8 +113,8 @@ type Counters struct {
 	HighestEpoch uint64
 	// SkippedAtMillis is the Unix time at which the wallet last found a coin that it had not spent itself, or 0.
 	SkippedAtMillis int64
-	// DiscardedAtMillis is the Unix time at which it last attributed a coin to an own payment without an outcome, or 0.
-	DiscardedAtMillis int64
+	// TrustedSpendCount and TrustedCheckpointCount are the parts of SpentCount and ProvenCheckpoint that rest on trusted gateways.
+	TrustedSpendCount, TrustedCheckpointCount uint64
 }
 
 // Content is what a wallet file holds. The last record of a payment has its state.
