@@ -103,3 +103,32 @@ A false `final` of a trusted gateway still raises the lower bound. A verifying `
 | `TestWalletKeepsCoinOfUnknownPayment` | A request with a reference is not signed behind an unknown outcome. One without still takes the next coin |
 | `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries` | Its case with forgotten outcomes passes a confirmation |
 | `TestWalletFilesOfReleasesOpenWhole` | The gateway of the file of version 1 has forgotten the payments, instead of being unreachable |
+
+## Findings of the second check
+
+[That check](check-of-wallets-and-sdks.md#second-check) found four bugs.
+
+| Bug | Invariant | Fix | Rejected without being built |
+|---|---|---|---|
+| KB540, KB541 | Only a skipped coin or an unproven refusal requires a confirmation | The confirmation after a missing outcome is deleted. **Cost:** KB9 again covers a second file's payment on the coin of an own one whose outcome is forgotten or withheld | |
+| KB542 | No claim of a trusted gateway binds a verifying wallet | The file stores how far a trusting wallet has raised the lower bound and the checkpoint. A verifying one subtracts that, and assumes the sequence number until it has a certified account. A wallet that keeps trusting stays blocked | Counting only unverified payments apart misses voids and accounts |
+| KB543 | With a current checkpoint, `Sign` signs no payment that a void cannot cancel | It requires a certified checkpoint within 256 epochs of `last_epoch`, and waits up to 2 s for one. **Cost:** a ranged `Sign` after some idle minutes tries a read and a proof. Offline, or with a clock that is over 13 s wrong, it is a case of KB10 | Elapsed time bounds no epoch from below, and a gateway can overstate the epoch of an outcome |
+
+**KB544 stays open.** After a decline of an exact payment, a new payment either takes its coin, which cancels it on a claim, or follows it, which needs its submission and so charges a sale that the caller saw declined (KB50).
+The ledger spends coins in order, so there is no third way, and `Send` leaves the choice to the caller. A ranged `Sign` takes the coin, as it does from any payment without a running call.
+
+`TestModel` now forbids a confirmation of the only file with faults too, checks that each new payment for a shop is cancellable, draws last epochs near the limit, and requires a recovery after a forged `final`.
+Its recovery resumes only after the failure of KB544. The new draws found three earlier faults:
+
+| Fault | Runs that failed | Result |
+|---|---|---|
+| A last epoch 257 to 288 ahead blocks exact purchases, because no checkpoint can show it as too early | About 45 of 600 | Open as KB545. The recovery waits for those epochs |
+| A ranged purchase took its own last epoch for the current one, and so waited behind an exact payment that followed a premature one | 1 of 4,000 | Fixed |
+| A filler restarted the cancellation of the payment that `Send` submitted in the same step | 1 of 4,000 | Fixed |
+
+| Changed test | Reason |
+|---|---|
+| `TestLowSequenceNumberDoesNotBlockSendAfterAKeptSeries` | It passes no confirmation again |
+| `TestForgottenSaleHidesNoExactPaymentOfAnotherFile` | It is an expected failure of KB9, and its mutation is deleted with the rule |
+| `TestDistantLastEpochBlocksNoExactPayment` | It signs offline, because a connected `Sign` fails |
+| `TestFalseFinalOfATrustedGatewayBlocksNoVerifyingWallet` | Its state machine trusts the gateway too, as that of a real wallet does |

@@ -1,6 +1,6 @@
 # KB9: a second wallet file pays a request again
 
-**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. A spend whose outcome is forgotten needs it too. What stays open: a short sale, an offline signature and two files that send at the same moment rely on own payments without an outcome, and bounded state cannot remember a request for ever. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`, `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`. Expected failure: `TestForgottenSaleHidesNoShortSaleOfAnotherFile`.
+**Closed for requests with a last epoch,** which the ledger settles once for each payer. For the others, a confirmation replaces the search. What stays open: a file whose outcomes are forgotten, an offline signature and two files that send at the same moment rely on own payments without an outcome, and bounded state cannot remember a request for ever. Tests: `TestRangedRequestIsPaidOnceByAnyFile`, `TestExactRequestNeedsAConfirmationAfterASkippedCoin`. Expected failures: `TestForgottenSaleHidesNoExactPaymentOfAnotherFile`, `TestForgottenSaleHidesNoShortSaleOfAnotherFile`.
 
 The rest of this entry precedes [the wallet's state machine](../wallet-state-machine.md).
 
