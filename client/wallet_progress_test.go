@@ -116,3 +116,18 @@ func TestSlightlyDistantLastEpochBlocksNoExactPayment(t *testing.T) {
 		requirePaid(t, f.reopenWallet(t, wallet, routeRequests("/voids", serveNothing, f.serveHonestly)), newRequest(1, 2), false)
 	})
 }
+
+func TestPrematurePaymentHidesNoPaymentOfAnotherFile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, distant := f.openUsedWallet(t, serveBadGateway), newRangedRequest(50, 9)
+		distant.LastEpoch = fakeEpoch + 2*payment.MaxLifetimeEpochs
+		requireSign(t, wallet, distant, 1)
+		wallet = f.reopenWallet(t, wallet, routeRequests("/voids", serveNothing, f.serveHonestly))
+		requireSend(t, wallet, newRequest(1, 8), "final", 1)
+		time.Sleep(time.Hour)
+		paid := f.signPayment(2, 350)
+		f.applyPayment(paid)
+		requireSend(t, wallet, paid.GetRequest(), "declined", 0)
+		f.requireDebit(t, 352)
+	})
+}

@@ -110,7 +110,7 @@ A false `final` of a trusted gateway still raises the lower bound. A verifying `
 
 | Bug | Invariant | Fix | Rejected without being built |
 |---|---|---|---|
-| KB540, KB541 | Only a skipped coin or an unproven refusal requires a confirmation | The confirmation after a missing outcome is deleted. **Cost:** KB9 again covers a second file's payment on the coin of an own one whose outcome is forgotten or withheld | |
+| KB540, KB541 | Only a skipped coin or an unproven refusal requires a confirmation | The confirmation after a missing outcome is deleted. **Cost:** KB9 again covers a second file's payment on the coin of an own one whose outcome is forgotten, or claimed to be. Without any answer, a connected purchase is declined | |
 | KB542 | No claim of a trusted gateway binds a verifying wallet | The file stores how far a trusting wallet has raised the lower bound and the checkpoint. A verifying one subtracts that, and assumes the sequence number until it has a certified account. A wallet that keeps trusting stays blocked | Counting only unverified payments apart misses voids and accounts |
 | KB543 | With a current checkpoint, `Sign` signs no payment that a void cannot cancel | It requires a certified checkpoint within 256 epochs of `last_epoch`, and waits up to 2 s for one. **Cost:** a ranged `Sign` after some idle minutes tries a read and a proof. Offline, or with a clock that is over 13 s wrong, it is a case of KB10 | Elapsed time bounds no epoch from below, and a gateway can overstate the epoch of an outcome |
 
@@ -118,13 +118,14 @@ A false `final` of a trusted gateway still raises the lower bound. A verifying `
 The ledger spends coins in order, so there is no third way, and `Send` leaves the choice to the caller. A ranged `Sign` takes the coin, as it does from any payment without a running call.
 
 `TestModel` now forbids a confirmation of the only file with faults too, checks that each new payment for a shop is cancellable, draws last epochs near the limit, and requires a recovery after a forged `final`.
-Its recovery resumes only after the failure of KB544. The new draws found three earlier faults:
+Its recovery resumes only after the failure of KB544. The new draws found four further faults:
 
 | Fault | Runs that failed | Result |
 |---|---|---|
 | A last epoch 257 to 288 ahead blocks exact purchases, because no checkpoint can show it as too early | About 45 of 600 | Open as KB545. The recovery waits for those epochs |
 | A ranged purchase took its own last epoch for the current one, and so waited behind an exact payment that followed a premature one | 1 of 4,000 | Fixed |
 | A filler restarted the cancellation of the payment that `Send` submitted in the same step | 1 of 4,000 | Fixed |
+| Without the deleted confirmation, a payment that a purchase had ignored as premature explained another file's coin, and a request was paid twice | 1 of 12,000 | Fixed: that purchase starts again, and asks for the outcome |
 
 | Changed test | Reason |
 |---|---|

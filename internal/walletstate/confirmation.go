@@ -21,3 +21,17 @@ func (m *Machine) isVerifyingSpends() bool {
 func (m *Machine) isRetained(timeMillis int64) bool {
 	return timeMillis != 0 && m.now.UnixMilli() < timeMillis+m.config.Retention.Milliseconds()
 }
+
+// hasUncheckedSpend reports whether the file can attribute a spent coin to a selected payment whose outcome no task asks for.
+func (m *Machine) hasUncheckedSpend(isSelected func(*entry) bool) bool {
+	c := &m.counters
+	for open := range m.unattended {
+		if c.SpentCount > c.ExplainedCount && open.getMinSequence() < c.SpentCount && !open.hasTask() && isSelected(open) {
+			return true
+		}
+	}
+	return false
+}
+
+// isUnanswered reports whether a payment has an outcome that the gateways have neither proven nor claimed as forgotten.
+func (m *Machine) isUnanswered(open *entry) bool { return m.isClosed(open) && !open.isForgotten }

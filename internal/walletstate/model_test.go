@@ -406,7 +406,9 @@ func (m *model) checkRecovery(device *modelDevice) {
 		request.LastEpoch = min(request.LastEpoch, m.getEpoch()+250)
 		purchase := StartPurchase{Request: request, IsConfirmedUnpaid: m.deviceCount > 1 && !isRanged}
 		m.startPurchase(device, purchase)
-		if m.runUntilIdle(device); device.lastReply.Failure == FailureEarlierKept && device.lastReply.Record.IsSuspended { // KB544
+		m.runUntilIdle(device)
+		isBlocked := device.lastReply.Failure == FailureEarlierKept || device.lastReply.Failure == FailureNone && device.lastReply.Record.State == StatePending
+		if isBlocked && slices.ContainsFunc(device.machine.ListPending(), func(record Record) bool { return record.IsSuspended }) { // KB544
 			m.startResumption(device)
 			m.runUntilIdle(device)
 			m.startPurchase(device, purchase)
@@ -468,4 +470,12 @@ func TestModel(t *testing.T) {
 			}
 		})
 	}
+}
+
+// These seeds reach rare states: a ranged payment behind a premature one, a filler below a payment that Send takes over
+// from its cancellation, and another file's coin beside a payment that has just stopped being premature.
+func TestRareModelSeeds(t *testing.T) {
+	runModel(t, modelCase{2, false}, 800)
+	runModel(t, modelCase{1, true}, 804)
+	runModel(t, modelCase{2, false}, 2033)
 }

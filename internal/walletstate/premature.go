@@ -55,3 +55,6 @@ func (p *purchase) proveCancellable(m *Machine) {
 		m.startProofTask(Task{Timeout: queryTimeout, MinCheckpoint: p.Request.LastEpoch - payment.MaxLifetimeEpochs})
 	}
 }
+
+// wasIgnored reports whether the purchase has skipped a payment as premature, which a later checkpoint does not confirm.
+func (m *Machine) wasIgnored(open *entry) bool { return open.IsPremature && !m.isStillPremature(open) }

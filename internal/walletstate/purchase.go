@@ -34,6 +34,7 @@ type purchase struct {
 	submitted         *entry
 	isNew, isRepeat   bool // of submitted
 	hasRead, isOnline bool
+	hasRepeatedStages bool
 	earlierDeadline   time.Time
 	// initialProofCount is accountQueries.currentProofCount at the start of the call.
 	initialProofCount int
@@ -173,6 +174,11 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureDistantLastEpoch}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
+	case p.reliesOnFile() && p.isOnline && !p.hasRepeatedStages && (m.hasUncheckedSpend(m.wasIgnored) || m.hasUncheckedSpend(m.isUnanswered)):
+		p.stage, p.hasRepeatedStages = stageStart, true // The account proof has followed startEarlierTasks.
+		return p.advance(m, false)
+	case p.reliesOnFile() && p.isOnline && m.hasUncheckedSpend(m.isUnanswered):
+		return Reply{IsDone: true, Failure: FailureEarlierUnknown}
 	case reservedCount >= MaxPendingCount:
 		return Reply{IsDone: true, Failure: FailureFull}
 	case !m.pipeline.isOpen && p.reliesOnFile() && (reservedCount > 0 && !p.IsHandOver || m.isVerifyingSpends()):
