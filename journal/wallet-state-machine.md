@@ -133,3 +133,7 @@ Its recovery resumes only after the failure of KB544. The new draws found four f
 | `TestForgottenSaleHidesNoExactPaymentOfAnotherFile` | It is an expected failure of KB9, and its mutation is deleted with the rule |
 | `TestDistantLastEpochBlocksNoExactPayment` | It signs offline, because a connected `Sign` fails |
 | `TestFalseFinalOfATrustedGatewayBlocksNoVerifyingWallet` | Its state machine trusts the gateway too, as that of a real wallet does |
+
+12,000 runs of the model pass. Two earlier fixes of its last fault failed there: a decline stopped the recovery of a single file, and an unlimited restart looped after an overstated epoch.
+The scenarios of both checks were repeated on five validator processes on loopback, on 4 shared cores. The rider pays every fare without a confirmation, purchases succeed after an expired false `final`,
+and `Sign` rejects a last epoch 270 or 296 ahead. The reproductions of KB440 to KB446 charge nothing wrongly.
