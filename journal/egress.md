@@ -25,7 +25,8 @@ Simulator, 10 validators, five to a link of 5 MB/s, continental. "Old bundles": 
 | Doubling in 0.2 s, limits of 100 and 200 ms, base rate 32 KiB/s | 0.8 to 2.1 | 1.5 to 3.2 | 0.9 to 1.3 |
 | Doubling in 0.4 s, base rate 16 KiB/s | 0.6 to 1.9 | 1.3 to 2.9 | 0.8 to 1.2 |
 | A peer's first request waits for the link too (three seeds) | 0.7 to 1.8 | 1.9 to 2.5 | Not run |
-| **Limits of 50 and 100 ms** | 0.7 to 1.2 | 0.6 to 3.2 | 0.6 to 0.8 |
+| Limits of 50 and 100 ms | 0.7 to 1.2 | 0.6 to 3.2 | 0.6 to 0.8 |
+| **The fix of [KB520](bugs/kb520-catch-up-on-busy-processors.md)** | 0.6 to 1.1 | 0.9 to 2.1 | 0.7 to 1.1 |
 
 The first guess took half of the median's window as the delay of the measurement. Rates then reached 8 MB/s on a link of 5 before any fell.
 

@@ -75,19 +75,19 @@ type servingQueue = egress.Queue[uint64]
 
 // NewServer returns a Server with full quotas.
 func NewServer(config ServerConfig, env ServerEnv) *Server {
-	newQueue := func(class egress.Class, networkBytesPerSecond int) *servingQueue {
+	newQueue := func(class egress.Class, networkBytesPerSecond int, lifetime time.Duration) *servingQueue {
 		bytesPerSecond := egress.DivideNetworkQuota(networkBytesPerSecond, config.Members.CountBudgetedValidators())
 		return egress.NewQueue[uint64](config.Egress, egress.QueueLimits{
-			Class: class, RequestBytes: minServedBytes, MaxPeerRequests: bundleWindow + 1, Lifetime: requestLifetime,
+			Class: class, RequestBytes: minServedBytes, MaxPeerRequests: bundleWindow + 1, Lifetime: lifetime,
 			SharedQuota: egress.SharedQuota{BytesPerSecond: bytesPerSecond, BurstBytes: min(egress.MaxBurstBytes, bytesPerSecond*int(servedBurstDuration/time.Second))},
 		})
 	}
 	return &Server{
 		config: config, env: env, assignment: newAssignment(config.Members),
-		certificates:         newQueue(egress.ClassRepair, networkServedBytesPerSecond),
-		unleasedCertificates: newQueue(egress.ClassCatchUp, networkUnleasedBytesPerSecond),
-		providedBundles:      newQueue(egress.ClassCatchUp, 0),
-		backupBundles:        newQueue(egress.ClassCatchUp, networkBackupBytesPerSecond),
+		certificates:         newQueue(egress.ClassRepair, networkServedBytesPerSecond, requestLifetime),
+		unleasedCertificates: newQueue(egress.ClassCatchUp, networkUnleasedBytesPerSecond, requestLifetime),
+		providedBundles:      newQueue(egress.ClassCatchUp, 0, bundleHedgeDelay), // The peer then asks another provider, so a later answer would be a second copy.
+		backupBundles:        newQueue(egress.ClassCatchUp, networkBackupBytesPerSecond, requestLifetime),
 		lastBundles:          map[protocol.ValidatorIndex]servedBundle{},
 		usedBytes:            map[protocol.ValidatorIndex]int{},
 	}

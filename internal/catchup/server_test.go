@@ -142,6 +142,16 @@ func TestPeerThatIsErasedTwiceIsServedAtFullSpeedTwice(t *testing.T) {
 	}
 }
 
+// KB520. A peer that got such copies from all its providers fell further behind.
+func TestProviderSendsNoBundleAfterThePeerHasAskedAnother(t *testing.T) {
+	s := newServerScript(t)
+	provided, _ := s.splitPeers()
+	s.storedBundle = make([]byte, 4*peakBundleBytes)
+	s.sendRequests(wire.KindBundleRequest, 1, provided[:2]...)
+	s.serveFor(requestLifetime, func() {})
+	require.Len(t, s.servedBytes, 1)
+}
+
 func TestOnlyProvidersAndBackupsServeBundlesWhileCertificatesForm(t *testing.T) {
 	s := newServerScript(t)
 	_, others := s.splitPeers()

@@ -16,11 +16,14 @@ const (
 	ClassAgreement              // answers that a checkpoint waits for
 	ClassRepair                 // answers that keep a voter current
 	ClassCatchUp                // answers to a peer that is behind
+	ClassStateSync              // images, and checkpoints for archives
 	ClassCount
 )
 
 // String returns the name of the class in metrics.
-func (c Class) String() string { return [...]string{"voting", "agreement", "repair", "catch_up"}[c] }
+func (c Class) String() string {
+	return [...]string{"voting", "agreement", "repair", "catch_up", "state_sync"}[c]
+}
 
 type classPolicy struct {
 	// The rate falls while the queue delay of the link exceeds maxQueueDelay.
@@ -33,6 +36,8 @@ var classPolicies = [ClassCount]classPolicy{
 	ClassAgreement: {maxQueueDelay: 400 * time.Millisecond, minFactor: 16, initialFactor: 256},
 	ClassRepair:    {maxQueueDelay: 100 * time.Millisecond, minFactor: 1, initialFactor: 16},
 	ClassCatchUp:   {maxQueueDelay: 50 * time.Millisecond, minFactor: 1, initialFactor: 4},
+	// An archive fills a gap from one peer at a time, and must outpace the pruning of the logs.
+	ClassStateSync: {maxQueueDelay: 50 * time.Millisecond, minFactor: 8, initialFactor: 8},
 }
 
 const (
@@ -41,6 +46,8 @@ const (
 	slowGrowthDivisor = 8
 	congestionMemory  = 10 * time.Second
 	sentRateWindow    = 500 * time.Millisecond
+	// Noise reaches ambientFactor times its least value. That much of the delay is ignored, up to maxIgnoredDelay, so that a full queue still counts.
+	ambientFactor, maxIgnoredDelay = 3, 250 * time.Millisecond
 )
 
 type classState struct {
@@ -75,7 +82,8 @@ func (c *classState) getBurstBytes() float64 {
 func (c *classState) adjustRate(now time.Time, elapsed time.Duration, link LinkState, baseRate float64) {
 	rate, minRate, initialRate := c.bytesPerSecond, c.getMinRate(baseRate), c.getInitialRate(baseRate)
 	doublings := float64(elapsed) / float64(link.ResponseTime)
-	headroom := 1 - float64(link.QueueDelay)/float64(c.maxQueueDelay)
+	excessDelay := max(link.QueueDelay-min(ambientFactor*link.AmbientDelay, maxIgnoredDelay), 0)
+	headroom := 1 - float64(excessDelay)/float64(c.maxQueueDelay)
 	switch {
 	case headroom < 0 && !c.isCongested && c.sentRate.bytesPerSecond > minRate:
 		rate = min(rate, c.sentRate.bytesPerSecond) / 2

@@ -19,12 +19,16 @@ const (
 	echoTimeout = 4 * maxProbeInterval
 	// The round trip without a queue is the least one of the current and the previous pathPeriod.
 	pathPeriod = 30 * time.Second
+	// A queue of answers drains within ambientPeriod, once the classes have lowered their rates.
+	ambientPeriod = 5 * time.Second
 )
 
 // LinkState is a measurement of this validator's link.
 type LinkState struct {
 	// QueueDelay is the part of a round trip that is spent in queues. It is 0 if no peer answers.
 	QueueDelay time.Duration
+	// AmbientDelay is the least QueueDelay of the current and the previous ambientPeriod. Busy processors or jitter cause it, not the answers.
+	AmbientDelay time.Duration
 	// ResponseTime is the time after which QueueDelay shows the effect of a new rate. It is positive.
 	ResponseTime time.Duration
 }
@@ -35,19 +39,38 @@ type Prober struct {
 	actions   *protocol.Actions
 	origin    time.Time
 	// paths starts with the peer that was probed last.
-	paths      []*path
-	probedAt   time.Time
-	probeCount int
+	paths        []*path
+	probedAt     time.Time
+	probeCount   int
+	ambientDelay windowedMinimum
 }
 
 type path struct {
 	peer protocol.ValidatorIndex
 	// awaitedSince is the time of the first request after the latest echo, or zero without one.
 	awaitedSince time.Time
-	// periodStart is zero before the first echo.
-	periodStart                                   time.Time
-	roundTrip, minRoundTrip, previousMinRoundTrip time.Duration
+	roundTrip    time.Duration
+	pathDelay    windowedMinimum
 }
+
+// windowedMinimum is the least value of the current and the previous period.
+type windowedMinimum struct {
+	// periodStart is zero before the first value.
+	periodStart       time.Time
+	current, previous time.Duration
+}
+
+func (m *windowedMinimum) addValue(now time.Time, value, period time.Duration) {
+	if m.periodStart.IsZero() {
+		m.current = value
+	}
+	if now.Sub(m.periodStart).Abs() >= period {
+		m.periodStart, m.previous, m.current = now, m.current, value
+	}
+	m.current = min(m.current, value)
+}
+
+func (m *windowedMinimum) getValue() time.Duration { return min(m.current, m.previous) }
 
 // NewProber returns a Prober that probes peers in turn.
 func NewProber(now time.Time, scheduler *Scheduler, peers []protocol.ValidatorIndex, actions *protocol.Actions) *Prober {
@@ -69,18 +92,10 @@ func (p *Prober) HandleEcho(now time.Time, from protocol.ValidatorIndex, message
 	sentMillis := reader.ReadUvarint()
 	index := slices.IndexFunc(p.paths, func(candidate *path) bool { return candidate.peer == from })
 	if reader.Finish() == nil && index >= 0 && uptime >= 0 && sentMillis <= uint64(uptime.Milliseconds()) {
-		p.paths[index].recordRoundTrip(now, uptime-time.Duration(sentMillis)*time.Millisecond)
+		probed := p.paths[index]
+		probed.roundTrip, probed.awaitedSince = uptime-time.Duration(sentMillis)*time.Millisecond, time.Time{}
+		probed.pathDelay.addValue(now, probed.roundTrip, pathPeriod)
 	}
-}
-
-func (p *path) recordRoundTrip(now time.Time, roundTrip time.Duration) {
-	if p.periodStart.IsZero() {
-		p.minRoundTrip = roundTrip
-	}
-	if now.Sub(p.periodStart).Abs() >= pathPeriod {
-		p.periodStart, p.previousMinRoundTrip, p.minRoundTrip = now, p.minRoundTrip, roundTrip
-	}
-	p.roundTrip, p.minRoundTrip, p.awaitedSince = roundTrip, min(p.minRoundTrip, roundTrip), time.Time{}
 }
 
 // Tick passes the LinkState to the Scheduler, and sends an echo request if one is due.
@@ -111,12 +126,14 @@ func (p *Prober) measureLink(now time.Time, tickInterval time.Duration) LinkStat
 		if !probed.awaitedSince.IsZero() {
 			waitTime = now.Sub(probed.awaitedSince)
 		}
-		if !probed.periodStart.IsZero() && waitTime < echoTimeout && len(queueDelays) < sampleCount {
-			pathDelay := min(probed.minRoundTrip, probed.previousMinRoundTrip)
+		if !probed.pathDelay.periodStart.IsZero() && waitTime < echoTimeout && len(queueDelays) < sampleCount {
+			pathDelay := probed.pathDelay.getValue()
 			queueDelays, pathDelays = append(queueDelays, max(probed.roundTrip, waitTime)-pathDelay), append(pathDelays, pathDelay)
 		}
 	}
-	return LinkState{QueueDelay: findLowerMedian(queueDelays), ResponseTime: findLowerMedian(pathDelays) + tickInterval*sampleCount}
+	queueDelay := findLowerMedian(queueDelays)
+	p.ambientDelay.addValue(now, queueDelay, ambientPeriod)
+	return LinkState{QueueDelay: queueDelay, AmbientDelay: p.ambientDelay.getValue(), ResponseTime: findLowerMedian(pathDelays) + tickInterval*sampleCount}
 }
 
 // findLowerMedian sorts values, and returns 0 if there are none.

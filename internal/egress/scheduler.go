@@ -14,8 +14,9 @@ import (
 const (
 	// MaxBytesPerSecond limits all answers together, which bounds their cost in processor time and disk reads.
 	MaxBytesPerSecond = 12 << 20
-	// After an idle period, a Flow can send the bytes of burstDuration at once, up to MaxBurstBytes.
+	// After an idle period, a Flow can send the bytes of burstDuration at once.
 	burstDuration = 250 * time.Millisecond
+	// MaxBurstBytes limits that burst.
 	MaxBurstBytes = 1 << 20
 	// minBaseBytesPerSecond is the base rate while the log grows slowly.
 	minBaseBytesPerSecond = 16 << 10

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -114,10 +115,10 @@ func TestClassesYieldToOtherTrafficInTheOrderOfPriority(t *testing.T) {
 		link, queueDelay := newTestLink(125_000_000), classPolicies[yielding].maxQueueDelay*3/2
 		initial := link.GetStatus()
 		link.delayPeers(12, queueDelay)
-		link.measureRates(10 * time.Second)
+		link.measureRates(ambientPeriod + 2*time.Second)
 		for class, status := range link.GetStatus() {
 			expected := initial[class].BytesPerSecond
-			if Class(class) >= yielding {
+			if Class(class) >= min(yielding, ClassCatchUp) {
 				expected = int(classPolicies[class].minFactor) * minBaseBytesPerSecond
 			}
 			require.Equal(t, ClassStatus{QueueDelay: queueDelay, BytesPerSecond: expected}, status, "class %v", Class(class))
@@ -150,6 +151,17 @@ func TestMinorityOfPeersCannotLowerTheRate(t *testing.T) {
 		link.delayPeers(3, extraDelay)
 		require.Greater(t, link.measureRates(time.Minute, link.NewFlow(ClassCatchUp))[0], 0.9*MaxBytesPerSecond, name)
 	}
+}
+
+// KB520. Busy processors delay the echoes, and no lower rate changes that.
+func TestNoiseDoesNotHoldTheRateDown(t *testing.T) {
+	link, random := newTestLink(125_000_000), rand.New(rand.NewPCG(1, 1))
+	link.getPathDelay = func(peer protocol.ValidatorIndex) time.Duration {
+		noise := random.ExpFloat64() + random.ExpFloat64() + random.ExpFloat64() + random.ExpFloat64()
+		return time.Duration(peer)*10*time.Millisecond + time.Duration(noise*float64(30*time.Millisecond))
+	}
+	link.measureRates(2 * ambientPeriod)
+	require.Greater(t, link.measureRates(20*time.Second, link.NewFlow(ClassCatchUp))[0], 0.25*MaxBytesPerSecond)
 }
 
 func TestRateReturnsAfterARouteChangeOrAStepOfTheClock(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/egress"
 	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -26,6 +27,43 @@ func TestPeerCannotDrawAnImageWithoutEnd(t *testing.T) {
 		}
 		server.Close()
 		require.LessOrEqual(t, sentBytes/imageBytes, int(time.Minute/requestTimeout), "copies of the image in one minute")
+	})
+}
+
+// KB520
+func TestSmallRepliesArePromptAtALowRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var replyCount atomic.Int64
+		server := NewServer(&image{number: 1, chunks: [][]byte{make([]byte, 1<<20)}}, validatorCount, false, egress.NewScheduler(), func([]protocol.Message) { replyCount.Add(1) })
+		defer server.Close()
+		requests := append(slices.Repeat([]message{{kind: kindCheckpointRequest, number: 9}}, 20), message{kind: kindChunkRequest, number: 1}, message{kind: kindOfferRequest, number: 1})
+		for index, request := range requests {
+			server.HandleMessage(1, request.encode())
+			time.Sleep(10 * time.Millisecond)
+			require.EqualValues(t, index+1, replyCount.Load())
+		}
+	})
+}
+
+// KB520. The peers would otherwise prune the checkpoints of an archive's gap.
+func TestOneServerOutpacesTheLogInACongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const checkpointBytes, checkpointCount, ticksPerCheckpoint = 3 << 20, 60, 40
+		var sentBytes atomic.Int64
+		scheduler := egress.NewScheduler()
+		server := NewServer(&floodSource{image{chunks: [][]byte{make([]byte, checkpointBytes)}}}, validatorCount, false, scheduler, func(messages []protocol.Message) {
+			sentBytes.Add(int64(len(messages[0].Payload)))
+		})
+		defer server.Close()
+		for tick := range uint64(checkpointCount * ticksPerCheckpoint) {
+			if tick%ticksPerCheckpoint == 0 {
+				scheduler.RecordRequiredBytes(checkpointBytes / 3) // as catchup.Server.RefillQuotas does
+			}
+			scheduler.AdjustRates(time.Now(), egress.LinkState{QueueDelay: time.Second, ResponseTime: time.Second})
+			server.HandleMessage(1, message{kind: kindCheckpointRequest, number: tick}.encode())
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Greater(t, int(sentBytes.Load()), 2*checkpointCount*checkpointBytes)
 	})
 }
 

@@ -12,11 +12,11 @@ import (
 
 // Limits of a Server.
 const (
-	// minReplyCostBytes is charged for a smaller reply, which bounds the request rate.
+	// minReplyCostBytes is the least charge to the quota. It also bounds the request rate, at egress.MaxBytesPerSecond.
 	minReplyCostBytes = 32 << 10
 	// droppedRequestDelay paces the requests that the quota refuses.
 	droppedRequestDelay = 250 * time.Millisecond
-	// maxQueuedRequests is per peer. Further requests are dropped.
+	// maxQueuedRequests is per peer and requestGroup. Further requests are dropped.
 	maxQueuedRequests = 2 * maxPeerRequests
 )
 
@@ -35,7 +35,7 @@ type Server struct {
 	source ImageSource
 	send   func([]protocol.Message)
 	quota  quota
-	flow   *egress.Flow
+	flows  [requestGroupCount]*egress.Flow
 	ctx    context.Context
 	cancel context.CancelFunc
 	wakeUp chan struct{} // has capacity 1
@@ -45,8 +45,24 @@ type Server struct {
 	peers []servedPeer // by validator
 }
 
+// requestGroup selects a queue and a Flow. Offers have short timeouts, so they must not wait for the upload of chunks.
+type requestGroup int
+
+const (
+	groupControl requestGroup = iota
+	groupData
+	requestGroupCount
+)
+
+func (m message) getGroup() requestGroup {
+	if m.kind == kindOfferRequest || m.chunkIndex == keepAliveChunkIndex {
+		return groupControl
+	}
+	return groupData
+}
+
 type servedPeer struct {
-	requests []message
+	requests [requestGroupCount][]message
 	// Only the worker uses the following fields. After a refused request, the next one waits until readyAt.
 	readyAt time.Time
 	usage   peerUsage
@@ -57,7 +73,10 @@ func NewServer(source ImageSource, validatorCount int, isArchive bool, scheduler
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{
 		source: source, send: send, quota: quota{validatorCount: validatorCount, isArchive: isArchive}, ctx: ctx, cancel: cancel,
-		flow: scheduler.NewFlow(egress.ClassCatchUp), wakeUp: make(chan struct{}, 1), peers: make([]servedPeer, validatorCount),
+		wakeUp: make(chan struct{}, 1), peers: make([]servedPeer, validatorCount),
+	}
+	for group := range s.flows {
+		s.flows[group] = scheduler.NewFlow(egress.ClassStateSync)
 	}
 	s.worker.Go(s.serveRequests)
 	return s
@@ -71,8 +90,8 @@ func (s *Server) HandleMessage(from protocol.ValidatorIndex, encoded []byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if peer := &s.peers[from]; len(peer.requests) < maxQueuedRequests {
-		peer.requests = append(peer.requests, request)
+	if queued := &s.peers[from].requests[request.getGroup()]; len(*queued) < maxQueuedRequests {
+		*queued = append(*queued, request)
 		select {
 		case s.wakeUp <- struct{}{}:
 		default:
@@ -81,14 +100,17 @@ func (s *Server) HandleMessage(from protocol.ValidatorIndex, encoded []byte) {
 }
 
 // takeRequest removes the next request. Without one that is ready, it returns the time after which to try again.
-func (s *Server) takeRequest(now time.Time) (from protocol.ValidatorIndex, request message, delay time.Duration) {
+func (s *Server) takeRequest(now time.Time, group requestGroup) (from protocol.ValidatorIndex, request message, delay time.Duration) {
+	if delay = s.flows[group].GetDelay(now); delay > 0 {
+		return 0, message{}, min(delay, schedulePeriod) // The rate can rise meanwhile.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var next *servedPeer
 	delay = time.Hour
 	for index := range s.peers {
 		switch peer := &s.peers[index]; {
-		case len(peer.requests) == 0:
+		case len(peer.requests[group]) == 0:
 		case peer.readyAt.After(now):
 			delay = min(delay, peer.readyAt.Sub(now))
 		case next == nil || peer.usage.paidAt.Before(next.usage.paidAt):
@@ -98,18 +120,18 @@ func (s *Server) takeRequest(now time.Time) (from protocol.ValidatorIndex, reque
 	if next == nil {
 		return 0, message{}, delay
 	}
-	request, next.requests = next.requests[0], next.requests[1:]
+	request, next.requests[group] = next.requests[group][0], next.requests[group][1:]
 	return from, request, 0
 }
 
 func (s *Server) serveRequests() {
 	for s.ctx.Err() == nil {
 		now := time.Now()
-		if delay := s.flow.GetDelay(now); delay > 0 {
-			s.waitFor(min(delay, schedulePeriod), nil) // The rate can rise meanwhile.
-			continue
+		from, request, delay := s.takeRequest(now, groupControl)
+		if controlDelay := delay; controlDelay > 0 {
+			from, request, delay = s.takeRequest(now, groupData)
+			delay = min(delay, controlDelay)
 		}
-		from, request, delay := s.takeRequest(now)
 		if peer := &s.peers[from]; delay > 0 {
 			s.waitFor(delay, s.wakeUp)
 		} else if !s.quota.admitRequest(now, &peer.usage, request) {
@@ -120,7 +142,8 @@ func (s *Server) serveRequests() {
 			s.send([]protocol.Message{{To: []protocol.ValidatorIndex{from}, Payload: encoded}})
 			costBytes := max(len(encoded), minReplyCostBytes)
 			s.quota.chargeReply(now, &peer.usage, request, reply, costBytes)
-			s.flow.ChargeBytes(time.Now(), costBytes)
+			s.flows[request.getGroup()].ChargeBytes(time.Now(), len(encoded))
+			s.waitFor(minReplyCostBytes*time.Second/egress.MaxBytesPerSecond, nil)
 		}
 	}
 }

@@ -267,11 +267,11 @@ func TestClient(t *testing.T) {
 	})
 }
 
-// newFastScheduler returns a Scheduler whose rate for catch-up has grown to the limit, as on a fast link.
+// newFastScheduler returns a Scheduler whose rate for state sync has grown to the limit, as on a fast link.
 func newFastScheduler() *egress.Scheduler {
 	scheduler := egress.NewScheduler()
-	flow := scheduler.NewFlow(egress.ClassCatchUp)
-	for now := time.Now().Add(-time.Minute); scheduler.GetStatus()[egress.ClassCatchUp].BytesPerSecond < egress.MaxBytesPerSecond; now = now.Add(100 * time.Millisecond) {
+	flow := scheduler.NewFlow(egress.ClassStateSync)
+	for now := time.Now().Add(-time.Minute); scheduler.GetStatus()[egress.ClassStateSync].BytesPerSecond < egress.MaxBytesPerSecond; now = now.Add(100 * time.Millisecond) {
 		for flow.GetDelay(now) == 0 {
 			flow.ChargeBytes(now, minReplyCostBytes)
 		}
