@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"voltra.dev/voltra/internal/failover"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -26,7 +26,8 @@ type SaleStart struct {
 }
 
 // BeginSale begins one sale of a request that is used repeatedly, such as a printed code. Call it before the customer pays, and pass
-// the result to Sale.WithStart. No later payment then counts as a repeat, and no gateway can pass off one from over 13 s before as new.
+// the result to Sale.WithStart. No payment after its return counts as a repeat, and no gateway can hide one from before the call.
+// It takes a few round trips if every gateway lists the recent payments, and otherwise waits about 7 s for a later checkpoint.
 func (c *Client) BeginSale(ctx context.Context, sale Sale) (SaleStart, error) {
 	if !sale.isIndexed() {
 		return SaleStart{}, errUnindexedSale
@@ -47,48 +48,80 @@ func (c *Client) BeginSaleFor(ctx context.Context, presented *payment.Payment) (
 // claimSource returns the earlier payments that gateway claims. It can omit those before minEpoch.
 type claimSource func(ctx context.Context, gateway string, minEpoch uint64) ([]reportedPayment, error)
 
+// beginSale needs the lists of all gateways, because any one can be the only honest one. A checkpoint from after the call replaces them.
 func (c *Client) beginSale(ctx context.Context, fetchClaims claimSource) (SaleStart, error) {
-	ctx, cancel := c.limitContext(ctx)
-	defer cancel()
-	header, err := c.fetchHeader(ctx, nil)
+	minTime := time.Now().Add(maxClockOffset)
+	header, err := c.fetchRecentHeader(ctx)
 	if err != nil {
 		return SaleStart{}, err
 	}
-	if !isRecent(header) {
-		age := time.Since(time.UnixMilli(int64(header.TimeMillis))).Abs().Round(time.Second)
-		return SaleStart{}, fmt.Errorf("the newest certified checkpoint is %v away from the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
+	start, isComplete := SaleStart{Checkpoint: header.Number}, false
+	if start.EarlierKeys, isComplete = c.listSaleKeys(ctx, fetchClaims, start.getFirstEpoch()); !isComplete {
+		if start.Checkpoint, err = c.awaitCheckpointAfter(ctx, header.Number, minTime); err != nil {
+			return SaleStart{}, fmt.Errorf("a gateway has not listed all earlier payments, and no later checkpoint is certified: %w", err)
+		}
 	}
-	start := SaleStart{Checkpoint: header.Number, BeganAt: time.Now().UTC()}
-	start.EarlierKeys, err = c.listSaleKeys(ctx, fetchClaims, start.getFirstEpoch())
-	return start, err
+	start.BeganAt = time.Now().UTC()
+	return start, nil
 }
 
-// listSaleKeys returns the payments that two gateways can prove now. The second gets queryHedgeDelay.
-func (c *Client) listSaleKeys(ctx context.Context, fetchClaims claimSource, minEpoch uint64) ([]payment.ID, error) {
-	var mutex sync.Mutex
-	var keys []payment.ID
-	reader, answerCount := saleReader{client: c}, 0
-	getMaxWait := func([]payment.ID) time.Duration { return queryHedgeDelay }
-	return queryPreferred(ctx, c, getMaxWait, func(ctx context.Context, gateway string) ([]payment.ID, uint64, error) {
+func (c *Client) fetchRecentHeader(ctx context.Context) (*ledger.Header, error) {
+	header, err := c.fetchHeader(ctx, nil)
+	if err == nil && !isRecent(header) {
+		age := measureAge(header.TimeMillis).Abs().Round(time.Second)
+		return nil, fmt.Errorf("the newest certified checkpoint is %v away from the clock of this device, so it cannot begin a sale%s", age, c.checks.describeClock())
+	}
+	return header, err
+}
+
+// awaitCheckpointAfter returns the number n of a checkpoint after knownNumber and minTime. No epoch above n+1 was open at minTime.
+func (c *Client) awaitCheckpointAfter(ctx context.Context, knownNumber uint64, minTime time.Time) (uint64, error) {
+	ctx, cancel := c.limitContext(ctx)
+	defer cancel()
+	return awaitFirstValue(queryGateways(ctx, c, func(gateway string) (uint64, error) {
+		for ; ctx.Err() == nil; sleepFor(ctx, queryHedgeDelay) {
+			response, err := fetchJSON[payment.CheckpointProof](ctx, c, gateway+"/v1/checkpoints/latest/proof?header_only=true")
+			if err != nil {
+				return 0, err
+			}
+			header, err := c.decodeHeader(response.Header)
+			if err != nil {
+				return 0, err
+			}
+			if header.Number > knownNumber && int64(header.TimeMillis) > minTime.UnixMilli() && isRecent(header) {
+				return header.Number, c.certifyHeader(ctx, gateway, header)
+			}
+		}
+		return 0, context.Cause(ctx)
+	}))
+}
+
+// listSaleKeys returns the payments that the gateways prove within maxClockOffset, before which awaitCheckpointAfter cannot succeed.
+// isComplete tells that every gateway has answered, each with less than a full page.
+func (c *Client) listSaleKeys(ctx context.Context, fetchClaims claimSource, minEpoch uint64) (keys []payment.ID, isComplete bool) {
+	ctx, cancel := context.WithTimeout(ctx, maxClockOffset)
+	defer cancel()
+	reader, completeCount := saleReader{client: c}, 0
+	for answer := range queryWithFanout(ctx, c, maxQueryGatewayCount, func(gateway string) ([]reportedPayment, error) {
 		reported, err := fetchClaims(ctx, gateway, minEpoch)
 		for index := 0; index < len(reported) && err == nil; index++ {
 			err = reader.verifyPacedClaim(ctx, &reported[index])
 		}
-		if err != nil {
-			return nil, 0, err
+		return reported, err
+	}) {
+		if answer.err != nil {
+			continue
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, claim := range reported {
+		for _, claim := range answer.value {
 			if key := c.computeSaleKey(claim.Payment); !slices.Contains(keys, key) {
 				keys = append(keys, key)
 			}
 		}
-		if answerCount++; answerCount == 1 {
-			return slices.Clone(keys), 0, nil
+		if len(answer.value) < payment.MaxSalePayments {
+			completeCount++
 		}
-		return slices.Clone(keys), conclusiveRank, nil
-	})
+	}
+	return keys, completeCount == len(c.config.Gateways)
 }
 
 // fetchPaidClaim returns the claim of gateway that fields is paid, if it makes one. Only the attestations of that claim get a wait.

@@ -58,6 +58,25 @@ The first version listed recent payments only by reference. On five real validat
 
 A start is not the default, because a late wait and a repeated submission are documented to succeed.
 
+## A start without trust in two lists
+
+**Problem.** A [review](review-fencing-and-proofs.md) showed that a start took one page of 16 payments for all (KB500), and that one liar won if the second list took over 300 ms (KB490).
+
+**Invariant.** The speed of gateways decides when a sale begins, and never which earlier payments its start covers.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A wait from the measured round trip | A liar with a shorter link still wins |
+| Further pages | A gateway keeps only the newest 32 matches |
+| Require the lists of all gateways | One silent gateway stops all sales |
+| Always wait for a checkpoint n from after the call | Its reports follow the call, so every earlier payment has an epoch of at most n+1, and no list is needed. But each sale takes seconds, and relies on the till's clock |
+| **All lists, or else that checkpoint** | Chosen. A full page counts as no list. A timeout only selects the slower proof |
+
+The cost is the 3 s of clock tolerance and one to two epochs for each sale, while any listed gateway is down or lies.
+
+**What remains (KB505).** A till whose clock is d behind cannot tell the network from its recording of d ago, so the checkpoint can precede the call by d - 3 s. No rule closes that without an honest answer.
+An honest list lacks a payment that its gateway has not indexed. Only the wait in every sale would close that, and a reference for each sale does so at no cost.
+
 ## Replaced tests
 
 Eleven tests in `client/wait_test.go` and `known_delays_test.go`, and five in `wait.test.js`, required that `WaitForPayments` returns a second payment, or that a liar delays only one wait.

@@ -2,11 +2,13 @@ import { formatAttestorsParameter } from "./attestation.js";
 import { type CheckpointReader, isRecent } from "./checkpoint.js";
 import { fetchJson, sanitizeCode } from "./http.js";
 import { type Payment, computePaymentId, formatPayment } from "./payment.js";
-import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import { type SaleStart, computeSaleKey, getFirstEpoch } from "./sale_start.js";
 import type { SubmissionContext } from "./submission.js";
 import { ZERO_SIGNATURE } from "./void.js";
-import { type ClaimVerifier, type ReportedPayment, SLICE_MILLIS } from "./wait_request.js";
+import { type ClaimVerifier, type ReportedPayment, MAX_SALE_PAYMENTS, SLICE_MILLIS } from "./wait_request.js";
+
+/** The tolerance of the device's clock. It also limits the wait for lists, because no checkpoint can replace them earlier. */
+const MAX_CLOCK_OFFSET_MILLIS = 3000;
 
 /** Returns the earlier payments that gateway claims. It can omit those before minEpoch. */
 export type ClaimSource = (gateway: string, minEpoch: number, signal: AbortSignal) => Promise<ReportedPayment[]>;
@@ -24,21 +26,27 @@ export async function fetchPaidClaim(context: SubmissionContext, gateway: string
   return (await fetchClaim("wait_ms=0")).length === 0 ? [] : fetchClaim(`wait_ms=${SLICE_MILLIS}${formatAttestorsParameter(context)}`);
 }
 
-/** Returns the newest certified checkpoint, and the later payments that two gateways can prove already. */
-export async function beginSale(reader: CheckpointReader, verifier: ClaimVerifier, fetchClaims: ClaimSource): Promise<SaleStart> {
+/** Returns the newest certified checkpoint, and the later payments that all gateways list. Without a list of each, it waits for a checkpoint from after the call. */
+export async function beginSale(createReader: () => CheckpointReader, verifier: ClaimVerifier, fetchClaims: ClaimSource): Promise<SaleStart> {
+  const [reader, minTimeMillis] = [createReader(), Date.now() + MAX_CLOCK_OFFSET_MILLIS];
   const header = await reader.getHeader();
   if (!isRecent(header)) {
     throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
   }
   const start: SaleStart = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };
   const earlierKeys = new Set<string>();
-  let answerCount = 0;
-  await reader.queryGateways(async (gateway, signal) => {
-    for (const { attestations, ...claim } of await fetchClaims(gateway, getFirstEpoch(start), signal)) {
+  const isComplete = await reader.checkAllGateways(MAX_CLOCK_OFFSET_MILLIS, async (gateway, signal) => {
+    const claims = await fetchClaims(gateway, getFirstEpoch(start), signal);
+    for (const { attestations, ...claim } of claims) {
       await verifier.verifyPacedClaim(claim, attestations, signal);
       earlierKeys.add(await computeSaleKey(reader.roots.network.id, claim.payment));
     }
-    return { value: undefined, rank: ++answerCount > 1 ? Infinity : 0 };
-  }, QUERY_HEDGE_DELAY_MILLIS);
-  return { ...start, earlierKeys: [...earlierKeys] };
+    return claims.length < MAX_SALE_PAYMENTS;
+  });
+  if (!isComplete) {
+    start.checkpoint = await createReader().awaitCheckpointAfter(start.checkpoint, minTimeMillis).catch((cause) => {
+      throw new Error(`a gateway has not listed all earlier payments, and no later checkpoint is certified: ${cause.message}`, { cause });
+    });
+  }
+  return { ...start, earlierKeys: [...earlierKeys], beganAtMillis: Date.now() };
 }

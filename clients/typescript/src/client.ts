@@ -91,7 +91,7 @@ export class Client {
   }
 
   #beginSale(options: WaitOptions, fetchClaims: ClaimSource): Promise<SaleStart> {
-    return beginSale(this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
+    return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
   }
 
   /**

@@ -4,7 +4,7 @@ import type { Network } from "./network.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
 
 const QUERY_FANOUT = 3;
-export const QUERY_HEDGE_DELAY_MILLIS = 300;
+const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;

@@ -77,3 +77,28 @@ test("a second signature of a payment from just before the start is a repeat", a
   claims.unshift(await createClaim(second, LATEST_NUMBER + 3, { status: "duplicate" }));
   await assert.rejects(client.submitPayment(second, sale, { start }), { name: "RepeatError" });
 });
+
+test("neither two liars nor a full page hide an earlier payment from a start", async (context) => {
+  await Promise.all([[1, 400, LATEST_NUMBER], [1, 3500, LATEST_NUMBER + 2], [17, 0, LATEST_NUMBER + 2]].map(async ([paymentCount, delayMillis, minCheckpoint]) => {
+    const payments = await Promise.all(Array.from({ length: paymentCount }, (_, index) => signPayment({ sequence: BigInt(index) })));
+    const claims = await Promise.all(payments.map((signed) => createClaim(signed, LATEST_NUMBER + 3)));
+    let [hasListed, pollCount] = [false, 0];
+    const createGateway = (listed, listDelayMillis) => async ({ pathname }) => {
+      const [, , , route, name] = pathname.split("/");
+      if (route === "checkpoints") {
+        const number = name === "latest" ? LATEST_NUMBER + (hasListed ? Math.min(++pollCount, 2) : 0) : Number(name);
+        return certifyHeader({ number, timeMillis: HEADER_TIME_MILLIS + 2000 * (number - LATEST_NUMBER) });
+      }
+      if (route === "payments") return claims.at(-1);
+      if (route === "sales") {
+        hasListed = true;
+        await new Promise((resolve) => setTimeout(resolve, listDelayMillis));
+      }
+      return { network_id: network.id, payments: listed };
+    };
+    const client = new Client({ network, gateways: await startGateways(context, [createGateway([], 0), createGateway([], 0), createGateway(claims.slice(0, 16), delayMillis)]) });
+    const start = await client.beginSale(sale, { timeoutMillis: 60_000 });
+    assert.ok(start.checkpoint >= minCheckpoint);
+    await assert.rejects(client.submitPayment(payments.at(-1), sale, { start }), { name: "RepeatError" });
+  }));
+});

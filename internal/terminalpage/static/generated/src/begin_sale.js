@@ -2,10 +2,10 @@ import { formatAttestorsParameter } from "./attestation.js";
 import { isRecent } from "./checkpoint.js";
 import { fetchJson, sanitizeCode } from "./http.js";
 import { computePaymentId, formatPayment } from "./payment.js";
-import { QUERY_HEDGE_DELAY_MILLIS } from "./query.js";
 import { computeSaleKey, getFirstEpoch } from "./sale_start.js";
 import { ZERO_SIGNATURE } from "./void.js";
-import { SLICE_MILLIS } from "./wait_request.js";
+import { MAX_SALE_PAYMENTS, SLICE_MILLIS } from "./wait_request.js";
+const MAX_CLOCK_OFFSET_MILLIS = 3000;
 export async function fetchPaidClaim(context, gateway, payment, signal) {
     const paymentId = await computePaymentId(context.network.id, payment);
     const fetchClaim = async (parameters) => {
@@ -19,20 +19,26 @@ export async function fetchPaidClaim(context, gateway, payment, signal) {
     };
     return (await fetchClaim("wait_ms=0")).length === 0 ? [] : fetchClaim(`wait_ms=${SLICE_MILLIS}${formatAttestorsParameter(context)}`);
 }
-export async function beginSale(reader, verifier, fetchClaims) {
+export async function beginSale(createReader, verifier, fetchClaims) {
+    const [reader, minTimeMillis] = [createReader(), Date.now() + MAX_CLOCK_OFFSET_MILLIS];
     const header = await reader.getHeader();
     if (!isRecent(header)) {
         throw new Error(`the newest certified checkpoint is ${Math.round(Math.abs(Date.now() - header.timeMillis) / 1000)} s away from the clock of this device, so it cannot begin a sale`);
     }
     const start = { checkpoint: header.checkpoint.number, earlierKeys: [], beganAtMillis: Date.now() };
     const earlierKeys = new Set();
-    let answerCount = 0;
-    await reader.queryGateways(async (gateway, signal) => {
-        for (const { attestations, ...claim } of await fetchClaims(gateway, getFirstEpoch(start), signal)) {
+    const isComplete = await reader.checkAllGateways(MAX_CLOCK_OFFSET_MILLIS, async (gateway, signal) => {
+        const claims = await fetchClaims(gateway, getFirstEpoch(start), signal);
+        for (const { attestations, ...claim } of claims) {
             await verifier.verifyPacedClaim(claim, attestations, signal);
             earlierKeys.add(await computeSaleKey(reader.roots.network.id, claim.payment));
         }
-        return { value: undefined, rank: ++answerCount > 1 ? Infinity : 0 };
-    }, QUERY_HEDGE_DELAY_MILLIS);
-    return { ...start, earlierKeys: [...earlierKeys] };
+        return claims.length < MAX_SALE_PAYMENTS;
+    });
+    if (!isComplete) {
+        start.checkpoint = await createReader().awaitCheckpointAfter(start.checkpoint, minTimeMillis).catch((cause) => {
+            throw new Error(`a gateway has not listed all earlier payments, and no later checkpoint is certified: ${cause.message}`, { cause });
+        });
+    }
+    return { ...start, earlierKeys: [...earlierKeys], beganAtMillis: Date.now() };
 }

@@ -54,7 +54,7 @@ export class Client {
         return this.#beginSale(options, (gateway, _, signal) => fetchPaidClaim(context, gateway, presented, signal));
     }
     #beginSale(options, fetchClaims) {
-        return beginSale(this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
+        return beginSale(() => this.#createReader(options), new ClaimVerifier(this.#getContext(), this.#waitHistory.proofQueues), fetchClaims);
     }
     async waitForPayments(sale, options = {}) {
         return new SaleWait(this.#getContext(), this.#waitHistory, sale, options).awaitPayments();

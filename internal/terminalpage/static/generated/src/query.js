@@ -1,7 +1,7 @@
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { verifyInclusion } from "./receipt.js";
 const QUERY_FANOUT = 3;
-export const QUERY_HEDGE_DELAY_MILLIS = 300;
+const QUERY_HEDGE_DELAY_MILLIS = 300;
 const RECENT_FALLBACK_MILLIS = 3 * QUERY_HEDGE_DELAY_MILLIS;
 const RECEIPT_POLL_INTERVAL_MILLIS = 500;
 const RECEIPT_TIMEOUT_MILLIS = 3000;
