@@ -44,9 +44,6 @@ type candidateState struct {
 	// Later candidates list the entries in these two sets only if R8 cannot exclude them.
 	rejectedEntries    map[EntryKey]bool
 	unavailableBatches map[protocol.Hash]bool
-	// expiredEntries is a third such set while omitsExpired, the buildPolicy.omitsExpired of the latest build, holds.
-	expiredEntries map[EntryKey]bool
-	omitsExpired   bool
 }
 
 // buildPolicy selects what a candidate does with the entries that the counts of R8 do not make eligible.
@@ -55,8 +52,6 @@ type buildPolicy struct {
 	listsUndetermined bool
 	// retainsLocks does so for every entry with a lock. If over a fifth have lost their votes, such an entry can be decided.
 	retainsLocks bool
-	// omitsExpired limits retainsLocks to the payments that have not expired, because one false lock would charge such a payment (R11).
-	omitsExpired bool
 	// heldBatches, unless it is nil, limits retainsLocks to the batches that need no fetch.
 	heldBatches map[protocol.Hash]bool
 	// requiresLocks is Draft.RequiresLocks. It removes the rivals for which those validators have voted since.
@@ -73,7 +68,6 @@ func (c *Coordinator) choosePolicy(now time.Time, lead *leadership) buildPolicy 
 	retainsLocks := isVetoLikely || (!hasFailedViews && c.config.Reviewer.IsRecovering())
 	// Further reports usually determine every entry, at a lower cost.
 	policy := buildPolicy{listsUndetermined: now.Sub(lead.quorumTime) >= c.config.ViewTimeout/4, retainsLocks: retainsLocks, requiresLocks: isVetoLikely}
-	policy.omitsExpired = retainsLocks && !isVetoLikely
 	if lead.hasOwnVeto {
 		policy.decidedEntries = c.config.Reviewer.GetDecidedEntries()
 	}
@@ -149,7 +143,6 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 	}
 	if lead.quorumTime.IsZero() {
 		lead.quorumTime, lead.rejectedEntries, lead.unavailableBatches = now, map[EntryKey]bool{}, map[protocol.Hash]bool{}
-		lead.expiredEntries = map[EntryKey]bool{}
 	}
 	elapsed := now.Sub(lead.quorumTime)
 	if (elapsed < lingerDuration && len(pool.reports) < len(members.Validators)) || now.Before(lead.nextBuildTime) {
@@ -159,7 +152,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 	selection := c.newSelector(elapsed, policy)
 	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
 	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
-	lead.isBuilding, lead.omitsExpired = true, policy.omitsExpired
+	lead.isBuilding = true
 	c.startJob(func() protocol.Completion {
 		draft, missingChains := selection.selectReports()
 		if policy.decidedEntries != nil {
@@ -203,9 +196,6 @@ func (c *Coordinator) recountWithPolicy(draft *Draft, policy buildPolicy, view u
 	members := c.config.Members
 	if draft.RequiresLocks = policy.requiresLocks; policy.retainsLocks {
 		draft.markProvisional(members, view, func(key EntryKey, count voteCount) bool {
-			if policy.omitsExpired && state.expiredEntries[key] {
-				return false
-			}
 			isAvailable := policy.heldBatches[key.BatchHash] || (policy.heldBatches == nil && !state.unavailableBatches[key.BatchHash])
 			return (count.locks > 0 || policy.decidedEntries[key]) && isAvailable && !state.rejectedEntries[key]
 		})
@@ -233,26 +223,11 @@ func (c *Coordinator) reviewCandidate(now time.Time, lead *leadership) {
 	for _, key := range rejected {
 		lead.rejectedEntries[key] = true
 	}
-	if lead.omitsExpired {
-		err = cmp.Or(err, c.recordExpiredEntries(lead))
-	}
 	if err != nil {
 		c.discardCandidate(now, lead, err)
 		return
 	}
 	c.publishUnlessVetoed(now, lead, held.Proposal)
-}
-
-// recordExpiredEntries returns an error if the candidate has a new expired entry. One that is listed again is not excludable.
-func (c *Coordinator) recordExpiredEntries(lead *leadership) error {
-	knownCount := len(lead.expiredEntries)
-	for _, key := range c.config.Reviewer.ListExpiredProvisional(lead.candidate.Proposal, lead.candidate.batches) {
-		lead.expiredEntries[key] = true
-	}
-	if newCount := len(lead.expiredEntries) - knownCount; newCount > 0 {
-		return fmt.Errorf("%d provisional entries have expired", newCount)
-	}
-	return nil
 }
 
 // publishUnlessVetoed applies R16 to the batches that are here, which include those of this validator's final payments.

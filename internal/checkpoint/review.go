@@ -20,8 +20,6 @@ type Reviewer interface {
 	CheckApprovals(proposal *Proposal) error
 	// CheckProvisional returns the provisional entries for which R15 forbids a prepare vote, and an error that describes the first.
 	CheckProvisional(proposal *Proposal, batches []*lane.Sealed) ([]EntryKey, error)
-	// ListExpiredProvisional returns the expired provisional entries that this validator has not locked, or nil after a vouch (R11).
-	ListExpiredProvisional(proposal *Proposal, batches []*lane.Sealed) []EntryKey
 	// CloseRivals logs and ensures that this validator never locks a rival of a provisional entry that the snapshot applies (R15).
 	CloseRivals(proposal *Proposal, batches []*lane.Sealed)
 	// GetDecidedEntries returns a new set of the epoch's entries that this validator has decided.

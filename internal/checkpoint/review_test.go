@@ -24,8 +24,6 @@ func (*testReviewer) IsCosigning() bool                                  { retur
 
 func (*testReviewer) CanCosign(agreement.Phase, uint32, *Proposal, []*lane.Sealed) bool { return false }
 
-func (*testReviewer) ListExpiredProvisional(*Proposal, []*lane.Sealed) []EntryKey { return nil }
-
 func (*testReviewer) CheckProvisional(*Proposal, []*lane.Sealed) ([]EntryKey, error) {
 	return nil, nil
 }

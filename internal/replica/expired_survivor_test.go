@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"voltra.dev/voltra/internal/knownbug"
 )
 
 // isKeptAfterRollback restarts all validators after downtime. One has a final payment, and the others run on undetected images without it.
@@ -25,8 +23,5 @@ func TestRunningSurvivorKeepsAFinalPaymentAfterRollbacks(t *testing.T) {
 }
 
 func TestRunningSurvivorKeepsAnExpiredFinalPaymentAfterRollbacks(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB502", "the final payment is reversed") {
-		return
-	}
 	require.True(t, isKeptAfterRollback(t, time.Hour), "the final payment is reversed")
 }

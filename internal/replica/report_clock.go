@@ -37,23 +37,3 @@ func (r *Replica) listExpiredEntries(batch *lane.Batch) (indexes []int) {
 	}
 	return indexes
 }
-
-func (p *proposalReviewer) ListExpiredProvisional(proposal *checkpoint.Proposal, sealed []*lane.Sealed) (expired []checkpoint.EntryKey) {
-	r := p.replica
-	if r.config.IsVouched || p.HasLostVotes() {
-		return nil
-	}
-	p.getAudit(proposal, sealed) // It decodes p.batches.
-	locks := r.voter.NewLockIndex()
-	for position, eligible := range proposal.Eligible {
-		if len(eligible.ProvisionalIndexes) == 0 || p.batches[position] == nil {
-			continue
-		}
-		for _, index := range r.listExpiredEntries(p.batches[position]) {
-			if _, isProvisional := slices.BinarySearch(eligible.ProvisionalIndexes, index); isProvisional && !locks.IsLocked(&p.batches[position].Payments[index]) {
-				expired = append(expired, checkpoint.EntryKey{BatchHash: eligible.Hash, Index: index})
-			}
-		}
-	}
-	return expired
-}
