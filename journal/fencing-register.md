@@ -29,6 +29,12 @@ finalized the rival of a certified payment, in a test of 15 s. It stays as the c
 - The client reports a rejected certificate as `context deadline exceeded`. An interceptor keeps the cause.
 - A test sent on a channel that a mutation left without a receiver. In virtual time the event loop then ticked until the test's timeout of 10 minutes.
 
+## Corrections after the [review](review-fencing-and-proofs.md)
+
+| Bug | Invariant | Fix, and the option that was not built |
+|---|---|---|
+| KB501 | A running validator never counts as offline | Every host withholds approvals while it runs no replica. An exception for empty directories would have to judge a disk before opening it. So such a validator also delays a vouch until its register answers |
+
 ## Cost
 
 Each cell has p50 / p99 in ms for the seeds 1 to 3, from alternating runs of real processes: 5 validators, 20,000 wallets, 1,000 payments/s for 15 s, no faults, continental delays and 1,472-byte datagrams.

@@ -11,17 +11,12 @@ import (
 
 	"voltra.dev/voltra/internal/api"
 	"voltra.dev/voltra/internal/config"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/recovery"
 )
 
 // Validator 0 has no archive, and the only surviving disk. Its process runs, but its register does not answer.
 func TestVouchReplacesNoCheckpointOfASurvivorWithAnUnreachableRegister(t *testing.T) {
-	t.Setenv(runMainVariable, "")
-	if knownbug.ExpectFailure(t, "KB501", "a checkpoint of the running survivor is replaced") {
-		return
-	}
-	t.Setenv(runMainVariable, "1") // Without it, each validator process would run all tests.
+	t.Parallel()
 	f, all := startArchiveFixture(t), []int{0, 1, 2, 3, 4}
 	f.waitUntilArchived(3)
 	f.KillValidators(all...)
@@ -37,7 +32,12 @@ func TestVouchReplacesNoCheckpointOfASurvivorWithAnUnreachableRegister(t *testin
 	})
 	require.NoError(t, f.StartValidators(all...))
 
-	f.vouchAtCheckpoint(0, all[1:])
+	expectBlockedVouch(t, f)
+}
+
+// expectBlockedVouch vouches for the empty directories of all validators but the first.
+func expectBlockedVouch(t *testing.T, f *networkFixture) {
+	f.vouchAtCheckpoint(0, []int{1, 2, 3, 4})
 	t.Logf("the survivor's status has checkpoint %d", f.getStatus(0).Checkpoint)
 	for end := time.Now().Add(4 * recovery.StalledNetworkTimeout); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		if status, err := api.FetchStatus(t.Context(), http.DefaultClient, f.urls[1]); err == nil {

@@ -8,7 +8,7 @@ import (
 	"voltra.dev/voltra/internal/transport"
 )
 
-// approvalResponder withholds approvals while a validator with an archive runs no replica. Validators with lost votes
+// approvalResponder withholds approvals while a validator runs no replica. Validators with lost votes
 // would otherwise take it for offline, and replace its checkpoints (R16). The zero value does nothing.
 type approvalResponder struct {
 	transport *transport.Transport

@@ -40,9 +40,7 @@ type session struct {
 // runSessions runs one session, and another after each state sync or restore from the archive.
 func (n *node) runSessions(ctx context.Context) (err error) {
 	configuration := n.options.Config
-	if configuration.Storage.ArchiveDirectory != "" {
-		n.approvals.transport = n.transport
-	}
+	n.approvals.transport = n.transport
 	n.approvals.startReading()
 	defer n.approvals.stopReading()
 	closeRegister, err := n.openGuard()

@@ -37,7 +37,7 @@ func (m *Machine) describeArchiveWait() string {
 	return description + `; see "Restore from an archive" in docs/operations.md`
 }
 
-// WithholdApproval returns the answer of a validator that has an archive and runs no replica, or nil unless message requests an approval.
+// WithholdApproval returns the answer of a validator that runs no replica, or nil unless message requests an approval.
 func WithholdApproval(message []byte) []byte {
 	epoch, isValid := decodeApprovalRequest(message)
 	if !isValid {
