@@ -4,15 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"voltra.dev/voltra/internal/knownbug"
 )
 
 // The register is unreachable for the first requests of a resumed memory snapshot, so its host reopens the log and acquires again.
 func TestCloneAcquiresNoRegisterAfterAnOutage(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB503", "the clone has fenced the original") {
-		return
-	}
 	register := newMemoryRegister()
 	original := register.startProcess(t, &memoryLog{storedNumber: 5}, 0)
 	clone := original.cloneWithMemory(t)

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"slices"
 	"time"
 
 	"voltra.dev/voltra/internal/protocol"
@@ -44,6 +45,8 @@ type Guard struct {
 	config Config
 	// registered is the last value that this process is known to have written. It is zero before the first.
 	registered state
+	// unconfirmedValues are those of the writes since then that have timed out, and so can have taken effect.
+	unconfirmedValues []string
 	// logHash covers the recovered and the appended records, so clones of this process with different votes write different values.
 	logHash hash.Hash
 	// missingVoteEpoch is the last result of AcquireRegister.
@@ -63,9 +66,10 @@ func (g *Guard) CheckRegister() error {
 }
 
 // decodeAcquirable lets no process take the register back, because two processes would then fence each other in turn.
+// It compares whole values, because clones of a memory snapshot have the same owner.
 func (g *Guard) decodeAcquirable(value string) (state, error) {
 	current, err := decodeState(value)
-	if err == nil && g.registered.Owner != "" && (current.Owner != g.config.Owner || current.Sequence < g.registered.Sequence) {
+	if err == nil && g.registered.Owner != "" && current != g.registered && !slices.Contains(g.unconfirmedValues, value) {
 		err = g.explainMismatch(value)
 	}
 	return current, err
@@ -164,7 +168,9 @@ func (g *Guard) writeSuccessor(current state) (value string, isWritten bool, err
 	})
 	// The value also matches if an earlier attempt has taken effect after its timeout.
 	if isWritten = err == nil && value == nextValue; isWritten {
-		g.registered = next
+		g.registered, g.unconfirmedValues = next, nil
+	} else if err != nil {
+		g.unconfirmedValues = append(g.unconfirmedValues, nextValue)
 	}
 	return value, isWritten, err
 }
