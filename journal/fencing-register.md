@@ -35,6 +35,7 @@ finalized the rival of a certified payment, in a test of 15 s. It stays as the c
 |---|---|---|
 | KB501 | A running validator never counts as offline | Every host withholds approvals while it runs no replica. An exception for empty directories would have to judge a disk before opening it. So such a validator also delays a vouch until its register answers |
 | KB503 | A process acquires again only from a value that it has computed | It keeps the values of its writes that timed out. The last one alone is too few, because an earlier write can take effect later |
+| KB504 | A start that cannot vote leaves the first disk current | Every stale start keeps the hash until checkpoint L, and does not vote before it. A vouch still applies to it. A stamp at the first appended record would come too early, because not every record is a vote |
 
 ## Cost
 

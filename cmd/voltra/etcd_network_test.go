@@ -240,3 +240,31 @@ func TestEtcdClusterToleratesTheLossOfAnyMember(t *testing.T) {
 		waitUntil(t, fmt.Sprintf("member %d is healthy", index), func() bool { return isEtcdHealthy(http.DefaultClient, cluster.endpoints[index]) })
 	}
 }
+
+func TestEtcdStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
+	t.Parallel()
+	f := startFencedNetwork(t, startEtcd(t, 1, "http", http.DefaultClient), 1)
+	f.expectSameSnapshot(3)
+	f.KillValidators(0, 4) // Every quorum now includes validator 0.
+	first, directory := f.GetManifest().Validators[0], t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(first.DataDirectory)))
+	standby := startNodeProcess(t, copyConfig(t, first.ConfigPath, func(configuration *config.Config) { configuration.Storage.DataDirectory = directory }))
+	waitForDiagnosisCode(t, f.urls[0], "stalled_stale")
+	killProcess(standby)
+	f.restartValidators(0)
+	f.finalizePayment(0, 0, newTestPayment(0, 1, 1))
+}
+
+func TestEtcdOutageOfASurvivorBlocksAVouch(t *testing.T) {
+	t.Parallel()
+	cluster := startEtcd(t, 1, "http", http.DefaultClient)
+	f := startFencedNetwork(t, cluster, 1)
+	f.expectSameSnapshot(3)
+	f.KillValidators(0, 1, 2, 3, 4)
+	for _, validator := range f.GetManifest().Validators[1:] {
+		require.NoError(t, os.RemoveAll(validator.DataDirectory))
+	}
+	require.NoError(t, cluster.members[0].Signal(syscall.SIGKILL))
+	require.NoError(t, f.StartValidators(0, 1, 2, 3, 4))
+	expectBlockedVouch(t, f)
+}

@@ -49,8 +49,8 @@ type Guard struct {
 	unconfirmedValues []string
 	// logHash covers the recovered and the appended records, so clones of this process with different votes write different values.
 	logHash hash.Hash
-	// missingVoteEpoch is the last result of AcquireRegister.
-	missingVoteEpoch uint64
+	// firstStampNumber is the checkpoint before which this start writes no stamp.
+	firstStampNumber uint64
 }
 
 // NewGuard returns a Guard that has not acquired the register.
@@ -76,8 +76,8 @@ func (g *Guard) decodeAcquirable(value string) (state, error) {
 }
 
 // AcquireRegister fences every other process. records are those that log has recovered, and registerID is the one that its directory names.
-// If missingVoteEpoch is not 0, the log is behind the register, and the caller must not vote before it has applied that checkpoint.
-func (g *Guard) AcquireRegister(log Log, records []protocol.Record, registerID string) (missingVoteEpoch uint64, err error) {
+// If missingVoteEpoch is not 0, the log is behind the register. isStale tells that the directory is stale for another reason.
+func (g *Guard) AcquireRegister(log Log, records []protocol.Record, registerID string, isStale bool) (missingVoteEpoch uint64, err error) {
 	g.Log, g.logHash = log, sha256.New()
 	g.hashRecords(records)
 	value, err := g.loadValue()
@@ -89,13 +89,19 @@ func (g *Guard) AcquireRegister(log Log, records []protocol.Record, registerID s
 		if current.Sequence == 0 && current.ID != registerID {
 			return 0, ErrOtherDirectory
 		}
-		if g.missingVoteEpoch, err = findMissingVoteEpoch(current, records, log.GetStoredNumber()); err != nil {
+		if missingVoteEpoch, err = findMissingVoteEpoch(current, records, log.GetStoredNumber()); err != nil {
 			return 0, err
+		}
+		if g.firstStampNumber = missingVoteEpoch; isStale {
+			g.firstStampNumber = current.LastEpoch
 		}
 		value, isWritten, err = g.writeSuccessor(current)
 	}
-	return g.missingVoteEpoch, err
+	return missingVoteEpoch, err
 }
+
+// GetFirstStampNumber returns the checkpoint before which the caller must not vote, because no record is registered.
+func (g *Guard) GetFirstStampNumber() uint64 { return g.firstStampNumber }
 
 // GetRegisterID returns the ID of the acquired register.
 func (g *Guard) GetRegisterID() string { return g.registered.ID }
@@ -150,8 +156,8 @@ func (g *Guard) SyncRecords() error {
 func (g *Guard) writeSuccessor(current state) (value string, isWritten bool, err error) {
 	next := current
 	next.Sequence, next.Owner = current.Sequence+1, g.config.Owner
-	// A log that is behind gets no stamp, so the register goes on naming the disk that has the votes.
-	if storedNumber := g.GetStoredNumber(); storedNumber >= g.missingVoteEpoch {
+	// A log that is behind or stale gets no stamp, so the register goes on naming the disk that has the votes.
+	if storedNumber := g.GetStoredNumber(); storedNumber >= g.firstStampNumber {
 		g.logHash.Write([]byte(next.encode()))
 		next.LogHash, next.LastEpoch = hex.EncodeToString(g.logHash.Sum(nil)), storedNumber+protocol.LiveEpochCount
 		if err := g.Log.AppendRecords([]protocol.Record{{Epoch: next.LastEpoch, Kind: wire.RecordStamp, Payload: []byte(next.encode())}}); err != nil {

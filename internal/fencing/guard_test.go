@@ -94,7 +94,7 @@ func (r *memoryRegister) newProcess(log *memoryLog) testProcess {
 }
 
 func (r *memoryRegister) acquireFor(p testProcess) (uint64, error) {
-	return p.AcquireRegister(p.log, p.log.records, r.id)
+	return p.AcquireRegister(p.log, p.log.records, r.id, false)
 }
 
 func (r *memoryRegister) startProcess(t *testing.T, log *memoryLog, expectedEpoch uint64) testProcess {
@@ -191,7 +191,7 @@ func TestDamagedRegisterStopsRunningAndNewProcesses(t *testing.T) {
 		require.Equal(t, value, register.value)
 	}
 	register.value, register.id = NewInitialValue()
-	_, err := register.newProcess(nil).AcquireRegister(&memoryLog{}, nil, process.GetRegisterID())
+	_, err := register.newProcess(nil).AcquireRegister(&memoryLog{}, nil, process.GetRegisterID(), false)
 	require.ErrorIs(t, err, ErrOtherDirectory)
 	register.startProcess(t, process.log, 0)
 }
@@ -242,7 +242,7 @@ func TestNoScheduleReleasesTwoVotesForOneCoin(t *testing.T) {
 				process.log.storedNumber++
 				require.NoError(t, process.DropRecordsThrough(process.log.storedNumber))
 			default:
-				if process.log.storedNumber < process.missingVoteEpoch {
+				if process.log.storedNumber < process.GetFirstStampNumber() {
 					_ = process.SyncRecords() // A follower releases no vote, whatever the result.
 					continue
 				}

@@ -87,7 +87,7 @@ func (s *session) acquireRegister(recovery *storage.Recovery) (missingVoteEpoch 
 	if err != nil {
 		return 0, err
 	}
-	if missingVoteEpoch, err = n.guard.AcquireRegister(s.getTimedStore(), recovery.Records, mark.RegisterID); err != nil {
+	if missingVoteEpoch, err = n.guard.AcquireRegister(s.getTimedStore(), recovery.Records, mark.RegisterID, recovery.IsStale); err != nil {
 		return 0, err
 	}
 	if n.health.missingVoteEpoch.Store(missingVoteEpoch); missingVoteEpoch != 0 {

@@ -180,6 +180,9 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 		GetArchivedNumber: n.getArchivedNumber,
 		Records:           recovery.Records,
 	}
+	if n.guard != nil {
+		configuration.FirstStampNumber = n.guard.GetFirstStampNumber()
+	}
 	_, _ = rand.Read(configuration.Seed[:]) // It never returns an error.
 	if n.options.EditTiming != nil {
 		n.options.EditTiming(&configuration.Timing)

@@ -11,16 +11,12 @@ import (
 
 	"voltra.dev/voltra/internal/config"
 	"voltra.dev/voltra/internal/fencing"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/storage"
 	"voltra.dev/voltra/internal/storage/storagetest"
 )
 
 // The copy has the registered stamp, but its seal makes it stale, so the standby never votes.
 func TestStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB504", "the first disk is behind its register") {
-		return
-	}
 	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 5, WalletCount: 10, ImageInterval: 8}, 0)
 	register, configuration := &memoryRegister{}, config.GetDefault()
 	n := &node{options: Options{Config: configuration}, logger: slog.New(slog.DiscardHandler), health: &health{}}

@@ -70,7 +70,7 @@ func TestVoterWithLostVotesLacksLiveVotesAfterTheNormalPath(t *testing.T) {
 
 func TestNormalPathWaitsForTheRegisteredEpoch(t *testing.T) {
 	const missingVoteEpoch = testStartNumber + 2*BindingEpochCount
-	f := newFixture(t, 7, Config{IsStale: true, MissingVoteEpoch: missingVoteEpoch})
+	f := newFixture(t, 7, Config{IsStale: true, MissingVoteEpoch: missingVoteEpoch, FirstStampNumber: missingVoteEpoch})
 	f.sendReplies(1, 6, Progress{HighestNumber: testStartNumber, IsVoting: true})
 	f.TickRestart(f.now)
 	f.applyCheckpoint(missingVoteEpoch - 1)

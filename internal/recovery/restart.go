@@ -52,7 +52,7 @@ func (m *Machine) tickFollower(now time.Time) {
 	}
 	m.tickCosigning(now)
 	if m.resumeNumber == 0 && m.counts.votingCount >= m.countNormalPathReplies() {
-		m.resumeNumber = max(m.counts.highestVoting+BindingEpochCount, m.config.MissingVoteEpoch) // R19
+		m.resumeNumber = max(m.counts.highestVoting+BindingEpochCount, m.config.FirstStampNumber) // R19
 	}
 	m.hasVotingQuorum = m.hasVotingQuorum || m.counts.votingCount >= m.parameters.Quorum
 	isNormalPathDone := m.IsNormalPathDone()

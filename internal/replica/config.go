@@ -94,6 +94,8 @@ type Config struct {
 	HasLostVotes bool
 	// MissingVoteEpoch is the last epoch in which the fencing register shows votes that the disk lacks, or 0. Unless it is 0, IsStale is set (R19).
 	MissingVoteEpoch uint64
+	// FirstStampNumber is the checkpoint before which the host registers no vote. It is at least MissingVoteEpoch, and 0 unless IsStale is set (R19).
+	FirstStampNumber uint64
 	// RecoveredNumber is the checkpoint at which the disk was last migrated or cleared of a stale mark.
 	RecoveredNumber uint64
 	// Reservations is the argument of the last SaveReservations. HasStoppedCleanly means that the same start then ended without a crash.

@@ -20,8 +20,8 @@ func (r *Replica) newRecovery(now time.Time, hasRecords bool) (*recovery.Machine
 	return recovery.New(now, recovery.Config{
 		Members: r.members, Self: config.Self, Keyring: config.Keyring, Store: config.Store, Actions: &r.output.Actions, Random: r.random,
 		IsStale: config.IsStale, IsVouched: config.IsVouched, HasLostVotes: config.HasLostVotes, FollowsStateSync: config.FollowsStateSync,
-		MissingVoteEpoch: config.MissingVoteEpoch,
-		RecoveredNumber:  config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords,
+		MissingVoteEpoch: config.MissingVoteEpoch, FirstStampNumber: config.FirstStampNumber,
+		RecoveredNumber: config.RecoveredNumber, Reservations: config.Reservations, HasStoppedCleanly: config.HasStoppedCleanly, HasRecords: hasRecords,
 	}, recovery.Env{
 		GetTime:               r.getTime,
 		GetHeader:             r.getHeader,
