@@ -66,6 +66,19 @@ The [review](review-vetoes-clocks-restore.md) found three results that still rel
 KB425 stays open: both proposed fixes need a new command or stored state. The command would also end KB34 for wall clocks, but refusals would then lag after every outage until most operators act.
 Statements by date would close late for as long. [KB330](bugs/kb330-false-lock-after-outage.md) is narrower.
 
+## A bounded rate after the 24 hours
+
+The floor adopted a confirmed lead at once, so clocks that were a year ahead for a day refused payments of version 1 for a year. **Invariant:** the duration of a clock fault bounds the recovery, and its size does not matter.
+
+| Option (calculated; the last is also tested in virtual time) | Refusals after a year's lead for 25 hours | The lag of an hour's outage ends after |
+|---|---|---|
+| At once, after 24 hours | 1 year | 24 hours |
+| A gain of 1% from each start, which would close KB425 | 15 minutes, but false refusals begin after 8 hours | 100 hours; 100 days for a day's outage |
+| **Twice the rate, after 24 hours** | 1 hour | 25 hours |
+
+The cost is that a long outage, or an old genesis, lags for its own length again. KB34 and KB425 remain as a pair. A lead of duration t gives validators the inputs of t after an outage,
+so whatever lag a rule closes in t, the same rule puts the floor that far ahead. Only an input from operators could avoid both. Storing the observed duration would close KB425 alone, and is not built.
+
 ## Replaced tests
 
 | Test | Reason | Replacement |
@@ -77,3 +90,4 @@ Statements by date would close late for as long. [KB330](bugs/kb330-false-lock-a
 | `TestReplacedReportOmitsAContradictedJump` | It had a wrong majority | `TestReplacedReportHasTheNetworkClock`, with a minority that is most of the reports |
 | `TestFaultyBatcherChargesNoExpiredPaymentAfterAPauseOfAllGuests` | Its idle replicas skipped the tick, and got the batch without any time after the pause | It runs that tick. A mutation shows that it fails without the fix |
 | `TestWrongClocksMoveNoOtherDate`, and the chains of `storagetest` | Their times preceded the genesis, or their floor never advanced | The same expectations, with the floors of running validators |
+| `TestSteadyClockFollowsAnOutageAfterTheConfirmationPeriod`, and the callers of `completeConfirmationPeriod` | A lag closes gradually | The same expectations an hour later, which also lengthens each clock fault |

@@ -88,7 +88,18 @@ func (f *steadyFixture) observeLead(clockLead, duration time.Duration) time.Dura
 func TestSteadyClockFollowsAnOutageAfterTheConfirmationPeriod(t *testing.T) {
 	f := newSteadyFixture()
 	require.Equal(t, -time.Hour, f.observeLead(0, ConfirmationPeriod-observationInterval))
-	require.Zero(t, f.observeLead(0, observationInterval))
+	require.Equal(t, -time.Hour/2, f.observeLead(0, observationInterval+time.Hour/2))
+	require.Zero(t, f.observeLead(0, time.Hour/2))
+	require.Zero(t, f.observeLead(0, 2*ConfirmationPeriod))
+}
+
+func TestDurationOfAClockFaultBoundsTheLeadOfTheSteadyClock(t *testing.T) {
+	for _, excess := range []time.Duration{0, 3 * time.Hour, 50 * time.Hour} {
+		f := newSteadyFixture()
+		require.Zero(t, f.observeLead(0, 2*ConfirmationPeriod-observationInterval)) // The fault begins with a period, which is the worst case.
+		require.Equal(t, excess, f.observeLead(365*24*time.Hour, observationInterval+ConfirmationPeriod+excess))
+		require.Equal(t, excess, f.observeLead(0, 5*time.Hour))
+	}
 }
 
 func TestSteadyClockIgnoresALeadWithAnInterruption(t *testing.T) {

@@ -19,8 +19,9 @@ func (n *testNetwork) getFloorLead() time.Duration {
 	return time.UnixMilli(int64(n.replicas[0].header.GetTimeFloorMillis(1))).Sub(n.now)
 }
 
+// completeConfirmationPeriod also skips the time in which a steady clock closes a lag of an hour.
 func (n *testNetwork) completeConfirmationPeriod() {
-	n.skipObservedTime(networktime.ConfirmationPeriod)
+	n.skipObservedTime(networktime.ConfirmationPeriod + time.Hour + time.Minute)
 }
 
 // skipObservedTime gives each steady clock the observations of duration at its present network clock, and skips that time.
@@ -168,6 +169,19 @@ func TestClocksAheadForTheConfirmationPeriodRefuseNoPayment(t *testing.T) {
 	n.restartWithOffsets(0, 5, 0, 0)
 	n.requireCheckpointLead(0)
 	require.False(t, n.replicas[0].header.HasExpired(n.createPayment(1, 10)), "a new payment is past its deadline")
+}
+
+func TestNetworkRecoversAnHourAfterClocksWereAYearAheadFor25Hours(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.restartWithOffsets(0, 5, 5, 365*24*time.Hour)
+	n.completeConfirmationPeriod()
+	n.restartWithOffsets(0, 5, 0, 0)
+	n.requireCheckpointLead(0)
+	require.Less(t, n.getFloorLead(), 62*time.Minute)
+	n.skipObservedTime(62 * time.Minute)
+	spend := n.createPayment(1, 10)
+	n.submitPayment(4, spend)
+	require.Equal(t, payment.StatusFinal, n.waitForReply(spend).Outcome.Status)
 }
 
 func TestMinorityOfClocksNeverMovesTheTimeFloor(t *testing.T) {

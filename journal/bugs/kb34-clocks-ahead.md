@@ -1,6 +1,6 @@
 # KB34: clocks that were ahead leave the checkpoint time there
 
-A time floor has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** most clocks are ahead for a whole day (`TestClocksAheadForTheConfirmationPeriodRefuseNoPayment`).
+A time floor has since replaced the fix below; [clocks.md](../clocks.md) has that design. **Still open:** most clocks are ahead for over a day, with an effect as long as the excess (`TestClocksAheadForTheConfirmationPeriodRefuseNoPayment`).
 
 ## The first fix
 
