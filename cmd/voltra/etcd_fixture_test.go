@@ -74,11 +74,11 @@ func startEtcd(t *testing.T, memberCount int, scheme string, healthClient *http.
 }
 
 func isEtcdHealthy(httpClient *http.Client, endpoint string) bool {
-	return strings.Contains(fetchText(httpClient, endpoint+"/health"), "true")
+	return strings.Contains(fetchOptionalText(httpClient, endpoint+"/health"), "true")
 }
 
 // fetchText returns the body of the response, or "" if there is none.
-func fetchText(httpClient *http.Client, url string) string {
+func fetchOptionalText(httpClient *http.Client, url string) string {
 	response, err := httpClient.Get(url)
 	if err != nil {
 		return ""

@@ -91,7 +91,7 @@ func TestEtcdStandbysInPartitionFinalizeNoRival(t *testing.T) {
 	urls, processes := startImagesInPartition(f)
 	for index := range imageCount {
 		require.False(t, waitForDiagnosisCode(t, f.urls[index], "fenced").IsReady)
-		require.Contains(t, fetchText(http.DefaultClient, f.urls[index]+"/metrics"), "\nvoltra_fenced 1")
+		require.Contains(t, fetchOptionalText(http.DefaultClient, f.urls[index]+"/metrics"), "\nvoltra_fenced 1")
 		waitForDiagnosisCode(t, urls[index], "stalled_behind_register")
 	}
 	require.Equal(t, http.StatusServiceUnavailable, postRival(f, urls[3], 0).httpStatus)
@@ -129,7 +129,7 @@ func TestEtcdOldImagesWaitForTheSurvivorAndAnExplicitReset(t *testing.T) {
 	require.NoError(t, f.StartValidators(0, 1, 2, 4))
 	for _, validator := range images {
 		require.NotEqual(t, "voting", waitForDiagnosisCode(t, validator.APIURL, "stalled_behind_register").State)
-		require.Contains(t, fetchText(http.DefaultClient, validator.APIURL+"/metrics"), "\nvoltra_behind_register 1")
+		require.Contains(t, fetchOptionalText(http.DefaultClient, validator.APIURL+"/metrics"), "\nvoltra_behind_register 1")
 	}
 	require.False(t, f.getStatus(4).IsReady)
 
@@ -206,7 +206,7 @@ func TestEtcdOutageStopsVotesUntilItEnds(t *testing.T) {
 		require.NoError(t, cluster.members[0].Signal(signal))
 		require.False(t, waitForDiagnosisCode(t, f.urls[0], "register_unreachable").IsReady)
 		for _, metric := range []string{"register_unreachable 1", "voting 0", "ready 0"} {
-			require.Contains(t, fetchText(http.DefaultClient, f.urls[0]+"/metrics"), "\nvoltra_"+metric)
+			require.Contains(t, fetchOptionalText(http.DefaultClient, f.urls[0]+"/metrics"), "\nvoltra_"+metric)
 		}
 		body, _ := f.signPayment(0, newTestPayment(uint64(sequence), 1, 1))
 		var answer paymentAnswer
