@@ -251,7 +251,8 @@ func TestEtcdStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
 	standby := startNodeProcess(t, copyConfig(t, first.ConfigPath, func(configuration *config.Config) { configuration.Storage.DataDirectory = directory }))
 	waitForDiagnosisCode(t, f.urls[0], "stalled_stale")
 	killProcess(standby)
-	f.restartValidators(0)
+	require.NoError(t, f.StartValidators(0))
+	waitForStatus(t, f.urls[0], "is ready", func(status *api.Status) bool { return status.IsReady })
 	f.finalizePayment(0, 0, newTestPayment(0, 1, 1))
 }
 
