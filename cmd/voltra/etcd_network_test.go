@@ -252,8 +252,12 @@ func TestEtcdStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
 	waitForDiagnosisCode(t, f.urls[0], "stalled_stale")
 	killProcess(standby)
 	require.NoError(t, f.StartValidators(0))
-	waitForStatus(t, f.urls[0], "is ready", func(status *api.Status) bool { return status.IsReady })
-	f.finalizePayment(0, 0, newTestPayment(0, 1, 1))
+	waitForStatus(t, f.urls[0], "has loaded its disk", func(status *api.Status) bool { return status.Checkpoint > 0 })
+	require.Contains(t, fetchOptionalText(http.DefaultClient, f.urls[0]+"/metrics"), "\nvoltra_behind_register 0")
+	f.KillValidators(0)
+	runNodeCommand(t, first.ConfigPath, "vouch --disk-is-current", "") // KB506. A disk that is behind its register refuses this.
+	f.restartValidators(0)
+	f.finalizePayment(1, 0, newTestPayment(0, 1, 1))
 }
 
 func TestEtcdOutageOfASurvivorBlocksAVouch(t *testing.T) {
