@@ -138,3 +138,19 @@ func TestLateRivalIsRefusedWithoutAnArchive(t *testing.T) {
 	reply := f.takeOnlyReply()
 	require.Equal(t, payment.StatusRefused, reply.Outcome.Status, "%+v", reply)
 }
+
+// The fixture's history has forgotten every payment, as after the installation of an image.
+func TestRepeatOfAPayableRequestIsADuplicateBeyondTheRetention(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB521", "IsForgotten:true") {
+		return
+	}
+	f := newFixture(t)
+	paid := f.CreatePayment(1, validatortest.SetRanged)
+	repeated := f.CreatePayment(1, validatortest.SetRanged, func(fields *payment.Payment) { fields.Nonce++ })
+	require.Equal(t, paid.RequestID, repeated.RequestID)
+	f.ApplyCheckpoint(paid)
+	f.submitPayment(repeated)
+	f.runFor(10 * time.Second)
+	reply := f.takeOnlyReply()
+	require.Equal(t, payment.StatusDuplicate, reply.Outcome.Status, "%+v", reply)
+}
