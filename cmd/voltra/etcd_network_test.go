@@ -256,7 +256,8 @@ func TestEtcdStaleStandbyLeavesTheFirstDiskCurrent(t *testing.T) {
 	require.Contains(t, fetchOptionalText(http.DefaultClient, f.urls[0]+"/metrics"), "\nvoltra_behind_register 0")
 	f.KillValidators(0)
 	runNodeCommand(t, first.ConfigPath, "vouch --disk-is-current", "") // KB506. A disk that is behind its register refuses this.
-	f.restartValidators(0)
+	require.NoError(t, f.StartValidators(0))
+	require.NoError(t, f.WaitUntilVoting(newTestContext(t), 0, 1))
 	f.finalizePayment(1, 0, newTestPayment(0, 1, 1))
 }
 
