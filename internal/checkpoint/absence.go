@@ -6,20 +6,25 @@ import (
 	"time"
 )
 
-// outageSilentShare is the share of silent validators from which the rounds stall. Every payment
-// then waits for a checkpoint, and a leader is often down, so an early view change costs less than a timeout.
-const outageSilentShare = 0.24
-
-// IsOutage reports whether more of the sample is silent than a faulty fifth usually is.
-func (c *Coordinator) IsOutage() bool { return c.config.Sample.GetSilentShare() >= outageSilentShare }
-
 // skipAbsentLeader starts with view 1 in an outage, if the last proposal has a report of its leader and none of the leader of view 0.
+// It covers the leaders outside the sample.
 func (c *Coordinator) skipAbsentLeader(now time.Time) {
-	if previous := c.config.PreviousBundle; previous != nil && c.IsOutage() {
+	if previous := c.config.PreviousBundle; previous != nil && c.config.Sample.IsOutage() {
 		reporters := previous.Proposal.Reporters
 		if !slices.Contains(reporters, c.leaders.GetLeader(0)) && slices.Contains(reporters, c.leaders.GetLeader(1)) {
 			c.voter.AdvanceTimer(now, 1)
 		}
+	}
+}
+
+// skipSuspectedLeader ends the timer view if its leader is suspected or catching up. After the scheduled views, that leader must have been
+// silent for the view's whole timeout. The timeouts grow, so the false suspicions of a slow network cannot fail every view.
+func (c *Coordinator) skipSuspectedLeader(now time.Time) {
+	view := c.voter.GetTimerView()
+	sample, leader := c.config.Sample, c.leaders.GetLeader(view)
+	duration := sample.GetSuspectedDuration(leader)
+	if duration >= c.voter.GetTimeout(view) || (view < scheduledLeaderCount && (duration > 0 || sample.IsCatchingUp(leader))) {
+		c.voter.AdvanceTimer(now, view+1)
 	}
 }
 
@@ -73,9 +78,12 @@ func (c *Coordinator) tickTimer(now time.Time) {
 	if c.report != nil && c.detectReturn(now) {
 		c.voter.ResetTimeout(now)
 	}
+	if c.report != nil {
+		c.skipSuspectedLeader(now)
+	}
 	view := c.voter.GetTimerView()
 	var earlyBy time.Duration
-	if c.report != nil && !c.isEnvelopeSeen[view] && c.IsOutage() {
+	if c.report != nil && !c.isEnvelopeSeen[view] && c.config.Sample.IsOutage() {
 		earlyBy = c.voter.GetTimeout(view) / 2
 	}
 	c.voter.Tick(now, earlyBy)

@@ -33,6 +33,27 @@ func TestOnlyAnAbsentLeaderWithAPresentSuccessorIsSkipped(t *testing.T) {
 	}
 }
 
+func TestLateViewIsSkippedOnlyAfterASilenceOfItsTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		sample       testSample
+		expectedView uint32
+	}{
+		"running":       {testSample{}, 0},
+		"catching up":   {testSample{isCatchingUp: true}, scheduledLeaderCount},
+		"short silence": {testSample{suspectedDuration: testViewTimeout}, scheduledLeaderCount},
+		"long silence":  {testSample{suspectedDuration: 3 * testViewTimeout}, 9},
+	} {
+		n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+		coordinator := n.addNode(4, nil, Report{}).restoreCoordinator(&protocol.Actions{})
+		coordinator.config.Sample = test.sample
+		coordinator.SubmitReport(n.now, Report{})
+		for range 20 {
+			coordinator.Tick(n.now)
+		}
+		require.Equal(t, test.expectedView, coordinator.GetView(), name)
+	}
+}
+
 func TestTimeoutIsHalvedInAnOutageUntilAnEnvelopeArrives(t *testing.T) {
 	for name, test := range map[string]struct {
 		silentShare     float64

@@ -37,6 +37,12 @@ type Sample interface {
 	GetUnconfirmedShare() float64
 	// IsResponsiveMember reports whether peer is in this validator's sample and has sent a status lately.
 	IsResponsiveMember(peer protocol.ValidatorIndex) bool
+	// IsOutage reports whether more of the sample is silent than a faulty fifth usually is. Payments then wait for checkpoints.
+	IsOutage() bool
+	// GetSuspectedDuration returns the time since the last status of a suspected member, and 0 for any other peer.
+	GetSuspectedDuration(peer protocol.ValidatorIndex) time.Duration
+	// IsCatchingUp reports whether peer is a member whose statuses are several checkpoints behind.
+	IsCatchingUp(peer protocol.ValidatorIndex) bool
 	// IsSubscriber reports whether this validator is in the sample of peer.
 	IsSubscriber(peer protocol.ValidatorIndex) bool
 }

@@ -114,11 +114,21 @@ func (n *testNetwork) requireBundles(timeout time.Duration) time.Duration {
 
 // testSample implements Sample. Its members are also the subscribers, and nil stands for all validators.
 type testSample struct {
-	silentShare float64
-	members     []protocol.ValidatorIndex
+	isCatchingUp      bool
+	suspectedDuration time.Duration
+	silentShare       float64
+	members           []protocol.ValidatorIndex
 }
 
 func (s testSample) GetSilentShare() float64 { return s.silentShare }
+
+func (s testSample) IsOutage() bool { return s.silentShare >= 0.24 }
+
+func (s testSample) GetSuspectedDuration(protocol.ValidatorIndex) time.Duration {
+	return s.suspectedDuration
+}
+
+func (s testSample) IsCatchingUp(protocol.ValidatorIndex) bool { return s.isCatchingUp }
 
 func (testSample) GetUnconfirmedShare() float64 { return 0 }
 

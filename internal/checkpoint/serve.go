@@ -80,7 +80,7 @@ func (c *Coordinator) selectQueue(from protocol.ValidatorIndex, next request) *e
 		return c.config.Requests.urgent
 	case isForBatch && !c.config.Sample.IsSubscriber(from):
 		return nil
-	case isForBatch && (c.IsOutage() || c.isForked(next.epoch, next.lane)):
+	case isForBatch && (c.config.Sample.IsOutage() || c.isForked(next.epoch, next.lane)):
 		return c.config.Requests.urgent
 	}
 	return c.config.Requests.ordinary

@@ -125,7 +125,7 @@ func TestLateCheckpointForkedLaneAndOutageAreServedAtTheFullRate(t *testing.T) {
 	require.Equal(t, requesterCount, countAnswers(0, proof))
 	proof[0].Lane++
 	require.Less(t, countAnswers(0, proof), requesterCount/2)
-	sample.silentShare = outageSilentShare
+	sample.silentShare = 0.24
 	require.Equal(t, requesterCount, countAnswers(0))
 }
 

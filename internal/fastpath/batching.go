@@ -61,7 +61,7 @@ func (e *Engine) sealBatch(now time.Time) {
 	}
 	target := batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}
 	// Without an outage, the stall can be a batch that a faulty batcher has given only to the other batchers.
-	target.IsStalled = e.rounds.isStalled && e.env.IsOutage()
+	target.IsStalled = e.rounds.isStalled && e.detector.IsOutage()
 	if e.sampleRoute != nil {
 		target.FitCount = e.fitBatch
 	}

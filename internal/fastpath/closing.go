@@ -20,19 +20,14 @@ const (
 	settleTime = 400 * time.Millisecond
 	// splitSettleTicks replaces settleTime while a split vote waits for its checkpoint.
 	splitSettleTicks = 2
-	// stallTimeout is the time for which batches wait without any decision before the rounds count as stalled.
-	stallTimeout = 2 * time.Second
 )
 
 // assessEpoch runs in each round, and reports whether the grace period of the closing epoch is over.
 func (e *Engine) assessEpoch(now time.Time) (isReportDue bool) {
-	progress := e.voter.GetProgress()
-	e.detectSilence(now)
-	e.detectStall(now, progress)
 	for _, laneIndex := range e.voter.ListImpairedLanes() {
 		e.gateway.RecordImpairment(now, laneIndex)
 	}
-	return e.voter.IsFrozen(e.epochs[0].number) || e.isGracePeriodOver(now, progress)
+	return e.voter.IsFrozen(e.epochs[0].number) || e.isGracePeriodOver(now, e.voter.GetProgress())
 }
 
 // FreezeEpoch ends the rounds of the closing epoch, and logs that. It must precede the report (R7).
@@ -45,44 +40,18 @@ func (e *Engine) FreezeEpoch() {
 	e.config.Actions.AppendRecord(closing.number, wire.RecordFreeze, nil)
 }
 
-// detectStall finds out whether too few validators take part for the rounds to decide anything.
-// A fifth cannot cause that: the others decide the honest lanes without it.
-func (e *Engine) detectStall(now time.Time, progress snow.Progress) {
-	rounds := &e.rounds
-	rounds.silence.isClosingStalled = e.hasManyUnresponsiveMembers() && !progress.IsClosingDecided && progress.ClosingIdleTicks >= e.config.Members.Parameters.Beta
-	if progress.DecidedBatchCount != rounds.decidedBatchCount {
-		rounds.decidedBatchCount, rounds.waitingSince, rounds.isStalled = progress.DecidedBatchCount, time.Time{}, false
-	}
-	switch {
-	case progress.PendingEntryCount == 0:
-		if !rounds.isStalled {
-			rounds.waitingSince = time.Time{}
-		}
-	case rounds.waitingSince.IsZero():
-		rounds.waitingSince = now
-	case now.Sub(rounds.waitingSince) > stallTimeout, now.Sub(rounds.waitingSince) > snow.ResponseTimeout && e.env.IsOutage():
-		rounds.isStalled = true
-	case now.Sub(rounds.waitingSince) > RefreshInterval && e.isOutageStarting():
-		rounds.isStalled = true
-	case now.Sub(rounds.waitingSince) > 2*e.getDecisionDuration() && e.hasManyUnresponsiveMembers():
-		rounds.isStalled = true
-	case now.Sub(e.env.GetVotingStartTime()) > snow.ResponseTimeout && e.leases.CountResponsive(now) < e.config.Members.Parameters.Alpha:
-		rounds.isStalled = true
-	}
-}
-
 func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 	timing, age := e.env.GetTiming(), now.Sub(e.epochs[1].openedAt)
-	if e.rounds.silence.areLanesDown {
+	if e.rounds.stall.areLanesDown {
 		// Only checkpoints replace the batchers. On fast links, those could end each epoch before the first batch of a new one.
 		return now.Sub(e.epochs[0].openedAt) >= stalledGracePeriod
 	}
 	if e.rounds.isStalled && progress.PendingEntryCount > 0 {
 		return age >= stalledGracePeriod // Only checkpoints finalize payments, so they run back to back.
 	}
-	// Only a checkpoint settles a split vote or a stalled batch. Honest batchers have left the closing epoch after half of the grace period.
+	// Only a checkpoint settles a split vote. Honest batchers have left the closing epoch after half of the grace period.
 	isSplit := progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks
-	if (isSplit || e.rounds.silence.isClosingStalled) && age >= e.getGracePeriod()/2 {
+	if isSplit && age >= e.getGracePeriod()/2 {
 		return true
 	}
 	isSettled := progress.IsClosingSettled || time.Duration(progress.ClosingIdleTicks)*timing.Tick >= settleTime

@@ -48,23 +48,19 @@
 //
 // Batchers move to the open epoch shortly after they apply a, or later while much of their sample has not applied it.
 // In a large network, a new batcher takes over its lane only then. After the grace period, each validator freezes the
-// closing epoch, which stops its rounds there. The pace adapts as follows (closing.go and silence.go):
+// closing epoch, which stops its rounds there. The pace adapts as follows (closing.go and stall.go):
 //
 //   - While confidences in the closing epoch still change, the grace period extends, up to 4 s. A batch that much later
 //     ones have overtaken does not count.
 //   - If only a coin with divided votes is left, the grace period ends early, because only the checkpoint can settle
 //     that coin.
-//   - The rounds stall if fewer than alpha members answer, or if nothing is decided for 2 s. With a quarter of the
-//     sample silent, that time is 1.2 s, or 400 ms at the start of the silence. Then no round waits, batchers move at
-//     once, and checkpoints run back to back and finalize all payments.
-//   - If no batch arrives for about 550 ms while payments wait or nearly all batchers are silent, the grace period ends
-//     at once, until new batchers seal. A silent scheduled leader is then skipped, as it is with stalled rounds.
-//   - If a sixth of a partial sample is silent, the rounds stall after twice the usual time of a decision. A batch of
-//     the closing epoch that has stopped rising halves the grace period, and a silent scheduled leader is then skipped.
-//   - If about a quarter of the sample is silent, a validator waits half as long for a proposal. It skips the first
-//     leader if the last proposal has a report of the second leader and none of the first. If the rounds stall too,
-//     batchers pack no second entry of a payment, unless the lane of the first entry has a batch that at most half of
-//     the sample has received.
+//   - The rounds stall if batches wait and nothing is decided for a timeout, which follows the peerhealth.Condition:
+//     2 s, twice the usual time of a decision, or in an outage that time. They count as stalled throughout the
+//     condition RoundsFailing. Then no round waits, batchers move at once, and checkpoints run back to back and finalize
+//     all payments. In an outage, batchers then pack no second entry of a payment, unless the lane of the first entry
+//     has a batch that at most half of the sample has received.
+//   - If no batch arrives for about 550 ms while payments wait or nearly all batchers are suspected, the grace period
+//     ends at once, until new batchers seal.
 //
 // # Faulty lanes
 //

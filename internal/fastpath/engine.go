@@ -20,6 +20,7 @@ import (
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/recovery"
 	"voltra.dev/voltra/internal/snow"
@@ -91,8 +92,6 @@ type Env struct {
 
 	IsFaulty   func(protocol.ValidatorIndex) bool
 	MarkFaulty func(protocol.ValidatorIndex)
-	// IsOutage reports whether the forming checkpoint counts about a quarter of the sample as unresponsive.
-	IsOutage func() bool
 	// CountMembersAt returns how many other members of the open epoch's sample have applied exactly checkpoint number.
 	CountMembersAt func(number uint64) int
 	// AreLinksCongested reports whether more statuses have waited for minQueueDelay than the faulty validators can cause.
@@ -114,11 +113,12 @@ type Env struct {
 
 // Engine holds the live epochs of one validator. It is not safe for concurrent use.
 type Engine struct {
-	config  Config
-	env     Env
-	voter   *snow.Voter
-	leases  *snow.Leases
-	gateway Gateway
+	config   Config
+	env      Env
+	voter    *snow.Voter
+	leases   *snow.Leases
+	detector *peerhealth.Detector
+	gateway  Gateway
 	// sampleRoute is nil unless the batches travel inside statuses.
 	sampleRoute *broadcast.SampleRoute
 	// epochs holds the two epochs after the applied checkpoint.
@@ -133,8 +133,7 @@ type Engine struct {
 // New returns an Engine with empty chains, and gives config.Gateway the batchers of the open epoch.
 func New(now time.Time, config Config, env Env) *Engine {
 	members := config.Members
-	e := &Engine{config: config, env: env, voter: config.Voter, leases: config.Leases, gateway: config.Gateway}
-	e.rounds.silence.statusTimes = make([]time.Time, len(members.Validators))
+	e := &Engine{config: config, env: env, voter: config.Voter, leases: config.Leases, detector: config.Leases.GetDetector(), gateway: config.Gateway}
 	e.lanes.expectedBatches = map[protocol.ValidatorIndex]int{}
 	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
 		e.sampleRoute = e.buildSampleRoute()
@@ -173,6 +172,7 @@ func (e *Engine) HandleMessage(now time.Time, from protocol.ValidatorIndex, mess
 func (e *Engine) TickRounds(now time.Time, skippedTickCount int) {
 	e.tickCount += 1 + skippedTickCount
 	if e.env.GetPermissions().CanVote {
+		e.detectFailures(now)
 		e.tickRound(now)
 		e.tickBatcher(now)
 	} else {
@@ -198,19 +198,11 @@ func (e *Engine) IsIdle() bool {
 type Health struct {
 	// IsStalled means that too few validators take part for the rounds to decide anything.
 	IsStalled bool
-	// NeedsCheckpoint means that payments wait which only a checkpoint can make final.
-	NeedsCheckpoint bool
-	// IsInMinority means that most members of a partial sample are overdue, although the statuses of others arrive.
-	IsInMinority bool
 	// StatusBytes is the size of the latest status.
 	StatusBytes int
 }
 
 // GetHealth returns the present Health.
 func (e *Engine) GetHealth() Health {
-	rounds := &e.rounds
-	return Health{
-		IsStalled: rounds.isStalled, NeedsCheckpoint: rounds.isStalled || rounds.silence.areLanesDown || rounds.silence.isClosingStalled,
-		IsInMinority: rounds.silence.isInMinority, StatusBytes: rounds.statusBytes,
-	}
+	return Health{IsStalled: e.rounds.isStalled, StatusBytes: e.rounds.statusBytes}
 }

@@ -54,7 +54,6 @@ func newFixture(t *testing.T) *fixture {
 		GetPermissions:     func() recovery.Permissions { return recovery.Permissions{CanVote: true} },
 		IsFaulty:           func(peer protocol.ValidatorIndex) bool { return f.isFaulty[peer] },
 		MarkFaulty:         func(peer protocol.ValidatorIndex) { f.isFaulty[peer] = true },
-		IsOutage:           func() bool { return false },
 		CountMembersAt: func(number uint64) int {
 			if number+f.memberLag == header.Number {
 				return validatortest.ValidatorCount - 1

@@ -136,7 +136,7 @@ func (e *Engine) AddVerifiedBatch(batch *lane.Batch) {
 		e.lanes.unlogged = append(e.lanes.unlogged, linked)
 		e.voter.AddBatch(linked)
 		e.env.OnBatch(linked)
-		e.rounds.silence.batchTime = e.env.GetTime()
+		e.rounds.stall.batchTime = e.env.GetTime()
 		e.gateway.RecordBatch(linked.Lane)
 		e.gateway.RecordEntries(e.env.GetTime(), linked.Payments)
 		// Every holder of this chain ends it at the same batch, whatever the order of arrival.

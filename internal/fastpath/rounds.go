@@ -36,12 +36,10 @@ type roundState struct {
 	statusTimes [snow.RepeatTicks]time.Time
 	statusBytes int
 
-	decidedBatchCount int
-	// waitingSince is when a batch first waited after the latest decision, or zero.
-	waitingSince time.Time
-	isStalled    bool
-	silence      silenceState
-	pacing       roundPacing
+	// isStalled is the result of detectStalledRounds.
+	isStalled bool
+	stall     stallState
+	pacing    roundPacing
 }
 
 func (e *Engine) handleStatus(now time.Time, from protocol.ValidatorIndex, message []byte) {
@@ -49,8 +47,7 @@ func (e *Engine) handleStatus(now time.Time, from protocol.ValidatorIndex, messa
 	if !isValid {
 		return
 	}
-	e.leases.RecordStatus(now, from)
-	e.rounds.silence.statusTimes[from] = now
+	e.detector.RecordStatus(now, from, header.ObservesOutage)
 	e.env.OnStatus(now, from, header)
 	switch rounds := &e.rounds; {
 	case rounds.isPermitted && e.isRoundReady(now):
@@ -137,6 +134,7 @@ func (e *Engine) sendStatus(now time.Time) {
 	isRefresh := e.isRefreshDue(now)
 	header := e.env.BuildStatusHeader(now)
 	header.IsRefresh, header.Salt, header.RepeatMillis = isRefresh, e.drawSalt(), e.rounds.advanceRepeatWindow(now)
+	header.ObservesOutage = e.detector.ObservesOutage()
 	status := e.voter.BuildStatus(header, min(statusTargetBytes, e.countBytesBesideShard()))
 	firstEpoch, lastEpoch := e.epochs[0].number, e.epochs[1].number
 	switch {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -132,13 +132,14 @@ func (m *Monitor) GetContactDuration() time.Duration {
 // HasContact reports whether the confirmations are valid.
 func (m *Monitor) HasContact() bool { return m.GetContactDuration() > 0 }
 
-// IsIsolated reports whether most of the sample has been silent for snow.ResponseTimeout, with no confirmation in that time.
+// IsIsolated reports whether most of the sample has been silent for peerhealth.ResponseTimeout, with no confirmation in that time.
 // The local state is still fresh enough to read, but a payment would wait here until the contact expires.
 func (m *Monitor) IsIsolated() bool {
-	if m.env.IsInMinority() && m.env.GetPermissions().CanVote { // The others then need a checkpoint, so its terminals have less time.
+	detector := m.config.Leases.GetDetector()
+	if detector.GetCondition() == peerhealth.Minority && m.env.GetPermissions().CanVote { // The others then need a checkpoint, so its terminals have less time.
 		return true
 	}
-	return m.GetContactDuration() < ContactTimeout-snow.ResponseTimeout && 2*m.config.Leases.CountResponsive(m.env.GetTime()) < m.config.Members.Parameters.SampleSize
+	return m.GetContactDuration() < ContactTimeout-peerhealth.ResponseTimeout && 2*detector.CountResponsive(m.env.GetTime()) < m.config.Members.Parameters.SampleSize
 }
 
 // IsBehind reports whether a certificate is more than MaxCertificateLag ahead of the applied checkpoint.
@@ -159,7 +160,7 @@ func (m *Monitor) GetUnconfirmedShare() float64 {
 	}
 	count := 0
 	for index, times := range m.contact.peers {
-		if times.latest-times.latestConfirmed > ContactTimeout && !m.config.Leases.IsQuiet(m.env.GetTime(), protocol.ValidatorIndex(index)) {
+		if times.latest-times.latestConfirmed > ContactTimeout && m.config.Leases.GetDetector().IsResponsive(m.env.GetTime(), protocol.ValidatorIndex(index)) {
 			count++
 		}
 	}

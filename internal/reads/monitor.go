@@ -55,8 +55,6 @@ type Env struct {
 	GetCheckpointLock func() CheckpointLock
 	// CountBatches returns the length of a chain of a live epoch.
 	CountBatches func(epoch uint64, laneIndex int) int
-	// IsInMinority reports whether the statuses of most members are overdue, although those of others arrive.
-	IsInMinority func() bool
 	// RequestTicks keeps an idle validator from skipping the ticks after now.
 	RequestTicks func(now time.Time)
 }

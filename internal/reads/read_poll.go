@@ -110,7 +110,7 @@ func (m *Monitor) startReadPoll(elapsed time.Duration) {
 	for _, index := range m.config.Random.Perm(len(m.config.Members.Validators)) {
 		poll.order = append(poll.order, protocol.ValidatorIndex(index))
 	}
-	thresholdIndex := state.findThreshold(m.config.Leases.CountResponsive(m.env.GetTime()), parameters.SampleSize)
+	thresholdIndex := state.findThreshold(m.config.Leases.GetDetector().CountResponsive(m.env.GetTime()), parameters.SampleSize)
 	if previous := state.polls[0]; previous != nil && previous.sufficientIndex >= 0 {
 		// A recent poll is a better estimate than the sample. An old one still shows the validators that send statuses and ignore polls.
 		if elapsed-previous.startedAt < maxCheckpointReadAge || previous.sufficientIndex >= thresholdIndex {

@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/checkpoint"
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/recovery"
@@ -247,7 +248,9 @@ func TestCertifiedReportConfirmsWithoutAPoll(t *testing.T) {
 		if kind == wire.KindProgressRequest {
 			pollCounts[next.from]++
 		}
-		return kind == wire.KindProgress || kind == checkpoint.KindReport && next.from == unreported
+		// The changing samples of fast checkpoints would together cover enough validators to confirm.
+		isSurplusStatus := kind == wire.KindStatus && next.to <= unreported && int(next.from) >= n.genesis.Parameters.CountCoveringReplies()-1
+		return isSurplusStatus || kind == wire.KindProgress || kind == checkpoint.KindReport && next.from == unreported
 	}
 	// Checkpoints follow each other as under load, once the views of stopped leaders are short.
 	for _, machine := range running {
@@ -271,7 +274,7 @@ func TestIsolatedValidatorDeclinesPaymentsBeforeItsContactExpires(t *testing.T) 
 	n := startTestNetwork(t, 5, 3)
 	cutOff := n.replicas[4]
 	n.isLost = func(next delivery) bool { return (next.from == 4) != (next.to == 4) }
-	n.runFor(snow.ResponseTimeout + 2*testTiming.Tick)
+	n.runFor(peerhealth.ResponseTimeout + 2*testTiming.Tick)
 	require.True(t, cutOff.isReady())
 	require.False(t, n.replicas[0].reads.IsIsolated())
 	cutOff.Submit(n.now, gateway.Submission{Payment: &lane.Payment{}})

@@ -35,7 +35,6 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		GetPermissions:    r.recovery.GetPermissions,
 		IsFaulty:          r.isFaulty,
 		MarkFaulty:        r.markFaulty,
-		IsOutage:          func() bool { return r.coordinator.IsOutage() },
 		CountMembersAt:    r.countMembersAt,
 		AreLinksCongested: r.areLinksCongested,
 		EncodeBroadcast:   r.broadcaster.Encode,

@@ -27,7 +27,7 @@ type lockedVoid struct {
 
 func (r *Replica) recordOutageVoids(now time.Time) {
 	state, p := &r.outageVoids, &r.members.Parameters
-	if r.isVoting() && r.leases.CountResponsive(now)*p.ValidatorCount >= p.Quorum*p.SampleSize {
+	if r.isVoting() && r.detector.CountResponsive(now)*p.ValidatorCount >= p.Quorum*p.SampleSize {
 		state.voids = slices.DeleteFunc(state.voids, func(void lockedVoid) bool { return void.epoch <= r.header.Number })
 		return
 	}
@@ -50,7 +50,7 @@ func (r *Replica) recordOutageVoids(now time.Time) {
 func (r *Replica) hasFundableOutageVoid() bool {
 	state, p := &r.outageVoids, &r.members.Parameters
 	// That many reports leave no entry undetermined (R8).
-	if len(state.voids) == 0 || r.leases.CountResponsive(r.now)*p.ValidatorCount >= (p.EligibleLocks+p.ExcludeReports-1)*p.SampleSize {
+	if len(state.voids) == 0 || r.detector.CountResponsive(r.now)*p.ValidatorCount >= (p.EligibleLocks+p.ExcludeReports-1)*p.SampleSize {
 		return false
 	}
 	if !state.checkedAt.Equal(r.now) {

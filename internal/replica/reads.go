@@ -23,7 +23,6 @@ func (r *Replica) newReadMonitor(now time.Time) *reads.Monitor {
 		CountBatches: func(epoch uint64, laneIndex int) int {
 			return len(r.fastPath.FindEpoch(epoch).GetBatches(laneIndex))
 		},
-		IsInMinority: func() bool { return r.fastPath.GetHealth().IsInMinority },
 		RequestTicks: r.idle.recordRequest,
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"voltra.dev/voltra/internal/membership"
 	"voltra.dev/voltra/internal/networktime"
 	"voltra.dev/voltra/internal/payerchain"
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/reads"
 	"voltra.dev/voltra/internal/recovery"
@@ -52,6 +53,7 @@ type Replica struct {
 	prober      *egress.Prober
 	reads       *reads.Monitor
 	leases      *snow.Leases
+	detector    *peerhealth.Detector
 	voter       *snow.Voter
 	tracker     *finality.Tracker
 	watcher     *finality.Watcher
@@ -150,6 +152,7 @@ func (r *Replica) composePackages(now time.Time) {
 		NetworkID: members.NetworkID, Parameters: &members.Parameters, Self: config.Self,
 		Keyring: config.Keyring, Cache: config.Cache, Actions: actions,
 	}, r.header.Number)
+	r.detector = r.leases.GetDetector()
 	r.voidGuard = finality.NewVoidGuard(r.tracker, r.canWitness)
 	replayGuard := finality.NewReplayGuard(r.tracker)
 	r.voter = snow.NewVoter(snow.Config{
@@ -354,7 +357,7 @@ func (r *Replica) GetStatus() Status {
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.fastPath.GetHealth().StatusBytes,
 		OldestPendingAge:   time.Duration(progress.OldestPendingTicks) * r.config.Timing.Tick,
-		SampleResponseRate: float64(r.leases.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
+		SampleResponseRate: float64(r.detector.CountResponsive(r.now)) / float64(r.members.Parameters.SampleSize),
 		ClockOffset:        r.clockOffset, ContactDuration: r.reads.GetContactDuration(), Egress: r.config.Egress.GetStatus(),
 		BlockReason: r.coordinator.GetBlockReason(), HasLostVotes: r.recovery.GetPermissions().NeedsApprovals, Conflict: r.conflict,
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/checkpoint"
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -40,9 +39,6 @@ func TestViewTimeoutIsResetAfterOutageWithOneWayCut(t *testing.T) {
 }
 
 func TestViewTimeoutIsResetAfterOutageWithLiar(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB210", "checkpoint 20 s after the return") {
-		return
-	}
 	startSettledNetwork(t, 10).requireCheckpointAfterUndetectedOutage(func(message delivery, faulty protocol.ValidatorIndex) bool {
 		return message.from == faulty && (wire.Kind(message.payload[0]).IsCheckpoint() || wire.Kind(message.payload[0]) == wire.KindShard)
 	})

@@ -47,7 +47,7 @@ func TestFaultyBatcherCannotKeepAPaymentUnpackedInAnOutage(t *testing.T) {
 		}
 	}
 	runWithheld(2 * time.Second)
-	require.True(t, batcher.fastPath.GetHealth().IsStalled && batcher.coordinator.IsOutage())
+	require.True(t, batcher.fastPath.GetHealth().IsStalled && batcher.detector.IsOutage())
 	n.submitPayment(gatewayIndex, spend)
 	runWithheld(3 * time.Second)
 	require.True(t, hasSpent(batcher, spend.Payer))

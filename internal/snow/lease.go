@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -20,8 +21,6 @@ const (
 	maxLeaseRoundTrip = 2 * leaseRetryInterval
 	// quietRetryDivisor slows the requests to members that stay quiet.
 	quietRetryDivisor = 5
-	// ResponseTimeout is the time after which a sample member without a status counts as quiet.
-	ResponseTimeout = 1200 * time.Millisecond
 	// A sample is near if nearPercent of its members answer a lease within nearRoundTrip, which continental delays
 	// do with room for queues, and worldwide delays do not.
 	nearRoundTrip = 110 * time.Millisecond
@@ -48,7 +47,7 @@ type Leases struct {
 	applied uint64
 
 	held        []*heldLease // ascending period
-	heardAt     []int64      // by validator: time of its last status, in milliseconds since startedAt
+	detector    *peerhealth.Detector
 	startedAt   time.Time
 	requestedAt time.Time
 	retryCount  int
@@ -83,10 +82,10 @@ type grant struct {
 // NewLeases returns the leases of a validator that has applied checkpoint applied.
 func NewLeases(now time.Time, config LeaseConfig, applied uint64) *Leases {
 	leases := &Leases{
-		config: config, startedAt: now.Add(-ResponseTimeout),
-		heardAt: make([]int64, config.Parameters.ValidatorCount),
-		grants:  make([]grant, config.Parameters.ValidatorCount),
-		lessees: map[[2]uint64][]protocol.ValidatorIndex{},
+		config: config, startedAt: now,
+		detector: peerhealth.NewDetector(now, config.Parameters, config.Self),
+		grants:   make([]grant, config.Parameters.ValidatorCount),
+		lessees:  map[[2]uint64][]protocol.ValidatorIndex{},
 	}
 	leases.Advance(applied)
 	return leases
@@ -106,6 +105,7 @@ func (l *Leases) Advance(applied uint64) {
 			isGranted: make([]bool, l.config.Parameters.SampleSize), isNear: make([]bool, l.config.Parameters.SampleSize),
 		})
 	}
+	l.detector.SetMembers(l.GetSample(applied+1).Members, l.GetSample(applied+2).Members)
 }
 
 func (l *Leases) drawSample(output protocol.Hash) *Sample {
@@ -119,31 +119,9 @@ func (l *Leases) GetSample(epoch uint64) *Sample {
 	return l.held[GetPeriod(l.config.Self, epoch)-l.held[0].period].sample
 }
 
-// RecordStatus notes that validator has sent a status.
-func (l *Leases) RecordStatus(now time.Time, validator protocol.ValidatorIndex) {
-	l.heardAt[validator] = now.Sub(l.startedAt).Milliseconds()
-}
-
-func (l *Leases) getQuietLimit(now time.Time) int64 {
-	return (now.Sub(l.startedAt) - ResponseTimeout).Milliseconds()
-}
-
-// IsQuiet reports whether validator has sent no status within ResponseTimeout.
-func (l *Leases) IsQuiet(now time.Time, validator protocol.ValidatorIndex) bool {
-	return l.heardAt[validator] <= l.getQuietLimit(now)
-}
-
-// CountResponsive returns how many members of the closing epoch's sample are not quiet. A new sample of the
-// open epoch has had no reason to send a status yet.
-func (l *Leases) CountResponsive(now time.Time) int {
-	count, limit := 0, l.getQuietLimit(now)
-	for _, member := range l.GetSample(l.applied + 1).Members {
-		if l.heardAt[member] > limit {
-			count++
-		}
-	}
-	return count
-}
+// GetDetector returns the failure detector, whose members are the closing epoch's sample.
+// A new sample of the open epoch has had no reason to send a status yet.
+func (l *Leases) GetDetector() *peerhealth.Detector { return l.detector }
 
 // Tick requests the leases that are not granted, and those of quiet members, which may have restarted.
 func (l *Leases) Tick(now time.Time) {
@@ -152,12 +130,11 @@ func (l *Leases) Tick(now time.Time) {
 	}
 	l.requestedAt = now
 	l.retryCount++
-	limit := l.getQuietLimit(now)
 	for _, lease := range l.held {
 		isLive := lease.period <= GetPeriod(l.config.Self, l.applied+2)
 		var members []protocol.ValidatorIndex
 		for position, member := range lease.sample.Members {
-			isQuiet := l.heardAt[member] <= limit
+			isQuiet := !l.detector.IsResponsive(now, member)
 			if isLive && isQuiet && l.retryCount%quietRetryDivisor == 0 {
 				lease.isGranted[position] = false
 			}

@@ -76,10 +76,10 @@ func TestNewSampleDoesNotLookSilent(t *testing.T) {
 	leases, _ := createLeases(0, PeriodEpochs-3)
 	now := time.Unix(10, 0)
 	for _, member := range leases.GetSample(PeriodEpochs - 1).Members {
-		leases.RecordStatus(now, member)
+		leases.GetDetector().RecordStatus(now, member, false)
 	}
 	leases.Advance(PeriodEpochs - 2)
-	if count := leases.CountResponsive(now); count != testParameters.SampleSize {
+	if count := leases.GetDetector().CountResponsive(now); count != testParameters.SampleSize {
 		t.Errorf("CountResponsive() = %d after the sample of the open epoch has changed, expected %d", count, testParameters.SampleSize)
 	}
 }

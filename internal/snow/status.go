@@ -8,7 +8,7 @@ import (
 )
 
 // A status is its kind, three uvarints (the applied checkpoint, the result of encodeProgress,
-// four times the view of the next checkpoint plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
+// eight times the view of the next checkpoint plus 4 if ObservesOutage plus 2 if IsRefresh plus 1 if IsConfirmed), the clock (4 bytes),
 // RepeatMillis (1 byte), the salt (12 bytes), and then one section for each lane that it covers:
 //
 //	byte      the lane, plus 0x80 for the open epoch, plus 0x40 if the chain hash is omitted
@@ -30,6 +30,8 @@ type StatusHeader struct {
 	View     uint32
 	// IsConfirmed means that other validators have recently confirmed Applied (R13).
 	IsConfirmed bool
+	// ObservesOutage is the result of peerhealth.Detector.ObservesOutage.
+	ObservesOutage bool
 	// IsRefresh means that the status covers every lane.
 	IsRefresh bool
 	// ClockMillis advances with the sender's time. Only its differences have a meaning.
@@ -69,7 +71,10 @@ type Status struct {
 
 // Encode returns the status as a message.
 func (s *Status) Encode() []byte {
-	flaggedView := uint64(s.View) << 2
+	flaggedView := uint64(s.View) << 3
+	if s.ObservesOutage {
+		flaggedView += 4
+	}
 	if s.IsRefresh {
 		flaggedView += 2
 	}
@@ -121,7 +126,7 @@ func readStatusHeader(reader *wire.Reader) StatusHeader {
 	repeatMillis := reader.ReadUint8()
 	reader.ReadInto(salt[:])
 	return StatusHeader{
-		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 2),
+		Applied: applied, HighestCertificate: applied + lead, LockRank: lockRank, View: uint32(flaggedView >> 3), ObservesOutage: flaggedView&4 != 0,
 		IsConfirmed: flaggedView&1 != 0, IsRefresh: flaggedView&2 != 0, ClockMillis: binary.BigEndian.Uint32(clock[:]), RepeatMillis: repeatMillis, Salt: salt,
 	}
 }

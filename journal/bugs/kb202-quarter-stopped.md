@@ -1,4 +1,4 @@
-# KB202: payments take over 2 s with a quarter of a large network stopped (partly fixed)
+# KB202: payments take over 2 s with a quarter of a large network stopped (fixed)
 
 **Found by** a model tester. With 33 of 130 validator processes stopped, 14 to 18% of the payments took over 2 s, and up to 3.6 s.
 
@@ -21,7 +21,8 @@ In one run of the tester's case with both, 7 of 118 payments of the first 10 s t
 
 **Cost.** With a fifth down, a wrong guess ends an epoch early.
 
-**Still open.** When slow rounds fail, a payment has already waited for them, and then needs two checkpoints. Staying with checkpoints for the whole silence was not built:
-a sample cannot tell a quarter from a fifth, where the rounds are much faster.
+**What remained.** When slow rounds failed, a payment had already waited for them, and then needed two checkpoints. One sample cannot tell a quarter from a fifth, where the rounds are much faster.
 
-**Tests.** `TestLargeNetworkKeepsTheLatencyWith27PercentStopped`. Expected failure: `TestLargeNetworkKeepsTheLatencyWithAQuarterStopped`.
+**Second fix.** The [failure detector](../failure-detector.md) combines the estimates of all members, and the network stays with checkpoints for the whole silence. The rule that halved the grace period is deleted.
+
+**Tests.** `TestLargeNetworkKeepsTheLatencyWith27PercentStopped` and `TestLargeNetworkKeepsTheLatencyWithAQuarterStopped`.

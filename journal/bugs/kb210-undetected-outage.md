@@ -10,6 +10,10 @@
 
 **Failed attempt.** A reset at any return, after eight views without a quorum certificate, was built. It lets liars reset the honest validators of a slow network one at a time, as in [KB147](kb147-timeout-of-blocked-checkpoint.md), and failed `TestTimeoutGrowsDespiteRepeatedReturns`.
 
-**Still open,** above 128 validators, or if that member lies. A liar that sends statuses and no votes looks like a slow validator, for which the timeout must grow. Each absent leader then costs up to 50 s.
+**Second fix.** A liar that sends statuses and no votes looks like a slow validator, for which the timeout must grow. So the timeout stays, but a view ends at once
+if its leader has been silent for that whole timeout ([failure detector](../failure-detector.md)).
 
-**Tests.** `TestViewTimeoutIsResetAfterOutageWithOneWayCut`. `TestViewTimeoutIsResetAfterOutageWithLiar` is expected to fail.
+**Still open,** above about 250 validators, by calculation. Too few then have the leader in their sample for the others to follow their view. Each absent leader costs up to 50 s there.
+At any size, so does a view that the liar leads.
+
+**Tests.** `TestViewTimeoutIsResetAfterOutageWithOneWayCut` and `TestViewTimeoutIsResetAfterOutageWithLiar`.

@@ -8,7 +8,7 @@ These are the worst window's p99 in the simulator:
 |---|---|---|---|
 | All batchers crash, 8 of 40; eight seeds and times | 1.9 to 6.9 s | 1.0 to 1.8 s | `TestCrashOfAllBatchersKeepsTheLatency`, `TestCrashOfAllBatchersLateInAnEpochKeepsTheLatency` |
 | 30% of 130 are cut off | 2.0 to 2.4 s, three seeds | 1.6 to 1.9 s, seven seeds | `TestLargeNetworkKeepsTheLatencyWith30PercentCutOff` |
-| 38% of 130 are cut off | | 1.4 to **2.2 s**, three seeds | Expected failure: `TestLargeNetworkKeepsTheLatencyWith38PercentCutOff` |
+| 38% of 130 are cut off | | 1.4 to **2.2 s**, three seeds | `TestLargeNetworkKeepsTheLatencyWith38PercentCutOff` |
 | Worldwide, with liars | Not reproduced: 0.87 s with 40 validators, and 1.44 s with 130 | | None |
 | 400 crash | Not attempted at that size. The [guess](../full-scale.md) is a stall of the virtual machines | | None |
 
@@ -35,7 +35,7 @@ A crashed batcher could also be their leader. The gateways' retries had backed o
 A leader that lists undetermined entries at once in an outage, and parity by the overdue members, changed nothing measurable.
 Replacing batchers that lack a report would save two checkpoints. It was rejected on paper, because a faulty leader could then replace them all.
 
-**Still open.** With more cut off, a terminal can meet several such gateways in turn, and its payment then still needs two checkpoints. [KB202](kb202-quarter-stopped.md) has the case of a quarter.
+**Second fix.** The [failure detector](../failure-detector.md) has replaced these rules, and with faster checkpoints the eight seeds of the test with 38% pass. The cases of 2,000 validators are still open.
 
 ## A congestion that sustained itself
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lab/scenario"
 	"voltra.dev/voltra/internal/lab/workload"
 )
@@ -44,8 +43,5 @@ func TestLargeNetworkKeepsTheLatencyWith27PercentStopped(t *testing.T) {
 
 func TestLargeNetworkKeepsTheLatencyWithAQuarterStopped(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "KB202", latencyFailure) {
-		return
-	}
 	requireLatencyWithStoppedValidators(t, 33)
 }

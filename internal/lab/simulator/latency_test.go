@@ -99,9 +99,6 @@ func TestLargeNetworkKeepsTheLatencyWith30PercentCutOff(t *testing.T) {
 
 func TestLargeNetworkKeepsTheLatencyWith38PercentCutOff(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "KB25", latencyFailure) {
-		return
-	}
 	for seed := uint64(3); seed <= 10; seed++ {
 		config := getLatencyConfig(130, 30, 10)
 		config.Seed, config.Faults = seed, parseFaults(t, "partition,at=2s,for=8s,targets=38%")
