@@ -145,7 +145,9 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 		lead.quorumTime, lead.rejectedEntries, lead.unavailableBatches = now, map[EntryKey]bool{}, map[protocol.Hash]bool{}
 	}
 	elapsed := now.Sub(lead.quorumTime)
-	if (elapsed < lingerDuration && len(pool.reports) < len(members.Validators)) || now.Before(lead.nextBuildTime) {
+	// In an outage no further report ends the wait, so it would last until the second tick.
+	isLingerOver := elapsed >= lingerDuration || (c.config.Sample.IsOutage() && c.tickedAt.After(lead.quorumTime))
+	if (!isLingerOver && len(pool.reports) < len(members.Validators)) || now.Before(lead.nextBuildTime) {
 		return
 	}
 	policy := c.choosePolicy(now, lead)

@@ -83,6 +83,7 @@ type Coordinator struct {
 	random  *rand.Rand // selects peers to ask; seeded by epoch and Self
 	// retryInterval is the time without progress after which a request is repeated.
 	retryInterval time.Duration
+	tickedAt      time.Time
 
 	isVoting, isClosed bool
 	hasCosigner        bool
@@ -217,7 +218,7 @@ func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
 
 // Tick runs the view timer, answers queued requests and repeats its own. Call it about every 50 ms.
 func (c *Coordinator) Tick(now time.Time) {
-	if c.certificate == nil {
+	if c.tickedAt = now; c.certificate == nil {
 		c.tickTimer(now)
 	}
 	c.serveRequests(now)
