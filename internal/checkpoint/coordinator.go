@@ -99,6 +99,7 @@ type Coordinator struct {
 	isEnvelopeSeen   map[uint32]bool // by view, from the current view up to the window
 	certificate      *agreement.Certificate
 	isBundleSent     bool
+	lockedAt         time.Time
 	// proposedViewCount is the number of views whose valid proposal has arrived since the start.
 	proposedViewCount int
 

@@ -227,8 +227,19 @@ func (c *Coordinator) handleQuorumCertificate(from protocol.ValidatorIndex, phas
 	})
 }
 
+// GetLockTime returns the arrival time of the lock of the timer view, or zero without one.
+func (c *Coordinator) GetLockTime() time.Time {
+	if getLockRank(c.voter.GetLock()) <= c.voter.GetTimerView() {
+		return time.Time{}
+	}
+	return c.lockedAt
+}
+
 // acceptLock adopts a verified prepare certificate.
 func (c *Coordinator) acceptLock(now time.Time, lock *agreement.Certificate) {
+	if lock.View >= getLockRank(c.voter.GetLock()) {
+		c.lockedAt = now
+	}
 	c.voter.ObserveLock(now, lock)
 	c.holdings.dropSuperseded(c.voter.GetLock())
 }

@@ -51,7 +51,7 @@ func (e *Engine) sealBatch(now time.Time) {
 	timing, tickCount := e.env.GetTiming(), e.tickCount
 	epoch := e.selectBatchEpoch(now)
 	laneIndex := slices.Index(epoch.batchers, e.config.Self)
-	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || e.config.Batcher.IsBusy() ||
+	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || !e.getOpenEpochEnd().IsZero() || e.config.Batcher.IsBusy() ||
 		time.Duration(tickCount-e.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
 		return
 	}

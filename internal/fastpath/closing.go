@@ -1,9 +1,11 @@
 package fastpath
 
 import (
+	"cmp"
 	"time"
 
 	"voltra.dev/voltra/internal/checkpoint"
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -15,6 +17,8 @@ const (
 	minGracePeriod = switchDelay + 150*time.Millisecond
 	// stalledGracePeriod does so with stalled rounds, when batchers switch without a delay.
 	stalledGracePeriod = 200 * time.Millisecond
+	// At least one epoch in voidEpochInterval has its stalledGracePeriod as the closing epoch, which voids without a proof need (R14).
+	voidEpochInterval = 4
 	// The grace period is 3/4 of the epoch interval. It extends up to twice the interval while
 	// a confidence in the closing epoch has changed within settleTime.
 	settleTime = 400 * time.Millisecond
@@ -47,7 +51,7 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 		return now.Sub(e.epochs[0].openedAt) >= stalledGracePeriod
 	}
 	if e.rounds.isStalled && progress.PendingEntryCount > 0 {
-		return age >= stalledGracePeriod // Only checkpoints finalize payments, so they run back to back.
+		return now.Sub(cmp.Or(e.epochs[0].endedAt, e.epochs[1].openedAt)) >= stalledGracePeriod // Only checkpoints finalize payments, so they run back to back.
 	}
 	// Only a checkpoint settles a split vote. Honest batchers have left the closing epoch after half of the grace period.
 	isSplit := progress.HasSplitVote && progress.IsClosingDecided && progress.ClosingIdleTicks >= splitSettleTicks
@@ -56,6 +60,16 @@ func (e *Engine) isGracePeriodOver(now time.Time, progress snow.Progress) bool {
 	}
 	isSettled := progress.IsClosingSettled || time.Duration(progress.ClosingIdleTicks)*timing.Tick >= settleTime
 	return age >= 2*timing.EpochInterval || (isSettled && age >= e.getGracePeriod())
+}
+
+// getOpenEpochEnd returns the time at which the batchers have stopped to seal payments in the open epoch, or zero. With stalled rounds they
+// stop at the lock of the forming checkpoint, so that their last batches travel during its commit phase and its execution.
+func (e *Engine) getOpenEpochEnd() time.Time {
+	isVoidEpoch := e.epochs[1].number%voidEpochInterval == 0 && !e.epochs[0].endedAt.IsZero()
+	if !e.rounds.isStalled || e.detector.GetCondition() < peerhealth.RoundsFailing || isVoidEpoch {
+		return time.Time{}
+	}
+	return e.env.GetLockTime()
 }
 
 // getGracePeriod returns the grace period of a settled epoch.

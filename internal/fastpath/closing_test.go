@@ -50,3 +50,30 @@ func TestOnlyALargeCheckpointOfALargeNetworkWaitsForItsExecution(t *testing.T) {
 	f.rounds.isStalled = true
 	require.Zero(t, drawLongestDelay(30_000))
 }
+
+func TestStalledEpochEndsAtTheLockOfThePreviousCheckpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		epochNumber               uint64
+		hasPreviousEnded, isEnded bool
+	}{
+		"ordinary epoch":                    {voidEpochInterval - 1, true, true},
+		"epoch for voids":                   {voidEpochInterval, true, false},
+		"the previous had its grace period": {voidEpochInterval, false, true},
+	} {
+		f := newFixture(t)
+		candidate := f.CreatePayment(1)
+		f.forwardPayment(candidate)
+		f.detectFailures(f.Now) // No member has sent a status.
+		f.rounds.isStalled = true
+		require.Zero(t, f.getOpenEpochEnd(), "without a lock")
+		f.lockTime = f.Now
+		f.sealBatch(f.Now)
+		require.Empty(t, f.Actions.Jobs, "packing jobs after the lock")
+		if f.epochs[1].number = test.epochNumber; test.hasPreviousEnded {
+			f.epochs[0].endedAt = f.Now
+		}
+
+		f.AdvanceEpoch(f.Now.Add(stalledGracePeriod), 0)
+		require.Equal(t, test.isEnded, f.isGracePeriodOver(f.Now.Add(stalledGracePeriod), snow.Progress{PendingEntryCount: 1}), name)
+	}
+}

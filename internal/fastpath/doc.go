@@ -59,6 +59,8 @@
 //     condition RoundsFailing. Then no round waits, batchers move at once, and checkpoints run back to back and finalize
 //     all payments. In an outage, batchers then pack no second entry of a payment, unless the lane of the first entry
 //     has a batch that at most half of the sample has received.
+//   - In the condition RoundsFailing, batchers stop at the lock of the forming checkpoint, so the next freeze can follow
+//     its application at once. One epoch in four keeps a grace period of 200 ms, for voids without a proof.
 //   - If no batch arrives for about 550 ms while payments wait or nearly all batchers are suspected, the grace period
 //     ends at once, until new batchers seal.
 //

@@ -92,6 +92,8 @@ type Env struct {
 
 	IsFaulty   func(protocol.ValidatorIndex) bool
 	MarkFaulty func(protocol.ValidatorIndex)
+	// GetLockTime is checkpoint.Coordinator.GetLockTime for the closing epoch.
+	GetLockTime func() time.Time
 	// CountMembersAt returns how many other members of the open epoch's sample have applied exactly checkpoint number.
 	CountMembersAt func(number uint64) int
 	// AreLinksCongested reports whether more statuses have waited for minQueueDelay than the faulty validators can cause.

@@ -18,6 +18,8 @@ type Epoch struct {
 	batchers []protocol.ValidatorIndex
 	lanes    []liveLane
 	openedAt time.Time
+	// endedAt is the last result of getOpenEpochEnd for a closing epoch.
+	endedAt time.Time
 	// ownBudget paces this validator's own lane, if it has one.
 	ownBudget lane.Budget
 	// isBatching is true once this validator's batches have moved to this epoch.
@@ -72,6 +74,7 @@ func (e *Engine) AdvanceEpoch(now time.Time, applyDelay time.Duration) {
 			e.gateway.ResetLane(laneIndex)
 		}
 	}
+	e.epochs[1].endedAt = e.getOpenEpochEnd()
 	e.epochs = [...]*Epoch{e.epochs[1], e.newEpoch(now, 1)}
 	e.epochs[1].openedAt = now.Add(-applyDelay)
 	e.logBatches()

@@ -28,6 +28,7 @@ type fixture struct {
 	isFaulty map[protocol.ValidatorIndex]bool
 	// memberLag is the number of checkpoints by which all other validators are behind.
 	memberLag uint64
+	lockTime  time.Time
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -54,6 +55,7 @@ func newFixture(t *testing.T) *fixture {
 		GetPermissions:     func() recovery.Permissions { return recovery.Permissions{CanVote: true} },
 		IsFaulty:           func(peer protocol.ValidatorIndex) bool { return f.isFaulty[peer] },
 		MarkFaulty:         func(peer protocol.ValidatorIndex) { f.isFaulty[peer] = true },
+		GetLockTime:        func() time.Time { return f.lockTime },
 		CountMembersAt: func(number uint64) int {
 			if number+f.memberLag == header.Number {
 				return validatortest.ValidatorCount - 1

@@ -35,6 +35,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		GetPermissions:    r.recovery.GetPermissions,
 		IsFaulty:          r.isFaulty,
 		MarkFaulty:        r.markFaulty,
+		GetLockTime:       func() time.Time { return r.coordinator.GetLockTime() },
 		CountMembersAt:    r.countMembersAt,
 		AreLinksCongested: r.areLinksCongested,
 		EncodeBroadcast:   r.broadcaster.Encode,
