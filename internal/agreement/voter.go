@@ -29,6 +29,10 @@ const (
 	// The timeout grows by the base timeout every viewsPerTimeoutStep views, up to maxTimeoutSteps times.
 	viewsPerTimeoutStep = 4
 	maxTimeoutSteps     = 32
+	// A view also gets measuredTimeoutFactor times the duration of the last view with a valid proposal.
+	// A faulty leader can lengthen that duration, so the result is at most maxMeasuredSteps base timeouts.
+	measuredTimeoutFactor = 2
+	maxMeasuredSteps      = 3
 )
 
 // Config is the fixed input of a Voter.
@@ -40,6 +44,8 @@ type Config struct {
 	Actions      *protocol.Actions
 	RecordKind   wire.RecordKind // of the records that hold the Voter's state
 	BaseTimeout  time.Duration   // of view 0
+	// PreviousViewDuration is the result of MeasureView for the certificate of the previous epoch, or 0.
+	PreviousViewDuration time.Duration
 }
 
 // Vote is a signed vote. The Voter has appended the state behind it to Actions.Records,
@@ -64,10 +70,17 @@ type Voter struct {
 	// The timeout grows only with the views from baseView on. The earlier ones do not show that it is too short:
 	// they precede this start or ResetTimeout, or the timer has skipped them.
 	baseView uint32
+	// viewDuration is that of the last view with a valid proposal, which can be of the previous epoch.
+	viewDuration time.Duration
+	// startTimes holds the times at which the timer began the view before the timer view, and the timer view. Each can be zero.
+	startTimes  [2]time.Time
+	hasProposal bool // of the timer view
 }
 
 // NewVoter returns a Voter in view 0.
-func NewVoter(config Config) *Voter { return &Voter{config: config} }
+func NewVoter(config Config) *Voter {
+	return &Voter{config: config, viewDuration: config.PreviousViewDuration}
+}
 
 // GetView returns the current view: the highest that a verified quorum certificate backs.
 func (v *Voter) GetView() uint32 { return v.view }
@@ -83,19 +96,32 @@ func (v *Voter) GetPreparedHash() protocol.Hash { return v.preparedHash }
 
 // GetTimeout returns the duration of view.
 func (v *Voter) GetTimeout(view uint32) time.Duration {
-	return v.config.BaseTimeout + v.config.BaseTimeout*time.Duration(min(view-min(view, v.baseView), maxTimeoutSteps*viewsPerTimeoutStep))/viewsPerTimeoutStep
+	base := v.config.BaseTimeout
+	growth := base * time.Duration(min(view-min(view, v.baseView), maxTimeoutSteps*viewsPerTimeoutStep)) / viewsPerTimeoutStep
+	return max(base+growth, min(measuredTimeoutFactor*v.viewDuration, maxMeasuredSteps*base))
+}
+
+// RecordProposal tells that view has a valid proposal. If it times out all the same, the next view gets more time.
+func (v *Voter) RecordProposal(view uint32) { v.hasProposal = v.hasProposal || view == v.timerView }
+
+// MeasureView returns the time since the timer began view, or 0 unless that is one of its last two.
+func (v *Voter) MeasureView(now time.Time, view uint32) time.Duration {
+	if index := view + 1 - v.timerView; index < uint32(len(v.startTimes)) && !v.startTimes[index].IsZero() {
+		return now.Sub(v.startTimes[index])
+	}
+	return 0
 }
 
 // StartTimer starts the view timer, unless it is running.
 func (v *Voter) StartTimer(now time.Time) {
 	if v.deadline.IsZero() {
-		v.deadline = now.Add(v.GetTimeout(v.timerView))
+		v.deadline, v.startTimes[1] = now.Add(v.GetTimeout(v.timerView)), now
 	}
 }
 
 // ResetTimeout gives the timer view the base timeout, from now at the latest.
 func (v *Voter) ResetTimeout(now time.Time) {
-	v.baseView = v.timerView
+	v.baseView, v.viewDuration, v.startTimes = v.timerView, 0, [2]time.Time{}
 	if deadline := now.Add(v.config.BaseTimeout); v.deadline.After(deadline) {
 		v.deadline = deadline
 	}
@@ -113,10 +139,17 @@ func (v *Voter) AdvanceTimer(now time.Time, view uint32) {
 	if view <= v.timerView || view > MaxView {
 		return
 	}
+	if v.hasProposal {
+		v.viewDuration = max(v.viewDuration, v.MeasureView(now, v.timerView))
+	}
+	var previousStart time.Time
+	if view == v.timerView+1 {
+		previousStart = v.startTimes[1]
+	}
 	v.baseView += view - v.timerView - 1
-	v.timerView, v.isDirty = view, true
+	v.timerView, v.isDirty, v.hasProposal = view, true, false
 	if !v.deadline.IsZero() {
-		v.deadline = now.Add(v.GetTimeout(view))
+		v.deadline, v.startTimes = now.Add(v.GetTimeout(view)), [2]time.Time{previousStart, now}
 	}
 }
 

@@ -65,6 +65,8 @@ type Config struct {
 	EncodeBroadcast func(topic broadcast.Topic, payload []byte, silentShare float64) []protocol.Message
 	Sample          Sample
 	ViewTimeout     time.Duration // of view 0
+	// PreviousViewDuration is GetViewDuration of the previous Coordinator, or 0.
+	PreviousViewDuration time.Duration
 	// OnCertificate receives the verified certificate, once, also if it came through HandleCertificate.
 	OnCertificate func(now time.Time, certificate *agreement.Certificate)
 	// OnBundle is called once, after OnCertificate, when the proposal and its eligible batches are here.
@@ -98,6 +100,7 @@ type Coordinator struct {
 	viewProposalView uint32
 	isEnvelopeSeen   map[uint32]bool // by view, from the current view up to the window
 	certificate      *agreement.Certificate
+	viewDuration     time.Duration // of the view of certificate
 	isBundleSent     bool
 	lockedAt         time.Time
 	// proposedViewCount is the number of views whose valid proposal has arrived since the start.
@@ -135,7 +138,7 @@ func NewCoordinator(config Config) *Coordinator {
 	c.random = rand.New(rand.NewPCG(binary.BigEndian.Uint64(c.root[:]), uint64(config.Self)))
 	c.voter = agreement.NewVoter(agreement.Config{
 		NetworkID: members.NetworkID, Epoch: c.epoch, PreviousRoot: c.root, Keyring: config.Keyring,
-		Actions: config.Actions, RecordKind: recordVoter, BaseTimeout: config.ViewTimeout,
+		Actions: config.Actions, RecordKind: recordVoter, BaseTimeout: config.ViewTimeout, PreviousViewDuration: config.PreviousViewDuration,
 	})
 	return c
 }
@@ -208,6 +211,9 @@ func (c *Coordinator) ReplaceReport(report Report) {
 
 // GetView returns the view that this validator's timer has reached.
 func (c *Coordinator) GetView() uint32 { return c.voter.GetTimerView() }
+
+// GetViewDuration returns the time that the view of the certificate has taken here, or 0 if that is unknown.
+func (c *Coordinator) GetViewDuration() time.Duration { return c.viewDuration }
 
 // AdvanceToView raises the timer view. The caller has seen at least one honest validator in view or later.
 func (c *Coordinator) AdvanceToView(now time.Time, view uint32) {
@@ -321,6 +327,7 @@ func (c *Coordinator) HandleCertificate(now time.Time, from protocol.ValidatorIn
 		return
 	}
 	c.certificate, c.leaderships, c.pool = certificate, nil, reportPool{}
+	c.viewDuration = c.voter.MeasureView(now, certificate.View)
 	c.holdings.suggestPeer(from)
 	c.config.OnCertificate(now, certificate)
 	c.advanceState(now)

@@ -8,10 +8,19 @@
 //     open is provisional, and each voter checks that it has locked no rival of it (R15). No validator votes to reverse
 //     a payment that it holds as final (R16).
 //   - Two phases of quorum votes give a certificate (R9). If the leader fails, the next view has another leader and a
-//     longer timeout. Validators with lost votes reset a long timeout when another validator returns.
+//     longer timeout.
 //   - Each validator applies the entries to its accounts, off the voting path. In a large, busy network it first waits
 //     for up to 450 ms, so that few validators do so at once. The next certificate covers the root of that snapshot
 //     (R12).
+//
+// # View timeouts
+//
+// The timeout starts at 1.5 s, and grows by a quarter of that with each view. A view also gets twice the duration of
+// the last view with a valid proposal, up to 4.5 s, so that a slow network fails no views in a row (agreement/voter.go).
+// Validators reset a long timeout when a quorum returns, and those with lost votes when any validator returns.
+//
+// A view ends at once if its leader is suspected (absence.go). In an outage, a validator waits half as long for a
+// proposal, and skips the first leader if the last proposal has a report of the second leader and none of the first.
 //
 // # Replacement of batchers
 //

@@ -182,6 +182,7 @@ func (c *Coordinator) acceptProposal(now time.Time, view uint32, proposal *Propo
 			c.proposedViewCount++
 		}
 		c.voter.EnterView(now, view)
+		c.voter.RecordProposal(view)
 		c.viewProposal, c.viewProposalView, c.isEnvelopeSeen[view] = held, view, true
 		c.holdings.suggestPeer(c.leaders.GetLeader(view))
 		maps.DeleteFunc(c.isEnvelopeSeen, func(seenView uint32, _ bool) bool { return seenView < view })

@@ -40,3 +40,23 @@ func TestViewTimeoutIsResetOnlyAfterAbsence(t *testing.T) {
 		require.Equal(t, timeout+testViewTimeout/4, c.voter.GetTimeout(1000), "%s: timeout after skipped views", name)
 	}
 }
+
+func TestViewTimeoutFollowsTheLastViewWithAProposal(t *testing.T) {
+	n := newTestNetwork(t, newFixture(t, 5, 1), 1)
+	proposal, err := n.verifyDraft(n.buildDraft(make([]Report, n.members.Parameters.Quorum), nil))
+	require.NoError(t, err)
+	c := n.addNode(4, [][]*lane.Batch{nil}, Report{}).restoreCoordinator(&protocol.Actions{})
+	c.EnableVoting(n.now)
+	c.SubmitReport(n.now, Report{})
+	// View 0 has no proposal, which says nothing about the speed of the network.
+	for view, expectedTimeout := range []time.Duration{testViewTimeout, testViewTimeout * 5 / 4, testViewTimeout * 5 / 2, 3 * testViewTimeout} {
+		require.EqualValues(t, view, c.GetView())
+		require.Equal(t, expectedTimeout, c.voter.GetTimeout(c.GetView()), "view %d", view)
+		if view > 0 {
+			c.acceptProposal(n.now, c.GetView(), proposal)
+		}
+		n.now = n.now.Add(expectedTimeout)
+		c.Tick(n.now)
+	}
+	require.Equal(t, 4*testViewTimeout, c.voter.MeasureView(n.now.Add(testViewTimeout), 3), "a view whose certificate follows its timeout")
+}
