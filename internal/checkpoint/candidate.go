@@ -155,6 +155,7 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 	verifiedProofs, ownProofs := slices.Clone(pool.forkProofs), slices.Clone(c.config.Lanes.GetForkProofs())
 	invalidBatch := cmp.Or(pool.invalidBatch, c.findInvalidBatch())
 	lead.isBuilding = true
+	indexProposal := c.config.Reviewer.PrepareAudit()
 	c.startJob(func() protocol.Completion {
 		draft, missingChains := selection.selectReports()
 		if policy.decidedEntries != nil {
@@ -171,10 +172,15 @@ func (c *Coordinator) buildProposal(now time.Time, lead *leadership) {
 			// Decoding gives the leader exactly the Proposal that every other validator computes.
 			proposal, err = DecodeProposal(members, c.config.Cache, draft.encodeWithBatchIfItFits(members, invalidBatch))
 		}
+		storeIndex := func(time.Time) {}
+		if err == nil {
+			storeIndex = indexProposal(proposal)
+		}
 		return func(now time.Time) {
+			storeIndex(now)
 			lead.isBuilding, lead.nextBuildTime = false, now.Add(lingerDuration)
 			switch {
-			case !c.canLead(lead.view) || lead.envelope != nil:
+			case c.isClosed || !c.canLead(lead.view) || lead.envelope != nil:
 			case err != nil:
 				c.recordBlockReason("this validator has no valid proposal for view %d: %v", lead.view, err)
 				c.requestChains(now, missingChains)

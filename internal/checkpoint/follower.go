@@ -118,13 +118,15 @@ func (c *Coordinator) handleEnvelope(from protocol.ValidatorIndex, encoded []byt
 		return
 	}
 	c.isEnvelopeSeen[view] = true
+	indexProposal := c.config.Reviewer.PrepareAudit()
 	c.startJob(func() protocol.Completion {
 		envelope, proposal := c.verifyEnvelope(encoded)
+		if proposal == nil {
+			return func(time.Time) { c.isFaulty[from] = true }
+		}
+		storeIndex := indexProposal(proposal)
 		return func(now time.Time) {
-			if proposal == nil {
-				c.isFaulty[from] = true
-				return
-			}
+			storeIndex(now)
 			if envelope.Lock != nil {
 				c.voter.ObserveLock(now, envelope.Lock)
 			}

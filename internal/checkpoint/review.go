@@ -16,6 +16,8 @@ type Reviewer interface {
 	// CheckFinalPayments returns an error if the proposal's snapshot would lack or contradict a final payment (R16).
 	// It treats the entries of a nil batch as excluded.
 	CheckFinalPayments(proposal *Proposal, batches []*lane.Sealed) error
+	// PrepareAudit returns a function for the job that builds or verifies a proposal. It does the costly part of CheckFinalPayments ahead.
+	PrepareAudit() func(proposal *Proposal) protocol.Completion
 	// CheckApprovals returns an error while this validator has lost votes and a survivor has not approved the proposal (R16).
 	CheckApprovals(proposal *Proposal) error
 	// CheckProvisional returns the provisional entries for which R15 forbids a prepare vote, and an error that describes the first.

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,10 @@ func (*testReviewer) CloseRivals(*Proposal, []*lane.Sealed)              {}
 func (*testReviewer) GetDecidedEntries() map[EntryKey]bool               { return nil }
 func (*testReviewer) IsRecovering() bool                                 { return false }
 func (*testReviewer) IsCosigning() bool                                  { return false }
+
+func (*testReviewer) PrepareAudit() func(*Proposal) protocol.Completion {
+	return func(*Proposal) protocol.Completion { return func(time.Time) {} }
+}
 
 func (*testReviewer) CanCosign(agreement.Phase, uint32, *Proposal, []*lane.Sealed) bool { return false }
 

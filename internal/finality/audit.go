@@ -2,6 +2,7 @@ package finality
 
 import (
 	"bytes"
+	"slices"
 
 	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
@@ -65,6 +66,46 @@ type Audit struct {
 // NewAudit returns the Audit of a proposal of the closing epoch with the given eligible payments.
 func (t *Tracker) NewAudit(eligible []*lane.Payment) *Audit {
 	return &Audit{tracker: t, eligible: eligible}
+}
+
+// AuditIndex is the part of an Audit whose cost grows with the epoch, so a job builds it.
+type AuditIndex struct {
+	kept *coinIndex
+	// finalPayments is by live epoch. After BuildIndex, it has only the leading ones that are consistent with kept.
+	finalPayments [2][]*lane.Payment
+}
+
+// NewAuditIndex returns an empty AuditIndex of the present final payments. It is valid until Advance.
+func (t *Tracker) NewAuditIndex() *AuditIndex {
+	return &AuditIndex{finalPayments: [2][]*lane.Payment{slices.Clone(t.epochs[0].spends), slices.Clone(t.epochs[1].spends)}}
+}
+
+// BuildIndex indexes some of a proposal's eligible payments, and compares the final payments with them. It does not access the Tracker.
+func (x *AuditIndex) BuildIndex(eligible []*lane.Payment) {
+	x.kept = newCoinIndex(eligible)
+	for offset, spends := range x.finalPayments {
+		if count := slices.IndexFunc(spends, func(spend *lane.Payment) bool { return isReversed(spend, x.kept.findSpender(spend), offset) }); count >= 0 {
+			x.finalPayments[offset] = spends[:count]
+		}
+	}
+}
+
+// AdoptIndex saves a new Audit the work of index, which no other may adopt. unindexed holds the eligible payments that BuildIndex did not get.
+func (a *Audit) AdoptIndex(index *AuditIndex, unindexed []*lane.Payment) {
+	a.kept, a.checkedCounts = index.kept, [2]int{len(index.finalPayments[0]), len(index.finalPayments[1])}
+	for _, spend := range unindexed {
+		a.kept.addPayment(spend)
+		// R16: the index has not compared this rival with the final payment.
+		if final, isFinal := a.tracker.FindSpender(spend); isFinal && final.Payment.ID != spend.ID {
+			a.checkedCounts = [2]int{}
+		}
+	}
+}
+
+// isReversed reports whether a snapshot that gives the coin of spend to spender, which can be nil, reverses spend in the live epoch at offset.
+func isReversed(spend, spender *lane.Payment, offset int) bool {
+	isMissing, isContradicted := spender == nil && offset == 0, spender != nil && spender.ID != spend.ID
+	return isMissing || isContradicted
 }
 
 // SetCertifiedAudit keeps the rivals of the closing epoch's certified snapshot from becoming final, as Advance will.
@@ -154,9 +195,8 @@ func (a *Audit) compareWith(spenders *coinIndex) {
 	for offset, live := range a.tracker.epochs {
 		for _, spend := range live.spends[a.checkedCounts[offset]:] {
 			spender := spenders.findSpender(spend)
-			isMissing, isContradicted := spender == nil && offset == 0, spender != nil && spender.ID != spend.ID
 			// An earlier checkpoint can have applied the payment through another entry.
-			if (isMissing || isContradicted) && !a.tracker.IsSpent(spend) {
+			if isReversed(spend, spender, offset) && !a.tracker.IsSpent(spend) {
 				a.reversals = append(a.reversals, Reversal{Finalized{Payment: spend, Epoch: live.number}, spender})
 			}
 		}

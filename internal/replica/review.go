@@ -21,6 +21,8 @@ type proposalReviewer struct {
 	hash    protocol.Hash // zero if the audit lacks a batch
 	batches []*lane.Batch // by index in Proposal.Eligible
 	audit   *finality.Audit
+	// indexed is the last result of PrepareAudit, until an audit adopts it.
+	indexed *indexedProposal
 	// isLockKept is the result of keepsLocks for the proposal with lockCheckHash.
 	lockCheckHash protocol.Hash
 	isLockKept    bool
@@ -35,6 +37,7 @@ func (p *proposalReviewer) getAudit(proposal *checkpoint.Proposal, sealed []*lan
 		// R15 rejects an invalid batch with a provisional entry, and checkpoint.Execute any other.
 		p.batches, _ = checkpoint.DecodeBatches(r.members, r.config.Ledger, sealed, r.getClosingEpoch().IndexBatches())
 		p.hash, p.audit = proposal.Hash, r.tracker.NewAudit(proposal.ListPayments(p.batches))
+		p.adoptIndex(proposal)
 		if slices.Contains(sealed, nil) {
 			p.hash = protocol.Hash{}
 		}
