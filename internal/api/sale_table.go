@@ -50,6 +50,8 @@ type saleMatches struct {
 type saleTable struct {
 	seed      maphash.Seed
 	waitCount atomic.Int64
+	// areWaitsDisabled means that no request is held.
+	areWaitsDisabled atomic.Bool
 
 	mutex           sync.Mutex
 	waits           map[sale]*saleWait
@@ -197,6 +199,21 @@ func (s *Server) SetAccountKeys(keys lane.KeySource) {
 
 // HasSaleWaits reports whether MatchBatches has anything to do. It does not block.
 func (s *Server) HasSaleWaits() bool { return s.sales.waitCount.Load() > 0 }
+
+// SetSaleWaitsEnabled ends the open waits and holds no new one while isEnabled is false.
+// A validator that learns of no payment must not keep a till from changing its gateway.
+func (s *Server) SetSaleWaitsEnabled(isEnabled bool) {
+	t := s.sales
+	if wereDisabled := t.areWaitsDisabled.Swap(!isEnabled); isEnabled || wereDisabled {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, wait := range t.waits {
+		close(wait.changed)
+		wait.changed = make(chan struct{})
+	}
+}
 
 // MatchBatches lets the open waits ask for the attestations of their payments ahead of the outcome.
 func (s *Server) MatchBatches(batches []*lane.Batch) {

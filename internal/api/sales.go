@@ -130,6 +130,9 @@ func (s *Server) waitForSale(ctx context.Context, input *saleInput) (*bodyOutput
 	if len(response.Payments) == 0 && httplimit.IsWaitPreempted(ctx) {
 		return nil, errTooManyWaiting
 	}
+	if len(response.Payments) == 0 && input.WaitMillis > 0 && s.sales.areWaitsDisabled.Load() {
+		return nil, errNotReady
+	}
 	return &bodyOutput[payment.SaleResponse]{response}, nil
 }
 
@@ -146,7 +149,7 @@ func (q *saleQuery) awaitPayments(ctx context.Context, wait, anyAmountWait *sale
 		end := q.deadline
 		if slices.ContainsFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.Epoch != 0 && candidate.isObserving }) {
 			end = end.Add(attestationTimeout)
-		} else if slices.ContainsFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.Epoch != 0 }) {
+		} else if q.server.sales.areWaitsDisabled.Load() || slices.ContainsFunc(q.candidates, func(candidate *saleCandidate) bool { return candidate.Epoch != 0 }) {
 			return
 		}
 		timer.Reset(time.Until(end))

@@ -251,3 +251,24 @@ func TestRestoredPaymentsGiveWayToNewerOnes(t *testing.T) {
 	f.PublishApplied(&ledger.Transition{Header: &ledger.Header{Number: 5}, Applied: filler[:1]})
 	require.Equal(t, []payment.ID{newest.ID}, f.listSalePayments(t, testSalePath))
 }
+
+func TestIsolatedValidatorHoldsNoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSaleFixture()
+		open := f.startRequest("GET", testSalePath+"&wait_ms=5000", nil)
+		synctest.Wait()
+		f.SetSaleWaitsEnabled(false)
+		added := f.startRequest("GET", testSalePath+"&wait_ms=5000", nil)
+		synctest.Wait()
+		require.Len(t, open, 1)
+		require.Len(t, added, 1)
+		require.Equal(t, 503, (<-open).Code)
+		require.Equal(t, 503, (<-added).Code)
+
+		f.SetSaleWaitsEnabled(true)
+		resumed := f.startRequest("GET", testSalePath+"&wait_ms=5000", nil)
+		synctest.Wait()
+		f.finalizePayments(newSalePayment(1, testSale))
+		require.Len(t, decodeBody[payment.SaleResponse](t, <-resumed, 200).Payments, 1)
+	})
+}

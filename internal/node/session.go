@@ -282,6 +282,7 @@ func (s *session) publishBatches(batches []*lane.Batch) {
 }
 
 func (s *session) publishStatus(now time.Time, status replica.Status) {
+	s.node.server.SetSaleWaitsEnabled(status.IsReady && !status.IsIsolated)
 	s.node.health.setStatus(now, status)
 	s.node.vouch.recordStatus(&status)
 	s.storeConflict(status.Conflict)

@@ -91,6 +91,8 @@ type Status struct {
 	State State
 	// IsReady means that the validator may answer terminals.
 	IsReady, IsStale bool
+	// IsIsolated means that the validator declines payments, because it hears too few others to learn their outcomes.
+	IsIsolated bool
 	// ContactDuration is the time from this status after which IsReady no longer holds.
 	ContactDuration time.Duration
 	// Detail says why the validator is not voting.

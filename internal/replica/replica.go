@@ -352,7 +352,7 @@ func (r *Replica) markFaulty(peer protocol.ValidatorIndex) { r.peers[peer].isFau
 func (r *Replica) GetStatus() Status {
 	progress := r.voter.GetProgress()
 	status := Status{
-		State: StateVoting, IsReady: r.isReady(), IsStale: r.recovery.GetPhase().IsStale(), Detail: r.recovery.DescribeWait(),
+		State: StateVoting, IsReady: r.isReady(), IsIsolated: r.reads.IsIsolated(), IsStale: r.recovery.GetPhase().IsStale(), Detail: r.recovery.DescribeWait(),
 		Checkpoint: r.header.Number, HighestCertificate: r.downloader.GetHighestNumber(), View: r.coordinator.GetView(),
 		PendingEntryCount: progress.PendingEntryCount, OpenConflictCount: progress.OpenConflictCount, Conflicts: progress.Conflicts,
 		TrackedPaymentCount: r.gateway.CountTracked(), Lateness: r.gateway.GetLateness(), StatusBytes: r.fastPath.GetHealth().StatusBytes,

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,8 +15,11 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+// tillPollInterval is the time for which the SDK waits after each failure but the first.
+const tillPollInterval = 250 * time.Millisecond
+
 // till models client.WatchPayments, and tillRequest the handler of GET /v1/sales. A faulty or silent gateway never
-// answers. The model changes gateways only once, after a timeout, and has no fallback to a receipt.
+// answers. The model changes gateways after each status 503, but only once after a timeout, and has no fallback to a receipt.
 type till struct {
 	// gateways starts with the one that was first to deliver attestations, if hasCollector is set.
 	gateways     []protocol.ValidatorIndex
@@ -26,6 +30,8 @@ type till struct {
 type tillWait struct {
 	sale  *sale
 	order *failover.Order
+	// idleGateways have no request. The one that has had none for longest is first.
+	idleGateways []protocol.ValidatorIndex
 	// startOffset and endOffset are offsets of the run.
 	startOffset, endOffset time.Duration
 	isEnded, isVerified    bool
@@ -37,6 +43,8 @@ type tillRequest struct {
 	gateway    protocol.ValidatorIndex
 	attestors  []protocol.ValidatorIndex
 	proofDelay time.Duration
+	// retryDelay is the time from status 503 until the request to the next gateway.
+	retryDelay time.Duration
 }
 
 // tillRequests holds the open requests of one process.
@@ -61,24 +69,25 @@ func (w *tillWait) startRequests() {
 	owner, home := w.sale.terminal, w.sale.terminal.shard
 	w.startOffset, w.order = home.GetOffset(), owner.policy.GetOrder(home.getTime())
 	gateways := slices.Clone(owner.till.gateways) // Other waits reorder them.
+	w.idleGateways = gateways[min(failover.WaitFanout, len(gateways)):]
 	for rank, index := range gateways[:min(failover.WaitFanout, len(gateways))] {
 		switch {
 		case rank == 0 && home.config.HasSilentCollector:
 		case owner.till.hasCollector:
-			w.sendRequest(index, time.Duration(rank)*failover.ProofDelay)
+			w.sendRequest(index, time.Duration(rank)*failover.ProofDelay, 0)
 		default:
-			w.sendRequest(index, 0)
+			w.sendRequest(index, 0, 0)
 		}
 	}
 	home.scheduleCall(roundToSteps(failover.WaitSliceTimeout), func() {
-		for rank := failover.WaitFanout; rank < min(2*failover.WaitFanout, len(gateways)) && !w.isEnded; rank++ {
-			w.sendRequest(gateways[rank], 0)
+		for rank := 0; rank < min(failover.WaitFanout, len(w.idleGateways)) && !w.isEnded; rank++ {
+			w.sendRequest(w.idleGateways[rank], 0, 0)
 		}
 	})
 }
 
-func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay time.Duration) {
-	request := &tillRequest{wait: w, gateway: index, proofDelay: proofDelay}
+func (w *tillWait) sendRequest(index protocol.ValidatorIndex, proofDelay, retryDelay time.Duration) {
+	request := &tillRequest{wait: w, gateway: index, proofDelay: proofDelay, retryDelay: retryDelay}
 	if proofDelay == 0 {
 		_, attestorCount := params.ChooseAttestorCount(len(w.sale.terminal.shard.validators))
 		request.attestors = w.order.GetPrefix(attestorCount)
@@ -96,12 +105,29 @@ func (w *tillWait) endWait(isVerified bool) {
 func (r *tillRequest) handleReport() {
 	r.wait.sale.terminal.shard.scheduleCall(roundToSteps(r.proofDelay), func() {
 		if !r.wait.isEnded {
-			r.wait.sendRequest(r.gateway, 0)
+			r.wait.sendRequest(r.gateway, 0, r.retryDelay)
+		}
+	})
+}
+
+// handleUnavailable replaces a gateway that has answered with status 503.
+func (r *tillRequest) handleUnavailable() {
+	wait := r.wait
+	wait.idleGateways = append(wait.idleGateways, r.gateway)
+	next := wait.idleGateways[0]
+	wait.idleGateways = wait.idleGateways[1:]
+	wait.sale.terminal.shard.scheduleCall(roundToSteps(r.retryDelay), func() {
+		if !wait.isEnded {
+			wait.sendRequest(next, r.proofDelay, tillPollInterval)
 		}
 	})
 }
 
 func (r *tillRequest) handleProof(reply gateway.Reply) {
+	if reply.Decline == gateway.DeclineNotReady {
+		r.handleUnavailable()
+		return
+	}
 	wait, owner := r.wait, r.wait.sale.terminal
 	outcome := payment.Outcome{ID: wait.sale.payment.ID, Status: payment.StatusFinal, Epoch: reply.Outcome.Epoch}
 	if wait.isEnded || failover.VerifyAttestations(&owner.shard.verifier, wait.order, outcome, reply.Attestations) != nil {
@@ -130,6 +156,23 @@ func (v *validator) receiveTillRequest(request *tillRequest) {
 	} else {
 		running.tills.byPayment[awaited.ID] = append(running.tills.byPayment[awaited.ID], request)
 	}
+}
+
+// endTillWaits runs after each tick, and models api.Server.SetSaleWaitsEnabled.
+func (v *validator) endTillWaits() {
+	open := v.process.tills.byPayment
+	if len(open) == 0 {
+		return
+	}
+	if status := v.process.unwrapped.GetStatus(); status.IsReady && !status.IsIsolated {
+		return
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(open), func(first, second payment.ID) int { return slices.Compare(first[:], second[:]) }) {
+		for _, request := range open[id] {
+			v.sendToTerminal(request.wait.sale, 0, request.handleUnavailable)
+		}
+	}
+	clear(open)
 }
 
 func (v *validator) matchOutput(output *replica.Output) {

@@ -214,6 +214,7 @@ func (v *validator) scheduleTick(delay step) {
 			v.scheduleTickAt(running.machine.Tick(v.getClock()))
 			v.detectBacklog(dueStep)
 			v.answerWaitingQueries()
+			v.endTillWaits()
 			if running.recorder != nil {
 				running.recorder.RecordStatus(new(running.unwrapped.GetStatus()))
 			}
