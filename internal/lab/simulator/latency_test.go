@@ -132,3 +132,15 @@ func TestNetworkConvergesAfterFsyncsOfSeveralMinutes(t *testing.T) {
 		})
 	}
 }
+
+// The tick and the machines are those of 2,000 validators.
+func TestCheckoutKeepsTheLatencyAtTheStartOfAPartition(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB25", latencyFailure) {
+		return
+	}
+	config := getLatencyConfig(130, 30, 10)
+	config.Tills.IsCheckout, config.ValidatorsPerMachine, config.Tick = true, 8, 80*time.Millisecond
+	config.Faults = parseFaults(t, "partition,at=2s,for=8s,targets=38%")
+	requirePromisedLatency(t, config)
+}
