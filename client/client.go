@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,13 +26,6 @@ import (
 
 // DefaultTimeout is the default of Config.Timeout.
 const DefaultTimeout = 10 * time.Second
-
-// maxIdleConnections lets a payer with 2,000 payments/s in flight reuse its HTTP/1.1 connections.
-const maxIdleConnections = 4096
-
-// A connection that has received nothing for probeInterval is probed, and closed without an answer within
-// probeTimeout. The timeout of a request ends only its HTTP/2 stream, so retries would stay on a dead connection.
-const probeInterval, probeTimeout = 2 * time.Second, 4 * time.Second
 
 // Config configures a Client.
 type Config struct {
@@ -72,6 +64,7 @@ type Client struct {
 	lifetime         context.Context // bounds requests that outlive the call that started them
 	cancelRequests   context.CancelFunc
 	checks           gatewayChecks
+	link             linkMeter
 	certified        certifiedRoots
 	contestedLimiter *rate.Limiter
 	// collectingGateway has been the first to prove a payment in the latest wait, or is nil.
@@ -113,14 +106,7 @@ func New(config Config) (*Client, error) {
 	if config.HTTPClient != nil {
 		c.httpClient = *config.HTTPClient
 	} else {
-		c.httpClient.Transport = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
-			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, TLSHandshakeTimeout: DefaultTimeout,
-			HTTP2: &http.HTTP2Config{SendPingTimeout: probeInterval, PingTimeout: probeTimeout},
-			DialContext: (&net.Dialer{Timeout: DefaultTimeout, KeepAliveConfig: net.KeepAliveConfig{
-				Enable: true, Idle: probeInterval, Interval: time.Second, Count: int(probeTimeout / time.Second),
-			}}).DialContext,
-		}
+		c.httpClient.Transport = newGatewayTransport()
 	}
 	c.httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	c.lifetime, c.cancelRequests = context.WithCancel(context.Background())

@@ -36,7 +36,7 @@ func TestClientReplacesADeadHTTP2Connection(t *testing.T) {
 	c := requireValue(New(Config{Network: f.Network, Gateways: []string{server.URL}}))
 	defer c.Close()
 	var faultCount atomic.Int64
-	transport := c.httpClient.Transport.(*http.Transport)
+	transport := c.httpClient.Transport.(*gatewayTransport).template
 	transport.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		initialCount := faultCount.Load()

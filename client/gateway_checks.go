@@ -18,10 +18,10 @@ const (
 	maxClockOffset = 3 * time.Second
 )
 
-// dateSample is the Date header of a response, and the time of its arrival.
+// dateSample is the Date header of a response, which the gateway has written between sendTime and arrivalTime.
 type dateSample struct {
-	date        string
-	arrivalTime time.Time
+	date                  string
+	sendTime, arrivalTime time.Time
 }
 
 // gatewayChecks holds what the gateways claim about their network and the time. It detects
@@ -32,11 +32,11 @@ type gatewayChecks struct {
 	networkCheckTimes map[string]time.Time  // by base URL
 }
 
-func (g *gatewayChecks) recordDate(host string, header http.Header) {
-	if dates := header["Date"]; len(dates) > 0 {
+func (g *gatewayChecks) recordDate(host string, sample dateSample) {
+	if sample.date != "" {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		g.dates[host] = dateSample{dates[0], time.Now()}
+		g.dates[host] = sample
 	}
 }
 
@@ -63,14 +63,25 @@ func (g *gatewayChecks) getGatewayTime() (time.Time, bool) {
 	return times[(len(times)-1)/2], true
 }
 
+// getMaxDateDelay bounds the time that a Date header has spent on the link.
+func (g *gatewayChecks) getMaxDateDelay() (delay time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, sample := range g.dates {
+		delay = max(delay, sample.arrivalTime.Sub(sample.sendTime))
+	}
+	return delay
+}
+
 // describeClock returns a suffix for an error about an expiry, which is empty unless the device's clock is wrong.
 func (g *gatewayChecks) describeClock() string {
 	gatewayTime, isKnown := g.getGatewayTime()
 	offset, direction := time.Since(gatewayTime), "ahead of"
+	tolerance := maxClockOffset + g.getMaxDateDelay()
 	if offset < 0 {
-		direction = "behind"
+		direction, tolerance = "behind", maxClockOffset
 	}
-	if !isKnown || offset.Abs() <= maxClockOffset {
+	if !isKnown || offset.Abs() <= tolerance {
 		return ""
 	}
 	return fmt.Sprintf("; the clock of this device is %v %s the gateways' clocks", offset.Abs().Round(time.Second), direction)
@@ -99,6 +110,9 @@ func (c *Client) checkNetwork(ctx context.Context, gateway string) error {
 }
 
 func (c *Client) checkNetworkID(claimed payment.NetworkID) error {
+	if claimed == (payment.NetworkID{}) {
+		return errNotAGateway
+	}
 	if expected := c.config.Network.GetID(); claimed != expected {
 		return fmt.Errorf("%w: its network_id is %s, and the genesis file has %s", ErrWrongNetwork, claimed, expected)
 	}

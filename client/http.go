@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,6 +30,11 @@ const (
 // codePattern matches the code of every validator's error. The TypeScript SDK has the same rule.
 var codePattern = regexp.MustCompile(`^\w{1,64}$`)
 
+// Every successful response of a gateway has one of gatewayFields, and the page of a captive portal has none.
+var gatewayFields = bytes.Fields([]byte(`"payment_id" "payments" "network_id" "header" "next_sequence"`))
+
+var errNotAGateway = errors.New("the response is not that of a gateway; the network can have a captive portal")
+
 // statusError is an HTTP response other than 200 and 202.
 type statusError struct {
 	payment.Problem
@@ -43,7 +50,7 @@ func (e *statusError) showsConnection() bool {
 	return e.Code != "" || e.Status == http.StatusTooManyRequests
 }
 
-// sendRequest returns the body of a response with status 200 or 202. A nil body selects GET.
+// sendRequest returns the body of a gateway's response, and an error unless its status is 200 or 202. A nil body selects GET.
 func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([]byte, error) {
 	method, reader := http.MethodGet, io.Reader(nil)
 	if body != nil {
@@ -56,6 +63,7 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 	if body != nil {
 		request.Header["Content-Type"] = []string{"application/json"}
 	}
+	sendTime := time.Now()
 	response, err := c.httpClient.Do(request)
 	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 		return nil, urlError.Err // Callers name the gateway, and the URL is long.
@@ -63,20 +71,31 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }() // The body is read-only.
-	c.checks.recordDate(request.URL.Host, response.Header)
+	headerTime := time.Now()
+	if response.StatusCode == http.StatusOK && strings.Contains(target, "&attestors=") {
+		recordProofStart(ctx)
+	}
 	var content bytes.Buffer
 	content.Grow(int(min(max(response.ContentLength, 0), unthrottledBytes)) + bytes.MinRead)
 	throttled := &throttledBody{ReadCloser: response.Body, ctx: ctx, client: c, target: target}
 	if _, err := content.ReadFrom(io.LimitReader(throttled, maxResponseBytes+1)); err != nil {
+		c.link.recordResponse(request.URL.Host, sendTime, headerTime, 0)
 		return nil, err
 	}
 	if content.Len() > maxResponseBytes {
 		return nil, fmt.Errorf("response exceeds %d bytes", maxResponseBytes)
 	}
+	isFromGateway := slices.ContainsFunc(gatewayFields, func(field []byte) bool { return bytes.Contains(content.Bytes(), field) })
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {
-		return nil, newStatusError(response, content.Bytes())
+		failure := newStatusError(response, content.Bytes())
+		isFromGateway, err = failure.Code != "", failure
 	}
-	return content.Bytes(), nil
+	if !isFromGateway {
+		return nil, cmp.Or(err, errNotAGateway)
+	}
+	c.checks.recordDate(request.URL.Host, dateSample{response.Header.Get("Date"), sendTime, headerTime})
+	c.link.recordResponse(request.URL.Host, sendTime, headerTime, content.Len())
+	return content.Bytes(), err
 }
 
 func newStatusError(response *http.Response, content []byte) *statusError {

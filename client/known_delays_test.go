@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
 )
 
 func TestExpiredPaymentBlocksNoSendOfADeviceWhoseClockIsBehind(t *testing.T) {
@@ -25,9 +26,6 @@ func TestExpiredPaymentBlocksNoSendOfADeviceWhoseClockIsBehind(t *testing.T) {
 }
 
 func TestLookupReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB283", "payment_not_found") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		signed := f.signPayment(0, 350)
 		f.applyPayment(signed)
@@ -37,10 +35,21 @@ func TestLookupReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
 	})
 }
 
-func TestLookupBesideASilentGatewayFindsALaterOutcome(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB284", "payment_not_found") {
+func TestSubmissionReachesAnArchiveBeyondTheSixteenthGateway(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB283", "the coin is spent") {
 		return
 	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		signed := f.signPayment(0, 350)
+		validators := slices.Repeat([]http.HandlerFunc{func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, http.StatusAccepted, payment.Response{PaymentID: signed.ComputeID(f.GetID()), IsForgotten: true})
+		}}, maxQueryGatewayCount)
+		_, err := f.newClient(t, append(validators, f.serveHonestly)...).Submit(t.Context(), signed, ExpectAnySale())
+		require.NoError(t, err)
+	})
+}
+
+func TestLookupBesideASilentGatewayFindsALaterOutcome(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		signed := f.signPayment(0, 350)
 		time.AfterFunc(time.Second, func() { f.applyPayment(signed) })

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"voltra.dev/voltra/payment"
@@ -32,7 +33,7 @@ func isVoidable(code string) bool {
 	return code == "insufficient_funds" || code == "deposit_too_small" || code == "amount_too_large"
 }
 
-// pollNotices looks the payment up at the gateway of the latest request until a notice is due or ctx ends.
+// pollNotices looks the payment up at the gateway of the latest request until a notice is due or ctx ends. A gateway has one lookup at a time.
 func (s *submission) pollNotices(ctx context.Context) {
 	c := s.client
 	interval := contestedPollInterval
@@ -41,6 +42,7 @@ func (s *submission) pollNotices(ctx context.Context) {
 	}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
+	var openLookups sync.Map // by gateway
 	for {
 		select {
 		case <-ticker.C:
@@ -53,8 +55,12 @@ func (s *submission) pollNotices(ctx context.Context) {
 		if !isNeeded {
 			return
 		}
-		if c.contestedLimiter.Allow() {
-			go s.lookUpNotices(ctx, gateway) // A gateway that stalls must not delay the lookups at the next one.
+		if _, isOpen := openLookups.Load(gateway); !isOpen && c.contestedLimiter.Allow() {
+			openLookups.Store(gateway, true)
+			go func() { // A gateway that stalls must not delay the lookups at the next one.
+				defer openLookups.Delete(gateway)
+				s.lookUpNotices(ctx, gateway)
+			}()
 		}
 	}
 }

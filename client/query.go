@@ -14,11 +14,13 @@ import (
 const (
 	// queryFanout gateways get a query at once.
 	queryFanout = 3
-	// maxQueryGatewayCount bounds the gateways of one query.
+	// maxQueryGatewayCount bounds the gateways of one wait or observation.
 	maxQueryGatewayCount = 16
 	// queryHedgeDelay separates the requests to further gateways.
 	queryHedgeDelay = 300 * time.Millisecond
 	pollInterval    = 250 * time.Millisecond
+	// repeatedLookupInterval equals the longest interval between the polls for a receipt.
+	repeatedLookupInterval = 4 * pollInterval
 )
 
 type queryAnswer[T any] struct {
@@ -36,7 +38,7 @@ func queryGateways[T any](ctx context.Context, c *Client, fetch func(gateway str
 // queryWithFanout is queryGateways that starts with fanout gateways.
 func queryWithFanout[T any](ctx context.Context, c *Client, fanout int, fetch func(gateway string) (T, error)) <-chan queryAnswer[T] {
 	c.mutex.Lock()
-	gateways := c.terminal.GetBestGateways(maxQueryGatewayCount)
+	gateways := c.terminal.GetBestGateways(len(c.config.Gateways))
 	c.mutex.Unlock()
 	finished, answers := make(chan queryAnswer[T], len(gateways)), make(chan queryAnswer[T], len(gateways))
 	go func() {
@@ -124,29 +126,25 @@ var errUnverifiableDuplicate = errors.New("the gateway reports the payment as a 
 func (c *Client) LookUp(ctx context.Context, id payment.ID) (Result, error) {
 	ctx, cancel := c.limitContext(ctx)
 	defer cancel()
+	laterOutcomes := make(chan Result, len(c.config.Gateways))
 	result, err := awaitFirstValue(queryGateways(ctx, c, func(gateway string) (Result, error) {
-		result := Result{PaymentID: id}
-		response, err := fetchJSON[payment.Response](ctx, c, gateway+"/v1/payments/"+id.String())
-		switch {
-		case err != nil:
-			return result, c.explainNotFound(ctx, gateway, err)
-		case response.Status == payment.StatusPending:
-			return result, describePending(&response)
-		case c.config.TrustGateways:
-			result.setOutcome(&response, EvidenceTrust, gateway)
-			return result, c.checkNetwork(ctx, gateway) // id can be that of another network.
-		case response.Status == payment.StatusRefused:
-			return result, fmt.Errorf("%w (reason: %s)", errUnverifiableRefusal, response.Reason)
-		case response.Status == payment.StatusDuplicate:
-			return result, errUnverifiableDuplicate
+		result, err := c.lookUpAtGateway(ctx, gateway, id)
+		if failure, hasStatus := errors.AsType[*statusError](err); hasStatus && failure.Status == http.StatusNotFound ||
+			errors.Is(err, errPending) || errors.Is(err, errContested) || errors.Is(err, errBehindGap) {
+			go func() { // This answer can become outdated while the query waits for another gateway.
+				for sleepFor(ctx, repeatedLookupInterval); ctx.Err() == nil; sleepFor(ctx, repeatedLookupInterval) {
+					if later, err := c.lookUpAtGateway(ctx, gateway, id); err == nil {
+						laterOutcomes <- later
+						cancel()
+					}
+				}
+			}()
 		}
-		proof, err := c.awaitReceipt(ctx, gateway, id)
-		if err != nil && !errors.Is(err, ErrUnproven) {
-			return result, fmt.Errorf("%w: the payment is reported as final, without a receipt: %w", ErrUnproven, err)
-		}
-		result.setOutcome(&payment.Response{Status: payment.StatusFinal, Epoch: proof.Epoch}, EvidenceReceipt, gateway)
 		return result, err
 	}))
+	if err != nil && len(laterOutcomes) > 0 {
+		result, err = <-laterOutcomes, nil
+	}
 	if err != nil {
 		return Result{PaymentID: id}, &OutcomeUnknownError{PaymentID: id, Cause: err}
 	}
@@ -154,4 +152,28 @@ func (c *Client) LookUp(ctx context.Context, id payment.ID) (Result, error) {
 		return result, &RefusedError{PaymentID: id, Reason: result.Reason}
 	}
 	return result, nil
+}
+
+func (c *Client) lookUpAtGateway(ctx context.Context, gateway string, id payment.ID) (Result, error) {
+	result := Result{PaymentID: id}
+	response, err := fetchJSON[payment.Response](ctx, c, gateway+"/v1/payments/"+id.String())
+	switch {
+	case err != nil:
+		return result, c.explainNotFound(ctx, gateway, err)
+	case response.Status == payment.StatusPending:
+		return result, describePending(&response)
+	case c.config.TrustGateways:
+		result.setOutcome(&response, EvidenceTrust, gateway)
+		return result, c.checkNetwork(ctx, gateway) // id can be that of another network.
+	case response.Status == payment.StatusRefused:
+		return result, fmt.Errorf("%w (reason: %s)", errUnverifiableRefusal, response.Reason)
+	case response.Status == payment.StatusDuplicate:
+		return result, errUnverifiableDuplicate
+	}
+	proof, err := c.awaitReceipt(ctx, gateway, id)
+	if err != nil && !errors.Is(err, ErrUnproven) {
+		return result, fmt.Errorf("%w: the payment is reported as final, without a receipt: %w", ErrUnproven, err)
+	}
+	result.setOutcome(&payment.Response{Status: payment.StatusFinal, Epoch: proof.Epoch}, EvidenceReceipt, gateway)
+	return result, err
 }

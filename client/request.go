@@ -29,7 +29,7 @@ type reply struct {
 // that forges a decline therefore gets nothing with which it could cancel a funded payment.
 func (s *submission) runRequest(request failover.Request, hasDeclined bool) {
 	c := s.client
-	ctx, cancel := context.WithDeadline(c.lifetime, request.Timeout)
+	ctx, cancel := c.link.limitRequest(c.lifetime, time.Until(request.Timeout))
 	defer cancel()
 	gateway, waitEnd := c.config.Gateways[request.Gateway], time.Now().Add(request.Wait)
 	var result reply
@@ -84,11 +84,48 @@ func (s *submission) proveByReceipt(ctx context.Context, gateway string, claim *
 	return proven, err == nil
 }
 
+// postBody delivers body at once. If the link can be slow, a hedge first omits the wait and the attestors, which measures the round
+// trip. If the link is slow, it then waits for the outcome, and asks for attestations only if no other request delivers them.
 func (s *submission) postBody(ctx context.Context, request failover.Request, targetPrefix string, body []byte) reply {
+	c := s.client
+	for _, wait := range []time.Duration{0, request.Wait} {
+		if request.Number == 0 || c.allowsConcurrentProofs() {
+			break
+		}
+		report := s.postOnce(ctx, failover.Request{Gateway: request.Gateway, Wait: wait}, targetPrefix, body)
+		if report.answer.Kind == failover.AnswerUnproven {
+			break
+		} else if report.answer.Kind != failover.AnswerPending || wait == request.Wait || s.hasEnded() {
+			return report
+		}
+	}
+	ctx, releaseLease := s.proofs.acquireLease(ctx, c)
+	if !c.allowsConcurrentProofs() && s.hasEnded() {
+		return reply{err: errNoAnswer}
+	}
+	result := s.postOnce(ctx, request, targetPrefix, body)
+	if result.answer.Kind != failover.AnswerVerified { // A verified answer keeps the lease until it is recorded.
+		releaseLease()
+	}
+	return result
+}
+
+func (s *submission) hasEnded() bool {
+	s.client.mutex.Lock()
+	defer s.client.mutex.Unlock()
+	select {
+	case <-s.returned:
+		return true
+	default:
+		return s.attempt.GetVerdict() != failover.VerdictOpen
+	}
+}
+
+func (s *submission) postOnce(ctx context.Context, request failover.Request, targetPrefix string, body []byte) reply {
 	c := s.client
 	gateway := c.config.Gateways[request.Gateway]
 	target := gateway + targetPrefix + "wait_ms=" + strconv.FormatInt(request.Wait.Milliseconds(), 10)
-	if !c.config.TrustGateways {
+	if !c.config.TrustGateways && len(request.Attestors) > 0 {
 		target += "&attestors=" + payment.EncodeAttestors(request.Attestors)
 	}
 	content, err := c.sendRequest(ctx, target, body)

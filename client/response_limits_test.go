@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -44,7 +45,7 @@ func TestFullSaleResponseIsWithinTheLimits(t *testing.T) {
 
 func TestLargeResponsesAreThrottledForEachGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		serveLarge := serveText(http.StatusOK, strings.Repeat(" ", maxResponseBytes))
+		serveLarge := serveText(http.StatusOK, fmt.Sprintf(`{"network_id":%s}`, strings.Repeat(" ", maxResponseBytes-len(`{"network_id":}`))))
 		c := newFakeNetwork(t, 10).newClient(t, serveLarge, serveLarge)
 		startTime := time.Now()
 		var group sync.WaitGroup

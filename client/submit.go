@@ -70,6 +70,7 @@ type submission struct {
 	startTime      time.Time
 	sale           Sale
 	attempt        *failover.Attempt
+	proofs         proofLease
 	wake, returned chan struct{}
 
 	// client.mutex guards the following fields.

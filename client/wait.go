@@ -37,6 +37,7 @@ type PartialPaymentList []ReceivedPayment
 // saleWait is one call of WaitForPayments or WatchPayments.
 type saleWait struct {
 	saleReader
+	proofs  proofLease
 	changed chan struct{} // capacity 1
 
 	mutex               sync.Mutex
@@ -172,7 +173,16 @@ func (w *saleWait) replaceGateway(previous int, err error) int {
 // askGateway reports whether the gateway has named payments that were not known before, and all of them are verified now.
 // It asks for attestations at once if delay is 0, and otherwise that long after a report.
 func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Duration) (hasProgress bool, err error) {
-	requestContext, cancel := context.WithTimeout(ctx, failover.WaitSliceTimeout)
+	leaseContext := ctx
+	if knownCount := w.countKnown(); delay == 0 {
+		var releaseLease func()
+		leaseContext, releaseLease = w.proofs.acquireLease(ctx, w.client)
+		defer releaseLease()
+		if w.countKnown() > knownCount {
+			return true, nil
+		}
+	}
+	requestContext, cancel := w.client.link.limitRequest(leaseContext, failover.WaitSliceTimeout)
 	defer cancel()
 	reported, err := w.fetchPayments(requestContext, w.client.config.Gateways[gateway], w.buildQuery(delay == 0))
 	if len(reported) == 0 {
@@ -213,6 +223,12 @@ func (w *saleWait) buildQuery(asksForProof bool) saleQuery {
 		query.limit = 1
 	}
 	return query
+}
+
+func (w *saleWait) countKnown() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.received) + len(w.unmatched)
 }
 
 // isKnown requires the mutex.

@@ -15,7 +15,7 @@ export interface AttemptOptions<T> {
   timeoutMillis: number;
   signal: AbortSignal | undefined;
   /** Never rejects, and settles soon after signal aborts. */
-  sendRequest(gateway: string, waitMillis: number, signal: AbortSignal): Promise<Answer<T>>;
+  sendRequest(gateway: string, waitMillis: number, signal: AbortSignal, restartTimeout: () => void): Promise<Answer<T>>;
 }
 
 const MAX_FANOUT = 4;
@@ -154,11 +154,17 @@ export class Attempt<T> {
     const { ranking, payer, sendRequest } = this.#options;
     const isProbe = this.#requestCount === 2 && gateway === this.#probedGateway;
     const controller = new AbortController();
-    const request = { sendMillis, controller, timer: setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS) };
+    const startTimer = () => setTimeout(() => controller.abort(), waitMillis + TIMEOUT_MARGIN_MILLIS);
+    const request = { sendMillis, controller, timer: startTimer() };
+    const restartTimeout = () => {
+      if (this.#verdict) return;
+      clearTimeout(request.timer);
+      request.timer = startTimer();
+    };
     this.#inFlight.set(gateway, request);
     this.#retryMillis.set(gateway, sendMillis);
     ranking.recordRequest(gateway, sendMillis);
-    const answer = await sendRequest(gateway, waitMillis, controller.signal);
+    const answer = await sendRequest(gateway, waitMillis, controller.signal, restartTimeout);
     ranking.recordAnswer(gateway, sendMillis, performance.now());
     clearTimeout(request.timer);
     this.#inFlight.delete(gateway);

@@ -7,6 +7,10 @@ const UNTHROTTLED_BYTES = 128 << 10;
 const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 /** setTimeout fires at once for a longer delay. */
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
+/** Every successful response of a gateway has one of these, and the page of a captive portal has none. */
+const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence"];
+
+export class NotAGatewayError extends Error {}
 
 export interface JsonResponse {
   status: number;
@@ -14,6 +18,9 @@ export interface JsonResponse {
   retryAfterMillis: number;
   /** The clock of the gateway in Unix milliseconds, or NaN. */
   dateMillis: number;
+  /** False for the error of a proxy or of a captive portal. */
+  isFromGateway: boolean;
+  bodyLength: number;
 }
 
 /** When the throttled bytes of each gateway so far are within the rate, for all clients. */
@@ -52,25 +59,31 @@ function checkElementCount(text: string): void {
   }
 }
 
-/** The error page of a proxy counts as an empty body, so that its status and Retry-After apply. */
+/** The page of a proxy or of a captive portal counts as an empty body, so that its status and Retry-After apply. */
 function parseBody(text: string, status: number): JsonResponse["body"] {
   try {
     checkElementCount(text);
     return JSON.parse(text) ?? {};
   } catch (error) {
-    if (status === 429 || status >= 500) return {};
+    if (status === 429 || status >= 500 || error instanceof SyntaxError) return {};
     throw error;
   }
 }
 
 /** Sends body with POST, or a GET without it. It follows no redirect and limits the size of the response. */
-export async function fetchJson(url: string, signal: AbortSignal, body?: string): Promise<JsonResponse> {
+export async function fetchJson(url: string, signal: AbortSignal, body?: string, onHeaders?: (status: number) => void): Promise<JsonResponse> {
   const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
   const response = await fetch(url, { ...post, signal, redirect: "manual" });
+  onHeaders?.(response.status);
   const text = response.body ? await readText(url, response.body, signal) : "";
   const { status, headers } = response;
   const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
-  return { status, body: parseBody(text, status), retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
+  const fields = parseBody(text, status);
+  const isSuccess = status === 200 || status === 202;
+  const isFromGateway = isSuccess ? GATEWAY_FIELDS.some((name) => fields[name] !== undefined) : sanitizeCode(fields.code) !== "";
+  if (isSuccess && !isFromGateway) throw new NotAGatewayError("the response is not that of a gateway; the network can have a captive portal");
+  const dateMillis = isFromGateway ? Date.parse(headers.get("date") ?? "") : NaN;
+  return { status, body: fields, retryAfterMillis, dateMillis, isFromGateway, bodyLength: text.length };
 }
 
 /** Resolves after millis, or as soon as signal aborts. */
@@ -87,7 +100,7 @@ export function checkTimeout(timeoutMillis: number): void {
 }
 
 /** Gives action a signal that aborts with signal, after timeoutMillis, or when action has settled. */
-export async function runWithTimeout<T>(timeoutMillis: number, signal: AbortSignal | undefined, action: (signal: AbortSignal) => Promise<T>): Promise<T> {
+export async function runWithTimeout<T>(timeoutMillis: number, signal: AbortSignal | undefined, action: (signal: AbortSignal, restartTimeout: () => void) => Promise<T>): Promise<T> {
   checkTimeout(timeoutMillis);
   const request = new AbortController();
   const abortRequest = () => request.abort();
@@ -99,7 +112,7 @@ export async function runWithTimeout<T>(timeoutMillis: number, signal: AbortSign
   if (signal?.aborted) abortRequest();
   signal?.addEventListener("abort", abortRequest);
   try {
-    return await action(request.signal);
+    return await action(request.signal, () => (clearTimeout(timer), request.signal.aborted || startTimer(timeoutMillis)));
   } finally {
     signal?.removeEventListener("abort", abortRequest);
     clearTimeout(timer);

@@ -2,6 +2,7 @@
 import { fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Network } from "./network.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
+import type { LinkMeter } from "./slow_link.js";
 
 const QUERY_FANOUT = 3;
 const QUERY_HEDGE_DELAY_MILLIS = 300;
@@ -17,7 +18,7 @@ export class NetworkCheck {
   /** The gateways whose latest check has got no response. */
   readonly #unanswered = new Set<string>();
 
-  constructor(private readonly networkId: string) {}
+  constructor(private readonly networkId: string, private readonly link: LinkMeter) {}
 
   /**
    * Returns a description of the mismatch, or undefined. It throws if the gateway names no network. After a check without
@@ -30,7 +31,7 @@ export class NetworkCheck {
       await concurrentRequest;
       this.#unanswered.delete(gateway); // A slow link can lack the time for a second round trip, so the next check does not wait.
     }
-    const { status, body } = await fetchJson(`${gateway}/v1/status`, signal).catch((error) => {
+    const { status, body } = await this.link.fetchJson(gateway, "/v1/status", signal).catch((error) => {
       if (!hasResponded) this.#unanswered.add(gateway);
       throw error;
     });

@@ -2,13 +2,14 @@ import { type Answer, Attempt } from "./attempt.js";
 import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import type { CertifiedRoots } from "./checkpoint.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
-import { type JsonResponse, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { type JsonResponse, NotAGatewayError, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import type { Claim, Network } from "./network.js";
 import { type SignedPayment, computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import type { NetworkCheck } from "./query.js";
 import type { Ranking } from "./ranking.js";
 import { type Receipt, verifyInclusion } from "./receipt.js";
 import { type SaleStart, checkStart, findClaimedRepeat, findRepeat, selectAttestations } from "./sale_start.js";
+import { type LinkMeter, ProofLease } from "./slow_link.js";
 import { formatUnpayableVoid } from "./void.js";
 
 /** A gateway's unproven report about a pending payment. The payment can still become final. */
@@ -48,6 +49,7 @@ export interface Result {
 /** What a submission takes from its client. */
 export interface SubmissionContext {
   network: Network;
+  link: LinkMeter;
   networkCheck: NetworkCheck;
   ranking: Ranking;
   roots: CertifiedRoots;
@@ -74,6 +76,7 @@ export class Submission {
   /** The gateways that get an unpayable void instead of the payment. */
   readonly #voidRecipients = new Set<string>();
   readonly #startMillis = Date.now();
+  readonly #proofs: ProofLease;
   #declineCode = "";
   #clockRemark = "";
   #isContested = false;
@@ -81,6 +84,7 @@ export class Submission {
   #isDeclineReported = false;
   #hasEnded = false;
   #lastGateway = "";
+  #postCount = 0;
   #signatureCheck: Promise<boolean> | undefined;
 
   constructor(
@@ -89,7 +93,9 @@ export class Submission {
     private readonly paymentId: string,
     private readonly options: SubmitOptions,
     private readonly cancellationBody?: string,
-  ) {}
+  ) {
+    this.#proofs = new ProofLease(context.link);
+  }
 
   /** Throws a RefusedError, a RepeatError or an OutcomeUnknownError unless the sale is paid. */
   async awaitResult(): Promise<Result> {
@@ -154,22 +160,24 @@ export class Submission {
       if (signal.aborted || !this.#isWatching() || this.#isBehindGap) return;
       if (!this.context.ranking.takeLookup()) continue;
       // One lookup at a time: stalled ones would take the connections that a browser needs for hedges.
-      const url = `${this.#lastGateway}/v1/payments/${this.paymentId}`;
-      const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(url, lookupSignal)).catch(() => undefined);
+      // A timeout closes the connection and so causes another handshake. It therefore applies only once another gateway has the payment.
+      const gateway = this.#lastGateway;
+      const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal, restartTimeout) => {
+        const timer = setInterval(() => gateway === this.#lastGateway && restartTimeout(), MIN_LOOKUP_INTERVAL_MILLIS);
+        return this.context.link.fetchJson(gateway, `/v1/payments/${this.paymentId}`, lookupSignal).finally(() => clearInterval(timer));
+      }).catch(() => undefined);
       if (response) this.#recordNotices(response.body);
     }
   }
 
-  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal): Promise<Answer<Outcome | "invalid_signature">> {
-    const attestors = formatAttestorsParameter(this.context);
+  async #sendRequest(gateway: string, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void): Promise<Answer<Outcome | "invalid_signature">> {
     const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
     this.#lastGateway = gateway;
     try {
-      const url = `${gateway}/v1/${voidBody ? "voids" : "payments"}?wait_ms=${maxWaitMillis}${attestors}`;
-      const response = await fetchJson(url, signal, voidBody ?? formatPayment(this.signed));
+      const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout);
+      if ("kind" in response) return response;
       const { status, body, retryAfterMillis } = response;
       const code = sanitizeCode(body.code);
-      if (status === 200 || status === 202) return await this.#verifyClaim(response, gateway, signal);
       if (code === "invalid_signature") return await this.#explainInvalidSignature(gateway, signal);
       if (!code || (status !== 422 && status !== 400)) {
         return { kind: code && (status === 429 || status === 503) ? "unavailable" : "failed", detail: `HTTP ${status} ${code}`, retryAfterMillis, isOverloaded: Boolean(code) && status === 429 };
@@ -178,10 +186,31 @@ export class Submission {
       if (voidBody || !UNPAYABLE_CODES.includes(code)) return { kind: "failed", detail: `HTTP ${status} ${code}` };
       // If the payment is funded after all, an honest gateway treats this void as its submission.
       this.#voidRecipients.add(gateway);
-      return await this.#sendRequest(gateway, maxWaitMillis, signal);
+      return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
     } catch (error) {
-      return { kind: "failed", detail: `the request failed with ${(error as Error).name}` };
+      return { kind: "failed", detail: error instanceof NotAGatewayError ? error.message : `the request failed with ${(error as Error).name}` };
     }
+  }
+
+  /**
+   * Returns the answer for a claim, or a response with an error status. If the link can be slow, a hedge first omits the wait and the attestors,
+   * which measures the round trip. If the link is slow, it then waits for the outcome, and asks for attestations only if no other request delivers them.
+   */
+  async #postBody(gateway: string, voidBody: string | undefined, maxWaitMillis: number, signal: AbortSignal, restartTimeout: () => void): Promise<Answer<Outcome> | JsonResponse> {
+    const { link } = this.context;
+    const postOnce = (parameters: string, onSlowStart?: () => void) =>
+      link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
+    const classifyResponse = (response: JsonResponse) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
+    for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
+      if (link.allowsConcurrentProofs() || this.#hasEnded) break;
+      const report = await postOnce(`wait_ms=${reportWaitMillis}`, restartTimeout);
+      if (report.status === 200) break;
+      if (report.status !== 202 || reportWaitMillis === maxWaitMillis) return classifyResponse(report);
+    }
+    return this.#proofs.runWithLease<Answer<Outcome> | JsonResponse>(signal, async (recordProofStart) => {
+      if (this.#hasEnded && !link.allowsConcurrentProofs()) return { kind: "pending", detail: "another gateway has delivered the proof" };
+      return classifyResponse(await postOnce(`wait_ms=${maxWaitMillis}${formatAttestorsParameter(this.context)}`, () => (recordProofStart(), restartTimeout())));
+    });
   }
 
   #recordDecline(response: JsonResponse, gateway: string, code: string): void {

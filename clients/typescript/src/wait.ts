@@ -4,8 +4,9 @@ import { NoPaymentError } from "./errors.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import type { Sale } from "./payment.js";
 import { type SaleStart, checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
+import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS, type SubmissionContext } from "./submission.js";
-import { ClaimVerifier, MAX_SALE_PAYMENTS, type ReceivedPayment, SLICE_MILLIS, type SaleQuery, SaleReader } from "./wait_request.js";
+import { ClaimVerifier, MAX_SALE_PAYMENTS, type ReceivedPayment, type ReportedPayment, SLICE_MILLIS, type SaleQuery, SaleReader } from "./wait_request.js";
 
 /** Verified payments of a sale. Nothing proves that there is no further one. */
 export type PartialPaymentList = ReceivedPayment[] & { readonly isComplete: false };
@@ -55,6 +56,7 @@ async function runWithWaitLimit<T>(gateway: string, sendRequest: (maxWaitMillis:
 export class SaleWait {
   readonly #reader: SaleReader;
   readonly #verifier: ClaimVerifier;
+  readonly #proofs: ProofLease;
   readonly #received: ReceivedPayment[] = [];
   readonly #unmatched: ReceivedPayment[] = [];
   readonly #knownIds = new Set<string>();
@@ -71,6 +73,7 @@ export class SaleWait {
   ) {
     checkStart(options.start);
     this.#reader = new SaleReader(context, sale, options.start);
+    this.#proofs = new ProofLease(context.link);
     this.#verifier = new ClaimVerifier(context, history.proofQueues, options.start);
   }
 
@@ -120,16 +123,28 @@ export class SaleWait {
    * It asks for attestations at once if proofDelayMillis is 0, and otherwise that long after a report.
    */
   async #askGateway(gateway: string, proofDelayMillis: number, signal: AbortSignal, hasReported = false): Promise<boolean> {
-    const asksForProof = proofDelayMillis === 0;
-    const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => {
-      const sendRequest = (maxWaitMillis: number) => this.#reader.fetchPayments(gateway, { asksForProof, maxWaitMillis, ...this.#selectPayments() }, requestSignal);
+    if (proofDelayMillis === 0) {
+      const knownCount = this.#knownIds.size;
+      return this.#proofs.runWithLease(signal, async (recordProofStart) =>
+        this.#knownIds.size > knownCount || this.#verifyPayments(await this.#fetchPayments(gateway, signal, hasReported, recordProofStart), signal));
+    }
+    const reported = await this.#fetchPayments(gateway, signal, hasReported);
+    if (reported.length === 0) return false;
+    await waitMillis(proofDelayMillis, signal);
+    return reported.every(({ paymentId }) => this.#knownIds.has(paymentId)) || this.#askGateway(gateway, 0, signal, true);
+  }
+
+  /** It asks for attestations if recordProofStart is given. */
+  #fetchPayments(gateway: string, signal: AbortSignal, hasReported: boolean, recordProofStart?: () => void): Promise<ReportedPayment[]> {
+    return runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal, restartTimeout) => {
+      const onSlowStart = recordProofStart && (() => (recordProofStart(), restartTimeout()));
+      const sendRequest = (maxWaitMillis: number) =>
+        this.#reader.fetchPayments(gateway, { asksForProof: Boolean(recordProofStart), maxWaitMillis, ...this.#selectPayments() }, requestSignal, onSlowStart);
       return hasReported ? sendRequest(SLICE_MILLIS) : runWithWaitLimit(gateway, sendRequest); // The proof of a reported payment needs its time.
     });
-    if (reported.length === 0) return false;
-    if (!asksForProof) {
-      await waitMillis(proofDelayMillis, signal);
-      return reported.every(({ paymentId }) => this.#knownIds.has(paymentId)) || this.#askGateway(gateway, 0, signal, true);
-    }
+  }
+
+  async #verifyPayments(reported: ReportedPayment[], signal: AbortSignal): Promise<boolean> {
     try {
       for (const { attestations, ...claim } of reported) {
         if (this.#knownIds.has(claim.paymentId)) continue;
@@ -142,7 +157,7 @@ export class SaleWait {
     } finally {
       if (this.#hasResult()) this.#completion.abort();
     }
-    return true;
+    return reported.length > 0;
   }
 
   /** A reused request can have any number of earlier payments, so the wait asks only for the newest one. */

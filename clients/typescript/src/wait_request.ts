@@ -74,14 +74,14 @@ export class SaleReader {
     if (typeof sale.amount !== "bigint" || sale.amount < 1n || /^0+$/.test(sale.reference)) throw new RangeError("a wait requires a bigint amount and a reference that are not zero");
   }
 
-  async fetchPayments(gateway: string, query: SaleQuery, signal: AbortSignal): Promise<ReportedPayment[]> {
+  async fetchPayments(gateway: string, query: SaleQuery, signal: AbortSignal, onSlowStart?: () => void): Promise<ReportedPayment[]> {
     const { network, networkCheck, trustGateways } = this.context;
     const { asksForProof, maxWaitMillis, knownIds = [], hasOtherAmounts = false, minEpoch = 0, limit = MAX_SALE_PAYMENTS } = query;
     const { payee, reference, amount } = this.sale;
-    let url = `${gateway}/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
-    if (asksForProof) url += formatAttestorsParameter(this.context);
-    if (knownIds.length > 0) url += `&known=${knownIds.join(",")}`;
-    const response = fetchJson(url, signal);
+    let path = `/v1/sales/${payee}/${reference}?amount=${amount}&wait_ms=${maxWaitMillis}&other_amounts=${hasOtherAmounts}&min_epoch=${minEpoch}&limit=${limit}`;
+    if (asksForProof) path += formatAttestorsParameter(this.context);
+    if (knownIds.length > 0) path += `&known=${knownIds.join(",")}`;
+    const response = this.context.link.fetchJson(gateway, path, signal, undefined, onSlowStart);
     // A gateway of another network would hold the request for the whole slice, which can outlast the caller's timeout.
     const checkedNetwork = networkCheck.findMismatch(gateway, signal, response).catch(() => undefined).then((mismatch) => {
       if (mismatch) throw new Error(mismatch);

@@ -260,7 +260,7 @@ test("a contested payment is shown as such before its outcome", async () => {
   const isLookup = (url) => /\/v1\/payments\/\w+$/.test(url.pathname);
   const heldSubmissions = [];
   await page.route(isSubmission, (route) => void heldSubmissions.push(route));
-  await page.route(isLookup, (route) => route.fulfill({ status: 202, json: { status: "pending", contested: true } }));
+  await page.route(isLookup, (route) => route.fulfill({ status: 202, json: { payment_id: route.request().url().split("/").at(-1), status: "pending", contested: true } }));
   await pastePayment(formatPayment(await signShownRequest()));
   await waitForText("#sale-status", "cancel this payment, or the customer's wallet offered the same coin elsewhere");
   await Promise.allSettled(heldSubmissions.map((route) => route.continue()));

@@ -7,6 +7,7 @@ import { CertifiedRoots, CheckpointReader } from "./checkpoint.js";
 import { OutcomeUnknownError } from "./errors.js";
 import { runWithTimeout } from "./http.js";
 import { checkSale, computePaymentId } from "./payment.js";
+import { LinkMeter, MAX_SMALL_VALIDATOR_COUNT } from "./slow_link.js";
 import { NetworkCheck, queryReceipt } from "./query.js";
 import { MAX_RANGED_LIFETIME_SECONDS, computeLastEpoch } from "./ranged.js";
 import { Ranking } from "./ranking.js";
@@ -26,7 +27,8 @@ export class Client {
         }
         network.checkThresholds();
         const ranking = new Ranking([...new Set(gateways.map((gateway) => gateway.replace(/\/+$/, "")))]);
-        this.#context = { network, networkCheck: new NetworkCheck(network.id), ranking, roots: new CertifiedRoots(network), trustGateways: trustGateways === true };
+        const link = new LinkMeter(trustGateways !== true && network.validatorCount > MAX_SMALL_VALIDATOR_COUNT);
+        this.#context = { network, link, networkCheck: new NetworkCheck(network.id, link), ranking, roots: new CertifiedRoots(network), trustGateways: trustGateways === true };
     }
     async submitPayment(signed, sale, options = {}) {
         checkSale(signed, sale);

@@ -3,6 +3,9 @@ const MAX_ELEMENT_COUNT = 1024;
 const UNTHROTTLED_BYTES = 128 << 10;
 const THROTTLED_BYTES_PER_MILLISECOND = (8 << 20) / 1000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
+const GATEWAY_FIELDS = ["payment_id", "payments", "network_id", "header", "next_sequence"];
+export class NotAGatewayError extends Error {
+}
 const throttleEndMillis = new Map();
 function reserveBytes(url, byteCount) {
     const [gateway, nowMillis] = [url.slice(0, url.lastIndexOf("/v1/")), performance.now()];
@@ -40,18 +43,25 @@ function parseBody(text, status) {
         return JSON.parse(text) ?? {};
     }
     catch (error) {
-        if (status === 429 || status >= 500)
+        if (status === 429 || status >= 500 || error instanceof SyntaxError)
             return {};
         throw error;
     }
 }
-export async function fetchJson(url, signal, body) {
+export async function fetchJson(url, signal, body, onHeaders) {
     const post = body === undefined ? {} : { method: "POST", body, headers: { "content-type": "application/json" } };
     const response = await fetch(url, { ...post, signal, redirect: "manual" });
+    onHeaders?.(response.status);
     const text = response.body ? await readText(url, response.body, signal) : "";
     const { status, headers } = response;
     const retryAfterMillis = 1000 * Number(headers.get("retry-after")) || 0;
-    return { status, body: parseBody(text, status), retryAfterMillis, dateMillis: Date.parse(headers.get("date") ?? "") };
+    const fields = parseBody(text, status);
+    const isSuccess = status === 200 || status === 202;
+    const isFromGateway = isSuccess ? GATEWAY_FIELDS.some((name) => fields[name] !== undefined) : sanitizeCode(fields.code) !== "";
+    if (isSuccess && !isFromGateway)
+        throw new NotAGatewayError("the response is not that of a gateway; the network can have a captive portal");
+    const dateMillis = isFromGateway ? Date.parse(headers.get("date") ?? "") : NaN;
+    return { status, body: fields, retryAfterMillis, dateMillis, isFromGateway, bodyLength: text.length };
 }
 export function waitMillis(millis, signal) {
     return new Promise((resolve) => {
@@ -77,7 +87,7 @@ export async function runWithTimeout(timeoutMillis, signal, action) {
         abortRequest();
     signal?.addEventListener("abort", abortRequest);
     try {
-        return await action(request.signal);
+        return await action(request.signal, () => (clearTimeout(timer), request.signal.aborted || startTimer(timeoutMillis)));
     }
     finally {
         signal?.removeEventListener("abort", abortRequest);

@@ -8,10 +8,12 @@ const RECEIPT_TIMEOUT_MILLIS = 3000;
 const NETWORK_CHECK_LIFETIME_MILLIS = 60_000;
 export class NetworkCheck {
     networkId;
+    link;
     #expiryMillis = new Map();
     #unanswered = new Set();
-    constructor(networkId) {
+    constructor(networkId, link) {
         this.networkId = networkId;
+        this.link = link;
     }
     async findMismatch(gateway, signal, concurrentRequest) {
         if (performance.now() < (this.#expiryMillis.get(gateway) ?? 0))
@@ -21,7 +23,7 @@ export class NetworkCheck {
             await concurrentRequest;
             this.#unanswered.delete(gateway);
         }
-        const { status, body } = await fetchJson(`${gateway}/v1/status`, signal).catch((error) => {
+        const { status, body } = await this.link.fetchJson(gateway, "/v1/status", signal).catch((error) => {
             if (!hasResponded)
                 this.#unanswered.add(gateway);
             throw error;

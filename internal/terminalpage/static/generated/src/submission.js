@@ -1,10 +1,11 @@
 import { Attempt } from "./attempt.js";
 import { formatAttestorsParameter, parseAttestations } from "./attestation.js";
 import { DeclinedError, OutcomeUnknownError, RefusedError, RepeatError } from "./errors.js";
-import { checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
+import { NotAGatewayError, checkTimeout, fetchJson, runWithTimeout, sanitizeCode, waitMillis } from "./http.js";
 import { computeRivalId, formatPayment, hasValidSignature } from "./payment.js";
 import { verifyInclusion } from "./receipt.js";
 import { checkStart, findClaimedRepeat, findRepeat, selectAttestations } from "./sale_start.js";
+import { ProofLease } from "./slow_link.js";
 import { formatUnpayableVoid } from "./void.js";
 export const DEFAULT_TIMEOUT_MILLIS = 10_000;
 const UNPAYABLE_CODES = ["insufficient_funds", "deposit_too_small", "amount_too_large"];
@@ -23,6 +24,7 @@ export class Submission {
     #decliners = new Set();
     #voidRecipients = new Set();
     #startMillis = Date.now();
+    #proofs;
     #declineCode = "";
     #clockRemark = "";
     #isContested = false;
@@ -30,6 +32,7 @@ export class Submission {
     #isDeclineReported = false;
     #hasEnded = false;
     #lastGateway = "";
+    #postCount = 0;
     #signatureCheck;
     constructor(context, signed, paymentId, options, cancellationBody) {
         this.context = context;
@@ -37,6 +40,7 @@ export class Submission {
         this.paymentId = paymentId;
         this.options = options;
         this.cancellationBody = cancellationBody;
+        this.#proofs = new ProofLease(context.link);
     }
     async awaitResult() {
         const { paymentId, context: { ranking, trustGateways }, options: { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, onNotice } } = this;
@@ -99,23 +103,24 @@ export class Submission {
                 return;
             if (!this.context.ranking.takeLookup())
                 continue;
-            const url = `${this.#lastGateway}/v1/payments/${this.paymentId}`;
-            const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal) => fetchJson(url, lookupSignal)).catch(() => undefined);
+            const gateway = this.#lastGateway;
+            const response = await runWithTimeout(LOOKUP_TIMEOUT_MILLIS, signal, (lookupSignal, restartTimeout) => {
+                const timer = setInterval(() => gateway === this.#lastGateway && restartTimeout(), MIN_LOOKUP_INTERVAL_MILLIS);
+                return this.context.link.fetchJson(gateway, `/v1/payments/${this.paymentId}`, lookupSignal).finally(() => clearInterval(timer));
+            }).catch(() => undefined);
             if (response)
                 this.#recordNotices(response.body);
         }
     }
-    async #sendRequest(gateway, maxWaitMillis, signal) {
-        const attestors = formatAttestorsParameter(this.context);
+    async #sendRequest(gateway, maxWaitMillis, signal, restartTimeout) {
         const voidBody = this.cancellationBody ?? (this.#voidRecipients.has(gateway) ? formatUnpayableVoid(this.signed) : undefined);
         this.#lastGateway = gateway;
         try {
-            const url = `${gateway}/v1/${voidBody ? "voids" : "payments"}?wait_ms=${maxWaitMillis}${attestors}`;
-            const response = await fetchJson(url, signal, voidBody ?? formatPayment(this.signed));
+            const response = await this.#postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout);
+            if ("kind" in response)
+                return response;
             const { status, body, retryAfterMillis } = response;
             const code = sanitizeCode(body.code);
-            if (status === 200 || status === 202)
-                return await this.#verifyClaim(response, gateway, signal);
             if (code === "invalid_signature")
                 return await this.#explainInvalidSignature(gateway, signal);
             if (!code || (status !== 422 && status !== 400)) {
@@ -125,11 +130,30 @@ export class Submission {
             if (voidBody || !UNPAYABLE_CODES.includes(code))
                 return { kind: "failed", detail: `HTTP ${status} ${code}` };
             this.#voidRecipients.add(gateway);
-            return await this.#sendRequest(gateway, maxWaitMillis, signal);
+            return await this.#sendRequest(gateway, maxWaitMillis, signal, restartTimeout);
         }
         catch (error) {
-            return { kind: "failed", detail: `the request failed with ${error.name}` };
+            return { kind: "failed", detail: error instanceof NotAGatewayError ? error.message : `the request failed with ${error.name}` };
         }
+    }
+    async #postBody(gateway, voidBody, maxWaitMillis, signal, restartTimeout) {
+        const { link } = this.context;
+        const postOnce = (parameters, onSlowStart) => link.fetchJson(gateway, `/v1/${voidBody ? "voids" : "payments"}?${parameters}`, signal, voidBody ?? formatPayment(this.signed), onSlowStart);
+        const classifyResponse = (response) => (response.status === 200 || response.status === 202 ? this.#verifyClaim(response, gateway, signal) : response);
+        for (const reportWaitMillis of this.#postCount++ > 0 ? [0, maxWaitMillis] : []) {
+            if (link.allowsConcurrentProofs() || this.#hasEnded)
+                break;
+            const report = await postOnce(`wait_ms=${reportWaitMillis}`, restartTimeout);
+            if (report.status === 200)
+                break;
+            if (report.status !== 202 || reportWaitMillis === maxWaitMillis)
+                return classifyResponse(report);
+        }
+        return this.#proofs.runWithLease(signal, async (recordProofStart) => {
+            if (this.#hasEnded && !link.allowsConcurrentProofs())
+                return { kind: "pending", detail: "another gateway has delivered the proof" };
+            return classifyResponse(await postOnce(`wait_ms=${maxWaitMillis}${formatAttestorsParameter(this.context)}`, () => (recordProofStart(), restartTimeout())));
+        });
     }
     #recordDecline(response, gateway, code) {
         this.#decliners.add(gateway);

@@ -1,6 +1,7 @@
 import { NoPaymentError } from "./errors.js";
 import { runWithTimeout, waitMillis } from "./http.js";
 import { checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
+import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
 import { ClaimVerifier, MAX_SALE_PAYMENTS, SLICE_MILLIS, SaleReader } from "./wait_request.js";
 const DEFAULT_FANOUT = 3;
@@ -25,6 +26,7 @@ export class SaleWait {
     onPayment;
     #reader;
     #verifier;
+    #proofs;
     #received = [];
     #unmatched = [];
     #knownIds = new Set();
@@ -38,6 +40,7 @@ export class SaleWait {
         this.onPayment = onPayment;
         checkStart(options.start);
         this.#reader = new SaleReader(context, sale, options.start);
+        this.#proofs = new ProofLease(context.link);
         this.#verifier = new ClaimVerifier(context, history.proofQueues, options.start);
     }
     async awaitPayments() {
@@ -81,17 +84,24 @@ export class SaleWait {
         }
     }
     async #askGateway(gateway, proofDelayMillis, signal, hasReported = false) {
-        const asksForProof = proofDelayMillis === 0;
-        const reported = await runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal) => {
-            const sendRequest = (maxWaitMillis) => this.#reader.fetchPayments(gateway, { asksForProof, maxWaitMillis, ...this.#selectPayments() }, requestSignal);
-            return hasReported ? sendRequest(SLICE_MILLIS) : runWithWaitLimit(gateway, sendRequest);
-        });
+        if (proofDelayMillis === 0) {
+            const knownCount = this.#knownIds.size;
+            return this.#proofs.runWithLease(signal, async (recordProofStart) => this.#knownIds.size > knownCount || this.#verifyPayments(await this.#fetchPayments(gateway, signal, hasReported, recordProofStart), signal));
+        }
+        const reported = await this.#fetchPayments(gateway, signal, hasReported);
         if (reported.length === 0)
             return false;
-        if (!asksForProof) {
-            await waitMillis(proofDelayMillis, signal);
-            return reported.every(({ paymentId }) => this.#knownIds.has(paymentId)) || this.#askGateway(gateway, 0, signal, true);
-        }
+        await waitMillis(proofDelayMillis, signal);
+        return reported.every(({ paymentId }) => this.#knownIds.has(paymentId)) || this.#askGateway(gateway, 0, signal, true);
+    }
+    #fetchPayments(gateway, signal, hasReported, recordProofStart) {
+        return runWithTimeout(SLICE_TIMEOUT_MILLIS, signal, (requestSignal, restartTimeout) => {
+            const onSlowStart = recordProofStart && (() => (recordProofStart(), restartTimeout()));
+            const sendRequest = (maxWaitMillis) => this.#reader.fetchPayments(gateway, { asksForProof: Boolean(recordProofStart), maxWaitMillis, ...this.#selectPayments() }, requestSignal, onSlowStart);
+            return hasReported ? sendRequest(SLICE_MILLIS) : runWithWaitLimit(gateway, sendRequest);
+        });
+    }
+    async #verifyPayments(reported, signal) {
         try {
             for (const { attestations, ...claim } of reported) {
                 if (this.#knownIds.has(claim.paymentId))
@@ -107,7 +117,7 @@ export class SaleWait {
             if (this.#hasResult())
                 this.#completion.abort();
         }
-        return true;
+        return reported.length > 0;
     }
     #selectPayments() {
         const { start } = this.options;

@@ -1,0 +1,59 @@
+import { fetchJson, waitMillis } from "./http.js";
+const MAX_FAST_MILLIS = 500;
+const FAST_LINK_LIFETIME_MILLIS = 120_000;
+const PROOF_START_TIMEOUT_MILLIS = 3 * MAX_FAST_MILLIS;
+const MIN_LARGE_BODY_BYTES = 4000;
+export const MAX_SMALL_VALIDATOR_COUNT = 64;
+export class LinkMeter {
+    hasLargeProofs;
+    #fastResponseMillis = -Infinity;
+    #slowBodyGateways = new Set();
+    constructor(hasLargeProofs) {
+        this.hasLargeProofs = hasLargeProofs;
+    }
+    isFast() {
+        return this.#slowBodyGateways.size < 2 && performance.now() - this.#fastResponseMillis < FAST_LINK_LIFETIME_MILLIS;
+    }
+    allowsConcurrentProofs() {
+        return !this.hasLargeProofs || this.isFast();
+    }
+    async fetchJson(gateway, path, signal, body, onSlowStart) {
+        const sendMillis = performance.now();
+        let headerMillis = Infinity;
+        const response = await fetchJson(gateway + path, signal, body, (status) => {
+            headerMillis = performance.now();
+            if (status === 200 && !this.isFast())
+                onSlowStart?.();
+        }).finally(() => {
+            if (performance.now() - headerMillis > MAX_FAST_MILLIS)
+                this.#slowBodyGateways.add(gateway);
+        });
+        const nowMillis = performance.now();
+        if (response.isFromGateway && nowMillis - sendMillis <= MAX_FAST_MILLIS)
+            this.#fastResponseMillis = nowMillis;
+        if (response.isFromGateway && nowMillis - headerMillis <= MAX_FAST_MILLIS && response.bodyLength >= MIN_LARGE_BODY_BYTES)
+            this.#slowBodyGateways.clear();
+        return response;
+    }
+}
+export class ProofLease {
+    link;
+    #holder;
+    constructor(link) {
+        this.link = link;
+    }
+    async runWithLease(signal, action) {
+        if (this.link.allowsConcurrentProofs())
+            return action(() => { });
+        for (let holder; this.#holder && holder !== this.#holder && !signal.aborted;) {
+            holder = this.#holder;
+            const endSignal = AbortSignal.any([signal, holder.release.signal]);
+            do
+                await waitMillis(PROOF_START_TIMEOUT_MILLIS, endSignal);
+            while (holder.hasResponse && !endSignal.aborted);
+        }
+        signal.throwIfAborted();
+        const next = (this.#holder = { release: new AbortController(), hasResponse: false });
+        return action(() => (next.hasResponse = true)).finally(() => setTimeout(() => next.release.abort()));
+    }
+}
