@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -27,15 +26,9 @@ type largeNetwork struct {
 	proofCount, lookupCount atomic.Int64
 }
 
-var (
-	largeGenesisOnce sync.Once
-	largeGenesis     *fakeNetwork
-)
-
 func runWithLargeNetwork(t *testing.T, test func(*testing.T, *largeNetwork)) {
 	t.Parallel()
-	largeGenesisOnce.Do(func() { largeGenesis = newFakeNetwork(t, 2000) })
-	synctest.Test(t, func(t *testing.T) { test(t, &largeNetwork{fakeNetwork: largeGenesis}) })
+	synctest.Test(t, func(t *testing.T) { test(t, &largeNetwork{fakeNetwork: newFakeNetwork(t, 2000)}) })
 }
 
 func newSlowLink() *emulatedLink {

@@ -1,9 +1,11 @@
-# KB284: a lookup waits for a silent gateway and reports an old answer
+# KB284: a lookup waited for a silent gateway and reported an old answer
 
-**Found** by a model tester. With one gateway paused, a lookup that started just before finality lasted its whole timeout, and reported the outcome as unknown. **Open.**
+**Found** by a model tester. With one gateway paused, a lookup that started just before finality lasted its whole timeout, and reported the outcome as unknown.
 
-**Cause.** Go's `LookUp` asks each gateway once, and waits for all unless one proves an outcome.
+**Cause.** Go's `LookUp` asked each gateway once, and waited for all unless one proved an outcome.
 
-**No fix was attempted.** The silent gateway can be the only archive, so an earlier end could miss an outcome. The result is never wrong, and a second lookup asks again.
+**Fix.** While the lookup waits for another gateway, it asks those that had no outcome again each second.
 
-**Test.** `TestLookupBesideASilentGatewayFindsALaterOutcome` is expected to fail.
+**Rejected.** The silent gateway can be the only archive, so an earlier end could miss an outcome.
+
+**Test.** `TestLookupBesideASilentGatewayFindsALaterOutcome`.

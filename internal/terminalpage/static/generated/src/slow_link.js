@@ -1,4 +1,4 @@
-import { fetchJson, waitMillis } from "./http.js";
+import { fetchJson, runWithTimeout, waitMillis } from "./http.js";
 const MAX_FAST_MILLIS = 500;
 const FAST_LINK_LIFETIME_MILLIS = 120_000;
 const PROOF_START_TIMEOUT_MILLIS = 3 * MAX_FAST_MILLIS;
@@ -47,13 +47,14 @@ export class ProofLease {
             return action(() => { });
         for (let holder; this.#holder && holder !== this.#holder && !signal.aborted;) {
             holder = this.#holder;
-            const endSignal = AbortSignal.any([signal, holder.release.signal]);
+            const { released } = holder;
             do
-                await waitMillis(PROOF_START_TIMEOUT_MILLIS, endSignal);
-            while (holder.hasResponse && !endSignal.aborted);
+                await runWithTimeout(PROOF_START_TIMEOUT_MILLIS, signal, (timerSignal) => Promise.race([released, waitMillis(PROOF_START_TIMEOUT_MILLIS, timerSignal)]));
+            while (holder.isReceiving && !signal.aborted);
         }
         signal.throwIfAborted();
-        const next = (this.#holder = { release: new AbortController(), hasResponse: false });
-        return action(() => (next.hasResponse = true)).finally(() => setTimeout(() => next.release.abort()));
+        let releaseLease = () => { };
+        const next = (this.#holder = { released: new Promise((resolve) => (releaseLease = resolve)), isReceiving: false });
+        return action(() => (next.isReceiving = true)).finally(() => setTimeout(() => ((next.isReceiving = false), releaseLease())));
     }
 }
