@@ -68,7 +68,7 @@ func recordProofStart(ctx context.Context) {
 	}
 }
 
-// limitRequest is context.WithTimeout. On a slow link the timeout restarts once at a new connection, and once at the
+// limitRequest is context.WithTimeout. On a slow link the timeout restarts once when the request has a connection, and once at the
 // start of a proof, because a retry would repeat the handshake or the transfer.
 func (m *linkMeter) limitRequest(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if m.isFast() {
@@ -82,12 +82,8 @@ func (m *linkMeter) limitRequest(parent context.Context, timeout time.Duration) 
 		}
 	}
 	ctx = context.WithValue(ctx, restartTimerKey{}, sync.OnceFunc(restartTimer))
-	var dialOnce sync.Once
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if !info.Reused {
-			dialOnce.Do(restartTimer)
-		}
-	}}
+	restartAtConnection := sync.OnceFunc(restartTimer)
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restartAtConnection() }}
 	return httptrace.WithClientTrace(ctx, trace), func() { timer.Stop(); cancel(nil) }
 }
 
