@@ -66,7 +66,7 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 	sendTime := time.Now()
 	response, err := c.httpClient.Do(request)
 	if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
-		return nil, urlError.Err // Callers name the gateway, and the URL is long.
+		return nil, cmp.Or(context.Cause(ctx), urlError.Err) // Callers name the gateway, and the URL is long.
 	} else if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (c *Client) sendRequest(ctx context.Context, target string, body []byte) ([
 	throttled := &throttledBody{ReadCloser: response.Body, ctx: ctx, client: c, target: target}
 	if _, err := content.ReadFrom(io.LimitReader(throttled, maxResponseBytes+1)); err != nil {
 		c.link.recordResponse(request.URL.Host, sendTime, headerTime, 0)
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	if content.Len() > maxResponseBytes {
 		return nil, fmt.Errorf("response exceeds %d bytes", maxResponseBytes)

@@ -67,7 +67,8 @@ func (t *gatewayTransport) RoundTrip(request *http.Request) (*http.Response, err
 		}}))
 	}
 	response, err := pool.RoundTrip(request)
-	if err != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
+	// HTTP/2 has its pings, and its only connection can be alive behind a full queue.
+	if usesHTTP1 := request.URL.Scheme == "http" || pool.usesHTTP1.Load(); usesHTTP1 && err != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
 		pool.CloseIdleConnections() // A NAT that has lost the mapping of this connection has lost those of the idle ones too.
 	}
 	return response, err

@@ -71,7 +71,8 @@ With five real validators on four cores of a busy machine, no other payments, an
 ## NAT rebinding
 
 After a NAT had lost its mappings, the retry of a timed-out HTTP/1.1 request took an idle connection that was dead too. Its unacknowledged bytes also stopped the keep-alive probes.
-A failed request now closes the idle connections of its gateway. Each gateway has its own pool, or a stalling one would cost the others their connections.
+A failed HTTP/1.1 request now closes the idle connections of its gateway. Each gateway has its own pool, or a stalling one would cost the others their connections.
+A first version did that for HTTP/2 too, and lost a live connection when a report timed out in the queue behind a proof.
 With five real validators and dropped packets, `payment wait` reported the payment 8.6 s after the loss before, and 3.5 to 3.6 s after it in three runs now.
 `fetch` gives no control of connections, so TypeScript relies on its runtime, which was not measured.
 
