@@ -27,27 +27,33 @@ func canBalanceLanes(members *membership.Configuration) bool {
 
 // listUnbalancedLanes returns none unless proposal.BalancesLanes is set and canBalanceLanes holds.
 func listUnbalancedLanes(members *membership.Configuration, proposal *Proposal) (laneIndexes []int) {
-	entryCounts := make([]int, members.LaneCount)
+	if !proposal.BalancesLanes || !canBalanceLanes(members) {
+		return nil
+	}
+	entryCounts, eligibleCounts := make([]int, members.LaneCount), make([]int, members.LaneCount)
 	for index := range proposal.Eligible {
 		batch := &proposal.Eligible[index]
 		entryCounts[batch.Lane] += batch.PaymentCount
+		eligibleCounts[batch.Lane] += batch.PaymentCount
 		for _, isEligible := range batch.IsEligible {
 			if !isEligible {
-				entryCounts[batch.Lane]--
+				eligibleCounts[batch.Lane]--
 			}
 		}
 	}
-	median := slices.Sorted(slices.Values(entryCounts))[members.LaneCount/2]
-	if !proposal.BalancesLanes || !canBalanceLanes(members) || median < minBalancedEntries {
-		return nil
-	}
-	for laneIndex, count := range entryCounts {
-		if 100*max(count, median) > unbalancedPercent*min(count, median) {
+	median := computeMedianCount(eligibleCounts)
+	// The flood limit holds at any load, and counts ineligible entries too, because a flooder's rivals are often ineligible.
+	floodLimit := unbalancedPercent * max(computeMedianCount(entryCounts), minBalancedEntries) / 100
+	for laneIndex, count := range eligibleCounts {
+		isFlooded := proposal.UpgradesHeader && entryCounts[laneIndex] > floodLimit // An earlier version keeps its snapshot.
+		if isFlooded || median >= minBalancedEntries && 100*max(count, median) > unbalancedPercent*min(count, median) {
 			laneIndexes = append(laneIndexes, laneIndex)
 		}
 	}
 	return laneIndexes
 }
+
+func computeMedianCount(counts []int) int { return slices.Sorted(slices.Values(counts))[len(counts)/2] }
 
 // chooseSubstitute returns the batcher of the lane two epochs after the proposal. The lane's term has a fixed list of
 // substitutes. The result is the first one after batcher that is a reporter and not in excluded, or else batcher.

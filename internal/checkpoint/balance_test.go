@@ -73,6 +73,14 @@ func TestSubstituteIsAReporterWithoutALaneOrABan(t *testing.T) {
 	require.Equal(t, batcher, computeSchedule(f.members, f.previous, proposal).Batchers[1][0])
 }
 
+func TestFloodedLaneIsUnbalancedAtAnyLoad(t *testing.T) {
+	f := newFixture(t, 200, 8)
+	proposal := f.buildLoadedProposal(0, 0, 3, 5, 5, 1500, 1501, 1501)
+	require.Empty(t, listUnbalancedLanes(f.members, proposal), "a stored proposal of an earlier version keeps its snapshot")
+	proposal.UpgradesHeader, proposal.Eligible[7].IsEligible = true, make([]bool, 1501)
+	require.Equal(t, []int{6, 7}, listUnbalancedLanes(f.members, proposal))
+}
+
 func TestProposalVersionCarriesBalancesLanes(t *testing.T) {
 	f := newFixture(t, 5, 2)
 	draft, _ := f.buildValidDraft()

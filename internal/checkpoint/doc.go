@@ -28,7 +28,8 @@
 // chain or signed an invalid batch.
 //
 // Above 128 validators, a checkpoint also replaces the batcher of an unbalanced lane. A lane is unbalanced if its
-// eligible entries are under 2/3 or over 3/2 of the median lane's, and the median lane has at least 1,000. That removes
-// batchers that gateways avoid, that flood, or that stopped during the epoch. Anyone can unbalance a lane with
-// payments, so each term has only two substitutes (balance.go).
+// eligible entries are under 2/3 or over 3/2 of the median lane's, and the median lane has at least 1,000. At any load,
+// it is unbalanced if all its entries exceed both 1,500 and 3/2 of the median lane's. That removes batchers that
+// gateways avoid, that flood, or that stopped during the epoch. Anyone can unbalance a lane with payments, so each term
+// has only two substitutes (balance.go).
 package checkpoint
