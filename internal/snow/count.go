@@ -1,6 +1,12 @@
 package snow
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
+
+// patternSlotCount is about the size of the largest sample. A collision only keeps two members from sharing a pattern.
+const patternSlotCount = 256
 
 // answers holds each sample member's latest claim about one batch.
 //
@@ -9,8 +15,12 @@ import "slices"
 type answers struct {
 	confidences []Confidence // by position in the sample
 	// patternOf holds, by position, an index in patterns plus 1, or 0. It is nil until a member lists an exception.
-	patternOf  []uint16
-	patterns   []pattern
+	patternOf []uint16
+	patterns  []pattern
+	// patternSlots holds, by hashExceptions, the value of patternOf for the latest pattern with that hash, or 0.
+	patternSlots []uint16
+	// reusable holds the indexes of the patterns with isReusable, among them all without members.
+	reusable   []uint16
 	hasChanged bool
 	hasher     *chainHasher // nil until a status names the chain that ends with the batch
 }
@@ -20,6 +30,7 @@ type pattern struct {
 	limit       Confidence
 	memberCount uint16 // at 0 the next new pattern replaces this one
 	tally       tally  // of its members' confidence in the batch
+	isReusable  bool
 	exceptions  []entryAnswer
 }
 
@@ -73,7 +84,9 @@ func (a *answers) moveMember(position, next uint16, confidence Confidence) {
 	if previous != 0 {
 		left := &a.patterns[previous-1]
 		left.tally[a.confidences[position]]--
-		left.memberCount--
+		if left.memberCount--; left.memberCount == 0 && !left.isReusable {
+			left.isReusable, a.reusable = true, append(a.reusable, previous-1)
+		}
 	}
 	if next != 0 {
 		joined := &a.patterns[next-1]
@@ -83,27 +96,45 @@ func (a *answers) moveMember(position, next uint16, confidence Confidence) {
 	a.patternOf[position], a.hasChanged = next, a.hasChanged || next != previous
 }
 
+// allocatePattern returns the index of a pattern without members. That stays reusable, because a stale claim gives it none.
+func (a *answers) allocatePattern() uint16 {
+	for ; len(a.reusable) > 0; a.reusable = a.reusable[:len(a.reusable)-1] {
+		index := a.reusable[len(a.reusable)-1]
+		if a.patterns[index].memberCount == 0 {
+			return index
+		}
+		a.patterns[index].isReusable = false
+	}
+	a.reusable, a.patterns = append(a.reusable, uint16(len(a.patterns))), append(a.patterns, pattern{isReusable: true})
+	return a.reusable[0]
+}
+
+// hashExceptions returns an index in answers.patternSlots.
+func hashExceptions(exceptions []Exception) uint64 {
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	var hash uint64
+	for _, exception := range exceptions {
+		hash = (hash + uint64(exception.Index)<<8 + uint64(exception.Confidence-None) + 1) * fibonacciMultiplier
+	}
+	slot, _ := bits.Mul64(hash, patternSlotCount)
+	return slot
+}
+
 // findPattern returns the value of patternOf for the claim's exceptions.
 // A new pattern separates its entries, so that the batch's tally never counts for them.
 func (v *Voter) findPattern(batch *batchState, claim *limitedClaim) uint16 {
 	state := &batch.answers
-	unused := len(state.patterns)
-	for index := range state.patterns {
-		known := &state.patterns[index]
-		if slices.Equal(known.listed, claim.Exceptions) && known.limit == claim.limit {
-			return uint16(index + 1)
-		}
-		if known.memberCount == 0 {
-			unused = index
-		}
-	}
 	if state.patternOf == nil {
-		state.patternOf = make([]uint16, len(state.confidences))
+		state.patternOf, state.patternSlots = make([]uint16, len(state.confidences)), make([]uint16, patternSlotCount)
 	}
-	if unused == len(state.patterns) {
-		state.patterns = append(state.patterns, pattern{})
+	slot := &state.patternSlots[hashExceptions(claim.Exceptions)]
+	if *slot != 0 {
+		if known := &state.patterns[*slot-1]; slices.Equal(known.listed, claim.Exceptions) && known.limit == claim.limit {
+			return *slot
+		}
 	}
-	created := &state.patterns[unused]
+	*slot = state.allocatePattern() + 1
+	created := &state.patterns[*slot-1]
 	created.listed, created.limit = append(created.listed[:0], claim.Exceptions...), claim.limit
 	created.exceptions = slices.Grow(created.exceptions[:0], len(claim.Exceptions))
 	next := 0
@@ -121,7 +152,7 @@ func (v *Voter) findPattern(batch *batchState, claim *limitedClaim) uint16 {
 			created.exceptions = append(created.exceptions, entryAnswer{entry: entry, confidence: min(exception.Confidence, claim.limit)})
 		}
 	}
-	return uint16(unused + 1)
+	return *slot
 }
 
 // recountEntries brings the tallies of a batch's separate entries up to date.
