@@ -72,3 +72,33 @@ On five real validators, `payment wait --new-sale` exited with 4 after 16 paymen
 
 The two replacements in Go require both payments from a watch, and are stricter about delays. A wait no longer has to return a second payment, which is intended, and its result says so.
 The deleted tests and the TypeScript replacements were compared by name only.
+
+## Review of the corrections
+
+Another model that wrote none of this code reviewed these commits at 4ca44e8. The verdicts and tests are model-labelled. It read the code and ran targeted Go tests, but no validator processes, etcd, TypeScript or mutations.
+
+| Commit | Verdict | Reason |
+|---|---|---|
+| 08d43cd (R11) | Keep | A gain is added to the origin at the start of its period, and never passes the network clock. So the gains of several validators do not add up |
+| 7b4a33d | Keep | It only lists more entries as provisional, which each voter checks (R15). It closes KB502, which needs over f faults, and reopens a case of KB330, which needs one liar after a restart of all |
+| 2a26c0a (R16) | Keep | It only withholds votes. The denial does not expire, so a process that sends one and then exits blocks a vouch until it returns, or the requesters restart |
+| 4825324 (R19) | Keep | It accepts a subset of the earlier values, which includes every own write that can still take effect |
+| a88844e (R19) | Keep | A stale start votes only by the normal path, which ends no earlier than its first stamp. A vouch takes a new start |
+| 157fde0 | Keep | In both SDKs, an error, an unproven claim, a full page and a timeout all select the later checkpoint. KB505 has the remainder |
+| 8a3af73, f092354 | Keep | No new charge of a cancelled sale was found. The deleted confirmation reopens a case of KB9. KB560 and KB561 fail before these commits too |
+
+| Bug | Cause | Proposed fix, not built | Test |
+|---|---|---|---|
+| KB560 | `findFreeSequence` counts a kept ranged payment as the spender of the coin that the read shows, although its outcome is `pending`. So no account proof follows, and `isUnanswered` covers only closed payments | Prove the account if the read exceeds the lower bound and a kept payment stays pending. Then decline a purchase that relies on the file | `TestKeptRangedSaleHidesNoPaymentOfAnotherFile` |
+| KB561 | `FailureDistantLastEpoch` needs a current proof during the call, so a timeout permits the signature. `needsCheckpoint` is false for an existing payment | Fail a connected `Sign` for as long as `needsCheckpoint` holds, also for a payment that no shop has yet | `TestDistantSaleWithASlowAccountProofIsNotCharged`, `TestDistantSaleAfterADeclinedSendIsNotCharged` |
+
+One false claim of `forgotten` beside two honest gateways caused no second payment, with honest delays of 0 and 400 ms.
+
+These changed tests are weaker. The others are as strict as before, or stricter.
+
+| Test | Change |
+|---|---|
+| `TestFalseLockChargesNoExpiredPaymentAfterAnOutage`, `TestForgottenSaleHidesNoExactPaymentOfAnotherFile` | They passed, and are expected failures of KB330 and KB9 |
+| `TestEtcdStaleStandbyLeavesTheFirstDiskCurrent` | 7f4943b and cf83ff1 only drop a wait for a stopped validator. Between them, dbb9ed7 adds a vouch, so no test requires a recovery without an operator (KB506) |
+| `TestModel` | Its recovery waits for the epochs of KB545, which only its new draws reach. Its other changes are stricter |
+| The tests that call `completeConfirmationPeriod` | They allow 61 minutes more for the floor to catch up, as the new rule needs. `TestSteadyClockFollowsAnOutageAfterTheConfirmationPeriod` checks the exact rate |

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"voltra.dev/voltra/internal/knownbug"
+	"voltra.dev/voltra/payment"
+)
+
+// The gateway is honest. No shop has submitted the kept ranged payment, and another file has paid the request on coin 1.
+func TestKeptRangedSaleHidesNoPaymentOfAnotherFile(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB560", "debit is 701") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, request := f.openUsedWallet(t, f.serveHonestly), newLastingRequest(350, 2)
+		setKeepSigned(wallet, true)
+		requireSign(t, wallet, newRangedRequest(50, 1), 1)
+		other := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		other.config.ConfirmUnpaid = confirmAnyRequest
+		requireSend(t, other, request, "final", 1)
+		time.Sleep(10 * time.Second)
+		if second, err := wallet.Sign(t.Context(), request); err == nil {
+			f.applyPayment(&second)
+		}
+		f.requireDebit(t, 351)
+	})
+}
+
+// checkAbandonedDistantSale makes a purchase after Sign of distant, whose shop submits it two minutes later.
+func (f *fakeNetwork) checkAbandonedDistantSale(t *testing.T, wallet *Wallet, distant payment.Request) {
+	abandoned, signError := wallet.Sign(t.Context(), distant)
+	// Validators apply no void earlier than payment.MaxLifetimeEpochs before its last epoch.
+	requirePaid(t, f.reopenWallet(t, wallet, routeRequests("/voids", serveNothing, f.serveHonestly)), newRequest(1, 2), false)
+	if time.Sleep(2 * time.Minute); signError == nil {
+		f.applyPayment(&abandoned)
+	}
+	f.requireDebit(t, 2)
+}
+
+func newDistantRequest() payment.Request {
+	request := newRangedRequest(8000, 1)
+	request.LastEpoch = fakeEpoch + payment.MaxLifetimeEpochs + 60
+	return request
+}
+
+func TestDistantSaleWithASlowAccountProofIsNotCharged(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB561", "debit is 8002") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openUsedWallet(t, routeRequests("/proof", delayRequests(2100*time.Millisecond, f.serveHonestly), f.serveHonestly))
+		f.checkAbandonedDistantSale(t, wallet, newDistantRequest())
+	})
+}
+
+func TestDistantSaleAfterADeclinedSendIsNotCharged(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB561", "debit is 8002") {
+		return
+	}
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet, distant := f.openUsedWallet(t, f.serveQueriesOnly(serveDecline)), newDistantRequest()
+		_, _, err := wallet.Send(t.Context(), distant)
+		requireOutcome(t, err, "unknown")
+		f.checkAbandonedDistantSale(t, f.reopenWallet(t, wallet, f.serveHonestly), distant)
+	})
+}
