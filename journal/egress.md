@@ -31,3 +31,32 @@ Simulator, 10 validators, five to a link of 5 MB/s, continental. "Old bundles": 
 The first guess took half of the median's window as the delay of the measurement. Rates then reached 8 MB/s on a link of 5 before any fell.
 
 At 400 payments/s, traces show every server at its least rate within 2 s. The first bundle or two of all servers at once form a queue of 200 ms, and it keeps growing for 2 s without them.
+
+## Before and after
+
+All runs are continental. The simulator's rows and the first flood run precede the fix of KB520. The processes shared one limited loopback with a buffer of 1 s, on a machine with a load of about 100 on 32 cores.
+
+| Run | Figure | Fixed rates | Scheduler |
+|---|---|---|---|
+| 10 processes, 100/s, `sync-flood`, 60 Mbit/s | Worst window's p99 | 1.9, 2.3, 1.0 s | 0.5, 0.7, 0.7 s |
+| The same, `state-sync`, 30 Mbit/s, one run | An image of about 0.3 MB; both erased validators vote after | 0.7 s; 4.9 s | 0.6 s; 8.6 s |
+| Simulator, 10 validators, 600/s, two down for 62 s | Convergence | 3.5 to 3.9 s | 3.4 to 3.7 s |
+| The same at 200/s on the limited links, down for 50 s | Worst window's p99 | 1.3 to 1.7 s | 0.6 to 0.7 s |
+| Simulator, 130 validators on shared machines, 500/s, 30% cut off until 4 s before the end | Convergence; worst window's p99 | 1.1 s; 2.1 to 2.5 s | **3.2 to 4.0 s**; 2.2 to 2.5 s |
+| Simulator, `--reduced --faulty mixed`, two seeds | p99 | 3.3, 3.1 s | 3.0, 3.1 s |
+
+## Limits
+
+- A rate needs about 3 s to grow from its initial value to 12 MiB/s, which is the likely cost in the rows with a slower return. No large image was timed.
+- Five of the eleven rates remain as shared quotas, for requests that no quota of a single peer covers. Without them, 400 liars could draw all unused capacity without end.
+- An answer leaves whole, so a chunk of half a megabyte still fills a slow link for its transfer time.
+- A buffer of under 50 ms shows a congestion only once half of the echoes are lost.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `TestServerLimitsEachPeerAndTheTotal` | Replaced by `TestServerDividesItsRateEquallyAmongThePeers`, with the same tolerance, because both of its rates are gone |
+| The other tests of the state sync server | They get a scheduler whose rate has grown to its limit |
+| The tests of the catch-up server | Their script first runs a minute of checkpoints, from which the initial rates follow |
+| `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks` | It needs seeds 1 to 8 instead of seed 2, and is still expected to fail |

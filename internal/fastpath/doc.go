@@ -27,7 +27,7 @@
 //     after a second sync, because only statuses need a tick. Contested entries wait for the next round.
 //   - Above 32 validators, rounds and batches that are not full slow down, to at most 400 ms, while the statuses of a
 //     third of the sample wait in queues. Their traffic would otherwise sustain the congestion. This also holds for
-//     stalled rounds.
+//     stalled rounds. A delay that is steady for 1.5 s without loss is a longer route, and slows nothing.
 //
 // # Sealing
 //

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/validatortest"
 )
@@ -33,14 +34,37 @@ func TestOnlyAStandingQueueMakesAMemberLate(t *testing.T) {
 	require.Zero(t, measureShare(0, validatortest.TickInterval), "a drained queue")
 }
 
-func TestLongPathIsNoQueue(t *testing.T) {
-	const pathDelay, minQueueDelay = 2 * maxDistantStatusAge, 150 * time.Millisecond
-	f := newFixture(t)
-	measureShare := func(age, duration time.Duration) float64 {
-		f.receiveStatuses(age, duration)
-		return f.MeasureQueuedShare(f.Now, minQueueDelay)
+const pathDelay, minQueueDelay = 2 * maxDistantStatusAge, 150 * time.Millisecond
+
+// isCongestedAfter gives the Monitor the refreshes of all other members for duration. The first lossyCount members lose every fourth.
+func (f *fixture) isCongestedAfter(age, duration time.Duration, lossyCount protocol.ValidatorIndex) bool {
+	const refreshInterval = 400 * time.Millisecond
+	for index := range duration / refreshInterval {
+		f.Now = f.Now.Add(refreshInterval)
+		for member := protocol.ValidatorIndex(1); member < validatortest.ValidatorCount; member++ {
+			f.RecordLeaseAck(f.Now, member, snow.LeaseAck{RequestedAt: f.Now, ClockMillis: uint32(f.Now.UnixMilli())})
+			if member > lossyCount || index%4 != 1 {
+				f.RecordStatus(f.Now, member, &snow.StatusHeader{IsRefresh: true, HighestCertificate: 1, ClockMillis: uint32(f.Now.Add(-age).UnixMilli())})
+			}
+		}
 	}
-	require.Zero(t, measureShare(pathDelay, time.Second), "a long path")
-	require.InDelta(t, memberShare, measureShare(pathDelay+2*minQueueDelay, time.Second), 1e-9, "a queue on it")
-	require.Zero(t, measureShare(pathDelay+2*minQueueDelay, time.Minute), "a longer route")
+	return f.AreLinksCongested(f.Now, minQueueDelay)
+}
+
+func TestLongPathIsNoQueue(t *testing.T) {
+	f := newFixture(t)
+	const lossyCount = validatortest.ValidatorCount
+	require.False(t, f.isCongestedAfter(pathDelay, 2*time.Second, lossyCount), "a long path")
+	require.True(t, f.isCongestedAfter(pathDelay+2*minQueueDelay, time.Second, 0), "a queue on it")
+	require.False(t, f.isCongestedAfter(pathDelay+2*minQueueDelay, time.Minute, lossyCount), "a longer route with loss")
+}
+
+// KB231
+func TestSteadyDelayIsAQueueOnlyWithLoss(t *testing.T) {
+	for lossyCount, expected := range map[protocol.ValidatorIndex]bool{0: false, validatortest.ValidatorCount / 5: false, validatortest.ValidatorCount / 2: true} {
+		f := newFixture(t)
+		require.False(t, f.isCongestedAfter(0, time.Second, 0))
+		require.True(t, f.isCongestedAfter(pathDelay, time.Second, 0), "a new delay")
+		require.Equal(t, expected, f.isCongestedAfter(pathDelay, 10*time.Second, lossyCount), "%d members with loss", lossyCount)
+	}
 }

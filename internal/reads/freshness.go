@@ -72,7 +72,7 @@ func (m *Monitor) recordStatusTime(now time.Time, from protocol.ValidatorIndex, 
 		return
 	}
 	sentAt := min(member.getEarliestTime(header.ClockMillis), now.Sub(m.contact.origin))
-	m.recordStatusAge(member, sentAt, now.Sub(m.contact.origin))
+	m.recordStatusAge(member, header, sentAt, now.Sub(m.contact.origin))
 	// Other statuses than a refresh omit what an earlier one has repeated.
 	isComplete := header.IsRefresh || header.ClockMillis-member.knownMillis <= uint32(header.RepeatMillis)
 	if isComplete && sentAt > member.knownUntil && m.holdsCheckpointsOf(header) {

@@ -37,7 +37,7 @@ func (r *Replica) newFastPath(now time.Time, activity *payerchain.Activity) *fas
 		MarkFaulty:        r.markFaulty,
 		GetLockTime:       func() time.Time { return r.coordinator.GetLockTime() },
 		CountMembersAt:    r.countMembersAt,
-		AreLinksCongested: r.areLinksCongested,
+		AreLinksCongested: r.reads.AreLinksCongested,
 		EncodeBroadcast:   r.broadcaster.Encode,
 		BuildStatusHeader: r.buildStatusHeader,
 		OmitsStatuses:     r.recovery.OmitsStatuses,

@@ -38,7 +38,3 @@ func (r *Replica) IsAccountCurrent(requestedAt time.Time, address payment.Addres
 func (r *Replica) IsCheckpointCurrent(requestedAt time.Time) bool {
 	return r.reads.IsCheckpointCurrent(requestedAt)
 }
-
-func (r *Replica) areLinksCongested(now time.Time, minQueueDelay time.Duration) bool {
-	return r.reads.MeasureQueuedShare(now, minQueueDelay) > reads.CongestedLateShare
-}

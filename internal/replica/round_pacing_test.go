@@ -45,11 +45,7 @@ func TestRoundsAreNotPacedWhileAlphaMembersHaveNoQueue(t *testing.T) {
 	require.Zero(t, measureCongestedTime(t, 15, getGrowingAge), "time with paced rounds")
 }
 
-// A full tail-drop queue has the same constant delay; see journal/bugs/kb231-route-change-paces-rounds.md.
 func TestRouteChangePacesTheRoundsOnlyBriefly(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB231", "time with paced rounds") {
-		return
-	}
 	getJitteredAge := func(elapsed time.Duration) time.Duration { return 800*time.Millisecond + elapsed%(70*time.Millisecond) }
 	require.LessOrEqual(t, measureCongestedTime(t, 39, getJitteredAge), 2*time.Second, "time with paced rounds")
 }

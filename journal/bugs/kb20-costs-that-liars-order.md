@@ -12,7 +12,7 @@ Liars drew 8 MiB/s from each validator without end. All peers took turns, so an 
 An archive serves checkpoints beyond the quota, because a new archive can need the whole history from that one server. That now ends after three copies for each peer, counted in ranges of 1,024 checkpoints.
 A rule that numbers must ascend would not do, since an archive fills its newest gap first. **Cost:** 2 bytes for each range and peer, and a fourth fill of one validator's archive runs at the quota's rate until the server restarts. **Test:** `TestPeerCannotDrawAnArchiveWithoutEnd`.
 
-**Open:** those copies still leave at up to 8 MiB/s, which takes 6 minutes for each liar and GiB of an even history, and longer if the liar repeats the largest checkpoints of a range. A server cannot tell a liar's first copy from a new archive's. Expected failure: `TestLastingFloodDrawsLittleUploadFromAnArchive`.
+**Open:** those copies take what the [link has left](../egress.md), up to 12 MiB/s. At that rate they take 4 minutes for each liar and GiB of an even history, and longer if the liar repeats the largest checkpoints of a range. A server cannot tell a liar's first copy from a new archive's. Expected failure: `TestLastingFloodDrawsLittleUploadFromAnArchive`.
 
 ## Reports at a leader: fixed
 
