@@ -26,7 +26,8 @@ Simulator, 10 validators, five to a link of 5 MB/s, continental. "Old bundles": 
 | Doubling in 0.4 s, base rate 16 KiB/s | 0.6 to 1.9 | 1.3 to 2.9 | 0.8 to 1.2 |
 | A peer's first request waits for the link too (three seeds) | 0.7 to 1.8 | 1.9 to 2.5 | Not run |
 | Limits of 50 and 100 ms | 0.7 to 1.2 | 0.6 to 3.2 | 0.6 to 0.8 |
-| **The fix of [KB520](bugs/kb520-catch-up-on-busy-processors.md)** | 0.6 to 1.1 | 0.9 to 2.1 | 0.7 to 1.1 |
+| The fix of [KB520](bugs/kb520-catch-up-on-busy-processors.md) | 0.6 to 1.1 | 0.9 to 2.1 | 0.7 to 1.1 |
+| **The median of all providers instead of the last 7, which 4 liars could move (KB570)** | 0.7 to 1.0 | 0.9 to 2.4 | 0.7 to 1.1 |
 
 The first guess took half of the median's window as the delay of the measurement. Rates then reached 8 MB/s on a link of 5 before any fell.
 
@@ -34,7 +35,7 @@ At 400 payments/s, traces show every server at its least rate within 2 s. The fi
 
 ## Before and after
 
-All runs are continental. The simulator's rows and the first flood run precede the fix of KB520. The processes shared one limited loopback with a buffer of 1 s, on a machine with a load of about 100 on 32 cores.
+All runs are continental. The simulator's rows and the first flood run precede the fix of KB520, and all precede that of KB570. The processes shared one limited loopback with a buffer of 1 s, on a machine with a load of about 100 on 32 cores.
 
 | Run | Figure | Fixed rates | Scheduler |
 |---|---|---|---|
@@ -50,6 +51,7 @@ All runs are continental. The simulator's rows and the first flood run precede t
 - A rate needs about 3 s to grow from its initial value to 12 MiB/s, which is the likely cost in the rows with a slower return. No large image was timed.
 - Five of the eleven rates remain as shared quotas, for requests that no quota of a single peer covers. Without them, 400 liars could draw all unused capacity without end.
 - An answer leaves whole, so a chunk of half a megabyte still fills a slow link for its transfer time.
+- While no class is busy, one probe leaves in 0.8 s, so the reported queue delay lags by about 5 s.
 - A buffer of under 50 ms shows a congestion only once half of the echoes are lost.
 
 ## Changed tests

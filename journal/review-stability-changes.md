@@ -17,6 +17,8 @@ It found no safety violation, and three ways in which liars or payers cost time.
 
 ## KB570: four providers hold the upload at its least rates
 
+**Fixed** by the [median of all providers](egress.md#tuning), which takes 7 faulty ones of 12 to move.
+
 The queue delay is the median of the 7 providers that were probed last, of 12 fixed ones. Four liars among 7 consecutive providers are that median for part of each cycle.
 The probe interval then rises from a tick to 800 ms, so that part takes most of the time. With a random fifth faulty, 14% of the validators have such providers.
 

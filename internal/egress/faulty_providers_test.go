@@ -6,16 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/protocol"
 )
 
 // The faulty providers delay their echoes. One prompt echo in each promptInterval keeps their measured path delay low.
 func TestThirdOfTheProvidersCannotLowerTheRate(t *testing.T) {
 	const failure = "bytes per second on an idle link"
-	if knownbug.ExpectFailure(t, "KB570", failure) {
-		return
-	}
 	const faultyCount, echoDelay, promptInterval = 4, 2 * time.Second, 20 * time.Second
 	link, promptTimes := newTestLink(125_000_000), map[protocol.ValidatorIndex]time.Time{}
 	getPathDelay := link.getPathDelay

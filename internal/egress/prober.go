@@ -11,8 +11,8 @@ import (
 // An echo request holds the sender's time in milliseconds, and the echo repeats it. A queue at this validator's link delays
 // the echoes of all peers. The age of a status would show only the inbound direction.
 const (
-	// The queue delay is the median of the sampleCount peers that were probed last, so a few faulty or distant ones do not move it.
-	sampleCount = 7
+	// The queue delay is the median of all peers, so no minority moves it. It shows a change within responseTickCount probes.
+	responseTickCount = 8
 	// A busy validator probes one peer in each tick, and less often the longer the queue is. Any other one does so every maxProbeInterval.
 	maxProbeInterval = 800 * time.Millisecond
 	// A peer without an echo for echoTimeout counts as down. Until then, its missing echo counts as delayed.
@@ -120,20 +120,20 @@ func (p *Prober) Tick(now time.Time, tickInterval time.Duration) {
 }
 
 func (p *Prober) measureLink(now time.Time, tickInterval time.Duration) LinkState {
-	queueDelays, pathDelays := make([]time.Duration, 0, sampleCount), make([]time.Duration, 0, sampleCount)
+	queueDelays, pathDelays := make([]time.Duration, 0, len(p.paths)), make([]time.Duration, 0, len(p.paths))
 	for _, probed := range p.paths {
 		var waitTime time.Duration
 		if !probed.awaitedSince.IsZero() {
 			waitTime = now.Sub(probed.awaitedSince)
 		}
-		if !probed.pathDelay.periodStart.IsZero() && waitTime < echoTimeout && len(queueDelays) < sampleCount {
+		if !probed.pathDelay.periodStart.IsZero() && waitTime < echoTimeout {
 			pathDelay := probed.pathDelay.getValue()
 			queueDelays, pathDelays = append(queueDelays, max(probed.roundTrip, waitTime)-pathDelay), append(pathDelays, pathDelay)
 		}
 	}
 	queueDelay := findLowerMedian(queueDelays)
 	p.ambientDelay.addValue(now, queueDelay, ambientPeriod)
-	return LinkState{QueueDelay: queueDelay, AmbientDelay: p.ambientDelay.getValue(), ResponseTime: findLowerMedian(pathDelays) + tickInterval*sampleCount}
+	return LinkState{QueueDelay: queueDelay, AmbientDelay: p.ambientDelay.getValue(), ResponseTime: findLowerMedian(pathDelays) + tickInterval*responseTickCount}
 }
 
 // findLowerMedian sorts values, and returns 0 if there are none.
