@@ -21,7 +21,7 @@ voltra-lab simulate $common --rate 30 --seconds 24 --fault kill,at=2s,for=24s,ta
 | | Median interval of checkpoints in those runs | 3.4 and 3.9 s | 3.4 and 3.6 s |
 | | p99 of payments | 1.28 and 1.49 s | 1.29 and 1.28 s |
 | The job that verifies a proposal also indexes it for R16 | Time on the event loop for 150,000 payments, `BenchmarkAuditOnTheEventLoop`, three runs on a busy machine | 34 to 45 ms | 0.3 to 0.7 ms |
-| A view gets twice the duration of the last view with a proposal | `TestSlowViewsDoNotTimeOutInEveryEpoch` | | No timeout after the first slow epoch |
+| A view gets twice the duration of the last view with a proposal | `TestSlowViewsDoNotTimeOutInEveryEpoch` | Not run | No timeout after the first slow epoch |
 
 The workers were expected to shorten the epochs, and do not. The agreement takes 0.7 s of them. The rest is the grace period, and the execution on the slowest hosts.
 The gain of the timeout rule under load was not measured by itself. Its cost is that a faulty leader can double the timeout of the next view, up to 4.5 s.
