@@ -30,6 +30,8 @@ const (
 	maxReorderTime = 120 * time.Millisecond
 	// After each PackPayments, the queue holds maxQueuedBatches full batches, and guaranteedQueueLength payments for any gateway.
 	maxQueuedBatches = 8
+	// lagToleranceTicks covers the round by which a gateway can see the lag of an entry before the batcher.
+	lagToleranceTicks = 1
 )
 
 // Accounts gives the accounts after all final payments. finality.Tracker implements it.
@@ -44,6 +46,7 @@ type EntryIndex interface {
 	payerchain.EntryIndex
 	HasRivalInChain(epoch uint64, laneIndex int, candidate *lane.Payment) bool
 	IsLaneWithheld(laneIndex int) bool
+	IsLagging(entry snow.Entry, toleranceTicks int) bool
 }
 
 // Config holds the dependencies of a Batcher.
@@ -400,7 +403,7 @@ func (b *Batcher) needsEntry(target Target, candidate *lane.Payment) bool {
 		if entry.Lane != target.Lane && b.chains.IsWithheld(entry) {
 			continue
 		}
-		isPacked := entry.IsDecided || entry.Lane == target.Lane || target.IsStalled && b.withheldLanes&(1<<entry.Lane) == 0
+		isPacked := entry.IsDecided || entry.Lane == target.Lane || !b.canOvertake(target, entry)
 		isUseless := entry.Epoch < target.Epoch && b.chains.GetChain(candidate).IsMisordered(entry)
 		if entry.Payment.ID != candidate.ID || (isPacked && !isUseless) {
 			return false
@@ -411,6 +414,14 @@ func (b *Batcher) needsEntry(target Target, candidate *lane.Payment) bool {
 		return false
 	}
 	return candidate.Sequence >= b.config.Accounts.GetPayer(candidate).NextSequence
+}
+
+// canOvertake reports whether a new entry in target would be decided before an undecided one of another lane.
+func (b *Batcher) canOvertake(target Target, entry snow.Entry) bool {
+	if target.IsStalled {
+		return b.withheldLanes&(1<<entry.Lane) != 0
+	}
+	return b.config.Entries.IsLagging(entry, lagToleranceTicks)
 }
 
 // findForgers returns the gateways that forwarded an invalid signature. An honest gateway verifies first.

@@ -94,6 +94,21 @@ func TestBatcherPacksNoPaymentBehindOpenRivals(t *testing.T) {
 	f.expectBatch(100)
 }
 
+func TestBatcherPacksNoSecondEntryWhileAllLanesAreSlow(t *testing.T) {
+	f := newFixture(t)
+	retried := f.CreatePayment(1)
+	f.AddEntry(1, retried, snow.Voted)
+	f.DelayAllLanes()
+	f.forwardPayments(1, retried)
+	f.expectBatch(100)
+	for laneIndex := range validatortest.LaneCount {
+		f.DecidePayment(laneIndex, f.CreatePayment(uint64(2+laneIndex)))
+	}
+	f.Voter.Step()
+	f.forwardPayments(1, retried)
+	f.expectBatch(100, retried)
+}
+
 func TestBatcherPacksNoSecondEntryWhileTheRoundsStall(t *testing.T) {
 	f := newFixture(t)
 	retried, other := f.CreatePayment(1), f.CreatePayment(2)

@@ -55,7 +55,7 @@ func (e *Engine) sealBatch(now time.Time) {
 		time.Duration(tickCount-e.lanes.packedTick)*timing.Tick < timing.BatchInterval-timing.Tick/2 {
 		return
 	}
-	limit := epoch.ownBudget.CountPayments(now)
+	limit := e.lanes.ownBudget.CountPayments(now)
 	if limit <= 0 {
 		return
 	}
@@ -74,7 +74,7 @@ func (e *Engine) sealBatch(now time.Time) {
 			return
 		}
 		batch := lane.Seal(epoch.rules.NetworkID, e.config.Keyring, header, payments)
-		epoch.ownBudget.Charge(batch.Sealed)
+		e.lanes.ownBudget.Charge(now, batch.Sealed)
 		e.lanes.packedTick, e.lanes.paymentBytes = tickCount, float64(len(batch.Encoded))/float64(max(len(payments), 1))
 		e.config.Actions.Messages = append(e.config.Actions.Messages, e.EncodeBatch(batch)...)
 		e.AddVerifiedBatch(batch)

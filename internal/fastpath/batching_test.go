@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/validatortest"
 )
 
@@ -78,4 +79,17 @@ func TestBatcherSignsNoBatchAfterItsLaneHasEnded(t *testing.T) {
 		}
 		require.Equal(t, !hasEnded, len(f.Actions.Messages) > 0, "the batcher broadcasts a batch")
 	}
+}
+
+func TestBothLiveEpochsShareTheBudgetOfABatcher(t *testing.T) {
+	f := newFixture(t)
+	batch := f.sealNextBatch(1)
+	for !f.epochs[1].lanes[1].budget.IsOverdrawn(f.Now) {
+		f.admitBatch(f.Now, 1, batch.Sealed)
+	}
+	require.True(t, f.epochs[0].lanes[1].budget.IsOverdrawn(f.Now))
+	next := f.newEpoch(f.Now, 1)
+	next.batchers = []protocol.ValidatorIndex{0, 4, 2, 3}
+	f.setEpochs(f.epochs[1], next)
+	require.False(t, next.lanes[1].budget.IsOverdrawn(f.Now), "the budget of a successor")
 }

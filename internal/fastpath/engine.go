@@ -41,6 +41,7 @@ type Gateway interface {
 	ResetLane(laneIndex int)
 	RecordBatch(laneIndex int)
 	RecordEntries(now time.Time, payments []lane.Payment)
+	SetVerificationDelay(delay time.Duration)
 	RecordImpairment(now time.Time, laneIndex int)
 	RecordPacedTick(now time.Time)
 	RecordRoundTimeout()
@@ -140,7 +141,8 @@ func New(now time.Time, config Config, env Env) *Engine {
 	if broadcast.UsesSamples(len(members.Validators), members.Parameters.SampleSize, members.LaneCount) {
 		e.sampleRoute = e.buildSampleRoute()
 	}
-	e.epochs = [...]*Epoch{e.newEpoch(now, 0), e.newEpoch(now, 1)}
+	e.setEpochs(e.newEpoch(now, 0), e.newEpoch(now, 1))
+	e.lanes.ownBudget = e.epochs[1].rules.NewBudget(now, ownBurstTime)
 	e.pulls = e.newPullQueues()
 	e.gateway.SetBatchers(e.epochs[1].batchers)
 	return e

@@ -8,8 +8,12 @@ import (
 	"voltra.dev/voltra/internal/protocol"
 )
 
-// budgetSlack covers the time by which a batcher can open an epoch before this validator.
-const budgetSlack = time.Second
+const (
+	// ownBurstTime is how much of its budget a batcher saves for a backlog.
+	ownBurstTime = time.Second
+	// budgetSlack covers the time by which a batcher can open an epoch before this validator, and the jitter of its batches.
+	budgetSlack = time.Second
+)
 
 // Epoch holds the chains of an epoch whose checkpoint is not applied yet. Callers must not change the slices that its methods return.
 type Epoch struct {
@@ -20,16 +24,15 @@ type Epoch struct {
 	openedAt time.Time
 	// endedAt is the last result of getOpenEpochEnd for a closing epoch.
 	endedAt time.Time
-	// ownBudget paces this validator's own lane, if it has one.
-	ownBudget lane.Budget
 	// isBatching is true once this validator's batches have moved to this epoch.
 	isBatching bool
 }
 
 type liveLane struct {
-	chain     lane.Chain
-	budget    lane.Budget
-	verifying []protocol.Hash
+	chain lane.Chain
+	// budget is shared by both live epochs if they have the same batcher. A flooder cannot spend that of its successor.
+	budget    *lane.Budget
+	verifying []pendingCheck // oldest first
 	// isEnded means that the batcher has signed two rivals in this chain, or is banned.
 	isEnded bool
 	// invalidBatch is the evidence for a ban of its batcher, or nil.
@@ -46,12 +49,21 @@ func (e *Engine) newEpoch(now time.Time, offset int) *Epoch {
 		lanes: make([]liveLane, members.LaneCount),
 		rules: checkpoint.GetLaneRules(members, e.env.GetHeader(), offset),
 	}
-	epoch.ownBudget = epoch.rules.NewBudget(now)
 	for index := range epoch.lanes {
-		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack))
+		epoch.lanes[index].budget = epoch.rules.NewBudget(now.Add(-budgetSlack), ownBurstTime+budgetSlack)
 		epoch.lanes[index].isEnded = checkpoint.IsLaneClosed(&e.env.GetHeader().Schedule, offset, index)
 	}
 	return epoch
+}
+
+// setEpochs makes closing and open the live epochs. A batcher that keeps its lane keeps its budget.
+func (e *Engine) setEpochs(closing, open *Epoch) {
+	e.epochs = [...]*Epoch{closing, open}
+	for laneIndex, batcher := range closing.batchers {
+		if batcher == open.batchers[laneIndex] {
+			open.lanes[laneIndex].budget = closing.lanes[laneIndex].budget
+		}
+	}
 }
 
 // FindEpoch returns nil unless epoch number is live.
@@ -75,7 +87,7 @@ func (e *Engine) AdvanceEpoch(now time.Time, applyDelay time.Duration) {
 		}
 	}
 	e.epochs[1].endedAt = e.getOpenEpochEnd()
-	e.epochs = [...]*Epoch{e.epochs[1], e.newEpoch(now, 1)}
+	e.setEpochs(e.epochs[1], e.newEpoch(now, 1))
 	e.epochs[1].openedAt = now.Add(-applyDelay)
 	e.logBatches()
 	e.leases.Advance(e.env.GetHeader().Number)

@@ -23,6 +23,8 @@ type laneState struct {
 	unlogged      []*lane.Batch
 	packedTick    int
 	voidsPackedAt time.Time
+	// ownBudget paces this validator's own batches.
+	ownBudget *lane.Budget
 	// wasBatchFull and paymentBytes, the encoded size per payment, describe the last own batch.
 	wasBatchFull bool
 	paymentBytes float64
@@ -75,8 +77,8 @@ func (e *Engine) parseBatch(topic broadcast.Topic, payload []byte) *lane.Sealed 
 
 // admitBatch verifies a broadcast batch if the budget of its lane allows it.
 func (e *Engine) admitBatch(now time.Time, origin protocol.ValidatorIndex, sealed *lane.Sealed) {
-	if budget := &e.FindEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
-		budget.Charge(sealed)
+	if budget := e.FindEpoch(sealed.Epoch).lanes[sealed.Lane].budget; !budget.IsOverdrawn(now) {
+		budget.Charge(now, sealed)
 		e.verifyBatch(origin, sealed)
 	}
 }
@@ -84,6 +86,24 @@ func (e *Engine) admitBatch(now time.Time, origin protocol.ValidatorIndex, seale
 // computeCheckKey covers the signature, so that a copy with a bad one cannot displace the genuine batch.
 func (e *Engine) computeCheckKey(sealed *lane.Sealed) protocol.Hash {
 	return protocol.ComputeDigest("voltra/verification/1", e.config.Members.NetworkID, sealed.Hash[:], sealed.Signature[:])
+}
+
+// pendingCheck is a batch whose verification has not completed.
+type pendingCheck struct {
+	key      protocol.Hash
+	queuedAt time.Time
+}
+
+// measureVerificationDelay returns the age of the oldest pendingCheck, or 0.
+func (e *Engine) measureVerificationDelay(now time.Time) (delay time.Duration) {
+	for _, epoch := range e.epochs {
+		for index := range epoch.lanes {
+			if checks := epoch.lanes[index].verifying; len(checks) > 0 {
+				delay = max(delay, now.Sub(checks[0].queuedAt))
+			}
+		}
+	}
+	return delay
 }
 
 // verifyBatch checks a batch from source in a job, and then adds it to its chain.
@@ -94,18 +114,18 @@ func (e *Engine) verifyBatch(source protocol.ValidatorIndex, sealed *lane.Sealed
 	}
 	live := &epoch.lanes[sealed.Lane]
 	key := e.computeCheckKey(sealed)
-	held := live.chain.Find(sealed.Height)
-	if !live.acceptsHeight(sealed.Height) || slices.Contains(live.verifying, key) ||
+	held, hasKey := live.chain.Find(sealed.Height), func(check pendingCheck) bool { return check.key == key }
+	if !live.acceptsHeight(sealed.Height) || slices.ContainsFunc(live.verifying, hasKey) ||
 		(held != nil && (held.Hash == sealed.Hash || live.chain.GetForkProof() != nil)) {
 		return
 	}
-	live.verifying = append(live.verifying, key)
+	live.verifying = append(live.verifying, pendingCheck{key: key, queuedAt: e.env.GetTime()})
 	queue, config := &e.lanes.queue, &e.config
 	queue.addCheck(batchCheck{
 		key: key, rules: epoch.rules, sealed: sealed, isSuspect: e.env.IsFaulty(source),
 		signed: protocol.SignedDigest{Signer: epoch.batchers[sealed.Lane], Digest: sealed.Hash, Signature: sealed.Signature},
 		handleVerdict: func(verdict batchVerdict) {
-			live.verifying = slices.DeleteFunc(live.verifying, func(other protocol.Hash) bool { return other == key })
+			live.verifying = slices.DeleteFunc(live.verifying, hasKey)
 			if verdict.batch != nil {
 				e.AddVerifiedBatch(verdict.batch)
 				return

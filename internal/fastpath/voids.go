@@ -29,13 +29,13 @@ func (e *Engine) sealVoidBatch(now time.Time) {
 
 func (e *Engine) packVoids(now time.Time, epoch *Epoch) {
 	laneIndex := slices.Index(epoch.batchers, e.config.Self)
-	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || epoch.ownBudget.CountPayments(now) <= 0 {
+	if laneIndex < 0 || !e.canExtendChain(epoch, laneIndex) || e.lanes.ownBudget.CountPayments(now) <= 0 {
 		return
 	}
 	e.config.VoidBatcher.PackVoids(batcher.Target{Epoch: epoch.number, Lane: laneIndex, Rules: epoch.rules}, func(_ time.Time, voids []payment.Void) {
 		if e.canExtendChain(epoch, laneIndex) {
 			batch := lane.SealVoids(epoch.rules.NetworkID, e.config.Keyring, epoch.GetNextHeader(laneIndex), voids)
-			epoch.ownBudget.Charge(batch.Sealed)
+			e.lanes.ownBudget.Charge(now, batch.Sealed)
 			e.config.Actions.Messages = append(e.config.Actions.Messages, e.EncodeBatch(batch)...)
 			e.AddVerifiedBatch(batch)
 		}

@@ -10,19 +10,20 @@
 //
 // # Faulty batchers
 //
-// A gateway avoids a lane in these cases (router.go and retry.go):
+// A gateway marks a lane in the cases below (router.go and retry.go). It avoids a silent lane, and one whose mark lasts
+// longer than those of half of the lanes and of enough lanes for the load. So a slow network, which marks all lanes,
+// moves no load to a new batcher.
 //
 //   - The lane is silent, or its batcher's statuses stop. An honest batcher seals empty batches while the other lanes
 //     are busy, so silence is a fault.
-//   - The batcher censors or stalls an entry. The gateway retries in two other lanes after a timeout that follows its
-//     measured delays, and that doubles while whole rounds are late. If the retry wins, the gateway avoids that batcher
-//     for about a term, as long as the other lanes can carry the load. Retries that lose use up a budget, so a slow
-//     network gets few duplicate entries.
-//   - The batcher forks its chain, or gives a batch to too few validators. The gateway avoids the lane once a later
-//     batch is three rounds ahead.
+//   - The batcher censors a payment. The gateway retries in two other lanes after a timeout that follows its measured
+//     delays, doubles while whole rounds are late, and includes its own backlog of verifications. If the retry wins,
+//     the mark lasts for about a term. Retries that lose use up a budget.
+//   - An entry stays undecided for that timeout, and lags the median lane by three rounds (snow/lag.go). Only such a
+//     payment gets a second entry: batchers check the lag too.
+//   - The batcher forks its chain, or gives a batch to too few validators, so that a later batch is three rounds ahead.
 //   - The batcher packs many rivals of other chains, or spent coins, so that its batches wait for space in the
-//     statuses. The gateway avoids the lane as long as half of the lanes remain. Retries and the checkpoint settle the
-//     entries of those batches.
+//     statuses. Retries and the checkpoint settle the entries of those batches.
 //
 // # Admission
 //

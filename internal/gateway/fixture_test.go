@@ -57,6 +57,15 @@ func (f *fixture) runFor(duration time.Duration) {
 	}
 }
 
+func (f *fixture) listUsedLanes() (laneIndexes []int) {
+	for laneIndex := range validatortest.LaneCount {
+		if !f.router.isAvoided(f.Now, laneIndex) {
+			laneIndexes = append(laneIndexes, laneIndex)
+		}
+	}
+	return laneIndexes
+}
+
 // takeOnlyReply fails unless exactly one reply has come since the last call.
 func (f *fixture) takeOnlyReply() Reply {
 	f.t.Helper()

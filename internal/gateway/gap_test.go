@@ -26,7 +26,7 @@ func TestPaymentsBehindAGapCauseNoRetryAndNoCongestion(t *testing.T) {
 	if count := len(f.TakeRecipients(wire.KindForward)); count != 2*paymentCount {
 		t.Errorf("%d forwards, expected the first and its repetition for each of %d payments", count, paymentCount)
 	}
-	if f.congestion.isActive(f.Now) || f.router.countUsedLanes(f.Now) != validatortest.LaneCount || f.isNewPaymentDeclined() {
+	if f.congestion.isActive(f.Now) || len(f.listUsedLanes()) != validatortest.LaneCount || f.isNewPaymentDeclined() {
 		t.Error("the gateway is congested, avoids a lane or declines a valid payment")
 	}
 }

@@ -192,7 +192,7 @@ func (g *Gateway) Tick(now time.Time, isStalled bool) {
 	g.collector.FinishMeasurements(now)
 	hasLaneDelay := g.congestion.recordTick(now, elapsed, &g.config, pendingCount, overdueCount)
 	g.controller.adjustLimit(elapsed, queuedCount, hasLaneDelay)
-	g.router.restoreLanes(now, g.congestion.countNeededLanes(g.config.Members))
+	g.router.neededLaneCount = g.congestion.countNeededLanes(g.config.Members)
 }
 
 // prefetchPending loads into the cache what Tick reads about the payments without an outcome.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/batcher"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/lane"
@@ -195,37 +197,33 @@ func TestThrottledLaneIsAvoidedForALimitedTime(t *testing.T) {
 
 func TestThrottlingLeavesHalfOfTheLanesInUse(t *testing.T) {
 	f := newFixture(t)
-	for laneIndex := range f.router.lanes {
+	for laneIndex, expected := range [][]int{{1, 2, 3}, {2, 3}, {0, 1, 2, 3}, {0, 1, 2, 3}} {
 		f.RecordImpairment(f.Now, laneIndex)
-		if isAvoided := f.router.isAvoided(f.Now, laneIndex); isAvoided != (2*laneIndex < len(f.router.lanes)) {
-			t.Errorf("lane %d of %d has isAvoided %t", laneIndex, len(f.router.lanes), isAvoided)
-		}
+		require.Equal(t, expected, f.listUsedLanes())
 	}
 }
 
-func TestAvoidanceLeavesEnoughLanesForTheLoad(t *testing.T) {
-	for _, test := range []struct {
-		loadLanes         float64 // the final payments, in capacities of one lane
-		expectedUsedLanes []int
-	}{{0.1, []int{0}}, {0.8, []int{0}}, {1, []int{0, 1, 2, 3}}} {
+func TestAnyNumberOfUnresponsiveBatchersIsAvoided(t *testing.T) {
+	f := newFixture(t)
+	f.RecordImpairment(f.Now, 0)
+	f.AvoidBatchers(f.Now.Add(time.Second), func(batcher protocol.ValidatorIndex) bool { return batcher != 0 })
+	require.Equal(t, []int{0}, f.listUsedLanes())
+}
+
+// Lane 0 has no record, like that of a new batcher.
+func TestAvoidanceLeavesHalfOfTheLanesAndEnoughForTheLoad(t *testing.T) {
+	// The keys are the final payments, in capacities of one lane.
+	for loadLanes, expected := range map[float64][]int{0.1: {0, 1}, 1.6: {0, 1}, 2: {0, 1, 2}, 3: {0, 1, 2, 3}} {
 		f := newFixture(t)
 		f.runFor(validatortest.TickInterval)
-		for laneIndex := 1; laneIndex < validatortest.LaneCount; laneIndex++ {
-			f.router.avoidLane(laneIndex, f.Now.Add(avoidTime))
+		for index, duration := range []time.Duration{suspectTime, impairedTime, avoidTime} {
+			f.router.avoidLane(1+index, f.Now.Add(duration))
 		}
-		for range int(test.loadLanes * getLaneCapacity(f.config.Members) / (1 - float64(validatortest.TickInterval)/float64(rateWindow))) {
+		for range int(loadLanes * getLaneCapacity(f.config.Members) / (1 - float64(validatortest.TickInterval)/float64(rateWindow))) {
 			f.RecordFinal()
 		}
 		f.runFor(validatortest.TickInterval)
-		var usedLanes []int
-		for laneIndex := range validatortest.LaneCount {
-			if !f.router.isAvoided(f.Now, laneIndex) {
-				usedLanes = append(usedLanes, laneIndex)
-			}
-		}
-		if !slices.Equal(usedLanes, test.expectedUsedLanes) {
-			t.Errorf("with a load of %g lanes, lanes %v are in use; expected %v", test.loadLanes, usedLanes, test.expectedUsedLanes)
-		}
+		require.Equal(t, expected, f.listUsedLanes(), "with a load of %g lanes", loadLanes)
 	}
 }
 

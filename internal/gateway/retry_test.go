@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/validatortest"
@@ -56,6 +58,30 @@ func TestMissingEntryIsRetriedInOneLaneWithoutADuplicateBudget(t *testing.T) {
 	if count := f.countForwards(spend); earlyCount != 0 || count != 1 {
 		t.Fatalf("%d retries within congestedRetryInterval and %d after it, expected 0 and 1", earlyCount, count)
 	}
+}
+
+func TestEntryIsNotRetriedWhileAllLanesAreSlow(t *testing.T) {
+	f := newFixture(t)
+	spend := f.CreatePayment(1)
+	f.submitPayment(spend)
+	f.AddEntry(int(f.TakeRecipients(wire.KindForward)[0]), spend, snow.Voted)
+	f.DelayAllLanes()
+	f.runFor(2 * maxTimeout)
+	require.Zero(t, f.countForwards(spend))
+	require.Len(t, f.listUsedLanes(), validatortest.LaneCount)
+}
+
+func TestVerificationDelayExtendsTheTimeoutOfAMissingEntry(t *testing.T) {
+	f := newFixture(t)
+	spend := f.CreatePayment(1)
+	f.submitPayment(spend)
+	f.SetVerificationDelay(time.Second)
+	f.runFor(validatortest.TickInterval)
+	f.countForwards(spend)
+	f.runFor(time.Second)
+	require.Zero(t, f.countForwards(spend))
+	f.runFor(initialTimeout)
+	require.Equal(t, retryLaneCount, f.countForwards(spend))
 }
 
 func TestEntryOfALaterEpochGetsItsOwnTimeout(t *testing.T) {

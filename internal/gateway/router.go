@@ -43,6 +43,10 @@ type router struct {
 	lanes       []laneHealth
 	batchCount  int
 	medianDelay time.Duration
+	// verificationDelay is the latest argument of SetVerificationDelay.
+	verificationDelay time.Duration
+	// neededLaneCount is the number of lanes that carry the present load of the network.
+	neededLaneCount int
 	// slowTickCount is the number of further ticks with a doubled timeout.
 	slowTickCount   int
 	retryBudget     float64
@@ -52,7 +56,9 @@ type router struct {
 type laneHealth struct {
 	batcher      protocol.ValidatorIndex
 	avoidedUntil time.Time
-	lastBatch    int // router.batchCount at the lane's latest batch
+	// suspectedUntil is the latest time for which AvoidBatchers has named the batcher.
+	suspectedUntil time.Time
+	lastBatch      int // router.batchCount at the lane's latest batch
 }
 
 func newRouter(laneCount int, gatewayCount float64) router {
@@ -82,23 +88,20 @@ func (g *Gateway) RecordBatch(laneIndex int) {
 }
 
 // RecordImpairment avoids a lane whose batches do not rise with the others. All gateways see that in the
-// same round, so none has to learn it from a slow payment of its own. Double spenders can impair honest lanes
-// too, so it leaves half of the lanes in use, which carry the peak load.
+// same round, so none has to learn it from a slow payment of its own.
 func (g *Gateway) RecordImpairment(now time.Time, laneIndex int) {
-	remainingCount := g.router.countUsedLanes(now)
-	if !g.router.isAvoided(now, laneIndex) {
-		remainingCount--
-	}
-	if 2*remainingCount >= len(g.router.lanes) {
-		g.router.avoidLane(laneIndex, now.Add(impairedTime))
-	}
+	g.router.avoidLane(laneIndex, now.Add(impairedTime))
 }
+
+// SetVerificationDelay tells the gateway for how long the oldest received batch has waited for its verification.
+// The gateway sees every entry that much later, which is no fault of a lane.
+func (g *Gateway) SetVerificationDelay(delay time.Duration) { g.router.verificationDelay = delay }
 
 // AvoidBatchers avoids each lane whose batcher isSilent until the given time.
 func (g *Gateway) AvoidBatchers(until time.Time, isSilent func(protocol.ValidatorIndex) bool) {
 	for laneIndex, health := range g.router.lanes {
 		if isSilent(health.batcher) {
-			g.router.avoidLane(laneIndex, until)
+			g.router.lanes[laneIndex].suspectedUntil = until
 		}
 	}
 }
@@ -121,33 +124,34 @@ func (r *router) countMissedRounds(laneIndex int) int {
 	return (r.batchCount - r.lanes[laneIndex].lastBatch) / len(r.lanes)
 }
 
-func (r *router) isAvoided(now time.Time, laneIndex int) bool {
-	return now.Before(r.lanes[laneIndex].avoidedUntil) || r.countMissedRounds(laneIndex) >= silentRounds
+func (r *router) isSilent(laneIndex int) bool { return r.countMissedRounds(laneIndex) >= silentRounds }
+
+func (r *router) hasFailed(now time.Time, laneIndex int) bool {
+	return r.isSilent(laneIndex) || now.Before(r.lanes[laneIndex].suspectedUntil)
 }
 
-func (r *router) countUsedLanes(now time.Time) (count int) {
+// isAvoided reports whether a lane has failed, or has a worse record than half of the running lanes and than enough for the load.
+// A slow network marks every lane, and the lane of a new batcher would otherwise get all payments.
+func (r *router) isAvoided(now time.Time, laneIndex int) bool {
+	avoidedUntil := r.lanes[laneIndex].avoidedUntil
+	if hasFailed := r.hasFailed(now, laneIndex); hasFailed || !now.Before(avoidedUntil) {
+		return hasFailed
+	}
+	runningCount, betterCount := 0, 0
 	for index := range r.lanes {
-		if !r.isAvoided(now, index) {
-			count++
+		if r.hasFailed(now, index) {
+			continue
+		}
+		if runningCount++; r.lanes[index].avoidedUntil.Before(avoidedUntil) {
+			betterCount++
 		}
 	}
-	return count
+	return betterCount >= max((runningCount+1)/2, r.neededLaneCount)
 }
 
 func (r *router) avoidLane(laneIndex int, until time.Time) {
 	if health := &r.lanes[laneIndex]; health.avoidedUntil.Before(until) {
 		health.avoidedUntil = until
-	}
-}
-
-// restoreLanes forgets which batchers were slow if fewer than neededCount lanes remain in use. Those would overflow
-// and be avoided in turn, and the lane of each new batcher would get the load of the whole network.
-func (r *router) restoreLanes(now time.Time, neededCount int) {
-	if r.countUsedLanes(now) >= neededCount {
-		return
-	}
-	for index := range r.lanes {
-		r.lanes[index].avoidedUntil = time.Time{}
 	}
 }
 
@@ -160,7 +164,7 @@ func (g *Gateway) chooseLane(now time.Time, candidate *lane.Payment, triedLanes 
 	}
 	for step := range g.router.lanes {
 		laneIndex := (sequencer + step) % len(g.router.lanes)
-		if triedLanes&(1<<laneIndex) == 0 && g.router.countMissedRounds(laneIndex) < silentRounds {
+		if triedLanes&(1<<laneIndex) == 0 && !g.router.isSilent(laneIndex) {
 			return laneIndex
 		}
 	}

@@ -27,31 +27,34 @@ func (r Rules) GetMaxVoidCount() int {
 // GetBudgetBytes returns the encoded size of the full batch that a lane earns in BudgetInterval.
 func (r Rules) GetBudgetBytes() int { return maxHeaderSize + r.MaxBatchPayments*budgetBytesPerPayment }
 
-// Budget paces one lane in one epoch. A batcher stays within it, and validators neither relay nor
-// verify a broadcast beyond it. It has no effect on validity: repair fetches whatever the sample holds.
+// Budget is the token bucket of one batcher's lane, for both live epochs. A batcher stays within it, and validators neither
+// relay nor verify a broadcast beyond it. It has no effect on validity: repair fetches whatever the sample holds.
 type Budget struct {
-	startedAt      time.Time
+	// emptyAt is the time at which the balance is zero. The balance stops growing burstTime later.
+	emptyAt        time.Time
+	burstTime      time.Duration
 	fullBatchBytes int
-	spentBytes     int
 }
 
-// NewBudget returns a budget that starts to accrue at startedAt.
-func (r Rules) NewBudget(startedAt time.Time) Budget {
-	return Budget{startedAt: startedAt, fullBatchBytes: r.GetBudgetBytes() - maxHeaderSize}
+// NewBudget returns a budget that starts to accrue at startedAt, and saves at most what it earns in burstTime.
+func (r Rules) NewBudget(startedAt time.Time, burstTime time.Duration) *Budget {
+	return &Budget{emptyAt: startedAt, burstTime: burstTime, fullBatchBytes: r.GetBudgetBytes() - maxHeaderSize}
 }
 
 // CountPayments returns how many typical payments the unspent budget covers.
-func (b *Budget) CountPayments(now time.Time) int { return b.countBytes(now) / budgetBytesPerPayment }
-
-func (b *Budget) countBytes(now time.Time) int {
-	return int(now.Sub(b.startedAt).Milliseconds())*b.fullBatchBytes/int(BudgetInterval.Milliseconds()) - b.spentBytes
+func (b *Budget) CountPayments(now time.Time) int {
+	return int(min(now.Sub(b.emptyAt), b.burstTime) * time.Duration(b.fullBatchBytes) / BudgetInterval / budgetBytesPerPayment)
 }
 
 // IsOverdrawn reports whether the lane has spent more than it has earned.
-func (b *Budget) IsOverdrawn(now time.Time) bool { return b.countBytes(now) < 0 }
+func (b *Budget) IsOverdrawn(now time.Time) bool { return now.Before(b.emptyAt) }
 
 // Charge spends the cost of one batch. A payment costs at least the typical size, so that small ones cannot exceed MaxBatchPayments.
 // The header is free, or it would take most of a small MaxBatchPayments. minCostDivisor bounds its bytes.
-func (b *Budget) Charge(batch *Sealed) {
-	b.spentBytes += max(len(batch.Encoded)-maxHeaderSize, batch.PaymentCount*budgetBytesPerPayment, b.fullBatchBytes/minCostDivisor)
+func (b *Budget) Charge(now time.Time, batch *Sealed) {
+	if now.Sub(b.emptyAt) > b.burstTime {
+		b.emptyAt = now.Add(-b.burstTime)
+	}
+	costBytes := max(len(batch.Encoded)-maxHeaderSize, batch.PaymentCount*budgetBytesPerPayment, b.fullBatchBytes/minCostDivisor)
+	b.emptyAt = b.emptyAt.Add(BudgetInterval * time.Duration(costBytes) / time.Duration(b.fullBatchBytes))
 }

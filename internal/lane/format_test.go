@@ -86,11 +86,19 @@ func TestBudgetCoversOneFullBatchPerInterval(t *testing.T) {
 		"typical":  createTypicalPayments(rules.MaxBatchPayments),
 		"smallest": slices.Repeat([]Payment{{Signed: payment.Signed{Payment: payment.Payment{Amount: 1}}}}, rules.MaxBatchPayments),
 	} {
-		budget := rules.NewBudget(startedAt)
-		budget.Charge(Seal(testNetwork, testKeyring, Header{}, payments).Sealed)
+		budget := rules.NewBudget(startedAt, time.Second)
+		budget.Charge(startedAt, Seal(testNetwork, testKeyring, Header{}, payments).Sealed)
 		require.False(t, budget.IsOverdrawn(startedAt.Add(BudgetInterval)), name)
 		require.Zero(t, budget.CountPayments(startedAt.Add(BudgetInterval)), name)
 	}
+}
+
+func TestIdleLaneSavesOnlyItsBurst(t *testing.T) {
+	rules, startedAt := Rules{MaxBatchPayments: 512}, time.Unix(1, 0)
+	budget, now := rules.NewBudget(startedAt, 2*BudgetInterval), startedAt.Add(time.Hour)
+	require.Equal(t, 2*rules.MaxBatchPayments, budget.CountPayments(now))
+	budget.Charge(now, Seal(testNetwork, testKeyring, Header{}, createTypicalPayments(rules.MaxBatchPayments)).Sealed)
+	require.Equal(t, rules.MaxBatchPayments, budget.CountPayments(now))
 }
 
 // With a small cap, the header is as large as several payments.
@@ -98,10 +106,10 @@ func TestBudgetCarriesTheCapInSmallBatches(t *testing.T) {
 	const batchInterval, intervalCount = 60 * time.Millisecond, 100
 	for _, maxBatchPayments := range []int{4, 6, 40, 512} {
 		startedAt, sealedCount := time.Unix(1, 0), 0
-		budget := Rules{MaxBatchPayments: maxBatchPayments}.NewBudget(startedAt)
+		budget := Rules{MaxBatchPayments: maxBatchPayments}.NewBudget(startedAt, time.Second)
 		for elapsed := batchInterval; elapsed <= intervalCount*BudgetInterval; elapsed += batchInterval {
 			if count := min(budget.CountPayments(startedAt.Add(elapsed)), maxBatchPayments); count > 0 {
-				budget.Charge(Seal(testNetwork, testKeyring, Header{}, createTypicalPayments(count)).Sealed)
+				budget.Charge(startedAt.Add(elapsed), Seal(testNetwork, testKeyring, Header{}, createTypicalPayments(count)).Sealed)
 				sealedCount += count
 			}
 		}

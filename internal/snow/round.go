@@ -58,6 +58,7 @@ func (v *Voter) Step() {
 			}
 		}
 	}
+	v.medianBacklogTick = v.computeMedianBacklogTick()
 }
 
 // DecideBatches runs the part of the next Step that decides batches. The other rises wait for that Step,

@@ -115,6 +115,14 @@ func (f *Fixture) AddEntry(laneIndex int, candidate *lane.Payment, confidence sn
 	f.Voter.RestoreBatch(lane.Seal(f.Members.NetworkID, f.Keyrings[laneIndex], header, []lane.Payment{*candidate}), snow.Claim{Confidence: confidence})
 }
 
+// DelayAllLanes gives each lane an undecided entry of one of the last wallets, and runs a round without answers.
+func (f *Fixture) DelayAllLanes() {
+	for laneIndex := range LaneCount {
+		f.AddEntry(laneIndex, f.CreatePayment(uint64(WalletCount-1-laneIndex)), snow.Voted)
+	}
+	f.Voter.Step()
+}
+
 // DecidePayment adds a decided entry of candidate to a lane of the open epoch.
 func (f *Fixture) DecidePayment(laneIndex int, candidate *lane.Payment) {
 	f.AddEntry(laneIndex, candidate, snow.Confidence(f.Members.Parameters.Beta))

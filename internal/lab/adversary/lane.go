@@ -29,7 +29,7 @@ type laneDriver struct {
 	openEpoch  uint64
 	openedAt   time.Time
 	sealedAt   time.Time
-	budget     lane.Budget // as the validators see it
+	budget     *lane.Budget // as the validators see it
 
 	tip, forkTip lane.Header // of the next batch
 	isForked     bool
@@ -86,7 +86,9 @@ func (l *Liar) driveLane(now time.Time) {
 	if l.IsBatchingOpenEpoch() && driver.tip.Epoch != driver.openEpoch {
 		driver.tip = lane.Header{Epoch: driver.openEpoch, Lane: slices.Index(applied.Schedule.Batchers[1], l.config.Self)}
 		driver.isForked, driver.isAttacked, driver.rules = false, false, checkpoint.GetLaneRules(l.members, applied, 1)
-		driver.budget = driver.rules.NewBudget(driver.openedAt.Add(-budgetLead))
+		if driver.budget == nil || !slices.Contains(applied.Schedule.Batchers[0], l.config.Self) {
+			driver.budget = driver.rules.NewBudget(driver.openedAt.Add(-budgetLead), time.Second+budgetLead)
+		}
 		clear(driver.isPacked)
 	}
 	if driver.tip.Lane < 0 || driver.tip.Epoch < driver.firstEpoch || driver.tip.Height+2 >= l.members.MaxEpochBatches {
@@ -158,7 +160,7 @@ func (l *Liar) sealFalseVoids(payments []lane.Payment) {
 
 // advanceTip charges the lane's budget for batch, moves tip past it, and returns it.
 func (l *Liar) advanceTip(tip *lane.Header, batch *lane.Batch) *lane.Batch {
-	l.lane.budget.Charge(batch.Sealed)
+	l.lane.budget.Charge(l.now, batch.Sealed)
 	tip.Height, tip.PreviousHash = tip.Height+1, batch.Hash
 	return batch
 }
