@@ -47,3 +47,5 @@ The slow start broke `progress`. After 60 to 220 s of downtime at the peak rate 
 
 **What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.
 Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolates nothing. Liars from the start gave 0.32 s with 40 validators. So those two parts have no test.
+
+The loop of retries and avoided lanes is [weaker now](../lanes-in-a-congestion.md), but reduced runs with liars and checkouts still congest.
