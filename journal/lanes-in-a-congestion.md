@@ -40,16 +40,19 @@ voltra-lab simulate --validators 40 --validators-per-machine 4 --processor avx2 
 
 The second to fourth changes were not measured singly. The remaining duplicates are probably retries of payments without a visible entry, which two batchers pack before either sees the other's batch.
 
+The first version also limited the avoidance of unresponsive batchers to half of the lanes. A crash of all batchers then had a p99 of 2.13 s, so failed lanes are exempt.
+
 The hash lowers the largest case of `BenchmarkCongestedRound` from 13.0 to 8.7 ms of processor time, in one profile each. Wall times on the busy machine overlapped.
 The guess that the search dominated was wrong: creating patterns and decoding exceptions take more.
 
 ## What still congests
 
-Reduced runs with `--checkout --faulty mixed --double-spend-percent 1 --warm-up 3s --seconds 7 --timeout 8s --slowdown 1.6`, before the [failure detector](failure-detector.md):
+Reduced runs with `--checkout --faulty mixed --double-spend-percent 1 --warm-up 3s --seconds 7 --timeout 8s --slowdown 1.6`, with that first version and before the [failure detector](failure-detector.md):
 
 | Run | p50 | Without an outcome | Duplicate entries | Cores of a validator, mean and maximum |
 |---|---|---|---|---|
 | Seed 2, without the changes | 3.3 s | 1.1% | 8.8% | 0.67, 0.84 |
+| Seed 2, with them | 3.0 s | 0.9% | 6.4% | 0.67, 0.85 |
 | Seed 3, which has a flooder, with them | 3.5 s | 11.8% | 13.9% | 0.67, 0.92 |
 
 The median round takes 162 ms, which is its timeout, and the p99 of a verification's delay is 4 to 5 s. A validator has 0.75 cores on average, so the slowest machines are saturated. The inference is that they and the liars

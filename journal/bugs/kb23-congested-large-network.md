@@ -30,7 +30,7 @@ Each quota is a fixed rate, and no quota falls when the statuses are late. That 
 
 **Cost.** For a minute after a congestion, a peer catches up at no more than twice the peak load.
 
-**Still open.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks`. At 400 payments/s, three seeds had a p99 of 2.7 s, 6.6 s and over 8 s. At 200/s, seeds 1 to 8 had 1.7 to 7.3 s, and three were under 2 s. With 6 more bytes in each report (54149e8) they had 2.4 to 6.0 s.
+**Old bundles.** Liars can ask for old bundles, as a peer that is far behind does, until the statuses are late: `TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks`. At 400 payments/s, three seeds had a p99 of 2.7 s, 6.6 s and over 8 s. At 200/s, seeds 1 to 8 had 1.7 to 7.3 s, and three were under 2 s. With 6 more bytes in each report (54149e8) they had 2.4 to 6.0 s.
 
 These attempts were built, and not kept. The runs have 400 payments/s for 100 s, with seeds 1 to 3:
 
@@ -48,4 +48,5 @@ The slow start broke `progress`. After 60 to 220 s of downtime at the peak rate 
 **What this does not show.** At 2,000 validators the traffic rose only from 3.2 to 3.6 MB/s, so the loop of retries and avoided lanes remains the better guess there.
 Tills for 10% raised a p99 of 2.6 s on already full links to 3.0 s, which isolates nothing. Liars from the start gave 0.32 s with 40 validators. So those two parts have no test.
 
-The loop of retries and avoided lanes is [weaker now](../lanes-in-a-congestion.md), but reduced runs with liars and checkouts still congest.
+The loop of retries and avoided lanes is [weaker now](../lanes-in-a-congestion.md), but reduced runs with liars and checkouts still congest. Expected failure: `TestLyingFifthKeepsTheLatencyOnNearlySaturatedProcessors`.
+With those changes and the [egress scheduler](../egress.md), the test of old bundles passes with all eight seeds.

@@ -46,6 +46,19 @@ func TestFloodingFifthKeepsTheLatencyOnLimitedLinks(t *testing.T) {
 	requirePromisedLatency(t, config)
 }
 
+func TestLyingFifthKeepsTheLatencyOnNearlySaturatedProcessors(t *testing.T) {
+	t.Parallel()
+	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
+		return
+	}
+	config := getLatencyConfig(40, 1000, 5)
+	config.Seed, config.LaneCount, config.Tills.IsCheckout = 2, 8, true
+	config.ValidatorsPerMachine, config.Processor.Costs, config.Processor.CoreCount, config.Processor.Slowdown = 4, "avx2", 0.76, 1.6
+	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, "control without liars")
+	config.Faulty = scenario.FaultyMixed
+	requirePromisedLatency(t, config)
+}
+
 func TestOverloadOfLimitedLinksKeepsTheGoodput(t *testing.T) {
 	t.Parallel()
 	const goodputFailure = "under 80 percent of the capacity is final"

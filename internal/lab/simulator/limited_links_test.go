@@ -51,9 +51,6 @@ func TestRequestsForOldBundlesKeepTheLatencyOnLimitedLinks(t *testing.T) {
 
 func TestRequestsForOldBundlesKeepTheLatencyOnNearlyFullLinks(t *testing.T) {
 	t.Parallel()
-	if knownbug.ExpectFailure(t, "KB23", latencyFailure) {
-		return
-	}
 	config := getLatencyConfig(10, 400, 80)
 	limitLinks(&config, 200*time.Microsecond, 16)
 	for config.Seed = 1; config.Seed <= 8; config.Seed++ {
