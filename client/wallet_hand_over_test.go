@@ -10,9 +10,6 @@ import (
 
 // The gateway is honest. No shop has submitted the kept ranged payment, and another file has paid the request on coin 1.
 func TestKeptRangedSaleHidesNoPaymentOfAnotherFile(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB560", "debit is 701") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, request := f.openUsedWallet(t, f.serveHonestly), newLastingRequest(350, 2)
 		setKeepSigned(wallet, true)
@@ -25,6 +22,18 @@ func TestKeptRangedSaleHidesNoPaymentOfAnotherFile(t *testing.T) {
 			f.applyPayment(&second)
 		}
 		f.requireDebit(t, 351)
+	})
+}
+
+func TestKeptRangedSaleBlocksNoSignOfTheOnlyFile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openUsedWallet(t, f.serveHonestly)
+		setKeepSigned(wallet, true)
+		requireSign(t, wallet, newRangedRequest(50, 1), 1)
+		submitted := requireSign(t, wallet, newRangedRequest(60, 2), 1)
+		f.applyPayment(&submitted)
+		time.Sleep(10 * time.Second)
+		requireSign(t, wallet, newLastingRequest(350, 3), 3)
 	})
 }
 

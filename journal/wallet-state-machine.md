@@ -137,3 +137,11 @@ Its recovery resumes only after the failure of KB544. The new draws found four f
 12,000 runs of the model pass. Two earlier fixes of its last fault failed there: a decline stopped the recovery of a single file, and an unlimited restart looped after an overstated epoch.
 The scenarios of both checks were repeated on five validator processes on loopback, on 4 shared cores. The rider pays every fare without a confirmation, purchases succeed after an expired false `final`,
 and `Sign` rejects a last epoch 270 or 296 ahead. The reproductions of KB440 to KB446 charge nothing wrongly.
+
+## Findings of the review
+
+[The review](review-fencing-and-proofs.md#review-of-the-corrections) found two losses.
+
+**KB560. Invariant: a kept payment that the gateways report as pending explains no spent coin.** Another file's spend refuses an exact payment, but leaves a ranged one pending, whose reservation hid that spend.
+A purchase that relies on the file now proves the account if the read exceeds the lower bound beside such a payment. If a coin stays unexplained, it asks for the outcome again, and is then declined.
+**Cost:** with two files, that decline lasts until the kept payment has an outcome. A confirmation was rejected without being built, because `pending` is a claim, and a false one would make the only file need it.

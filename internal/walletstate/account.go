@@ -3,6 +3,7 @@ package walletstate
 // An account read has no proof, so it only tells whether to ask for a certified account.
 
 import (
+	"slices"
 	"time"
 )
 
@@ -63,9 +64,12 @@ func (m *Machine) isEmpty() bool { return m.counters == Counters{} && len(m.unre
 
 // proveDoubtfulSequence asks for a certified account if a gateway or an uncounted spend contradicts the lower bound,
 // or if the read does not support it. An empty file needs the support of two gateways.
-func (m *Machine) proveDoubtfulSequence() {
+func (p *purchase) proveDoubtfulSequence(m *Machine) {
 	read := m.account.latestRead
 	sequence, _ := m.findFreeSequence()
+	if p.reliesOnFile() && read.NextSequence > m.counters.SpentCount && slices.ContainsFunc(m.unresolved, m.isKeptRanged) {
+		sequence = m.counters.SpentCount
+	}
 	if read.NextSequence <= sequence && !m.counters.mayBeTooLow() && (read.IsAgreed || read.HasClaim && !m.isEmpty()) {
 		return
 	}

@@ -34,4 +34,11 @@ func (m *Machine) hasUncheckedSpend(isSelected func(*entry) bool) bool {
 }
 
 // isUnanswered reports whether a payment has an outcome that the gateways have neither proven nor claimed as forgotten.
-func (m *Machine) isUnanswered(open *entry) bool { return m.isClosed(open) && !open.isForgotten }
+func (m *Machine) isUnanswered(open *entry) bool {
+	return (m.isClosed(open) || m.isKeptRanged(open)) && !open.isForgotten
+}
+
+// isKeptRanged reports whether a payment reserves a coin and stays pending if another file spends that coin, so it explains no spend.
+func (m *Machine) isKeptRanged(open *entry) bool {
+	return m.isKept(open) && open.Signed.IsRanged() && !open.IsPremature
+}

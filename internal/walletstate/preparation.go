@@ -44,7 +44,7 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 			return m.awaitTask(), false
 		}
 		if p.stage = stageProof; p.needsSequence() && p.isOnline && p.hasRead {
-			m.proveDoubtfulSequence()
+			p.proveDoubtfulSequence(m)
 		}
 		if p.existing == nil && p.isOnline {
 			p.proveCancellable(m)
