@@ -34,6 +34,11 @@ func newFixture(t *testing.T) *fixture {
 	config.IsAccountCurrent = func(_ time.Time, address payment.Address) bool { return address != f.outdatedAddress }
 	config.MeasureLateShare = func(time.Time) float64 { return f.lateShare }
 	f.OnEntry = config.Activity.RecordEntry
+	f.startGateway(config)
+	return f
+}
+
+func (f *fixture) startGateway(config Config) {
 	f.Gateway = New(config, func(reply Reply) {
 		if reply.IsInterim {
 			f.interims = append(f.interims, reply)
@@ -42,7 +47,6 @@ func newFixture(t *testing.T) *fixture {
 		}
 	})
 	f.SetBatchers([]protocol.ValidatorIndex{0, 1, 2, 3})
-	return f
 }
 
 func (f *fixture) submitPayment(spend *lane.Payment, attestors ...protocol.ValidatorIndex) {

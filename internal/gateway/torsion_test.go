@@ -51,6 +51,7 @@ func TestCollectionPassesOnNoSignatureWithTorsion(t *testing.T) {
 		publicKeys := slices.Clone(f.config.Members.GetPublicKeys())
 		publicKeys[faulty] = encodeWithTorsion(signer.secret, signer.keyTorsion)
 		f.config.Keyring, f.Keyrings[faulty] = keyring.New([32]byte{}, publicKeys), signer
+		f.startGateway(f.config) // The collector copies the keyring.
 		if !f.config.Keyring.Verify(protocol.SignedDigest{Signer: faulty, Signature: signer.Sign(protocol.Hash{})}) {
 			t.Fatalf("torsions %v: the signature fails ZIP-215", torsions)
 		}
