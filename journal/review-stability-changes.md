@@ -11,9 +11,9 @@ It found no safety violation, and three ways in which liars or payers cost time.
 | 7bebd464, failure detector | Keep | The samples, the restart rules and `GetContactDuration` are unchanged. The detector decides only on isolation, timers and the size of a read poll |
 | 244f4eb3, 10876d16, a104d631, epoch ends and timeouts | Keep | They move only the times of freezes and views. The voting rules of R7, R9 and R14 are unchanged. The measured timeout is never below the earlier one, and at most 4.5 s. See KB571 |
 | 962cca11, workers | Keep | Writes to the store remain in one class, and the leader's candidate in another. Five race-detecting processes with a liar and a restart ran 20 s without a report |
-| dc67a446, 2d42d734, egress | Keep | No message moves from behind the log (R4), and an echo holds only a time. Each class has a least rate. See KB570 |
-| "Take a steady delay without loss for a longer route" | Keep | It changes the pacing of rounds, and none of the times behind `freshness` |
-| "Retry, avoid and pace lanes independently of the network's speed" | Keep | Routing and budgets have no effect on validity. It was only read, apart from `gateway/retry.go`, which was not reviewed |
+| dc67a446, 2d42d734, f5e1459b, egress | Keep | No message moves from behind the log (R4), and an echo holds only a time. Each class has a least rate. See KB570 |
+| 13a6479b, steady delays | Keep | It changes the pacing of rounds, and none of the times behind `freshness` |
+| e6cd3bc3, retries and budgets of lanes | Keep | Routing and budgets have no effect on validity. It was only read |
 
 ## KB570: four providers hold the upload at its least rates
 
@@ -36,6 +36,7 @@ Expected failure: `TestThirdOfTheProvidersCannotLowerTheRate`.
 ## KB571: a faulty leader lengthens the next view
 
 A leader that proposes and then stops looks like a slow network, so the next view gets 3 s instead of 1.9 s, and the one after it up to 4.5 s. That costs time only if its leader fails too.
+The [time of a refusal](../docs/reference/promises.md) is weaker by that much: a failed leader added 1.5 s, and can add 4.5 s.
 Expected failure: `TestFaultyLeaderCannotLengthenTheNextView`.
 
 Checkpoints did not stop. These are the longest intervals between them in 5 minutes of the replica fixture, with 5, 10 and 20 validators:
