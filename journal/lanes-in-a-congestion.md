@@ -58,6 +58,13 @@ Reduced runs with `--checkout --faulty mixed --double-spend-percent 1 --warm-up 
 The median round takes 162 ms, which is its timeout, and the p99 of a verification's delay is 4 to 5 s. A validator has 0.75 cores on average, so the slowest machines are saturated. The inference is that they and the liars
 together leave a round too few answers. Datagrams, verification and the event loop take about 0.2 cores each, mostly whatever the retries do, so the next saving must come from those.
 
+**One pair of runs on real processes was worse with the first four changes:** 37% had no outcome, against 0.05% and a p99 of 6.3 s without them. Other work shared the 32 cores, and without `--checkout` this command
+has collapsed in one run of three before. So the pair neither shows nor excludes a regression.
+
+```sh
+GODEBUG=cpu.avx512f=off voltra-lab bench --validators 130 --rate 1000 --seconds 15 --warm-up 5s --timeout 8s --faulty mixed --double-spend-percent 1 --seed 3 --checkout
+```
+
 Not built: a limit on a lane's undecided batches, an early freeze when the lock budget runs low, and an exemption from the balance rule in a congestion. Attestation requests are unchanged.
 
 ## Replaced tests
