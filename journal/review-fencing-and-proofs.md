@@ -102,3 +102,7 @@ These changed tests are weaker. The others are as strict as before, or stricter.
 | `TestEtcdStaleStandbyLeavesTheFirstDiskCurrent` | 7f4943b and cf83ff1 only drop a wait for a stopped validator. Between them, dbb9ed7 adds a vouch, so no test requires a recovery without an operator (KB506) |
 | `TestModel` | Its recovery waits for the epochs of KB545, which only its new draws reach. Its other changes are stricter |
 | The tests that call `completeConfirmationPeriod` | They allow 61 minutes more for the floor to catch up, as the new rule needs. `TestSteadyClockFollowsAnOutageAfterTheConfirmationPeriod` checks the exact rate |
+
+**The fix of KB521 was read before its commit, and should stay.** An attestor records a ranged spender only with a verified receipt, and at most one entry of a request applies (R17).
+`deriveRequestOutcome` gives `final` for the same ID, and a refusal for a proven void. The requests that the spender replaces are not recorded, so its receipt refuses no paid one.
+The attested epoch is that of the receipt, so an old payment cannot pass the start of a sale. The test without an archive stays an expected failure, under KB12.
