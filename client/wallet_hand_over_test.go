@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"voltra.dev/voltra/internal/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"voltra.dev/voltra/payment"
 )
 
@@ -55,9 +56,6 @@ func newDistantRequest() payment.Request {
 }
 
 func TestDistantSaleWithASlowAccountProofIsNotCharged(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB561", "debit is 8002") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openUsedWallet(t, routeRequests("/proof", delayRequests(2100*time.Millisecond, f.serveHonestly), f.serveHonestly))
 		f.checkAbandonedDistantSale(t, wallet, newDistantRequest())
@@ -65,13 +63,27 @@ func TestDistantSaleWithASlowAccountProofIsNotCharged(t *testing.T) {
 }
 
 func TestDistantSaleAfterADeclinedSendIsNotCharged(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB561", "debit is 8002") {
-		return
-	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet, distant := f.openUsedWallet(t, f.serveQueriesOnly(serveDecline)), newDistantRequest()
 		_, _, err := wallet.Send(t.Context(), distant)
 		requireOutcome(t, err, "unknown")
 		f.checkAbandonedDistantSale(t, f.reopenWallet(t, wallet, f.serveHonestly), distant)
 	})
+}
+
+func TestRangedSignSucceedsWithASilentGatewayOrWithoutAccountRoutes(t *testing.T) {
+	for _, hasHonestGateway := range []bool{true, false} {
+		runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+			wallet, request := f.openUsedWallet(t, f.serveHonestly), newRangedRequest(50, 1)
+			request.LastEpoch = payment.MaxLifetimeEpochs + 1 // The file has no checkpoint, so Sign asks for one.
+			if hasHonestGateway {
+				wallet = f.reopenWallet(t, wallet, serveNothing, f.serveHonestly)
+			} else {
+				wallet = f.reopenWallet(t, wallet, serveDecline)
+			}
+			startTime := time.Now()
+			requireSign(t, wallet, request, 1)
+			require.Less(t, time.Since(startTime), 5*time.Second)
+		})
+	}
 }

@@ -80,7 +80,11 @@ func (w *Wallet) describeFailure(ctx context.Context, reply *walletstate.Reply) 
 	case walletstate.FailureOutcomeUnknown:
 		return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: errors.New("it has expired or is being cancelled, and its refusal is not verified yet")}
 	case walletstate.FailureDistantLastEpoch:
-		return fmt.Errorf("no payment was signed: last_epoch of the request is over %d epochs after the current checkpoint, so the payment could not be cancelled", payment.MaxLifetimeEpochs)
+		cause := fmt.Errorf("last_epoch of the request is over %d epochs after the newest checkpoint that a gateway has proven before the timeout, so the payment might not be cancellable", payment.MaxLifetimeEpochs)
+		if reply.Record.State == walletstate.StatePending {
+			return &OutcomeUnknownError{PaymentID: w.computeID(signed), Cause: cause}
+		}
+		return fmt.Errorf("no payment was signed: %w", cause)
 	case walletstate.FailureFull:
 		return fmt.Errorf("%w: %d payments are pending", ErrWalletFull, walletstate.MaxPendingCount)
 	case walletstate.FailureNotPending:

@@ -145,3 +145,7 @@ and `Sign` rejects a last epoch 270 or 296 ahead. The reproductions of KB440 to 
 **KB560. Invariant: a kept payment that the gateways report as pending explains no spent coin.** Another file's spend refuses an exact payment, but leaves a ranged one pending, whose reservation hid that spend.
 A purchase that relies on the file now proves the account if the read exceeds the lower bound beside such a payment. If a coin stays unexplained, it asks for the outcome again, and is then declined.
 **Cost:** with two files, that decline lasts until the kept payment has an outcome. A confirmation was rejected without being built, because `pending` is a claim, and a false one would make the only file need it.
+
+**KB561. Invariant: once a gateway reports the account, a shop first gets a payment only if a certified checkpoint shows it as cancellable.** The rule required evidence against the payment, so a timeout permitted it.
+It now requires evidence for it, also for a pending payment from `Send`. **Cost:** after some idle minutes, an ordinary ranged `Sign` fails if the read succeeds and no gateway proves the account within 2 s.
+Failing after any answer, even an error, was rejected without being built, because a purchase would then need the account routes. That case stays in KB10.

@@ -166,7 +166,7 @@ const (
 	FailureEarlierUnknown     // An earlier payment has no outcome, so another file can have spent its coin on this request.
 	FailureUnconfirmed        // The purchase needs StartPurchase.IsConfirmedUnpaid.
 	FailureOutcomeUnknown     // The payment of the request is unusable for a shop, and not verified as refused.
-	FailureDistantLastEpoch   // No void could cancel the payment yet.
+	FailureDistantLastEpoch   // No certified checkpoint shows that a void could cancel the payment.
 	FailureFull
 	FailureNotPending
 	FailureStillPayable

@@ -47,12 +47,30 @@ func (m *Machine) isStillPremature(open *entry) bool {
 // needsCheckpoint reports whether a shop would get a payment that no certified checkpoint shows as cancellable.
 // Elapsed time is no substitute, because epochs can stall, and HighestEpoch is none, because a gateway can overstate it.
 func (p *purchase) needsCheckpoint(m *Machine) bool {
-	return p.IsHandOver && p.existing == nil && p.Request.LastEpoch > m.counters.ProvenCheckpoint+payment.MaxLifetimeEpochs
+	isFirstHandOver := p.IsHandOver && (p.existing == nil || !p.existing.isHandedOver() && m.isUsableByShop(p.existing))
+	return isFirstHandOver && p.getLastEpoch() > m.counters.ProvenCheckpoint+payment.MaxLifetimeEpochs
+}
+
+func (m *Machine) isUsableByShop(sale *entry) bool {
+	return !sale.IsCancelledByPayer && !isExpired(m.now, sale.Signed.ExpiresAt)
+}
+
+// getLastEpoch prefers the existing payment, because a SaleKey with a reference omits the last epoch.
+func (p *purchase) getLastEpoch() uint64 {
+	if p.existing != nil {
+		return p.existing.Signed.LastEpoch
+	}
+	return p.Request.LastEpoch
+}
+
+// lacksCheckpoint reports whether Sign must fail after proveCancellable. It exempts only a call in which no gateway has reported the account.
+func (p *purchase) lacksCheckpoint(m *Machine) bool {
+	return p.needsCheckpoint(m) && (p.hasAccountClaim || m.account.currentProofCount > p.initialProofCount)
 }
 
 func (p *purchase) proveCancellable(m *Machine) {
 	if p.needsCheckpoint(m) {
-		m.startProofTask(Task{Timeout: queryTimeout, MinCheckpoint: p.Request.LastEpoch - payment.MaxLifetimeEpochs})
+		m.startProofTask(Task{Timeout: queryTimeout, MinCheckpoint: p.getLastEpoch() - payment.MaxLifetimeEpochs})
 	}
 }
 

@@ -33,6 +33,7 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 			return Reply{IsDone: true, Failure: FailureUnfunded}, false
 		}
 		p.stage, p.isOnline = stageEarlier, !p.hasRead || read.IsConnected
+		p.hasAccountClaim = p.hasRead && read.HasClaim
 		p.startEarlierTasks(m)
 	}
 	if p.stage == stageEarlier {
@@ -46,8 +47,10 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 		if p.stage = stageProof; p.needsSequence() && p.isOnline && p.hasRead {
 			p.proveDoubtfulSequence(m)
 		}
-		if p.existing == nil && p.isOnline {
+		if p.isOnline {
 			p.proveCancellable(m)
+		}
+		if p.existing == nil && p.isOnline {
 			p.provePremature(m)
 			m.proveAssumedCoins()
 		}
@@ -72,7 +75,7 @@ func (p *purchase) needsProof(m *Machine) bool { return p.needsSequence() || p.n
 func (p *purchase) isReadDue(m *Machine) bool {
 	switch {
 	case p.existing != nil:
-		return false
+		return p.needsCheckpoint(m)
 	case m.counters.SpentCount+m.counters.AssumedCount == 0 && len(m.unresolved) == 0: // The account may not exist.
 		return true
 	case isExpired(m.now, p.Request.ExpiresAt): // The answers show whether the device's clock is wrong.

@@ -34,6 +34,7 @@ type purchase struct {
 	submitted         *entry
 	isNew, isRepeat   bool // of submitted
 	hasRead, isOnline bool
+	hasAccountClaim   bool
 	hasRepeatedStages bool
 	earlierDeadline   time.Time
 	// initialProofCount is accountQueries.currentProofCount at the start of the call.
@@ -100,8 +101,11 @@ func (p *purchase) advance(m *Machine, isInterrupted bool) Reply {
 	if sale == nil {
 		return p.signNewPayment(m)
 	}
-	if p.IsHandOver && (sale.IsCancelledByPayer || isExpired(m.now, sale.Signed.ExpiresAt)) {
+	if p.IsHandOver && !m.isUsableByShop(sale) {
 		return Reply{IsDone: true, Failure: FailureOutcomeUnknown, Record: sale.Record}
+	}
+	if p.lacksCheckpoint(m) {
+		return Reply{IsDone: true, Failure: FailureDistantLastEpoch, Record: sale.Record}
 	}
 	if p.IsHandOver {
 		sale.HandedOverAtMillis, sale.IsSuspended, sale.IsSuperseded = m.now.UnixMilli(), false, false
@@ -170,7 +174,7 @@ func (p *purchase) signNewPayment(m *Machine) Reply {
 		return Reply{IsDone: true, Failure: FailureRequestExpired, ExpiresAt: p.Request.ExpiresAt}
 	case !p.isRanged() && m.isEmpty() && !m.account.latestRead.HasClaim: // The outcome of a payment of a long-spent coin would stay unknown.
 		return Reply{IsDone: true, Failure: FailureSequenceUnknown}
-	case p.needsCheckpoint(m) && m.account.currentProofCount > p.initialProofCount:
+	case p.lacksCheckpoint(m):
 		return Reply{IsDone: true, Failure: FailureDistantLastEpoch}
 	case p.needsConfirmation(m):
 		return Reply{IsDone: true, Failure: FailureUnconfirmed}
