@@ -73,3 +73,9 @@ The added bytes are the bundles, which are pruned. The restart times follow the 
 | `TestDiagnosisNamesAnArchiveThatIsAheadOfAStalledNetwork` | `archive_ahead` is gone. `TestDiagnosisNamesAnArchiveThatBlocksARecovery` replaces it |
 | `TestApprovalCountsForOneProposal` | Its proposals had epoch 0, which no real one has. They now have the closing epoch |
 | The small chain of the archive's tests | It has an image interval of 4 and ranged payments, so every restart in those tests replays from a base with a settled set |
+
+## A hung archive disk
+
+The fix of KB422 made every start wait until the archive had opened. `TestRootValidatorExitsWhileTheFUSEServerOfItsArchiveHangs` then found that a validator with a hung archive disk never voted.
+The invariant is that a fault of the archive stops only the archive. A start without a vouch now waits for `StalledNetworkTimeout`, and then treats the archive as failed.
+A recovery with lost votes still gets no approval from it. The cost is that an archive which opens more slowly does not guard against undetected rollbacks of over a fifth.

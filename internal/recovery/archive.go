@@ -20,8 +20,12 @@ func (m *Machine) isArchived(epoch uint64) bool {
 
 // isBehindArchive reports whether the start must wait for the archive, also after a vouch.
 // A failed archive blocks only a recovery with lost votes, because its failure can be permanent.
+// The disk of an opening archive can hang, so without a vouch that archive counts as failed after StalledNetworkTimeout.
 func (m *Machine) isBehindArchive() bool {
 	number := m.env.GetArchivedNumber()
+	if number == ArchiveOpening && !m.config.IsVouched {
+		return m.env.GetTime().Sub(m.startedAt) < StalledNetworkTimeout
+	}
 	return number > m.getAppliedNumber() && number != ArchiveFailed
 }
 

@@ -117,3 +117,12 @@ func TestVouchSkipsNoRestoreFromAnArchive(t *testing.T) {
 	archivedNumber = recovery.ArchiveFailed
 	n.waitForCheckpoint(0, machine.header.Number+recovery.BindingEpochCount)
 }
+
+func TestHungArchiveDelaysAnOrdinaryStartOnlyUntilATimeout(t *testing.T) {
+	n := startSettledNetwork(t, 5)
+	n.startValidator(0, func(config *Config) { config.GetArchivedNumber = func() uint64 { return recovery.ArchiveOpening } })
+	n.runFor(recovery.StalledNetworkTimeout - time.Second)
+	require.Contains(t, n.replicas[0].recovery.DescribeWait(), "the archive is opening")
+	n.runFor(recovery.StalledNetworkTimeout)
+	require.True(t, n.replicas[0].isVoting(), n.replicas[0].recovery.DescribeWait())
+}
