@@ -106,3 +106,18 @@ func TestArchiveProvesOutcomesBeyondTheRetention(t *testing.T) {
 		require.Equal(t, exitCode, result.exitCode, "wallet %s: %+v", wallet, result)
 	}
 }
+
+func TestLateRepeatOfAPaidRequestIsADuplicate(t *testing.T) {
+	t.Parallel()
+	f := startArchiveFixture(t)
+	ranged := newTestPayment(0, 1, 350)
+	ranged.Kind, ranged.LastEpoch = payment.KindTransfer, 256
+	_, _, epoch := f.finalizePayment(1, 0, ranged)
+	ranged.Nonce++
+	repeatedBody, _ := f.signPayment(0, ranged)
+	f.removeHistories(epoch, 0, 1, 2, 3, 4)
+	path := filepath.Join(t.TempDir(), "payment.json")
+	require.NoError(t, os.WriteFile(path, repeatedBody, 0o600))
+	result := runVoltra(t, "payment", "submit", path, "--timeout", "5s", "--genesis", f.GetManifest().GenesisPath, "--gateway", f.urls[0])
+	require.Contains(t, result.stdout, "duplicate")
+}

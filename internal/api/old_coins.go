@@ -10,6 +10,7 @@ import (
 	"voltra.dev/voltra/internal/gateway"
 	"voltra.dev/voltra/internal/httplimit"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
@@ -44,13 +45,14 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 		return nil
 	}
 	if submitted.IsRanged() { // R6: no rival refuses it.
+		s.resolveOldRequest(ctx, submitted, input.attestors, reply)
 		return nil
 	}
-	spend, epoch, isArchived := s.findArchivedSpend(ctx, submitted.GetCoin())
+	spend, epoch, isArchived := s.findArchivedSpend(ctx, submitted)
 	switch {
 	case !isArchived:
 		if latest, isCertified := s.config.Backend.GetLatestCertifiedNumber(); !reply.IsForgotten && input.waitMillis > 0 && isCertified && reply.Outcome.Epoch <= latest {
-			s.attestRefusal(ctx, submitted, input.attestors, s.config.Backend.ReadSpend, reply)
+			s.attestBySpendProof(ctx, submitted, input.attestors, s.config.Backend.ReadSpend, reply)
 		}
 		return nil
 	case spend == submitted.Payment: // The index by ID is still being migrated.
@@ -60,7 +62,7 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 		rival = payment.NewRival(s.config.NetworkID, &spend)
 	case len(input.attestors) > 0:
 		reply.IsForgotten = false // A repeated request can get the attestations.
-		s.attestRefusal(ctx, submitted, input.attestors, func(payment.Coin) (payment.Payment, uint64, bool) { return spend, epoch, true }, reply)
+		s.attestBySpendProof(ctx, submitted, input.attestors, func(payment.Coin) (payment.Payment, uint64, bool) { return spend, epoch, true }, reply)
 		return nil
 	}
 	reply.Outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: epoch}
@@ -68,8 +70,26 @@ func (s *Server) resolveOldCoin(ctx context.Context, submitted *lane.Payment, in
 	return rival
 }
 
-func (s *Server) findArchivedSpend(ctx context.Context, coin payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool) {
-	release, isAcquired := s.archive.acquireProofPermit(ctx, coin.Payer)
+// resolveOldRequest replaces reply with the status duplicate if the archive has another payment of the payer for the request of submitted.
+func (s *Server) resolveOldRequest(ctx context.Context, submitted *lane.Payment, attestors []uint16, reply *gateway.Reply) {
+	first, epoch, isArchived := s.findArchivedSpend(ctx, submitted)
+	firstID := first.ComputeID(s.config.NetworkID)
+	if !isArchived || firstID == submitted.ID {
+		return
+	}
+	reply.IsForgotten = false // A repeated request can get the attestations.
+	if len(attestors) > 0 {
+		s.attestBySpendProof(ctx, submitted, attestors, func(payment.Coin) (payment.Payment, uint64, bool) { return first, epoch, true }, reply)
+		return
+	}
+	reply.Outcome = payment.Outcome{ID: submitted.ID, Status: payment.StatusDuplicate, Epoch: epoch}
+	reply.Settlement = ledger.Settlement{State: ledger.RequestPaid, ID: firstID, Sequence: first.Sequence, Epoch: epoch}
+	s.outcomes.recordOutcome(extractOutcome(reply))
+}
+
+// findArchivedSpend returns the spender of the coin of submitted or, if submitted is ranged, the payment of its request.
+func (s *Server) findArchivedSpend(ctx context.Context, submitted *lane.Payment) (spend payment.Payment, epoch uint64, isKnown bool) {
+	release, isAcquired := s.archive.acquireProofPermit(ctx, submitted.Payer)
 	if !isAcquired {
 		return spend, 0, false
 	}
@@ -79,13 +99,16 @@ func (s *Server) findArchivedSpend(ctx context.Context, coin payment.Coin) (spen
 	if s.archive.archive == nil {
 		return spend, 0, false
 	}
-	return s.archive.archive.FindSpend(coin)
+	if submitted.IsRanged() {
+		return s.archive.archive.FindRequestPayment(&submitted.Payment)
+	}
+	return s.archive.archive.FindSpend(submitted.GetCoin())
 }
 
 type spendReader func(payment.Coin) (spend payment.Payment, epoch uint64, isKnown bool)
 
-// attestRefusal shows the attestors what has spent the coin of submitted, and replaces reply if they attest its refusal.
-func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, attestors []uint16, readSpend spendReader, reply *gateway.Reply) {
+// attestBySpendProof shows the attestors what has spent the coin or paid the request of submitted, and replaces reply if they attest its outcome.
+func (s *Server) attestBySpendProof(ctx context.Context, submitted *lane.Payment, attestors []uint16, readSpend spendReader, reply *gateway.Reply) {
 	proof := s.buildSpendProof(ctx, submitted, len(attestors), readSpend)
 	if proof == nil {
 		return
@@ -100,7 +123,7 @@ func (s *Server) attestRefusal(ctx context.Context, submitted *lane.Payment, att
 	}
 }
 
-// buildSpendProof returns nil unless a rival has spent the coin of submitted, and the rate allows recipientCount copies of its proof.
+// buildSpendProof returns nil unless readSpend finds a payment other than submitted, and the rate allows recipientCount copies of its proof.
 func (s *Server) buildSpendProof(ctx context.Context, submitted *lane.Payment, recipientCount int, readSpend spendReader) *attestation.SpendProof {
 	release, isAcquired := s.spendProofs.clients.AcquirePermit(ctx)
 	if !isAcquired {

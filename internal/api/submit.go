@@ -156,7 +156,7 @@ func (s *Server) submitPayment(ctx context.Context, input *submitInput) (*paymen
 	}
 	reply.Outcome.ID = submitted.ID
 	var rival *payment.Rival
-	isUnattested := reply.Outcome.Reason == payment.ReasonConflict && len(input.attestors) > 0 && reply.Attestations == nil
+	isUnattested := (reply.Outcome.Reason == payment.ReasonConflict || reply.Outcome.Status == payment.StatusDuplicate) && len(input.attestors) > 0 && reply.Attestations == nil
 	if reply.IsForgotten || isUnattested {
 		rival = s.resolveOldCoin(ctx, &submitted, input, &reply)
 	}

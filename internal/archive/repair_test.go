@@ -68,6 +68,9 @@ func (a *testArchive) requireComplete(t *testing.T, last uint64) {
 			require.NoError(t, err)
 			spend, epoch, isKnown := a.FindSpend(applied.GetCoin())
 			require.Equal(t, []any{applied.Payment, number, true}, []any{spend, epoch, isKnown})
+			if applied.IsRanged() && !applied.IsVoid() {
+				a.requireRequestPayment(t, &applied.Payment, number)
+			}
 		}
 	}
 	_, _, isSpent := a.FindSpend(payment.Coin{Payer: a.chain.State.GetKey(0), Sequence: 1 << 40})

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -67,4 +69,37 @@ func (a *Archive) readNextSequence(account uint32, number uint64) (uint64, error
 		return 0, err
 	}
 	return accounts[account%ledger.AccountsPerChunk].NextSequence, nil
+}
+
+// FindRequestPayment returns the payment by which the payer of ranged has paid its request in a covered checkpoint, and that checkpoint.
+func (a *Archive) FindRequestPayment(ranged *payment.Payment) (paid payment.Payment, epoch uint64, isKnown bool) {
+	found, err := runGuarded(a.lifetime, a, func() (lookupResult, error) { return a.searchRequestPayment(ranged) })
+	return found.fields, found.number, !a.reportReadError(err) && found.isKnown && a.confirmations.isConfirmed(found.number)
+}
+
+// searchRequestPayment scans the payer's rows with the reference of ranged, in the epochs in which its request is payable.
+func (a *Archive) searchRequestPayment(ranged *payment.Payment) (found lookupResult, err error) {
+	keys := a.view.Load().keys
+	if keys == nil {
+		return found, nil
+	}
+	account, exists := keys.FindIndex(&ranged.Payer)
+	if !exists {
+		return found, nil
+	}
+	prefix, requestKey := append(appendIndexPrefix(nil, tableReferences, account), ranged.Reference[:]...), ranged.GetRequestKey()
+	start, end := appendPosition(nil, ledger.GetFirstPayableEpoch(requestKey), 0), appendPosition(nil, ranged.LastEpoch, math.MaxUint32)
+	err = a.scanRows(slices.Concat(prefix, start), slices.Concat(prefix, end), func(key, _ []byte) (bool, error) {
+		position := key[len(prefix):]
+		value, err := a.readValue(slices.Concat([]byte{tableLeaves}, position))
+		if err != nil {
+			return false, err
+		}
+		fields, err := decodeLeaf(keys, value)
+		if err == nil && fields.Payer == ranged.Payer && fields.GetRequestKey() == requestKey {
+			found = lookupResult{fields: fields, number: binary.BigEndian.Uint64(position), isKnown: true}
+		}
+		return !found.isKnown, err
+	})
+	return found, err
 }

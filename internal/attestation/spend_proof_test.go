@@ -142,3 +142,22 @@ func TestSpendProofOfARangedSpenderCoversOnlyItsCoin(t *testing.T) {
 		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
 	}
 }
+
+func TestSpendProofOfARangedSpenderCoversOnlyItsPayerAndRequest(t *testing.T) {
+	f := newFixture(t)
+	attestor, paid := NewAttestor(f.config), f.CreatePayment(1, validatortest.SetRanged)
+	repeated := f.CreatePayment(1, validatortest.SetRanged, func(fields *payment.Payment) { fields.Nonce++ })
+	ofOtherRequest := f.CreatePayment(1, validatortest.SetRanged, validatortest.SetAmount(2))
+	// The request ID of a payment covers its payer, but a void entry only states one.
+	ofOtherPayer := paid.GetVoidEntry()
+	ofOtherPayer.Payer = f.CreatePayment(3).Payer
+	ofOtherPayer.Payee = ofOtherPayer.Payer
+	require.Equal(t, paid.GetRequestKey(), ofOtherPayer.GetRequestKey())
+	proof, verifier := f.applyWithProof(paid, f.Members.Parameters.Quorum), NewSpendProofVerifier(attestor)
+	for asked, expected := range map[*payment.Payment][]payment.Status{
+		&repeated.Payment: {payment.StatusDuplicate}, &paid.Payment: {payment.StatusFinal}, &ofOtherRequest.Payment: nil, &ofOtherPayer: nil,
+	} {
+		verifier.HandleProof(f.Now, 5, proof.Encode(asked))
+		require.Equal(t, expected, f.takeAttestedStatuses(attestor))
+	}
+}

@@ -10,24 +10,39 @@ const maxProvenSpends = 4096
 
 // provenSpends holds the latest spenders that this validator has learned from receipts.
 type provenSpends struct {
-	byCoin map[payment.Coin]Finalized
-	coins  []payment.Coin // oldest first
+	byCoin    map[payment.Coin]Finalized
+	byRequest map[payerRequest]Finalized // the ranged spenders of byCoin
+	coins     []payment.Coin             // oldest first
 }
 
-// RecordProvenSpend makes the watches of the spender's coin independent of the history. The caller has verified its receipt (R6).
+// payerRequest identifies a request of one payer, which at most one applied entry has (R17).
+type payerRequest struct {
+	payer payment.Address
+	key   payment.RequestKey
+}
+
+func newPayerRequest(ranged *lane.Payment) payerRequest {
+	return payerRequest{payer: ranged.Payer, key: ranged.GetRequestKey()}
+}
+
+// RecordProvenSpend makes the watches of the spender's coin and request independent of the history. The caller has verified its receipt (R6).
 func (w *Watcher) RecordProvenSpend(spender Finalized) {
 	proven, coin := &w.proven, spender.Payment.GetCoin()
 	if _, isKnown := proven.byCoin[coin]; isKnown {
 		return
 	}
 	if proven.byCoin == nil {
-		proven.byCoin = map[payment.Coin]Finalized{}
+		proven.byCoin, proven.byRequest = map[payment.Coin]Finalized{}, map[payerRequest]Finalized{}
 	}
 	if len(proven.coins) == maxProvenSpends {
+		delete(proven.byRequest, newPayerRequest(proven.byCoin[proven.coins[0]].Payment))
 		delete(proven.byCoin, proven.coins[0])
 		proven.coins = proven.coins[1:]
 	}
 	proven.byCoin[coin], proven.coins = spender, append(proven.coins, coin)
+	if spender.Payment.IsRanged() {
+		proven.byRequest[newPayerRequest(spender.Payment)] = spender
+	}
 	w.HandleFinal(spender)
 }
 

@@ -169,6 +169,9 @@ func (w *Watcher) Start(watch *Watch) {
 func (w *Watcher) resolveFromMemory(watch *Watch) (isResolved bool) {
 	if watch.Payment.IsRanged() {
 		settler, isFinal := w.tracker.findLiveSettler(&watch.Payment.Payer, watch.Payment.GetRequestKey())
+		if !isFinal {
+			settler, isFinal = w.proven.byRequest[newPayerRequest(watch.Payment)]
+		}
 		if isFinal {
 			w.resolveBySettler(watch, settler)
 		}

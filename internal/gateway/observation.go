@@ -5,6 +5,7 @@ import (
 
 	"voltra.dev/voltra/internal/attestation"
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/payment"
 )
 
@@ -54,12 +55,17 @@ func (g *Gateway) adoptObserved(now time.Time, tracked *trackedPayment, signed *
 	tracked.becomeUnadmitted()
 }
 
-// sendSpendProof refuses an observed rival of the proof's spender, and hands the proof to its attestors.
+// sendSpendProof resolves an observed rival or duplicate of the proof's spender, and hands the proof to its attestors.
 func (g *Gateway) sendSpendProof(tracked *trackedPayment, submission *Submission) {
 	rival, proof := submission.Payment, submission.SpendProof
 	if tracked.outcome.Status == payment.StatusPending {
 		g.config.Watcher.Cancel(&tracked.watch)
-		tracked.HandleOutcome(&tracked.watch, payment.Outcome{ID: rival.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: proof.Receipt.Epoch})
+		outcome := payment.Outcome{ID: rival.ID, Status: payment.StatusRefused, Reason: payment.ReasonConflict, Epoch: proof.Receipt.Epoch}
+		if rival.IsRanged() {
+			outcome.Status, outcome.Reason = payment.StatusDuplicate, payment.ReasonNone
+			tracked.watch.Settlement = ledger.Settlement{State: ledger.RequestPaid, ID: proof.Receipt.PaymentID, Sequence: proof.Spender.Sequence, Epoch: outcome.Epoch}
+		}
+		tracked.HandleOutcome(&tracked.watch, outcome)
 	}
 	g.config.Actions.Send(proof.Encode(&rival.Payment), submission.Attestors...)
 }

@@ -141,7 +141,7 @@ func TestLateRivalIsRefusedWithoutAnArchive(t *testing.T) {
 
 // The fixture's history has forgotten every payment, as after the installation of an image.
 func TestRepeatOfAPayableRequestIsADuplicateBeyondTheRetention(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB521", "IsForgotten:true") {
+	if knownbug.ExpectFailure(t, "KB12", "IsForgotten:true") {
 		return
 	}
 	f := newFixture(t)

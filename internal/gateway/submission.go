@@ -27,7 +27,7 @@ type Submission struct {
 	IsCancelled *atomic.Bool
 	// IsObservation asks only for the attested outcome of Payment, which then needs no signature. It requires Attestors.
 	IsObservation bool
-	// SpendProof is nil, or for an observation shows what has spent the coin of Payment.
+	// SpendProof is nil, or for an observation shows what has spent the coin of Payment, or has paid its request if it is ranged.
 	SpendProof *attestation.SpendProof
 	// IsFollowUp asks for the outcome of a payment that was submitted here before. It neither admits Payment nor prolongs its tracking.
 	IsFollowUp bool
