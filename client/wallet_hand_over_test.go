@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -56,6 +57,9 @@ func newDistantRequest() payment.Request {
 }
 
 func TestDistantSaleWithASlowAccountProofIsNotCharged(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB10", "debit is 8002") {
+		return
+	}
 	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
 		wallet := f.openUsedWallet(t, routeRequests("/proof", delayRequests(2100*time.Millisecond, f.serveHonestly), f.serveHonestly))
 		f.checkAbandonedDistantSale(t, wallet, newDistantRequest())
@@ -86,4 +90,31 @@ func TestRangedSignSucceedsWithASilentGatewayOrWithoutAccountRoutes(t *testing.T
 			require.Less(t, time.Since(startTime), 5*time.Second)
 		})
 	}
+}
+
+func TestRangedSignSucceedsWithASlowAccountProof(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		wallet := f.openUsedWallet(t, routeRequests("/proof", delayRequests(2100*time.Millisecond, f.serveHonestly), f.serveHonestly))
+		request := newRangedRequest(50, 1)
+		request.LastEpoch = payment.MaxLifetimeEpochs + 1 // The file has no checkpoint, so Sign asks for one.
+		_, err := wallet.Sign(t.Context(), request)
+		require.NoError(t, err)
+	})
+}
+
+func TestFalseClaimAboutAKeptRangedSaleHidesNoPaymentOfAnotherFile(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fakeNetwork) {
+		serveFalseClaim := routeRequests("/outcomes", delayRequests(700*time.Millisecond, f.claimForgotten), f.serveHonestly)
+		wallet, request := f.openUsedWallet(t, delayRequests(50*time.Millisecond, f.serveHonestly), serveFalseClaim), newLastingRequest(350, 2)
+		setKeepSigned(wallet, true)
+		requireSign(t, wallet, newRangedRequest(50, 1), 1)
+		other := f.openWallet(t, getWalletPath(t), f.serveHonestly)
+		other.config.ConfirmUnpaid = confirmAnyRequest
+		requireSend(t, other, request, "final", 1)
+		time.Sleep(10 * time.Second)
+		if second, err := wallet.Sign(t.Context(), request); err == nil {
+			f.applyPayment(&second)
+		}
+		f.requireDebit(t, 351)
+	})
 }

@@ -65,6 +65,18 @@ has collapsed in one run of three before. So the pair neither shows nor excludes
 GODEBUG=cpu.avx512f=off voltra-lab bench --validators 130 --rate 1000 --seconds 15 --warm-up 5s --timeout 8s --faulty mixed --double-spend-percent 1 --seed 3 --checkout
 ```
 
+That command was then repeated on 32 quiet cores with AVX2 only, in two series of three alternating runs, each on another machine. A cell is the worst window's p99, or the share without an outcome.
+
+| Series | Commit | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| 1 | Before e6cd3bc3 | 100% | 2.16 s | 1.39 s |
+| 1 | e6cd3bc3 | 2.03 s | 1.98 s | 1.07 s |
+| 2 | c5a5c14, with the validators of 583932b | 100% | 3.39 s | 2.72 s |
+| 2 | 1cda8516 | 6.15 s, and one payment without an outcome | 9.8% | 1.74 s |
+
+So e6cd3bc3 stays. The ranges overlap in both series, so they show no gain, and the target of 2 s is missed. The generator's lag had a p99 of over 3 s in both complete collapses.
+The second series also ran `--validators 20 --rate 2000 --seconds 8 --warm-up 3s --checkout`, with 100,000 wallets and no faults. Its p99 fell from 372-376 ms to 323-328 ms, probably because a purchase reads no account.
+
 Not built: a limit on a lane's undecided batches, an early freeze when the lock budget runs low, and an exemption from the balance rule in a congestion. Attestation requests are unchanged.
 
 ## Replaced tests

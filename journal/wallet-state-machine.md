@@ -149,3 +149,6 @@ A purchase that relies on the file now proves the account if the read exceeds th
 **KB561. Invariant: once a gateway reports the account, a shop first gets a payment only if a certified checkpoint shows it as cancellable.** The rule required evidence against the payment, so a timeout permitted it.
 It now requires evidence for it, also for a pending payment from `Send`. **Cost:** after some idle minutes, an ordinary ranged `Sign` fails if the read succeeds and no gateway proves the account within 2 s.
 Failing after any answer, even an error, was rejected without being built, because a purchase would then need the account routes. That case stays in KB10.
+
+**A model's review of those two fixes** changed both. The requirement of a proof is reverted (it is in 801a9422): with proofs of 2.1 s, three of three valid `Sign` calls failed, so a purchase needed an account read.
+The check of a pending `Send` stays, and the case of a proof timeout is an expected failure of KB10. KB560 was still open if one gateway claimed the kept payment as `forgotten`, with a debit of 701 instead of 351. That claim does not count for a payable payment.

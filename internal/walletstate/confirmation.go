@@ -34,8 +34,12 @@ func (m *Machine) hasUncheckedSpend(isSelected func(*entry) bool) bool {
 }
 
 // isUnanswered reports whether a payment has an outcome that the gateways have neither proven nor claimed as forgotten.
+// That claim does not count for a kept payment that is still payable.
 func (m *Machine) isUnanswered(open *entry) bool {
-	return (m.isClosed(open) || m.isKeptRanged(open)) && !open.isForgotten
+	if m.isClosed(open) {
+		return !open.isForgotten
+	}
+	return m.isKeptRanged(open)
 }
 
 // isKeptRanged reports whether a payment reserves a coin and stays pending if another file spends that coin, so it explains no spend.

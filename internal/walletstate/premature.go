@@ -63,9 +63,9 @@ func (p *purchase) getLastEpoch() uint64 {
 	return p.Request.LastEpoch
 }
 
-// lacksCheckpoint reports whether Sign must fail after proveCancellable. It exempts only a call in which no gateway has reported the account.
+// lacksCheckpoint reports whether Sign must fail after proveCancellable. It needs a current proof, so no purchase depends on an account read.
 func (p *purchase) lacksCheckpoint(m *Machine) bool {
-	return p.needsCheckpoint(m) && (p.hasAccountClaim || m.account.currentProofCount > p.initialProofCount)
+	return p.needsCheckpoint(m) && m.account.currentProofCount > p.initialProofCount
 }
 
 func (p *purchase) proveCancellable(m *Machine) {

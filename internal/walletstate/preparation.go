@@ -33,7 +33,6 @@ func (p *purchase) prepare(m *Machine) (reply Reply, isPrepared bool) {
 			return Reply{IsDone: true, Failure: FailureUnfunded}, false
 		}
 		p.stage, p.isOnline = stageEarlier, !p.hasRead || read.IsConnected
-		p.hasAccountClaim = p.hasRead && read.HasClaim
 		p.startEarlierTasks(m)
 	}
 	if p.stage == stageEarlier {

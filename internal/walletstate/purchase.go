@@ -34,7 +34,6 @@ type purchase struct {
 	submitted         *entry
 	isNew, isRepeat   bool // of submitted
 	hasRead, isOnline bool
-	hasAccountClaim   bool
 	hasRepeatedStages bool
 	earlierDeadline   time.Time
 	// initialProofCount is accountQueries.currentProofCount at the start of the call.
