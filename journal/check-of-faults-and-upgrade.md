@@ -65,3 +65,16 @@ Another attempt was stopped at its start, because the script lacked a flag.
 All seven scripts for faults of a host passed. The one for the MTU had become weaker: `payment sign` cancels the previous payment, so its burst consisted of refusals. A copy with `--keep-signed` passed too.
 
 Eleven of twelve runs with restored disks, downtime and partitions passed. In the other one, two of five disks are erased, and the network waits for a vouch, as [designed](../docs/operations.md#stale-disks). 583932b does the same.
+
+## All scenarios at 1cda8516
+
+`voltra-lab promises --long --parallel 7` ran once on 32 cores, beside a few builds and unit tests. It was interrupted after 19 minutes, with 55 of its 57 scenarios checked.
+`saturation-10` had then been auditing for 86 s, and has no result.
+
+52 scenarios passed, among them `archive-small-cap` and `sustained-processors`, which had failed at fe0911c. No safety promise failed. Three scenarios failed `latency`, and their causes are not traced:
+
+| Scenario | Windows with a p99 above 2 s |
+|---|---|
+| `liars-and-disks` | One, with 3.7 s |
+| `random` | Four |
+| `spam-processors` | One, with 2.007 s |
