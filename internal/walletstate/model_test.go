@@ -478,4 +478,6 @@ func TestRareModelSeeds(t *testing.T) {
 	runModel(t, modelCase{2, false}, 800)
 	runModel(t, modelCase{1, true}, 804)
 	runModel(t, modelCase{2, false}, 2033)
+	runModel(t, modelCase{2, false}, 3256)
+	runModel(t, modelCase{2, false}, 4324)
 }
