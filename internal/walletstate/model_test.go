@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -480,4 +481,11 @@ func TestRareModelSeeds(t *testing.T) {
 	runModel(t, modelCase{2, false}, 2033)
 	runModel(t, modelCase{2, false}, 3256)
 	runModel(t, modelCase{2, false}, 4324)
+}
+
+func TestWalletOfTwoDevicesReportsNoPendingPaymentAsFinal(t *testing.T) {
+	if knownbug.ExpectFailure(t, "KB600", "the reply has status final, expected pending") {
+		return
+	}
+	runModel(t, modelCase{2, false}, 2547)
 }
