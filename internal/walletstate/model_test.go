@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/payment"
 )
 
@@ -330,6 +329,7 @@ func (m *model) runTask(device *modelDevice) {
 }
 
 func (m *model) endPaymentTask(device *modelDevice, ended PaymentTaskEnded) {
+	require.True(m.t, ended.Status == payment.StatusPending || ended.IsVerified || device.trustsGateways, "a verifying host passes on an unverified status")
 	for _, write := range m.applyEvent(device, ended).Writes {
 		if ended.Status == payment.StatusPending && write.Record.State != 0 && (!ended.IsDeclined || !write.Record.IsSuspended || write.Record.State != StatePending) {
 			status, _ := m.getStatus(write.Record.Signed.Payment)
@@ -428,7 +428,7 @@ func (m *model) acceptForgedFinal(device *modelDevice) {
 		m.startPurchase(device, StartPurchase{Request: m.newRequest(2, false), IsConfirmedUnpaid: true})
 		m.runUntilIdle(device)
 	}
-	device.trustsGateways = false
+	device.trustsGateways, device.forgesFinal = false, false // A declined purchase submits nothing, and leaves forgesFinal set.
 	m.advanceTime(device)
 }
 
@@ -483,9 +483,7 @@ func TestRareModelSeeds(t *testing.T) {
 	runModel(t, modelCase{2, false}, 4324)
 }
 
+// In this seed, the trusting wallet declines both of its purchases.
 func TestWalletOfTwoDevicesReportsNoPendingPaymentAsFinal(t *testing.T) {
-	if knownbug.ExpectFailure(t, "KB600", "the reply has status final, expected pending") {
-		return
-	}
 	runModel(t, modelCase{2, false}, 2547)
 }

@@ -1,8 +1,10 @@
 # KB600: the wallet's model gets `final` for a pending payment
 
-**Found** by a model, with `go test ./internal/walletstate -run TestModel/two_devices -model-seeds 12000` at 6d91b40a. **Open.**
+**Found** by a model, with `go test ./internal/walletstate -run TestModel/two_devices -model-seeds 12000` at 6d91b40a. **It was a defect of the test, and is fixed.**
 
-Seed 2547 of the case without faults fails with "the reply has status final, expected pending". The other seeds pass.
-The cause is not traced, so the fault can be in the wallet or in the model. It was not tried on validator processes.
+Seed 2547 failed with "the reply has status final, expected pending". Its log shows the event that caused the reply: a `PaymentTaskEnded` with the status `final` and without `IsVerified`, in a wallet that verifies.
 
-**Test.** `TestWalletOfTwoDevicesReportsNoPendingPaymentAsFinal` is expected to fail.
+The model lets a gateway forge one `final` while the wallet trusts its gateways. In this seed the wallet declined both purchases of that period, so the forgery stayed armed, and reached the next, verifying wallet.
+The real host cannot produce that event: without `TrustGateways`, `Client.Submit` returns no unverified status (`TestSubmitThroughFaultyGateways`), and `Wallet.describeRecord` reports no unverified record as paid (`TestVerifyingWalletReportsNoUnprovenRecordAsPaid`).
+
+The model now disarms the forgery together with the trust, and asserts that contract for each of its own events. No check, seed or random draw changed, and the wallet is unchanged.
