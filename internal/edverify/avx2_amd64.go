@@ -1,11 +1,14 @@
 package edverify
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 // This file completes the kernels for AVX2. Those that take little time are plain Go.
-
-//go:noescape
-func multiplyVectorsAVX2(out, a, b *fieldVector, count int)
+//
+// AVX2 multiplies in float form: each limb is a signed integer of about 50 bits, stored as the bits of a float64.
+// All results are exact, which tools/asmgen proves.
 
 //go:noescape
 func addVectorsAVX2(out, a, b *fieldVector, count int)
@@ -14,13 +17,70 @@ func addVectorsAVX2(out, a, b *fieldVector, count int)
 func subtractVectorsAVX2(out, a, b *fieldVector, count int)
 
 //go:noescape
-func squareVectorsAVX2(out, a *fieldVector, count int)
+func convertToFloatsAVX2(out, a *fieldVector, count int)
 
 //go:noescape
-func addPointVectorsAVX2(out, a, b *pointVector, doubleD *fieldVector)
+func convertToIntegersAVX2(out, a *fieldVector, count int)
 
 //go:noescape
-func doublePointVectorAVX2(p *pointVector, count int)
+func multiplyFloatsAVX2(out, a, b *fieldVector, count int)
+
+//go:noescape
+func squareFloatsAVX2(out, a *fieldVector, count int)
+
+//go:noescape
+func addFloatPointsAVX2(out, a, b *pointVector, doubleD *fieldVector)
+
+//go:noescape
+func doubleFloatPointsAVX2(p *pointVector, count int)
+
+// doubleFloatCoordinatesAVX2 multiplies one point by 2^count. The first 4 lanes hold the fields of a pointVector.
+//
+//go:noescape
+func doubleFloatCoordinatesAVX2(coordinates *fieldVector, count int)
+
+var getFloatDoubleD = sync.OnceValue(func() *fieldVector {
+	converted := new(fieldVector)
+	convertToFloatsAVX2(converted, &curveDoubleD, 1)
+	return converted
+})
+
+func multiplyVectorsAVX2(out, a, b *fieldVector, count int) {
+	var left, right fieldVector
+	for index := range count {
+		convertToFloatsAVX2(&left, &unsafe.Slice(a, count)[index], 1)
+		convertToFloatsAVX2(&right, &unsafe.Slice(b, count)[index], 1)
+		multiplyFloatsAVX2(&left, &left, &right, 1)
+		convertToIntegersAVX2(&unsafe.Slice(out, count)[index], &left, 1)
+	}
+}
+
+func addPointVectorsAVX2(out, a, b *pointVector) {
+	var right pointVector
+	convertToFloatsAVX2(&right.sum, &b.sum, coordinateCount)
+	convertToFloatsAVX2(&out.sum, &a.sum, coordinateCount)
+	addFloatPointsAVX2(out, out, &right, getFloatDoubleD())
+	convertToIntegersAVX2(&out.sum, &out.sum, coordinateCount)
+}
+
+func doublePointVectorAVX2(p *pointVector, count int) {
+	convertToFloatsAVX2(&p.sum, &p.sum, coordinateCount)
+	doubleFloatPointsAVX2(p, count)
+	convertToIntegersAVX2(&p.sum, &p.sum, coordinateCount)
+}
+
+func doubleFirstPointAVX2(p *pointVector, count int) {
+	var coordinates fieldVector
+	for limb := range coordinates {
+		coordinates[limb] = [laneCount]uint64{p.sum[limb][0], p.difference[limb][0], p.z[limb][0]}
+	}
+	convertToFloatsAVX2(&coordinates, &coordinates, 1)
+	doubleFloatCoordinatesAVX2(&coordinates, count)
+	convertToIntegersAVX2(&coordinates, &coordinates, 1)
+	for limb, lanes := range &coordinates {
+		p.sum[limb][0], p.difference[limb][0], p.z[limb][0], p.t[limb][0] = lanes[0], lanes[1], lanes[2], lanes[3]
+	}
+}
 
 // addTermAVX2 adds the lane of an affineVector that starts at term to the 4 points that are offsets bytes after buckets.
 // It subtracts instead where the digit is negative.

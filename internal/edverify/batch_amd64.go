@@ -13,7 +13,8 @@ type workspace struct {
 	chunkMultiplier
 	equationSum pointVector // lane 0 is the sum of the parts so far
 	// points holds the keys of 8 items, then their commitments, and so on.
-	points [2 * maxBatchLength / laneCount]affineVector
+	points    [2 * maxBatchLength / laneCount]affineVector
+	basePoint affineVector
 	// The scalars are biased as multiscalar_amd64.go describes.
 	keyScalars, commitmentScalars [maxBatchLength]scalar
 	baseScalar                    scalar
@@ -23,7 +24,7 @@ var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
 
 // Up to these item counts another verifier is faster than verifyBatch; see journal/cpu.md and journal/payment-pipeline.md.
 const (
-	maxPortableLengthAVX2 = 19
+	maxPortableLengthAVX2 = 4
 	maxDirectLength       = 4
 )
 
@@ -90,9 +91,12 @@ func (w *workspace) multiplyPart(items []Item, coefficients []scalar, longCount 
 		return false
 	}
 	w.baseScalar, _ = subtractScalars(&bias, response)
+	w.basePoint = *getBasePoint()
+	convertToNative(&w.basePoint.sum, affineCoordinateCount)
+	convertToNative(&w.points[0].sum, affineCoordinateCount*2*((len(items)+laneCount-1)/laneCount))
 	commitmentCounts := [2]int{len(items), longCount}
 	w.multiplyTerms(halves, func(half int, window *window) {
-		accumulateTerms(&w.rows[0], getBasePoint(), &w.baseScalar[2*half], 1, window)
+		accumulateTerms(&w.rows[0], &w.basePoint, &w.baseScalar[2*half], 1, window)
 		for first := 0; first < len(items); first += laneCount {
 			vector := 2 * first / laneCount
 			accumulateTerms(&w.rows[0], &w.points[vector], &w.keyScalars[first][2*half], min(laneCount, len(items)-first), window)

@@ -16,11 +16,8 @@ const (
 type baseTable [scalarByteCount][256]packedPoint
 
 var getBaseTable = sync.OnceValue(func() *baseTable {
-	// The base point is the content of a bucket after one term with the digit 1.
 	b, table := new(bucketSet), new(baseTable)
-	b.clearRows(1)
-	accumulateTerms(&b.rows[0], getBasePoint(), &(&scalar{0x0001000100010001, 0x0001000100010001})[0], 1, &window{mask: 1})
-	b.sumRows(1)
+	b.sum.setAffine(getBasePoint())
 	for position := range table {
 		table[position][0] = packedIdentity
 		b.sum.packLane(0, &table[position][1])

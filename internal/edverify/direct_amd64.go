@@ -49,7 +49,7 @@ func (t *multipleTable) computeMultiples(expanded *pointVector) {
 		if multiple == 1 {
 			*positive = *expanded
 		} else {
-			addPointVectors(positive, &t[digitBias+multiple-1], expanded, &curveDoubleD)
+			addPointVectors(positive, &t[digitBias+multiple-1], expanded)
 		}
 		negative.sum, negative.difference, negative.z = positive.difference, positive.sum, positive.z
 		subtractVectors(&negative.t, &fieldZero, &positive.t, 1)

@@ -3,6 +3,7 @@ package edverify
 import (
 	"encoding/binary"
 	"math/big"
+	"unsafe"
 )
 
 const (
@@ -75,30 +76,34 @@ func (v *fieldVector) copyLanes(source *fieldVector, mask *laneMask) {
 }
 
 // exponentiator holds the temporaries of raiseToP58.
-type exponentiator struct{ first, second, third fieldBlock }
+type exponentiator struct{ base, first, second, third fieldBlock }
 
 // raiseToP58 sets count vectors of out to base^((p-5)/8) = base^(2^252-3), with 251 squarings and
 // 11 multiplications. out must differ from base.
 func (e *exponentiator) raiseToP58(out, base *fieldVector, count int) {
 	// step sets result to value^(2^squaringCount) * factor, with out as its temporary.
 	step := func(result, value *fieldVector, squaringCount int, factor *fieldVector) {
-		squareVectors(out, value, count)
+		squareNative(out, value, count)
 		for range squaringCount - 1 {
-			squareVectors(out, out, count)
+			squareNative(out, out, count)
 		}
-		multiplyVectors(result, out, factor, count)
+		multiplyNative(result, out, factor, count)
 	}
+	copy(e.base[:], unsafe.Slice(base, count))
+	base = &e.base[0]
+	convertToNative(base, count)
 	a, b, c := &e.first[0], &e.second[0], &e.third[0]
-	squareVectors(a, base, count)   // 2
-	step(b, a, 2, base)             // 9
-	multiplyVectors(a, a, b, count) // 11
-	step(a, a, 1, b)                // 2^5-1
-	step(a, a, 5, a)                // 2^10-1
-	step(b, a, 10, a)               // 2^20-1
-	step(b, b, 20, b)               // 2^40-1
-	step(b, b, 10, a)               // 2^50-1
-	step(c, b, 50, b)               // 2^100-1
-	step(c, c, 100, c)              // 2^200-1
-	step(c, c, 50, b)               // 2^250-1
-	step(out, c, 2, base)           // 2^252-3
+	squareNative(a, base, count)   // 2
+	step(b, a, 2, base)            // 9
+	multiplyNative(a, a, b, count) // 11
+	step(a, a, 1, b)               // 2^5-1
+	step(a, a, 5, a)               // 2^10-1
+	step(b, a, 10, a)              // 2^20-1
+	step(b, b, 20, b)              // 2^40-1
+	step(b, b, 10, a)              // 2^50-1
+	step(c, b, 50, b)              // 2^100-1
+	step(c, c, 100, c)             // 2^200-1
+	step(c, c, 50, b)              // 2^250-1
+	step(out, c, 2, base)          // 2^252-3
+	convertFromNative(out, count)
 }

@@ -7,7 +7,7 @@ import "golang.org/x/sys/cpu"
 // the same as an input. Every count must be at least 1.
 
 var (
-	hasVectorSupport = cpu.X86.HasAVX2
+	hasVectorSupport = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 	hasIFMA          = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
 )
 
@@ -39,7 +39,7 @@ func squareVectors(out, a *fieldVector, count int) {
 	if hasIFMA {
 		squareVectorsIFMA(out, a, count)
 	} else {
-		squareVectorsAVX2(out, a, count)
+		multiplyVectorsAVX2(out, a, a, count)
 	}
 }
 
@@ -52,11 +52,11 @@ func canonicalizeVectors(out, a *fieldVector, count int) {
 	}
 }
 
-func addPointVectors(out, a, b *pointVector, doubleD *fieldVector) {
+func addPointVectors(out, a, b *pointVector) {
 	if hasIFMA {
-		addPointVectorsIFMA(out, a, b, doubleD)
+		addPointVectorsIFMA(out, a, b, &curveDoubleD)
 	} else {
-		addPointVectorsAVX2(out, a, b, doubleD)
+		addPointVectorsAVX2(out, a, b)
 	}
 }
 
@@ -74,7 +74,7 @@ func doubleFirstPoint(p *pointVector, count int) {
 	if hasIFMA {
 		doubleFirstPointIFMA(p, count)
 	} else {
-		doublePointVectorAVX2(p, count)
+		doubleFirstPointAVX2(p, count)
 	}
 }
 
@@ -89,6 +89,7 @@ func gatherPoints(out *pointVector, points *packedPoint, offsets *[laneCount]uin
 
 // accumulateTerms adds each of the first count lanes of points, at most 8, to 8 buckets. The digits of term i are in
 // the 16 bytes that start 32*i bytes after digits. The digit d of lane j selects buckets[|d|][j].
+// The points and the buckets are in native form.
 func accumulateTerms(buckets *bucketRow, points *affineVector, digits *uint64, count int, window *window) {
 	if hasIFMA {
 		accumulateTermsIFMA(buckets, points, digits, count, window)

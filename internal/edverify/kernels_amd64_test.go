@@ -120,13 +120,16 @@ func TestPointKernelsHoldAtTheLimbBounds(t *testing.T) {
 
 		// The digits are -1 in the even lanes and +1 in the odd ones.
 		var rows [2]bucketRow
-		var accumulated pointVector
+		accumulated, terms := first, affineVector{second.sum, second.difference, second.t}
+		convertToNative(&accumulated.sum, coordinateCount)
+		convertToNative(&terms.sum, affineCoordinateCount)
 		for lane := range laneCount {
-			first.packLane(lane, &rows[1][lane])
+			accumulated.packLane(lane, &rows[1][lane])
 		}
 		digits := scalar{0x0002000000020000, 0x0002000000020000}
-		accumulateTerms(&rows[0], &affineVector{second.sum, second.difference, second.t}, &digits[0], 1, &window{mask: 3, bias: 1})
+		accumulateTerms(&rows[0], &terms, &digits[0], 1, &window{mask: 3, bias: 1})
 		gatherPoints(&accumulated, &rows[1][0], &rowOffsets)
+		convertFromNative(&accumulated.sum, coordinateCount)
 
 		for lane := range laneCount {
 			p, q, term := readPoint(&first, lane), readPoint(&second, lane), readPoint(&second, 0)

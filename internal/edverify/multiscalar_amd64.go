@@ -64,7 +64,7 @@ var rowOffsets = func() (offsets [laneCount]uint64) {
 
 // bucketSet is the working memory of one multiscalar multiplication.
 type bucketSet struct {
-	// Row 0 absorbs the digit 0 and is never read back.
+	// The rows are in native form. Row 0 absorbs the digit 0 and is never read back.
 	rows                                 [1<<(maxWindowWidth-1) + 1]bucketRow
 	row, runningSum, sum, halfSum, total pointVector
 }
@@ -100,7 +100,7 @@ func (b *bucketSet) multiplyTerms(halves [2]*partition, accumulate func(half int
 
 func (b *bucketSet) clearRows(lastRow int) {
 	for lane := range laneCount {
-		b.rows[0][lane] = packedIdentity
+		b.rows[0][lane] = getNativeIdentity()
 	}
 	for row := 1; row <= lastRow; row++ {
 		b.rows[row] = b.rows[0]
@@ -113,7 +113,8 @@ func (b *bucketSet) sumRows(lastRow int) {
 	b.sum = b.runningSum
 	for row := lastRow - 1; row > 0; row-- {
 		gatherPoints(&b.row, &b.rows[row][0], &rowOffsets)
-		b.runningSum.addPoints(&b.row)
-		b.sum.addPoints(&b.runningSum)
+		b.runningSum.addNativePoints(&b.row)
+		b.sum.addNativePoints(&b.runningSum)
 	}
+	convertFromNative(&b.sum.sum, coordinateCount)
 }

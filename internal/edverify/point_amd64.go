@@ -9,9 +9,12 @@ type pointVector struct{ sum, difference, z, t fieldVector }
 type affineVector struct{ sum, difference, scaledT fieldVector }
 
 // packedPoint is one lane of a pointVector, contiguous in memory.
-type packedPoint [4][limbCount]uint64
+type packedPoint [coordinateCount][limbCount]uint64
 
-const packedPointSize = 4 * limbCount * 8
+const (
+	coordinateCount, affineCoordinateCount = 4, 3
+	packedPointSize                        = coordinateCount * limbCount * 8
+)
 
 var (
 	packedIdentity  = packedPoint{{1}, {1}, {1}, {}}
@@ -40,7 +43,7 @@ func hasSmallOrder(encoded *[32]byte) bool {
 	return false
 }
 
-func (p *pointVector) addPoints(other *pointVector) { addPointVectors(p, p, other, &curveDoubleD) }
+func (p *pointVector) addPoints(other *pointVector) { addPointVectors(p, p, other) }
 
 func (p *pointVector) packLane(lane int, packed *packedPoint) {
 	for limb := range limbCount {
