@@ -12,6 +12,7 @@ import (
 // Meter counts the work of one validator's process. Only one goroutine at a time may use it and its wrappers.
 type Meter struct {
 	costs *Costs
+	usage *Usage
 	// quorumScale multiplies the work that grows with the validator count: proposals, and the signatures in checkpoint jobs.
 	quorumScale float64
 	regression  *Regression // nil unless the run measures costs
@@ -32,9 +33,9 @@ type task struct {
 	realTime time.Duration
 }
 
-// NewMeter returns the Meter of a replica that starts at checkpoint number. regression can be nil.
-func NewMeter(costs *Costs, quorumScale float64, regression *Regression, number uint64) *Meter {
-	return &Meter{costs: costs, quorumScale: quorumScale, regression: regression, closingEpoch: number + 1}
+// NewMeter returns the Meter of a replica that starts at checkpoint number. It adds all work to usage. regression can be nil.
+func NewMeter(costs *Costs, usage *Usage, quorumScale float64, regression *Regression, number uint64) *Meter {
+	return &Meter{costs: costs, usage: usage, quorumScale: quorumScale, regression: regression, closingEpoch: number + 1}
 }
 
 // CountWork adds count units to the running task. A nil Meter ignores the call.
@@ -65,10 +66,10 @@ func (m *Meter) runSeparately(run func()) (separate task) {
 	return separate
 }
 
-func (m *Meter) computeTime(counted *work) (total time.Duration) {
+func (m *Meter) chargeWork(counted *work) (total time.Duration) {
 	for unit, count := range counted {
 		if count != 0 {
-			total += m.costs.ComputeTime(Unit(unit), count)
+			total += m.usage.ChargeWork(m.costs, Unit(unit), count)
 		}
 	}
 	return total
@@ -80,12 +81,12 @@ func (m *Meter) RunJob(job protocol.Job) (protocol.Completion, time.Duration) {
 	m.isInJob, m.isCheckpointJob = true, job.Class == protocol.JobAgreement || job.Class == protocol.JobCheckpoint
 	ended := m.runSeparately(func() { complete = job.Run() })
 	if m.isInJob, m.isCheckpointJob = false, false; complete == nil {
-		return nil, m.computeTime(&ended.work)
+		return nil, m.chargeWork(&ended.work)
 	}
 	ended.work[unitJob]++
 	ended.work[unitVerificationGroup] += min(ended.work[unitBatchPayment], 1) // A job verifies its batches as one group.
 	m.regression.addSample(&ended)
-	return func(now time.Time) { m.runTimed(func() { complete(now) }) }, m.computeTime(&ended.work)
+	return func(now time.Time) { m.runTimed(func() { complete(now) }) }, m.chargeWork(&ended.work)
 }
 
 // EndIteration returns the processor time of the event loop since its last call, whose result is output.
@@ -115,7 +116,7 @@ func (m *Meter) EndIteration(output *replica.Output) time.Duration {
 			m.round = task{}
 		}
 	}
-	total := m.computeTime(counted)
+	total := m.chargeWork(counted)
 	m.current = task{}
 	return total
 }

@@ -71,7 +71,7 @@ func TestEveryValidatorPaysForSharedComputationAtModelledSize(t *testing.T) {
 	require.NoError(t, err)
 	shared, computationCount := mapCache{}, 0
 	for range 2 {
-		meter := NewMeter(costs, 8, nil, 0)
+		meter := NewMeter(costs, new(Usage), 8, nil, 0)
 		keyring, cache := meter.WrapKeyring(acceptingKeyring{}), meter.WrapCache(shared)
 		_, jobTime := meter.RunJob(protocol.Job{Class: protocol.JobCheckpoint, Run: func() protocol.Completion {
 			require.True(t, protocol.Memoize(cache, "quorum", func() protocol.Hash { return protocol.Hash{} }, func() bool {

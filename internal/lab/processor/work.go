@@ -128,3 +128,19 @@ func (c *Costs) MarshalJSON() ([]byte, error) {
 func (c *Costs) ComputeTime(unit Unit, count int) time.Duration {
 	return time.Duration(c[unit] * float64(count))
 }
+
+// Usage counts the units of one validator.
+type Usage struct{ counts work }
+
+// ChargeWork adds count units, and returns their time.
+func (u *Usage) ChargeWork(costs *Costs, unit Unit, count int) time.Duration {
+	u.counts[unit] += count
+	return costs.ComputeTime(unit, count)
+}
+
+// AddSeconds adds factor times the seconds of each unit to secondsByName.
+func (u *Usage) AddSeconds(secondsByName map[string]float64, costs *Costs, factor float64) {
+	for unit, count := range u.counts {
+		secondsByName[unitNames[unit]] += factor * costs.ComputeTime(Unit(unit), count).Seconds()
+	}
+}

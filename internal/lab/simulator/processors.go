@@ -1,7 +1,9 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -95,7 +97,7 @@ func (v *validator) createThreads() {
 // addWork charges a thread for which nothing waits, if the run has processor costs.
 func (v *validator) addWork(thread int, unit processor.Unit, count int) {
 	if costs := v.shard.costs; costs != nil && v.process != nil && count > 0 {
-		v.threads[thread].AddWork(costs.ComputeTime(unit, count))
+		v.threads[thread].AddWork(v.usage.ChargeWork(costs, unit, count))
 	}
 }
 
@@ -144,13 +146,16 @@ type ProcessorSummary struct {
 	Cores         float64            `json:"cpu_cores_per_validator"`
 	MaxCores      float64            `json:"max_cpu_cores"`
 	CoresByThread map[string]float64 `json:"cpu_cores_by_thread"`
-	Delays        monitor.Delays     `json:"process_delay_ms"`
+	// CoresByUnit is the demand, which exceeds the use on a saturated machine.
+	CoresByUnit map[string]float64 `json:"cpu_cores_by_unit"`
+	Delays      monitor.Delays     `json:"process_delay_ms"`
 	// Measurement covers the whole run, and is set with ProcessorModel.MeasuresCosts.
 	Measurement *processor.Measurement `json:"measurement,omitempty"`
 }
 
 func (s *simulation) resetProcessorUse() {
 	for _, next := range s.validators {
+		next.usage = processor.Usage{}
 		for index := range next.threads {
 			next.threads[index].UsedTime = 0
 		}
@@ -162,12 +167,13 @@ func (s *simulation) summarizeProcessors() *ProcessorSummary {
 	if s.costs == nil {
 		return nil
 	}
-	summary := &ProcessorSummary{Costs: s.config.Processor.Costs, CoresByThread: map[string]float64{}, Delays: monitor.Delays{}}
+	summary := &ProcessorSummary{Costs: s.config.Processor.Costs, CoresByThread: map[string]float64{}, CoresByUnit: map[string]float64{}, Delays: monitor.Delays{}}
 	honestCount := float64(len(s.validators) - len(s.plan.FaultyValidators))
 	for _, next := range s.validators {
 		if s.isFaulty[next.index] {
 			continue
 		}
+		next.usage.AddSeconds(summary.CoresByUnit, s.costs, next.machine.slowdown/s.plan.Duration.Seconds()/honestCount)
 		var validatorCores float64
 		for index := range next.threads {
 			cores := next.threads[index].UsedTime.Seconds() / s.plan.Duration.Seconds()
@@ -197,8 +203,22 @@ func (p *ProcessorSummary) formatText() string {
 		threads = append(threads, fmt.Sprintf("%s %.3f", name, p.CoresByThread[name]))
 	}
 	text := p.Delays.FormatText() + fmt.Sprintf("validator   %.3f cores (max %.3f) with the costs of %s: %s\n", p.Cores, p.MaxCores, p.Costs, strings.Join(threads, ", "))
+	text += "units       " + p.formatUnits() + "\n"
 	if measured := p.Measurement; measured != nil {
 		text += fmt.Sprintf("costs       the replicas' own code took %.1f s; the used costs give %.1f s, and the fitted ones %.1f s\n", measured.RealSeconds, measured.ModelledSeconds, measured.FittedSeconds)
 	}
 	return text
+}
+
+// formatUnits lists the units that take at least 1% of the cores, the largest first.
+func (p *ProcessorSummary) formatUnits() string {
+	names := slices.Sorted(maps.Keys(p.CoresByUnit))
+	slices.SortStableFunc(names, func(first, second string) int { return cmp.Compare(p.CoresByUnit[second], p.CoresByUnit[first]) })
+	var units []string
+	for _, name := range names {
+		if cores := p.CoresByUnit[name]; cores >= p.Cores/100 {
+			units = append(units, fmt.Sprintf("%s %.3f", name, cores))
+		}
+	}
+	return strings.Join(units, ", ")
 }

@@ -30,6 +30,7 @@ type validator struct {
 	random  *rand.Rand
 	machine *sharedMachine // nil unless validators share machines
 	threads [threadCount]processor.Thread
+	usage   processor.Usage
 	// recorders has one element for each process, unless the validator does not record epochs.
 	recorders []*epochs.Recorder
 	// isByzantine exempts the validator from the safety checks.
@@ -111,7 +112,7 @@ func (v *validator) startProcess() error {
 		binary.LittleEndian.PutUint64(config.Seed[offset:], v.random.Uint64())
 	}
 	if s.costs != nil {
-		started.meter = processor.NewMeter(s.costs, s.membership.GetConfiguration(0).CountRepresentedGateways(), v.getRegression(), version.state.GetHeader().Number)
+		started.meter = processor.NewMeter(s.costs, &v.usage, s.membership.GetConfiguration(0).CountRepresentedGateways(), v.getRegression(), version.state.GetHeader().Number)
 		config.Keyring, config.Cache = started.meter.WrapKeyring(config.Keyring), started.meter.WrapCache(s.cache)
 		started.ledger.meter, started.ledger.cache = started.meter, config.Cache
 	}
