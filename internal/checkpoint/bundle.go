@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"voltra.dev/voltra/internal/agreement"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/membership"
@@ -96,12 +97,20 @@ func Execute(members *membership.Configuration, state ledger.Ledger, bundle *Bun
 	prepared := protocol.Memoize(cache, "checkpoint/input", func() protocol.Hash { return proposal.Hash }, func() result {
 		batches, err := DecodeBatches(members, state, bundle.Batches, decoded)
 		timeMillis, floorMillis := computeTimes(previous, proposal)
+		governed := state.GetGovernance().ApplyCheckpoint(governance.Checkpoint{
+			Number: proposal.Epoch, PreviousPaymentCount: int(previous.PaymentCount), Operations: proposal.Operations,
+		})
+		schedule := computeSchedule(members, previous, proposal)
+		if proposal.Epoch == previous.BoundaryNumber {
+			schedule = translateSchedule(schedule, members, governed.Current, proposal.Reporters)
+		}
 		return result{ledger.Input{
 			Key:             proposal.Hash,
 			TimeMillis:      timeMillis,
 			TimeFloorMillis: floorMillis,
 			UpgradesHeader:  proposal.UpgradesHeader,
-			Schedule:        computeSchedule(members, previous, proposal),
+			Schedule:        schedule,
+			Governance:      governed,
 			Eligible:        proposal.ListPayments(batches),
 		}, err}
 	})

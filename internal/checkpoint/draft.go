@@ -51,6 +51,8 @@ type Draft struct {
 	// RequiresLocks excludes the entries on which no report has a lock, whatever their votes (R8).
 	RequiresLocks bool
 	provisional   map[int]entryBitmap // by index in Headers (R15)
+	// Operations holds encoded governance operations, valid or not. Only a proposal with UpgradesHeader has any.
+	Operations [][]byte
 }
 
 // AggregateSignatures sets Response. Reports must have their whole signatures.
@@ -82,7 +84,7 @@ var (
 // Its envelope fits one broadcast, because every later leader must publish a locked proposal again.
 func getMaxProposalSize(members *membership.Configuration) int {
 	perValidator := getMaxReportSize(members) + members.LaneCount*(3+members.MaxEpochBatches*maxHeaderSize)
-	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(members), 1024+getMaxForkProofCount(members)*maxForkProofSize+getMaxBatchSize(members)+getMaxProvisionalSize(members)+len(members.Validators)*perValidator)
+	return min(broadcast.MaxPayloadBytes-getMaxEnvelopeOverhead(members), 1024+maxOperationsSize+getMaxForkProofCount(members)*maxForkProofSize+getMaxBatchSize(members)+getMaxProvisionalSize(members)+len(members.Validators)*perValidator)
 }
 
 // getMaxEnvelopeOverhead returns the most bytes that an Envelope adds to its proposal.
@@ -145,7 +147,7 @@ func (d *Draft) encodeTable() []byte {
 		table = wire.AppendBytes(append(table, 0), sections[index].encoded)
 		nextIndex++
 	}
-	return d.appendProvisional(table)
+	return AppendOperations(d.appendProvisional(table), d.Operations)
 }
 
 func (d *Draft) encodeWithTable(table []byte) []byte {
@@ -205,6 +207,9 @@ func DecodeDraft(members *membership.Configuration, encoded []byte) (*Draft, err
 	draft.BalancesLanes, draft.RequiresLocks, draft.ClosesLanes = flags&balancingFlag != 0, flags&lockFlag != 0, flags&closingFlag != 0
 	if flags&provisionalFlag != 0 {
 		draft.provisional = readProvisional(members, &tableReader, draft.Headers)
+	}
+	if draft.UpgradesHeader {
+		draft.Operations = ReadOperations(&tableReader)
 	}
 	if flags&aggregatedFlag != 0 {
 		draft.Response = agreement.ReadResponse(&reader)

@@ -30,6 +30,7 @@ type Proposal struct {
 	InvalidBatch            *lane.Sealed
 	BalancesLanes           bool
 	ClosesLanes             bool
+	Operations              [][]byte
 	Tally
 }
 
@@ -112,7 +113,7 @@ func recountDraft(members *membership.Configuration, draft *Draft) (*Proposal, e
 	}
 	proposal := &Proposal{
 		Epoch: draft.Epoch, PreviousRoot: draft.PreviousRoot, ForkProofs: draft.ForkProofs, InvalidBatch: draft.InvalidBatch,
-		BalancesLanes: draft.BalancesLanes, ClosesLanes: draft.ClosesLanes, UpgradesHeader: draft.UpgradesHeader, Tally: tally,
+		BalancesLanes: draft.BalancesLanes, ClosesLanes: draft.ClosesLanes, UpgradesHeader: draft.UpgradesHeader, Operations: draft.Operations, Tally: tally,
 	}
 	var clocks, steadyClocks []uint64
 	for _, report := range draft.Reports {

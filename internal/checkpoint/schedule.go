@@ -97,7 +97,7 @@ func computeSchedule(members *membership.Configuration, previous *ledger.Header,
 		}
 	}
 	for laneIndex, batcher := range current {
-		isInactive := proposal.Epoch > 1 && previous.Schedule.Batchers[0][laneIndex] == batcher && !proposal.IsLaneActive[laneIndex]
+		isInactive := proposal.Epoch > max(1, members.FirstEpoch) && previous.Schedule.Batchers[0][laneIndex] == batcher && !proposal.IsLaneActive[laneIndex]
 		if !isBanned(batcher) && (isInactive || isTermStart(members, laneIndex, proposal.Epoch+2)) {
 			// The outgoing batcher is the last candidate, which matters in a small network.
 			next[laneIndex], candidates = chooseCandidate(append(candidates, batcher), proposal.Reporters)

@@ -119,7 +119,7 @@ func (s *selector) selectReports() (*Draft, []missingChain) {
 	costLimit := (2*costs[order[(len(order)-1)/2]] + slackBytes/max(s.members.Parameters.FaultyCount, 1)) << min(s.doublingCount, 24)
 
 	builder := draftBuilder{draft: Draft{Epoch: s.epoch, UpgradesHeader: true}, isIncluded: map[protocol.Hash]bool{}}
-	sizeLimit := getMaxProposalSize(s.members) - 1024 - getMaxForkProofCount(s.members)*maxForkProofSize - getMaxProvisionalSize(s.members)
+	sizeLimit := getMaxProposalSize(s.members) - 1024 - maxOperationsSize - getMaxForkProofCount(s.members)*maxForkProofSize - getMaxProvisionalSize(s.members)
 	var missingChains []missingChain
 	hasSpace := true
 	chains := make([][]ChainHeader, s.members.LaneCount)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -11,7 +12,7 @@ const (
 	MaxChunkSize = AccountsPerChunk * 2 * binary.MaxVarintLen64
 )
 
-// imageLayout numbers the chunks of an image: first the accounts, then the created keys, then the settled set.
+// imageLayout numbers the chunks of an image: first the accounts, then the created keys, the settled set and the governance state.
 type imageLayout struct {
 	header        *Header
 	openingCount  uint32
@@ -22,7 +23,9 @@ type imageLayout struct {
 func (l imageLayout) GetHeader() *Header { return l.header }
 
 // CountChunks returns the number of chunks.
-func (l imageLayout) CountChunks() int { return l.CountTreeChunks() + len(l.settledChunks) }
+func (l imageLayout) CountChunks() int {
+	return l.CountTreeChunks() + len(l.settledChunks) + int(l.header.GovernanceChunkCount)
+}
 
 // findSettledChunk returns nil for a chunk of accounts or keys.
 func (l imageLayout) findSettledChunk(index int) *settledChunk {
@@ -55,6 +58,7 @@ type Image struct {
 	imageLayout
 	state    *State
 	settled  *settledSet
+	governed *governanceSnapshot
 	manifest []byte
 	pages    []page // scratch space for one chunk
 	// undoLog holds the values that each later Commit replaced. state.mutex guards it.
@@ -65,7 +69,7 @@ type Image struct {
 // of Prepare and the end of Commit.
 func (s *State) BeginImage() *Image {
 	layout := imageLayout{s.GetHeader(), s.opening.CountAccounts(), s.settled.listChunks()}
-	image := &Image{imageLayout: layout, state: s, settled: s.settled, manifest: s.EncodeManifest()}
+	image := &Image{imageLayout: layout, state: s, settled: s.settled, governed: s.governance.Load(), manifest: s.EncodeManifest()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.images = append(s.images, image)
@@ -79,6 +83,9 @@ func (i *Image) GetManifest() []byte { return i.manifest }
 func (i *Image) EncodeChunk(index int) []byte {
 	if i.state == nil {
 		panic("ledger: EncodeChunk called after Release")
+	}
+	if position := i.findGovernanceChunk(index); position >= 0 {
+		return bytes.Clone(i.governed.chunks[position])
 	}
 	if chunk := i.findSettledChunk(index); chunk != nil {
 		return i.settled.encodeChunk(chunk)

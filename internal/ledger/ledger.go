@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"voltra.dev/voltra/internal/accounting"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
@@ -25,6 +26,8 @@ type Input struct {
 	// UpgradesHeader selects version 2 for this header and all later ones. So does the first settled request.
 	UpgradesHeader bool
 	Schedule       Schedule
+	// Governance is the next governance state. Nil keeps the present one.
+	Governance *governance.State
 	// Eligible holds the payments of the eligible entries in any order, with duplicates and rivals.
 	// Each PayerIndex and PayeeIndex is lane.NoIndex or the index of that key.
 	Eligible []*lane.Payment
@@ -39,8 +42,9 @@ type Transition struct {
 
 // Ledger is the account state as a replica uses it.
 type Ledger interface {
-	// GetHeader, GetKey and FindIndex are lock-free and safe from any goroutine.
+	// GetHeader, GetGovernance, GetKey and FindIndex are lock-free and safe from any goroutine.
 	GetHeader() *Header
+	GetGovernance() *governance.State
 	GetKey(index uint32) payment.Address
 	FindIndex(key *payment.Address) (uint32, bool)
 	// GetAccount runs on the goroutine that calls Commit, also during Prepare.

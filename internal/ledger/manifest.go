@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,8 @@ type Manifest struct {
 	imageLayout
 	opening     *GenesisAccounts
 	chunkHashes []protocol.Hash
+
+	governanceHashes []byte
 }
 
 // EncodeManifest returns the manifest of the last committed snapshot, about 32 bytes for each AccountsPerChunk
@@ -24,6 +27,7 @@ func (s *State) EncodeManifest() []byte {
 		panic("ledger: a manifest was requested between Prepare and Commit")
 	}
 	manifest := wire.AppendBytes([]byte{imageVersion}, s.GetHeader().Encode())
+	manifest = append(manifest, s.governance.Load().chunkHashes...)
 	return append(s.created.tree.appendChunkHashes(s.accounts.appendChunkHashes(manifest)), s.settled.encodeChunkTable()...)
 }
 
@@ -39,6 +43,9 @@ func DecodeManifest(g *genesis.Genesis, opening *GenesisAccounts, encoded []byte
 		return nil, fmt.Errorf("image header: %w", err)
 	}
 	m := &Manifest{imageLayout: imageLayout{header: header, openingCount: opening.CountAccounts()}, opening: opening}
+	if err := m.readGovernanceHashes(&reader); err != nil {
+		return nil, err
+	}
 	switch {
 	case header.NetworkID != g.NetworkID:
 		return nil, fmt.Errorf("image has network ID %x, expected %x", header.NetworkID[:], g.NetworkID[:])
@@ -66,6 +73,12 @@ func (m *Manifest) getKeyHashes() []protocol.Hash { return m.chunkHashes[m.count
 func (m *Manifest) VerifyChunk(index int, encoded []byte) error {
 	if err := m.checkChunkIndex(index); err != nil {
 		return err
+	}
+	if position := m.findGovernanceChunk(index); position >= 0 {
+		if sha256.Sum256(encoded) != protocol.Hash(m.governanceHashes[sha256.Size*position:]) {
+			return newChunkMismatchError(index)
+		}
+		return nil
 	}
 	if chunk := m.findSettledChunk(index); chunk != nil {
 		if !chunk.matchesContent(encoded) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"sync"
@@ -15,6 +16,8 @@ type Restorer struct {
 	chunks        []chunkProgress
 	// getState allocates on first use, by when the caller has authenticated the account count.
 	getState func() *State
+
+	governanceChunks [][]byte
 }
 
 type chunkProgress struct {
@@ -32,6 +35,7 @@ func NewRestorer(g *genesis.Genesis, opening *GenesisAccounts, manifest []byte) 
 	}
 	return &Restorer{
 		Manifest: decoded, genesisSupply: g.Accounts.TotalSupply, chunks: make([]chunkProgress, decoded.CountChunks()),
+		governanceChunks: make([][]byte, decoded.header.GovernanceChunkCount),
 		getState: sync.OnceValue(func() *State {
 			s := newEmptyState(g, opening, decoded.header.AccountCount)
 			s.settled = allocateSettledSet(decoded.header.Number, decoded.settledChunks)
@@ -54,7 +58,9 @@ func (r *Restorer) AddChunk(index int, encoded []byte) (err error) {
 	}
 	s := r.getState()
 	defer runtime.KeepAlive(s)
-	if chunk := r.findSettledChunk(index); chunk != nil {
+	if position := r.findGovernanceChunk(index); position >= 0 {
+		r.governanceChunks[position], err = bytes.Clone(encoded), r.VerifyChunk(index, encoded)
+	} else if chunk := r.findSettledChunk(index); chunk != nil {
 		if err = r.VerifyChunk(index, encoded); err == nil {
 			s.settled.storeChunk(chunk, encoded)
 		}
@@ -92,6 +98,9 @@ func (r *Restorer) Finish() (*State, error) {
 	s.created.tree.setChunkHashes(r.getKeyHashes())
 	s.created.extendTable(r.header.AccountCount - r.openingCount)
 	s.settled.finishRestore()
+	if err := s.restoreGovernance(r.header.NetworkID, r.governanceChunks); err != nil {
+		return nil, err
+	}
 	s.header.Store(r.header)
 	return s, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"voltra.dev/voltra/internal/accounting"
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/governance"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/protocol"
@@ -30,6 +31,8 @@ type State struct {
 	header  atomic.Pointer[Header]
 	created createdKeys
 	memory  executionMemory // only Prepare uses it
+
+	governance atomic.Pointer[governanceSnapshot]
 
 	// mutex orders Commit with images and proofs. The goroutines of Commit and Prepare read accounts without it.
 	mutex    sync.Mutex
@@ -52,6 +55,7 @@ type accountList struct {
 type pendingCommit struct {
 	transition    *Transition
 	settled       *settledSet
+	governance    *governanceSnapshot
 	before, after accountList // with the same indexes
 }
 
@@ -80,6 +84,7 @@ func NewState(g *genesis.Genesis, opening *GenesisAccounts) *State {
 // newEmptyState returns a state with zeroed storage for accountCount accounts, and without a header.
 func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount uint32) *State {
 	s := &State{opening: opening, settled: &settledSet{}, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}}
+	s.governance.Store(&governanceSnapshot{state: governance.NewState(g)})
 	s.accounts.grow(divideRoundingUp(int(accountCount), accountsPerPage))
 	s.created.tree.grow(divideRoundingUp(int(accountCount-opening.CountAccounts()), keysPerPage))
 	return s
@@ -89,6 +94,7 @@ func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount ui
 func (s *State) Clone() *State {
 	clone := &State{opening: s.opening, settled: s.settled.cloneSet(), rules: s.rules}
 	clone.header.Store(s.GetHeader())
+	clone.governance.Store(s.governance.Load())
 	clone.accounts.copyFrom(&s.accounts)
 	clone.created.copyFrom(&s.created)
 	return clone
@@ -159,11 +165,12 @@ func (s *State) Prepare(input Input) *Transition {
 		header.PreviousTimeFloorMillis = previous.GetTimeFloorMillis(1)
 		header.TimeFloorMillis = max(input.TimeFloorMillis, header.PreviousTimeFloorMillis)
 	}
+	governed := s.prepareGovernance(header, input.Governance)
 
 	transition := &Transition{Header: header, Applied: result.applied}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending = &pendingCommit{transition: transition, settled: settled, before: result.before, after: result.after}
+	s.pending = &pendingCommit{transition: transition, settled: settled, governance: governed, before: result.before, after: result.after}
 	return transition
 }
 
@@ -202,6 +209,7 @@ func (s *State) Commit(transition *Transition) {
 		image.undoLog = append(image.undoLog, pending.before)
 	}
 	s.settled, s.pending = pending.settled, nil
+	s.governance.Store(pending.governance)
 	s.header.Store(transition.Header)
 }
 

@@ -8,17 +8,30 @@ import (
 
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/params"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
 
-// PeerID identifies one validator in all configurations, whereas its protocol.ValidatorIndex is valid in only one.
-// A validator of the genesis has its index there as its PeerID.
-type PeerID uint32
+// PeerID identifies the keys of one validator in all configurations, whereas its protocol.ValidatorIndex is valid in only one.
+// Hosts address each other by it. A validator of the genesis has its index there as its PeerID.
+type PeerID = uint16
+
+// PeerIDCount exceeds every PeerID. They are assigned in a cycle.
+const PeerIDCount = 1 << 14
+
+// SeatID identifies a seat, also after a replacement of its keys, and is never reused. A seat of the genesis has its index there.
+type SeatID uint32
+
+// genesisProtocolVersion is the first wire.Version with configurations.
+const genesisProtocolVersion = 9
 
 // Validator is one member of a Configuration.
 type Validator struct {
 	genesis.Validator
-	PeerID PeerID
+	// OperatorKey is the Ed25519 key that signs the governance operations of the seat. In the genesis it is PublicKey.
+	OperatorKey [32]byte
+	SeatID      SeatID
+	PeerID      PeerID
 }
 
 // Configuration holds the validators and parameters of consecutive epochs. It is immutable, so goroutines can share it.
@@ -26,6 +39,9 @@ type Configuration struct {
 	NetworkID payment.NetworkID
 	// Number counts the configurations before this one, which applies from FirstEpoch on. Both are 0 for the genesis.
 	Number, FirstEpoch uint64
+	// Hash is zero for the genesis, which NetworkID identifies.
+	Hash, PreviousHash protocol.Hash
+	ProtocolVersion    int
 	// Validators is indexed by protocol.ValidatorIndex, and has Parameters.ValidatorCount elements.
 	Validators            []Validator
 	Parameters            params.Parameters
@@ -56,10 +72,10 @@ func (c *Configuration) CountRepresentedGateways() float64 {
 func NewGenesisConfiguration(network *genesis.Genesis) *Configuration {
 	validators := make([]Validator, len(network.Validators))
 	for index, validator := range network.Validators {
-		validators[index] = Validator{Validator: validator, PeerID: PeerID(index)}
+		validators[index] = Validator{Validator: validator, OperatorKey: validator.PublicKey, SeatID: SeatID(index), PeerID: PeerID(index)}
 	}
 	return &Configuration{
-		NetworkID: network.NetworkID, Validators: validators, Parameters: network.Parameters,
+		NetworkID: network.NetworkID, ProtocolVersion: genesisProtocolVersion, Validators: validators, Parameters: network.Parameters,
 		AttestationThresholds: slices.Clone(network.AttestationThresholds), LaneCount: network.LaneCount,
 		MaxBatchPayments: network.MaxBatchPayments, MaxEpochBatches: network.MaxEpochBatches, TermEpochs: network.TermEpochs,
 		UsesLongReservations: !network.Parameters.IsSampleComplete(),
@@ -75,24 +91,21 @@ func (c *Configuration) GetPublicKeys() [][32]byte {
 	return keys
 }
 
-// checkSuccessor returns an error unless next can directly follow c in a History.
-func (c *Configuration) checkSuccessor(next *Configuration) error {
-	switch {
-	case next.NetworkID != c.NetworkID:
-		return fmt.Errorf("NetworkID is %s, expected %s", next.NetworkID, c.NetworkID)
-	case next.Number != c.Number+1:
-		return fmt.Errorf("the previous configuration has Number %d", c.Number)
-	case next.FirstEpoch <= c.FirstEpoch:
-		return fmt.Errorf("FirstEpoch is %d, expected more than %d", next.FirstEpoch, c.FirstEpoch)
-	case next.Parameters.ValidatorCount != len(next.Validators):
-		return fmt.Errorf("ValidatorCount is %d, but %d validators are listed", next.Parameters.ValidatorCount, len(next.Validators))
-	}
-	indexes := make(map[PeerID]int, len(next.Validators))
-	for index, validator := range next.Validators {
-		if firstIndex, isRepeated := indexes[validator.PeerID]; isRepeated {
-			return fmt.Errorf("validators %d and %d have the same PeerID %d", firstIndex, index, validator.PeerID)
+// FindIndex returns the validator index of peerID, or -1 if that is no member.
+func (c *Configuration) FindIndex(peerID PeerID) int {
+	for index := range c.Validators {
+		if c.Validators[index].PeerID == peerID {
+			return index
 		}
-		indexes[validator.PeerID] = index
+	}
+	return -1
+}
+
+// CheckSuccessor returns an error unless next can directly follow c.
+func (c *Configuration) CheckSuccessor(next *Configuration) error {
+	if next.NetworkID != c.NetworkID || next.Number != c.Number+1 || next.PreviousHash != c.Hash || next.FirstEpoch <= c.FirstEpoch {
+		return fmt.Errorf("configuration %d with previous hash %x and first epoch %d does not follow configuration %d with hash %x and first epoch %d",
+			next.Number, next.PreviousHash, next.FirstEpoch, c.Number, c.Hash, c.FirstEpoch)
 	}
 	return nil
 }

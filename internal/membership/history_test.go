@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -25,6 +26,8 @@ func createSuccessor(previous *Configuration, firstEpoch uint64) *Configuration 
 	next := *previous
 	next.Number, next.FirstEpoch, next.Validators = previous.Number+1, firstEpoch, slices.Clone(previous.Validators)
 	slices.Reverse(next.Validators)
+	next.PreviousHash = previous.Hash
+	next.UpdateDerivedFields()
 	return &next
 }
 
@@ -41,32 +44,52 @@ func TestGenesisConfigurationIsACopyWithIndexesAsPeerIDs(t *testing.T) {
 	}
 }
 
+func saveNothing(*Change) error { return nil }
+
 func TestEachEpochHasOneConfiguration(t *testing.T) {
 	original := NewHistory(createGenesis(t))
-	history := original
+	history := original.Clone()
 	for _, firstEpoch := range []uint64{10, 11} {
-		var err error
-		history, err = history.AppendConfiguration(createSuccessor(history.GetConfiguration(firstEpoch), firstEpoch))
-		require.NoError(t, err)
+		change := &Change{Configuration: createSuccessor(history.GetLatest(), firstEpoch)}
+		require.NoError(t, history.AppendChange(change, saveNothing))
+		require.NoError(t, history.AppendChange(change, nil), "a known change is not saved again")
 	}
 	for epoch, expectedNumber := range map[uint64]uint64{0: 0, 9: 0, 10: 1, 11: 2, math.MaxUint64: 2} {
 		require.Equal(t, expectedNumber, history.GetConfiguration(epoch).Number, "epoch %d", epoch)
-		require.Zero(t, original.GetConfiguration(epoch).Number, "AppendConfiguration has changed its receiver")
+		require.Zero(t, original.GetConfiguration(epoch).Number, "AppendChange has changed the original of a clone")
 	}
 }
 
-func TestAppendConfigurationRejectsBrokenInvariants(t *testing.T) {
+func TestHistoryAppendsOnlyADurableSuccessor(t *testing.T) {
 	history := NewHistory(createGenesis(t))
-	for expectedError, editConfiguration := range map[string]func(*Configuration){
-		"NetworkID is":            func(next *Configuration) { next.NetworkID[0]++ },
-		"has Number 0":            func(next *Configuration) { next.Number = 2 },
-		"FirstEpoch is 0":         func(next *Configuration) { next.FirstEpoch = 0 },
-		"4 validators are listed": func(next *Configuration) { next.Validators = next.Validators[1:] },
-		"the same PeerID 4":       func(next *Configuration) { next.Validators[1].PeerID = 4 },
+	for _, editConfiguration := range []func(*Configuration){
+		func(next *Configuration) { next.NetworkID[0]++ },
+		func(next *Configuration) { next.Number = 2 },
+		func(next *Configuration) { next.FirstEpoch = 0 },
+		func(next *Configuration) { next.PreviousHash[0]++ },
 	} {
-		next := createSuccessor(history.GetConfiguration(0), 10)
+		next := createSuccessor(history.GetLatest(), 10)
 		editConfiguration(next)
-		_, err := history.AppendConfiguration(next)
-		require.ErrorContains(t, err, expectedError)
+		require.ErrorContains(t, history.AppendChange(&Change{Configuration: next}, saveNothing), "does not follow configuration 0")
+	}
+	change := &Change{Configuration: createSuccessor(history.GetLatest(), 10)}
+	require.ErrorIs(t, history.AppendChange(change, func(*Change) error { return io.ErrShortWrite }), io.ErrShortWrite)
+	require.Zero(t, history.GetLatest().Number)
+}
+
+func TestHashCoversEveryByteOfAConfiguration(t *testing.T) {
+	members := createSuccessor(NewGenesisConfiguration(createGenesis(t)), 10)
+	change := &Change{Configuration: members, Header: []byte{1}, Certificate: []byte{2}}
+	decoded, err := DecodeChange(members.NetworkID, change.Encode())
+	require.NoError(t, err)
+	require.Equal(t, change, decoded)
+	for offset := range members.Encode() {
+		modified := members.Encode()
+		modified[offset] ^= 1
+		if other, err := DecodeConfiguration(members.NetworkID, modified); err == nil {
+			require.NotEqual(t, members.Hash, other.Hash, "offset %d", offset)
+		}
+		_, err = DecodeConfiguration(members.NetworkID, modified[:offset])
+		require.Error(t, err)
 	}
 }

@@ -26,7 +26,7 @@ const HEADER_VERSIONS = [1, 2];
 /** Both versions have these fields at the same offsets. */
 const OFFSETS = { networkId: 1, accountsRoot: 33, paymentsRoot: 65, number: 129, time: 137, previousTime: 145, accountCount: 161, paymentCount: 169 };
 /** In version 1, the time is the time floor. */
-const VERSION_2_TIME_FLOOR_OFFSET = 309;
+const VERSION_2_TIME_FLOOR_OFFSET = 341;
 const CERTIFICATE_VERSION = 1;
 const COMMIT_PHASE = 2;
 const SIGNATURE_SIZE = 64;

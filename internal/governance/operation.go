@@ -1,0 +1,137 @@
+package governance
+
+import (
+	"fmt"
+
+	"voltra.dev/voltra/internal/edverify"
+	"voltra.dev/voltra/internal/membership"
+	"voltra.dev/voltra/internal/protocol"
+	"voltra.dev/voltra/internal/wire"
+	"voltra.dev/voltra/payment"
+)
+
+const (
+	operationDomain  = "voltra/operation/1"
+	operationVersion = 1
+	// MaxOperationBytes limits one encoded operation.
+	MaxOperationBytes = 16 << 10
+	// MaxProposalOperations and MaxProposalOperationBytes limit the operations of one proposal.
+	MaxProposalOperations, MaxProposalOperationBytes = 64, 32 << 10
+)
+
+// Kind selects the effect of an Operation, and the meaning of its Body.
+type Kind uint8
+
+// The operator key of the seat signs each kind except KindReady.
+const (
+	// KindPropose opens a motion, and approves it. The body is Motion.Content.
+	KindPropose Kind = 1 + iota
+	// KindApprove has Motion.ID as its body.
+	KindApprove
+	// KindLeave removes the seat, and has no body.
+	KindLeave
+	// KindReplaceKeys has a Descriptor as its body, which becomes a candidate for the seat.
+	KindReplaceKeys
+	// KindReady declares that the candidate for the seat has caught up. That candidate's voting key signs it, with AdmittedAt as the counter. It has no body.
+	KindReady
+)
+
+// seatHandlers modify a clone of the State, which is discarded after an error.
+var seatHandlers = map[Kind]func(s *State, number uint64, seat *Seat, operation *Operation) error{
+	KindPropose: (*State).proposeMotion, KindApprove: (*State).approveMotion, KindLeave: (*State).leaveSeat, KindReplaceKeys: (*State).replaceKeys,
+}
+
+// Signer returns the Ed25519 signature of digest.
+type Signer func(digest protocol.Hash) payment.Signature
+
+// Operation is a signed request to change the State.
+type Operation struct {
+	Kind   Kind
+	SeatID membership.SeatID
+	// Counter prevents a replay. LastEpoch is the last checkpoint that can apply the operation.
+	Counter, LastEpoch uint64
+	Body               []byte
+	Signature          payment.Signature
+}
+
+func (o *Operation) encodeSignedPart() []byte {
+	encoded := wire.AppendUvarint([]byte{operationVersion, byte(o.Kind)}, o.SeatID)
+	return wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(encoded, o.Counter), o.LastEpoch), o.Body)
+}
+
+// ComputeDigest returns what Signature signs. It identifies the operation.
+func (o *Operation) ComputeDigest(network payment.NetworkID) protocol.Hash {
+	return protocol.ComputeDigest(operationDomain, network, o.encodeSignedPart())
+}
+
+// SignAndEncode sets Signature, and returns the encoding of o.
+func (o *Operation) SignAndEncode(network payment.NetworkID, signDigest Signer) []byte {
+	o.Signature = signDigest(o.ComputeDigest(network))
+	return append(o.encodeSignedPart(), o.Signature[:]...)
+}
+
+// DecodeOperation is the inverse of Operation.SignAndEncode. Body aliases encoded.
+func DecodeOperation(encoded []byte) (*Operation, error) {
+	reader := wire.NewReader(encoded)
+	if version := reader.ReadUint8(); version != operationVersion || len(encoded) > MaxOperationBytes {
+		return nil, fmt.Errorf("operation has version %d and %d bytes, expected version %d and at most %d bytes", version, len(encoded), operationVersion, MaxOperationBytes)
+	}
+	o := &Operation{Kind: Kind(reader.ReadUint8()), SeatID: readSeatID(&reader), Counter: reader.ReadUvarint(), LastEpoch: reader.ReadUvarint(), Body: reader.ReadBytes()}
+	if reader.ReadInto(o.Signature[:]); reader.Finish() != nil {
+		return nil, fmt.Errorf("decode operation: %w", wire.ErrMalformed)
+	}
+	return o, nil
+}
+
+// ApplyOperation returns the State after one operation in checkpoint number, or the reason why that is invalid.
+func (s *State) ApplyOperation(number uint64, encoded []byte) (*State, error) {
+	operation, err := DecodeOperation(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if operation.LastEpoch < number || operation.LastEpoch > number+LifetimeEpochs {
+		return nil, fmt.Errorf("last_epoch is %d, expected %d to %d", operation.LastEpoch, number, number+LifetimeEpochs)
+	}
+	if (operation.Kind == KindLeave || operation.Kind == KindReady) && len(operation.Body) > 0 {
+		return nil, fmt.Errorf("operation of kind %d has a body of %d bytes, expected none", operation.Kind, len(operation.Body))
+	}
+	if operation.Kind == KindReady {
+		return s.markReady(number, operation)
+	}
+	handleOperation, seat := seatHandlers[operation.Kind], s.FindSeat(operation.SeatID)
+	if handleOperation == nil {
+		return nil, fmt.Errorf("operation kind %d is unknown", operation.Kind)
+	}
+	if seat == nil {
+		return nil, fmt.Errorf("configuration %d has no seat %d", s.Current.Number, operation.SeatID)
+	}
+	if err := s.authenticateOperation(operation, seat.OperatorKey, seat.Counter); err != nil {
+		return nil, err
+	}
+	next := s.cloneState()
+	seat = next.FindSeat(operation.SeatID)
+	seat.Counter++
+	if err := handleOperation(next, number, seat, operation); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (s *State) authenticateOperation(operation *Operation, key [32]byte, counter uint64) error {
+	if operation.Counter != counter {
+		return fmt.Errorf("counter is %d, expected %d for seat %d", operation.Counter, counter, operation.SeatID)
+	}
+	if !edverify.Verify(&edverify.Item{PublicKey: key, Message: operation.ComputeDigest(s.Current.NetworkID), Signature: operation.Signature}) {
+		return fmt.Errorf("operation is not signed by the key %x of seat %d for network %s", key, operation.SeatID, s.Current.NetworkID)
+	}
+	return nil
+}
+
+func (s *State) leaveSeat(number uint64, seat *Seat, _ *Operation) error {
+	if seat.LeavingSince != 0 {
+		return fmt.Errorf("seat %d is leaving since checkpoint %d", seat.SeatID, seat.LeavingSince)
+	}
+	seat.LeavingSince = number
+	s.dropUnscheduledCandidate(seat.SeatID)
+	return nil
+}
