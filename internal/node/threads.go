@@ -22,19 +22,20 @@ const (
 	returnShare = 0.8
 )
 
-// wakeUps trades processor time against the delay inside the process; see journal/process-delay.md.
+// wakeUps trades processor time against the delay inside the process; see journal/process-delay.md and journal/processor-slack.md.
 type wakeUps struct {
 	readInterval time.Duration
 	// twoThreadCores is the usage up to which minDefaultProcs threads serve.
 	twoThreadCores float64
 }
 
-// chooseWakeUps saves a quarter of the processor time if the sample is the whole network, whose rounds fit a tick with room to spare.
+// chooseWakeUps uses fewer threads if the sample is the whole network, whose rounds fit a tick with room to spare.
+// In a larger network a datagram arrives in every millisecond, so readInterval alone determines the number of wake-ups.
 func chooseWakeUps(network *genesis.Genesis) wakeUps {
 	if network.Parameters.IsSampleComplete() {
 		return wakeUps{readInterval: 3 * time.Millisecond, twoThreadCores: 1.1}
 	}
-	return wakeUps{readInterval: time.Millisecond}
+	return wakeUps{readInterval: 5 * time.Millisecond}
 }
 
 // threadPolicy runs Go code on as few threads as the usage permits, because with more each handoff between goroutines wakes one.
