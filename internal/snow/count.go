@@ -19,8 +19,6 @@ type answers struct {
 	patterns  []pattern
 	// patternSlots holds, by hashExceptions, the value of patternOf for the latest pattern with that hash, or 0.
 	patternSlots []uint16
-	// recentPatterns holds values of patternOf, the most recently claimed first, and then zeros.
-	recentPatterns [recentEncodingCount]uint16
 	// reusable holds the indexes of the patterns with isReusable, among them all without members.
 	reusable   []uint16
 	hasChanged bool
@@ -34,15 +32,12 @@ type pattern struct {
 	tally       tally  // of its members' confidence in the batch
 	isReusable  bool
 	exceptions  []entryAnswer
-	encoding    exceptionEncoding
 }
 
 // limitedClaim is a claim that counts, with its exceptions, for a confidence of limit at most.
 type limitedClaim struct {
 	Claim
 	limit Confidence
-	// pattern is the value of answers.patternOf for the exceptions.
-	pattern uint16
 }
 
 type entryAnswer struct {
@@ -60,6 +55,10 @@ func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *limited
 	if state.confidences == nil {
 		return // the batch is closed
 	}
+	var next uint16
+	if len(claim.Exceptions) > 0 {
+		next = v.findPattern(batch, claim)
+	}
 	confidence := min(claim.Confidence, claim.limit)
 	for _, position := range positions {
 		previous := state.confidences[position]
@@ -67,7 +66,7 @@ func (v *Voter) countClaim(batch *batchState, positions []uint16, claim *limited
 			continue // the confidence in a batch never falls (R3), so the claim is out of date
 		}
 		if state.patternOf != nil {
-			state.moveMember(position, claim.pattern, confidence)
+			state.moveMember(position, next, confidence)
 		}
 		if confidence != previous {
 			if previous != None {

@@ -86,30 +86,27 @@ func (v *Voter) countRuns(chain *laneState, positions []uint16, claims *boundCla
 		if next.end <= firstHeight {
 			break
 		}
-		claim := limitedClaim{Claim: Claim{Confidence: next.confidence}, limit: v.getClaimLimit(claims, next.start)}
-		if next.hasExceptions && next.start < claims.length {
-			entryCount += v.readPattern(&reader, chain.batches[next.start], &claim)
-		} else if next.hasExceptions {
-			v.exceptions = reader.readExceptions(v.exceptions[:0], next.confidence, lane.MaxPaymentCount)
-			entryCount += len(v.exceptions)
+		claim := limitedClaim{Claim: Claim{Confidence: next.confidence}}
+		if next.hasExceptions {
+			paymentCount := lane.MaxPaymentCount
+			if next.start < claims.length {
+				paymentCount = len(chain.batches[next.start].Payments)
+			}
+			v.exceptions = reader.readExceptions(v.exceptions[:0], next.confidence, paymentCount)
+			claim.Exceptions, entryCount = v.exceptions, entryCount+len(v.exceptions)
 		}
 		// R3: a batch whose exceptions are cut off or malformed gets no answer.
 		if next.confidence == None || (next.hasExceptions && reader.hasFailed()) {
 			continue
 		}
 		for open := max(next.start, firstHeight); open < min(next.end, claims.length); open++ {
-			claim.limit = v.getClaimLimit(claims, open)
+			// R3: a claim that no chain hash binds counts as a preference at most.
+			if claim.limit = v.beta; open >= claims.boundLength {
+				claim.limit = Preferred
+			}
 			v.countClaim(chain.batches[open], positions, &claim)
 			entryCount += len(chain.batches[open].entries)
 		}
 	}
 	return entryCount
-}
-
-// getClaimLimit applies R3: a claim that no chain hash binds counts as a preference at most.
-func (v *Voter) getClaimLimit(claims *boundClaims, height int) Confidence {
-	if height >= claims.boundLength {
-		return Preferred
-	}
-	return v.beta
 }
