@@ -67,8 +67,7 @@ type Client struct {
 	link             linkMeter
 	certified        certifiedRoots
 	contestedLimiter *rate.Limiter
-	// collectingGateway has been the first to prove a payment in the latest wait, or is nil.
-	collectingGateway atomic.Pointer[int]
+	collector        failover.Collector // guarded by mutex
 	// wasWaitEmpty is true if the latest wait has ended without a payment.
 	wasWaitEmpty atomic.Bool
 	// byteLimiters maps the base URL of a gateway to the *rate.Limiter of its large responses.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,13 +38,15 @@ type PartialPaymentList []ReceivedPayment
 // saleWait is one call of WaitForPayments or WatchPayments.
 type saleWait struct {
 	saleReader
-	proofs  proofLease
-	changed chan struct{} // capacity 1
+	initialCollector failover.Collector
+	proofs           proofLease
+	changed          chan struct{} // capacity 1
 
 	mutex               sync.Mutex
 	received, unmatched []ReceivedPayment // only appended to
 	idleGateways        []int
 	cause               error
+	firstReportTime     time.Time
 }
 
 // WaitForPayments returns as soon as a payment with the payee, the amount and the reference of the sale is verified as final, whoever
@@ -114,31 +117,31 @@ func (c *Client) newNoPaymentError(cause error, unmatched []ReceivedPayment) err
 // startWait asks for attestations right after each report, until one gateway has been the first to deliver some.
 func (c *Client) startWait(ctx context.Context, sale Sale) *saleWait {
 	c.mutex.Lock()
-	gateways, collector := c.terminal.GetBestGateways(maxQueryGatewayCount), c.collectingGateway.Load()
+	gateways, collector := c.terminal.GetBestGateways(maxQueryGatewayCount), c.collector
+	proofDelay := c.terminal.ChooseProofDelay(&collector)
 	c.mutex.Unlock()
-	if collector != nil {
-		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == *collector }), 0, *collector)
+	if collector.IsKnown {
+		gateways = slices.Insert(slices.DeleteFunc(gateways, func(gateway int) bool { return gateway == collector.Gateway }), 0, collector.Gateway)
+	} else {
+		proofDelay = time.Millisecond
+	}
+	if c.config.TrustGateways {
+		proofDelay = 0
 	}
 	count := min(failover.WaitFanout, len(gateways))
 	if c.wasWaitEmpty.Load() { // A wait can end before it replaces a silent gateway, so the next one draws its last gateway.
 		drawn := count - 1 + rand.IntN(len(gateways)-count+1)
 		gateways[count-1], gateways[drawn] = gateways[drawn], gateways[count-1]
 	}
-	w := &saleWait{saleReader: saleReader{c, sale, time.Now()}, changed: make(chan struct{}, 1), idleGateways: slices.Clone(gateways[count:])}
+	w := &saleWait{saleReader: saleReader{c, sale, time.Now()}, initialCollector: collector, changed: make(chan struct{}, 1), idleGateways: slices.Clone(gateways[count:])}
 	for rank, gateway := range gateways[:count] {
-		go w.pollGateways(ctx, gateway, rank, collector != nil)
+		go w.pollGateways(ctx, gateway, rank, time.Duration(rank)*proofDelay)
 	}
 	return w
 }
 
 // pollGateways keeps one request open until ctx ends. It changes the gateway after a failure and, unless rank is 0, after each slice.
-func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, hasCollector bool) {
-	delay := time.Duration(rank) * failover.ProofDelay
-	if w.client.config.TrustGateways {
-		delay = 0
-	} else if !hasCollector {
-		delay = min(delay, time.Millisecond)
-	}
+func (w *saleWait) pollGateways(ctx context.Context, gateway, rank int, delay time.Duration) {
 	// The first failure costs no time. Later, gateways that answer at once and uselessly cause no busy loop.
 	for minInterval := time.Duration(0); ctx.Err() == nil; {
 		startTime := time.Now()
@@ -189,6 +192,7 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 		return false, err
 	}
 	if delay > 0 {
+		w.recordReport()
 		if sleepFor(ctx, delay); len(w.listUnverified(reported)) == 0 {
 			return true, nil
 		}
@@ -207,6 +211,20 @@ func (w *saleWait) askGateway(ctx context.Context, gateway int, delay time.Durat
 		}
 	}
 	return true, nil
+}
+
+func (w *saleWait) recordReport() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.firstReportTime = cmp.Or(w.firstReportTime, time.Now())
+}
+
+// recordFirstProof requires the mutex.
+func (w *saleWait) recordFirstProof(gateway int) {
+	now := time.Now()
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	w.client.collector.RecordProof(w.initialCollector, gateway, now.Sub(cmp.Or(w.firstReportTime, now)))
 }
 
 // buildQuery asks only for the newest payment before the start of the sale, because a reused request can have any number.
@@ -256,7 +274,7 @@ func (w *saleWait) addPayment(gateway int, added *ReceivedPayment, paysSale bool
 	case len(*list) == limit:
 		return fmt.Errorf("the sale has over %d such payments", limit)
 	case len(w.received)+len(w.unmatched) == 0:
-		w.client.collectingGateway.Store(&gateway)
+		w.recordFirstProof(gateway)
 	}
 	*list = append(*list, *added)
 	return nil

@@ -102,7 +102,7 @@ func TestWaitIsQuickThroughFaultyGateways(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					f := newSaleFixture(t, finalDelay, finalDelay)
 					c := f.newClient(t, getFaulty(f), f.serveSale(2, 350), f.serveSale(2, 350), f.serveSale(2, 350))
-					c.collectingGateway.Store(collector)
+					setCollector(c, collector)
 					received, err := c.WaitForPayments(t.Context(), waitedSale)
 					require.NoError(t, err, name)
 					if name == "hides the second" {
@@ -142,7 +142,7 @@ func TestNoGatewayHidesAPaymentFromAWatch(t *testing.T) {
 						gateways = append(gateways, handlers[role])
 					}
 					c := f.newClient(t, gateways...)
-					c.collectingGateway.Store(collector)
+					setCollector(c, collector)
 					ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
 					defer cancel()
 					var received []ReceivedPayment
@@ -162,7 +162,7 @@ func TestWaitEndsSoonWithOneHonestGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSaleFixture(t, 0, 0)
 		c := f.newClient(t, f.serveSale(1, 350), serveNothing, f.serveSale(2, 1))
-		c.collectingGateway.Store(new(0))
+		setCollector(c, new(0))
 		received, err := c.WaitForPayments(t.Context(), waitedSale)
 		require.NoError(t, err)
 		f.requirePayments(t, received, 1)
@@ -174,7 +174,7 @@ func TestWatchDeliversEachPaymentOnceWithOneCollection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSaleFixture(t, time.Second, 20*time.Second)
 		c := f.newClient(t, slices.Repeat([]http.HandlerFunc{f.serveSale(2, 350)}, 5)...)
-		c.collectingGateway.Store(new(3))
+		setCollector(c, new(3))
 		var received []ReceivedPayment
 		require.NoError(t, c.WatchPayments(limitTime(t, 30*time.Second), waitedSale, func(added ReceivedPayment) { received = append(received, added) }))
 		f.requirePayments(t, received, 2)
@@ -206,7 +206,7 @@ func TestUnprovenClaimDelaysNoWait(t *testing.T) {
 					serveNothing(writer, request)
 				}
 			})
-			c.collectingGateway.Store(collector)
+			setCollector(c, collector)
 			f.requirePayments(t, requireValue(c.WaitForPayments(t.Context(), waitedSale)), 1)
 			require.Less(t, time.Since(f.finalTimes[0]), 250*time.Millisecond)
 		})
@@ -235,4 +235,11 @@ func TestShortWaitsDoNotAllGoToTheSameSilentGateways(t *testing.T) {
 		}
 		f.requirePayments(t, received, 1)
 	})
+}
+
+// setCollector leaves the collector unknown if gateway is nil.
+func setCollector(c *Client, gateway *int) {
+	if gateway != nil {
+		c.collector.Gateway, c.collector.IsKnown = *gateway, true
+	}
 }

@@ -3,12 +3,48 @@ package failover
 import "time"
 
 // A wait for a sale keeps a request open at WaitFanout gateways. One collects attestations ahead of the outcome. The others only
-// report a final payment, and are asked for its attestations if none have arrived after ProofDelay times their rank.
+// report a final payment, and are asked for its attestations if none have arrived after the proof delay times their rank.
 // journal/payment-wait.md has the measurements.
 const (
 	WaitFanout = 3
-	ProofDelay = 120 * time.Millisecond
 	// Each request waits for WaitSlice, after which an unused gateway replaces a reporting one. WaitSliceTimeout replaces a silent one.
 	WaitSlice        = 3 * time.Second
 	WaitSliceTimeout = WaitSlice + 2*time.Second
 )
+
+const (
+	// A further collection costs the network twice as much as the first, so the delay is 3/2 of the time that the collector has needed.
+	minProofDelay = 120 * time.Millisecond
+	maxProofDelay = 5 * minProofDelay
+	// That time falls by 1/proofLagDecayDivisor in each wait with a shorter one.
+	proofLagDecayDivisor = 8
+	// One wait in proofProbeInterval has the shortest delay, which replaces a collector that is slow on purpose.
+	proofProbeInterval = 16
+)
+
+// Collector is what a client's waits have learned about the gateway that collects their attestations.
+type Collector struct {
+	// Gateway was the first to prove a payment in the latest wait, if IsKnown is set.
+	Gateway int
+	IsKnown bool
+	// lag is the recent maximum of the time from a wait's first report to that proof.
+	lag time.Duration
+}
+
+// RecordProof takes the gateway of a wait's first proof, and the time since the wait's first report, which is 0 without one.
+// initial is the value of c at the start of that wait.
+func (c *Collector) RecordProof(initial Collector, gateway int, lag time.Duration) {
+	lag = max(min(lag, maxProofDelay), c.lag-c.lag/proofLagDecayDivisor)
+	if !initial.IsKnown || initial.Gateway != gateway { // The lag of another gateway includes the proof delay itself.
+		lag = 0
+	}
+	*c = Collector{Gateway: gateway, IsKnown: true, lag: lag}
+}
+
+// ChooseProofDelay returns the proof delay of a new wait.
+func (t *Terminal) ChooseProofDelay(collector *Collector) time.Duration {
+	if delay := collector.lag * 3 / 2; delay > minProofDelay && t.config.Random.IntN(proofProbeInterval) > 0 {
+		return min(delay, maxProofDelay)
+	}
+	return minProofDelay
+}

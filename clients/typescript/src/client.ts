@@ -18,6 +18,7 @@ import type { SaleStart } from "./sale_start.js";
 import { DEFAULT_TIMEOUT_MILLIS, type Result, Submission, type SubmissionContext, type SubmitOptions } from "./submission.js";
 import { type CancelAuthority, formatAuthorizedVoid } from "./void.js";
 import { type PartialPaymentList, SaleWait, type WaitHistory, type WatchOptions } from "./wait.js";
+import { Collector } from "./wait_collector.js";
 import { ClaimVerifier, type ReceivedPayment, SaleReader } from "./wait_request.js";
 
 export interface ClientOptions {
@@ -35,7 +36,7 @@ const ORDER_LIFETIME_MILLIS = 3_600_000;
 /** Submits payments through gateways that may stall or lie. Keep one, because it learns which gateways are good. */
 export class Client {
   readonly #context: Omit<SubmissionContext, "order">;
-  readonly #waitHistory: WaitHistory = { proofQueues: new Map() };
+  readonly #waitHistory: WaitHistory = { collector: new Collector(), proofQueues: new Map() };
   #order: number[] = [];
   #orderExpiry = -Infinity;
 

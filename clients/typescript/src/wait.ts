@@ -6,6 +6,7 @@ import type { Sale } from "./payment.js";
 import { type SaleStart, checkStart, findRepeat, getFirstEpoch } from "./sale_start.js";
 import { ProofLease } from "./slow_link.js";
 import { DEFAULT_TIMEOUT_MILLIS, type SubmissionContext } from "./submission.js";
+import type { Collector } from "./wait_collector.js";
 import { ClaimVerifier, MAX_SALE_PAYMENTS, type ReceivedPayment, type ReportedPayment, SLICE_MILLIS, type SaleQuery, SaleReader } from "./wait_request.js";
 
 /** Verified payments of a sale. Nothing proves that there is no further one. */
@@ -23,9 +24,9 @@ export interface WatchOptions {
   onUnmatched?(received: ReceivedPayment): void;
 }
 
-/** What the waits of one client learn: the gateway that was the first to prove a payment in the latest one. */
+/** What the waits of one client learn. */
 export interface WaitHistory {
-  collectingGateway?: string;
+  collector: Collector;
   /** Whether the latest wait has ended without a payment. */
   wasEmpty?: boolean;
   proofQueues: Map<string, Promise<void>>;
@@ -34,7 +35,6 @@ export interface WaitHistory {
 const DEFAULT_FANOUT = 3;
 /** A request lists these and up to MAX_SALE_PAYMENTS received payments as known. */
 const MAX_UNMATCHED_COUNT = 3 * MAX_SALE_PAYMENTS;
-const PROOF_DELAY_MILLIS = 120;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
 /** Without TLS, a browser has six connections to an origin. Waits hold this many, and poll beyond that, so that payments get the others. */
@@ -63,6 +63,8 @@ export class SaleWait {
   readonly #completion = new AbortController();
   #idleGateways: string[] = [];
   #failure = "";
+  #initialCollector: string | undefined;
+  #firstReportMillis = Infinity;
 
   constructor(
     private readonly context: SubmissionContext,
@@ -80,7 +82,7 @@ export class SaleWait {
   async awaitPayments(): Promise<PartialPaymentList> {
     const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = DEFAULT_FANOUT } = this.options;
     if (!Number.isInteger(fanout) || fanout < 1) throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
-    const collector = this.history.collectingGateway;
+    const collector = (this.#initialCollector = this.history.collector.gateway);
     this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
     const gateways = this.#idleGateways.splice(0, fanout - 1);
     // A wait can end before it replaces a silent gateway, so the next one draws its last gateway.
@@ -89,7 +91,7 @@ export class SaleWait {
     signal?.addEventListener("abort", completeWait);
     if (signal?.aborted) completeWait();
     // Attestations are requested right after each report, until one gateway has been the first to deliver some.
-    const delayStepMillis = this.context.trustGateways ? 0 : collector ? PROOF_DELAY_MILLIS : 1;
+    const delayStepMillis = this.context.trustGateways ? 0 : collector ? this.history.collector.chooseProofDelayMillis() : 1;
     await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) =>
       Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal))));
     signal?.removeEventListener("abort", completeWait);
@@ -130,6 +132,7 @@ export class SaleWait {
     }
     const reported = await this.#fetchPayments(gateway, signal, hasReported);
     if (reported.length === 0) return false;
+    this.#firstReportMillis = Math.min(this.#firstReportMillis, performance.now());
     await waitMillis(proofDelayMillis, signal);
     return reported.every(({ paymentId }) => this.#knownIds.has(paymentId)) || this.#askGateway(gateway, 0, signal, true);
   }
@@ -176,7 +179,7 @@ export class SaleWait {
     if (this.#knownIds.has(received.paymentId)) return;
     const [list, limit, callback] = paysSale ? [this.#received, MAX_SALE_PAYMENTS, this.onPayment] : [this.#unmatched, MAX_UNMATCHED_COUNT, this.options.onUnmatched];
     if (list.length === limit) throw new Error(`the sale has over ${limit} such payments`);
-    if (this.#knownIds.size === 0) this.history.collectingGateway = received.gateway;
+    if (this.#knownIds.size === 0) this.history.collector.recordProof(this.#initialCollector, received.gateway, Math.max(performance.now() - this.#firstReportMillis, 0));
     this.#knownIds.add(received.paymentId);
     list.push(received);
     // An exception of the callback must not count as a failure of the gateway.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,20 +22,21 @@ const tillPollInterval = 250 * time.Millisecond
 // till models client.WatchPayments, and tillRequest the handler of GET /v1/sales. A faulty or silent gateway never
 // answers. The model changes gateways after each status 503, but only once after a timeout, and has no fallback to a receipt.
 type till struct {
-	// gateways starts with the one that was first to deliver attestations, if hasCollector is set.
-	gateways     []protocol.ValidatorIndex
-	hasCollector bool
+	// gateways starts with the collector, if that is known.
+	gateways  []protocol.ValidatorIndex
+	collector failover.Collector
 }
 
 // tillWait is a till's wait for the payment of a sale. It runs on the shard of that sale.
 type tillWait struct {
-	sale  *sale
-	order *failover.Order
+	sale             *sale
+	order            *failover.Order
+	initialCollector failover.Collector
 	// idleGateways have no request. The one that has had none for longest is first.
 	idleGateways []protocol.ValidatorIndex
-	// startOffset and endOffset are offsets of the run.
-	startOffset, endOffset time.Duration
-	isEnded, isVerified    bool
+	// These are offsets of the run. reportOffset is 0 until the first report.
+	startOffset, reportOffset, endOffset time.Duration
+	isEnded, isVerified                  bool
 }
 
 // tillRequest has no attestors if it only asks for a report.
@@ -70,11 +72,13 @@ func (w *tillWait) startRequests() {
 	w.startOffset, w.order = home.GetOffset(), owner.policy.GetOrder(home.getTime())
 	gateways := slices.Clone(owner.till.gateways) // Other waits reorder them.
 	w.idleGateways = gateways[min(failover.WaitFanout, len(gateways)):]
+	w.initialCollector = owner.till.collector
+	proofDelay := owner.policy.ChooseProofDelay(&owner.till.collector)
 	for rank, index := range gateways[:min(failover.WaitFanout, len(gateways))] {
 		switch {
 		case rank == 0 && home.config.HasSilentCollector:
-		case owner.till.hasCollector:
-			w.sendRequest(index, time.Duration(rank)*failover.ProofDelay, 0)
+		case owner.till.collector.IsKnown:
+			w.sendRequest(index, time.Duration(rank)*proofDelay, 0)
 		default:
 			w.sendRequest(index, 0, 0)
 		}
@@ -103,6 +107,7 @@ func (w *tillWait) endWait(isVerified bool) {
 }
 
 func (r *tillRequest) handleReport() {
+	r.wait.reportOffset = cmp.Or(r.wait.reportOffset, r.wait.sale.terminal.shard.GetOffset())
 	r.wait.sale.terminal.shard.scheduleCall(roundToSteps(r.proofDelay), func() {
 		if !r.wait.isEnded {
 			r.wait.sendRequest(r.gateway, 0, r.retryDelay)
@@ -134,7 +139,9 @@ func (r *tillRequest) handleProof(reply gateway.Reply) {
 		return
 	}
 	others := slices.DeleteFunc(owner.till.gateways, func(index protocol.ValidatorIndex) bool { return index == r.gateway })
-	owner.till.gateways, owner.till.hasCollector = slices.Insert(others, 0, r.gateway), true
+	owner.till.gateways = slices.Insert(others, 0, r.gateway)
+	offset := owner.shard.GetOffset()
+	owner.till.collector.RecordProof(wait.initialCollector, int(r.gateway), offset-cmp.Or(wait.reportOffset, offset))
 	wait.endWait(true)
 }
 

@@ -14,11 +14,12 @@ import { Ranking } from "./ranking.js";
 import { DEFAULT_TIMEOUT_MILLIS, Submission } from "./submission.js";
 import { formatAuthorizedVoid } from "./void.js";
 import { SaleWait } from "./wait.js";
+import { Collector } from "./wait_collector.js";
 import { ClaimVerifier, SaleReader } from "./wait_request.js";
 const ORDER_LIFETIME_MILLIS = 3_600_000;
 export class Client {
     #context;
-    #waitHistory = { proofQueues: new Map() };
+    #waitHistory = { collector: new Collector(), proofQueues: new Map() };
     #order = [];
     #orderExpiry = -Infinity;
     constructor({ network, gateways, trustGateways }) {

@@ -6,7 +6,6 @@ import { DEFAULT_TIMEOUT_MILLIS } from "./submission.js";
 import { ClaimVerifier, MAX_SALE_PAYMENTS, SLICE_MILLIS, SaleReader } from "./wait_request.js";
 const DEFAULT_FANOUT = 3;
 const MAX_UNMATCHED_COUNT = 3 * MAX_SALE_PAYMENTS;
-const PROOF_DELAY_MILLIS = 120;
 const SLICE_TIMEOUT_MILLIS = SLICE_MILLIS + 2000;
 const MIN_POLL_INTERVAL_MILLIS = 250;
 const MAX_HELD_CONNECTION_COUNT = 3;
@@ -33,6 +32,8 @@ export class SaleWait {
     #completion = new AbortController();
     #idleGateways = [];
     #failure = "";
+    #initialCollector;
+    #firstReportMillis = Infinity;
     constructor(context, history, sale, options, onPayment) {
         this.context = context;
         this.history = history;
@@ -47,7 +48,7 @@ export class SaleWait {
         const { timeoutMillis = DEFAULT_TIMEOUT_MILLIS, signal, fanout = DEFAULT_FANOUT } = this.options;
         if (!Number.isInteger(fanout) || fanout < 1)
             throw new RangeError(`fanout is ${fanout}, expected a positive integer`);
-        const collector = this.history.collectingGateway;
+        const collector = (this.#initialCollector = this.history.collector.gateway);
         this.#idleGateways = [...new Set([...(collector ? [collector] : []), ...this.context.ranking.gateways])];
         const gateways = this.#idleGateways.splice(0, fanout - 1);
         gateways.push(...this.#idleGateways.splice(this.history.wasEmpty ? Math.floor(Math.random() * this.#idleGateways.length) : 0, 1));
@@ -55,7 +56,7 @@ export class SaleWait {
         signal?.addEventListener("abort", completeWait);
         if (signal?.aborted)
             completeWait();
-        const delayStepMillis = this.context.trustGateways ? 0 : collector ? PROOF_DELAY_MILLIS : 1;
+        const delayStepMillis = this.context.trustGateways ? 0 : collector ? this.history.collector.chooseProofDelayMillis() : 1;
         await runWithTimeout(timeoutMillis, this.#completion.signal, (pollSignal) => Promise.race(gateways.map((gateway, rank) => this.#pollGateways(gateway, rank * delayStepMillis, rank === 0, pollSignal))));
         signal?.removeEventListener("abort", completeWait);
         this.history.wasEmpty = this.#received.length === 0;
@@ -91,6 +92,7 @@ export class SaleWait {
         const reported = await this.#fetchPayments(gateway, signal, hasReported);
         if (reported.length === 0)
             return false;
+        this.#firstReportMillis = Math.min(this.#firstReportMillis, performance.now());
         await waitMillis(proofDelayMillis, signal);
         return reported.every(({ paymentId }) => this.#knownIds.has(paymentId)) || this.#askGateway(gateway, 0, signal, true);
     }
@@ -136,7 +138,7 @@ export class SaleWait {
         if (list.length === limit)
             throw new Error(`the sale has over ${limit} such payments`);
         if (this.#knownIds.size === 0)
-            this.history.collectingGateway = received.gateway;
+            this.history.collector.recordProof(this.#initialCollector, received.gateway, Math.max(performance.now() - this.#firstReportMillis, 0));
         this.#knownIds.add(received.paymentId);
         list.push(received);
         queueMicrotask(() => callback?.(received));
