@@ -1,5 +1,5 @@
 // Package sha256batch computes the SHA-256 of up to 16 short messages of equal size at a time.
-// With AVX-512 each message has one vector lane; elsewhere the package uses crypto/sha256.
+// With AVX-512 each message has one vector lane, and the SHA extensions alone take two at a time; elsewhere the package uses crypto/sha256.
 package sha256batch
 
 import (
@@ -41,7 +41,7 @@ func (h *Hasher) GetMessage(lane int) []byte {
 // ComputeDigests returns the digests of the first count messages. They are valid until the next call.
 func (h *Hasher) ComputeDigests(count int) [][sha256.Size]byte {
 	if !h.hashInVectors(count) {
-		for lane := range count {
+		for lane := h.hashInPairs(count); lane < count; lane++ {
 			h.digests[lane] = sha256.Sum256(h.GetMessage(lane))
 		}
 	}

@@ -31,6 +31,7 @@ func main() {
 		generateHalfPointKernels()
 	case "sha256batch":
 		generateSHA256Kernel()
+		generateSHA256PairKernel()
 		generatePrefetchKernel()
 	default:
 		log.Fatalf("-target is %q, expected edverify or sha256batch", *target)
