@@ -65,7 +65,7 @@ func newGenesisCommand() *cobra.Command {
 	create.Flags().StringVar(&flags.expectedAccountCount, "expected-account-count", "", "number of accounts according to your accounting records")
 	create.Flags().StringVar(&flags.outputPath, "output", "genesis.json", "path of the genesis file")
 	create.Flags().StringVar(&flags.time, "time", "", "time of the genesis in RFC 3339, not in the future (default: now)")
-	create.Flags().StringVar(&flags.minFirstDeposit, "min-first-deposit", "0.01", "smallest amount that creates an account")
+	create.Flags().StringVar(&flags.minFirstDeposit, "min-first-deposit", "1.00", "smallest amount that creates an account, which every validator then stores for ever")
 	create.Flags().IntVar(&flags.peakRate, "peak-rate", genesis.DefaultPeakRate, "payments per second at peak load, which sets the batch size limit")
 	group := &cobra.Command{Use: "genesis", Short: "Create the genesis of a new network"}
 	group.AddCommand(create)

@@ -42,7 +42,7 @@ type Config struct {
 type Storage struct {
 	DataDirectory  string `toml:"data_directory" comment:"The write-ahead log, checkpoints and images. Keep the key outside of it."`
 	CacheDirectory string `toml:"cache_directory" comment:"Indexes that are derived from the genesis. Empty selects the user's cache directory."`
-	DiskCapMiB     int64  `toml:"disk_cap_mib" comment:"Old checkpoints are pruned to keep data_directory under this size. What recovery needs is kept even beyond it."`
+	DiskCapMiB     int64  `toml:"disk_cap_mib" comment:"Old checkpoints are pruned to keep data_directory under this size. What recovery needs is kept even beyond it.\n0 selects 8 GiB, or more if the accounts need it."`
 
 	ArchiveDirectory string `toml:"archive_directory" comment:"A directory outside data_directory selects archive mode, which keeps every payment for statements.\nIt is never pruned, and disk_cap_mib does not cover it."`
 }
@@ -99,7 +99,7 @@ func GetDefault() *Config {
 	return &Config{
 		GenesisPath: "genesis.json",
 		KeyPath:     "validator.key",
-		Storage:     Storage{DataDirectory: "data", DiskCapMiB: 8192},
+		Storage:     Storage{DataDirectory: "data"},
 		Fencing:     Fencing{Endpoints: []string{}, KeyPrefix: "/voltra/"},
 		Transport:   Transport{MaxDatagramBytes: 1472},
 		API: API{
@@ -189,7 +189,7 @@ func (c *Config) Validate() error {
 	require(c.GenesisPath != "", "genesis_path", c.GenesisPath, "a path")
 	require(c.KeyPath != "", "key_path", c.KeyPath, "a path")
 	require(c.Storage.DataDirectory != "", "storage.data_directory", c.Storage.DataDirectory, "a path")
-	requireRange("storage.disk_cap_mib", int(c.Storage.DiskCapMiB), 1, 1<<30)
+	requireRange("storage.disk_cap_mib", int(c.Storage.DiskCapMiB), 0, 1<<30)
 	c.Fencing.validateKeys(require)
 	require(c.Transport.ListenAddress == "" || isHostPort(c.Transport.ListenAddress),
 		"transport.listen_address", c.Transport.ListenAddress, "host:port")

@@ -1,51 +1,105 @@
 package ledger
 
 import (
+	"fmt"
+	"hash/maphash"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"voltra.dev/voltra/internal/lane"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/payment"
 )
 
-const minCreatedSlotCount = 64
+const (
+	// KeyChunkSize is the size in bytes of a complete chunk of created keys, which never changes.
+	KeyChunkSize = keysPerChunk * 32
+	// chunksPerGroup is the fan-out of both levels of createdKeys.groups, which holds 2^33 keys.
+	chunksPerGroup = 512
+)
 
 // createdKeys holds the keys of the accounts that payments created, by offset from the first one.
 // It has one writer and lock-free readers.
 type createdKeys struct {
-	tree  pageTree
-	count uint32 // accessed by the writer only
-	table atomic.Pointer[createdTable]
+	groups [chunksPerGroup]*[chunksPerGroup]atomic.Pointer[keyChunk]
+	index  keyIndex
+	// Only the writer accesses count and root.
+	count int
+	root  protocol.Hash
+	// levels holds, from firstStoredLevel on, the slots of the key tree whose subtrees are complete.
+	levels [levelCount]pageArray
 }
 
-// createdTable is a hash table with linear probing, at most 3/4 full. A slot is 0, or the high half
-// of lane.HashAddress followed by offset+1. That hash has a secret seed, so payers cannot choose collisions.
-type createdTable struct {
-	slots []uint64
-	owner *region
+// KeyMapping is a complete chunk of created keys in read-only memory that a file backs.
+type KeyMapping struct {
+	Content []byte
+	Path    string
+	// Content is valid while Owner is reachable.
+	Owner any
+}
+
+// keyPair is the unit of a checksum: one cache line.
+type keyPair [2][32]byte
+
+// keyChunk holds up to keysPerChunk keys, in the Go heap or in a KeyMapping.
+type keyChunk struct {
+	keys [][32]byte
+	// checksums has one element for each keyPair of a mapping, because its file can change after its verification.
+	checksums []uint32
+	mapping   *KeyMapping
+}
+
+var checksumSeed = maphash.MakeSeed()
+
+func (p *keyPair) computeChecksum() uint32 {
+	return uint32(maphash.Bytes(checksumSeed, castSlice[byte](p[:])))
+}
+
+// newMappedChunk returns a chunk that reads mapping, and expects there the content of verified.
+func newMappedChunk(verified []byte, mapping *KeyMapping) *keyChunk {
+	pairs := castSlice[keyPair](verified)
+	chunk := &keyChunk{keys: castSlice[[32]byte](mapping.Content), checksums: make([]uint32, len(pairs)), mapping: mapping}
+	for index := range pairs {
+		chunk.checksums[index] = pairs[index].computeChecksum()
+	}
+	return chunk
+}
+
+// getKey panics if the file of a mapping is damaged. Stopping is safe; a wrong key is not.
+func (c *keyChunk) getKey(position uint32) payment.Address {
+	if c.mapping == nil {
+		return c.keys[position]
+	}
+	expected, pair := c.checksums[position/2], keyPair(c.keys[position&^1:])
+	runtime.KeepAlive(c)
+	if pair.computeChecksum() != expected {
+		panic(fmt.Sprintf("ledger: %s was damaged while it was in use; the next start repairs it", c.mapping.Path))
+	}
+	return pair[position%2]
+}
+
+func (c *createdKeys) getChunk(chunk int) *atomic.Pointer[keyChunk] {
+	return &c.groups[chunk/chunksPerGroup][chunk%chunksPerGroup]
 }
 
 func (c *createdKeys) getKey(offset uint32) payment.Address {
-	key := *c.tree.getSlot(0, int(offset))
-	runtime.KeepAlive(c)
-	return key
+	return c.getChunk(int(offset / keysPerChunk)).Load().getKey(offset % keysPerChunk)
 }
 
 func (c *createdKeys) findOffset(key *payment.Address) (uint32, bool) {
-	table := c.table.Load()
-	if table == nil {
-		return 0, false
+	return c.index.findOffset(lane.HashAddress(key), func(offset uint32) bool { return c.getKey(offset) == *key })
+}
+
+// growArrays makes room in groups and levels for count keys.
+func (c *createdKeys) growArrays(count int) {
+	for group := c.count / keysPerChunk / chunksPerGroup; group*chunksPerGroup*keysPerChunk < count; group++ {
+		if c.groups[group] == nil {
+			c.groups[group] = new([chunksPerGroup]atomic.Pointer[keyChunk])
+		}
 	}
-	defer runtime.KeepAlive(table.owner)
-	hash := lane.HashAddress(key)
-	for position := table.getFirstPosition(hash); ; position = (position + 1) & (len(table.slots) - 1) {
-		slot := atomic.LoadUint64(&table.slots[position])
-		if slot == 0 {
-			return 0, false
-		}
-		if offset := uint32(slot) - 1; slot>>32 == hash>>32 && c.getKey(offset) == *key {
-			return offset, true
-		}
+	for level := firstStoredLevel; level < levelCount; level++ {
+		c.levels[level].grow(divideRoundingUp(countCompleteSlots(level, count), hashesPerPage))
 	}
 }
 
@@ -54,71 +108,70 @@ func (c *createdKeys) appendKeys(keys []payment.Address) {
 	if len(keys) == 0 {
 		return
 	}
-	first := int(c.count)
-	leafCount := divideRoundingUp(first+len(keys), keysPerPage)
-	c.tree.grow(leafCount)
-	for position, key := range keys {
-		*c.tree.getSlot(0, first+position) = key
+	first := c.count
+	c.growArrays(first + len(keys))
+	for remaining := castSlice[[32]byte](keys); len(remaining) > 0; {
+		position := c.count % keysPerChunk
+		end := min(position+len(remaining), keysPerChunk)
+		stored := c.growLastChunk(end)
+		remaining = remaining[copy(stored[position:end], remaining):]
+		c.hashSubtrees(c.count-position%keysPerSubtree, stored[position-position%keysPerSubtree:end])
+		c.count += end - position
 	}
-	var leaves []uint32
-	for leaf := first / keysPerPage; leaf < leafCount; leaf++ {
-		leaves = append(leaves, uint32(leaf))
-	}
-	c.tree.updateHashes(leaves, nil)
-	c.extendTable(uint32(first + len(keys)))
+	c.hashLevels(firstStoredLevel+1, levelCount, first, c.count)
+	c.root = c.computeRoot(c.count)
+	c.index.insertSlots(computeKeySlots(first, castSlice[[32]byte](keys)))
 }
 
-// extendTable indexes the keys that the tree holds from offset c.count up to count.
-func (c *createdKeys) extendTable(count uint32) {
-	if count == c.count {
-		return
+// growLastChunk returns the array of the chunk that takes the next key, with at least length elements.
+func (c *createdKeys) growLastChunk(length int) (keys [][32]byte) {
+	pointer := c.getChunk(c.count / keysPerChunk)
+	if chunk := pointer.Load(); chunk != nil {
+		keys = chunk.keys
 	}
-	slotCount := minCreatedSlotCount
-	for slotCount/4*3 < int(count) {
-		slotCount *= 2
+	if len(keys) >= length {
+		return keys
 	}
-	table := c.table.Load()
-	if table == nil || len(table.slots) < slotCount {
-		table = copyTable(table, slotCount)
-	}
-	for ; c.count < count; c.count++ {
-		key := c.getKey(c.count)
-		table.insertSlot(lane.HashAddress(&key)>>32<<32 | uint64(c.count+1))
-	}
-	c.table.Store(table)
+	grown := make([][32]byte, min(2*length, keysPerChunk))
+	copy(grown, keys)
+	pointer.Store(&keyChunk{keys: grown})
+	return grown
 }
 
+// restoreChunk stores a chunk if it has the expected hash. mapping can be nil. Calls for different chunks can run concurrently.
+func (c *createdKeys) restoreChunk(chunk int, encoded []byte, expected protocol.Hash, mapping *KeyMapping) bool {
+	first, keys := chunk*keysPerChunk, castSlice[[32]byte](encoded)
+	if c.hashChunk(chunk, keys) != expected {
+		return false
+	}
+	if mapping == nil {
+		c.getChunk(chunk).Store(&keyChunk{keys: slices.Clone(keys)})
+	} else {
+		c.getChunk(chunk).Store(newMappedChunk(encoded, mapping))
+	}
+	c.index.insertSlots(computeKeySlots(first, keys))
+	return true
+}
+
+// finishRestore follows restoreChunk for all of count keys.
+func (c *createdKeys) finishRestore(count int) {
+	c.hashLevels(chunkLevelCount, levelCount, 0, count)
+	c.count, c.root = count, c.computeRoot(count)
+}
+
+// copyFrom fills an empty value. The two share the complete chunks.
 func (c *createdKeys) copyFrom(source *createdKeys) {
-	c.tree.copyFrom(&source.tree)
-	c.count = source.count
-	if table := source.table.Load(); table != nil {
-		c.table.Store(copyTable(table, len(table.slots)))
+	for level := range c.levels {
+		c.levels[level].copyFrom(&source.levels[level])
 	}
-}
-
-// copyTable returns a table of slotCount slots with the content of source, which can be nil.
-func copyTable(source *createdTable, slotCount int) *createdTable {
-	table := &createdTable{}
-	table.slots, table.owner = allocateArray[uint64](slotCount)
-	if source != nil {
-		for _, slot := range source.slots {
-			if slot != 0 {
-				table.insertSlot(slot)
-			}
+	c.growArrays(source.count)
+	c.count, c.root = source.count, source.root
+	for index := range divideRoundingUp(c.count, keysPerChunk) {
+		chunk := source.getChunk(index).Load()
+		if index == c.count/keysPerChunk {
+			chunk = &keyChunk{keys: slices.Clone(chunk.keys)}
 		}
-		runtime.KeepAlive(source.owner)
+		c.getChunk(index).Store(chunk)
 	}
-	return table
-}
-
-func (t *createdTable) getFirstPosition(hash uint64) int {
-	return int(hash >> 32 * uint64(len(t.slots)) >> 32)
-}
-
-func (t *createdTable) insertSlot(slot uint64) {
-	position := t.getFirstPosition(slot)
-	for t.slots[position] != 0 {
-		position = (position + 1) & (len(t.slots) - 1)
-	}
-	atomic.StoreUint64(&t.slots[position], slot)
+	c.index.copyFrom(&source.index)
 }

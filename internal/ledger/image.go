@@ -40,6 +40,18 @@ func (l imageLayout) CountTreeChunks() int {
 	return l.countAccountChunks() + divideRoundingUp(int(l.header.AccountCount-l.openingCount), keysPerChunk)
 }
 
+// FindKeyChunk reports whether chunk index is a complete chunk of created keys, and returns its position among those.
+// All later snapshots have the same content at that position.
+func (l imageLayout) FindKeyChunk(index int) (position int, isComplete bool) {
+	position = index - l.countAccountChunks()
+	return position, position >= 0 && position < l.CountKeyChunks()
+}
+
+// CountKeyChunks returns the number of complete chunks of created keys.
+func (l imageLayout) CountKeyChunks() int {
+	return int(l.header.AccountCount-l.openingCount) / keysPerChunk
+}
+
 func (l imageLayout) countAccountChunks() int {
 	return divideRoundingUp(int(l.header.AccountCount), AccountsPerChunk)
 }
@@ -106,6 +118,16 @@ func (i *Image) EncodeChunk(index int) []byte {
 		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, account.Balance), account.NextSequence)
 	}
 	return encoded
+}
+
+// IsKeyChunkMapped reports whether the state reads a complete chunk of keys from a KeyMapping.
+func (i *Image) IsKeyChunkMapped(position int) bool {
+	return i.state.created.getChunk(position).Load().mapping != nil
+}
+
+// MapKeyChunk makes the state read a complete chunk of keys from mapping, which frees its copy. encoded is the result of EncodeChunk.
+func (i *Image) MapKeyChunk(position int, encoded []byte, mapping *KeyMapping) {
+	i.state.created.getChunk(position).Store(newMappedChunk(encoded, mapping))
 }
 
 // copyAccounts fills i.pages with the accounts from first to end as they were at BeginImage.

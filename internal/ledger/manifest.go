@@ -28,7 +28,7 @@ func (s *State) EncodeManifest() []byte {
 	}
 	manifest := wire.AppendBytes([]byte{imageVersion}, s.GetHeader().Encode())
 	manifest = append(manifest, s.governance.Load().chunkHashes...)
-	return append(s.created.tree.appendChunkHashes(s.accounts.appendChunkHashes(manifest)), s.settled.encodeChunkTable()...)
+	return append(s.created.appendChunkHashes(s.accounts.appendChunkHashes(manifest)), s.settled.encodeChunkTable()...)
 }
 
 // DecodeManifest checks a manifest against the genesis and against its own header.
@@ -69,13 +69,24 @@ func (m *Manifest) getAccountHashes() []protocol.Hash { return m.chunkHashes[:m.
 
 func (m *Manifest) getKeyHashes() []protocol.Hash { return m.chunkHashes[m.countAccountChunks():] }
 
+// GetChunkHash returns the hash of a chunk, by which another image can supply it. The index must be below CountChunks.
+func (m *Manifest) GetChunkHash(index int) protocol.Hash {
+	if position := m.findGovernanceChunk(index); position >= 0 {
+		return protocol.Hash(m.governanceHashes[sha256.Size*position:])
+	}
+	if chunk := m.findSettledChunk(index); chunk != nil {
+		return chunk.hash
+	}
+	return m.chunkHashes[index]
+}
+
 // VerifyChunk checks one chunk without storing it. It is safe for concurrent use.
 func (m *Manifest) VerifyChunk(index int, encoded []byte) error {
 	if err := m.checkChunkIndex(index); err != nil {
 		return err
 	}
 	if position := m.findGovernanceChunk(index); position >= 0 {
-		if sha256.Sum256(encoded) != protocol.Hash(m.governanceHashes[sha256.Size*position:]) {
+		if sha256.Sum256(encoded) != m.GetChunkHash(index) {
 			return newChunkMismatchError(index)
 		}
 		return nil
@@ -87,12 +98,15 @@ func (m *Manifest) VerifyChunk(index int, encoded []byte) error {
 		return nil
 	}
 	first, end, holdsKeys := m.getChunkRange(index)
-	tree := &pageTree{}
 	if holdsKeys {
-		tree.grow(divideRoundingUp(end-first, keysPerPage))
-	} else {
-		tree.grow(divideRoundingUp(end-first, accountsPerPage))
+		keys := &createdKeys{}
+		if keys.growArrays(end - first); len(encoded) != 32*(end-first) || keys.hashChunk(0, castSlice[[32]byte](encoded)) != m.chunkHashes[index] {
+			return newChunkMismatchError(index)
+		}
+		return nil
 	}
+	tree := &pageTree{}
+	tree.grow(divideRoundingUp(end-first, accountsPerPage))
 	_, err := m.decodeChunk(index, encoded, tree, 0)
 	return err
 }
@@ -108,17 +122,11 @@ func (m *Manifest) checkChunkIndex(index int) error {
 	return nil
 }
 
-// decodeChunk writes image chunk index to the given chunk of tree, verifies it, and returns the sum of its balances.
+// decodeChunk writes account chunk index to the given chunk of tree, verifies it, and returns the sum of its balances.
 func (m *Manifest) decodeChunk(index int, encoded []byte, tree *pageTree, treeChunk int) (supply uint64, err error) {
-	first, end, holdsKeys := m.getChunkRange(index)
+	first, end, _ := m.getChunkRange(index)
 	reader := wire.NewReader(encoded)
-	if holdsKeys {
-		for offset := range end - first {
-			reader.ReadInto(tree.getSlot(0, treeChunk*keysPerChunk+offset)[:])
-		}
-	} else {
-		supply = readAccounts(&reader, tree, treeChunk*AccountsPerChunk, end-first)
-	}
+	supply = readAccounts(&reader, tree, treeChunk*AccountsPerChunk, end-first)
 	if err := reader.Finish(); err != nil {
 		return 0, fmt.Errorf("chunk %d: %w", index, err)
 	}

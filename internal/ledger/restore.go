@@ -46,7 +46,12 @@ func NewRestorer(g *genesis.Genesis, opening *GenesisAccounts, manifest []byte) 
 
 // AddChunk verifies and stores one chunk. It is safe for concurrent use. After an error the chunk can be
 // added again. A repeated chunk is verified too, so a nil error always means that encoded is authentic.
-func (r *Restorer) AddChunk(index int, encoded []byte) (err error) {
+func (r *Restorer) AddChunk(index int, encoded []byte) error {
+	return r.AddMappedChunk(index, encoded, nil)
+}
+
+// AddMappedChunk is AddChunk. If mapping is not nil, the chunk is a complete one of keys, which the state then reads from there.
+func (r *Restorer) AddMappedChunk(index int, encoded []byte, mapping *KeyMapping) (err error) {
 	if err := r.checkChunkIndex(index); err != nil {
 		return err
 	}
@@ -64,8 +69,10 @@ func (r *Restorer) AddChunk(index int, encoded []byte) (err error) {
 		if err = r.VerifyChunk(index, encoded); err == nil {
 			s.settled.storeChunk(chunk, encoded)
 		}
-	} else if keyChunk := index - r.countAccountChunks(); keyChunk >= 0 {
-		_, err = r.decodeChunk(index, encoded, &s.created.tree, keyChunk)
+	} else if first, end, holdsKeys := r.getChunkRange(index); holdsKeys {
+		if len(encoded) != 32*(end-first) || !s.created.restoreChunk(first/keysPerChunk, encoded, r.chunkHashes[index], mapping) {
+			err = newChunkMismatchError(index)
+		}
 	} else {
 		progress.supply, err = r.decodeChunk(index, encoded, &s.accounts, index)
 	}
@@ -95,8 +102,7 @@ func (r *Restorer) Finish() (*State, error) {
 	}
 	s := r.getState()
 	s.accounts.setChunkHashes(r.getAccountHashes())
-	s.created.tree.setChunkHashes(r.getKeyHashes())
-	s.created.extendTable(r.header.AccountCount - r.openingCount)
+	s.created.finishRestore(int(r.header.AccountCount - r.openingCount))
 	s.settled.finishRestore()
 	if err := s.restoreGovernance(r.header.NetworkID, r.governanceChunks); err != nil {
 		return nil, err

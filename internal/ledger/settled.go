@@ -165,7 +165,8 @@ func (s *settledSet) cloneSet() *settledSet {
 	clone := &settledSet{number: s.number}
 	for bucket := range s.iterateBuckets() {
 		copied := bucket.beginSuccessor(bucket.snapshotNumber)
-		copied.reallocateArrays(len(bucket.records))
+		copied.settledArrays, copied.larger = *allocateSettledArrays(len(bucket.records)), nil
+		copied.copyRecords(&bucket.settledArrays, len(bucket.records))
 		clone.buckets[bucket.lastEpoch%settledWindowEpochs] = copied
 	}
 	return clone

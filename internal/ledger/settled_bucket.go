@@ -19,6 +19,9 @@ const (
 	minSettledSlotCount = 16
 	// minBucketRegionBytes is below minRegionBytes, because the set consists of hundreds of buckets.
 	minBucketRegionBytes = 64 << 10
+	// A bucket with a capacity above maxInstantCopyCount fills its next arrays while it takes its last 1/copiesPerRecord records.
+	maxInstantCopyCount = 1 << 16
+	copiesPerRecord     = 8
 	// positionMask covers twice MaxSettledCount, which the two live epochs cannot exceed.
 	positionMask = 1<<26 - 1
 )
@@ -38,22 +41,27 @@ type settledBucket struct {
 	lastEpoch uint64
 	// snapshotNumber is that of the last snapshot that added a record.
 	snapshotNumber uint64
-	records        []settledRecord
-	// slots is a hash table with linear probing, at most 3/4 full. A slot is 0, or the high bits of
-	// lane.HashRequest followed by the record's position plus 1.
-	slots                    []uint32
-	recordsOwner, slotsOwner *region
+	settledArrays
+	// larger is nil, or holds the first records in arrays of twice the capacity. Only the newest successor uses it.
+	larger *settledArrays
 	// chunkHashes covers the first hashedCount records, and chunkHasher has read those of the last chunk.
 	chunkHashes []protocol.Hash
 	chunkHasher hash.Cloner
 	hashedCount int
 }
 
+// settledArrays holds records and their index.
+type settledArrays struct {
+	records []settledRecord
+	// slots is a hash table with linear probing, at most 3/4 full. A slot is 0, or the high bits of
+	// lane.HashRequest followed by the record's position plus 1.
+	slots                    []uint32
+	recordsOwner, slotsOwner *region
+}
+
 // newSettledBucket returns an empty bucket whose arrays hold at least capacity records.
 func newSettledBucket(lastEpoch uint64, capacity int) *settledBucket {
-	b := &settledBucket{lastEpoch: lastEpoch, chunkHasher: sha256.New().(hash.Cloner)}
-	b.reallocateArrays(capacity)
-	return b
+	return &settledBucket{lastEpoch: lastEpoch, chunkHasher: sha256.New().(hash.Cloner), settledArrays: *allocateSettledArrays(capacity)}
 }
 
 func (b *settledBucket) beginSuccessor(snapshotNumber uint64) *settledBucket {
@@ -63,34 +71,57 @@ func (b *settledBucket) beginSuccessor(snapshotNumber uint64) *settledBucket {
 	return &next
 }
 
-// reallocateArrays moves the records to new arrays that hold at least capacity.
-func (b *settledBucket) reallocateArrays(capacity int) {
-	defer runtime.KeepAlive(b.recordsOwner)
+func allocateSettledArrays(capacity int) *settledArrays {
 	slotCount := minSettledSlotCount
 	for slotCount/4*3 < capacity {
 		slotCount *= 2
 	}
-	records, recordsOwner := allocateArrayWithThreshold[settledRecord](slotCount/4*3, minBucketRegionBytes)
-	b.records, b.recordsOwner = records[:copy(records, b.records):len(records)], recordsOwner
-	b.slots, b.slotsOwner = allocateArrayWithThreshold[uint32](slotCount, minBucketRegionBytes)
-	b.indexRecords()
+	a := &settledArrays{}
+	a.records, a.recordsOwner = allocateArrayWithThreshold[settledRecord](slotCount/4*3, minBucketRegionBytes)
+	a.slots, a.slotsOwner = allocateArrayWithThreshold[uint32](slotCount, minBucketRegionBytes)
+	a.records = a.records[:0]
+	return a
 }
 
-// indexRecords fills the empty slots of a bucket that has no reader yet.
-func (b *settledBucket) indexRecords() {
-	defer runtime.KeepAlive(b)
-	for position := range b.records {
-		slot, tag := b.locateRequest(&b.records[position].id)
-		for b.slots[slot] != 0 {
-			slot = (slot + 1) & (len(b.slots) - 1)
+// copyRecords extends arrays that have no reader yet to the first count records of source.
+func (a *settledArrays) copyRecords(source *settledArrays, count int) {
+	defer runtime.KeepAlive(source)
+	first := len(a.records)
+	a.records = append(a.records, source.records[first:count]...)
+	a.indexRecords(first)
+}
+
+// indexRecords fills the slots of the records from first on, in arrays that have no reader yet.
+func (a *settledArrays) indexRecords(first int) {
+	defer runtime.KeepAlive(a)
+	for position := first; position < len(a.records); position++ {
+		slot, tag := a.locateRequest(&a.records[position].id)
+		for a.slots[slot] != 0 {
+			slot = (slot + 1) & (len(a.slots) - 1)
 		}
-		b.slots[slot] = tag | uint32(position+1)
+		a.slots[slot] = tag | uint32(position+1)
 	}
 }
 
-func (b *settledBucket) locateRequest(id *payment.RequestID) (firstSlot int, tag uint32) {
+func (a *settledArrays) locateRequest(id *payment.RequestID) (firstSlot int, tag uint32) {
 	requestHash := lane.HashRequest(id)
-	return int(requestHash>>32) & (len(b.slots) - 1), uint32(requestHash) &^ positionMask
+	return int(requestHash>>32) & (len(a.slots) - 1), uint32(requestHash) &^ positionMask
+}
+
+// reserveRecord makes room for one record. Its work does not depend on the size of the bucket.
+func (b *settledBucket) reserveRecord() {
+	capacity := cap(b.records)
+	freeCount := capacity - len(b.records)
+	dueCount := capacity - copiesPerRecord*freeCount
+	if dueCount <= 0 || freeCount > 0 && capacity <= maxInstantCopyCount {
+		return
+	}
+	if b.larger == nil {
+		b.larger = allocateSettledArrays(capacity + 1)
+	}
+	if b.larger.copyRecords(&b.settledArrays, dueCount); freeCount == 0 {
+		b.settledArrays, b.larger = *b.larger, nil
+	}
 }
 
 func (b *settledBucket) loadFirstSlot(id *payment.RequestID) uint32 {
@@ -119,9 +150,7 @@ func (b *settledBucket) findRecord(payerIndex uint32, id *payment.RequestID) (st
 // addRecord has no effect if the request has a record.
 func (b *settledBucket) addRecord(payerIndex uint32, id *payment.RequestID, state RequestState) {
 	defer runtime.KeepAlive(b)
-	if len(b.records) == cap(b.records) {
-		b.reallocateArrays(len(b.records) + 1)
-	}
+	b.reserveRecord()
 	existing, freeSlot := b.findRecord(payerIndex, id)
 	if existing != RequestUnsettled {
 		return

@@ -81,7 +81,8 @@ func allocateSettledSet(number uint64, chunks []settledChunk) *settledSet {
 
 func (s *settledSet) finishRestore() {
 	for bucket := range s.iterateBuckets() {
-		bucket.indexRecords()
+		bucket.indexRecords(0)
+		bucket.reserveRecord()
 		bucket.hashNewRecords()
 	}
 }

@@ -86,7 +86,8 @@ func newEmptyState(g *genesis.Genesis, opening *GenesisAccounts, accountCount ui
 	s := &State{opening: opening, settled: &settledSet{}, rules: accounting.Rules{MinFirstDeposit: g.MinFirstDeposit}}
 	s.governance.Store(&governanceSnapshot{state: governance.NewState(g)})
 	s.accounts.grow(divideRoundingUp(int(accountCount), accountsPerPage))
-	s.created.tree.grow(divideRoundingUp(int(accountCount-opening.CountAccounts()), keysPerPage))
+	s.created.growArrays(int(accountCount - opening.CountAccounts()))
+	s.created.index.expectedCount = int(accountCount - opening.CountAccounts())
 	return s
 }
 
@@ -252,6 +253,6 @@ func (r *accountRoots) computeRoot() protocol.Hash {
 }
 
 func (s *State) computeAccountsRoot() protocol.Hash {
-	roots := accountRoots{s.opening.CountAccounts(), s.accounts.root, s.opening.keysRoot, s.created.tree.root}
+	roots := accountRoots{s.opening.CountAccounts(), s.accounts.root, s.opening.keysRoot, s.created.root}
 	return roots.computeRoot()
 }

@@ -21,9 +21,9 @@ type treeHistory struct {
 
 // snapshotUndo holds what one Prepare and its Commit replace in the snapshot of header.
 type snapshotUndo struct {
-	header               *Header
-	accounts             accountList
-	accountTree, keyTree treeUndo
+	header      *Header
+	accounts    accountList
+	accountTree treeUndo
 }
 
 // treeUndo holds the replaced hashes of each level, in ascending order of index.
@@ -47,7 +47,7 @@ func (s *State) updateTrees(previous *Header, result *executionResult) {
 	}
 	undo.header, undo.accounts = previous, result.before
 	s.history.undos = append(s.history.undos, undo)
-	s.created.tree.recordUndo(&undo.keyTree, func() { s.created.appendKeys(result.createdKeys) })
+	s.created.appendKeys(result.createdKeys)
 	s.accounts.grow(divideRoundingUp(int(previous.AccountCount)+len(result.createdKeys), accountsPerPage))
 	s.accounts.recordUndo(&undo.accountTree, func() { s.hashChangedAccounts(result.after) })
 }
@@ -83,24 +83,18 @@ func (s *State) ProveAccount(key *payment.Address, number uint64) (header *Heade
 	if !exists || index >= header.AccountCount {
 		return header, nil
 	}
-	leaf, createdRoot := int(index/accountsPerPage), s.created.tree.root
+	leaf, createdCount := int(index/accountsPerPage), int(header.AccountCount-openingCount)
 	s.mutex.Lock()
 	accountPath := s.accounts.getPath(leaf)
 	s.mutex.Unlock()
 	for _, undo := range slices.Backward(undos) {
 		undo.accounts.restorePage(&accountPath[0], uint32(leaf))
 		undo.accountTree.restorePath(&accountPath, leaf)
-		createdRoot = undo.keyTree.root
 	}
 	if index < openingCount {
-		return header, encodeProof(index, openingCount, createdRoot, accountPath, keyPath)
+		return header, encodeProof(index, openingCount, s.created.computeRoot(createdCount), accountPath, keyPath)
 	}
-	keyLeaf := int(index-openingCount) / keysPerPage
-	keyPath = s.created.tree.getPath(keyLeaf)
-	clear(keyPath[0][32*min(int(header.AccountCount-openingCount)-keyLeaf*keysPerPage, keysPerPage):])
-	for _, undo := range slices.Backward(undos) {
-		undo.keyTree.restorePath(&keyPath, keyLeaf)
-	}
+	keyPath = s.created.computePath(int(index-openingCount), createdCount)
 	return header, encodeProof(index, openingCount, s.opening.keysRoot, accountPath, keyPath)
 }
 

@@ -100,8 +100,8 @@ func (c scrapeCollector) Collect(channel chan<- prometheus.Metric) {
 	output.addGauge("sample_response_ratio", "Fraction of the sample that answers.", current.SampleResponseRate)
 	output.addGauge("heard_peers", "Other validators from which a message arrived in the last 10 s.", float64(status.HeardPeerCount))
 	output.addGauge("clock_offset_seconds", "The clock in the last own report minus the time of that checkpoint.", current.ClockOffset.Seconds())
-	output.addGauge("disk_cap_bytes", "Configured limit of the data directory.", float64(c.node.options.Config.Storage.DiskCapMiB<<20))
 	c.node.readStore(func(store *storage.Store) {
+		output.addGauge("disk_cap_bytes", "Limit of the data directory.", float64(store.GetDiskCap()))
 		output.addGauge("disk_usage_bytes", "Size of the data directory.", float64(store.GetDiskUsage()))
 	})
 	if opened := c.node.health.archive.Load(); opened != nil {

@@ -200,10 +200,12 @@ func (s *session) newMachine(recovery *storage.Recovery, missingVoteEpoch uint64
 // syncState installs a certified image from peers in the store. No replica runs meanwhile.
 func (s *session) syncState(ctx context.Context) error {
 	n := s.node
-	n.health.setUnavailable("downloading a snapshot, because the peers' logs do not reach back to this disk")
+	const reason = "downloading a snapshot, because the peers' logs do not reach back to this disk"
+	n.health.setUnavailable(reason)
 	n.logger.Info("state sync started")
 	client := statesync.NewClient(statesync.ClientConfig{
 		Store: s.store, Genesis: n.Genesis, Self: n.Self, Keyring: n.keyring, Send: n.transport.Send, Logger: n.logger,
+		ReportProgress: func(progress statesync.Progress) { n.health.setUnavailable(reason + ": " + progress.String()) },
 	})
 	n.approvals.stopReading()
 	defer n.approvals.startReading()

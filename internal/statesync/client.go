@@ -39,8 +39,22 @@ type ClientConfig struct {
 	Self    protocol.ValidatorIndex
 	Keyring protocol.Keyring
 	// Send must not block.
-	Send   func([]protocol.Message)
-	Logger *slog.Logger
+	Send func([]protocol.Message)
+	// ReportProgress is optional. It is called on the goroutine of Run.
+	ReportProgress func(Progress)
+	Logger         *slog.Logger
+}
+
+// Progress describes the download of one image. StoredChunkCount includes the chunks that were kept from other images.
+type Progress struct {
+	Checkpoint                   uint64
+	StoredChunkCount, ChunkCount int
+	// BytesPerSecond is the rate of verified chunks since the previous report.
+	BytesPerSecond int
+}
+
+func (p Progress) String() string {
+	return fmt.Sprintf("%d of %d chunks of checkpoint %d, at %.1f MB/s", p.StoredChunkCount, p.ChunkCount, p.Checkpoint, float64(p.BytesPerSecond)/1e6)
 }
 
 // Client fetches one image. HandleMessage is safe for concurrent use with Run.
@@ -65,6 +79,9 @@ type target struct {
 func NewClient(config ClientConfig) *Client {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.ReportProgress == nil {
+		config.ReportProgress = func(Progress) {}
 	}
 	validatorCount := len(config.Genesis.Validators)
 	return &Client{config: config, inbox: newInbox(validatorCount), isBanned: make([]bool, validatorCount), owesOffer: make([]bool, validatorCount)}

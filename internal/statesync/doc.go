@@ -18,7 +18,10 @@
 //   - It fetches chunks of 65,536 accounts from up to 16 peers at once, and verifies each before it stores it. It does
 //     not ask a peer again that has sent an invalid chunk, and requests a chunk that is late at the end from another
 //     peer. On a slow link the timeouts grow, and it asks as few as 2 peers.
+//   - The complete chunks of created keys come first. They are most of the bytes, and every later image has them too.
+//     The validator then asks for offers again, and fetches the other chunks of the newest image.
 //   - It installs the image, and catches up from the peers' logs.
 //
-// After a restart, the download resumes. The peers keep the image for 2 minutes after its last request.
+// After a restart or a change of the image, the download keeps each chunk whose hash is unchanged.
+// The peers keep the image for 2 minutes after its last request.
 package statesync

@@ -64,9 +64,32 @@ type fetcher struct {
 	missing      []int  // ascending
 	wasRequested []bool // by chunk
 	window       fetchWindow
+	progress     Progress
+	// receivedBytes counts the chunks since the last report of progress.
+	receivedBytes int
 }
 
-func (c *Client) fetchImage(ctx context.Context, selected *target) (err error) {
+// fetchImage installs selected or a newer image. The complete chunks of keys come first, because they are valid for every
+// later image. The other chunks are those of the image that is newest by then, which leaves the shortest log.
+func (c *Client) fetchImage(ctx context.Context, selected *target) error {
+	if selected.manifest.CountKeyChunks() > 0 {
+		if err := c.runDownload(ctx, selected, true); err != nil {
+			return err
+		}
+		offers, err := c.collectOffers(ctx, requestTimeout)
+		if err != nil {
+			return err
+		}
+		clear(c.owesOffer)
+		if newer := c.selectTarget(offers); newer != nil && newer.manifest.GetHeader().Number > selected.manifest.GetHeader().Number {
+			selected = newer
+		}
+	}
+	return c.runDownload(ctx, selected, false)
+}
+
+// runDownload fetches the missing chunks and installs the image, or fetches only those of the key file.
+func (c *Client) runDownload(ctx context.Context, selected *target, isKeysOnly bool) (err error) {
 	number, chunkCount := selected.manifest.GetHeader().Number, selected.manifest.CountChunks()
 	download, err := c.config.Store.BeginDownload(number, selected.descriptor)
 	if err != nil {
@@ -74,8 +97,11 @@ func (c *Client) fetchImage(ctx context.Context, selected *target) (err error) {
 	}
 	f := &fetcher{Client: c, target: selected, download: download, requestTimes: make([]time.Time, chunkCount)}
 	f.wasRequested, f.window.peerCount = make([]bool, chunkCount), initialActivePeers
+	f.progress = Progress{Checkpoint: number, ChunkCount: chunkCount}
 	for index := range chunkCount {
-		if !download.HasChunk(index) {
+		if download.HasChunk(index) {
+			f.progress.StoredChunkCount++
+		} else if _, isKeyChunk := selected.manifest.FindKeyChunk(index); isKeyChunk || !isKeysOnly {
 			f.missing = append(f.missing, index)
 		}
 	}
@@ -83,8 +109,9 @@ func (c *Client) fetchImage(ctx context.Context, selected *target) (err error) {
 	for _, peer := range slices.Concat(selected.holders, others) {
 		f.peers = append(f.peers, &peerState{index: peer, sendTimes: map[int]time.Time{}})
 	}
-	c.config.Logger.Info("downloading an image", "checkpoint", number, "chunk_count", chunkCount, "missing_chunk_count", len(f.missing))
-	if err = f.fetchChunks(ctx); err == nil {
+	c.config.Logger.Info("downloading an image", "checkpoint", number, "chunk_count", chunkCount, "missing_chunk_count", chunkCount-f.progress.StoredChunkCount, "is_keys_only", isKeysOnly)
+	c.config.ReportProgress(f.progress)
+	if err = f.fetchChunks(ctx); err == nil && !isKeysOnly {
 		return download.Install()
 	}
 	if closeErr := download.Close(); closeErr != nil {
@@ -118,7 +145,9 @@ func (f *fetcher) fetchChunks(ctx context.Context) error {
 		case <-keepAliveTicker.C:
 			f.sendRequest(message{kind: kindChunkRequest, number: f.target.manifest.GetHeader().Number, chunkIndex: keepAliveChunkIndex}, f.shufflePeers()...)
 		case <-progressTicker.C:
-			f.config.Logger.Info("state sync is in progress", "missing_chunk_count", len(f.missing), "chunk_count", len(f.requestTimes))
+			f.progress.BytesPerSecond, f.receivedBytes = f.receivedBytes/int(progressInterval/time.Second), 0
+			f.config.Logger.Info("state sync is in progress", "progress", f.progress.String())
+			f.config.ReportProgress(f.progress)
 		case reply := <-f.inbox.replies:
 			f.inbox.releaseReply(reply)
 			missingCount := len(f.missing)
@@ -232,6 +261,8 @@ func (f *fetcher) handleReply(now time.Time, reply received) error {
 			return err
 		}
 		f.missing = slices.Delete(f.missing, missingPosition, missingPosition+1)
+		f.progress.StoredChunkCount++
+		f.receivedBytes += len(reply.payload)
 		if wasAsked {
 			f.window.recordDelivery(now, sendTime)
 		}

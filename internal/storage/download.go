@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/storage/disk"
 	"voltra.dev/voltra/internal/storage/imagefile"
 )
@@ -12,9 +14,12 @@ import (
 // Download is an image that state sync is fetching. It survives a restart. One goroutine uses it, while
 // no checkpoint is appended. The caller verifies the descriptor and each chunk before it passes them in.
 type Download struct {
-	store  *Store
-	number uint64
-	file   *imagefile.File // nil after Install or Close
+	store    *Store
+	number   uint64
+	manifest *ledger.Manifest
+	// isInKeyFile is indexed by chunk.
+	isInKeyFile []bool
+	file        *imagefile.File // nil after Install or Close
 }
 
 // removeDownload removes the incomplete download if its checkpoint is at most maxNumber.
@@ -45,18 +50,85 @@ func (s *Store) loadDownload() error {
 	return nil
 }
 
-// BeginDownload starts the download of image number, or resumes it. It discards the download of any
-// other image. The result of the stale test must be durable (R13).
+// BeginDownload starts the download of image number, or resumes it. It keeps each valid chunk of the key file, of the
+// newest image and of the download of any other image, which it then discards. The result of the stale test must be durable (R13).
 func (s *Store) BeginDownload(number uint64, descriptor *imagefile.Descriptor) (*Download, error) {
 	if stored := s.storedNumber.Load(); number <= stored {
 		return nil, fmt.Errorf("download image %d: checkpoint %d is already stored", number, stored)
 	}
+	manifest, err := s.DecodeManifest(descriptor.Manifest)
+	if err != nil {
+		return nil, err
+	}
 	s.stopImageWriter()
-	download := &Download{store: s, number: number}
-	if err := s.runWrite(func() error { return download.openFile(descriptor) }); err != nil {
+	download := &Download{store: s, number: number, manifest: manifest, isInKeyFile: make([]bool, manifest.CountChunks())}
+	if err := s.runWrite(func() error { return download.collectChunks(descriptor) }); err != nil {
 		return nil, errors.Join(err, download.Close())
 	}
 	return download, nil
+}
+
+func (d *Download) collectChunks(descriptor *imagefile.Descriptor) (err error) {
+	images := d.store.images
+	var paths []string
+	if number := d.store.downloadNumber.Load(); number != 0 && number != d.number {
+		paths = append(paths, images.getPath(number, downloadSuffix))
+	}
+	if numbers := images.listNumbers(); len(numbers) > 0 {
+		paths = append(paths, images.getPath(numbers[len(numbers)-1], imageSuffix))
+	}
+	var sources []*imagefile.File // They stay readable after their removal.
+	for _, path := range paths {
+		if source, openErr := imagefile.Open(images.fileSystem, path, images.network); openErr == nil {
+			defer func() { err = errors.Join(err, source.Close()) }()
+			sources = append(sources, source)
+		}
+	}
+	if err := errors.Join(d.openFile(descriptor), images.keys.DiscardCache()); err != nil {
+		return err
+	}
+	for index := range d.isInKeyFile {
+		_, err := d.store.readKeyChunk(d.manifest, index)
+		d.isInKeyFile[index] = err == nil
+	}
+	for _, source := range sources {
+		if err := d.copyChunks(source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyChunks stores the missing chunks that source has. It skips what is damaged there, and returns only write errors.
+func (d *Download) copyChunks(source *imagefile.File) error {
+	sourceIndexes := make(map[protocol.Hash]int)
+	if manifest, err := d.store.readManifest(source); err == nil {
+		for index := range manifest.CountChunks() {
+			if source.HasChunk(index) {
+				sourceIndexes[manifest.GetChunkHash(index)] = index
+			}
+		}
+	}
+	for index := range d.manifest.CountChunks() {
+		sourceIndex, isFound := sourceIndexes[d.manifest.GetChunkHash(index)]
+		if !isFound || d.HasChunk(index) {
+			continue
+		}
+		if chunk, err := source.ReadChunk(sourceIndex); err == nil && d.manifest.VerifyChunk(index, chunk) == nil {
+			if err := d.storeChunk(index, chunk); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Download) storeChunk(index int, chunk []byte) error {
+	if position, isKeyChunk := d.manifest.FindKeyChunk(index); isKeyChunk {
+		d.isInKeyFile[index] = true
+		return d.store.images.keys.WriteChunk(position, chunk)
+	}
+	return d.file.AppendChunk(index, chunk)
 }
 
 func (d *Download) openFile(descriptor *imagefile.Descriptor) (err error) {
@@ -80,14 +152,14 @@ func (d *Download) openFile(descriptor *imagefile.Descriptor) (err error) {
 }
 
 // HasChunk reports whether chunk index is already stored.
-func (d *Download) HasChunk(index int) bool { return d.file.HasChunk(index) }
+func (d *Download) HasChunk(index int) bool { return d.isInKeyFile[index] || d.file.HasChunk(index) }
 
 // AddChunk stores a verified chunk.
 func (d *Download) AddChunk(index int, chunk []byte) error {
 	d.store.logMutex.Lock()
 	defer d.store.logMutex.Unlock()
 	return d.store.runWrite(func() error {
-		if err := d.file.AppendChunk(index, chunk); err != nil {
+		if err := d.storeChunk(index, chunk); err != nil {
 			return err
 		}
 		d.store.images.unfinishedBytes.Store(d.file.GetSize())

@@ -107,21 +107,43 @@ func (s *Store) writeImage(ctx context.Context, writer *imageWriter, number uint
 
 // writeChunks writes one chunk per interval, until all are written or ctx is canceled.
 func (s *Store) writeChunks(ctx context.Context, file *imagefile.File, image *ledger.Image) error {
-	chunkCount := image.CountChunks()
-	ticker := time.NewTicker(max(1, min(maxChunkInterval, s.options.ImageWriteDuration/time.Duration(max(1, chunkCount)))))
+	var indexes []int
+	for index := range image.CountChunks() {
+		if position, isKeyChunk := image.FindKeyChunk(index); !isKeyChunk || !image.IsKeyChunkMapped(position) {
+			indexes = append(indexes, index)
+		}
+	}
+	ticker := time.NewTicker(max(1, min(maxChunkInterval, s.options.ImageWriteDuration/time.Duration(max(1, len(indexes))))))
 	defer ticker.Stop()
-	for index := range chunkCount {
+	for _, index := range indexes {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		if err := file.AppendChunk(index, image.EncodeChunk(index)); err != nil {
+		if err := s.writeChunk(file, image, index); err != nil {
 			return err
 		}
 		s.images.unfinishedBytes.Store(file.GetSize())
 	}
 	return nil
+}
+
+// writeChunk moves a complete chunk of keys from the memory of the state to the key file, and appends any other to file.
+func (s *Store) writeChunk(file *imagefile.File, image *ledger.Image, index int) error {
+	chunk := image.EncodeChunk(index)
+	position, isKeyChunk := image.FindKeyChunk(index)
+	if !isKeyChunk {
+		return file.AppendChunk(index, chunk)
+	}
+	if err := s.images.keys.WriteChunk(position, chunk); err != nil {
+		return err
+	}
+	mapping, err := s.images.keys.MapChunk(position)
+	if err == nil {
+		image.MapKeyChunk(position, chunk, mapping)
+	}
+	return err
 }
 
 // waitForCertificates fills in the certificates of descriptor once checkpoint number+1 is stored.

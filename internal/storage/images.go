@@ -33,6 +33,7 @@ type imageSet struct {
 	fileSystem vfs.FS
 	directory  string
 	network    payment.NetworkID
+	keys       *imagefile.KeyFile
 	// unfinishedBytes is the size of the one image that is being written or downloaded.
 	unfinishedBytes atomic.Int64
 
@@ -40,6 +41,8 @@ type imageSet struct {
 	files map[uint64]*imagefile.File
 	// requestTimes maps the number of a stored image to the time.Time of the last request for one of its chunks.
 	requestTimes sync.Map
+	// manifests maps the number of a stored image to its *ledger.Manifest, once a request has needed it.
+	manifests sync.Map
 }
 
 func (i *imageSet) getPath(number uint64, suffix string) string {
@@ -90,6 +93,7 @@ func (i *imageSet) publishFile(number uint64, suffix string, file *imagefile.Fil
 	defer i.mutex.Unlock()
 	replaced := i.files[number]
 	i.files[number] = file
+	i.manifests.Delete(number)
 	i.unfinishedBytes.Store(0)
 	if replaced != nil {
 		return replaced.Close()
@@ -102,6 +106,7 @@ func (i *imageSet) removeImage(number uint64) (err error) {
 	file := i.files[number]
 	delete(i.files, number)
 	i.requestTimes.Delete(number)
+	i.manifests.Delete(number)
 	i.mutex.Unlock()
 	if file != nil {
 		err = file.Close()
@@ -129,9 +134,20 @@ func (i *imageSet) readImage(number uint64, read func(*imagefile.File) error) er
 func (i *imageSet) getSize() int64 {
 	i.mutex.RLock()
 	defer i.mutex.RUnlock()
-	sizeBytes := i.unfinishedBytes.Load()
+	sizeBytes := i.unfinishedBytes.Load() + i.keys.GetSize()
 	for _, file := range i.files {
 		sizeBytes += file.GetSize()
+	}
+	return sizeBytes
+}
+
+// getLargestSize returns the size of the largest image, complete or not.
+func (i *imageSet) getLargestSize() int64 {
+	i.mutex.RLock()
+	defer i.mutex.RUnlock()
+	sizeBytes := i.unfinishedBytes.Load()
+	for _, file := range i.files {
+		sizeBytes = max(sizeBytes, file.GetSize())
 	}
 	return sizeBytes
 }
@@ -163,13 +179,51 @@ func (s *Store) ReadImageChunk(number uint64, index int) (chunk []byte, isStored
 	isStored = s.serveImage(number, func(file *imagefile.File) (err error) {
 		s.images.requestTimes.Store(number, time.Now())
 		if !file.HasChunk(index) {
-			return ErrNoImage
+			chunk, err = s.serveKeyChunk(number, file, index)
+			return err
 		}
 		defer file.EvictPageCache()
 		chunk, err = file.ReadChunk(index)
 		return err
 	})
 	return chunk, isStored
+}
+
+func (s *Store) serveKeyChunk(number uint64, file *imagefile.File, index int) ([]byte, error) {
+	cached, _ := s.images.manifests.Load(number)
+	manifest, isCached := cached.(*ledger.Manifest)
+	if !isCached {
+		var err error
+		if manifest, err = s.readManifest(file); err != nil {
+			return nil, err
+		}
+		s.images.manifests.Store(number, manifest)
+	}
+	return s.readKeyChunk(manifest, index)
+}
+
+func (s *Store) readManifest(file *imagefile.File) (*ledger.Manifest, error) {
+	descriptor, err := file.ReadDescriptor()
+	if err != nil {
+		return nil, err
+	}
+	return s.DecodeManifest(descriptor.Manifest)
+}
+
+// readKeyChunk returns chunk index of manifest from the key file, verified against its hash.
+func (s *Store) readKeyChunk(manifest *ledger.Manifest, index int) ([]byte, error) {
+	position, isKeyChunk := manifest.FindKeyChunk(index)
+	if !isKeyChunk || int64(position)*ledger.KeyChunkSize >= s.images.keys.GetSize() {
+		return nil, ErrNoImage
+	}
+	chunk := make([]byte, ledger.KeyChunkSize)
+	if err := s.images.keys.ReadChunk(position, chunk); err != nil {
+		return nil, err
+	}
+	if err := manifest.VerifyChunk(index, chunk); err != nil {
+		return nil, fmt.Errorf("%s in %s: %w: %w", imagefile.KeyFileName, s.images.directory, err, disk.ErrDamaged)
+	}
+	return chunk, nil
 }
 
 func (s *Store) serveImage(number uint64, read func(*imagefile.File) error) bool {
@@ -196,7 +250,7 @@ func (s *Store) restoreSnapshot(number uint64) (state *ledger.State, certificate
 	if err != nil {
 		return nil, nil, err
 	}
-	state, descriptor, err := file.RestoreState(s.options.Genesis, s.options.Accounts)
+	state, descriptor, err := file.RestoreState(s.options.Genesis, s.options.Accounts, s.images.keys)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -80,6 +80,7 @@ func Open(options Options) (*Store, *Recovery, error) {
 		fileSystem: options.FS, directory: options.FS.PathJoin(options.Directory, imagesName),
 		network: options.Genesis.NetworkID, files: make(map[uint64]*imagefile.File),
 	}
+	store.images.keys = imagefile.NewKeyFile(options.FS, store.images.directory)
 	store.capWarningLimiter.Interval, store.readWarningLimiter.Interval = time.Minute, time.Minute
 	startTime, recovering := time.Now(), &opener{Store: store}
 	for _, step := range []func() error{recovering.checkIdentity, recovering.readReservations, recovering.readLostVotes, recovering.readFiles, recovering.detectRestore, recovering.repairFiles} {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -17,13 +18,31 @@ const (
 	priorityHistoryCheckpoints = 300
 	// Pruning leaves 1/headroomDivisor of the cap free for what is written before it runs again.
 	headroomDivisor = 32
+	// The default cap holds retentionBytes of log and history, the key file, and capImageCount times an image: maxImageCount
+	// stored ones, an unfinished one, and the log and history that accrue while a link at the log's rate transfers one.
+	minDefaultCapBytes = 8 << 30
+	retentionBytes     = 3 << 30
+	capImageCount      = maxImageCount + 1 + 3
 )
 
-// getSegmentBytes returns the size of a log segment, which is the unit of pruning: 32 MiB under the default cap.
-func (o *Options) getSegmentBytes() int64 { return min(o.DiskCapBytes/96, 64<<20) }
+// getSegmentBytes returns the size of a log segment, which is the unit of pruning: 64 MiB under the default cap.
+func (o *Options) getSegmentBytes() int64 {
+	return min(cmp.Or(o.DiskCapBytes, minDefaultCapBytes)/96, 64<<20)
+}
 
 // getWALSegmentBytes returns the size of a write-ahead log segment: 2 MiB under the default cap.
-func (o *Options) getWALSegmentBytes() int64 { return min(o.DiskCapBytes/256, 2<<20) }
+func (o *Options) getWALSegmentBytes() int64 {
+	return min(cmp.Or(o.DiskCapBytes, minDefaultCapBytes)/256, 2<<20)
+}
+
+// GetDiskCap returns Options.DiskCapBytes, or else the cap that follows from the size of the state. It does no I/O.
+func (s *Store) GetDiskCap() int64 {
+	return cmp.Or(s.options.DiskCapBytes, computeDefaultCap(s.images.keys.GetSize(), s.images.getLargestSize()))
+}
+
+func computeDefaultCap(keyBytes, imageBytes int64) int64 {
+	return max(minDefaultCapBytes, retentionBytes+keyBytes+capImageCount*imageBytes)
+}
 
 // pruneFiles removes what nothing can use, then the least valuable files until the disk cap holds. It never
 // removes the newest image or a later checkpoint (R4). The caller holds logMutex.
@@ -32,7 +51,8 @@ func (s *Store) pruneFiles() error {
 		return err
 	}
 	for {
-		isOverCap := s.GetDiskUsage() > s.options.DiskCapBytes-s.options.DiskCapBytes/headroomDivisor
+		capBytes := s.GetDiskCap()
+		isOverCap := s.GetDiskUsage() > capBytes-capBytes/headroomDivisor
 		isRemoved, err := s.removeOneFile(isOverCap)
 		if err != nil {
 			return err
@@ -40,9 +60,9 @@ func (s *Store) pruneFiles() error {
 		if isRemoved {
 			continue
 		}
-		if usage := s.GetDiskUsage(); usage > s.options.DiskCapBytes {
+		if usage := s.GetDiskUsage(); usage > capBytes {
 			s.capWarningLimiter.Do(func() {
-				s.options.Logger.Warn("the files that recovery needs exceed the disk cap; raise the cap", "usage_bytes", usage, "cap_bytes", s.options.DiskCapBytes)
+				s.options.Logger.Warn("the files that recovery needs exceed the disk cap; raise the cap", "usage_bytes", usage, "cap_bytes", capBytes)
 			})
 		}
 		return nil

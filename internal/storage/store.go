@@ -9,7 +9,7 @@
 //	wal/       the write-ahead log of votes (R4)
 //	log/       the bundle of each checkpoint
 //	history/   headers, certificates and payment IDs, for lookups
-//	images/    certified snapshots, and the partial download of one
+//	images/    certified snapshots, their created keys, and the partial download of one
 //
 // Recovery restores the newest valid image and replays the log from it. Any damage that can have cost a
 // vote sets the stale mark before anything is repaired. The first failed write or fsync is final: every
@@ -42,7 +42,6 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultDiskCapBytes = 3 << 30
 	// DefaultHistoryIndexBytes indexes the last 10.2 to 11 million payments: over 11 minutes at 15,000 per second.
 	DefaultHistoryIndexBytes = 14 * history.GenerationBytes
 )
@@ -56,7 +55,7 @@ type Options struct {
 	Genesis   *genesis.Genesis
 	Accounts  *ledger.GenesisAccounts
 	Self      protocol.ValidatorIndex
-	// DiskCapBytes bounds the directory. Only what recovery needs is kept in excess of it.
+	// DiskCapBytes bounds the directory. Only what recovery needs is kept in excess of it. By default it follows the state; see GetDiskCap.
 	DiskCapBytes int64
 	// HistoryIndexBytes bounds the memory of payment lookups, and so their retention: 16 bytes per payment.
 	HistoryIndexBytes int
@@ -75,9 +74,6 @@ type Options struct {
 
 func (o *Options) applyDefaults() {
 	o.membership = membership.NewHistory(o.Genesis)
-	if o.DiskCapBytes <= 0 {
-		o.DiskCapBytes = DefaultDiskCapBytes
-	}
 	if o.HistoryIndexBytes <= 0 {
 		o.HistoryIndexBytes = DefaultHistoryIndexBytes
 	}

@@ -1,5 +1,6 @@
 // Package imagefile stores a certified snapshot image in one file: a descriptor and the chunks, in any order.
-// The file is bound to a network but not to a validator, so an auditor can verify a copy of it.
+// Only the complete chunks of created keys are in a KeyFile, which all images of a directory share.
+// The files are bound to a network but not to a validator, so an auditor can verify a copy of them.
 package imagefile
 
 import (

@@ -3,6 +3,7 @@ package imagefile
 import (
 	"fmt"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +17,7 @@ const minRestoreWorkers = 4
 
 // RestoreState rebuilds the snapshot. It verifies every chunk against the header's root, and the
 // supply, but no certificate. Content that fails a check is disk.ErrDamaged.
-func (f *File) RestoreState(network *genesis.Genesis, accounts *ledger.GenesisAccounts) (*ledger.State, *Descriptor, error) {
+func (f *File) RestoreState(network *genesis.Genesis, accounts *ledger.GenesisAccounts, keys *KeyFile) (*ledger.State, *Descriptor, error) {
 	defer f.EvictPageCache()
 	descriptor, err := f.ReadDescriptor()
 	if err != nil {
@@ -27,17 +28,14 @@ func (f *File) RestoreState(network *genesis.Genesis, accounts *ledger.GenesisAc
 		return nil, nil, fmt.Errorf("image manifest: %w: %w", err, disk.ErrDamaged)
 	}
 	var workers errgroup.Group
-	workers.SetLimit(max(minRestoreWorkers, runtime.GOMAXPROCS(0)))
-	for index := range restorer.CountChunks() {
-		workers.Go(func() error {
-			chunk, err := f.ReadChunk(index)
-			if err != nil {
-				return err
+	var startedCount atomic.Int64
+	for range max(minRestoreWorkers, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() (err error) {
+			worker := restoreWorker{file: f, keys: keys, restorer: restorer}
+			for index := int(startedCount.Add(1)) - 1; index < restorer.CountChunks() && err == nil; index = int(startedCount.Add(1)) - 1 {
+				err = worker.restoreChunk(interleaveIndex(index, restorer.CountChunks()))
 			}
-			if err := restorer.AddChunk(index, chunk); err != nil {
-				return fmt.Errorf("image chunk %d: %w: %w", index, err, disk.ErrDamaged)
-			}
-			return nil
+			return err
 		})
 	}
 	if err := workers.Wait(); err != nil {
@@ -48,4 +46,47 @@ func (f *File) RestoreState(network *genesis.Genesis, accounts *ledger.GenesisAc
 		return nil, nil, fmt.Errorf("image: %w: %w", err, disk.ErrDamaged)
 	}
 	return state, descriptor, nil
+}
+
+// interleaveIndex alternates between both ends of an image, so that accounts are decoded while one worker indexes keys.
+func interleaveIndex(index, chunkCount int) int {
+	if index%2 == 0 {
+		return index / 2
+	}
+	return chunkCount - 1 - index/2
+}
+
+type restoreWorker struct {
+	file      *File
+	keys      *KeyFile
+	restorer  *ledger.Restorer
+	keyBuffer []byte
+}
+
+func (w *restoreWorker) restoreChunk(index int) error {
+	chunk, mapping, err := w.readChunk(index)
+	if err != nil {
+		return err
+	}
+	if err := w.restorer.AddMappedChunk(index, chunk, mapping); err != nil && mapping != nil {
+		return fmt.Errorf("%s: %w: %w", mapping.Path, err, disk.ErrDamaged)
+	} else if err != nil {
+		return fmt.Errorf("image chunk %d: %w: %w", index, err, disk.ErrDamaged)
+	}
+	return nil
+}
+
+func (w *restoreWorker) readChunk(index int) (chunk []byte, mapping *ledger.KeyMapping, err error) {
+	position, isKeyChunk := w.restorer.FindKeyChunk(index)
+	if !isKeyChunk || w.file.HasChunk(index) { // Up to directory version 6, an image has all of its chunks.
+		chunk, err = w.file.ReadChunk(index)
+		return chunk, nil, err
+	}
+	if w.keyBuffer == nil {
+		w.keyBuffer = make([]byte, ledger.KeyChunkSize)
+	}
+	if err = w.keys.ReadChunk(position, w.keyBuffer); err == nil {
+		mapping, err = w.keys.MapChunk(position)
+	}
+	return w.keyBuffer, mapping, err
 }

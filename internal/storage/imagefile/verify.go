@@ -35,7 +35,7 @@ func Verify(fileSystem vfs.FS, path string, network *genesis.Genesis, accounts *
 	if err := descriptor.VerifyCertificates(network, keyring.New([32]byte{}, network.GetPublicKeys()), manifest.GetHeader()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotCertified, err)
 	}
-	state, _, err := file.RestoreState(network, accounts)
+	state, _, err := file.RestoreState(network, accounts, NewKeyFile(fileSystem, fileSystem.PathDir(path)))
 	if err != nil {
 		return nil, err
 	}
