@@ -54,6 +54,8 @@ type Options struct {
 	EditGenesis func(*genesis.Genesis)
 	// EditConfig can change a new configuration before it is written.
 	EditConfig func(index int, configuration *config.Config)
+	// PrepareDirectories can fill the data directories before the validators start.
+	PrepareDirectories func(*Devnet) error
 	// GetCommand returns the executable and arguments of a validator. The default is the
 	// current executable with "node run --config configPath".
 	GetCommand func(index int, configPath string) []string
@@ -100,6 +102,11 @@ func Start(ctx context.Context, options Options) (*Devnet, error) {
 	devnet, err := openDirectory(&options)
 	if err != nil {
 		return nil, err
+	}
+	if options.PrepareDirectories != nil {
+		if err := options.PrepareDirectories(devnet); err != nil {
+			return nil, errors.Join(err, devnet.Stop())
+		}
 	}
 	if err = devnet.StartValidators(devnet.listIndexes()...); err == nil {
 		err = devnet.WaitUntilVoting(ctx)

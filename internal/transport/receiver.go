@@ -108,6 +108,7 @@ func (r *receiver) handlePackets(packets [][]byte) {
 // handlePacket can overwrite packet and does not retain it.
 func (r *receiver) handlePacket(packet []byte) {
 	r.counters.receivedDatagrams.addMessage(len(packet))
+	r.config.chargeInbound(len(packet))
 	isValid := false
 	if len(packet) >= DatagramOverheadBytes {
 		switch packet[0] {

@@ -194,7 +194,7 @@ func (s *streams) receiveMessage(lifetime context.Context, connection net.Conn, 
 		s.mutex.Lock()
 		delay := s.inbound[remote.index].bytes.borrowTokens(s.getUptime(), s.receiveLimit, max(len(record), 16*minMessageCostBytes))
 		s.mutex.Unlock()
-		if !sleepUnlessDone(lifetime, delay) {
+		if !sleepUnlessDone(lifetime, max(delay, s.config.chargeInbound(len(reader.record)))) {
 			return lifetime.Err()
 		}
 	}

@@ -41,6 +41,20 @@ type DuplicatingLink interface {
 	PlanDuplicate() (delay time.Duration, isDuplicated bool)
 }
 
+// LimitedLink is a Link that also emulates the inbound rate. Datagrams are never delayed, and streams get the rest.
+type LimitedLink interface {
+	Link
+	// ChargeInbound returns the time until byteCount received bytes have passed. It is safe for concurrent use.
+	ChargeInbound(byteCount int) time.Duration
+}
+
+func (c *Config) chargeInbound(byteCount int) time.Duration {
+	if link, isLimited := c.Link.(LimitedLink); isLimited {
+		return link.ChargeInbound(byteCount)
+	}
+	return 0
+}
+
 // Config configures a Transport.
 type Config struct {
 	NetworkID  payment.NetworkID

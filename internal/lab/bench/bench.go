@@ -23,7 +23,9 @@ import (
 	"voltra.dev/voltra/internal/lab/labnode"
 	"voltra.dev/voltra/internal/lab/load"
 	"voltra.dev/voltra/internal/lab/monitor"
+	"voltra.dev/voltra/internal/lab/prefill"
 	"voltra.dev/voltra/internal/lab/scenario"
+	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
 )
 
@@ -45,6 +47,10 @@ type Options struct {
 	UsesSDK              bool
 	// EtcdEndpoints, unless it is empty, gives each validator a fencing register in that cluster.
 	EtcdEndpoints []string
+	// CreatedWalletCount of the wallets are not in the genesis; see package prefill.
+	CreatedWalletCount      int
+	DiskCapMiB              int64
+	HasArchive, HasTimeline bool
 }
 
 // GetDefaultOptions returns the default of every flag.
@@ -61,6 +67,11 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.GeneratorProfilePath, "generator-profile", o.GeneratorProfilePath, "write the same profiles of the load generator to `FILE`")
 	flags.BoolVar(&o.UsesSDK, "sdk", o.UsesSDK, "send every payment through the Go SDK, as runs with tills or a trace do; it falls behind in an overload")
 	flags.StringSliceVar(&o.EtcdEndpoints, "etcd", o.EtcdEndpoints, "give each validator a fencing register in the etcd cluster at these `URLs`")
+	flags.IntVar(&o.CreatedWalletCount, "created-wallets", o.CreatedWalletCount, "number of wallets, out of --wallets, that payments create before the run")
+	flags.Float64Var(&o.NewAccountPercent, "new-account-percent", o.NewAccountPercent, "share of the payments that create an account")
+	flags.Int64Var(&o.DiskCapMiB, "disk-cap-mib", o.DiskCapMiB, "limit of each data directory (default: that of a validator)")
+	flags.BoolVar(&o.HasArchive, "archive", o.HasArchive, "make one honest validator an archive")
+	flags.BoolVar(&o.HasTimeline, "timeline", o.HasTimeline, "report the p99, and each validator's memory and disk, for every 10 s window")
 	flags.IntVar(&o.AuditLimit, "audit-limit", o.AuditLimit, "ordinary final payments to look up after the run; more are sampled")
 }
 
@@ -69,6 +80,8 @@ type Benchmark struct {
 	options Options
 	plan    *scenario.Plan
 	logger  *slog.Logger
+	// wallets holds the addresses of the test wallets.
+	wallets *ledger.GenesisAccounts
 }
 
 // New validates the options. Every error is a usage error.
@@ -79,7 +92,13 @@ func New(options Options, logger *slog.Logger) (*Benchmark, error) {
 	}
 	configuration := config.GetDefault()
 	labnode.EditConfig(configuration, plan.MaxDatagramBytes)
-	configuration.Fencing.Endpoints = options.EtcdEndpoints
+	configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB = options.EtcdEndpoints, options.DiskCapMiB
+	if options.CreatedWalletCount < 0 || options.CreatedWalletCount > plan.WalletCount {
+		return nil, fmt.Errorf("--created-wallets is %d; expected 0 to the %d of --wallets", options.CreatedWalletCount, plan.WalletCount)
+	}
+	if options.TracePath != "" && options.NewAccountPercent != 0 {
+		return nil, errors.New("--new-account-percent does not apply to --trace")
+	}
 	if err := errors.Join(options.Events.Validate(plan.ValidatorCount, plan.Duration), configuration.Validate()); err != nil {
 		return nil, err
 	}
@@ -129,12 +148,22 @@ func (b *Benchmark) startValidators(ctx context.Context, executable, directory, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	return devnet.Start(ctx, devnet.Options{
+	walletCount := b.plan.GenesisWalletCount
+	testWallets := genesis.Accounts{Count: walletCount, TotalSupply: uint64(walletCount) * genesis.TestWalletBalance}
+	var err error
+	if b.wallets, err = accountfile.Open(&genesis.Genesis{Accounts: testWallets}, "", "", nil); err != nil {
+		return nil, err
+	}
+	archiveIndex := int(scenario.ShuffleValidators(b.plan.Seed, b.plan.ValidatorCount)[b.plan.ValidatorCount-1])
+	options := devnet.Options{
 		Directory: directory, ValidatorCount: b.plan.ValidatorCount, WalletCount: b.plan.GenesisWalletCount, Logger: b.logger,
 		Genesis: genesis.Options{PeakRate: b.plan.PeakRate, LaneCount: b.plan.LaneCount},
-		EditConfig: func(_ int, configuration *config.Config) {
+		EditConfig: func(index int, configuration *config.Config) {
 			labnode.EditConfig(configuration, b.plan.MaxDatagramBytes)
-			configuration.Fencing.Endpoints = b.options.EtcdEndpoints
+			configuration.Fencing.Endpoints, configuration.Storage.DiskCapMiB = b.options.EtcdEndpoints, b.options.DiskCapMiB
+			if b.options.HasArchive && index == archiveIndex {
+				configuration.Storage.ArchiveDirectory = archiveName
+			}
 		},
 		GetCommand: func(index int, configPath string) []string {
 			options := labnode.Options{ConfigPath: configPath, ConditionsPath: conditionsPath}
@@ -143,16 +172,18 @@ func (b *Benchmark) startValidators(ctx context.Context, executable, directory, 
 			}
 			return options.BuildCommand(executable)
 		},
-	})
+	}
+	if b.options.CreatedWalletCount > 0 {
+		plan := prefill.Plan{Wallets: b.wallets, CreatedCount: b.options.CreatedWalletCount}
+		options.EditGenesis, options.PrepareDirectories = plan.EditGenesis, plan.WriteDirectories
+		options.WalletCount = 0
+	}
+	return devnet.Start(ctx, options)
 }
 
 func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, conditions labnode.Conditions, conditionsPath string) (*Summary, error) {
 	manifest := network.GetManifest()
 	clientNetwork, err := client.LoadNetwork(manifest.GenesisPath)
-	if err != nil {
-		return nil, err
-	}
-	wallets, err := accountfile.Open(network.Genesis, manifest.GenesisPath, "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +195,7 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 	defer host.Close()
 	loadConfig := load.Config{
 		Network: clientNetwork, Genesis: network.Genesis, UsesSDK: b.options.UsesSDK, Links: b.plan.Links, Source: b.plan.Source, Timeout: b.plan.Timeout, Tills: b.plan.Tills,
-		GetAddress: wallets.GetKey, GatewayURLs: make([][]string, b.plan.TerminalCount),
+		GetAddress: b.wallets.GetKey, GatewayURLs: make([][]string, b.plan.TerminalCount),
 	}
 	for terminal := range loadConfig.GatewayURLs {
 		for _, gateway := range scenario.ChooseGateways(b.plan.Seed, terminal, b.plan.ValidatorCount, len(b.plan.Links.Sites)) {
@@ -182,6 +213,12 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 		Start: loadConfig.Start, WarmUp: b.plan.WarmUp, Duration: b.plan.Duration,
 	}
 	b.logger.Info("sending load", "warm_up", b.plan.WarmUp, "duration", b.plan.Duration, "terminal_count", b.plan.TerminalCount)
+	timeline := make(chan []Sample, 1)
+	if b.options.HasTimeline {
+		go func() { timeline <- recordTimeline(ctx, network, faultPlan.Start, faultPlan.Duration) }()
+	} else {
+		close(timeline)
+	}
 	result, usage, err := b.runLoad(ctx, loadConfig, host, faultPlan)
 	if err != nil {
 		return nil, err
@@ -202,7 +239,9 @@ func (b *Benchmark) measureLoad(ctx context.Context, network *devnet.Devnet, con
 		Start: loadConfig.Start, Duration: b.plan.Duration, IsCheckout: b.plan.Tills.IsCheckout, TotalSupply: network.Genesis.Accounts.TotalSupply,
 		Payments: result.Payments, Checkpoints: observation.Checkpoints, Accounts: accounts,
 	}
-	return NewSummary(b.plan.Summarize(scenario.RunnerProcesses, record), faultPlan, observation, result.Report), ctx.Err()
+	summary := NewSummary(b.plan.Summarize(scenario.RunnerProcesses, record), faultPlan, observation, result.Report)
+	summary.CreatedWalletCount, summary.NewAccountPercent, summary.Timeline = b.options.CreatedWalletCount, b.plan.NewAccountPercent, <-timeline
+	return summary, ctx.Err()
 }
 
 // runLoad runs the load and the faults together. Events that outlast the load end with it.

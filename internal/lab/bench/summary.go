@@ -22,7 +22,11 @@ type Summary struct {
 	Generator load.Report    `json:"generator"`
 	Events    *faults.Events `json:"events,omitempty"`
 	// TimeToVote runs from the restart of a process until it votes again.
-	TimeToVote *history.Quantiles `json:"time_to_vote_ms,omitempty"`
+	TimeToVote         *history.Quantiles `json:"time_to_vote_ms,omitempty"`
+	CreatedWalletCount int                `json:"created_wallet_count,omitempty"`
+	NewAccountPercent  float64            `json:"new_account_percent,omitempty"`
+	// Timeline has one sample for each window.
+	Timeline []Sample `json:"timeline,omitempty"`
 	// Problems make the run incomplete, but are not safety violations.
 	ProblemCount int      `json:"problem_count"`
 	Problems     []string `json:"problems,omitempty"`
@@ -36,7 +40,7 @@ func NewSummary(checked scenario.Summary, plan *faults.Plan, observation faults.
 		Summary: checked, Resources: observation.Usage.ComputeResources(), Generator: generator,
 		ProblemCount: len(observation.Problems), Problems: observation.Problems[:min(len(observation.Problems), maxListedProblems)],
 	}
-	if events := plan.Events; events.PartitionPercent > 0 || events.RestartCount > 0 {
+	if events := plan.Events; events.PartitionPercent > 0 || events.RestartCount > 0 || events.KillAt > 0 {
 		summary.Events = &events
 	}
 	if len(observation.TimesToVote) > 0 {
@@ -56,7 +60,11 @@ func (s *Summary) GetError() error {
 // FormatText returns the summary for a terminal, one line per topic.
 func (s *Summary) FormatText() string {
 	var text strings.Builder
+	text.WriteString(formatTimeline(s.Timeline, s.Windows))
 	text.WriteString(s.Summary.FormatText() + s.Resources.FormatText() + s.Generator.FormatText())
+	if s.CreatedWalletCount > 0 || s.NewAccountPercent > 0 {
+		fmt.Fprintf(&text, "accounts    %d created before the run, and one by %g%% of its payments\n", s.CreatedWalletCount, s.NewAccountPercent)
+	}
 	if s.TimeToVote != nil {
 		fmt.Fprintf(&text, "restarts    %d validators voted again after p50 %v, max %v\n", s.TimeToVote.Count, s.TimeToVote.P50, s.TimeToVote.Max)
 	}

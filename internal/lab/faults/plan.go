@@ -24,6 +24,10 @@ type Events struct {
 	RestartAt        float64 `json:"restart_at_s"`
 	DowntimeSeconds  float64 `json:"downtime_seconds"`
 	ShouldErase      bool    `json:"erase,omitempty"`
+	// RestartMegabits is the inbound rate per second of the restarted validators, or 0 for no limit.
+	RestartMegabits float64 `json:"restart_mbit_s,omitempty"`
+	// KillAt, unless it is 0, restarts one further validator, which keeps its disk and its rate.
+	KillAt float64 `json:"kill_at_s,omitempty"`
 }
 
 // GetDefaultEvents returns no faults, with the default of each time.
@@ -40,6 +44,8 @@ func (e *Events) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&e.RestartAt, "restart-at", e.RestartAt, "seconds into the run at which they are killed")
 	flags.Float64Var(&e.DowntimeSeconds, "downtime-seconds", e.DowntimeSeconds, "time until they are started again")
 	flags.BoolVar(&e.ShouldErase, "erase", e.ShouldErase, "delete their data directories before the restart")
+	flags.Float64Var(&e.RestartMegabits, "restart-mbit", e.RestartMegabits, "Mbit/s that they receive from other validators after the restart (default: no limit)")
+	flags.Float64Var(&e.KillAt, "kill-at", e.KillAt, "seconds into the run at which one further validator is killed, and restarted with its disk")
 }
 
 // Validate checks the events against the size and the length of a run.
@@ -57,6 +63,10 @@ func (e *Events) Validate(validatorCount int, duration time.Duration) error {
 		return fmt.Errorf("the restart count is %d; expected 0 to %d", e.RestartCount, validatorCount)
 	case e.RestartCount > 0 && !isInRun(e.RestartAt, e.DowntimeSeconds):
 		return fmt.Errorf("the restart is at %g s with a downtime of %g s; expected a time within the %v run and a positive downtime", e.RestartAt, e.DowntimeSeconds, duration)
+	case !(e.RestartMegabits >= 0) || e.RestartMegabits > 0 && e.RestartCount == 0:
+		return fmt.Errorf("the link of the %d restarted validators has %g Mbit/s; expected a positive count and rate", e.RestartCount, e.RestartMegabits)
+	case e.KillAt != 0 && (!isInRun(e.KillAt, e.DowntimeSeconds) || e.RestartCount == validatorCount):
+		return fmt.Errorf("the kill is at %g s; expected a time within the %v run, and a validator that is not restarted otherwise", e.KillAt, duration)
 	case e.ShouldErase && (e.RestartCount == 0 || e.RestartCount > (validatorCount+4)/5):
 		return fmt.Errorf("erase needs a restart count of 1 to %d, a fifth of the validators; it is %d", (validatorCount+4)/5, e.RestartCount)
 	}
@@ -95,6 +105,9 @@ func (p *Plan) listOffsets() []time.Duration {
 	if p.RestartCount > 0 {
 		offsets = append(offsets, ConvertSeconds(p.RestartAt), ConvertSeconds(p.RestartAt+p.DowntimeSeconds))
 	}
+	if p.KillAt > 0 {
+		offsets = append(offsets, ConvertSeconds(p.KillAt), ConvertSeconds(p.KillAt+p.DowntimeSeconds))
+	}
 	slices.Sort(offsets)
 	return slices.Compact(offsets)
 }
@@ -113,11 +126,21 @@ func (p *Plan) getState(offset time.Duration) State {
 	if isDuring(p.PartitionAt, p.PartitionSeconds) {
 		state.Conditions.Minority = order[len(order)-int(math.Round(float64(len(order))*p.PartitionPercent/100)):]
 	}
+	restartOrder := slices.Concat(order[len(order)/5:], order[:len(order)/5])
+	if p.RestartMegabits > 0 && offset >= ConvertSeconds(p.RestartAt) {
+		state.Conditions.InboundMegabits = map[protocol.ValidatorIndex]float64{}
+		for _, validator := range restartOrder[:p.RestartCount] {
+			state.Conditions.InboundMegabits[validator] = p.RestartMegabits
+		}
+	}
 	if isDuring(p.RestartAt, p.DowntimeSeconds) {
-		state.Down = slices.Concat(order[len(order)/5:], order[:len(order)/5])[:p.RestartCount]
+		state.Down = slices.Clone(restartOrder[:p.RestartCount])
 		if p.ShouldErase {
 			state.Erased = state.Down
 		}
+	}
+	if p.KillAt > 0 && isDuring(p.KillAt, p.DowntimeSeconds) {
+		state.Down = append(state.Down, restartOrder[p.RestartCount])
 	}
 	if p.Conditions.Faulty == scenario.FaultyCrash && offset >= p.Duration/2 {
 		state.Down = slices.Concat(state.Down, p.Conditions.FaultyValidators)

@@ -198,7 +198,7 @@ func (h *History) checkBalances(verdict *Verdict) {
 	flows := h.sumFlows(verdict)
 	var overdrawn []uint32
 	for wallet, sums := range flows {
-		if sums.finalDebits > workload.WalletBalance+sums.finalCredits+sums.openCredits {
+		if sums.finalDebits > workload.GetOpeningBalance(wallet)+sums.finalCredits+sums.openCredits {
 			overdrawn = append(overdrawn, wallet)
 		}
 	}
@@ -206,7 +206,7 @@ func (h *History) checkBalances(verdict *Verdict) {
 	for _, wallet := range overdrawn {
 		sums := flows[wallet]
 		verdict.AddViolation(PromiseSnapshot, "wallet %d spent %d in final payments, but had at most %d",
-			wallet, sums.finalDebits, workload.WalletBalance+sums.finalCredits+sums.openCredits)
+			wallet, sums.finalDebits, workload.GetOpeningBalance(wallet)+sums.finalCredits+sums.openCredits)
 	}
 	verdict.AccountCheckedCount = len(h.Accounts)
 	for _, account := range h.Accounts {
@@ -214,7 +214,7 @@ func (h *History) checkBalances(verdict *Verdict) {
 		if sums.maxRangedCount > 0 {
 			sums.minNextSequence, sums.maxNextSequence = max(sums.minNextSequence, sums.paidCount), sums.maxNextSequence+sums.maxRangedCount
 		}
-		expected := int64(workload.WalletBalance + sums.finalCredits - sums.finalDebits)
+		expected := int64(workload.GetOpeningBalance(account.Wallet) + sums.finalCredits - sums.finalDebits)
 		lowest, highest := expected-int64(sums.openDebits), expected+int64(sums.openCredits)
 		if account.NextSequence < sums.minNextSequence {
 			verdict.AddViolation(PromiseDurability, "wallet %d has the next sequence number %d, but its sequence number %d was final",

@@ -31,6 +31,8 @@ type Conditions struct {
 	Impairment geography.Impairment      `json:"impairment,omitzero"`
 	// ClockOffsets is added to the clock of a validator's replica from its next start on.
 	ClockOffsets map[protocol.ValidatorIndex]time.Duration `json:"clock_offsets_ns,omitempty"`
+	// InboundMegabits limits what a validator receives from the others each second, from its next start on.
+	InboundMegabits map[protocol.ValidatorIndex]float64 `json:"inbound_mbit_s,omitempty"`
 	// FullDisks lists the validators whose writes fail beyond the first fullDiskFileBytes of any file.
 	FullDisks []protocol.ValidatorIndex `json:"full_disks,omitempty"`
 	// SyncFlooders lists the validators that request images and checkpoints from all others in every tick.

@@ -102,11 +102,13 @@ type Options struct {
 	RangedPercent      float64
 	// RepeatPercent has a flag only in the simulator, whose terminals can cancel.
 	RepeatPercent float64
-	Tills         workload.Tills
-	Split         Split
-	TracePath     string
-	Geography     string
-	Faulty        FaultyMode
+	// NewAccountPercent has a flag only in bench.
+	NewAccountPercent float64
+	Tills             workload.Tills
+	Split             Split
+	TracePath         string
+	Geography         string
+	Faulty            FaultyMode
 	// Timeout is how long a terminal waits for an outcome.
 	Timeout time.Duration
 

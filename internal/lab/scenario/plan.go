@@ -85,7 +85,7 @@ func (p *Plan) generateWorkload() (err error) {
 	}
 	p.Source, err = workload.NewRetail(workload.RetailConfig{
 		Seed: p.Seed, WalletCount: p.WalletCount, Rate: p.Rate, EndRate: p.EndRate, WarmUp: p.WarmUp, Duration: p.Duration,
-		DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent,
+		DoubleSpendPercent: p.DoubleSpendPercent, BusyPayerRate: p.BusyPayerRate, BusyPayeePercent: p.BusyPayeePercent, NewAccountPercent: p.NewAccountPercent,
 		RangedPercent: p.RangedPercent, RepeatPercent: p.RepeatPercent, TerminalCount: p.TerminalCount, SiteCount: len(p.Links.Sites),
 	})
 	return err

@@ -11,6 +11,17 @@ import (
 // WalletBalance is the opening balance of a test wallet.
 const WalletBalance = 100_000
 
+// FirstNewWallet is the lowest number of a wallet that has no account before a run.
+const FirstNewWallet = 1 << 31
+
+// GetOpeningBalance returns the balance of a wallet before a run.
+func GetOpeningBalance(wallet uint32) uint64 {
+	if wallet >= FirstNewWallet {
+		return 0
+	}
+	return WalletBalance
+}
+
 const (
 	minAmount, maxAmount = 50, 2000
 	// frequentPayerShare of the payments come from a Zipf distribution, the others from a uniform one.
@@ -53,6 +64,8 @@ type RetailConfig struct {
 	// RangedPercent of the payers sign payment version 2, double spenders excluded. RepeatPercent of their payments are ClassRepeated.
 	RangedPercent float64 `json:"ranged_percent,omitempty"`
 	RepeatPercent float64 `json:"repeat_percent,omitempty"`
+	// NewAccountPercent of the ordinary payments go to a wallet without an account.
+	NewAccountPercent float64 `json:"new_account_percent,omitempty"`
 
 	TerminalCount int `json:"terminal_count"`
 	SiteCount     int `json:"site_count"`
@@ -88,6 +101,8 @@ func (c *RetailConfig) validate() error {
 		return fmt.Errorf("ranged percent %g and repeat percent %g: expected 0 to 100, and repeats only with ranged payments", c.RangedPercent, c.RepeatPercent)
 	case !(c.BusyPayerRate >= 0 && c.BusyPayerRate <= min(c.Rate, MaxBusyPayerRate)):
 		return fmt.Errorf("busy-payer rate %g: expected 0 to %g", c.BusyPayerRate, min(c.Rate, MaxBusyPayerRate))
+	case !(c.NewAccountPercent >= 0 && c.NewAccountPercent <= 100):
+		return fmt.Errorf("new-account percent %g: expected 0 to 100", c.NewAccountPercent)
 	case c.TerminalCount < 2 || c.SiteCount < 1:
 		return fmt.Errorf("%d terminals at %d sites: expected at least 2 terminals and 1 site", c.TerminalCount, c.SiteCount)
 	}
@@ -182,6 +197,9 @@ func (r *Retail) TakeDue(now time.Duration, items []Item) []Item {
 		case r.random.Float64()*100 < r.config.DoubleSpendPercent:
 			items = r.appendDoubleSpend(items, item)
 		default:
+			if r.config.NewAccountPercent > 0 && r.random.Float64()*100 < r.config.NewAccountPercent {
+				item.Payee = FirstNewWallet + r.itemCount
+			}
 			position, amount := r.drawPayer()
 			items = r.appendSpend(items, item, position, amount)
 		}

@@ -59,7 +59,12 @@ func (s *Signer) deriveAddress(wallet uint32) payment.Address {
 }
 
 // GetAddress returns the address of a test wallet.
-func (s *Signer) GetAddress(wallet uint32) payment.Address { return s.getAddress(wallet) }
+func (s *Signer) GetAddress(wallet uint32) payment.Address {
+	if wallet >= FirstNewWallet {
+		return s.deriveAddress(wallet)
+	}
+	return s.getAddress(wallet)
+}
 
 // RaiseCheckpoint tells the signer a checkpoint number that the network has reached, for the last epochs of new requests.
 func (s *Signer) RaiseCheckpoint(number uint64) {

@@ -30,6 +30,8 @@ type Options struct {
 	PaymentCount int
 	// FirstRangedEpoch, unless it is 0, is the first epoch in which every other payment is ranged.
 	FirstRangedEpoch uint64
+	// CreatedCount is the number of accounts that each checkpoint creates, by default 1.
+	CreatedCount int
 }
 
 // Checkpoint is one checkpoint of a Chain, as a validator that never stops applies it.
@@ -52,6 +54,7 @@ type Chain struct {
 
 	members          *membership.Configuration
 	paymentCount     int
+	createdCount     int
 	firstRangedEpoch uint64
 	random           *rand.Rand
 }
@@ -59,7 +62,7 @@ type Chain struct {
 // NewChain returns a chain with checkpointCount checkpoints after the genesis.
 func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	t.Helper()
-	c := &Chain{paymentCount: options.PaymentCount, firstRangedEpoch: options.FirstRangedEpoch, random: rand.New(rand.NewPCG(1, 2))}
+	c := &Chain{paymentCount: options.PaymentCount, createdCount: max(options.CreatedCount, 1), firstRangedEpoch: options.FirstRangedEpoch, random: rand.New(rand.NewPCG(1, 2))}
 	validators := make([]genesis.Validator, options.ValidatorCount)
 	for index := range validators {
 		validators[index] = genesis.Validator{PublicKey: keyring.DerivePublicKey([32]byte{byte(index)}), Address: "127.0.0.1:1"}
@@ -116,7 +119,7 @@ func (c *Chain) drawPayments() []lane.Payment {
 			signed.Kind, signed.Nonce, signed.LastEpoch = payment.KindTransfer, uint16(position), epoch+c.random.Uint64N(200)
 			signed.ExpiresAt += signed.Sequence // Each payment of a payer has another request.
 		}
-		if position == 0 {
+		if position < c.createdCount {
 			signed.Payee, payee = c.drawAddress(), lane.NoIndex
 		}
 		payments[position] = lane.NewPayment(c.Genesis.NetworkID, &signed)
@@ -131,7 +134,8 @@ func (c *Chain) Reseed(seed uint64) { c.random = rand.New(rand.NewPCG(seed, 0)) 
 // AppendCheckpoint extends the chain by one checkpoint, 2 s after the last one.
 func (c *Chain) AppendCheckpoint(t testing.TB) {
 	t.Helper()
-	encoded := c.encodeBundle(t, c.drawPayments())
+	encoded, err := EncodeBundle(c.Genesis, c.members, c.Keyrings, c.State.GetHeader(), c.drawPayments())
+	require.NoError(t, err)
 	bundle, transition := c.executeBundle(t, c.State, encoded)
 	c.State.Commit(transition)
 	c.Checkpoints = append(c.Checkpoints, Checkpoint{
