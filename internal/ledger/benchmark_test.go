@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"voltra.dev/voltra/internal/genesis"
+	"voltra.dev/voltra/internal/lane"
 )
 
 func newBenchmarkFixture(accountCount int) *fixture {
@@ -77,4 +78,29 @@ func BenchmarkImage(b *testing.B) {
 			f.restoreState(b, image.GetManifest(), chunks)
 		}
 	})
+}
+
+// BenchmarkGrowth creates 30,000 accounts in each checkpoint. With -benchtime 2000x it reaches 60 million.
+func BenchmarkGrowth(b *testing.B) {
+	const createdCount = 30000
+	state, input := newFixture([]uint64{1 << 40}, 1).state, Input{Eligible: make([]*lane.Payment, createdCount)}
+	for position := range input.Eligible {
+		input.Eligible[position] = newPayment(0, 0, 0, 1)
+	}
+	var durations []time.Duration
+	for b.Loop() {
+		for position, deposit := range input.Eligible {
+			number := len(durations)*createdCount + position
+			deposit.PayerIndex, deposit.Sequence, deposit.Payee = 0, uint64(number), deriveKey(1+number)
+		}
+		start := time.Now()
+		state.Commit(state.Prepare(input))
+		durations = append(durations, time.Since(start))
+	}
+	getMedian := func(values []time.Duration) float64 {
+		return slices.Sorted(slices.Values(values))[len(values)/2].Seconds() * 1000
+	}
+	b.ReportMetric(getMedian(durations[:len(durations)/10+1]), "first-tenth-ms")
+	b.ReportMetric(getMedian(durations[len(durations)*9/10:]), "last-tenth-ms")
+	b.ReportMetric(slices.Max(durations).Seconds()*1000, "max-ms")
 }
