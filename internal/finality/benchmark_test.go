@@ -72,7 +72,8 @@ func newPaymentBenchmark(b *testing.B) *paymentBenchmark {
 	p.voter = snow.NewVoter(snow.Config{
 		Parameters: &params.Parameters{SampleSize: 1, Alpha: 1, AdoptThreshold: 1, Beta: 5, LockConfidence: 2}, LaneCount: benchmarkLaneCount,
 		GetSample: func(uint64) *snow.Sample { return sample }, IsSpent: p.tracker.IsSpent, OnDecided: p.tracker.AddDecided,
-		ListOpposed:    func(batch *lane.Batch) []int { return guard.AddBatch(batch, nil) },
+		ListOpposed:    func(batch *lane.Batch) (opposed, suspended []int) { return guard.AddBatch(batch, nil) },
+		ResumeEntry:    guard.ResumeEntry,
 		PrefetchPayers: p.tracker.PrefetchPayers, PrefetchDecided: func(epoch uint64, payments []lane.Payment) {
 			p.tracker.PrefetchDecided(epoch, payments)
 			p.watcher.PrefetchFinal(payments)

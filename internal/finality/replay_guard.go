@@ -17,7 +17,7 @@ type ReplayGuard struct {
 
 type guardedEpoch struct {
 	number uint64
-	// coins has an entry of each coin that a ranged entry can follow.
+	// coins has an accepted entry of each coin that a ranged entry can follow.
 	coins coinIndex
 	// requests has the latest entry of each request that the guard has accepted.
 	requests requestIndex
@@ -26,8 +26,9 @@ type guardedEpoch struct {
 // NewReplayGuard returns a ReplayGuard that must see every batch of the voter, in the same order.
 func NewReplayGuard(tracker *Tracker) *ReplayGuard { return &ReplayGuard{tracker: tracker} }
 
-// AddBatch returns opposed, the indexes of the entries that other rules oppose, with those that R18 opposes, in ascending order.
-func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) []int {
+// AddBatch returns opposed, the indexes of the entries that other rules oppose, with those that R18 opposes permanently.
+// suspended has those that ResumeEntry can accept later. Both are in ascending order.
+func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) (allOpposed, suspended []int) {
 	epoch := &g.epochs[batch.Epoch%2]
 	if epoch.number != batch.Epoch {
 		epoch.coins.index.Reset()
@@ -37,15 +38,23 @@ func (g *ReplayGuard) AddBatch(batch *lane.Batch, opposed []int) []int {
 	slices.Sort(opposed)
 	otherCount := len(opposed)
 	for index := range batch.Payments {
-		if _, isOpposed := slices.BinarySearch(opposed[:otherCount], index); !isOpposed && !g.acceptEntry(epoch, &batch.Payments[index]) {
+		if _, isOpposed := slices.BinarySearch(opposed[:otherCount], index); isOpposed {
+			continue
+		}
+		switch entry := &batch.Payments[index]; g.checkEntry(batch.Epoch, entry) {
+		case entryAccepted:
+			epoch.addEntry(entry)
+		case entrySuspended:
+			suspended = append(suspended, index)
+		case entryOpposed:
 			opposed = append(opposed, index)
 		}
 	}
 	slices.Sort(opposed)
-	return opposed
+	return opposed, suspended
 }
 
-// prefetchEntries loads into the cache what acceptEntry reads first, so that the misses overlap. The voter has loaded the payers.
+// prefetchEntries loads into the cache what checkEntry reads first, so that the misses overlap. The voter has loaded the payers.
 func (g *ReplayGuard) prefetchEntries(epoch *guardedEpoch, entries []lane.Payment) {
 	g.tracker.prefetchRequests(entries)
 	var loaded uint32
@@ -59,58 +68,68 @@ func (g *ReplayGuard) prefetchEntries(epoch *guardedEpoch, entries []lane.Paymen
 	runtime.KeepAlive(loaded)
 }
 
-func (g *ReplayGuard) acceptEntry(epoch *guardedEpoch, entry *lane.Payment) (isAccepted bool) {
+// ResumeEntry reports whether a suspended entry of a live epoch is accepted now. The sample can know more than this validator.
+func (g *ReplayGuard) ResumeEntry(epoch uint64, entry *lane.Payment, isAcceptedBySample bool) bool {
+	verdict := g.checkEntry(epoch, entry)
+	isAccepted := verdict == entryAccepted || verdict == entrySuspended && isAcceptedBySample
+	if isAccepted {
+		g.epochs[epoch%2].addEntry(entry)
+	}
+	return isAccepted
+}
+
+type entryVerdict uint8
+
+const (
+	entryAccepted entryVerdict = iota
+	entrySuspended
+	entryOpposed
+)
+
+func (g *ReplayGuard) checkEntry(epoch uint64, entry *lane.Payment) entryVerdict {
 	if !entry.IsRanged() {
-		epoch.coins.addPayment(entry)
-		return true
+		return entryAccepted
 	}
-	violations := g.tracker.CheckPayment(entry)
-	if violations.HasAny(accounting.CoinSpent) {
-		spender, isFinal := g.tracker.FindSpender(entry)
-		return isFinal && spender.Payment.ID == entry.ID
+	switch violations := g.tracker.CheckPayment(entry); {
+	case violations.HasAny(accounting.CoinSpent):
+		if spender, isFinal := g.tracker.FindSpender(entry); !isFinal || spender.Payment.ID != entry.ID {
+			return entryOpposed
+		}
+	case violations.HasAny(accounting.RequestSettled) || g.tracker.IsBehindEarlierSpend(entry, epoch): // R5
+		return entryOpposed
+	case violations&^accounting.SequenceGap != 0, violations != 0 && !g.hasPredecessor(epoch, entry), g.hasOtherOpenCoin(entry):
+		return entrySuspended
 	}
-	if violations&^accounting.SequenceGap != 0 || g.tracker.IsBehindEarlierSpend(entry, epoch.number) { // R5
-		return false
+	return entryAccepted
+}
+
+func (e *guardedEpoch) addEntry(entry *lane.Payment) {
+	if e.coins.addPayment(entry); !entry.IsRanged() {
+		return
 	}
-	// An entry that has overtaken its predecessor must not cost the payer's later entries their votes too.
-	epoch.coins.addPayment(entry)
-	if violations != 0 && !g.canFollowLiveEntries(entry, epoch.number) {
-		return false
-	}
-	if record := epoch.requests.findRecord(&entry.Payer, entry.GetRequestKey()); record != nil {
+	if record := e.requests.findRecord(&entry.Payer, entry.GetRequestKey()); record != nil {
 		record.entry = entry
 	} else {
-		epoch.requests.addRecord(entry.GetRequestKey(), entry)
+		e.requests.addRecord(entry.GetRequestKey(), entry)
 	}
-	return true
 }
 
-// canFollowLiveEntries reports whether an entry beyond the payer's next coin has a predecessor, and its request no other open coin.
-func (g *ReplayGuard) canFollowLiveEntries(entry *lane.Payment, entryEpoch uint64) bool {
-	nextSequence, previous := g.tracker.GetPayer(entry).NextSequence, *entry
-	previous.Sequence--
-	hasPredecessor := entry.Sequence-nextSequence <= g.countOvertakenCoins(entry, entryEpoch)
-	for _, live := range g.tracker.epochs {
+// hasOtherOpenCoin reports whether the request of entry has an accepted entry at another unspent coin.
+func (g *ReplayGuard) hasOtherOpenCoin(entry *lane.Payment) bool {
+	return slices.ContainsFunc(g.tracker.epochs[:], func(live *epochState) bool {
 		epoch := &g.epochs[live.number%2]
-		if epoch.number != live.number {
-			continue
-		}
 		other := epoch.requests.findRecord(&entry.Payer, entry.GetRequestKey())
-		if other != nil && other.entry.Sequence != entry.Sequence && other.entry.Sequence >= nextSequence {
-			return false
-		}
-		if predecessor := epoch.coins.findSpender(&previous); predecessor != nil && epoch.number <= entryEpoch && !predecessor.HasSameRequest(entry) {
-			hasPredecessor = true
-		}
-	}
-	return hasPredecessor
+		return epoch.number == live.number && other != nil && other.entry.Sequence != entry.Sequence &&
+			other.entry.Sequence >= g.tracker.GetPayer(entry).NextSequence
+	})
 }
 
-// countOvertakenCoins returns the tolerated gap before entry. A lane's first batch of the open epoch can overtake its last of the
-// closing one, so each final payment of the payer in the closing epoch permits one missing entry, until it has one in the open epoch.
-func (g *ReplayGuard) countOvertakenCoins(entry *lane.Payment, entryEpoch uint64) uint64 {
-	if closingEpoch := g.tracker.epochs[0].number; entryEpoch == closingEpoch || g.tracker.IsBehindEarlierSpend(entry, closingEpoch) {
-		return 0
-	}
-	return g.tracker.CountRecentSpends(entry)
+// hasPredecessor reports whether the previous coin has an accepted entry in an epoch up to entryEpoch.
+func (g *ReplayGuard) hasPredecessor(entryEpoch uint64, entry *lane.Payment) bool {
+	previous := *entry
+	previous.Sequence--
+	return slices.ContainsFunc(g.tracker.epochs[:], func(live *epochState) bool {
+		epoch := &g.epochs[live.number%2]
+		return epoch.number == live.number && epoch.number <= entryEpoch && epoch.coins.findSpender(&previous) != nil
+	})
 }

@@ -31,23 +31,23 @@ func TestPaidRequestIsNotUnpayable(t *testing.T) {
 	require.False(t, f.IsUnpayable(paid))
 }
 
-func TestReplayGuardLimitsTheGapAtTheStartOfAnEpoch(t *testing.T) {
-	for name, test := range map[string]struct {
-		finalEpochs []uint64
-		gapLength   uint64
-		isOpposed   bool
-	}{
-		"one coin for a final payment":         {[]uint64{1}, 1, false},
-		"two coins for a final payment":        {[]uint64{1}, 2, true},
-		"a payment is final in the open epoch": {[]uint64{1, 2}, 1, true},
-	} {
-		f := newFixture(t)
-		for sequence, epoch := range test.finalEpochs {
-			f.AddDecided(epoch, f.createPayment(0, uint64(sequence), 1, 5))
-		}
-		entry := assignCoin(f.createRanged(0, 1, 5, 9), uint64(len(test.finalEpochs))+test.gapLength)
-		batch := &lane.Batch{Sealed: &lane.Sealed{}, Payments: []lane.Payment{*entry}}
-		batch.Epoch = 2
-		require.Equal(t, test.isOpposed, len(NewReplayGuard(f.Tracker).AddBatch(batch, nil)) > 0, name)
-	}
+func TestReplayGuardResumesAnEntryThatHasOvertakenItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	f.AddDecided(1, f.createPayment(0, 0, 1, 5))
+	guard, second, third := NewReplayGuard(f.Tracker), assignCoin(f.createRanged(0, 1, 2, 9), 2), assignCoin(f.createRanged(0, 1, 3, 9), 3)
+	opposed, suspended := guard.AddBatch(createBatch(2, *second, *third), nil)
+	require.Empty(t, opposed)
+	require.Equal(t, []int{0, 1}, suspended)
+	require.False(t, guard.ResumeEntry(2, second, false))
+	require.True(t, isEntryAccepted(guard, 1, assignCoin(f.createRanged(0, 1, 1, 9), 1)))
+	require.False(t, guard.ResumeEntry(2, third, false))
+	require.True(t, guard.ResumeEntry(2, second, false))
+	require.True(t, guard.ResumeEntry(2, third, false))
+	require.True(t, guard.ResumeEntry(2, assignCoin(third, 9), true), "the sample has the predecessor")
+	require.False(t, guard.ResumeEntry(2, assignCoin(third, 0), true), "the coin is spent")
+}
+
+func isEntryAccepted(guard *ReplayGuard, epoch uint64, entry *lane.Payment) bool {
+	opposed, suspended := guard.AddBatch(createBatch(epoch, *entry), nil)
+	return len(opposed)+len(suspended) == 0
 }

@@ -58,15 +58,16 @@ func TestReplayGuardOpposesEntriesThatCannotApply(t *testing.T) {
 		entries  []*lane.Payment
 		expected []int
 	}{
-		"a run from the next coin":       {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 2), source.createPayment(0, 3, 1, 5), assignCoin(second, 4)}, nil},
-		"retries":                        {[]*lane.Payment{assignCoin(first, 2), assignCoin(final, 1), assignCoin(second, 3), assignCoin(second, 3)}, nil},
-		"replays of settled requests":    {[]*lane.Payment{assignCoin(applied, 2), assignCoin(final, 2), assignCoin(first, 3)}, []int{0, 1, 2}},
-		"replays of a pending request":   {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 3), assignCoin(newEntry(first.GetVoidEntry()), 3)}, []int{1, 2}},
-		"a replay after another request": {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 2), assignCoin(second, 3), assignCoin(first, 4)}, []int{3}},
-		"a coin that another has spent":  {[]*lane.Payment{assignCoin(first, 1)}, []int{0}},
-		"an unfunded payment":            {[]*lane.Payment{assignCoin(source.createRanged(0, 1, balance, 9), 2)}, []int{0}},
-		"a gap, and then the next coin":  {[]*lane.Payment{assignCoin(first, 3), assignCoin(first, 2)}, []int{0}},
-		"the successor of a gap":         {[]*lane.Payment{assignCoin(first, 3), assignCoin(second, 4)}, []int{0}},
+		"a run from the next coin":        {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 2), source.createPayment(0, 3, 1, 5), assignCoin(second, 4)}, nil},
+		"retries":                         {[]*lane.Payment{assignCoin(first, 2), assignCoin(final, 1), assignCoin(second, 3), assignCoin(second, 3)}, nil},
+		"replays of settled requests":     {[]*lane.Payment{assignCoin(applied, 2), assignCoin(final, 2), assignCoin(first, 3)}, []int{0, 1, 2}},
+		"replays of a pending request":    {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 3), assignCoin(newEntry(first.GetVoidEntry()), 3)}, []int{1, 2}},
+		"a replay after another request":  {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 2), assignCoin(second, 3), assignCoin(first, 4)}, []int{3}},
+		"a coin that another has spent":   {[]*lane.Payment{assignCoin(first, 1)}, []int{0}},
+		"an unfunded payment":             {[]*lane.Payment{assignCoin(source.createRanged(0, 1, balance, 9), 2)}, []int{0}},
+		"a gap, and then the next coin":   {[]*lane.Payment{assignCoin(first, 3), assignCoin(first, 2)}, []int{0}},
+		"the successor of a gap":          {[]*lane.Payment{assignCoin(first, 3), assignCoin(second, 4)}, []int{0, 1}},
+		"the next coin after a later one": {[]*lane.Payment{assignCoin(first, 2), assignCoin(second, 3), assignCoin(second, 2)}, []int{2}},
 	} {
 		f := newFixture(t)
 		f.applyCheckpoint(1000, applied)
@@ -74,8 +75,7 @@ func TestReplayGuardOpposesEntriesThatCannotApply(t *testing.T) {
 		guard := NewReplayGuard(f.Tracker)
 		var opposed []int
 		for index, entry := range test.entries {
-			batch := &lane.Batch{Sealed: &lane.Sealed{}, Payments: []lane.Payment{*entry}}
-			if batch.Epoch = 2 + uint64(index%2); len(guard.AddBatch(batch, nil)) > 0 {
+			if !isEntryAccepted(guard, 2+uint64(index%2), entry) {
 				opposed = append(opposed, index)
 			}
 		}
@@ -95,13 +95,8 @@ func TestEligibilityAndWitnessesNameTheCoinOfARangedPayment(t *testing.T) {
 func TestReplayGuardNeedsAPredecessorThatCanApplyFirst(t *testing.T) {
 	f := newFixture(t)
 	first, second, guard := f.createRanged(0, 1, 1, 9), f.createRanged(0, 1, 2, 9), NewReplayGuard(f.Tracker)
-	listOpposed := func(epoch uint64, entry *lane.Payment) []int {
-		batch := &lane.Batch{Sealed: &lane.Sealed{}, Payments: []lane.Payment{*entry}}
-		batch.Epoch = epoch
-		return guard.AddBatch(batch, nil)
-	}
-	require.Empty(t, listOpposed(2, assignCoin(first, 0)))
-	require.NotEmpty(t, listOpposed(1, assignCoin(second, 1)), "the predecessor is in a later epoch")
-	require.NotEmpty(t, listOpposed(1, assignCoin(second, 2)), "the predecessor has the same request")
-	require.Empty(t, listOpposed(2, assignCoin(second, 1)))
+	require.True(t, isEntryAccepted(guard, 2, assignCoin(first, 0)))
+	require.False(t, isEntryAccepted(guard, 1, assignCoin(second, 1)), "the predecessor is in a later epoch")
+	require.False(t, isEntryAccepted(guard, 2, assignCoin(first, 1)), "the predecessor has the same request")
+	require.True(t, isEntryAccepted(guard, 2, assignCoin(second, 1)))
 }

@@ -309,11 +309,21 @@ func TestWithheldEntryOfAnAbandonedPurchaseBlocksNoLaterOne(t *testing.T) {
 	n.expectDebits(1, 10)
 }
 
-// The entry at coin 2 has a predecessor, so it is decided. It cannot apply once the purchase has spent coin 0.
-func TestSecondDecidedEntryOfAPurchaseHoldsNoCoin(t *testing.T) {
+// The final payments fund each of the two purchases, so both are decided.
+func TestDecidedEntryOfAnOverdraftHoldsNoCoin(t *testing.T) {
 	if knownbug.ExpectFailure(t, "KB350", "is not less than or equal to") {
 		return
 	}
+	n := startTestNetwork(t, 5, 3)
+	n.packAtCoin(0, n.signPurchase(testBalance-10), 0, fiveValidators...)
+	n.packAtCoin(0, n.signPurchase(100), 1, fiveValidators...)
+	purchase := n.signPurchase(1)
+	n.submitPayment(4, purchase)
+	n.expectOutcome(purchase, payment.StatusFinal, gateway.PromisedLatency)
+}
+
+// The entry at coin 2 follows one behind a gap. If it were decided, it could not apply once the purchase has spent coin 0.
+func TestSecondDecidedEntryOfAPurchaseHoldsNoCoin(t *testing.T) {
 	n := startTestNetwork(t, 5, 3)
 	n.packAtCoin(0, n.signPurchase(100), 1, fiveValidators...)
 	n.packAtCoin(0, n.signPurchase(1), 2, fiveValidators...)

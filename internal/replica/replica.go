@@ -162,10 +162,11 @@ func (r *Replica) composePackages(now time.Time) {
 			r.tracker.PrefetchDecided(epoch, payments)
 			r.watcher.PrefetchFinal(payments)
 		},
-		ListOpposed: func(batch *lane.Batch) []int {
-			opposed := append(r.voidGuard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
+		ListOpposed: func(batch *lane.Batch) (opposed, suspended []int) {
+			opposed = append(r.voidGuard.AddBatch(batch, r.isVoting()), r.listExpiredEntries(batch)...)
 			return replayGuard.AddBatch(batch, opposed)
 		},
+		ResumeEntry:     replayGuard.ResumeEntry,
 		OmitsClaims:     r.omitsClaims,
 		LockBudgetBytes: checkpoint.ComputeBudget(members).LevelBytes,
 	}, r.header.Number)

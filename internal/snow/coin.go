@@ -47,7 +47,7 @@ func (v *Voter) prefetchCoins(payments []lane.Payment) {
 	}
 }
 
-// indexEntry registers an entry of the newest batch of its epoch, and detects its rivals.
+// indexEntry registers an entry, and detects its rivals.
 func (v *Voter) indexEntry(batch *batchState, index int) {
 	spend := &batch.Payments[index]
 	coinHash := spend.HashCoin()
@@ -57,7 +57,7 @@ func (v *Voter) indexEntry(batch *batchState, index int) {
 			earlier = first
 		} else if epoch == batch.epoch {
 			epoch.firstIndex.Insert(coinHash, len(epoch.firsts))
-			epoch.firsts = append(epoch.firsts, location{batch: uint32(len(epoch.batches) - 1), index: uint32(index)})
+			epoch.firsts = append(epoch.firsts, location{batch: uint32(batch.position), index: uint32(index)})
 		}
 	}
 	if earlier.batch == nil {

@@ -25,12 +25,13 @@ func GetDefaultPreference() PreferenceRule {
 }
 
 // choosePreference returns the rival to prefer among the coin's entries that can still rise, or nil.
-// It follows cast votes, then a large majority or an entry that is far ahead, and otherwise the lowest payment ID.
+// It follows cast votes, then a large majority or an entry that is far ahead, and otherwise an exact payment,
+// the ranged one of the lowest lane, and the lowest payment ID.
 func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 	sampleSize, rule := v.config.Parameters.SampleSize, v.config.Preference
 	var preferred *lane.Payment
 	var held heldPayments
-	bestScore := -1
+	bestScore, bestRank := -1, 0
 	for _, entry := range coin.entries {
 		if entry.state.isClosed || entry.batch.epoch.isFrozen {
 			continue
@@ -41,9 +42,12 @@ func (v *Voter) choosePreference(coin *coinState) *lane.Payment {
 		} else if 100*entry.state.tally.countAtLeast(Preferred) > rule.PreferredPercent*sampleSize || v.isFarAhead(coin, entry, &held) {
 			score = 1
 		}
-		rival := entry.getPayment()
-		if score > bestScore || (score == bestScore && bytes.Compare(rival.ID[:], preferred.ID[:]) < 0) {
-			preferred, bestScore = rival, score
+		rival, rank := entry.getPayment(), 0
+		if rival.IsRanged() { // One lane's run wins all its coins. A mix of two runs can repeat a request.
+			rank = 1 + entry.batch.Lane
+		}
+		if score > bestScore || (score == bestScore && cmp.Or(cmp.Compare(rank, bestRank), bytes.Compare(rival.ID[:], preferred.ID[:])) < 0) {
+			preferred, bestScore, bestRank = rival, score, rank
 		}
 	}
 	return preferred

@@ -32,6 +32,7 @@ func (v *Voter) Step() {
 			}
 		}
 	}
+	v.resumeEntries()
 	v.conflicts = slices.DeleteFunc(v.conflicts, func(coin *coinState) bool {
 		if coin.needsStep {
 			coin.needsStep = false
@@ -99,7 +100,7 @@ func (v *Voter) stepBatch(batch *batchState) {
 	}
 	laggingCount, slowest := 0, next
 	for _, entry := range batch.entries {
-		if entry.isClosed || entry.coin != nil {
+		if entry.isClosed || entry.isOpposed || entry.coin != nil {
 			continue
 		}
 		current := max(entry.confidence, Preferred)
@@ -258,7 +259,7 @@ func (v *Voter) handleEpochChange() {
 // voteWithoutRivals votes for every entry of a batch that has no rival and whose coin is unspent.
 func (v *Voter) voteWithoutRivals(batch *batchState) {
 	for _, entry := range batch.entries {
-		if !entry.isClosed && entry.coin == nil && entry.confidence < Voted {
+		if !entry.isOpposed && !entry.isClosed && entry.coin == nil && entry.confidence < Voted {
 			v.setConfidence(batch, entry, Voted)
 		}
 	}

@@ -157,3 +157,14 @@ func TestCheckoutKeepsTheLatencyAtTheStartOfAPartition(t *testing.T) {
 	config.Faults = parseFaults(t, "partition,at=2s,for=8s,targets=38%")
 	requirePromisedLatency(t, config)
 }
+
+// With these seeds, a liar runs the busy payer's home lane. It gives each forward a coin, also a repeated one.
+func TestBusyRangedPayerKeepsTheLatencyInTheLaneOfALiar(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{7, 10} {
+		config := getLatencyConfig(10, 12, 40)
+		config.Seed, config.WalletCount, config.Faulty = seed, 4000, scenario.FaultyPaddedStatuses
+		config.BusyPayerRate, config.RangedPercent = 8, 100
+		requirePromisedLatency(t, config)
+	}
+}
