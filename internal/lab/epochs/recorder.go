@@ -4,10 +4,12 @@ package epochs
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"voltra.dev/voltra/internal/hashindex"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/protocol"
@@ -45,7 +47,8 @@ type Recorder struct {
 	// epochs has consecutive numbers, and ends with the closing and the open epoch.
 	epochs []Epoch
 	// seenIDs holds the ID prefixes of the entries between two checkpoints, newest first.
-	seenIDs [duplicateCheckpointCount]map[uint64]bool
+	// The high half of a prefix is its hash, and the low half its position.
+	seenIDs [duplicateCheckpointCount]hashindex.Index
 }
 
 // NewRecorder returns the Recorder of a replica that starts at header.
@@ -60,8 +63,10 @@ func (r *Recorder) addEpoch(header *ledger.Header, offset int) {
 	batchers := header.Schedule.Batchers[offset]
 	r.epochs = append(r.epochs[max(len(r.epochs)+1-maxEpochCount, 0):],
 		Epoch{Number: header.Number + 1 + uint64(offset), Batchers: batchers, EntryCounts: make([]int, len(batchers))})
+	oldest := r.seenIDs[len(r.seenIDs)-1]
+	oldest.Reset()
 	copy(r.seenIDs[1:], r.seenIDs[:])
-	r.seenIDs[0] = make(map[uint64]bool, len(r.seenIDs[1]))
+	r.seenIDs[0] = oldest
 }
 
 func (r *Recorder) getClosingEpoch() *Epoch { return &r.epochs[len(r.epochs)-2] }
@@ -96,12 +101,27 @@ func (r *Recorder) recordBatch(batch *lane.Batch) {
 	epoch := &r.epochs[batch.Epoch-r.epochs[0].Number]
 	epoch.EntryCounts[batch.Lane] += len(batch.Payments)
 	for index := range batch.Payments {
-		prefix := binary.LittleEndian.Uint64(batch.Payments[index].ID[:])
-		if slices.ContainsFunc(r.seenIDs[:], func(ids map[uint64]bool) bool { return ids[prefix] }) {
+		for age := range r.seenIDs {
+			r.seenIDs[age].Prefetch(binary.LittleEndian.Uint64(batch.Payments[index].ID[:]))
+		}
+	}
+	for index := range batch.Payments {
+		if r.recordID(binary.LittleEndian.Uint64(batch.Payments[index].ID[:])) {
 			epoch.DuplicateCount++
 		}
-		r.seenIDs[0][prefix] = true
 	}
+}
+
+func (r *Recorder) recordID(prefix uint64) (isDuplicate bool) {
+	position := int(prefix & math.MaxInt32)
+	age := slices.IndexFunc(r.seenIDs[:], func(ids hashindex.Index) bool {
+		_, isFound := ids.Find(prefix, func(other int) bool { return other == position })
+		return isFound
+	})
+	if age != 0 {
+		r.seenIDs[0].Insert(prefix, position)
+	}
+	return age >= 0
 }
 
 // ListEpochs returns a copy of the recorded epochs, in ascending order.
