@@ -72,6 +72,13 @@ func (e *Engine) LogVotes() {
 	e.voter.LogChanges(e.config.Actions)
 }
 
+// LogDecisions precedes an outcome that leaves between rounds (R4). New batches alone then cause no fsync.
+func (e *Engine) LogDecisions() {
+	if e.voter.HasUnloggedDecision() {
+		e.LogVotes()
+	}
+}
+
 // tickRound permits one round, which waits until the sample's answers to the previous one have arrived. A round
 // just before them would raise nothing, and the batches would lose a whole round. So on a slow or congested
 // network the rounds follow its delay, with fewer statuses; see journal/round-pacing.md. Only a tick ends the wait without

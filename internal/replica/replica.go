@@ -323,7 +323,7 @@ func (r *Replica) Submit(now time.Time, submission gateway.Submission) {
 // TakeOutput implements Machine.
 func (r *Replica) TakeOutput() *Output {
 	if r.isVoting() && r.attestor.TakeLateAnswer(r.now) {
-		r.fastPath.LogVotes()
+		r.fastPath.LogDecisions()
 		r.attestor.SendOutcomes()
 	}
 	r.moveNextTick()

@@ -1,6 +1,8 @@
 package snow
 
 import (
+	"slices"
+
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
@@ -28,6 +30,13 @@ func (v *Voter) LogChanges(actions *protocol.Actions) {
 	}
 	clear(v.unlogged)
 	v.unlogged = v.unlogged[:0]
+}
+
+// HasUnloggedDecision reports whether LogChanges would record a decided entry. Outcomes depend on no other confidence.
+func (v *Voter) HasUnloggedDecision() bool {
+	return slices.ContainsFunc(v.unlogged, func(batch *batchState) bool {
+		return batch.confidence == v.beta || slices.ContainsFunc(batch.entries, func(entry *entryState) bool { return entry.confidence == v.beta })
+	})
 }
 
 // BatchKey names a batch of this validator's chains.
