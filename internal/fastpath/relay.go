@@ -19,8 +19,6 @@ const (
 	frameBytes, fragmentBytes = 3, 13
 	// statusMarginBytes covers the relays whose statuses are larger than the batcher's.
 	statusMarginBytes = 40
-	// Up to 1/deferredDivisor of the payments that fit one datagram can wait for the next batch, which delays them by as much of a round.
-	deferredDivisor = 4
 	// Beyond maxFittedDatagrams, one more adds little.
 	maxFittedDatagrams = 3
 )
@@ -78,8 +76,8 @@ func (e *Engine) countBytesBesideShard() int {
 	return e.config.MaxMessageBytes - frameBytes - e.sampleRoute.GetLargestShardSize(e.config.MaxMessageBytes-statusTargetBytes/3)
 }
 
-// fitBatch returns how many of availableCount payments the next batch takes. A shard that is slightly too large costs each of its
-// receivers a second datagram. So a small excess waits, and the excess of several rounds shares one such datagram.
+// fitBatch returns how many of availableCount payments the next batch takes. A shard that is too large costs each of its
+// receivers a second datagram. So an excess waits if it fits beside the next status, and the excess of several rounds shares one such datagram.
 func (e *Engine) fitBatch(availableCount int) int {
 	paymentBytes := cmp.Or(e.lanes.paymentBytes, float64(lane.MaxPaymentSize))
 	besideStatus := e.config.MaxMessageBytes - frameBytes - e.voter.GetRequiredStatusBytes() - statusMarginBytes
@@ -88,7 +86,7 @@ func (e *Engine) fitBatch(availableCount int) int {
 		return int(float64(e.sampleRoute.CountPayloadBytes(messageBytes)) / paymentBytes)
 	}
 	for datagramCount := maxFittedDatagrams; datagramCount > 0; datagramCount-- {
-		if fittingCount := countFitting(datagramCount); fittingCount < availableCount && availableCount-fittingCount <= countFitting(1)/deferredDivisor {
+		if fittingCount := countFitting(datagramCount); fittingCount < availableCount && availableCount-fittingCount <= countFitting(1) {
 			return fittingCount
 		}
 	}
