@@ -53,7 +53,8 @@ func TestLyingFifthKeepsTheLatencyOnNearlySaturatedProcessors(t *testing.T) {
 	}
 	config := getLatencyConfig(40, 1000, 5)
 	config.Seed, config.LaneCount, config.Tills.IsCheckout = 2, 8, true
-	config.ValidatorsPerMachine, config.Processor.Costs, config.Processor.CoreCount, config.Processor.Slowdown = 4, "avx2", 0.76, 1.6
+	// The costs are fixed, so that a saving in the built-in ones does not end the saturation.
+	config.ValidatorsPerMachine, config.Processor.Costs, config.Processor.CoreCount, config.Processor.Slowdown = 4, "testdata/saturating_costs.json", 0.76, 1.6
 	require.LessOrEqual(t, runSuccessfully(t, config).Latency.WorstWindowP99, promisedP99, "control without liars")
 	config.Faulty = scenario.FaultyMixed
 	requirePromisedLatency(t, config)
