@@ -3,6 +3,7 @@ package storagetest
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ type Options struct {
 	FirstRangedEpoch uint64
 	// CreatedCount is the number of accounts that each checkpoint creates, by default 1.
 	CreatedCount int
+	// IsRetail gives each payment a random reference, and a payee of GetShopIndex with a probability proportional to 1/(rank+1).
+	IsRetail bool
 }
 
 // Checkpoint is one checkpoint of a Chain, as a validator that never stops applies it.
@@ -56,13 +59,14 @@ type Chain struct {
 	paymentCount     int
 	createdCount     int
 	firstRangedEpoch uint64
+	isRetail         bool
 	random           *rand.Rand
 }
 
 // NewChain returns a chain with checkpointCount checkpoints after the genesis.
 func NewChain(t testing.TB, options Options, checkpointCount int) *Chain {
 	t.Helper()
-	c := &Chain{paymentCount: options.PaymentCount, createdCount: max(options.CreatedCount, 1), firstRangedEpoch: options.FirstRangedEpoch, random: rand.New(rand.NewPCG(1, 2))}
+	c := &Chain{paymentCount: options.PaymentCount, createdCount: max(options.CreatedCount, 1), firstRangedEpoch: options.FirstRangedEpoch, isRetail: options.IsRetail, random: rand.New(rand.NewPCG(1, 2))}
 	validators := make([]genesis.Validator, options.ValidatorCount)
 	for index := range validators {
 		validators[index] = genesis.Validator{PublicKey: keyring.DerivePublicKey([32]byte{byte(index)}), Address: "127.0.0.1:1"}
@@ -97,6 +101,14 @@ func (c *Chain) drawAddress() (address payment.Address) {
 	return address
 }
 
+const walletsPerShop = 40
+
+// GetShopIndex returns the account index of a shop. The shops are spread over all accounts, and rank 0 is the busiest.
+func (c *Chain) GetShopIndex(rank int) uint32 {
+	const primeStride = 2_654_435_761
+	return uint32(uint64(rank) * primeStride % uint64(c.Accounts.CountAccounts()))
+}
+
 func (c *Chain) drawPayments() []lane.Payment {
 	header := c.State.GetHeader()
 	payments := make([]lane.Payment, c.paymentCount)
@@ -104,6 +116,8 @@ func (c *Chain) drawPayments() []lane.Payment {
 	for position := range payments {
 		payer, payee := c.random.Uint32N(c.Accounts.CountAccounts()), c.random.Uint32N(header.PreviousAccountCount)
 		switch draw := c.random.IntN(1000); {
+		case c.isRetail:
+			payee = c.GetShopIndex(int(math.Pow(float64(c.Accounts.CountAccounts()/walletsPerShop), c.random.Float64())) - 1)
 		case draw < 250:
 			payee = 0
 		case draw < 260:
@@ -114,6 +128,9 @@ func (c *Chain) drawPayments() []lane.Payment {
 			Payee: c.State.GetKey(payee), Amount: 1 + c.random.Uint64N(100), ExpiresAt: header.TimeMillis/1000 + 60,
 			Reference: payment.Reference{byte(c.random.IntN(4))},
 		}}
+		if c.isRetail {
+			signed.Reference = payment.Reference(new(c.drawAddress())[:])
+		}
 		spendCounts[payer]++
 		if epoch := header.Number + 1; c.firstRangedEpoch != 0 && epoch >= c.firstRangedEpoch && position%2 == 1 {
 			signed.Kind, signed.Nonce, signed.LastEpoch = payment.KindTransfer, uint16(position), epoch+c.random.Uint64N(200)
