@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -107,7 +108,13 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 		request.Header.Set("Authorization", authorization)
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(body), response.Body.Close()))
+		content, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		if raw, isRaw := body.(*[]byte); isRaw {
+			*raw = content
+		} else {
+			require.NoError(t, json.Unmarshal(content, body))
+		}
 		return response.StatusCode
 	}
 	page, err := statement.NewClient(f.urls[0], statement.NewAccountCredential(f.Genesis.NetworkID, seed)).
@@ -128,7 +135,7 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 			t.Errorf("the query %s gave status %d, expected 400", query, status)
 		}
 	}
-	for _, path := range []string{"/payments", "/balances/1"} {
+	for _, path := range []string{"/payments", "/statement", "/balances/1"} {
 		for _, authorization := range []string{"", "Bearer guess", signHeader([32]byte{1}, path), withoutResponseKey} {
 			require.Equal(t, http.StatusUnauthorized, fetch(path, authorization, new(payment.Problem)), "%s with %q", path, authorization)
 		}
@@ -143,14 +150,21 @@ func TestStatementOfShopBalancesAcrossRestart(t *testing.T) {
 				return
 			}
 			replayCount.Add(1)
-			var body map[string]json.RawMessage
+			var body []byte
 			status := fetch(strings.TrimPrefix(f.urls[0]+request.RequestURI, accountURL), header, &body)
-			if status == http.StatusOK {
-				assert.Equal(t, []string{"ciphertext"}, slices.Collect(maps.Keys(body)))
+			if strings.HasSuffix(request.URL.Path, "/statement") {
+				_, err := statement.DecodeBinaryPage(body)
+				assert.Error(t, err)
+				assert.NotContains(t, string(body), string(saleID[:]))
+			} else if status == http.StatusOK {
+				var fields map[string]json.RawMessage
+				assert.NoError(t, json.Unmarshal(body, &fields))
+				assert.Equal(t, []string{"ciphertext"}, slices.Collect(maps.Keys(fields)))
 			}
 			assert.Equal(t, http.StatusUnauthorized, fetch("/payments?limit=1", header, new(payment.Problem)))
 			writer.WriteHeader(status)
-			assert.NoError(t, json.NewEncoder(writer).Encode(body))
+			_, err := writer.Write(body)
+			assert.NoError(t, err)
 		}))
 		defer relay.Close()
 		result := runVoltra(t, "statement", "export", address, "--key", keyPath, "--genesis", f.GetManifest().GenesisPath, "--gateway", relay.URL)

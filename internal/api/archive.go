@@ -19,6 +19,8 @@ import (
 // maxConcurrentPages bounds the CPU and the memory of the pages of payments that are being read.
 const maxConcurrentPages = 4
 
+const binaryContentType = "application/octet-stream"
+
 // archiveHandle holds the archive, which is nil unless the validator runs in archive mode.
 type archiveHandle struct {
 	mutex         sync.RWMutex
@@ -65,15 +67,25 @@ func encryptHistory(ctx huma.Context, status string, body any) (any, error) {
 	return statement.EncryptResponse(ctx.Header("Authorization"), body)
 }
 
-type archivePaymentsInput struct {
+// ArchivePageInput selects a page of an account's payments.
+type ArchivePageInput struct {
 	ArchiveAccountInput
+	From   uint64 `query:"from" doc:"First checkpoint; by default 1"`
+	To     uint64 `query:"to" doc:"Last checkpoint; by default the end of the archive"`
+	Cursor string `query:"cursor" doc:"next_cursor of the previous page"`
+}
+
+type archivePaymentsInput struct {
+	ArchivePageInput
 	HasVoids  bool   `query:"voids" doc:"Also list the voids, which have amount 0 and consume a sequence number"`
 	HasProofs bool   `query:"proofs" doc:"Add the proof of each payment. Such a page can end before limit"`
-	From      uint64 `query:"from" doc:"First checkpoint; by default 1"`
-	To        uint64 `query:"to" doc:"Last checkpoint; by default the end of the archive"`
 	Reference string `query:"reference" doc:"32 hex digits; selects the payments with this reference"`
-	Cursor    string `query:"cursor" doc:"next_cursor of the previous page"`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+}
+
+type binaryPageOutput struct {
+	ContentType string `header:"Content-Type" hidden:"true"`
+	Body        []byte
 }
 
 type archiveBalanceInput struct {
@@ -104,6 +116,11 @@ func (s *Server) registerArchiveRoutes() {
 		OperationID: "list-archived-payments", Method: http.MethodGet, Path: "/v1/archive/accounts/{address}/payments",
 		Summary: "List an account's payments by checkpoint range and reference",
 	}, s.listArchivedPayments)
+	registerRoute(s, huma.Operation{
+		OperationID: "get-statement-page", Method: http.MethodGet, Path: "/v1/archive/accounts/{address}/statement",
+		Summary:   "List an account's payments and voids with their proofs, in a binary form",
+		Responses: map[string]*huma.Response{"200": {Description: "A statement page, as in docs/formats/storage.md", Content: map[string]*huma.MediaType{binaryContentType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}}},
+	}, s.getStatementPage)
 	registerRoute(s, huma.Operation{
 		OperationID: "get-archived-balance", Method: http.MethodGet, Path: "/v1/archive/accounts/{address}/balances/{number}",
 		Summary: "Get an account in a certified snapshot, with its proof",
@@ -197,6 +214,18 @@ func (s *Server) listArchivedPayments(ctx context.Context, input *archivePayment
 	}
 	defer release()
 	return queryArchive(s, func(served *archive.Archive) (*statement.Page, error) { return served.ListPayments(query) })
+}
+
+func (s *Server) getStatementPage(ctx context.Context, input *ArchivePageInput) (*binaryPageOutput, *problem) {
+	page, failure := s.listArchivedPayments(ctx, &archivePaymentsInput{ArchivePageInput: *input, HasVoids: true, HasProofs: true, Limit: statement.MaxBinaryPageSize})
+	if failure != nil {
+		return nil, failure
+	}
+	body, err := statement.EncryptBytes(input.Authorization, page.Body.EncodeBinary()) // huma passes no binary body to encryptHistory.
+	if err != nil {
+		return nil, newProblem(http.StatusBadRequest, codeMalformed, "the response key: %v", err)
+	}
+	return &binaryPageOutput{ContentType: binaryContentType, Body: body}, nil
 }
 
 func (s *Server) getArchivedBalance(ctx context.Context, input *archiveBalanceInput) (*bodyOutput[*statement.BalanceProof], *problem) {

@@ -1,4 +1,6 @@
-// Package archive keeps every applied payment and every past balance in a Pebble database, for statements.
+// Package archive keeps every applied payment and every past balance for statements.
+//
+// Payments and accounts are in an append-only data log, a runindex finds the payments, and a Pebble database has the rest.
 //
 // It reads finished checkpoints from the checkpoint log and executes them on a state of its own, so it
 // shares no lock, queue or memory with voting. Each checkpoint is one atomic, synced batch. After a
@@ -24,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"voltra.dev/voltra/internal/archive/runindex"
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/keyring"
 	"voltra.dev/voltra/internal/ledger"
@@ -35,9 +38,18 @@ import (
 const (
 	memTableBytes = 64 << 20
 	cacheBytes    = 64 << 20
-	// maxOpenFiles is half of the descriptors that a validator keeps from terminals.
-	maxOpenFiles = 256
+	// With the runs of the index, these are about half of the descriptors that a validator keeps from terminals.
+	maxOpenFiles, maxOpenReaders = 128, 32
 )
+
+// fileSizes holds the thresholds at which a new file starts.
+type fileSizes struct {
+	segmentBytes         uint64
+	flushEntryCount      int
+	maxInlineReplayBytes int
+}
+
+var defaultFileSizes = fileSizes{segmentBytes: 16 << 30, flushEntryCount: 2 << 20, maxInlineReplayBytes: 64 << 10}
 
 // Errors of queries, besides statement.ErrNotCovered.
 var (
@@ -72,6 +84,8 @@ type view struct {
 // Archive is the database of one directory. Queries are safe for concurrent use with each other, with one Follow and with one Repair.
 type Archive struct {
 	options    Options
+	sizes      fileSizes
+	index      *runindex.Index
 	database   *pebble.DB
 	verifier   *keyring.Keyring
 	membership *membership.History
@@ -79,9 +93,9 @@ type Archive struct {
 	isReadOnly  atomic.Bool
 	isOpen      atomic.Bool
 	wasDiskFull atomic.Bool // at the last check
-	trees       treeCache
 
 	confirmations *confirmations
+	lookups       lookupCache
 
 	readWarningLimiter rate.Sometimes
 
@@ -91,8 +105,16 @@ type Archive struct {
 	stop       context.CancelCauseFunc
 	stopOnce   sync.Once
 	operations *semaphore.Weighted
+	// openReaders counts the extentReaders that have an open file.
+	openReaders *semaphore.Weighted
 	// A step of Follow or Repair can outlast its caller, so it holds one of these.
 	followMutex, repairMutex sync.Mutex
+
+	// batchMutex serializes the appends to the data log, the index and the replay files, and guards logStorage. It follows writeMutex.
+	batchMutex sync.Mutex
+	logStorage []byte
+	// legacyMutex is held for reading between the search for a record and the read of its legacy rows. It follows batchMutex.
+	legacyMutex sync.RWMutex
 
 	// writeMutex serializes the changes of view, and the commits that cause them.
 	writeMutex sync.Mutex
@@ -109,6 +131,7 @@ func New(options Options) *Archive {
 	}
 	archive := &Archive{options: options, verifier: keyring.New([32]byte{}, options.Genesis.GetPublicKeys()), confirmations: newConfirmations()}
 	archive.membership = membership.NewHistory(options.Genesis)
+	archive.sizes, archive.openReaders = defaultFileSizes, semaphore.NewWeighted(maxOpenReaders)
 	archive.readWarningLimiter.Interval = time.Minute
 	archive.files = monitoredFS{FS: options.FS, onFault: archive.reportFault, stalledReadCount: new(atomic.Int64)}
 	archive.operations = semaphore.NewWeighted(maxOperationCount)
@@ -142,6 +165,9 @@ func (a *Archive) openDirectory() error {
 	opened, err := a.readView()
 	if err == nil && !a.isReadOnly.Load() {
 		err = a.writeIdentity()
+	}
+	if err == nil {
+		err = a.openIndex()
 	}
 	if err != nil {
 		return errors.Join(err, a.database.Close())
@@ -185,7 +211,7 @@ func (a *Archive) readVersion() (byte, error) {
 	return found[0], nil
 }
 
-// writeIdentity initializes a new database, and starts the migration of version 1.
+// writeIdentity initializes a new database, and starts the migration of an earlier version.
 func (a *Archive) writeIdentity() error {
 	version, err := a.readVersion()
 	if err != nil || version == formatVersion {
@@ -193,8 +219,8 @@ func (a *Archive) writeIdentity() error {
 	}
 	return a.writeBatch(nil, func(writer *rowWriter) {
 		writer.setRow([]byte{tableIdentity}, append([]byte{formatVersion}, a.options.Genesis.NetworkID[:]...))
-		if version == 1 {
-			writer.setRow([]byte{tableMigration}, []byte{tablePayments})
+		if version != 0 {
+			writer.setRow([]byte{tableMigration}, binary.BigEndian.AppendUint64(nil, 0))
 		}
 	})
 }

@@ -74,7 +74,13 @@ type testArchive struct {
 
 func openArchive(t testing.TB, chain *storagetest.Chain, files vfs.FS, directory string) *testArchive {
 	t.Helper()
+	return openArchiveWithSizes(t, chain, files, directory, defaultFileSizes)
+}
+
+func openArchiveWithSizes(t testing.TB, chain *storagetest.Chain, files vfs.FS, directory string, sizes fileSizes) *testArchive {
+	t.Helper()
 	opened := New(Options{Directory: directory, Genesis: chain.Genesis, Accounts: chain.Accounts, FS: files})
+	opened.sizes = sizes
 	require.NoError(t, opened.Open())
 	result := &testArchive{Archive: opened, chain: chain, close: sync.OnceFunc(func() { require.NoError(t, opened.Close()) })}
 	t.Cleanup(result.close)
@@ -349,8 +355,8 @@ func TestExportRejectsLyingArchive(t *testing.T) {
 }
 
 func FuzzDecodeRows(f *testing.F) {
-	f.Add((&paymentRow{roles: rolePayer, counterparty: 7, fields: payment.Payment{Amount: 350}}).appendValue(nil))
-	f.Add((&paymentRow{roles: rolePayee, fields: payment.Payment{Amount: 350, Kind: payment.KindTransfer, LastEpoch: 9}}).appendValue(nil))
+	f.Add((&paymentRow{payer: 1, payee: 7, fields: payment.Payment{Amount: 350}}).appendValue(nil))
+	f.Add((&paymentRow{fields: payment.Payment{Amount: 350, Kind: payment.KindTransfer, LastEpoch: 9}}).appendValue(nil))
 	f.Add(appendAccount([]byte{chunkDelta, 3}, ledger.Account{Balance: 9}))
 	f.Add(snapshotRow{manifest: []byte{1}, certificate: []byte{2}}.encode())
 	f.Fuzz(func(t *testing.T, value []byte) {

@@ -2,9 +2,7 @@ package archive
 
 import (
 	"flag"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -15,12 +13,6 @@ import (
 
 var benchmarkWalletCount = flag.Int("wallets", 1_000_000, "wallet count of BenchmarkPeakLoad")
 
-func measureCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkPeakLoad archives checkpoints of 30,000 payments on the disk of the temporary directory, and then measures queries.
 func BenchmarkPeakLoad(b *testing.B) {
 	const checkpointCount, paymentCount = 150, 30_000
@@ -30,21 +22,12 @@ func BenchmarkPeakLoad(b *testing.B) {
 		chain.Checkpoints[number].Applied = nil
 	}
 	archive := openArchive(b, chain, vfs.Default, b.TempDir())
-	archive.archiveThrough(b, 0)
-	getTableBytes := func() int64 {
-		require.NoError(b, archive.database.Flush())
-		return archive.database.Metrics().Total().TablesSize
-	}
-	startBytes, startCPUTime := getTableBytes(), measureCPUTime(b)
 	archive.archiveThrough(b, checkpointCount)
-	addedBytes, cpuTime := getTableBytes()-startBytes, measureCPUTime(b)-startCPUTime
 	b.Run("restore", func(b *testing.B) {
 		for b.Loop() {
 			_, err := archive.restoreState(span{last: checkpointCount})
 			require.NoError(b, err)
 		}
-		b.ReportMetric(float64(cpuTime.Nanoseconds())/(checkpointCount*paymentCount), "write-cpu-ns/payment")
-		b.ReportMetric(float64(addedBytes)/(checkpointCount*paymentCount), "disk-bytes/payment")
 	})
 	b.Run("restore data directory", func(b *testing.B) {
 		for b.Loop() {
@@ -58,15 +41,6 @@ func BenchmarkPeakLoad(b *testing.B) {
 			_, err := archive.Archive.ProveBalance(chain.State.GetKey(0), checkpointCount-1)
 			require.NoError(b, err)
 		}
-	})
-	b.Run("list page with proofs", func(b *testing.B) {
-		provenCount := 0
-		for b.Loop() {
-			page, err := archive.Archive.ListPayments(Query{Address: chain.State.GetKey(0), HasProofs: true, Limit: statement.MaxPageSize})
-			require.NoError(b, err)
-			provenCount += len(page.Checkpoints)
-		}
-		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(provenCount), "ns/checkpoint")
 	})
 	b.Run("list page", func(b *testing.B) {
 		for b.Loop() {

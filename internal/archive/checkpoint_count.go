@@ -26,11 +26,7 @@ func countCheckpoints(spans []span) (count uint64) {
 
 // storeCheckpointCount requires that every batch of spans is synced.
 func (a *Archive) storeCheckpointCount(spans []span) error {
-	err := disk.WriteFile(a.files, a.files.PathJoin(a.options.Directory, countFileName), fmt.Appendf(nil, countFileFormat, countCheckpoints(spans)))
-	if err != nil {
-		a.reportFault(err)
-	}
-	return err
+	return a.reportWriteError(disk.WriteFile(a.files, a.files.PathJoin(a.options.Directory, countFileName), fmt.Appendf(nil, countFileFormat, countCheckpoints(spans))))
 }
 
 // checkCheckpointCount accepts a directory without the file, which earlier releases did not write.

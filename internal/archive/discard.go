@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
-	"voltra.dev/voltra/payment"
 )
 
 // DiscardUnproven removes the last checkpoint if RestoreDirectory returns ErrUnproven for it, and returns its number.
@@ -23,7 +21,7 @@ func (a *Archive) DiscardUnproven(savePayments func([]statement.Entry) error) (u
 		if err = errors.Join(err, a.setKeys(state)); err != nil {
 			return 0, err
 		}
-		var applied []payment.Payment
+		var applied []paymentRow
 		if newest.first < newest.last {
 			var isComplete bool
 			if applied, isComplete = a.readApplied(state.GetHeader()); !isComplete {
@@ -32,23 +30,24 @@ func (a *Archive) DiscardUnproven(savePayments func([]statement.Entry) error) (u
 		}
 		entries := make([]statement.Entry, len(applied))
 		for index := range applied {
-			entries[index] = statement.NewEntry(a.options.Genesis.NetworkID, newest.last, &applied[index])
+			entries[index] = statement.NewEntry(applied[index].id, newest.last, &applied[index].fields)
 			entries[index].Time = convertMillis(state.GetHeader().TimeMillis)
 		}
 		if err := savePayments(entries); err != nil {
 			return 0, err
 		}
-		return newest.last, a.deleteLastCheckpoint(state, a.convertPayments(applied))
+		return newest.last, a.deleteLastCheckpoint(state)
 	})
 }
 
 // deleteLastCheckpoint keeps the checkpoint's certificate, which certifies the previous snapshot.
-func (a *Archive) deleteLastCheckpoint(state *ledger.State, applied []*lane.Payment) error {
+func (a *Archive) deleteLastCheckpoint(state *ledger.State) error {
 	header := state.GetHeader()
 	row, err := a.readSnapshotRow(header.Number)
 	if err != nil {
 		return err
 	}
+	clear(a.lookups[:])
 	return a.editView(func(edited *view) error {
 		newest := edited.getNewestSpan()
 		kept := span{first: newest.first, last: newest.last - 1}
@@ -60,7 +59,7 @@ func (a *Archive) deleteLastCheckpoint(state *ledger.State, applied []*lane.Paym
 		}
 		return a.writeBatch(state, func(writer *rowWriter) {
 			writer.isDeleting = true
-			writer.setPayments(applied)
+			writer.setRow(newNumberKey(tableRecords, header.Number), nil)
 			for chunk := range countChunks(header) {
 				writer.setRow(newChunkKey(chunk, header.Number), nil)
 			}

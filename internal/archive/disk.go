@@ -38,10 +38,14 @@ func (a *Archive) GetHealth() Health {
 	return health
 }
 
-// isDiskFull is false if the usage is unknown, as before the directory exists.
-func (a *Archive) isDiskFull() bool {
+// hasSpace reports whether byteCount bytes are free beyond the reserve. It is true if the usage is unknown, as before the directory exists.
+func (a *Archive) hasSpace(byteCount uint64) bool {
 	usage, err := a.files.GetDiskUsage(a.options.Directory)
-	isFull := err == nil && usage.AvailBytes < min(maxReservedBytes, usage.TotalBytes/reserveDivisor)
+	return err != nil || usage.AvailBytes >= byteCount+min(maxReservedBytes, usage.TotalBytes/reserveDivisor)
+}
+
+func (a *Archive) isDiskFull() bool {
+	isFull := !a.hasSpace(0)
 	a.wasDiskFull.Store(isFull)
 	return isFull
 }

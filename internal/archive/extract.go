@@ -7,6 +7,7 @@ import (
 	"voltra.dev/voltra/internal/agreement"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/internal/wire"
 	"voltra.dev/voltra/payment"
@@ -35,7 +36,7 @@ func (a *Archive) ReadExtract(number uint64) (encoded []byte, isStored bool) {
 	}
 	encoded = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes([]byte{extractTag}, manifest.GetHeader().Encode()), descriptor.Certificate), descriptor.NextCertificate)
 	for index := range applied {
-		encoded = applied[index].AppendEncoded(encoded)
+		encoded = applied[index].fields.AppendEncoded(encoded)
 	}
 	return encoded, true
 }
@@ -71,6 +72,14 @@ func (a *Archive) verifyExtract(number uint64, encoded []byte) (*verifiedCheckpo
 		}
 		return transition, nil
 	}}, nil
+}
+
+func (a *Archive) buildPaymentsTree(applied []payment.Payment) merkle.Tree {
+	rows := make([]paymentRow, len(applied))
+	for index := range applied {
+		rows[index] = paymentRow{fields: applied[index], id: applied[index].ComputeID(a.options.Genesis.NetworkID)}
+	}
+	return buildTree(rows)
 }
 
 // convertPayments returns applied as entries without signatures.

@@ -127,8 +127,13 @@ func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (_ vfs.
 			return nil, err
 		}
 		m.inheritOwner(path)
-		return m.OpenReadWrite(path, category)
+		return m.FS.OpenReadWrite(path, category)
 	})
+}
+
+func (m monitoredFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (_ vfs.File, err error) {
+	defer m.blockOnError(&err)
+	return m.openFile(path, func() (vfs.File, error) { return m.FS.OpenReadWrite(path, category, options...) })
 }
 
 func (m monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {

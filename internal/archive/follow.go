@@ -89,6 +89,9 @@ func (a *Archive) advanceState(source Source) (hasAdvanced bool, err error) {
 		if err != nil {
 			return false, fmt.Errorf("restore snapshot %d: %w", last, err)
 		}
+		if err := a.completeIndex(state); err != nil {
+			return false, err
+		}
 		return true, a.setKeys(state)
 	}
 	if source.GetStoredNumber() <= last || !a.canWrite() {

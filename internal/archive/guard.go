@@ -28,6 +28,14 @@ func (a *Archive) reportFault(cause error) {
 	})
 }
 
+// reportWriteError stops the archive unless err is nil, and returns err.
+func (a *Archive) reportWriteError(err error) error {
+	if err != nil {
+		a.reportFault(err)
+	}
+	return err
+}
+
 // CheckAvailable returns ErrLoading until Open has succeeded and after Close, and ErrFailed after a disk fault.
 func (a *Archive) CheckAvailable() error {
 	if err := context.Cause(a.lifetime); err != nil || a.isOpen.Load() {
@@ -84,7 +92,7 @@ func (a *Archive) Close() error {
 	go func() {
 		defer a.recoverFault()
 		if a.operations.Acquire(ctx, maxOperationCount) == nil && a.isOpen.Load() {
-			done <- a.database.Close()
+			done <- errors.Join(a.index.Close(), a.database.Close())
 		}
 		close(done)
 	}()

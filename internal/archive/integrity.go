@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// rowFilePattern matches the names of Pebble's tables and write-ahead logs.
-var rowFilePattern = regexp.MustCompile(`^\d{6,}\.(sst|log)$`)
+// rowFilePattern matches the names of Pebble's tables and write-ahead logs, and of the data log, the index and the replay files.
+var rowFilePattern = regexp.MustCompile(`^(\d{6,}\.(sst|log|data)|[-0-9a-f]+\.(index|replay))$`)
 
 func newDamageError(format string, arguments ...any) error {
 	return fmt.Errorf("it is damaged, or a backup was restored over newer files: %s; its files are unchanged, so keep them, and set "+
@@ -56,6 +56,9 @@ func (a *Archive) checkIntegrity() (hasDatabase bool, err error) {
 	}
 	if err == nil {
 		err = a.checkCheckpointCount(spans)
+	}
+	if err == nil {
+		err = a.checkLog()
 	}
 	return version != 0, err
 }

@@ -1,60 +1,61 @@
 package archive
 
 import (
-	"fmt"
+	"time"
 
-	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/statement"
+	"voltra.dev/voltra/payment"
 )
 
-// A page with proofs takes no further checkpoint once its trees have maxPageLeaves leaves, which bounds
-// its CPU time, or once its headers and certificates have maxPageCertificateBytes, which bounds its size.
-const (
-	maxPageLeaves           = 100_000
-	maxPageCertificateBytes = 512 << 10
-)
+// A page takes no further checkpoint once its headers and certificates have maxPageCertificateBytes.
+const maxPageCertificateBytes = 512 << 10
 
-// pageProver adds the proofs to one page.
-type pageProver struct {
-	archive *Archive
-	page    *statement.Page
-	// tree is that of checkpoint number.
-	number                      uint64
-	tree                        merkle.Tree
-	leafCount, certificateBytes int
+// pageBuilder adds the entries and their proofs to one page.
+type pageBuilder struct {
+	records   *recordReader
+	page      *statement.Page
+	hasProofs bool
+	// number and time are those of the checkpoint of the last entry.
+	number           uint64
+	time             time.Time
+	certificateBytes int
+	path             [][32]byte // scratch space
 }
 
-func (p *pageProver) hasCapacity(number uint64) bool {
-	return number == p.number || p.leafCount < maxPageLeaves && p.certificateBytes < maxPageCertificateBytes
+func (b *pageBuilder) hasCapacity(number uint64) bool {
+	return number == b.number || b.certificateBytes < maxPageCertificateBytes
 }
 
-func (p *pageProver) proveLastEntry(leafIndex uint32) error {
-	entry := &p.page.Payments[len(p.page.Payments)-1]
-	if entry.Checkpoint != p.number {
-		if err := p.addCheckpoint(entry.Checkpoint); err != nil {
+func (b *pageBuilder) addEntry(found foundPayment) error {
+	if found.getNumber() != b.number {
+		if err := b.addCheckpoint(found.getNumber()); err != nil {
 			return err
 		}
 	}
-	entry.Proof = &statement.EntryProof{LeafIndex: leafIndex}
-	for _, node := range p.tree.GetPath(int(leafIndex)) {
-		entry.Proof.Path = append(entry.Proof.Path, node)
+	entry := statement.NewEntry(found.getRow().id, b.number, &found.getRow().fields)
+	if entry.Time = b.time; b.hasProofs {
+		b.path = b.records.appendPath(b.path[:0], found)
+		entry.Proof = &statement.EntryProof{LeafIndex: uint32(found.getLeafIndex()), Path: make([]payment.Hash, len(b.path))}
+		for height, node := range b.path {
+			entry.Proof.Path[height] = node
+		}
 	}
+	b.page.Payments = append(b.page.Payments, entry)
 	return nil
 }
 
-func (p *pageProver) addCheckpoint(number uint64) error {
-	manifest, descriptor, err := p.archive.readCertifiedManifest(number)
+func (b *pageBuilder) addCheckpoint(number uint64) (err error) {
+	archive := b.records.log.archive
+	b.number = number
+	if b.time, err = archive.readTime(number); err != nil || !b.hasProofs {
+		return err
+	}
+	manifest, descriptor, err := archive.readCertifiedManifest(number)
 	if err != nil {
 		return err
 	}
-	applied, isComplete := p.archive.readApplied(manifest.GetHeader())
-	if !isComplete {
-		return fmt.Errorf("%w, or cannot read the payments of checkpoint %d", ErrLoading, number)
-	}
 	certified := statement.CertifiedHeader{Header: manifest.GetHeader().Encode(), Certificate: descriptor.NextCertificate}
-	p.page.Checkpoints = append(p.page.Checkpoints, certified)
-	p.number, p.tree = number, p.archive.buildPaymentsTree(applied)
-	p.leafCount += len(applied)
-	p.certificateBytes += len(certified.Header) + len(certified.Certificate)
+	b.page.Checkpoints = append(b.page.Checkpoints, certified)
+	b.certificateBytes += len(certified.Header) + len(certified.Certificate)
 	return nil
 }

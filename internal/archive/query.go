@@ -1,13 +1,8 @@
 package archive
 
 import (
-	"bytes"
 	"encoding/base64"
-	"encoding/binary"
-	"fmt"
-	"slices"
 
-	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/statement"
 	"voltra.dev/voltra/payment"
 )
@@ -25,7 +20,7 @@ type Query struct {
 	HasProofs bool
 	// Cursor is the NextCursor of the previous page, or empty.
 	Cursor string
-	// Limit is clamped to between 1 and statement.MaxPageSize.
+	// Limit is clamped to between 1 and statement.MaxBinaryPageSize.
 	Limit int
 }
 
@@ -43,63 +38,39 @@ func (a *Archive) readPage(query Query) (*statement.Page, error) {
 	if current.keys == nil {
 		return nil, ErrLoading
 	}
-	start, end := appendPosition(nil, period.FirstCheckpoint, 0), appendPosition(nil, period.LastCheckpoint+1, 0)
+	first, last := newPosition(period.FirstCheckpoint, 0), newPosition(period.LastCheckpoint, maxLeafIndex)
 	if query.Cursor != "" {
-		position, err := base64.RawURLEncoding.DecodeString(query.Cursor)
-		if err != nil || len(position) != positionSize || bytes.Compare(position, start) < 0 || bytes.Compare(position, end) >= 0 {
+		encoded, err := base64.RawURLEncoding.DecodeString(query.Cursor)
+		if err != nil || len(encoded) != positionSize || decodePosition(encoded) < first || decodePosition(encoded) > last {
 			return nil, ErrCursor
 		}
-		start = position
+		first = decodePosition(encoded)
 	}
 	page := &statement.Page{Range: period, Payments: []statement.Entry{}}
 	account, exists := current.keys.FindIndex(&query.Address)
 	if !exists {
 		return page, nil
 	}
-	paymentPrefix := appendIndexPrefix(nil, tablePayments, account)
-	prefix := paymentPrefix
+	selected := selectByAccount(account)
 	if query.Reference != nil {
-		prefix = append(appendIndexPrefix(nil, tableReferences, account), query.Reference[:]...)
+		selected = selectByReference(account, *query.Reference)
 	}
-	rowCount, prover := 0, pageProver{archive: a, page: page}
-	err = a.scanRows(slices.Concat(prefix, start), slices.Concat(prefix, end), func(key, value []byte) (_ bool, err error) {
-		position := key[len(prefix):]
-		number := binary.BigEndian.Uint64(position)
-		if rowCount++; rowCount > min(max(query.Limit, 1), statement.MaxPageSize) || !prover.hasCapacity(number) {
-			page.NextCursor = base64.RawURLEncoding.EncodeToString(position)
+	builder := pageBuilder{records: a.newRecordReader(current.keys), page: page, hasProofs: query.HasProofs}
+	defer builder.records.log.closeFile()
+	rowCount, maxRowCount := 0, min(max(query.Limit, 1), statement.MaxBinaryPageSize)
+	page.Payments = make([]statement.Entry, 0, maxRowCount)
+	err = builder.records.scanPayments(selected, first, last, maxRowCount+1, func(found foundPayment) (bool, error) {
+		if rowCount++; rowCount > maxRowCount || !builder.hasCapacity(found.getNumber()) {
+			page.NextCursor = base64.RawURLEncoding.EncodeToString(found.appendEncoded(nil))
 			return false, nil
 		}
-		if query.Reference != nil {
-			if value, err = a.readValue(slices.Concat(paymentPrefix, position)); err != nil {
-				return false, err
-			}
+		if found.getRow().fields.Amount == 0 && !query.HasVoids {
+			return true, nil
 		}
-		row, err := decodePaymentRow(value)
-		if err != nil || row.fields.Amount == 0 && !query.HasVoids {
-			return true, err
-		}
-		if err := a.appendEntry(page, current.keys, account, number, &row); err != nil || !query.HasProofs {
-			return true, err
-		}
-		return true, prover.proveLastEntry(binary.BigEndian.Uint32(position[8:]))
+		return true, builder.addEntry(found)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return page, nil
-}
-
-func (a *Archive) appendEntry(page *statement.Page, keys *ledger.State, account uint32, number uint64, row *paymentRow) error {
-	fields, err := row.getFields(keys, account)
-	if err != nil {
-		return fmt.Errorf("a payment row of checkpoint %d: %w", number, err)
-	}
-	entry := statement.NewEntry(a.options.Genesis.NetworkID, number, &fields)
-	if count := len(page.Payments); count > 0 && page.Payments[count-1].Checkpoint == number {
-		entry.Time = page.Payments[count-1].Time
-	} else if entry.Time, err = a.readTime(number); err != nil {
-		return err
-	}
-	page.Payments = append(page.Payments, entry)
-	return nil
 }

@@ -3,10 +3,11 @@ package archive
 import (
 	"archive/zip"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -18,22 +19,45 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
+func extractFiles(t *testing.T, zipPath string) (directory string) {
+	directory = t.TempDir()
+	compressed, err := zip.OpenReader(zipPath)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.CopyFS(directory, compressed), compressed.Close()))
+	return directory
+}
+
+// The first release wrote the archive, from five checkpoints of the same seeded chain.
+func TestArchiveOfTheFirstReleaseIsMigratedInTheBackground(t *testing.T) {
+	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20}, 7)
+	archive := openArchive(t, chain, vfs.Default, filepath.Join(extractFiles(t, "testdata/archive-version-1.zip"), "archive"))
+	require.Positive(t, archive.countRows(t, legacyTablePayments))
+	go func() { _ = archive.Repair(t.Context(), peerFunc((&chainSource{}).ReadCheckpoint)) }() // An error fails the queries below.
+	archive.archiveThrough(t, 7)
+	require.Eventually(t, func() bool { return archive.countRows(t, legacyTablePayments) == 0 }, time.Minute, 10*time.Millisecond)
+	archive.requireComplete(t, 6)
+}
+
 // A release wrote the archive, in which wallet 0 pays a new account twice in each of the epochs 3 to 9.
 // The expected root is the answer of another validator of that release.
 func TestReleasedArchiveServesStatementsAndRestoresADirectory(t *testing.T) {
-	directory := t.TempDir()
-	compressed, err := zip.OpenReader("testdata/archive-version-2.zip")
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(os.CopyFS(directory, compressed), compressed.Close()))
+	directory := extractFiles(t, "testdata/archive-version-2.zip")
 	network, err := genesis.Load(filepath.Join(directory, "genesis.json"))
 	require.NoError(t, err)
 	chain, files := &storagetest.Chain{Genesis: network, Accounts: ledger.NewTestWalletAccounts(16)}, vfs.NewMem()
 	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
 	archive.archiveThrough(t, 0)
 	require.EqualValues(t, 9, archive.GetHealth().LastCheckpoint)
-	summary, err := statement.Export(t.Context(), network, archive, payment.NewKey(genesis.DeriveTestWalletSeed(0)).GetAddress(), newRange(1, 8), io.Discard)
-	require.NoError(t, err)
-	require.Equal(t, 12, summary.PaymentCount)
+	exportStatement := func() string {
+		var output strings.Builder
+		summary, err := statement.Export(t.Context(), network, archive, payment.NewKey(genesis.DeriveTestWalletSeed(0)).GetAddress(), newRange(1, 8), &output)
+		require.NoError(t, err)
+		require.Equal(t, 12, summary.PaymentCount)
+		return output.String()
+	}
+	beforeMigration := exportStatement()
+	archive.migrateAll(t)
+	require.Equal(t, beforeMigration, exportStatement())
 
 	var discarded []statement.Entry
 	_, err = archive.DiscardUnproven(func(entries []statement.Entry) error { discarded = entries; return nil })

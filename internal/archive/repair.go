@@ -55,8 +55,8 @@ func (a *Archive) Repair(ctx context.Context, peers Peers) error {
 			err = a.FillGaps(ctx, peers)
 			searchAt, delay = time.Now().Add(delay), min(2*delay, maxRepairDelay)
 		}
-		if err == nil && !isMigrated && isWritable {
-			isMigrated, err = a.migrateRows(current.keys, migrationBatchRows)
+		for start := time.Now(); err == nil && !isMigrated && ctx.Err() == nil && time.Since(start) < minRepairDelay && a.canWrite(); {
+			isMigrated, err = a.migrateCheckpoint(current.keys)
 		}
 		return err
 	}

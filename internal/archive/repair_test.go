@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -132,50 +131,6 @@ func TestCrashAtEveryWriteOfRepairResumes(t *testing.T) {
 		resumed.requireStatement(t, source.chain.State.GetKey(0), newRange(1, 11))
 		resumed.close()
 	}
-}
-
-// writeEarlierVersion archives 5 checkpoints, and removes the tables that the given format version lacks.
-func writeEarlierVersion(t *testing.T, chain *storagetest.Chain, files vfs.FS, version byte) {
-	missingTables := []byte{tableReplay, tableExtraChunks}
-	if version == 1 {
-		missingTables = append(missingTables, tableIDs, tableLeaves)
-	}
-	archive := openArchive(t, chain, files, "/archive")
-	archive.archiveThrough(t, 5)
-	for _, table := range missingTables {
-		require.NoError(t, archive.database.DeleteRange([]byte{table}, []byte{table + 1}, pebble.Sync))
-	}
-	require.NoError(t, archive.database.Set([]byte{tableIdentity}, append([]byte{version}, chain.Genesis.NetworkID[:]...), pebble.Sync))
-	archive.close()
-}
-
-func TestVersion1OnAFullDiskServesStatements(t *testing.T) {
-	chain, files := newVersion1Chain(t, 5), vfs.NewMem()
-	writeEarlierVersion(t, chain, files, 1)
-	archive := openArchive(t, chain, &smallDisk{FS: files}, "/archive")
-	archive.archiveThrough(t, 5)
-	require.True(t, archive.GetHealth().NeedsRestart)
-	for index := range chain.Checkpoints[4].Header.AccountCount {
-		archive.requireStatement(t, chain.State.GetKey(index), newRange(1, 4))
-	}
-}
-
-func TestVersion1IsMigrated(t *testing.T) {
-	chain, files := newVersion1Chain(t, 7), vfs.NewMem()
-	writeEarlierVersion(t, chain, files, 1)
-	openArchive(t, chain, files, "/archive").close() // a restart before the migration
-	archive := openArchive(t, chain, files, "/archive")
-	archive.archiveThrough(t, 7)
-	rebuilt, isStored := archive.ReadExtract(3)
-	require.True(t, isStored, "an extract before the migration")
-	for isDone := false; !isDone; {
-		var err error
-		isDone, err = archive.migrateRows(chain.State, 17)
-		require.NoError(t, err)
-	}
-	archive.requireComplete(t, 6)
-	migrated, _ := archive.ReadExtract(3)
-	require.Equal(t, migrated, rebuilt)
 }
 
 // smallDisk reports a size of 1,000 bytes, of which freeBytes are available.

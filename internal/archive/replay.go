@@ -12,8 +12,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"voltra.dev/voltra/internal/ledger"
 )
 
@@ -25,16 +23,15 @@ func (a *Archive) isImageNumber(number uint64) bool {
 	return number%uint64(a.options.Genesis.ImageInterval) == 0
 }
 
-// writeExtraChunks does not sync. The next batch does, and no row refers to the chunks before then.
+// writeExtraChunks commits a batch of its own, because its rows are true without any other.
 func (a *Archive) writeExtraChunks(state *ledger.State) error {
 	image := state.BeginImage()
 	defer image.Release()
-	for chunk := image.CountTreeChunks(); chunk < image.CountChunks(); chunk++ {
-		if err := a.database.Set(newExtraChunkKey(image.GetHeader().Number, chunk), image.EncodeChunk(chunk), pebble.NoSync); err != nil {
-			return err
+	return a.writeBatch(nil, func(writer *rowWriter) {
+		for chunk := image.CountTreeChunks(); chunk < image.CountChunks(); chunk++ {
+			a.setReplayValue(writer, newExtraChunkKey(image.GetHeader().Number, chunk), image.EncodeChunk(chunk))
 		}
-	}
-	return nil
+	})
 }
 
 // moveReplayBase deletes the rows of an earlier replay base of archived.
@@ -57,7 +54,7 @@ func (a *Archive) findReplayBase(archived span) (uint64, error) {
 // replayCheckpoints advances state to snapshot last. It verifies each checkpoint, and passes it to visit before it commits it.
 func (a *Archive) replayCheckpoints(state *ledger.State, last uint64, visit func(*verifiedCheckpoint, *ledger.Transition) error) error {
 	for number := state.GetHeader().Number + 1; number <= last; number++ {
-		encoded, err := a.readGuardedValue(newNumberKey(tableReplay, number))
+		encoded, err := a.readReplayValue(newNumberKey(tableReplay, number))
 		if err != nil {
 			return fmt.Errorf("read checkpoint %d: %w", number, err)
 		}

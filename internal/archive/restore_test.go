@@ -108,10 +108,10 @@ func TestRestoreStoresNothingThatIsNotCertified(t *testing.T) {
 		"next certificate": {newNumberKey(tableSnapshots, 5), alterEnd, 0},
 		"truncated batch":  {newNumberKey(tableReplay, 7), func(value []byte) []byte { return value[:len(value)-1] }, 6},
 		"bundle without a quorum": {newNumberKey(tableReplay, 7), func(value []byte) []byte {
-			bundle, err := checkpoint.DecodeBundle(New(Options{Genesis: chain.Genesis}).membership.GetConfiguration(7), nil, value)
+			bundle, err := checkpoint.DecodeBundle(New(Options{Genesis: chain.Genesis}).membership.GetConfiguration(7), nil, value[1:])
 			require.NoError(t, err)
 			bundle.Certificate.Signers, bundle.Certificate.Signatures = bundle.Certificate.Signers[1:], bundle.Certificate.Signatures[1:]
-			return bundle.Encode()
+			return append(value[:1], bundle.Encode()...)
 		}, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -184,8 +184,7 @@ func TestEarlierFormatRestoresAllButItsLastCheckpoint(t *testing.T) {
 			require.NoError(t, archive.RestoreDirectory(t.Context(), continued.GetOptions(files)))
 			continued.RequireRoot(t, recoverDirectory(t, continued, files).State, 4)
 			archive.archiveThrough(t, 7)
-			_, err = archive.migrateRows(continued.State, migrationBatchRows)
-			require.NoError(t, err)
+			archive.migrateAll(t)
 			archive.requireComplete(t, 6)
 			for index, entry := range saved {
 				require.Equal(t, lost.Checkpoints[5].Applied[index].ID, entry.PaymentID)

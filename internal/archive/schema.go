@@ -20,19 +20,15 @@ const (
 	tableTimes           = 't'
 	tableChunks          = 'c'
 	tableCreatedKeys     = 'k'
-	tablePayments        = 'p'
-	tableReferences      = 'r'
-	tableLeaves          = 'l'
-	tableIDs             = 'd'
+	tableRecords         = 'n'
+	tableRecordOrder     = 'o'
+	tableLogEnd          = 'w'
 	tableMigration       = 'm'
 	tableReplay          = 'b'
 	tableExtraChunks     = 'x'
 	tableEndCertificates = 'e'
 	tableTimeDecreases   = 'f'
 )
-
-// idPrefixSize is the part of a payment ID that a key of tableIDs has. A lookup compares the whole ID.
-const idPrefixSize = 8
 
 // positionSize is the length of a checkpoint number followed by a leaf index.
 const positionSize = 8 + 4
@@ -43,10 +39,10 @@ const (
 	chunkBase         // all accounts
 )
 
-// Bits of paymentRow.roles.
+// chunkIndirect is added to that byte if the rest of the row is the extent of the value. That is so above maxInlineChunkBytes.
 const (
-	rolePayer = 1 << iota
-	rolePayee
+	chunkIndirect       = 2
+	maxInlineChunkBytes = 32
 )
 
 func newNumberKey(table byte, number uint64) []byte {
@@ -61,22 +57,23 @@ func newChunkKey(chunk int, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendIndexPrefix(nil, tableChunks, uint32(chunk)), number)
 }
 
-func appendPosition(buffer []byte, number uint64, leafIndex uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, number), leafIndex)
-}
-
-// paymentRow is a payment as one of its accounts sees it. The payment ID follows from these fields.
+// paymentRow is an applied payment with the indexes of its accounts.
 type paymentRow struct {
-	roles        uint8
-	counterparty uint32 // account index
-	// The addresses of fields are not stored.
+	payer, payee uint32
+	// id and the addresses of fields are not stored. completeRows derives them.
 	fields payment.Payment
+	id     payment.ID
 }
 
-// appendValue omits the extension of a payment of version 1, whose row thus has the same bytes in every format version.
+func (r *paymentRow) hasAccount(account uint32) bool { return r.payer == account || r.payee == account }
+
 func (r *paymentRow) appendValue(buffer []byte) []byte {
-	buffer = append(buffer, r.roles)
-	for _, field := range [...]uint64{uint64(r.counterparty), r.fields.Sequence, r.fields.Amount, r.fields.ExpiresAt} {
+	return r.appendFields(wire.AppendUvarint(wire.AppendUvarint(buffer, r.payer), r.payee))
+}
+
+// appendFields appends what follows the accounts in every format version.
+func (r *paymentRow) appendFields(buffer []byte) []byte {
+	for _, field := range [...]uint64{r.fields.Sequence, r.fields.Amount, r.fields.ExpiresAt} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	if buffer = append(buffer, r.fields.Reference[:]...); r.fields.IsRanged() {
@@ -85,32 +82,38 @@ func (r *paymentRow) appendValue(buffer []byte) []byte {
 	return buffer
 }
 
-func decodePaymentRow(value []byte) (row paymentRow, err error) {
+func decodePaymentRow(value []byte) (paymentRow, error) {
 	reader := wire.NewReader(value)
-	row = paymentRow{
-		roles: reader.ReadUint8(), counterparty: uint32(reader.ReadInt(math.MaxUint32)),
-		fields: payment.Payment{Sequence: reader.ReadUvarint(), Amount: reader.ReadUvarint(), ExpiresAt: reader.ReadUvarint()},
-	}
-	reader.ReadInto(row.fields.Reference[:])
+	row := paymentRow{payer: uint32(reader.ReadInt(math.MaxUint32)), payee: uint32(reader.ReadInt(math.MaxUint32))}
+	err := row.readFields(&reader)
+	return row, err
+}
+
+func (r *paymentRow) readFields(reader *wire.Reader) error {
+	r.fields = payment.Payment{Sequence: reader.ReadUvarint(), Amount: reader.ReadUvarint(), ExpiresAt: reader.ReadUvarint()}
+	reader.ReadInto(r.fields.Reference[:])
 	if rest := reader.ReadRemaining(); len(rest) > 0 {
-		if rest, err = row.fields.DecodeExtension(rest); err != nil || len(rest) > 0 {
+		if rest, err := r.fields.DecodeExtension(rest); err != nil || len(rest) > 0 {
 			reader.Fail()
 		}
 	}
-	return row, reader.Finish()
+	return reader.Finish()
 }
 
-// getFields returns the payment of a row that is in the list of account owner.
-func (r *paymentRow) getFields(keys *ledger.State, owner uint32) (payment.Payment, error) {
-	if max(owner, r.counterparty) >= keys.GetHeader().AccountCount {
-		return payment.Payment{}, wire.ErrMalformed
+// completeRows sets the addresses and the IDs of decoded rows. It reads all keys first, so that their cache misses overlap.
+func completeRows(rows []paymentRow, keys *ledger.State) error {
+	header := keys.GetHeader()
+	for index := range rows {
+		row := &rows[index]
+		if max(row.payer, row.payee) >= header.AccountCount {
+			return wire.ErrMalformed
+		}
+		row.fields.Payer, row.fields.Payee = keys.GetKey(row.payer), keys.GetKey(row.payee)
 	}
-	fields := r.fields
-	fields.Payer, fields.Payee = keys.GetKey(owner), keys.GetKey(r.counterparty)
-	if r.roles == rolePayee {
-		fields.Payer, fields.Payee = fields.Payee, fields.Payer
+	for index := range rows {
+		rows[index].id = rows[index].fields.ComputeID(header.NetworkID)
 	}
-	return fields, nil
+	return nil
 }
 
 // appendAccount appends an account in the encoding of an image chunk.

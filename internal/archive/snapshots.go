@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,7 +29,7 @@ func (a *Archive) newChunkIterator(chunk int, number uint64) (*pebble.Iterator, 
 	return a.database.NewIter(&pebble.IterOptions{LowerBound: newChunkKey(chunk, 0), UpperBound: newChunkKey(chunk, number+1)})
 }
 
-func isChunkBase(value []byte) bool { return bytes.HasPrefix(value, []byte{chunkBase}) }
+func isChunkBase(value []byte) bool { return len(value) > 0 && value[0]&^chunkIndirect == chunkBase }
 
 // hasDeltas reports whether chunk has changed since its last base, as of checkpoint number.
 func (a *Archive) hasDeltas(chunk int, number uint64) (bool, error) {
@@ -57,8 +56,16 @@ func (a *Archive) readChunk(header *ledger.Header, chunk int) ([]ledger.Account,
 		isValid = iterator.First()
 	}
 	accounts := make([]ledger.Account, min(ledger.AccountsPerChunk, int(header.AccountCount)-chunk*ledger.AccountsPerChunk))
+	log := a.newLogReader()
+	defer log.closeFile()
 	for ; isValid && err == nil; isValid = iterator.Next() {
-		err = applyChunkValue(accounts, iterator.Value())
+		value := iterator.Value()
+		if len(value) > 0 && value[0]&chunkIndirect != 0 {
+			value, err = log.readIndirectValue(value[1:])
+		}
+		if err == nil {
+			err = applyChunkValue(accounts, value)
+		}
 	}
 	if err = errors.Join(err, iterator.Close()); err != nil {
 		return nil, fmt.Errorf("read chunk %d of snapshot %d: %w", chunk, header.Number, err)
@@ -98,7 +105,7 @@ func (a *Archive) readImageChunk(manifest *ledger.Manifest, chunk int) ([]byte, 
 		case chunk < manifest.CountTreeChunks():
 			return a.encodeKeyChunk(header, chunk-countChunks(header))
 		}
-		return a.readValue(newExtraChunkKey(header.Number, chunk))
+		return a.readReplayValue(newExtraChunkKey(header.Number, chunk))
 	})
 }
 

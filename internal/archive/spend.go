@@ -2,9 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"encoding/binary"
-	"math"
-	"slices"
 	"sort"
 
 	"voltra.dev/voltra/internal/ledger"
@@ -47,15 +44,10 @@ func (a *Archive) searchSpend(coin payment.Coin) (spend payment.Payment, epoch u
 		return spend, 0, false
 	}
 	// The checkpoint lacks the row if the coin was spent in the gap before it.
-	prefix := appendIndexPrefix(nil, tablePayments, account)
-	err = a.scanRows(appendPosition(slices.Clone(prefix), epoch, 0), appendPosition(prefix, epoch+1, 0), func(_, value []byte) (bool, error) {
-		row, err := decodePaymentRow(value)
-		if isKnown = err == nil && row.roles&rolePayer != 0 && row.fields.Sequence == coin.Sequence; isKnown {
-			spend, err = row.getFields(current.keys, account)
-		}
-		return !isKnown, err
-	})
-	return spend, epoch, !a.reportReadError(err) && isKnown
+	selected := selectByAccount(account)
+	selected.matchesRow = func(row *paymentRow) bool { return row.fields.GetCoin() == coin }
+	found, err := a.findFirst(current.keys, selected, newPosition(epoch, 0), newPosition(epoch, maxLeafIndex))
+	return found.fields, epoch, !a.reportReadError(err) && found.isKnown
 }
 
 // readNextSequence returns 0 if snapshot number does not have the account yet.
@@ -87,19 +79,10 @@ func (a *Archive) searchRequestPayment(ranged *payment.Payment) (found lookupRes
 	if !exists {
 		return found, nil
 	}
-	prefix, requestKey := append(appendIndexPrefix(nil, tableReferences, account), ranged.Reference[:]...), ranged.GetRequestKey()
-	start, end := appendPosition(nil, ledger.GetFirstPayableEpoch(requestKey), 0), appendPosition(nil, ranged.LastEpoch, math.MaxUint32)
-	err = a.scanRows(slices.Concat(prefix, start), slices.Concat(prefix, end), func(key, _ []byte) (bool, error) {
-		position := key[len(prefix):]
-		value, err := a.readValue(slices.Concat([]byte{tableLeaves}, position))
-		if err != nil {
-			return false, err
-		}
-		fields, err := decodeLeaf(keys, value)
-		if err == nil && fields.Payer == ranged.Payer && fields.GetRequestKey() == requestKey {
-			found = lookupResult{fields: fields, number: binary.BigEndian.Uint64(position), isKnown: true}
-		}
-		return !found.isKnown, err
-	})
-	return found, err
+	selected, requestKey := selectByReference(account, ranged.Reference), ranged.GetRequestKey()
+	selected.matchesRow = func(row *paymentRow) bool {
+		fields := &row.fields
+		return !fields.IsVoid() && fields.Payer == ranged.Payer && fields.GetRequestKey() == requestKey
+	}
+	return a.findFirst(keys, selected, newPosition(ledger.GetFirstPayableEpoch(requestKey), 0), newPosition(ranged.LastEpoch, maxLeafIndex))
 }

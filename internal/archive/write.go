@@ -3,11 +3,13 @@ package archive
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"voltra.dev/voltra/internal/archive/runindex"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/ledger"
 	"voltra.dev/voltra/internal/storage/imagefile"
@@ -27,6 +29,12 @@ type rowWriter struct {
 	err        error
 	// isDeleting makes each setter delete the rows that it otherwise sets.
 	isDeleting bool
+
+	log        logBuffer
+	replayFile replayFile
+	// recordCount includes the record of this batch, which has at most one. indexEntries is nil without it.
+	recordCount  uint64
+	indexEntries []runindex.Entry
 }
 
 func (w *rowWriter) setRow(key, value []byte) {
@@ -46,13 +54,30 @@ func (w *rowWriter) deleteNumbers(table byte, firstNumber, endNumber uint64) {
 	}
 }
 
-// writeBatch durably and atomically commits the rows that fill sets.
+// writeBatch durably and atomically commits the rows that fill sets, with the values that it appends to the data log.
 func (a *Archive) writeBatch(state *ledger.State, fill func(*rowWriter)) error {
-	writer := &rowWriter{batch: a.database.NewBatch(), state: state}
-	if fill(writer); writer.err == nil {
+	a.batchMutex.Lock()
+	defer a.batchMutex.Unlock()
+	end, err := a.readLogEnd()
+	if err != nil {
+		return err
+	}
+	writer := &rowWriter{batch: a.database.NewBatch(), state: state, log: logBuffer{end.address, a.logStorage[:0]}, recordCount: end.recordCount}
+	if fill(writer); writer.err == nil && len(writer.log.content) > 0 {
+		a.logStorage = writer.log.content
+		end.address, writer.err = a.writeLog(&writer.log)
+		writer.setRow([]byte{tableLogEnd}, binary.AppendUvarint(binary.AppendUvarint(nil, end.address), writer.recordCount))
+	}
+	if writer.err == nil {
+		writer.err = a.finishReplayFile(&writer.replayFile)
+	}
+	if writer.err == nil {
 		writer.err = writer.batch.Commit(pebble.Sync)
 	}
-	return errors.Join(writer.err, writer.batch.Close())
+	if writer.err == nil && writer.indexEntries != nil {
+		writer.err = a.index.AddBatch(end.recordCount, writer.indexEntries)
+	}
+	return a.reportWriteError(errors.Join(writer.err, writer.batch.Close()))
 }
 
 func countChunks(header *ledger.Header) int {
@@ -119,7 +144,7 @@ func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transi
 			if isJoined {
 				writer.err = writer.batch.Delete(newNumberKey(tableRanges, header.Number), nil)
 				writer.moveReplayBase(edited.spans[position], joinedBase)
-			} else if writer.setRow(newNumberKey(tableReplay, header.Number), verified.encoded); a.isImageNumber(header.Number - 1) {
+			} else if a.setReplayValue(writer, newNumberKey(tableReplay, header.Number), verified.encoded); a.isImageNumber(header.Number - 1) {
 				writer.moveReplayBase(edited.spans[position], header.Number-1)
 			}
 			writer.setChunkDeltas(writer.setPayments(transition.Applied))
@@ -129,6 +154,9 @@ func (a *Archive) writeCheckpoint(state *ledger.State, transition *ledger.Transi
 			writer.setCreatedKeys(header.PreviousAccountCount, header.AccountCount)
 			writer.setSnapshot(edited.spans[position], verified.certificate)
 		})
+		if err == nil && (isJoined || a.isImageNumber(header.Number-1)) {
+			err = a.removeObsoleteReplayFiles()
+		}
 		if err != nil {
 			return err
 		}
@@ -164,7 +192,14 @@ func (w *rowWriter) setChunkBase(chunk int) {
 	for index := first; index < min(first+ledger.AccountsPerChunk, header.AccountCount); index++ {
 		w.value = appendAccount(w.value, w.state.GetAccount(index))
 	}
-	w.setRow(newChunkKey(chunk, header.Number), w.value)
+	w.setChunkRow(chunk, w.value)
+}
+
+func (w *rowWriter) setChunkRow(chunk int, value []byte) {
+	if len(value) > maxInlineChunkBytes {
+		value = w.log.appendValue(value).appendEncoded([]byte{value[0] | chunkIndirect})
+	}
+	w.setRow(newChunkKey(chunk, w.state.GetHeader().Number), value)
 }
 
 // setChunkDeltas sets one row for each chunk with a changed account.
@@ -176,7 +211,7 @@ func (w *rowWriter) setChunkDeltas(changed []uint32) {
 		for ; len(changed) > 0 && changed[0]/ledger.AccountsPerChunk == chunk; changed = changed[1:] {
 			w.value = appendAccount(wire.AppendUvarint(w.value, changed[0]%ledger.AccountsPerChunk), w.state.GetAccount(changed[0]))
 		}
-		w.setRow(newChunkKey(int(chunk), w.state.GetHeader().Number), w.value)
+		w.setChunkRow(int(chunk), w.value)
 	}
 }
 
@@ -188,40 +223,22 @@ func (w *rowWriter) resolveIndex(index uint32, key *payment.Address) uint32 {
 	return index
 }
 
-// setPayments sets the rows of each payment for both of its accounts, and returns those accounts.
+// setPayments sets the record of the state's last checkpoint, and returns the accounts of its payments.
 func (w *rowWriter) setPayments(applied []*lane.Payment) (changed []uint32) {
-	changed = make([]uint32, 0, 2*len(applied))
+	rows, changed := make([]paymentRow, len(applied)), make([]uint32, 0, 2*len(applied))
 	for leafIndex, spend := range applied {
 		payer, payee := w.resolveIndex(spend.PayerIndex, &spend.Payer), w.resolveIndex(spend.PayeeIndex, &spend.Payee)
-		changed = append(changed, payer, payee)
-		row := paymentRow{roles: rolePayer | rolePayee, counterparty: payer, fields: spend.Payment}
-		if payer != payee {
-			row.roles = rolePayee
-			w.setPayment(payee, uint32(leafIndex), &row)
-			row.roles, row.counterparty = rolePayer, payee
-		}
-		w.setPayment(payer, uint32(leafIndex), &row)
-		w.setLeaf(w.state.GetHeader().Number, uint32(leafIndex), &spend.ID, payer, &row)
+		rows[leafIndex], changed = paymentRow{payer: payer, payee: payee, fields: spend.Payment, id: spend.ID}, append(changed, payer, payee)
 	}
+	w.setRecord(w.state.GetHeader().Number, rows)
 	return changed
 }
 
-func (w *rowWriter) setPayment(account, leafIndex uint32, row *paymentRow) {
-	number := w.state.GetHeader().Number
-	w.key = appendPosition(appendIndexPrefix(w.key[:0], tablePayments, account), number, leafIndex)
-	w.value = row.appendValue(w.value[:0])
-	w.setRow(w.key, w.value)
-	if row.fields.Amount > 0 { // A void has no reference of a shop.
-		w.key = appendPosition(append(appendIndexPrefix(w.key[:0], tableReferences, account), row.fields.Reference[:]...), number, leafIndex)
-		w.setRow(w.key, nil)
+func (w *rowWriter) setRecord(number uint64, rows []paymentRow) {
+	if len(rows) > maxLeafIndex {
+		w.err = fmt.Errorf("checkpoint %d has %d payments, expected at most %d", number, len(rows), maxLeafIndex)
 	}
-}
-
-// setLeaf sets the rows that find a payment by its position and by its ID. row is the payer's.
-func (w *rowWriter) setLeaf(number uint64, leafIndex uint32, id *payment.ID, payer uint32, row *paymentRow) {
-	w.key = appendPosition(append(w.key[:0], tableLeaves), number, leafIndex)
-	w.value = row.appendValue(binary.BigEndian.AppendUint32(w.value[:0], payer))
-	w.setRow(w.key, w.value)
-	w.key = appendPosition(append(append(w.key[:0], tableIDs), id[:idPrefixSize]...), number, leafIndex)
-	w.setRow(w.key, nil)
+	w.setRow(newNumberKey(tableRecords, number), appendRecord(&w.log, rows).appendEncoded(nil))
+	w.setRow(newNumberKey(tableRecordOrder, w.recordCount), binary.BigEndian.AppendUint64(nil, number))
+	w.recordCount, w.indexEntries = w.recordCount+1, listIndexEntries(number, rows)
 }

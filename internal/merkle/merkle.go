@@ -62,6 +62,14 @@ func NewTree(storage [][32]byte, leafCount int) (tree Tree, rest [][32]byte) {
 // GetLeaves returns the lowest level.
 func (t Tree) GetLeaves() [][32]byte { return t.nodes[:t.leafCount] }
 
+// GetLevel returns the root of each run of 2^height leaves. The last run can be shorter.
+func (t Tree) GetLevel(height int) [][32]byte {
+	for ; height > 0 && t.leafCount > 1; height-- {
+		t = t.dropLeaves()
+	}
+	return t.GetLeaves()
+}
+
 // dropLeaves returns the tree whose leaves are the second level of t, which has at least 2 leaves.
 func (t Tree) dropLeaves() Tree {
 	return Tree{nodes: t.nodes[t.leafCount:], leafCount: (t.leafCount + 1) / 2}
@@ -141,6 +149,28 @@ func (t Tree) AppendPath(path [][32]byte, index int) [][32]byte {
 // ComputeRoot returns the root that path implies for a leaf at index in a tree of leafCount leaves.
 // It returns false if index is out of range or path has the wrong length.
 func ComputeRoot(leaf [32]byte, index, leafCount int, path [][32]byte) ([32]byte, bool) {
+	return (*NodeCache)(nil).ComputeRoot(leaf, index, leafCount, path)
+}
+
+// NodeCache holds the last result of HashNode at each depth, so the paths of nearby leaves hash their common nodes once. It can be nil.
+type NodeCache [32]struct {
+	left, right, parent [32]byte
+	isSet               bool
+}
+
+func (c *NodeCache) hashNode(depth int, left, right [32]byte) [32]byte {
+	if c == nil || depth >= len(c) {
+		return HashNode(left, right)
+	}
+	last := &c[depth]
+	if !last.isSet || last.left != left || last.right != right {
+		last.left, last.right, last.parent, last.isSet = left, right, HashNode(left, right), true
+	}
+	return last.parent
+}
+
+// ComputeRoot returns the same results as the function ComputeRoot.
+func (c *NodeCache) ComputeRoot(leaf [32]byte, index, leafCount int, path [][32]byte) ([32]byte, bool) {
 	if index < 0 || index >= leafCount {
 		return [32]byte{}, false
 	}
@@ -151,9 +181,9 @@ func ComputeRoot(leaf [32]byte, index, leafCount int, path [][32]byte) ([32]byte
 		case len(path) == 0:
 			return [32]byte{}, false
 		case index&1 == 0:
-			leaf = HashNode(leaf, path[0])
+			leaf = c.hashNode(len(path), leaf, path[0])
 		default:
-			leaf = HashNode(path[0], leaf)
+			leaf = c.hashNode(len(path), path[0], leaf)
 		}
 		path = path[1:]
 	}

@@ -42,7 +42,7 @@ func Verify(network payment.NetworkID, quorum int, keyring protocol.Keyring, id 
 	if header.Number != receipt.Epoch {
 		return nil, fmt.Errorf("header has number %d, but the receipt names epoch %d", header.Number, receipt.Epoch)
 	}
-	if !IsPathValid(header, payment.HashPaymentLeaf(id, receipt.Sequence), receipt.LeafIndex, receipt.Path) {
+	if !IsPathValid(nil, header, payment.HashPaymentLeaf(id, receipt.Sequence), receipt.LeafIndex, receipt.Path) {
 		return nil, errors.New("path does not lead from the payment to the payments root of the header")
 	}
 	if err := VerifyHeader(network, quorum, keyring, header, receipt.Certificate); err != nil {
@@ -51,13 +51,13 @@ func Verify(network payment.NetworkID, quorum int, keyring protocol.Keyring, id 
 	return header, nil
 }
 
-// IsPathValid reports whether hashes lead from the leaf of a payment at leafIndex to the payments root of header.
-func IsPathValid(header *ledger.Header, leaf [32]byte, leafIndex uint32, hashes []payment.Hash) bool {
+// IsPathValid reports whether hashes lead from the leaf of a payment at leafIndex to the payments root of header. nodes can be nil.
+func IsPathValid(nodes *merkle.NodeCache, header *ledger.Header, leaf [32]byte, leafIndex uint32, hashes []payment.Hash) bool {
 	path := make([][32]byte, len(hashes))
 	for level, node := range hashes {
 		path[level] = node
 	}
-	root, isValid := merkle.ComputeRoot(leaf, int(leafIndex), int(header.PaymentCount), path)
+	root, isValid := nodes.ComputeRoot(leaf, int(leafIndex), int(header.PaymentCount), path)
 	return isValid && root == header.PaymentsRoot
 }
 

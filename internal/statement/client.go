@@ -81,10 +81,9 @@ func (c *Client) FindCheckpoint(ctx context.Context, instant time.Time) (uint64,
 
 // ListPayments implements Source.
 func (c *Client) ListPayments(ctx context.Context, address payment.Address, period Range, cursor string) (*Page, error) {
-	return fetchJSON[Page](ctx, c, "/accounts/"+address.String()+"/payments", url.Values{
-		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)},
-		"limit": {strconv.Itoa(MaxPageSize)}, "cursor": {cursor}, "voids": {"true"}, "proofs": {"true"},
-	})
+	return fetchValue(ctx, c, "/accounts/"+address.String()+"/statement", url.Values{
+		"from": {strconv.FormatUint(period.FirstCheckpoint, 10)}, "to": {strconv.FormatUint(period.LastCheckpoint, 10)}, "cursor": {cursor},
+	}, Authorization.decryptBytes, DecodeBinaryPage)
 }
 
 // FindPayments returns the first MaxPageSize payments with a reference, without proofs.
@@ -101,16 +100,26 @@ func (c *Client) ProveBalance(ctx context.Context, address payment.Address, numb
 }
 
 func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	return fetchValue(ctx, c, path, query, Authorization.DecryptResponse, func(body []byte) (*T, error) {
+		result := new(T)
+		return result, json.Unmarshal(body, result)
+	})
+}
+
+// decryptFunc returns the plaintext of the body of a response with status 200.
+type decryptFunc func(Authorization, []byte) ([]byte, error)
+
+func fetchValue[T any](ctx context.Context, c *Client, path string, query url.Values, decrypt decryptFunc, decode func([]byte) (*T, error)) (*T, error) {
 	target := strings.TrimSuffix("/v1/archive"+path+"?"+query.Encode(), "?")
 	location := c.baseURL + target
 	for attempt := 1; ; attempt++ {
-		status, body, err := c.fetchBody(ctx, target, strings.HasPrefix(path, "/accounts/"))
+		status, body, err := c.fetchBody(ctx, target, strings.HasPrefix(path, "/accounts/"), decrypt)
 		switch {
 		case err != nil:
 			return nil, err
 		case status == http.StatusOK:
-			result := new(T)
-			if err := json.Unmarshal(body, result); err != nil {
+			result, err := decode(body)
+			if err != nil {
 				return nil, fmt.Errorf("GET %s: %w", location, err)
 			}
 			return result, nil
@@ -128,7 +137,7 @@ func fetchJSON[T any](ctx context.Context, c *Client, path string, query url.Val
 	}
 }
 
-func (c *Client) fetchBody(ctx context.Context, target string, needsCredential bool) (status int, body []byte, err error) {
+func (c *Client) fetchBody(ctx context.Context, target string, needsCredential bool, decrypt decryptFunc) (status int, body []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+target, nil)
 	if err != nil {
 		return 0, nil, err
@@ -146,7 +155,7 @@ func (c *Client) fetchBody(ctx context.Context, target string, needsCredential b
 	}
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err == nil && response.StatusCode == http.StatusOK {
-		body, err = authorization.DecryptResponse(body)
+		body, err = decrypt(authorization, body)
 	}
 	return response.StatusCode, body, errors.Join(err, response.Body.Close())
 }

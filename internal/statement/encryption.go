@@ -19,13 +19,30 @@ type EncryptedResponse struct {
 	Ciphertext []byte `json:"ciphertext"`
 }
 
+func isOperatorHeader(header string) bool {
+	scheme, _, _ := strings.Cut(header, " ")
+	return strings.EqualFold(scheme, schemeOperator)
+}
+
 // EncryptResponse returns the EncryptedResponse of body for the response key of the Authorization header. Only the operator gets body itself.
 func EncryptResponse(header string, body any) (any, error) {
-	scheme, value, _ := strings.Cut(header, " ")
-	if strings.EqualFold(scheme, schemeOperator) {
+	if isOperatorHeader(header) {
 		return body, nil
 	}
-	encodedKey, err := hex.DecodeString(value[strings.LastIndex(value, ".")+1:])
+	plaintext, err := json.Marshal(body)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := EncryptBytes(header, plaintext)
+	return EncryptedResponse{Ciphertext: ciphertext}, err
+}
+
+// EncryptBytes is EncryptResponse for a binary body, which the ciphertext replaces without JSON.
+func EncryptBytes(header string, body []byte) ([]byte, error) {
+	if isOperatorHeader(header) {
+		return body, nil
+	}
+	encodedKey, err := hex.DecodeString(header[strings.LastIndex(header, ".")+1:])
 	if err != nil {
 		return nil, err
 	}
@@ -33,12 +50,7 @@ func EncryptResponse(header string, body any) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := json.Marshal(body)
-	if err != nil {
-		return nil, err
-	}
-	ciphertext, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(encryptionInfo), plaintext)
-	return EncryptedResponse{Ciphertext: ciphertext}, err
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(encryptionInfo), body)
 }
 
 // DecryptResponse returns the JSON of the body of a response with status 200.
@@ -47,10 +59,15 @@ func (a Authorization) DecryptResponse(body []byte) ([]byte, error) {
 		return body, nil
 	}
 	var response EncryptedResponse
-	err := json.Unmarshal(body, &response)
-	if err == nil {
-		body, err = hpke.Open(a.responseKey, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(encryptionInfo), response.Ciphertext)
+	_ = json.Unmarshal(body, &response) // Any other body leaves no ciphertext, which fails the decryption.
+	return a.decryptBytes(response.Ciphertext)
+}
+
+func (a Authorization) decryptBytes(body []byte) ([]byte, error) {
+	if a.responseKey == nil {
+		return body, nil
 	}
+	body, err := hpke.Open(a.responseKey, hpke.HKDFSHA256(), hpke.AES128GCM(), []byte(encryptionInfo), body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the response is not encrypted to the key of the request: %w", ErrVerification, err)
 	}

@@ -8,8 +8,11 @@ import (
 	"math/bits"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"voltra.dev/voltra/internal/genesis"
 	"voltra.dev/voltra/internal/ledger"
+	"voltra.dev/voltra/internal/merkle"
 	"voltra.dev/voltra/internal/receipt"
 	"voltra.dev/voltra/payment"
 )
@@ -47,6 +50,7 @@ type exporter struct {
 	headers headerVerifier
 	source  Source
 	summary Summary
+	nodes   merkle.NodeCache
 	// nextSequence is the sequence number that the next debit must have.
 	nextSequence uint64
 	// lastCheckpoint and lastLeafIndex are the position of the last entry.
@@ -65,17 +69,8 @@ func Export(ctx context.Context, network *genesis.Genesis, source Source, addres
 	}
 	table := newTable(output, address)
 	table.writeBalance(rowOpening, &e.summary.Opening)
-	for cursor, isLast := "", period.FirstCheckpoint > period.LastCheckpoint; !isLast; {
-		page, err := source.ListPayments(ctx, address, period, cursor)
-		if err != nil {
-			return nil, err
-		}
-		if cursor, isLast = page.NextCursor, page.NextCursor == ""; !isLast && len(page.Payments) == 0 {
-			return nil, newVerificationError("a page without payments has a next cursor")
-		}
-		if err := e.addPage(page, table); err != nil {
-			return nil, err
-		}
+	if err := e.addPages(ctx, period, table); err != nil {
+		return nil, err
 	}
 	if err := e.checkTotals(); err != nil {
 		return nil, err
@@ -119,6 +114,39 @@ func (e *exporter) proveBalances(ctx context.Context, period Range) error {
 	return nil
 }
 
+// addPages fetches the next page while it verifies the previous one.
+func (e *exporter) addPages(ctx context.Context, period Range, output *table) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pages, address := make(chan *Page), e.summary.Address
+	group.Go(func() error {
+		defer close(pages)
+		for cursor, isLast := "", period.FirstCheckpoint > period.LastCheckpoint; !isLast; {
+			page, err := e.source.ListPayments(ctx, address, period, cursor)
+			if err != nil {
+				return err
+			}
+			if cursor, isLast = page.NextCursor, page.NextCursor == ""; !isLast && len(page.Payments) == 0 {
+				return newVerificationError("a page without payments has a next cursor")
+			}
+			select {
+			case pages <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for page := range pages {
+			if err := e.addPage(page, output); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
 func (e *exporter) addPage(page *Page, output *table) (err error) {
 	var header *ledger.Header
 	remainingHeaders := page.Checkpoints
@@ -156,7 +184,7 @@ func (e *exporter) addEntry(entry *Entry, header *ledger.Header) error {
 		problem = "it does not change the account"
 	case entry.Checkpoint <= summary.Opening.Checkpoint || entry.Checkpoint > summary.Closing.Checkpoint:
 		problem = "it is outside the period"
-	case entry.Proof == nil || !receipt.IsPathValid(header, fields.HashLeaf(entry.PaymentID), entry.Proof.LeafIndex, entry.Proof.Path):
+	case entry.Proof == nil || !receipt.IsPathValid(&e.nodes, header, fields.HashLeaf(entry.PaymentID), entry.Proof.LeafIndex, entry.Proof.Path):
 		problem = "it has no valid Merkle path to the payments root of that checkpoint"
 	case !entry.Time.Equal(convertMillis(header.TimeMillis)):
 		problem = "its time is not that of the checkpoint"

@@ -50,7 +50,7 @@ func TestVoidAccountsForItsSequenceNumberOnly(t *testing.T) {
 // The ID of a ranged payment omits its sequence number, so only the leaf proves that.
 func TestEveryFieldOfARangedPaymentIsProven(t *testing.T) {
 	fields := payment.Payment{Payer: payment.Address{1}, Payee: payment.Address{2}, Sequence: 7, Amount: 5, Kind: payment.KindTransfer, LastEpoch: 9, Nonce: 3}
-	entry := NewEntry(payment.NetworkID{}, 1, &fields)
+	entry := NewEntry(fields.ComputeID(payment.NetworkID{}), 1, &fields)
 	entry.Time, entry.Proof = convertMillis(0), &EntryProof{}
 	header := &ledger.Header{Number: 1, PaymentCount: 1, PaymentsRoot: fields.HashLeaf(entry.PaymentID)}
 	encoded, err := json.Marshal(entry)

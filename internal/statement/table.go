@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"bufio"
 	"encoding/csv"
 	"io"
 	"strconv"
@@ -18,15 +19,20 @@ const (
 	rowClosing = "closing"
 )
 
+const outputBufferBytes = 256 << 10
+
 // table writes a statement as RFC 4180 CSV. No cell is text from the archive, and none has a sign, so
 // none starts a spreadsheet formula. Hex cells start with 0x, so that they are not converted to numbers.
 type table struct {
 	writer  *csv.Writer
 	address payment.Address
+	// timeCell is the time of the checkpoint of the last entry.
+	checkpoint uint64
+	timeCell   string
 }
 
 func newTable(output io.Writer, address payment.Address) *table {
-	t := &table{writer: csv.NewWriter(output), address: address}
+	t := &table{writer: csv.NewWriter(bufio.NewWriterSize(output, outputBufferBytes)), address: address}
 	t.writer.UseCRLF = true
 	t.writeRow("type", "checkpoint", "time_utc", "credit_minor", "debit_minor", "balance_minor", "counterparty", "reference", "payment_id", "snapshot_root")
 	return t
@@ -52,7 +58,10 @@ func (t *table) writeEntry(entry *Entry) {
 	} else if entry.Payee != t.address {
 		rowType, counterparty, credit = rowDebit, entry.Payee, ""
 	}
-	t.writeRow(rowType, formatInteger(entry.Checkpoint), formatTime(entry.Time), credit, debit, "",
+	if entry.Checkpoint != t.checkpoint {
+		t.checkpoint, t.timeCell = entry.Checkpoint, formatTime(entry.Time)
+	}
+	t.writeRow(rowType, formatInteger(entry.Checkpoint), t.timeCell, credit, debit, "",
 		counterparty.String(), "0x"+entry.Reference.String(), "0x"+entry.PaymentID.String(), "")
 }
 

@@ -8,7 +8,7 @@ import (
 	"voltra.dev/voltra/payment"
 )
 
-// MaxPageSize is the largest number of entries in a Page.
+// MaxPageSize is the largest number of entries in the JSON form of a Page.
 const MaxPageSize = 1000
 
 // CodeNotCovered is the problem code for a checkpoint that the archive does not cover.
@@ -55,9 +55,9 @@ type CertifiedHeader struct {
 }
 
 // NewEntry returns the entry of a payment that checkpoint number applied, without its time and its proof.
-func NewEntry(network payment.NetworkID, number uint64, fields *payment.Payment) Entry {
+func NewEntry(id payment.ID, number uint64, fields *payment.Payment) Entry {
 	return Entry{
-		Checkpoint: number, PaymentID: fields.ComputeID(network), Payer: fields.Payer, Sequence: fields.Sequence, Payee: fields.Payee,
+		Checkpoint: number, PaymentID: id, Payer: fields.Payer, Sequence: fields.Sequence, Payee: fields.Payee,
 		Amount: fields.Amount, ExpiresAtSeconds: fields.ExpiresAt, Reference: fields.Reference, RangedFields: fields.GetRangedFields(),
 	}
 }
