@@ -3,6 +3,7 @@ package archive
 import (
 	"archive/zip"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,15 +28,25 @@ func extractFiles(t *testing.T, zipPath string) (directory string) {
 	return directory
 }
 
-// The first release wrote the archive, from five checkpoints of the same seeded chain.
+// The first release wrote the archive, from five checkpoints of 20 payments between the accounts of newVersion1Chain.
 func TestArchiveOfTheFirstReleaseIsMigratedInTheBackground(t *testing.T) {
-	chain := storagetest.NewChain(t, storagetest.Options{ValidatorCount: 4, WalletCount: 12, PaymentCount: 20}, 7)
-	archive := openArchive(t, chain, vfs.Default, filepath.Join(extractFiles(t, "testdata/archive-version-1.zip"), "archive"))
+	directory := extractFiles(t, "testdata/archive-version-1.zip")
+	network, err := genesis.Load(filepath.Join(directory, "genesis.json"))
+	require.NoError(t, err)
+	chain := newVersion1Chain(t, 0)
+	chain.Genesis = network
+	archive := openArchive(t, chain, vfs.Default, filepath.Join(directory, "archive"))
 	require.Positive(t, archive.countRows(t, legacyTablePayments))
 	go func() { _ = archive.Repair(t.Context(), peerFunc((&chainSource{}).ReadCheckpoint)) }() // An error fails the queries below.
-	archive.archiveThrough(t, 7)
+	archive.archiveThrough(t, 0)
 	require.Eventually(t, func() bool { return archive.countRows(t, legacyTablePayments) == 0 }, time.Minute, 10*time.Millisecond)
-	archive.requireComplete(t, 6)
+	var debitCount uint64
+	for index := range chain.Accounts.CountAccounts() {
+		summary, err := statement.Export(t.Context(), network, archive, chain.State.GetKey(index), newRange(1, 4), io.Discard)
+		require.NoError(t, err)
+		debitCount += summary.Closing.NextSequence
+	}
+	require.EqualValues(t, 4*20, debitCount)
 }
 
 // A release wrote the archive, in which wallet 0 pays a new account twice in each of the epochs 3 to 9.
