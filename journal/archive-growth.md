@@ -31,6 +31,20 @@ Bundles are larger than all that is kept and live for 128 checkpoints, so they a
 A row with its path is about 1.4 KB of JSON, and base64 after the encryption. The binary page has about 330 bytes, because a path omits what it shares with the previous one.
 The client restores each whole path, so the verification is unchanged. The JSON route stays.
 
+## Measured
+
+The [benchmarks](../docs/reference/benchmarks.md#archive) have the full size. The old code ran only at a small one: `BenchmarkArchive` with 1 million wallets and 20 checkpoints, `GOMAXPROCS=2`, three alternating runs on a busy machine.
+
+| | Old | New | Cause |
+|---|---|---|---|
+| Cores at 15,000 payments/s | 0.27 to 0.30 | 0.05 to 0.06 | Log and index |
+| Bytes written a payment | 960 to 990 | 133 | Log, index and replay files |
+| Statement of 40,733 rows | 4.0 to 4.9 s | 0.44 to 0.84 s | Stored nodes, binary pages, prefetch of the next page |
+| Statement of 54 rows | 0.67 to 1.14 s | 0.03 to 0.04 s | Stored nodes |
+| 500 receipts | Failed three times | 0.20 to 0.39 s | Stored nodes, cache of lookups |
+
+Two changes were timed by themselves at the full size, though not alternately: the client's took the large statement from 10.7 to 8.3 s, and the cache of lookups took the receipts from 1.5 to 0.3 s (medians).
+
 ## A year: 470 billion payments, 15.8 million checkpoints
 
 This is a calculation; the longest run had 17 million payments.
