@@ -65,6 +65,7 @@ func TestReplayGuardOpposesEntriesThatCannotApply(t *testing.T) {
 		"a replay after another request":  {[]*lane.Payment{assignCoin(first, 2), assignCoin(first, 2), assignCoin(second, 3), assignCoin(first, 4)}, []int{3}},
 		"a coin that another has spent":   {[]*lane.Payment{assignCoin(first, 1)}, []int{0}},
 		"an unfunded payment":             {[]*lane.Payment{assignCoin(source.createRanged(0, 1, balance, 9), 2)}, []int{0}},
+		"an unfunded successor":           {[]*lane.Payment{assignCoin(first, 2), assignCoin(source.createRanged(0, 1, balance, 9), 3)}, []int{1}},
 		"a gap, and then the next coin":   {[]*lane.Payment{assignCoin(first, 3), assignCoin(first, 2)}, []int{0}},
 		"the successor of a gap":          {[]*lane.Payment{assignCoin(first, 3), assignCoin(second, 4)}, []int{0, 1}},
 		"the next coin after a later one": {[]*lane.Payment{assignCoin(first, 2), assignCoin(second, 3), assignCoin(second, 2)}, []int{2}},

@@ -135,8 +135,10 @@ type Machine struct {
 	hasPassedByLag bool
 	// resumeNumber is c+3 of the normal path, or 0 while it is unknown.
 	resumeNumber uint64
-	// hasVotingQuorum means that a quorum of others has replied as voting. resumeNumber can need fewer.
+	// hasVotingQuorum means that a quorum of others has replied as voting and not resuming. resumeNumber can need fewer.
 	hasVotingQuorum bool
+	// stalledEpoch is the closing epoch in which this start has taken the stalled path, or 0.
+	stalledEpoch uint64
 	// lastLostVoteEpoch is the last epoch in which a recent image that has taken the stalled path can lack a vote, as can a voter that was behind.
 	lastLostVoteEpoch uint64
 

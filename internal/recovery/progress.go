@@ -18,12 +18,17 @@ const (
 	DiskStaleWithReplies
 )
 
+// resumingTag replaces the encoding of Progress.IsVoting if Progress.IsResuming is set.
+const resumingTag = 2
+
 // Progress is the answer to a progress request, which holds only a nonce. The message has the fields in this order.
 // It can end after Bound.LastEpoch, and it omits a zero Logged.
 type Progress struct {
 	Nonce, HighestNumber, AppliedNumber uint64
 	IsVoting                            bool
-	Disk                                DiskState
+	// IsResuming means that the sender votes by the stalled path, and that no certificate has formed since. It shares a byte with IsVoting.
+	IsResuming bool
+	Disk       DiskState
 	// Bound is the latest reservation of the requester that the sender can have acked.
 	Bound ReservationRank
 	// UncertainEpoch is above every reservation that the sender can have lost in a way for which it counts toward f.
@@ -35,7 +40,12 @@ type Progress struct {
 // Encode returns p as a wire.KindProgress message.
 func (p Progress) Encode() []byte {
 	message := wire.NewMessage(wire.KindProgress, p.Nonce, p.HighestNumber, p.AppliedNumber)
-	message = wire.AppendUvarint(wire.AppendBool(message, p.IsVoting), p.Disk)
+	if p.IsResuming {
+		message = append(message, resumingTag)
+	} else {
+		message = wire.AppendBool(message, p.IsVoting)
+	}
+	message = wire.AppendUvarint(message, p.Disk)
 	message = wire.AppendUvarint(p.Bound.appendTo(message), p.UncertainEpoch)
 	if p.Logged.LastEpoch > 0 {
 		message = p.Logged.appendTo(message)
@@ -46,10 +56,9 @@ func (p Progress) Encode() []byte {
 // DecodeProgress is the inverse of Progress.Encode.
 func DecodeProgress(message []byte) (Progress, error) {
 	reader := wire.NewReader(message[1:])
-	progress := Progress{
-		Nonce: reader.ReadUvarint(), HighestNumber: reader.ReadUvarint(), AppliedNumber: reader.ReadUvarint(),
-		IsVoting: reader.ReadBool(), Disk: DiskState(reader.ReadInt(int(DiskStaleWithReplies))),
-	}
+	progress := Progress{Nonce: reader.ReadUvarint(), HighestNumber: reader.ReadUvarint(), AppliedNumber: reader.ReadUvarint()}
+	votingTag := reader.ReadInt(resumingTag)
+	progress.IsVoting, progress.IsResuming, progress.Disk = votingTag > 0, votingTag == resumingTag, DiskState(reader.ReadInt(int(DiskStaleWithReplies)))
 	if progress.Bound.LastEpoch = reader.ReadUvarint(); reader.CountRemaining() > 0 {
 		progress.Bound.StartMillis, progress.UncertainEpoch = reader.ReadUvarint(), reader.ReadUvarint()
 	}
@@ -63,7 +72,8 @@ func DecodeProgress(message []byte) (Progress, error) {
 func (m *Machine) BuildProgress(requester protocol.ValidatorIndex, nonce uint64) Progress {
 	return Progress{
 		Nonce: nonce, HighestNumber: m.getHighestNumber(), AppliedNumber: m.getAppliedNumber(), IsVoting: m.isVoting(), Disk: m.getDiskState(),
-		Bound: m.selectReplyBound(requester, nonce), UncertainEpoch: m.reservations.saved.uncertainEpoch, Logged: m.reservations.logged[requester],
+		IsResuming: m.isVoting() && m.getHighestNumber() < m.stalledEpoch,
+		Bound:      m.selectReplyBound(requester, nonce), UncertainEpoch: m.reservations.saved.uncertainEpoch, Logged: m.reservations.logged[requester],
 	}
 }
 
@@ -87,7 +97,7 @@ func (m *Machine) HandleProgress(from protocol.ValidatorIndex, message []byte) (
 	if from != m.config.Self && !m.isVoting() {
 		reply := progressReply{
 			number: progress.HighestNumber, uncertainEpoch: progress.UncertainEpoch, reserved: progress.Bound,
-			hasReply: true, isVoting: progress.IsVoting, disk: progress.Disk,
+			hasReply: true, isVoting: progress.IsVoting, isResuming: progress.IsResuming, disk: progress.Disk,
 		}
 		m.applyEarlierReply(from, &reply)
 		m.replies[from], m.hasNewReply = reply, true

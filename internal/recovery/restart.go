@@ -25,10 +25,10 @@ const (
 
 // progressReply is the latest answer of one validator to this start's nonce.
 type progressReply struct {
-	number, uncertainEpoch uint64
-	reserved               ReservationRank
-	hasReply, isVoting     bool
-	disk                   DiskState
+	number, uncertainEpoch         uint64
+	reserved                       ReservationRank
+	hasReply, isVoting, isResuming bool
+	disk                           DiskState
 }
 
 func (m *Machine) tickFollower(now time.Time) {
@@ -54,7 +54,7 @@ func (m *Machine) tickFollower(now time.Time) {
 	if m.resumeNumber == 0 && m.counts.votingCount >= m.countNormalPathReplies() {
 		m.resumeNumber = max(m.counts.highestVoting+BindingEpochCount, m.config.FirstStampNumber) // R19
 	}
-	m.hasVotingQuorum = m.hasVotingQuorum || m.counts.votingCount >= m.parameters.Quorum
+	m.hasVotingQuorum = m.hasVotingQuorum || m.counts.votingCount-m.counts.resumingCount >= m.parameters.Quorum
 	isNormalPathDone := m.IsNormalPathDone()
 	switch {
 	case isNormalPathDone && m.isStale():
@@ -72,6 +72,7 @@ func (m *Machine) tickFollower(now time.Time) {
 	case isNormalPathDone || m.getAppliedNumber() == m.getHighestNumber() && (!m.isStale() && m.isNetworkStalled(now)):
 		m.resolveLostAcks(!isNormalPathDone && m.hasPassedByLag)
 		if !isNormalPathDone {
+			m.stalledEpoch = m.getAppliedNumber() + 1
 			m.lastLostVoteEpoch = m.getAppliedNumber() + BindingEpochCount
 		}
 		m.becomeVoting(now)
@@ -94,10 +95,11 @@ func (m *Machine) countNormalPathReplies() int {
 	return min(parameters.Quorum, max(parameters.CountHonest()-1, 1))
 }
 
-// isNetworkStalled reports whether the normal path cannot be expected to complete.
+// isNetworkStalled reports whether the normal path cannot be expected to complete. A resuming validator counts as the
+// follower that it was at this certificate, so the result does not depend on the order in which the validators of an outage start.
 func (m *Machine) isNetworkStalled(now time.Time) bool {
 	parameters := m.parameters
-	isQuorumImpossible := !m.hasVotingQuorum && m.counts.followingCount+1 > parameters.ValidatorCount-parameters.Quorum
+	isQuorumImpossible := !m.hasVotingQuorum && m.counts.followingCount+m.counts.resumingCount+1 > parameters.ValidatorCount-parameters.Quorum
 	return m.getHighestNumber() == 0 || isQuorumImpossible || m.isCertificateOverdue(now)
 }
 

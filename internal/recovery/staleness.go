@@ -19,6 +19,8 @@ const maxNamedValidators = 10
 type replyCounts struct {
 	currentCount, staleWithRepliesCount, votingCount, followingCount int
 	highestCurrent, highestStaleWithReplies, highestVoting           uint64
+	// resumingCount of the votingCount validators have Progress.IsResuming at the highest certificate.
+	resumingCount int
 	// currentFollowerCount of the currentCount validators do not vote.
 	currentFollowerCount int
 	// unreservedCount of the currentCount validators have no reservation in which a vote can be missing from the disk.
@@ -166,6 +168,9 @@ func (m *Machine) countReplies() replyCounts {
 		}
 		if reply.disk == DiskStaleWithReplies {
 			counts.staleWithRepliesCount, counts.highestStaleWithReplies = counts.staleWithRepliesCount+1, max(counts.highestStaleWithReplies, reply.number)
+		}
+		if reply.isResuming && reply.number == backedNumber {
+			counts.resumingCount++
 		}
 		if reply.isVoting {
 			counts.votingCount, counts.highestVoting = counts.votingCount+1, max(counts.highestVoting, reply.number)

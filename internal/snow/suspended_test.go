@@ -90,3 +90,13 @@ func TestRangedRivalOfTheLowestLaneIsPreferred(t *testing.T) {
 	f.Step()
 	f.expectConfidence(batch, 0, Preferred)
 }
+
+func TestOpposedEntryHasNoClaimAndIsNoRival(t *testing.T) {
+	f := newFixture(t)
+	target := f.addBatch(openEpoch, 1, createPayment(1, 2))
+	f.config.ListOpposed = func(*lane.Batch) (opposed, suspended []int) { return []int{0}, nil }
+	batch := f.addBatch(openEpoch, 0, createPayment(1, 1))
+	f.deliverAnswers(testParameters.SampleSize, batch, Voted)
+	f.expectConfidence(batch, 0, None)
+	require.Len(t, f.ListEntries(nil, &target.Payments[0]), 1)
+}
