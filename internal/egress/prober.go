@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"voltra.dev/voltra/internal/peerhealth"
 	"voltra.dev/voltra/internal/protocol"
 	"voltra.dev/voltra/internal/wire"
 )
@@ -42,7 +43,7 @@ type Prober struct {
 	paths        []*path
 	probedAt     time.Time
 	probeCount   int
-	ambientDelay windowedMinimum
+	ambientDelay peerhealth.WindowedMinimum
 }
 
 type path struct {
@@ -50,27 +51,8 @@ type path struct {
 	// awaitedSince is the time of the first request after the latest echo, or zero without one.
 	awaitedSince time.Time
 	roundTrip    time.Duration
-	pathDelay    windowedMinimum
+	pathDelay    peerhealth.WindowedMinimum
 }
-
-// windowedMinimum is the least value of the current and the previous period.
-type windowedMinimum struct {
-	// periodStart is zero before the first value.
-	periodStart       time.Time
-	current, previous time.Duration
-}
-
-func (m *windowedMinimum) addValue(now time.Time, value, period time.Duration) {
-	if m.periodStart.IsZero() {
-		m.current = value
-	}
-	if now.Sub(m.periodStart).Abs() >= period {
-		m.periodStart, m.previous, m.current = now, m.current, value
-	}
-	m.current = min(m.current, value)
-}
-
-func (m *windowedMinimum) getValue() time.Duration { return min(m.current, m.previous) }
 
 // NewProber returns a Prober that probes peers in turn.
 func NewProber(now time.Time, scheduler *Scheduler, peers []protocol.ValidatorIndex, actions *protocol.Actions) *Prober {
@@ -94,7 +76,7 @@ func (p *Prober) HandleEcho(now time.Time, from protocol.ValidatorIndex, message
 	if reader.Finish() == nil && index >= 0 && uptime >= 0 && sentMillis <= uint64(uptime.Milliseconds()) {
 		probed := p.paths[index]
 		probed.roundTrip, probed.awaitedSince = uptime-time.Duration(sentMillis)*time.Millisecond, time.Time{}
-		probed.pathDelay.addValue(now, probed.roundTrip, pathPeriod)
+		probed.pathDelay.AddValue(now, probed.roundTrip, pathPeriod)
 	}
 }
 
@@ -126,14 +108,14 @@ func (p *Prober) measureLink(now time.Time, tickInterval time.Duration) LinkStat
 		if !probed.awaitedSince.IsZero() {
 			waitTime = now.Sub(probed.awaitedSince)
 		}
-		if !probed.pathDelay.periodStart.IsZero() && waitTime < echoTimeout {
-			pathDelay := probed.pathDelay.getValue()
+		if !probed.pathDelay.IsEmpty() && waitTime < echoTimeout {
+			pathDelay := probed.pathDelay.GetValue()
 			queueDelays, pathDelays = append(queueDelays, max(probed.roundTrip, waitTime)-pathDelay), append(pathDelays, pathDelay)
 		}
 	}
 	queueDelay := findLowerMedian(queueDelays)
-	p.ambientDelay.addValue(now, queueDelay, ambientPeriod)
-	return LinkState{QueueDelay: queueDelay, AmbientDelay: p.ambientDelay.getValue(), ResponseTime: findLowerMedian(pathDelays) + tickInterval*responseTickCount}
+	p.ambientDelay.AddValue(now, queueDelay, ambientPeriod)
+	return LinkState{QueueDelay: queueDelay, AmbientDelay: p.ambientDelay.GetValue(), ResponseTime: findLowerMedian(pathDelays) + tickInterval*responseTickCount}
 }
 
 // findLowerMedian sorts values, and returns 0 if there are none.

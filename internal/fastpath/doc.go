@@ -20,9 +20,8 @@
 //     batch which some validators leave behind lacks their answers next, and soon loses a whole round. A congested
 //     network also carries fewer statuses this way.
 //   - The wait has a timeout of two ticks, so that faulty batchers cannot delay the rounds without limit. Above 128
-//     validators, the timeout is at least 160 ms, or 320 ms while the sample is distant. A smaller network with a
-//     distant sample never waits. A sample is near from the time that most of it answers a lease within a continental
-//     round trip. It stays near until the validator restarts, because congestion passes and the geography does not.
+//     validators, the timeout is at least twice the round trip of the sample, within 160 to 320 ms (package peerhealth).
+//     A smaller network never waits if a status takes over a tick.
 //   - Between two rounds, a validator decides the batches whose last answers have arrived, and releases their outcomes
 //     after a second sync, because only statuses need a tick. Contested entries wait for the next round.
 //   - Above 32 validators, rounds and batches that are not full slow down, to at most 400 ms, while the statuses of a

@@ -110,14 +110,12 @@ func (e *Engine) isRoundReady(now time.Time) bool {
 
 func (e *Engine) getRoundTimeout() time.Duration {
 	tick := e.env.GetTiming().Tick
-	switch timeout, isNear := roundTimeoutTicks*tick-tick/4, e.leases.IsSampleNear(); {
+	switch timeout := roundTimeoutTicks*tick - tick/4; {
 	case e.rounds.isStalled: // There are no answers to wait for, and the statuses still carry the batches.
 		return 0
-	case e.sampleRoute != nil && isNear:
-		return max(timeout, snow.NearRoundTimeout)
 	case e.sampleRoute != nil:
-		return max(timeout, snow.DistantRoundTimeout)
-	case isNear:
+		return max(timeout, e.detector.GetAnswerTimeout())
+	case e.detector.GetRoundTrip() <= roundTimeoutTicks*tick+tick/4: // A status takes about one tick at most.
 		return timeout
 	default: // The answers take several ticks, and statuses are cheap. So the batches of different ticks take turns.
 		return 0

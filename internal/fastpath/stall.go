@@ -63,10 +63,7 @@ func (e *Engine) detectStalledRounds(now time.Time, progress snow.Progress) {
 
 // getStallTimeout falls with the share of suspected members, because a slow round becomes the less likely cause.
 func (e *Engine) getStallTimeout() time.Duration {
-	roundDuration := max(e.env.GetTiming().Tick, e.rounds.pacing.interval)
-	if !e.leases.IsSampleNear() {
-		roundDuration = max(roundDuration, snow.DistantRoundTimeout)
-	}
+	roundDuration := max(e.env.GetTiming().Tick, e.rounds.pacing.interval, e.detector.GetRoundTrip())
 	decisionDuration := time.Duration(e.config.Members.Parameters.Beta) * roundDuration
 	switch e.detector.GetCondition() {
 	case peerhealth.Healthy:

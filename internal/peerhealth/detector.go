@@ -8,6 +8,8 @@
 // the rounds are fast, from an absent quarter, with which they fail. So each status tells whether its sender observes an outage.
 // With 2,000 validators, about 8% do so in the first case and 62% in the second.
 //
+// The timeouts of rounds and polls follow the measured round trip of the sample ([Detector.GetAnswerTimeout]).
+//
 // A wrong result only ends an epoch or a view early, or sends a payment to another lane or gateway. No safety rule depends on it.
 package peerhealth
 
@@ -55,6 +57,8 @@ const reportedOutageShare = 0.4
 type peerState struct {
 	lastArrival, previousArrival       time.Duration
 	observesOutage, isMember, isActive bool
+	// roundTrip is the latest argument of RecordRoundTrip, or 0 without one.
+	roundTrip time.Duration
 }
 
 // Timing describes when statuses are due.
@@ -78,6 +82,9 @@ type Detector struct {
 	condition                          Condition
 	isSuspected                        []bool
 	hasMajorityContact, observesOutage bool
+
+	roundTrip       WindowedMinimum
+	hasNewRoundTrip bool
 
 	sortBuffer []time.Duration
 }
@@ -141,8 +148,9 @@ func (d *Detector) countRecent(now time.Time, maxAge time.Duration) (count int) 
 	return count
 }
 
-// UpdateCondition recomputes the suspected members and the Condition.
+// UpdateCondition recomputes the round trip, the suspected members and the Condition.
 func (d *Detector) UpdateCondition(now time.Time, timing Timing) {
+	d.updateRoundTrip(now)
 	clear(d.isSuspected)
 	timeout := timing.RefreshInterval + timing.Margin
 	if now.Sub(timing.ExpectedSince) <= timeout {

@@ -6,12 +6,10 @@ import (
 	"voltra.dev/voltra/internal/snow"
 )
 
-// A status is late if it may be older than maxStatusAge on arrival. The bound of its age (memberClock.getEarliestTime) is
-// one round trip, with the time in all queues. See journal/admission.md.
+// A status is late if it may be older than maxStatusAgePercent of the answer timeout on arrival. The bound of its age
+// (memberClock.getEarliestTime) is one round trip, with the time in all queues. See journal/admission.md.
 const (
-	maxStatusAge = 250 * time.Millisecond
-	// maxDistantStatusAge replaces it while the sample is distant.
-	maxDistantStatusAge = 550 * time.Millisecond
+	maxStatusAgePercent = 160
 	// A queue stands once all statuses of a member have been late for standingQueueTime. A burst drains sooner.
 	standingQueueTime = 250 * time.Millisecond
 	// maxLateStatusGap ends the count of a member that has fallen silent.
@@ -65,10 +63,7 @@ func (m *Monitor) recordStatusAge(member *memberClock, header *snow.StatusHeader
 	if header.IsRefresh {
 		member.late.recordRefresh(header.ClockMillis, arrival)
 	}
-	maxAge := maxDistantStatusAge
-	if m.config.Leases.IsSampleNear() {
-		maxAge = maxStatusAge
-	}
+	maxAge := m.config.Leases.GetDetector().GetAnswerTimeout() * maxStatusAgePercent / 100
 	if member.anchorTime != 0 {
 		member.late.updateQueueDelay(arrival-sentAt, arrival)
 	}

@@ -27,14 +27,14 @@ func TestOnlyAStandingQueueMakesAMemberLate(t *testing.T) {
 		f.receiveStatuses(age, duration)
 		return f.MeasureLateShare(f.Now)
 	}
-	require.Zero(t, measureShare(maxStatusAge/4, time.Second), "prompt statuses")
-	require.Zero(t, measureShare(2*maxDistantStatusAge, standingQueueTime), "a burst")
-	require.InDelta(t, memberShare, measureShare(2*maxDistantStatusAge, validatortest.TickInterval), 1e-9, "a standing queue")
+	require.Zero(t, measureShare(62*time.Millisecond, time.Second), "prompt statuses")
+	require.Zero(t, measureShare(pathDelay, standingQueueTime), "a burst")
+	require.InDelta(t, memberShare, measureShare(pathDelay, validatortest.TickInterval), 1e-9, "a standing queue")
 	require.Zero(t, f.MeasureLateShare(f.Now.Add(2*maxLateStatusGap)), "a silent member")
 	require.Zero(t, measureShare(0, validatortest.TickInterval), "a drained queue")
 }
 
-const pathDelay, minQueueDelay = 2 * maxDistantStatusAge, 150 * time.Millisecond
+const pathDelay, minQueueDelay = 1100 * time.Millisecond, 150 * time.Millisecond
 
 // isCongestedAfter gives the Monitor the refreshes of all other members for duration. The first lossyCount members lose every fourth.
 func (f *fixture) isCongestedAfter(age, duration time.Duration, lossyCount protocol.ValidatorIndex) bool {

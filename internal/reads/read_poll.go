@@ -7,7 +7,6 @@ import (
 
 	"voltra.dev/voltra/internal/params"
 	"voltra.dev/voltra/internal/protocol"
-	"voltra.dev/voltra/internal/snow"
 	"voltra.dev/voltra/internal/wire"
 )
 
@@ -85,10 +84,7 @@ func (m *Monitor) extendSlowPolls(now time.Time) {
 
 func (m *Monitor) sendDuePollRequests(requestedAt time.Time, hasOpenEntry bool) {
 	state, elapsed := &m.readPolls, max(m.env.GetTime().Sub(m.contact.origin), requestedAt.Sub(m.contact.origin))
-	poll, timeout := state.polls[0], snow.DistantRoundTimeout
-	if m.config.Leases.IsSampleNear() {
-		timeout = snow.NearRoundTimeout
-	}
+	poll, timeout := state.polls[0], m.config.Leases.GetDetector().GetAnswerTimeout()
 	switch {
 	case poll == nil || elapsed-poll.startedAt >= max(readPollInterval, time.Duration(poll.requestCount)*time.Second/maxPollRequestsPerSecond):
 		m.startReadPoll(elapsed)

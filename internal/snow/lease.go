@@ -21,10 +21,6 @@ const (
 	maxLeaseRoundTrip = 2 * leaseRetryInterval
 	// quietRetryDivisor slows the requests to members that stay quiet.
 	quietRetryDivisor = 5
-	// A sample is near if nearPercent of its members answer a lease within nearRoundTrip, which continental delays
-	// do with room for queues, and worldwide delays do not.
-	nearRoundTrip = 110 * time.Millisecond
-	nearPercent   = 60
 )
 
 // LeaseConfig holds the dependencies of Leases.
@@ -51,7 +47,6 @@ type Leases struct {
 	startedAt   time.Time
 	requestedAt time.Time
 	retryCount  int
-	wasNear     bool
 	// requestOffset is added to the time of each request, so that an ack from before ResetRequests has no valid time.
 	requestOffset uint64
 
@@ -65,8 +60,6 @@ type heldLease struct {
 	request      []byte // without its time
 	isGranted    []bool // by position
 	requestCount int
-	isNear       []bool // by position: the member has answered a request within nearRoundTrip
-	nearCount    int
 }
 
 // grant is the result of a validator's lease requests for two consecutive periods, by period parity.
@@ -102,7 +95,7 @@ func (l *Leases) Advance(applied uint64) {
 		l.held = append(l.held, &heldLease{
 			period: period, sample: l.drawSample(output),
 			request:   append(wire.NewMessage(wire.KindLease, period), proof[:]...),
-			isGranted: make([]bool, l.config.Parameters.SampleSize), isNear: make([]bool, l.config.Parameters.SampleSize),
+			isGranted: make([]bool, l.config.Parameters.SampleSize),
 		})
 	}
 	l.detector.SetMembers(l.GetSample(applied+1).Members, l.GetSample(applied+2).Members)
@@ -199,20 +192,14 @@ func (l *Leases) HandleAck(now time.Time, from protocol.ValidatorIndex, message 
 		return LeaseAck{}, false
 	}
 	requestedAt := l.startedAt.Add(time.Duration(requestMillis) * time.Millisecond)
+	l.detector.RecordRoundTrip(from, now.Sub(requestedAt))
 	for _, lease := range l.held {
 		if position, isMember := lease.sample.FindPosition(from); isMember && lease.period == period {
 			lease.isGranted[position] = isGranted && (lease.isGranted[position] || now.Sub(requestedAt) <= maxLeaseRoundTrip)
-			if !lease.isNear[position] && now.Sub(requestedAt) <= nearRoundTrip {
-				lease.isNear[position], lease.nearCount = true, lease.nearCount+1
-				l.wasNear = l.wasNear || 100*lease.nearCount >= nearPercent*l.config.Parameters.SampleSize
-			}
 		}
 	}
 	return LeaseAck{CertificateNumber: certificateNumber, RequestedAt: requestedAt, ClockMillis: clockMillis, UnixMillis: unixMillis}, true
 }
-
-// IsSampleNear reports whether any sample since the start was near. Congestion passes, and the geography does not.
-func (l *Leases) IsSampleNear() bool { return l.wasNear }
 
 // HandleRequest grants a lease if its VRF proof shows that this validator is in the sample (R1).
 // It verifies at most one valid proof for each validator and period, and one invalid proof in PeriodEpochs checkpoints.
