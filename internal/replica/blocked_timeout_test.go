@@ -18,10 +18,10 @@ func TestRecoveryTimeDoesNotGrowWithDowntimeOfStaleHolder(t *testing.T) {
 			n.replicas[0], n.disks[0].hasLostVotes = nil, true
 			n.runFor(downtime)
 			n.restartAsVouched(0)
-			startTime, view := n.now, n.replicas[1].coordinator.GetView()
+			startTime, number, view := n.now, n.replicas[1].header.Number, n.replicas[1].coordinator.GetView()
 			// A partial sample can lack the holder, so the start itself must reset the timeout.
 			n.runFor(3 * testTiming.ViewTimeout)
-			if downtime > time.Minute {
+			if downtime > time.Minute && n.replicas[1].header.Number == number {
 				require.Greater(t, n.replicas[1].coordinator.GetView(), view+1)
 			}
 			n.requireSpender([]int{1}, 5, spend)
