@@ -71,7 +71,7 @@ Eleven of twelve runs with restored disks, downtime and partitions passed. In th
 `voltra-lab promises --long --parallel 7` ran once on 32 cores, beside a few builds and unit tests. It was interrupted after 19 minutes, with 55 of its 57 scenarios checked.
 `saturation-10` had then been auditing for 86 s, and has no result.
 
-52 scenarios passed, among them `archive-small-cap` and `sustained-processors`, which had failed at fe0911c. No safety promise failed. Three scenarios failed `latency`, and their causes are not traced:
+52 scenarios passed, among them `archive-small-cap` and `sustained-processors`, which had failed at fe0911c. No safety promise failed. Three scenarios failed `latency`, the first two because of [KB350](bugs/kb350-second-entry-holds-a-coin.md) and [KB690](bugs/kb690-late-validators-of-an-outage.md), as far as later runs show:
 
 | Scenario | Windows with a p99 above 2 s |
 |---|---|

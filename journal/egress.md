@@ -49,7 +49,8 @@ All runs are continental. The simulator's rows and the first flood run precede t
 ## Limits
 
 - A rate needs about 3 s to grow from its initial value to 12 MiB/s, which is the likely cost in the rows with a slower return. No large image was timed.
-- Five of the eleven rates remain as shared quotas, for requests that no quota of a single peer covers. Without them, 400 liars could draw all unused capacity without end.
+- Five of the eleven rates remain as shared quotas, for requests that no quota of a single peer covers. They were deleted on trial: 400 liars then drew 6.9 MB/s of bundles from one validator instead of under 0.5, and 12.4 MB/s of certificates instead of under 0.005, without end.
+  The scheduler protects the votes, and only a quota bounds the cost. Quotas that follow the growth of the log were rejected on paper, because a stalled network needs the backups most.
 - An answer leaves whole, so a chunk of half a megabyte still fills a slow link for its transfer time.
 - While no class is busy, one probe leaves in 0.8 s, so the reported queue delay lags by about 5 s.
 - A buffer of under 50 ms shows a congestion only once half of the echoes are lost.

@@ -44,4 +44,8 @@ A scheduled leader that is three checkpoints behind is also skipped. At the end 
 | A stall by the age of the oldest undecided batch | A faulty batcher controls that age, and the frozen epoch of a stall would sustain it |
 | Members that are several checkpoints behind count as absent | Checkpoints that run back to back make slow hosts fall behind, which would sustain that mode |
 
-**Not replaced.** The detection of local pauses in `api`, `gateway`, `reads` and `node`, the reset of the view timeout at the return of a quorum, and the one bit of geography.
+**Geography.** One bit, near or distant, selected five timeouts, and stayed set until a restart. They now follow the round trip within which 60% of the sample answers a lease, as its least value of 5 to 10 minutes.
+Six pairs of simulations, with 40 and 130 validators, worldwide with liars and continental with 30% cut off, had the same p50 and p99 before and after. The gain is that a lasting change of the routes needs no restart.
+
+**Not replaced.** The detection of pauses in `reads` and of suspends in `node` belongs to R13, which must not depend on a heuristic. Those in the gateway and the API serve only [admission](admission.md).
+The reset of the view timeout at the return of a quorum remains, and so does the pacing of rounds by late statuses ([KB231](bugs/kb231-route-change-paces-rounds.md)).

@@ -17,13 +17,18 @@ func (c *Coordinator) skipAbsentLeader(now time.Time) {
 	}
 }
 
+// In a long view every validator probes the leader, because few have it in their sample. An echo takes one round trip,
+// so it gets 1/probeTimeoutDivisor of the timeout of a view.
+const probeTimeoutDivisor = 8
+
 // skipSuspectedLeader ends the timer view if its leader is suspected or catching up. After the scheduled views, that leader must have been
 // silent for the view's whole timeout. The timeouts grow, so the false suspicions of a slow network cannot fail every view.
 func (c *Coordinator) skipSuspectedLeader(now time.Time) {
 	view := c.voter.GetTimerView()
 	sample, leader := c.config.Sample, c.leaders.GetLeader(view)
-	duration := sample.GetSuspectedDuration(leader)
-	if duration >= c.voter.GetTimeout(view) || (view < scheduledLeaderCount && (duration > 0 || sample.IsCatchingUp(leader))) {
+	duration, timeout := sample.GetSuspectedDuration(leader), c.voter.GetTimeout(view)
+	isSilent := duration >= timeout || timeout >= minAbsenceDuration && sample.ProbePeer(leader, timeout/probeTimeoutDivisor)
+	if isSilent || (view < scheduledLeaderCount && (duration > 0 || sample.IsCatchingUp(leader))) {
 		c.voter.AdvanceTimer(now, view+1)
 	}
 }

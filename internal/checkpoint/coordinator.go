@@ -41,6 +41,8 @@ type Sample interface {
 	IsOutage() bool
 	// GetSuspectedDuration returns the time since the last status of a suspected member, and 0 for any other peer.
 	GetSuspectedDuration(peer protocol.ValidatorIndex) time.Duration
+	// ProbePeer reports whether peer has answered no request for timeout. It sends those while it is called in each tick.
+	ProbePeer(peer protocol.ValidatorIndex, timeout time.Duration) (isSilent bool)
 	// IsCatchingUp reports whether peer is a member whose statuses are several checkpoints behind.
 	IsCatchingUp(peer protocol.ValidatorIndex) bool
 	// IsSubscriber reports whether this validator is in the sample of peer.

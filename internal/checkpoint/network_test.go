@@ -118,6 +118,12 @@ type testSample struct {
 	suspectedDuration time.Duration
 	silentShare       float64
 	members           []protocol.ValidatorIndex
+	// probedDuration is the time for which the probed peer has not answered.
+	probedDuration time.Duration
+}
+
+func (s testSample) ProbePeer(_ protocol.ValidatorIndex, timeout time.Duration) bool {
+	return s.probedDuration >= timeout
 }
 
 func (s testSample) GetSilentShare() float64 { return s.silentShare }

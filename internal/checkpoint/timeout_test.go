@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"voltra.dev/voltra/internal/knownbug"
 	"voltra.dev/voltra/internal/lane"
 	"voltra.dev/voltra/internal/protocol"
 )
@@ -65,24 +64,22 @@ func TestViewTimeoutFollowsTheLastViewWithAProposal(t *testing.T) {
 // The statuses show a quorum throughout, and no leader is a member.
 func TestAbsentLeaderOutsideTheSampleCostsLittleAfterAnUndetectedOutage(t *testing.T) {
 	const failure = "the view of an absent leader lasts over 20 s"
-	if knownbug.ExpectFailure(t, "KB210", failure) {
-		return
-	}
 	n := newTestNetwork(t, newFixture(t, 130, 1), 1)
 	c := n.addNode(9, [][]*lane.Batch{nil}, Report{}).restoreCoordinator(&protocol.Actions{})
 	c.config.Sample = testSample{silentShare: 0.38, members: []protocol.ValidatorIndex{9}}
 	c.EnableVoting(n.now)
 	c.SubmitReport(n.now, Report{})
-	runView := func() time.Duration {
+	runView := func(isLeaderAbsent bool) time.Duration {
 		startTime := n.now
 		for view := c.GetView(); c.GetView() == view; c.Tick(n.now) {
-			n.now = n.now.Add(time.Second)
+			if n.now = n.now.Add(time.Second); isLeaderAbsent {
+				c.config.Sample = testSample{silentShare: 0.2, members: []protocol.ValidatorIndex{9}, probedDuration: n.now.Sub(startTime)}
+			}
 		}
 		return n.now.Sub(startTime)
 	}
 	for endTime := n.now.Add(time.Hour); n.now.Before(endTime); {
-		runView()
+		runView(false)
 	}
-	c.config.Sample = testSample{silentShare: 0.2, members: []protocol.ValidatorIndex{9}}
-	require.LessOrEqual(t, runView(), 20*time.Second, failure)
+	require.LessOrEqual(t, runView(true), 20*time.Second, failure)
 }

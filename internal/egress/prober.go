@@ -98,7 +98,12 @@ func (p *Prober) Tick(now time.Time, tickInterval time.Duration) {
 	if next.awaitedSince.IsZero() {
 		next.awaitedSince = now
 	}
-	p.actions.Send(wire.NewMessage(wire.KindEchoRequest, uint64(now.Sub(p.origin).Milliseconds())), next.peer)
+	p.SendEchoRequest(now, next.peer)
+}
+
+// SendEchoRequest sends a wire.KindEchoRequest to any peer.
+func (p *Prober) SendEchoRequest(now time.Time, peer protocol.ValidatorIndex) {
+	p.actions.Send(wire.NewMessage(wire.KindEchoRequest, uint64(now.Sub(p.origin).Milliseconds())), peer)
 }
 
 func (p *Prober) measureLink(now time.Time, tickInterval time.Duration) LinkState {

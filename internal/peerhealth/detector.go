@@ -85,6 +85,7 @@ type Detector struct {
 
 	roundTrip       WindowedMinimum
 	hasNewRoundTrip bool
+	probe           probeState
 
 	sortBuffer []time.Duration
 }

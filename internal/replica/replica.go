@@ -235,6 +235,7 @@ func (r *Replica) HandleMessage(now time.Time, from protocol.ValidatorIndex, mes
 		r.output.Messages = append(r.output.Messages, egress.BuildEcho(from, message))
 	case wire.KindEcho:
 		r.prober.HandleEcho(now, from, message)
+		r.detector.RecordProbeReply(from)
 	case wire.KindShard:
 		r.broadcaster.HandleShard(now, from, message)
 	case wire.KindAttestationRequest, wire.KindEntryAttestationRequest:

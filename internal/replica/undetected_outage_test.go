@@ -43,3 +43,26 @@ func TestViewTimeoutIsResetAfterOutageWithLiar(t *testing.T) {
 		return message.from == faulty && (wire.Kind(message.payload[0]).IsCheckpoint() || wire.Kind(message.payload[0]) == wire.KindShard)
 	})
 }
+
+// KB210. The statuses of every leader arrive, so they say as little as about a leader outside the sample.
+func TestLongViewEndsEarlyOnlyIfItsLeaderSendsNoEcho(t *testing.T) {
+	t.Parallel()
+	n, areEchoesLost := startSettledNetwork(t, 5), false
+	n.isLost = func(message delivery) bool {
+		kind := wire.Kind(message.payload[0])
+		return kind == checkpoint.KindReport || kind == wire.KindEcho && areEchoesLost
+	}
+	measureView := func() time.Duration {
+		startTime := n.now
+		for view := n.replicas[0].coordinator.GetView(); n.replicas[0].coordinator.GetView() == view; {
+			n.runTick()
+		}
+		return n.now.Sub(startTime)
+	}
+	n.runFor(10 * time.Minute)
+	measureView()
+	require.Greater(t, measureView(), 20*time.Second)
+	areEchoesLost = true
+	measureView()
+	require.Less(t, measureView(), 4*time.Second)
+}

@@ -13,7 +13,9 @@
 **Second fix.** A liar that sends statuses and no votes looks like a slow validator, for which the timeout must grow. So the timeout stays, but a view ends at once
 if its leader has been silent for that whole timeout ([failure detector](../failure-detector.md)).
 
-**Still open,** above about 250 validators, by calculation. Too few then have the leader in their sample for the others to follow their view. Each absent leader costs up to 50 s there.
-At any size, so does a view that the liar leads.
+**Third fix.** Above about 250 validators, too few have the leader in their sample for that. So in a view of at least 10 s, each validator asks the leader for an echo, and ends the view after an eighth of its timeout without one.
+A running leader gets one request from each validator. This ran with five replicas in virtual time, and not at that size.
 
-**Tests.** `TestViewTimeoutIsResetAfterOutageWithOneWayCut` and `TestViewTimeoutIsResetAfterOutageWithLiar`.
+**Still open.** A faulty leader answers the echo, and its view takes the whole timeout of up to 50 s.
+
+**Tests.** `TestLongViewEndsEarlyOnlyIfItsLeaderSendsNoEcho`, `TestViewTimeoutIsResetAfterOutageWithOneWayCut` and `TestViewTimeoutIsResetAfterOutageWithLiar`.

@@ -1,17 +1,33 @@
-# KB350: a second entry of a ranged payment holds a coin
+# KB350: a ranged entry that cannot apply holds a coin
 
-**Cause.** A signature does not cover the coin, so one payment can be decided at two coins. The lower entry applies. The other never can, and no rival of a decided entry
-gets a vote (R2), so the payer waits at that coin until the entry's checkpoint. No outcome is wrong.
+**Found by** a model that read the code, and again in the scenarios `liars-and-disks` and `random`. **Mostly fixed.**
 
-R18 prevents most such entries. Two ways remain:
+**Symptom.** Only the frequent payers with ranged payments were slow, by up to 20 s, also long after any crash. The first suspects, the egress scheduler and the view timeouts, were not involved.
 
-- An entry that is opposed for a gap still counts as a predecessor. A batcher packs two pending payments at coins n+1 and n+2, and the gateway's retry gets the second coin n.
-  `TestSecondDecidedEntryOfAPurchaseHoldsNoCoin` does that. Without this rule, a validator that misses one entry of a busy payer would oppose all later ones.
-  The gap that is tolerated at the start of an epoch permits the same with one payment.
-- An entry at the payer's next coin is always accepted. One lane releases Q at n and P at n+1 just as a retry gets P coin n in another, and P wins. Honest lanes do that when a batch is late.
+**Cause.** A signature does not cover the coin, and the lab's liars give each forward a coin, also a repeated one. Validators opposed the repetition, but let it count as a predecessor, so the next payment was decided behind a gap.
+Its retry got the coin of the gap. The first entry could then never apply, and no rival of a decided entry gets a vote (R2). The backlog at that coin caused the next such entries.
 
-A batcher needs the whole signature, which batches do not hold, so only one that a gateway has forwarded the payment to can do it.
-[The choice of a coin](../choice-of-a-coin.md) has the measurements.
+R18 was that lenient because its verdict at a batch's arrival was permanent, although the order of arrival differs between validators.
 
-**Why it is open.** The fix is that an entry whose request is settled stops being a rival. That changes R2, R15 and the choice among eligible rivals, and needs a new argument.
-Letting such an entry spend its coin is simpler, but a faulty batcher could then refuse an exact payment.
+**Invariant.** An entry gets votes only after an unbroken run of entries that get votes, and the result does not depend on the order of arrival.
+
+**Fix.** Such an entry is suspended, and reviewed in each round (`snow/suspended.go`). That removed three exceptions: opposed predecessors, the gap at the start of an epoch, and a second coin for a request if it is the payer's next.
+
+Each cell is the worst second's p99 in 12 seeds of 10 simulated continental validators, as the count of seeds above 2 s and the highest value. One payer makes 8 payments/s, or 50 in the last column.
+
+| Rule | `padded-statuses` | The same, from 3 s after an even partition of 8 s | 10% loss, and reordering by 100 ms |
+|---|---|---|---|
+| Before | 2; 17.8 s | 11; 17.5 s | 12; 17.4 s |
+| Suspension, but the next coin is always accepted | 0; 1.3 s | 4; 9.3 s | 12; 10.4 s |
+| Suspension | 0; 1.3 s | 2; 9.3 s | 12; over 20 s |
+| **And of ranged rivals, the lowest lane is preferred** | Not run | 2; 9.3 s | 11; 12.7 s |
+| The same with that exception for the next coin | Not run | 3; 9.3 s | 12; 13.4 s |
+
+On ten processes, `liars-and-disks` had a worst window of 5.6 s before, and of 1.04 s and 0.55 s after.
+
+**Failed attempt.** The strict rule with permanent verdicts. An opposed entry is never adopted, so a validator that had missed one entry of a busy payer opposed all later ones without end.
+
+**Still open.** Two lanes that number at once can divide the votes, which only a checkpoint settles. And the guard tests each entry's funds alone, so a faulty batcher can get an overdraft decided (`TestDecidedEntryOfAnOverdraftHoldsNoCoin`).
+An entry that cannot apply could stop being a rival, but that changes R2, R10 and R15. Letting it spend its coin is simpler, but a faulty batcher could then refuse an exact payment.
+
+**Changed tests.** `TestReplayGuardResumesAnEntryThatHasOvertakenItsPredecessor` replaces the test of the tolerated gap. `TestReplayGuardOpposesEntriesThatCannotApply` now also opposes the successor of a gap.
