@@ -46,9 +46,20 @@ All runs are continental. The simulator's rows and the first flood run precede t
 | Simulator, 130 validators on shared machines, 500/s, 30% cut off until 4 s before the end | Convergence; worst window's p99 | 1.1 s; 2.1 to 2.5 s | **3.2 to 4.0 s**; 2.2 to 2.5 s |
 | Simulator, `--reduced --faulty mixed`, two seeds | p99 | 3.3, 3.1 s | 3.0, 3.1 s |
 
+## The return after a cut
+
+Validators that return together ask each provider for several bundles at once. At an initial rate of four times the base rate, many of those requests reached the 0.7 s after which a provider drops them.
+The class now starts at 16 times, like repairs. The tests with old bundles on limited links still pass. These are the convergence times of 130 simulated validators with 30% cut off, for seeds 1 and 2:
+
+| Initial rate | 30 payments/s, cut off for the last 8 s | 500/s on shared machines, cut off for 4 s until 4 s before the end |
+|---|---|---|
+| 4 times | 3.5, 3.9 s | 2.0, 1.6 s |
+| 16 times. An idle validator then filled a link of 60 kB/s for 3.8 s | 2.7, 2.3 s | 1.2, 1.0 s |
+| **16 times, but the same 64 KiB/s as before in an idle network** | 3.1, 3.1 s | 1.2, 1.0 s |
+
 ## Limits
 
-- A rate needs about 3 s to grow from its initial value to 12 MiB/s, which is the likely cost in the rows with a slower return. No large image was timed.
+- A rate needs over 2 s to grow from its initial value to 12 MiB/s. No large image was timed.
 - Five of the eleven rates remain as shared quotas, for requests that no quota of a single peer covers. They were deleted on trial: 400 liars then drew 6.9 MB/s of bundles from one validator instead of under 0.5, and 12.4 MB/s of certificates instead of under 0.005, without end.
   The scheduler protects the votes, and only a quota bounds the cost. Quotas that follow the growth of the log were rejected on paper, because a stalled network needs the backups most.
 - An answer leaves whole, so a chunk of half a megabyte still fills a slow link for its transfer time.
