@@ -34,7 +34,7 @@ export function certifyHeader({ template = Buffer.alloc(181, 1).toString("base64
   header.write(network.id, 1, "hex");
   header.writeBigUInt64BE(BigInt(number), 129);
   header.writeBigUInt64BE(BigInt(timeMillis), 137);
-  if (header[0] === 2) header.writeBigUInt64BE(BigInt(timeFloorMillis), 309);
+  if (header[0] === 2) header.writeBigUInt64BE(BigInt(timeFloorMillis), 341);
   const root = computeHash(Buffer.from("voltra/snapshot/1"), header);
   const digest = computeHash(Buffer.from("voltra/checkpoint-vote/1"), Buffer.from(network.id, "hex"), Buffer.of(2, 0, 0, 0, 0, 0, 0, 0, epoch, 0, 0, 0, 0), root, proposalHash);
   const signatures = keyPairs.slice(0, signerCount).map(({ privateKey }) => sign(null, digest, privateKey));
